@@ -1,0 +1,3 @@
+//! The gerdt command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Block ordering with commonware Simplex.

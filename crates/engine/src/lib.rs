@@ -1,0 +1,1 @@
+//! Job execution with traces and snapshots.

@@ -1,0 +1,1 @@
+//! The settlement protocol as a pure state transition.

@@ -1,0 +1,1 @@
+//! The authenticated state tree on disk.

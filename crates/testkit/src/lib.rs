@@ -1,0 +1,1 @@
+//! Local networks, adversaries and benchmarks.

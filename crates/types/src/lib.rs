@@ -1,0 +1,1 @@
+//! Identifiers, transactions, blocks, state records and their canonical encoding.

@@ -1,0 +1,1 @@
+//! RV64IM semantics, Merkle memory and witnesses.
