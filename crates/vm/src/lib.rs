@@ -1,1 +1,66 @@
-//! RV64IM semantics, Merkle memory and witnesses.
+//! The deterministic RV64IM machine on which jobs run: semantics, Merkle memory and witnesses.
+//!
+//! [`execute_step`] defines the semantics once, over the [`Memory`] trait. [`Machine`] runs it on full
+//! memory and [`verify_step`] on the few leaves of a [`Witness`]. Another engine implements [`MemoryTree`]
+//! to get hashes, witnesses and exported states in the same formats. `docs/machine.md` is the specification.
+//!
+//! ```
+//! use gerdt_vm::{Machine, MachineConfig, Program, assembler::*, verify_step};
+//!
+//! let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
+//! let program = Program::from_elf(&build_elf(&code, &[]))?;
+//! let config = MachineConfig { step_limit: 100, memory_bytes: 4096, input: vec![], data: None };
+//! let mut machine = Machine::new(program.into(), &config, None)?;
+//!
+//! machine.run_until(5);
+//! let post_state = verify_step(&machine.compute_hash(), &machine.create_witness())?;
+//! machine.run_until(6);
+//! let terminal_state = machine.get_terminal_state().unwrap();
+//! assert_eq!(terminal_state.compute_hash(), post_state);
+//! assert_eq!(terminal_state.get_outcome()?.payout, 42);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+pub mod assembler;
+mod config;
+mod data;
+mod disassembly;
+mod elf;
+mod hash;
+mod initial_memory;
+pub mod instruction;
+pub mod layout;
+mod machine;
+mod memory;
+pub mod merkle;
+mod output;
+mod program;
+mod proof;
+mod state;
+mod step;
+mod transfer;
+mod witness;
+
+pub use config::{
+    ConfigError, DEFAULT_STRIDE, MACHINE_VERSION, MAX_SEGMENT_COUNT, MachineConfig,
+    compute_initial_hash, compute_stride,
+};
+pub use data::{DataCommitment, SharedData};
+pub use elf::ElfError;
+pub use hash::Hash;
+pub use initial_memory::InitialMemory;
+pub use instruction::{Instruction, decode_instruction};
+pub use layout::{
+    MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_INPUT_BYTES, MAX_MEMORY_BYTES, MAX_RESULT_BYTES,
+};
+pub use machine::Machine;
+pub use merkle::MemoryTree;
+pub use output::{compute_result_root, compute_state_hash, create_terminal_state, read_result};
+pub use program::{Program, ProgramCommitment};
+pub use proof::LeafProof;
+pub use state::{Cpu, Outcome, OutcomeError, Status, TerminalState, Trap};
+pub use step::{EXIT_SYSCALL, Memory, execute_step};
+pub use transfer::{
+    ImportedState, StateError, compute_max_state_bytes, export_state, import_state,
+};
+pub use witness::{MAX_WITNESS_BYTES, Witness, WitnessError, create_witness, verify_step};

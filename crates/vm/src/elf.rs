@@ -1,0 +1,209 @@
+//! Validation of untrusted ELF files.
+//!
+//! Validators must agree on which files load, so the parser's version is pinned.
+
+use elf::{
+    ElfBytes, abi,
+    endian::LittleEndian,
+    file::{Class, FileHeader},
+    segment::ProgramHeader,
+};
+
+use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE};
+
+const COMPILER_FLAGS: &str = "-march=rv64im -mabi=lp64 -static";
+const MAX_PROGRAM_HEADER_COUNT: usize = 32;
+/// Toolchains list `zicsr` and `zifencei` for plain RV64IM code, in which they emit no instruction of either.
+const ACCEPTED_EXTENSIONS: [&str; 5] = ["i", "m", "zmmul", "zicsr", "zifencei"];
+
+/// Why an ELF file cannot be a guest program.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ElfError {
+    #[error(
+        "program has {0} bytes, above the limit of {MAX_ELF_BYTES}; strip it, or move tables to the shared data file"
+    )]
+    TooLarge(u64),
+    #[error("not a valid little-endian ELF file: {0}")]
+    Malformed(String),
+    #[error(
+        "not a 64-bit RISC-V program (e_machine {0}); use a RISC-V compiler with {COMPILER_FLAGS}"
+    )]
+    WrongArchitecture(u16),
+    #[error("not a static position-dependent executable; link with {COMPILER_FLAGS}")]
+    NotStatic,
+    #[error(
+        "program uses the unsupported RISC-V extension {0:?}; compile it and its libraries with {COMPILER_FLAGS}"
+    )]
+    UnsupportedExtension(String),
+    #[error("ELF file has {0} program headers, above the limit of {MAX_PROGRAM_HEADER_COUNT}")]
+    TooManySegments(usize),
+    #[error(
+        "segment of {size_bytes} bytes at {address:#x} is outside {PROGRAM_BASE:#x}..{MAX_IMAGE_END:#x}; link at {PROGRAM_BASE:#x} with the guest linker script"
+    )]
+    SegmentOutOfRange { address: u64, size_bytes: u64 },
+    #[error("segment at {0:#x} overlaps another segment")]
+    OverlappingSegments(u64),
+    #[error(
+        "code ends at {0:#x}, more than {MAX_ELF_BYTES} bytes above {PROGRAM_BASE:#x}; link at {PROGRAM_BASE:#x} with the guest linker script"
+    )]
+    CodeOutOfRange(u64),
+    #[error(
+        "writable segment at {address:#x} is below code_end {code_end:#x}, and code is immutable; link with the guest linker script"
+    )]
+    WritableCode { address: u64, code_end: u64 },
+    #[error("entry point {0:#x} is not a 4-byte-aligned address in an executable segment")]
+    InvalidEntry(u64),
+}
+
+impl From<elf::ParseError> for ElfError {
+    fn from(error: elf::ParseError) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
+/// A loadable segment: `bytes` at `address`, then zeros up to `end`.
+pub(crate) struct Segment<'a> {
+    pub address: u64,
+    pub bytes: &'a [u8],
+    end: u64,
+    flags: u32,
+}
+
+/// The validated content of an ELF file.
+pub(crate) struct Executable<'a> {
+    pub segments: Vec<Segment<'a>>,
+    pub entry: u64,
+    pub code_end: u64,
+    pub image_end: u64,
+}
+
+type ElfFile<'a> = ElfBytes<'a, LittleEndian>;
+
+pub(crate) fn parse_executable(bytes: &[u8]) -> Result<Executable<'_>, ElfError> {
+    validate_size(bytes.len())?;
+    let file = ElfFile::minimal_parse(bytes)?;
+    validate_header(&file.ehdr)?;
+    validate_attributes(&file)?;
+    let segments = parse_segments(&file)?;
+
+    let entry = file.ehdr.e_entry;
+    let mut code_segments = segments.iter().filter(|segment| segment.flags & abi::PF_X != 0);
+    let code_end = code_segments
+        .clone()
+        .next_back()
+        .map_or(0, |segment| segment.end.next_multiple_of(PAGE_BYTES));
+    if !entry.is_multiple_of(4)
+        || !code_segments.any(|segment| (segment.address..segment.end).contains(&entry))
+    {
+        return Err(ElfError::InvalidEntry(entry));
+    }
+    if code_end > PROGRAM_BASE + MAX_ELF_BYTES {
+        return Err(ElfError::CodeOutOfRange(code_end));
+    }
+    if let Some(segment) = segments.iter().find(|segment| segment.flags & abi::PF_W != 0)
+        && segment.address < code_end
+    {
+        return Err(ElfError::WritableCode { address: segment.address, code_end });
+    }
+    let image_end = segments.last().map_or(0, |segment| segment.end);
+    Ok(Executable { segments, entry, code_end, image_end })
+}
+
+fn validate_size(byte_count: usize) -> Result<(), ElfError> {
+    if byte_count as u64 > MAX_ELF_BYTES {
+        Err(ElfError::TooLarge(byte_count as u64))
+    } else {
+        Ok(())
+    }
+}
+
+fn validate_header(header: &FileHeader<LittleEndian>) -> Result<(), ElfError> {
+    if header.class != Class::ELF64 || header.e_machine != abi::EM_RISCV {
+        return Err(ElfError::WrongArchitecture(header.e_machine));
+    }
+    if header.e_type != abi::ET_EXEC {
+        return Err(ElfError::NotStatic);
+    }
+    let extension_flags = [
+        (abi::EF_RISCV_RVC, "c"),
+        (abi::EF_RISCV_FLOAT_ABI_DOUBLE, "d"),
+        (abi::EF_RISCV_FLOAT_ABI_SINGLE, "f"),
+        (abi::EF_RISCV_RVE, "e"),
+    ];
+    match extension_flags.into_iter().find(|(flag, _)| header.e_flags & flag != 0) {
+        Some((_, name)) => Err(ElfError::UnsupportedExtension(name.into())),
+        None => Ok(()),
+    }
+}
+
+/// Checks the ISA string, such as `rv64i2p1_m2p0`. This is an early diagnostic only:
+/// without the attribute, an unsupported instruction traps when it is executed.
+fn validate_attributes(file: &ElfFile) -> Result<(), ElfError> {
+    /// `Tag_RISCV_arch` and the start of its value.
+    const ISA_PREFIX: &str = "\x05rv64";
+    const MAX_NAME_LENGTH: usize = 32;
+    let mut sections = file.section_headers().into_iter().flatten();
+    let Some(section) = sections.find(|section| section.sh_type == abi::SHT_RISCV_ATTRIBUTES)
+    else {
+        return Ok(());
+    };
+    let attributes = String::from_utf8_lossy(file.section_data(&section)?.0);
+    let unsupported_name = attributes
+        .split('\0')
+        .filter_map(|attribute| attribute.split_once(ISA_PREFIX))
+        .flat_map(|(_, extensions)| extensions.split('_'))
+        .map(strip_version)
+        .find(|name| !ACCEPTED_EXTENSIONS.contains(name));
+    match unsupported_name {
+        Some(name) => {
+            Err(ElfError::UnsupportedExtension(name.chars().take(MAX_NAME_LENGTH).collect()))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Removes a version suffix such as `2p0`.
+fn strip_version(extension: &str) -> &str {
+    let name = extension.trim_end_matches(|character: char| character.is_ascii_digit());
+    name.strip_suffix('p')
+        .unwrap_or(name)
+        .trim_end_matches(|character: char| character.is_ascii_digit())
+}
+
+/// Returns the non-empty loadable segments by ascending address.
+fn parse_segments<'a>(file: &ElfFile<'a>) -> Result<Vec<Segment<'a>>, ElfError> {
+    let header_count = file.segments().map_or(0, |table| table.len());
+    if header_count > MAX_PROGRAM_HEADER_COUNT {
+        return Err(ElfError::TooManySegments(header_count));
+    }
+    let mut segments = Vec::new();
+    for header in file.segments().into_iter().flatten() {
+        match header.p_type {
+            abi::PT_INTERP | abi::PT_DYNAMIC => return Err(ElfError::NotStatic),
+            abi::PT_LOAD if header.p_memsz > 0 => segments.push(parse_segment(file, &header)?),
+            _ => {}
+        }
+    }
+    segments.sort_by_key(|segment| segment.address);
+    if let Some(pair) = segments.windows(2).find(|pair| pair[0].end > pair[1].address) {
+        return Err(ElfError::OverlappingSegments(pair[1].address));
+    }
+    // Segments may share file bytes, so the file's size does not bound their sum.
+    validate_size(segments.iter().map(|segment| segment.bytes.len()).sum())?;
+    Ok(segments)
+}
+
+fn parse_segment<'a>(file: &ElfFile<'a>, header: &ProgramHeader) -> Result<Segment<'a>, ElfError> {
+    let (address, size_bytes) = (header.p_vaddr, header.p_memsz);
+    let end = address.saturating_add(size_bytes);
+    if address < PROGRAM_BASE || end > MAX_IMAGE_END {
+        return Err(ElfError::SegmentOutOfRange { address, size_bytes });
+    }
+    if header.p_filesz > size_bytes {
+        return Err(ElfError::Malformed(format!(
+            "p_filesz {} exceeds p_memsz {size_bytes}",
+            header.p_filesz
+        )));
+    }
+    Ok(Segment { address, bytes: file.segment_data(header)?, end, flags: header.p_flags })
+}

@@ -1,0 +1,103 @@
+//! The reference interpreter.
+
+use std::{fmt, sync::Arc};
+
+use crate::layout::PAGE_BYTES;
+use crate::memory::PagedMemory;
+use crate::merkle::ZERO_PAGE;
+use crate::{
+    ConfigError, Cpu, Hash, InitialMemory, MachineConfig, Program, SharedData, StateError, Status,
+    TerminalState, Witness,
+};
+
+/// One execution of a job. A clone copies the pages written so far.
+#[derive(Clone)]
+pub struct Machine {
+    cpu: Cpu,
+    /// Its hashes are up to date between calls.
+    memory: PagedMemory,
+}
+
+impl Machine {
+    /// Creates the state before the first step. `data` must be the file that `config` names.
+    pub fn new(
+        program: Arc<Program>,
+        config: &MachineConfig,
+        data: Option<Arc<SharedData>>,
+    ) -> Result<Self, ConfigError> {
+        let initial = InitialMemory::new(program, config, data)?;
+        Ok(Self { cpu: initial.get_cpu().clone(), memory: PagedMemory::new(initial) })
+    }
+
+    /// Runs until exactly `step_count` steps have been executed in total, or the state is terminal.
+    pub fn run_until(&mut self, step_count: u64) {
+        self.run_steps(step_count.saturating_sub(self.cpu.step_count));
+    }
+
+    /// Applies the step function `step_count` times. Use this on an imported state, whose own count may be fabricated.
+    pub fn run_steps(&mut self, step_count: u64) {
+        for _ in 0..step_count {
+            if self.cpu.status != Status::Running {
+                break;
+            }
+            crate::execute_step(&mut self.cpu, &mut self.memory);
+        }
+        self.memory.update_hashes();
+    }
+
+    /// Returns the status, the step count, the pc and the registers.
+    pub fn get_cpu(&self) -> &Cpu {
+        &self.cpu
+    }
+
+    /// Computes the state hash.
+    pub fn compute_hash(&self) -> Hash {
+        crate::compute_state_hash(&self.cpu, &self.memory)
+    }
+
+    /// Creates the witness for the next step (D3).
+    pub fn create_witness(&self) -> Witness {
+        crate::create_witness(&self.cpu, &self.memory)
+    }
+
+    /// Returns the preimage of the state hash, unless the machine is running.
+    pub fn get_terminal_state(&self) -> Option<TerminalState> {
+        crate::create_terminal_state(&self.cpu, &self.memory)
+    }
+
+    /// Returns the result's bytes, which are empty unless the machine has halted.
+    pub fn read_result(&self) -> Vec<u8> {
+        crate::read_result(&self.cpu, &self.memory)
+    }
+
+    /// Encodes the full state (D5).
+    pub fn export_state(&self) -> Vec<u8> {
+        crate::export_state(&self.cpu, &self.memory)
+    }
+
+    /// Replaces the state by an untrusted exported state of the same job. An error changes nothing.
+    ///
+    /// Compare [`Self::compute_hash`] with the expected hash before running it.
+    pub fn import_state(&mut self, bytes: &[u8]) -> Result<(), StateError> {
+        let initial = &self.memory.initial;
+        let state = crate::import_state(bytes, initial.get_cpu())?;
+        let mut memory = PagedMemory::new(initial.clone());
+        // An omitted leaf is zero, even where the program has static data.
+        let image_addresses = initial.program.get_pages().map(|(index, _)| index * PAGE_BYTES);
+        for address in image_addresses.filter(|address| *address >= state.cpu.code_end) {
+            memory.write_bytes(address, &ZERO_PAGE);
+        }
+        for (address, leaf) in state.leaves {
+            memory.write_bytes(address, leaf);
+        }
+        memory.update_hashes();
+        *self = Self { cpu: state.cpu, memory };
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Machine {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Machine").field("cpu", &self.cpu).finish_non_exhaustive()
+    }
+}

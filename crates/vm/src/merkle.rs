@@ -1,0 +1,201 @@
+//! The binary Merkle tree over the address space.
+//!
+//! A leaf hash is `keyed_hash(LEAF_KEY, 256 bytes)` and a node hash is `keyed_hash(NODE_KEY, left || right)`.
+//! Neither depends on its position, so hashes can be batched and zero subtrees precomputed.
+//! Level 0 holds the leaf hashes. Only levels from [`PAGE_LEVEL`] up are cached.
+
+use std::{collections::BTreeMap, sync::LazyLock};
+
+use blake3::{IncrementCounter, platform};
+
+use crate::hash::{DomainKey, Hash, create_domain_key};
+use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES, PAGE_BYTES};
+
+/// The bytes of a leaf.
+pub type Leaf = [u8; LEAF_BYTES as usize];
+/// The bytes of a page.
+pub type Page = [u8; PAGE_BYTES as usize];
+
+/// BLAKE3 key of leaf hashes.
+pub const LEAF_KEY: [u8; 32] = create_domain_key("gerdt machine 1 leaf");
+/// BLAKE3 key of node hashes.
+pub const NODE_KEY: [u8; 32] = create_domain_key("gerdt machine 1 node");
+/// Level of the nodes that cover one page.
+pub const PAGE_LEVEL: u32 = get_level(PAGE_BYTES);
+/// Level of the root, and the number of siblings in a leaf's proof.
+pub const ROOT_LEVEL: u32 = get_level(ADDRESS_SPACE_BYTES);
+/// A page that was never written.
+pub static ZERO_PAGE: Page = [0; PAGE_BYTES as usize];
+
+/// Read access to a complete memory whose hashes are up to date.
+pub trait MemoryTree {
+    /// Returns the page at address `page_index * PAGE_BYTES`.
+    fn get_page(&self, page_index: u64) -> &Page;
+    /// Returns the node at `index` of `level`, where `PAGE_LEVEL <= level <= ROOT_LEVEL`.
+    fn get_node(&self, level: u32, index: u64) -> Hash;
+}
+
+/// Returns the level of a node that covers `byte_count` bytes, a power of two.
+pub const fn get_level(byte_count: u64) -> u32 {
+    (byte_count / LEAF_BYTES).ilog2()
+}
+
+/// Hashes one leaf.
+pub fn hash_leaf(leaf: &Leaf) -> Hash {
+    blake3::keyed_hash(&LEAF_KEY, leaf).into()
+}
+
+/// Hashes two children into their parent.
+pub fn hash_node(left: &Hash, right: &Hash) -> Hash {
+    blake3::keyed_hash(&NODE_KEY, [left.0, right.0].as_flattened()).into()
+}
+
+/// Hashes the `node` at `index` of its level and its `sibling` into their parent.
+pub(crate) fn hash_with_sibling(index: u64, node: &Hash, sibling: &Hash) -> Hash {
+    if index.is_multiple_of(2) { hash_node(node, sibling) } else { hash_node(sibling, node) }
+}
+
+/// Returns the root of an all-zero subtree at `level <= ROOT_LEVEL`.
+pub fn get_zero_hash(level: u32) -> Hash {
+    static ZERO_HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| {
+        std::iter::successors(Some(hash_leaf(&[0; _])), |child| Some(hash_node(child, child)))
+            .take(ROOT_LEVEL as usize + 1)
+            .collect()
+    });
+    ZERO_HASHES[level as usize]
+}
+
+/// Computes [`hash_leaf`] of each of `leaves` with SIMD. `hashes` must have the same length.
+pub fn hash_leaves(leaves: &[&Leaf], hashes: &mut [[u8; 32]]) {
+    hash_batch(&LEAF_KEY, leaves, hashes);
+}
+
+/// Computes [`hash_node`] of each of `child_pairs` with SIMD. `hashes` must have the same length.
+pub fn hash_nodes(child_pairs: &[&[u8; 64]], hashes: &mut [[u8; 32]]) {
+    hash_batch(&NODE_KEY, child_pairs, hashes);
+}
+
+/// `hash_many` is outside blake3's stable API: the version is pinned, and a test compares it with `keyed_hash`.
+fn hash_batch<const N: usize>(key: &DomainKey, inputs: &[&[u8; N]], hashes: &mut [[u8; 32]]) {
+    const CHUNK_START: u8 = 1;
+    const CHUNK_END: u8 = 2;
+    const ROOT: u8 = 8;
+    const KEYED_HASH: u8 = 16;
+    assert_eq!(inputs.len(), hashes.len());
+    platform::Platform::detect().hash_many(
+        inputs,
+        &platform::words_from_le_bytes_32(key),
+        0,
+        IncrementCounter::No,
+        KEYED_HASH,
+        CHUNK_START,
+        CHUNK_END | ROOT,
+        hashes.as_flattened_mut(),
+    );
+}
+
+/// Computes the node at [`PAGE_LEVEL`] of each of `pages`.
+pub fn hash_pages(pages: &[&Page]) -> Vec<Hash> {
+    // Fills 16 SIMD lanes at the top level and keeps intermediate hashes in the L1 cache.
+    const BATCH_PAGE_COUNT: usize = 32;
+    let hash_page_batch = |batch: &[&Page]| {
+        let leaves: Vec<&Leaf> = batch.iter().flat_map(|page| page.as_chunks().0).collect();
+        let mut hashes = vec![[0; 32]; leaves.len()];
+        hash_leaves(&leaves, &mut hashes);
+        for _ in 0..PAGE_LEVEL {
+            let child_pairs: Vec<_> = hashes.as_flattened().as_chunks().0.iter().collect();
+            let mut parents = vec![[0; 32]; child_pairs.len()];
+            hash_nodes(&child_pairs, &mut parents);
+            hashes = parents;
+        }
+        hashes
+    };
+    pages.chunks(BATCH_PAGE_COUNT).flat_map(hash_page_batch).map(Hash).collect()
+}
+
+/// Appends zeros to `bytes` up to a whole number of pages.
+pub(crate) fn pad_to_pages(mut bytes: Vec<u8>) -> Vec<u8> {
+    let padded_length = bytes.len().next_multiple_of(PAGE_BYTES as usize);
+    bytes.reserve_exact(padded_length - bytes.len());
+    bytes.resize(padded_length, 0);
+    bytes
+}
+
+/// Returns a page of a memory that is zero except for `bytes`, a whole number of pages, at `address`.
+pub(crate) fn get_region_page(address: u64, bytes: &[u8], page_index: u64) -> &Page {
+    let relative_index = page_index.checked_sub(address / PAGE_BYTES);
+    relative_index.and_then(|index| bytes.as_chunks().0.get(index as usize)).unwrap_or(&ZERO_PAGE)
+}
+
+/// A memory in which every byte is zero.
+pub(crate) struct ZeroMemory;
+
+impl MemoryTree for ZeroMemory {
+    fn get_page(&self, _page_index: u64) -> &Page {
+        &ZERO_PAGE
+    }
+
+    fn get_node(&self, level: u32, _index: u64) -> Hash {
+        get_zero_hash(level)
+    }
+}
+
+/// The nodes in which a memory differs from a base memory.
+#[derive(Clone, Debug, Default)]
+pub struct NodeCache {
+    nodes: BTreeMap<(u32, u64), Hash>,
+}
+
+impl NodeCache {
+    /// Hashes a memory that is zero except for `bytes`, a whole number of pages, at `address`.
+    pub(crate) fn from_bytes(address: u64, bytes: &[u8]) -> Self {
+        let mut cache = Self::default();
+        cache.update_pages((address / PAGE_BYTES..).zip(bytes.as_chunks().0), &ZeroMemory);
+        cache
+    }
+
+    /// Returns the node at `index` of `level`, from `base` if it has not changed.
+    pub fn get_node(&self, level: u32, index: u64, base: &impl MemoryTree) -> Hash {
+        self.find_node(level, index).unwrap_or_else(|| base.get_node(level, index))
+    }
+
+    pub(crate) fn find_node(&self, level: u32, index: u64) -> Option<Hash> {
+        self.nodes.get(&(level, index)).copied()
+    }
+
+    /// Returns the root of the aligned region of `byte_count` bytes at `address`, over a zero base.
+    pub(crate) fn get_region_root(&self, address: u64, byte_count: u64) -> Hash {
+        self.get_node(get_level(byte_count), address / byte_count, &ZeroMemory)
+    }
+
+    /// Rehashes `pages`, given with their page indices, and their ancestors.
+    pub fn update_pages<'a>(
+        &mut self,
+        pages: impl IntoIterator<Item = (u64, &'a Page)>,
+        base: &impl MemoryTree,
+    ) {
+        let (indices, pages): (Vec<u64>, Vec<&Page>) = pages.into_iter().unzip();
+        self.update_nodes(PAGE_LEVEL, indices.into_iter().zip(hash_pages(&pages)).collect(), base);
+    }
+
+    /// Replaces the `(index, hash)` nodes of `level` and rehashes their ancestors.
+    pub fn update_nodes(
+        &mut self,
+        level: u32,
+        mut nodes: Vec<(u64, Hash)>,
+        base: &impl MemoryTree,
+    ) {
+        nodes.sort_unstable_by_key(|(index, _)| *index);
+        for level in level..=ROOT_LEVEL {
+            self.nodes.extend(nodes.iter().map(|&(index, hash)| ((level, index), hash)));
+            if level < ROOT_LEVEL {
+                nodes.dedup_by_key(|(index, _)| *index / 2);
+                for (index, hash) in &mut nodes {
+                    *hash =
+                        hash_with_sibling(*index, hash, &self.get_node(level, *index ^ 1, base));
+                    *index /= 2;
+                }
+            }
+        }
+    }
+}

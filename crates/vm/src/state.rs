@@ -1,0 +1,206 @@
+//! The machine's state outside memory, and the two forms of the state hash.
+//!
+//! A running state hashes as [`Cpu::compute_hash`]. A terminal state hashes as
+//! [`TerminalState::compute_hash`], so that the ledger reads an outcome without any memory proof (C3).
+
+use std::{fmt, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::hash::{DomainKey, Hash, create_domain_key, hash_value};
+use crate::layout::{ADDRESS_SPACE_BYTES, MAX_RESULT_BYTES, OUTPUT_END, PROGRAM_BASE, RESULT_BASE};
+
+const MACHINE_KEY: DomainKey = create_domain_key("gerdt machine 1 state");
+const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
+
+/// Why a guest failed. The pc stays at the instruction that trapped.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Trap {
+    #[error("pc is misaligned or outside the code range")]
+    FetchFault,
+    #[error("instruction is not in RV64IM")]
+    IllegalInstruction,
+    #[error("load from an unreadable address")]
+    LoadFault,
+    #[error("store to an unwritable address")]
+    StoreFault,
+    #[error("ebreak instruction")]
+    Breakpoint,
+    #[error("ecall with a7 other than 93 (exit)")]
+    UnsupportedSyscall,
+    #[error("result length exceeds {MAX_RESULT_BYTES} bytes")]
+    ResultTooLarge,
+    #[error("exit code {0}")]
+    ExitCode(i64),
+}
+
+/// Whether the machine runs. Every other status is terminal and maps to itself (C2).
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Running,
+    /// The guest exited with code 0. Only this status has a payout and a result.
+    Halted,
+    Trapped(Trap),
+    /// The guest executed `step_limit` instructions without exiting.
+    StepLimit,
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Running => formatter.write_str("running"),
+            Self::Halted => formatter.write_str("halted"),
+            Self::Trapped(trap) => write!(formatter, "trapped: {trap}"),
+            Self::StepLimit => formatter.write_str("step_limit"),
+        }
+    }
+}
+
+/// Everything that a step depends on, except memory. Any value of any field is a valid input to a step (C2).
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Cpu {
+    pub status: Status,
+    /// Instructions executed, including one that halted or trapped.
+    pub step_count: u64,
+    pub pc: u64,
+    /// `x0..x31`. No instruction reads or writes element 0.
+    pub registers: [u64; 32],
+    pub step_limit: u64,
+    /// End of the code range and start of RAM.
+    pub code_end: u64,
+    /// End of RAM.
+    pub ram_end: u64,
+}
+
+impl Cpu {
+    /// Hashes the whole machine. While it runs, this is the state hash.
+    pub fn compute_hash(&self, memory_root: &Hash) -> Hash {
+        hash_value(&MACHINE_KEY, &(self, memory_root))
+    }
+
+    /// Whether `pc` addresses an instruction.
+    #[inline]
+    pub fn can_fetch(&self) -> bool {
+        self.pc.is_multiple_of(4) && self.pc < self.code_end && self.can_load(self.pc, 4)
+    }
+
+    /// Whether the guest may read `byte_count` bytes at `address`.
+    #[inline]
+    pub fn can_load(&self, address: u64, byte_count: u64) -> bool {
+        contains_access(PROGRAM_BASE..ADDRESS_SPACE_BYTES, address, byte_count)
+    }
+
+    /// Whether the guest may write `byte_count` bytes at `address`.
+    #[inline]
+    pub fn can_store(&self, address: u64, byte_count: u64) -> bool {
+        // A fabricated `ram_end` can lie outside the address space.
+        self.can_load(address, byte_count)
+            && self
+                .get_writable_ranges()
+                .into_iter()
+                .any(|range| contains_access(range, address, byte_count))
+    }
+
+    /// Returns RAM and the output range.
+    #[inline]
+    pub fn get_writable_ranges(&self) -> [Range<u64>; 2] {
+        [self.code_end..self.ram_end, RESULT_BASE..OUTPUT_END]
+    }
+}
+
+#[inline]
+fn contains_access(range: Range<u64>, address: u64, byte_count: u64) -> bool {
+    range.contains(&address) && byte_count <= range.end - address
+}
+
+/// The preimage of a terminal state's hash (C3).
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct TerminalState {
+    pub status: Status,
+    pub step_count: u64,
+    /// Minor units, uncapped. Zero unless halted.
+    pub payout: u64,
+    /// Root of the result, which is empty unless halted.
+    pub result_root: Hash,
+    pub result_bytes: u64,
+    /// [`Cpu::compute_hash`] of the final registers and memory.
+    pub machine_hash: Hash,
+}
+
+/// What a finished job settles to.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Outcome {
+    /// Never [`Status::Running`].
+    pub status: Status,
+    pub step_count: u64,
+    /// Minor units, uncapped. Zero unless halted.
+    pub payout: u64,
+    pub result_root: Hash,
+    /// At most [`MAX_RESULT_BYTES`]. Zero unless halted.
+    pub result_bytes: u64,
+}
+
+/// A [`TerminalState`] that no execution can reach.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OutcomeError {
+    #[error("status is running, expected a terminal status")]
+    NotTerminal,
+    #[error("result_bytes is {0}, above the limit of {MAX_RESULT_BYTES}")]
+    ResultTooLarge(u64),
+    #[error("a failed job has payout {payout} and result_bytes {result_bytes}, expected 0 and 0")]
+    FailedWithOutput { payout: u64, result_bytes: u64 },
+}
+
+impl TerminalState {
+    /// Computes the state hash, which is a trace's last checkpoint.
+    pub fn compute_hash(&self) -> Hash {
+        hash_value(&TERMINAL_KEY, self)
+    }
+
+    /// Validates the fields and returns those that the ledger settles.
+    pub fn get_outcome(&self) -> Result<Outcome, OutcomeError> {
+        let Self { status, step_count, payout, result_root, result_bytes, .. } = *self;
+        match status {
+            Status::Running => Err(OutcomeError::NotTerminal),
+            Status::Halted if result_bytes > MAX_RESULT_BYTES => {
+                Err(OutcomeError::ResultTooLarge(result_bytes))
+            }
+            Status::Trapped(_) | Status::StepLimit if payout != 0 || result_bytes != 0 => {
+                Err(OutcomeError::FailedWithOutput { payout, result_bytes })
+            }
+            _ => Ok(Outcome { status, step_count, payout, result_root, result_bytes }),
+        }
+    }
+}

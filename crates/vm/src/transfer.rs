@@ -1,0 +1,113 @@
+//! Export and import of a full state, for segment replay (D5).
+//!
+//! The format is the borsh encoding of the version, the [`Cpu`], and the non-zero writable leaves by
+//! ascending index. Read-only memory is not sent: the receiver has it from the job.
+
+use borsh::BorshDeserialize;
+
+use crate::Cpu;
+use crate::layout::{LEAF_BYTES, OUTPUT_END, PAGE_BYTES, RESULT_BASE};
+use crate::merkle::{Leaf, MemoryTree, PAGE_LEVEL, get_zero_hash};
+use crate::proof::get_leaf;
+
+const FORMAT_VERSION: u32 = 1;
+/// The version, the largest [`Cpu`] and the leaf count.
+const MAX_HEADER_BYTES: u64 = 4 + 306 + 4;
+const ZERO_LEAF: Leaf = [0; _];
+
+/// Why bytes are not a state of the job.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateError {
+    #[error("state has {size_bytes} bytes, above the job's limit of {limit_bytes}")]
+    TooLarge { size_bytes: u64, limit_bytes: u64 },
+    #[error("state has format version {0}, expected {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("state is malformed: {0}")]
+    Malformed(String),
+    #[error("state has [step_limit, code_end, ram_end] {actual:?}, but the job has {expected:?}")]
+    WrongLimits { expected: [u64; 3], actual: [u64; 3] },
+    #[error("leaf at {0:#x} is read-only, all zero, repeated or out of order")]
+    InvalidLeaf(u64),
+}
+
+/// A decoded state. The caller must compare its hash with the expected one before running it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ImportedState<'a> {
+    /// Has the job's limits. Its status, step count, pc and registers are arbitrary.
+    pub cpu: Cpu,
+    /// Writable leaves by ascending address. All other writable memory is zero, the program's static data included.
+    pub leaves: Vec<(u64, &'a Leaf)>,
+}
+
+/// Returns the maximum size of an exported state of a job with `memory_bytes` of RAM.
+pub const fn compute_max_state_bytes(memory_bytes: u64) -> u64 {
+    let leaf_count = memory_bytes / LEAF_BYTES + (OUTPUT_END - RESULT_BASE) / LEAF_BYTES;
+    leaf_count.saturating_mul(4 + LEAF_BYTES).saturating_add(MAX_HEADER_BYTES)
+}
+
+/// Encodes the state that `cpu`, which must have a job's limits, and `tree` form.
+pub fn export_state(cpu: &Cpu, tree: &impl MemoryTree) -> Vec<u8> {
+    let leaves: Vec<(u32, &Leaf)> = cpu
+        .get_writable_ranges()
+        .into_iter()
+        .flat_map(|range| range.start / PAGE_BYTES..range.end / PAGE_BYTES)
+        .filter(|&page_index| tree.get_node(PAGE_LEVEL, page_index) != get_zero_hash(PAGE_LEVEL))
+        .flat_map(|page_index| page_index << PAGE_LEVEL..(page_index + 1) << PAGE_LEVEL)
+        .map(|index| (index as u32, get_leaf(tree, index)))
+        .filter(|(_, leaf)| **leaf != ZERO_LEAF)
+        .collect();
+    borsh::to_vec(&(FORMAT_VERSION, cpu, leaves)).expect("writing to a Vec cannot fail")
+}
+
+/// Decodes untrusted `bytes` as a state of the job that starts at `initial_cpu`. Each state has one encoding.
+pub fn import_state<'a>(
+    mut bytes: &'a [u8],
+    initial_cpu: &Cpu,
+) -> Result<ImportedState<'a>, StateError> {
+    let size_bytes = bytes.len() as u64;
+    let limit_bytes = compute_max_state_bytes(initial_cpu.ram_end - initial_cpu.code_end);
+    if size_bytes > limit_bytes {
+        return Err(StateError::TooLarge { size_bytes, limit_bytes });
+    }
+    let version = read_value(&mut bytes)?;
+    if version != FORMAT_VERSION {
+        return Err(StateError::UnsupportedVersion(version));
+    }
+    let cpu: Cpu = read_value(&mut bytes)?;
+    let [expected, actual] =
+        [initial_cpu, &cpu].map(|cpu| [cpu.step_limit, cpu.code_end, cpu.ram_end]);
+    if actual != expected {
+        return Err(StateError::WrongLimits { expected, actual });
+    }
+    let leaves = read_leaves(bytes, &cpu)?;
+    Ok(ImportedState { cpu, leaves })
+}
+
+fn read_value<T: BorshDeserialize>(bytes: &mut &[u8]) -> Result<T, StateError> {
+    T::deserialize(bytes).map_err(|error| StateError::Malformed(error.to_string()))
+}
+
+/// Borrows the leaves from `bytes`, because a copy could take another gibibyte.
+fn read_leaves<'a>(mut bytes: &'a [u8], cpu: &Cpu) -> Result<Vec<(u64, &'a Leaf)>, StateError> {
+    let leaf_count: u32 = read_value(&mut bytes)?;
+    if bytes.len() as u64 != u64::from(leaf_count) * (4 + LEAF_BYTES) {
+        return Err(StateError::Malformed(format!(
+            "{} bytes do not hold {leaf_count} leaves",
+            bytes.len()
+        )));
+    }
+    let mut leaves = Vec::with_capacity(leaf_count as usize);
+    let mut previous_address = 0;
+    while let Some((index, remainder)) = bytes.split_first_chunk()
+        && let Some((leaf, remainder)) = remainder.split_first_chunk()
+    {
+        let address = u64::from(u32::from_le_bytes(*index)) * LEAF_BYTES;
+        if address <= previous_address || !cpu.can_store(address, LEAF_BYTES) || *leaf == ZERO_LEAF
+        {
+            return Err(StateError::InvalidLeaf(address));
+        }
+        leaves.push((address, leaf));
+        (previous_address, bytes) = (address, remainder);
+    }
+    Ok(leaves)
+}

@@ -1,0 +1,136 @@
+//! One-step witnesses: what a validator needs to execute one step from a state hash (D3).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::LEAF_BYTES;
+use crate::merkle::{MemoryTree, ROOT_LEVEL};
+use crate::proof::{LeafProof, PartialMemory};
+use crate::{
+    Cpu, Hash, Instruction, Status, TerminalState, create_terminal_state, decode_instruction,
+    execute_step,
+};
+
+/// The instruction's leaf, and either two leaves of a straddling access or the two that an exit reads.
+const MAX_PROOF_COUNT: usize = 3;
+/// Maximum size of a valid witness in its borsh encoding.
+pub const MAX_WITNESS_BYTES: u64 = 3334;
+
+/// The preimage of a state hash, as far as one step needs it. Each state has exactly one valid witness.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Witness {
+    Running {
+        cpu: Box<Cpu>,
+        memory_root: Hash,
+        /// The leaves that the step accesses, in order of first access, starting with the instruction's.
+        proofs: Vec<LeafProof>,
+    },
+    /// A terminal state, which maps to itself (C2).
+    Terminal(TerminalState),
+}
+
+/// Why a witness proves nothing about a pre-state.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WitnessError {
+    #[error("witness is for state {actual}, expected {expected}")]
+    WrongPreState { expected: Hash, actual: Hash },
+    #[error("witness variant does not match its status ({0})")]
+    WrongStatus(Status),
+    #[error("witness has {0} proofs, above the limit of {MAX_PROOF_COUNT}")]
+    TooManyProofs(usize),
+    #[error("proof of leaf {0} does not match memory_root")]
+    InvalidProof(u64),
+    #[error("witness proves leaves {actual:?}, but the step accesses {expected:?}")]
+    WrongLeaves { expected: Vec<u64>, actual: Vec<u64> },
+}
+
+impl Witness {
+    /// Returns the pre-state's pc, unless it is terminal.
+    pub fn get_pc(&self) -> Option<u64> {
+        match self {
+            Self::Running { cpu, .. } => Some(cpu.pc),
+            Self::Terminal(_) => None,
+        }
+    }
+
+    /// Returns the instruction that the step fetches, if any. Its `Display` is the disassembly.
+    pub fn get_instruction(&self) -> Option<Instruction> {
+        let Self::Running { cpu, proofs, .. } = self else { return None };
+        let word = proofs.first()?.bytes[(cpu.pc % LEAF_BYTES) as usize..].first_chunk()?;
+        Some(decode_instruction(u32::from_le_bytes(*word)))
+    }
+}
+
+/// Creates the witness for the next step of the state that `cpu` and `tree` form.
+pub fn create_witness(cpu: &Cpu, tree: &impl MemoryTree) -> Witness {
+    if let Some(state) = create_terminal_state(cpu, tree) {
+        return Witness::Terminal(state);
+    }
+    let memory_root = tree.get_node(ROOT_LEVEL, 0);
+    let mut proofs = Vec::new();
+    compute_post_state(cpu, memory_root, |index| {
+        let proof = LeafProof::new(tree, index);
+        proofs.push(proof.clone());
+        proof
+    });
+    Witness::Running { cpu: Box::new(cpu.clone()), memory_root, proofs }
+}
+
+/// Checks an untrusted `witness` against `pre_state`, and returns the state hash after one step (D3).
+pub fn verify_step(pre_state: &Hash, witness: &Witness) -> Result<Hash, WitnessError> {
+    let (status, actual) = match witness {
+        Witness::Running { cpu, memory_root, .. } => (cpu.status, cpu.compute_hash(memory_root)),
+        Witness::Terminal(state) => (state.status, state.compute_hash()),
+    };
+    if actual != *pre_state {
+        return Err(WitnessError::WrongPreState { expected: *pre_state, actual });
+    }
+    match (witness, status == Status::Running) {
+        (Witness::Running { cpu, memory_root, proofs }, true) => {
+            verify_running_step(cpu, *memory_root, proofs)
+        }
+        (Witness::Terminal(_), false) => Ok(actual),
+        _ => Err(WitnessError::WrongStatus(status)),
+    }
+}
+
+fn verify_running_step(
+    cpu: &Cpu,
+    memory_root: Hash,
+    proofs: &[LeafProof],
+) -> Result<Hash, WitnessError> {
+    if proofs.len() > MAX_PROOF_COUNT {
+        return Err(WitnessError::TooManyProofs(proofs.len()));
+    }
+    if let Some(proof) = proofs.iter().find(|proof| !proof.is_valid(&memory_root)) {
+        return Err(WitnessError::InvalidProof(proof.index));
+    }
+    // `Memory` is infallible, so the step runs on a placeholder for a missing leaf.
+    // Its index is recorded, and the comparison below discards the post-state.
+    let mut expected = Vec::new();
+    let post_state = compute_post_state(cpu, memory_root, |index| {
+        expected.push(index);
+        let proof = proofs.iter().find(|proof| proof.index == index).cloned();
+        proof.unwrap_or(LeafProof { index, bytes: [0; _], siblings: [memory_root; _] })
+    });
+    let actual: Vec<u64> = proofs.iter().map(|proof| proof.index).collect();
+    if actual == expected {
+        Ok(post_state)
+    } else {
+        Err(WitnessError::WrongLeaves { expected, actual })
+    }
+}
+
+fn compute_post_state(
+    cpu: &Cpu,
+    memory_root: Hash,
+    prove_leaf: impl FnMut(u64) -> LeafProof,
+) -> Hash {
+    let mut cpu = cpu.clone();
+    let mut memory = PartialMemory::new(memory_root, prove_leaf);
+    execute_step(&mut cpu, &mut memory);
+    memory.compute_state_hash(&cpu)
+}
