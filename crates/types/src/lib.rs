@@ -1,1 +1,40 @@
 //! Identifiers, transactions, blocks, state records and their canonical encoding.
+//!
+//! Borsh is the canonical encoding: it is what gets hashed, signed and stored. JSON is for people
+//! and for the HTTP API.
+
+#[macro_use]
+mod encoding;
+
+mod amount;
+pub mod api;
+mod block;
+pub mod certificate;
+mod dispute;
+mod genesis;
+mod ids;
+mod job;
+mod keys;
+pub mod limits;
+pub mod proof;
+mod refusal;
+mod state;
+pub mod tables;
+mod transaction;
+mod validator_set;
+mod worker;
+
+pub use amount::*;
+pub use block::*;
+pub use dispute::*;
+pub use encoding::*;
+pub use genesis::*;
+pub use gerdt_vm::Hash;
+pub use ids::*;
+pub use job::*;
+pub use keys::*;
+pub use refusal::*;
+pub use state::*;
+pub use transaction::*;
+pub use validator_set::*;
+pub use worker::*;

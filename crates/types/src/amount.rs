@@ -1,0 +1,143 @@
+//! Money as an integer number of minor units.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::{fmt, iter::Sum, ops, str::FromStr};
+
+const DECIMAL_COUNT: usize = 2;
+const MINOR_UNITS_PER_UNIT: u64 = 100;
+
+/// An amount in minor units (cents). Its text and JSON form is a decimal such as `"12.50"`.
+///
+/// The operators panic on overflow: use them for money that exists, whose sum the supply bounds.
+/// Use the `checked_` methods for amounts taken from input.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(into = "String", try_from = "String")]
+pub struct Amount(pub u64);
+
+/// The text is not an exact, non-negative decimal amount.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0:?} is not an amount: expected digits with at most 2 decimals, up to {max}", max = Amount(u64::MAX))]
+pub struct AmountError(pub String);
+
+impl Amount {
+    pub const ZERO: Self = Self(0);
+
+    /// Returns `unit_count` whole currency units.
+    pub const fn from_units(unit_count: u64) -> Self {
+        Self(unit_count * MINOR_UNITS_PER_UNIT)
+    }
+
+    pub fn checked_add(self, other: Self) -> Option<Self> {
+        self.0.checked_add(other.0).map(Self)
+    }
+
+    pub fn checked_sub(self, other: Self) -> Option<Self> {
+        self.0.checked_sub(other.0).map(Self)
+    }
+
+    pub fn checked_mul(self, factor: u64) -> Option<Self> {
+        self.0.checked_mul(factor).map(Self)
+    }
+}
+
+impl ops::Add for Amount {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        self.checked_add(other).expect("a sum of amounts exceeds the money supply")
+    }
+}
+
+impl ops::Sub for Amount {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        self.checked_sub(other).expect("a difference of amounts is negative")
+    }
+}
+
+impl ops::AddAssign for Amount {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl ops::SubAssign for Amount {
+    fn sub_assign(&mut self, other: Self) {
+        *self = *self - other;
+    }
+}
+
+impl Sum for Amount {
+    fn sum<I: Iterator<Item = Self>>(amounts: I) -> Self {
+        amounts.fold(Self::ZERO, ops::Add::add)
+    }
+}
+
+impl fmt::Display for Amount {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (units, fraction) = (self.0 / MINOR_UNITS_PER_UNIT, self.0 % MINOR_UNITS_PER_UNIT);
+        formatter.pad(&format!("{units}.{fraction:0DECIMAL_COUNT$}"))
+    }
+}
+
+impl FromStr for Amount {
+    type Err = AmountError;
+    fn from_str(text: &str) -> Result<Self, AmountError> {
+        let (units, fraction) = text.split_once('.').unwrap_or((text, ""));
+        let digits = format!("{units}{fraction:0<DECIMAL_COUNT$}");
+        let is_well_formed = !units.is_empty()
+            && fraction.len() <= DECIMAL_COUNT
+            && digits.bytes().all(|byte| byte.is_ascii_digit());
+        let minor_units = digits.parse().ok().filter(|_| is_well_formed);
+        minor_units.map(Self).ok_or_else(|| AmountError(text.to_owned()))
+    }
+}
+
+impl From<Amount> for String {
+    fn from(amount: Amount) -> Self {
+        amount.to_string()
+    }
+}
+
+impl TryFrom<String> for Amount {
+    type Error = AmountError;
+    fn try_from(text: String) -> Result<Self, AmountError> {
+        text.parse()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_exact_decimals() {
+        let cases =
+            [("0", 0), ("7", 700), ("7.5", 750), ("0.07", 7), ("184467440737095516.15", u64::MAX)];
+        for (text, expected) in cases {
+            assert_eq!(text.parse(), Ok(Amount(expected)));
+            assert_eq!(Amount(expected).to_string().parse(), Ok(Amount(expected)));
+        }
+    }
+
+    #[test]
+    fn rejects_inexact_or_malformed_text() {
+        for text in ["", ".", "-1", "+1", "1.234", "1e3", "1,5", "1.2.", "184467440737095516.16"] {
+            assert_eq!(text.parse::<Amount>(), Err(AmountError(text.to_owned())));
+        }
+    }
+}

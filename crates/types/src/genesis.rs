@@ -1,0 +1,86 @@
+//! The genesis, which fixes a chain's validators, funds and rules.
+
+use crate::{AccountId, Amount, ChainId, ValidatorSet, hash_value};
+use std::collections::BTreeMap;
+
+/// The version of the genesis, block, transaction and state formats.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+wire_types! {
+    /// The root of trust of every node and client.
+    #[serde(deny_unknown_fields)]
+    pub struct Genesis {
+        pub protocol_version: u32,
+        pub chain_name: String,
+        /// Adversarial behaviour runs only on a chain that sets this.
+        pub is_test_network: bool,
+        /// ISO 4217 code of all amounts.
+        pub currency: String,
+        pub validators: ValidatorSet,
+        pub balances: BTreeMap<AccountId, Amount>,
+        pub parameters: Parameters,
+    }
+
+    /// The tunable rules of a chain.
+    #[serde(deny_unknown_fields)]
+    pub struct Parameters {
+        /// The minimum time between blocks (T1).
+        pub block_interval_ms: u64,
+        pub epoch_length_blocks: u64,
+        /// The speed of the slowest honest worker. It converts a job's steps into blocks.
+        pub steps_per_block: u64,
+        pub min_stride_steps: u64,
+        /// k, the number of parts in a dissection (D2).
+        pub dissection_arity: u32,
+        /// The part of a lease that does not grow with the job.
+        pub base_lease_blocks: u64,
+        /// The part of W that does not grow with the job (C6).
+        pub base_window_blocks: u64,
+        /// The part of G that does not grow with the job (D4).
+        pub base_game_blocks: u64,
+        /// The part of R that does not grow with the job (D6).
+        pub base_replay_blocks: u64,
+        /// How long a batch's windows wait for its verifiers (C6).
+        pub verification_blocks: u64,
+    }
+}
+
+impl Genesis {
+    /// Returns the identifier that every signature on this chain covers.
+    pub fn compute_chain_id(&self) -> ChainId {
+        hash_value("genesis", self)
+    }
+}
+
+impl Default for Parameters {
+    /// Returns the production rules.
+    fn default() -> Self {
+        Self {
+            block_interval_ms: 400,
+            epoch_length_blocks: 10_000,
+            steps_per_block: 200_000_000,
+            min_stride_steps: gerdt_vm::DEFAULT_STRIDE,
+            dissection_arity: 16,
+            base_lease_blocks: 150,
+            base_window_blocks: 150,
+            base_game_blocks: 300,
+            base_replay_blocks: 1500,
+            verification_blocks: 216_000,
+        }
+    }
+}
+
+impl Parameters {
+    /// Returns rules with short windows, for local networks.
+    pub fn for_devnet() -> Self {
+        Self {
+            block_interval_ms: 250,
+            steps_per_block: 25_000_000,
+            base_lease_blocks: 80,
+            base_window_blocks: 12,
+            base_game_blocks: 120,
+            base_replay_blocks: 80,
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Batches and jobs.
+
+use crate::{AccountId, Amount, ClaimIndex, Hash, Height, WorkerId};
+use gerdt_vm::{DataCommitment, MachineConfig, Outcome, ProgramCommitment};
+
+wire_types! {
+    /// A program whose ELF file is completely on the ledger. It is named by [`hash_program`].
+    pub struct ProgramRecord {
+        /// The account under which [`crate::tables::ProgramChunks`] holds the file.
+        pub uploader: AccountId,
+        pub length_bytes: u32,
+        pub commitment: ProgramCommitment,
+    }
+
+    /// What a submitter fixes for a whole batch.
+    pub struct BatchSpec {
+        /// Unique among the submitter's batches.
+        pub name: String,
+        pub machine_version: u32,
+        pub job_count: u32,
+        /// The sum of the jobs' payout limits.
+        pub total_limit: Amount,
+        /// The submitter's fingerprint of all jobs, by which a retry recognizes its own batch.
+        pub jobs_digest: Hash,
+        /// The accounts whose watchers check every job (C6).
+        pub verifiers: Vec<AccountId>,
+    }
+
+    /// A batch and its progress.
+    pub struct Batch {
+        pub owner: AccountId,
+        pub spec: BatchSpec,
+        pub created_height: Height,
+        /// Jobs added so far. The batch is completely submitted at `spec.job_count`.
+        pub added_count: u32,
+        /// Jobs that are final or failed.
+        pub settled_count: u32,
+        /// Funds held for the limits and fees of unsettled jobs.
+        pub escrow: Amount,
+        pub total_payout: Amount,
+    }
+
+    /// What a submitter fixes for one job (C1).
+    pub struct JobSpec {
+        /// The submitter's identifier, unique in the batch.
+        pub name: String,
+        /// An opaque reference to the payee.
+        pub beneficiary: String,
+        pub limit: Amount,
+        pub program: Hash,
+        /// Sizes leases and windows, and orders the queue.
+        pub expected_steps: u64,
+        pub step_limit: u64,
+        pub memory_bytes: u64,
+        #[serde(with = "hex")]
+        pub input: Vec<u8>,
+        pub data: Option<DataCommitment>,
+    }
+
+    /// The stage of a job.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum JobStatus { Queued, Leased, Claimed, Disputed, Final, Failed }
+
+    /// An executor's right to the first claim (C5).
+    #[derive(Copy)]
+    pub struct Lease {
+        pub account: AccountId,
+        pub worker: WorkerId,
+        pub start_height: Height,
+        pub deadline_height: Height,
+    }
+
+    /// The irreversible outcome of a job (C7).
+    pub struct Settlement {
+        pub height: Height,
+        pub trace_digest: Hash,
+        pub outcome: Outcome,
+        /// `outcome.payout` capped at the limit; zero for a failed job (C2).
+        pub payout: Amount,
+        pub is_verified: bool,
+    }
+
+    /// The progress of a job.
+    pub struct Job {
+        pub status: JobStatus,
+        pub added_height: Height,
+        /// The latest lease.
+        pub lease: Option<Lease>,
+        pub first_claim_height: Option<Height>,
+        /// The height at which the last of the batch's verifiers claimed.
+        pub checked_height: Option<Height>,
+        pub first_challenge_height: Option<Height>,
+        /// The height of the latest elimination.
+        pub last_elimination_height: Option<Height>,
+        /// The leading trace's oldest standing claim (D1).
+        pub defender: Option<ClaimIndex>,
+        pub window_deadline_height: Option<Height>,
+        pub claim_count: u32,
+        pub eliminated_claim_count: u32,
+        pub settlement: Option<Settlement>,
+    }
+}
+
+/// Returns the hash that names the ELF file `elf`.
+pub fn hash_program(elf: &[u8]) -> Hash {
+    crate::hash_value("program", &elf)
+}
+
+/// Returns the fixed-size key under which a batch name, job name or beneficiary is indexed.
+pub fn hash_name(name: &str) -> Hash {
+    crate::hash_value("name", &name)
+}
+
+impl JobSpec {
+    /// Returns the part of the job that, with the program, fixes its initial state.
+    pub fn to_machine_config(&self) -> MachineConfig {
+        MachineConfig {
+            step_limit: self.step_limit,
+            memory_bytes: self.memory_bytes,
+            input: self.input.clone(),
+            data: self.data,
+        }
+    }
+}
+
+impl std::fmt::Display for JobStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        serde::Serialize::serialize(self, formatter)
+    }
+}

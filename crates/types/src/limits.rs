@@ -1,0 +1,36 @@
+//! The limits that every node and client enforces. Tunable rules are in [`crate::Parameters`].
+
+pub use gerdt_vm::{
+    MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_INPUT_BYTES, MAX_RESULT_BYTES, MAX_SEGMENT_COUNT,
+};
+
+/// Encoded size of one transaction.
+pub const MAX_TRANSACTION_BYTES: usize = 128 << 10;
+/// Encoded size of all transactions of one block.
+pub const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// The block space reserved for each lane (T2).
+pub const LANE_RESERVED_BYTES: usize = MAX_BLOCK_BYTES / crate::Lane::ALL.len();
+/// How far above the current height a transaction's `expiry_height` may be.
+pub const MAX_TRANSACTION_LIFETIME_BLOCKS: u64 = 4096;
+/// How long after its `expiry_height` a transaction's receipt, or its absence, stays provable.
+pub const RECEIPT_RETENTION_BLOCKS: u64 = 4096;
+/// UTF-8 size of a batch name, job name or beneficiary reference.
+pub const MAX_NAME_BYTES: usize = 128;
+/// Jobs in one batch.
+pub const MAX_BATCH_JOB_COUNT: u32 = 1_000_000;
+/// Verifier accounts of one batch.
+pub const MAX_VERIFIER_COUNT: usize = 8;
+/// Leases that one worker holds at a time.
+pub const MAX_SLOT_COUNT: u32 = 1024;
+/// Size of a state key.
+pub const MAX_KEY_BYTES: usize = 128;
+/// Key ranges in one state query.
+pub const MAX_QUERY_RANGE_COUNT: usize = 256;
+/// Rows in the reply to one state query.
+pub const MAX_QUERY_ROW_COUNT: usize = 16_384;
+/// Row bytes after which the reply to a state query is truncated.
+pub const MAX_QUERY_BYTES: usize = 4 << 20;
+/// How long a validator holds a state query open.
+pub const MAX_QUERY_WAIT_MS: u32 = 30_000;
+/// Transactions in one submission request.
+pub const MAX_SUBMISSION_TRANSACTION_COUNT: usize = 1024;

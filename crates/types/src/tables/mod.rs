@@ -1,0 +1,122 @@
+//! The tables that clients read. Identifiers from 128 up belong to the ledger's own indexes.
+
+mod key;
+
+pub use key::KeyPart;
+
+use crate::*;
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A typed view of the state keys that start with the byte `ID`.
+pub trait Table {
+    const ID: u8;
+    type Key: KeyPart;
+    type Value: BorshSerialize + BorshDeserialize;
+
+    fn encode_key(key: &Self::Key) -> Vec<u8> {
+        encode_prefix(Self::ID, key)
+    }
+
+    /// Returns the range of the rows whose key starts with `prefix`: `&()` for the whole table,
+    /// leading components of the key, or a whole key.
+    fn get_prefix_range(prefix: &impl KeyPart) -> KeyRange {
+        KeyRange::from_prefix(encode_prefix(Self::ID, prefix))
+    }
+
+    fn decode_row((key, value): &Row) -> Result<TableRow<Self>, DecodeError> {
+        let mut input = key.as_slice();
+        match <(u8, Self::Key)>::read_key(&mut input) {
+            Some((id, key)) if id == Self::ID && input.is_empty() => Ok((key, decode(value)?)),
+            _ => {
+                Err(DecodeError(format!("{} is not a key of table {}", hex::encode(key), Self::ID)))
+            }
+        }
+    }
+}
+
+fn encode_prefix(table_id: u8, prefix: &impl KeyPart) -> Vec<u8> {
+    let mut output = Vec::with_capacity(1 + size_of_val(prefix));
+    output.push(table_id);
+    prefix.write_key(&mut output);
+    output
+}
+
+/// Declares tables as `Name = id: Key => Value;`.
+#[macro_export]
+macro_rules! define_tables {
+    ($($(#[$attribute:meta])* $name:ident = $id:literal: $key:ty => $value:ty;)*) => {$(
+        $(#[$attribute])*
+        pub struct $name;
+
+        impl $crate::tables::Table for $name {
+            const ID: u8 = $id;
+            type Key = $key;
+            type Value = $value;
+        }
+    )*};
+}
+
+define_tables! {
+    /// Funds by account.
+    Accounts = 1: AccountId => Account;
+    /// Receipts by expiry height and transaction identifier.
+    Receipts = 2: (Height, Hash) => Receipt;
+    /// The worker keys that may act for an account.
+    Authorizations = 3: (AccountId, WorkerId) => ();
+    /// Registered workers.
+    Workers = 4: WorkerId => Worker;
+    /// The registered workers of each account.
+    AccountWorkers = 5: (AccountId, Role, WorkerId) => ();
+    /// Everything that the ledger awaits from each worker.
+    Tasks = 6: (WorkerId, JobId, TaskKey) => Task;
+    /// Complete programs by [`hash_program`].
+    Programs = 7: Hash => ProgramRecord;
+    /// ELF bytes by program, uploader and chunk index.
+    ProgramChunks = 8: (Hash, AccountId, u32) => Vec<u8>;
+    /// Batch numbers by owner and [`hash_name`].
+    BatchNames = 9: (AccountId, Hash) => BatchNumber;
+    /// Batches.
+    Batches = 10: BatchNumber => Batch;
+    /// Job indexes by batch and [`hash_name`].
+    JobNames = 11: (BatchNumber, Hash) => u32;
+    /// The immutable part of each job.
+    JobSpecs = 12: JobId => JobSpec;
+    /// The progress and settlement of each job.
+    Jobs = 13: JobId => Job;
+    /// Claims in order of admission.
+    Claims = 14: (JobId, ClaimIndex) => Claim;
+    /// The one claim of an account on a job (C4).
+    AccountClaims = 15: (JobId, AccountId) => ClaimIndex;
+    /// Traces by digest.
+    Traces = 16: (JobId, Hash) => Trace;
+    /// The timelines of challenged jobs.
+    DisputeEvents = 17: (JobId, u32) => DisputeEvent;
+    /// The replays that validators still owe.
+    Replays = 18: (JobId, ReplayTarget) => Replay;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn task_keys_round_trip_in_order() {
+        let game = Game { defender: 1, interval: Interval { start: 255, end: 256 } };
+        let mut keys = Vec::new();
+        for index in [0, 255, 256, u32::MAX] {
+            for task in
+                [TaskKey::Execute, TaskKey::Move(game), TaskKey::SupplyState { segment_index: 0 }]
+            {
+                keys.push((PublicKey([7; 32]), JobId { batch: 1, index }, task));
+            }
+        }
+        assert!(keys.iter().map(Tasks::encode_key).is_sorted());
+        let task = Task::Dissect { game };
+        for key in keys {
+            let row = (Tasks::encode_key(&key), encode(&task));
+            assert!(Tasks::get_prefix_range(&key.0).contains(&row.0));
+            assert_eq!(Tasks::decode_row(&row), Ok((key, task.clone())));
+            assert!(Workers::decode_row(&row).is_err());
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Signed transactions.
+//!
+//! There are no nonces, because a nonce would make a move wait for its sender's transactions in
+//! other lanes. An action that the state admits only once needs no other replay protection. Any
+//! other action carries an expiry height, and its receipt rejects a second copy until then.
+
+use crate::*;
+use gerdt_vm::Witness;
+
+wire_types! {
+    /// A trace in full, or the digest of one that is on the ledger (C4).
+    #[serde(rename_all = "snake_case")]
+    pub enum TraceReference {
+        Full(Box<Trace>),
+        Digest(Hash),
+    }
+
+    /// What a transaction asks the ledger to do.
+    #[serde(rename_all = "snake_case")]
+    pub enum Action {
+        Transfer { recipient: AccountId, amount: Amount },
+        /// Grants or revokes the right of `worker` to register, claim and move for the account.
+        AuthorizeWorker { worker: WorkerId, is_authorized: bool },
+        /// Registers the signer or changes its slot count. With zero slots it gets no new leases.
+        RegisterWorker { role: Role, slot_count: u32, machine_version: u32 },
+        /// Stores one chunk of an ELF file. The last missing chunk completes the program.
+        UploadProgram {
+            program: Hash,
+            chunk_index: u32,
+            chunk_count: u32,
+            #[serde(with = "hex")]
+            bytes: Vec<u8>,
+        },
+        /// Creates a batch and escrows its total limit.
+        CreateBatch(BatchSpec),
+        /// Adds consecutive rows to the account's batch. Row ranges may arrive in any order.
+        AddJobs { batch: BatchNumber, first_index: u32, jobs: Vec<JobSpec> },
+        /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5).
+        ReleaseSlots { jobs: Vec<JobId> },
+        Claim { job: JobId, trace: TraceReference },
+        Dissect { job: JobId, game: Game, interior_hashes: Vec<Hash> },
+        Select { job: JobId, game: Game, dissection_hash: Hash, part_index: u32 },
+        Prove { job: JobId, game: Game, witness: Box<Witness> },
+        /// A validator's signature on the result of a replay (D5, D6).
+        Attest(ReplayStatement),
+    }
+
+    /// The signed part of a transaction.
+    pub struct TransactionBody {
+        pub signer: PublicKey,
+        /// The account that a worker key acts for. Absent when the signer acts for itself.
+        pub principal: Option<AccountId>,
+        /// Required unless [`Action::is_idempotent`].
+        pub expiry: Option<Expiry>,
+        pub action: Action,
+    }
+
+    /// Bounds the lifetime of a transaction and requests a receipt for it.
+    #[derive(Copy)]
+    pub struct Expiry {
+        /// The last height at which the transaction is valid.
+        pub height: Height,
+        /// Distinguishes intentional repetitions of one action.
+        pub salt: u32,
+    }
+
+    /// An action with its sender's signature.
+    pub struct Transaction {
+        pub body: TransactionBody,
+        pub signature: Signature,
+    }
+
+    /// The record that a transaction with an [`Expiry`] was in a final block.
+    pub struct Receipt {
+        pub height: Height,
+        /// Present when the action had no effect.
+        pub refusal: Option<Refusal>,
+    }
+}
+
+impl Action {
+    /// Returns whether a second copy of this action can do no harm, so that it needs no expiry.
+    pub fn is_idempotent(&self) -> bool {
+        self.get_job().is_some() || matches!(self, Self::ReleaseSlots { .. })
+    }
+
+    /// Returns the job of a claim, move or attestation.
+    pub fn get_job(&self) -> Option<JobId> {
+        match self {
+            Self::Claim { job, .. }
+            | Self::Dissect { job, .. }
+            | Self::Select { job, .. }
+            | Self::Prove { job, .. }
+            | Self::Attest(
+                ReplayStatement::Segment { job, .. } | ReplayStatement::Job { job, .. },
+            ) => Some(*job),
+            _ => None,
+        }
+    }
+}
+
+impl TransactionBody {
+    /// Returns the account that the transaction acts for.
+    pub fn get_account(&self) -> AccountId {
+        self.principal.unwrap_or(self.signer)
+    }
+
+    /// Returns the transaction's identifier, which is also the digest that is signed. It excludes
+    /// the signature, so a second signature does not make a second transaction.
+    pub fn compute_id(&self, chain_id: &ChainId) -> Hash {
+        compute_signing_digest("transaction", chain_id, self)
+    }
+}
+
+impl Transaction {
+    /// Signs `action` with `key`.
+    pub fn sign(
+        chain_id: &ChainId,
+        key: &SecretKey,
+        principal: Option<AccountId>,
+        expiry: Option<Expiry>,
+        action: Action,
+    ) -> Self {
+        let body = TransactionBody { signer: key.get_public_key(), principal, expiry, action };
+        Self { signature: key.sign_digest(&body.compute_id(chain_id)), body }
+    }
+
+    /// Returns whether the signer signed this body for `chain_id`.
+    pub fn verify_signature(&self, chain_id: &ChainId) -> bool {
+        self.body.signer.verify_digest(&self.body.compute_id(chain_id), &self.signature)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signature_binds_chain_and_body() {
+        let (chain_id, key) = (Hash([1; 32]), SecretKey::from_seed([2; 32]));
+        let action = Action::Transfer { recipient: PublicKey([3; 32]), amount: Amount(5) };
+        let transaction = Transaction::sign(&chain_id, &key, None, None, action);
+        let mut altered = transaction.clone();
+        altered.body.principal = Some(PublicKey([4; 32]));
+        for (candidate, chain_id, expected) in [
+            (&transaction, chain_id, true),
+            (&transaction, Hash([9; 32]), false),
+            (&altered, chain_id, false),
+        ] {
+            assert_eq!(candidate.verify_signature(&chain_id), expected);
+            let item =
+                (candidate.body.signer, candidate.body.compute_id(&chain_id), candidate.signature);
+            assert_eq!(verify_signatures([item]), expected);
+        }
+    }
+}

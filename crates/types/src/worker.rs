@@ -1,0 +1,74 @@
+//! Accounts, their workers, and the tasks that the ledger assigns to workers.
+
+use crate::{AccountId, Amount, ClaimIndex, Game, Hash, Height};
+
+wire_types! {
+    /// The funds of one account.
+    #[derive(Default)]
+    pub struct Account {
+        /// Funds available for bonds, fees and escrow.
+        pub balance: Amount,
+        /// Funds locked in standing claims and worker deposits.
+        pub bonded: Amount,
+        /// Lifetime total of bonds lost with eliminated claims (B1).
+        pub slashed: Amount,
+        /// Lifetime total of penalties for expired leases (B3).
+        pub penalties: Amount,
+        /// Lifetime total of transaction fees (B3).
+        pub fees_paid: Amount,
+        /// Lifetime total of execution fees and shares of slashed bonds (B2, B4).
+        pub earnings: Amount,
+    }
+
+    /// The queue from which a worker receives jobs.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Role {
+        /// Receives the jobs of every batch, with the right to the first claim.
+        Executor,
+        /// Receives the jobs of the batches that name its account as a verifier.
+        Watcher,
+    }
+
+    /// A registered executor or watcher process.
+    pub struct Worker {
+        pub account: AccountId,
+        pub role: Role,
+        pub slot_count: u32,
+        pub used_slot_count: u32,
+        /// Locked funds from which lease penalties are paid.
+        pub deposit: Amount,
+    }
+
+    /// Distinguishes the tasks that one worker has on one job.
+    #[derive(Copy, PartialOrd, Ord)]
+    #[serde(rename_all = "snake_case")]
+    pub enum TaskKey {
+        Execute,
+        Move(Game),
+        SupplyState { segment_index: u32 },
+    }
+
+    /// Something that the ledger awaits from a worker. The row is deleted once it is done or
+    /// no longer needed, so a worker resumes from its rows alone.
+    #[serde(rename_all = "snake_case")]
+    pub enum Task {
+        /// Execute the job, and claim it once `is_claimable` (C5).
+        Execute {
+            assigned_height: Height,
+            is_claimable: bool,
+            /// Cleared by [`crate::Action::ReleaseSlots`].
+            occupies_slot: bool,
+            /// A claim may name this trace by its digest (C4).
+            leading_trace: Option<Hash>,
+        },
+        /// Post the interior hashes of `game.interval` (D2).
+        Dissect { game: Game },
+        /// Select the first part of `game.interval` whose end is wrong (D2).
+        Select { game: Game, interior_hashes: Vec<Hash> },
+        /// Post a witness for the single step of `game.interval` (D3).
+        Prove { game: Game },
+        /// Send the state that starts the segment to its replay committee (D5).
+        SupplyState { claim: ClaimIndex, segment_index: u32, start_hash: Hash },
+    }
+}
