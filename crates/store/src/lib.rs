@@ -1,1 +1,25 @@
 //! The authenticated state tree on disk.
+//!
+//! The state is an immutable Merkle crit-bit tree (`node`). A commit appends the block's changes
+//! to a write-ahead log (`log`) with one `fdatasync` and builds the new tree in memory, sharing
+//! all unchanged subtrees, so a [`Snapshot`] is only a root pointer. When enough changes have
+//! accumulated, a checkpoint packs the changed subtrees into pages (`checkpoint`) and starts a new
+//! log. Pages are read back on demand through a bounded cache (`pages`).
+//!
+//! Nothing here starts a thread or reads a clock, and all I/O goes through [`Disk`].
+
+mod checkpoint;
+mod disk;
+mod error;
+mod log;
+mod node;
+mod pages;
+mod segments;
+mod snapshot;
+mod store;
+mod update;
+
+pub use disk::{Disk, DiskFile, MemoryDisk, SystemDisk};
+pub use error::StoreError;
+pub use snapshot::Snapshot;
+pub use store::{Store, StoreConfig};

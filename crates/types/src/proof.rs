@@ -150,7 +150,9 @@ impl RangeProof {
     fn extract_rows(&self, range: &KeyRange) -> Result<VerifiedRange, ProofError> {
         use ProofNode::{Branch, Neighbor, Pruned};
         let is_after_range = |key: &Vec<u8>| range.end.as_ref().is_some_and(|end| key >= end);
-        let is_in_range = |key: &Vec<u8>| *key >= range.start && !is_after_range(key);
+        if is_after_range(&range.start) {
+            return Ok(VerifiedRange { rows: Vec::new(), resume_key: None });
+        }
         let mut leaves = self.nodes.iter().filter(|node| !matches!(node, Branch)).peekable();
 
         let mut covers_start = true;
@@ -163,7 +165,7 @@ impl RangeProof {
 
         let mut rows = Vec::new();
         while let Some(ProofNode::Row { key, value }) =
-            leaves.next_if(|node| matches!(node, ProofNode::Row { key, .. } if is_in_range(key)))
+            leaves.next_if(|node| matches!(node, ProofNode::Row { key, .. } if range.contains(key)))
         {
             covers_start |= *key == range.start;
             rows.push((key.clone(), value.clone()));

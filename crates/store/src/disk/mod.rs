@@ -1,0 +1,37 @@
+//! The file operations that the store needs, on a real directory or in memory.
+
+mod memory;
+mod system;
+
+use std::{io, sync::Arc};
+
+pub use memory::MemoryDisk;
+pub use system::SystemDisk;
+
+/// A flat directory. Creating, renaming and removing files is durable only after [`Disk::sync`].
+pub trait Disk: Send + Sync {
+    /// Returns the name of every file.
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Opens the file `name`, and creates it if it does not exist.
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// Atomically replaces the file `to` with the file `from`.
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Unlinks the file `name`. Open handles remain readable.
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes the directory's entries durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// An append-only file. Its contents are durable only after [`DiskFile::sync`].
+pub trait DiskFile: Send + Sync {
+    /// Returns the file's length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Appends `bytes`. After an error, a prefix of them may have been written.
+    fn append(&self, bytes: &[u8]) -> io::Result<()>;
+    /// Shortens the file to `length_bytes`.
+    fn truncate(&self, length_bytes: u64) -> io::Result<()>;
+    /// Makes the file's contents and length durable.
+    fn sync(&self) -> io::Result<()>;
+}

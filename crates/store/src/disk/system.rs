@@ -1,0 +1,99 @@
+//! A directory of the operating system.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use super::{Disk, DiskFile};
+
+/// A real directory, locked against other processes for as long as this value lives.
+pub struct SystemDisk {
+    path: PathBuf,
+    directory: File,
+}
+
+impl SystemDisk {
+    /// Creates the directory `path` if necessary, and locks it.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let directory =
+            create_directory(&path).and_then(|()| lock_directory(&path)).map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
+            })?;
+        Ok(Self { path, directory })
+    }
+}
+
+/// Creates `path` and its missing ancestors, and makes each new entry durable in its parent.
+fn create_directory(path: &Path) -> io::Result<()> {
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(path)?;
+    path.ancestors()
+        .skip(1)
+        .take(missing_count)
+        .try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+fn lock_directory(path: &Path) -> io::Result<File> {
+    let directory = File::open(path)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(fs::TryLockError::Error(error)) => Err(error),
+        Err(fs::TryLockError::WouldBlock) => {
+            Err(io::Error::new(io::ErrorKind::WouldBlock, "another process holds its lock"))
+        }
+    }
+}
+
+impl Disk for SystemDisk {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into()))
+            .collect()
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        Ok(Arc::new(
+            File::options().read(true).append(true).create(true).open(self.path.join(name))?,
+        ))
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+}
+
+impl DiskFile for File {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        FileExt::read_exact_at(self, buffer, offset)
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut writer = self;
+        writer.write_all(bytes)
+    }
+
+    fn truncate(&self, length_bytes: u64) -> io::Result<()> {
+        self.set_len(length_bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,182 @@
+//! Reads and proofs on one immutable version of a tree.
+
+use std::{fmt, sync::Arc};
+
+use gerdt_types::{
+    KeyRange, Row, StateRead, StorageError,
+    proof::{ProofNode, RangeProof, compute_empty_root, compute_value_hash},
+};
+use gerdt_vm::Hash;
+
+use crate::{
+    error::Result,
+    node::{Content, NO_CRITICAL_BIT, Node, Tree, get_bit},
+    pages::PageReader,
+};
+
+/// The state at one height. It is cheap to clone and stays readable across later commits.
+///
+/// Once the store has taken a newer checkpoint, an old snapshot keeps up to
+/// [`StoreConfig::dirty_bytes`](crate::StoreConfig) of memory and its deleted segment files alive.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(crate) height: u64,
+    pub(crate) tree: Tree,
+    pub(crate) pages: Arc<PageReader>,
+}
+
+impl Snapshot {
+    /// Returns the height of the commit, or 0 if there has been none.
+    pub fn get_height(&self) -> u64 {
+        self.height
+    }
+
+    /// Returns the state root, which depends only on the rows.
+    pub fn get_root(&self) -> Hash {
+        self.tree.as_ref().map_or_else(compute_empty_root, |root| root.summary.hash)
+    }
+
+    /// Returns the encoded size of all rows.
+    pub fn get_size_bytes(&self) -> u64 {
+        self.tree.as_ref().map_or(0, |root| root.summary.row_bytes)
+    }
+
+    /// Returns whether the state has no rows, as before the genesis commit.
+    pub fn is_empty(&self) -> bool {
+        self.tree.is_none()
+    }
+
+    /// Proves the first rows of `range`. It stops after the row that reaches `max_rows`, or
+    /// `max_bytes` of keys and values, so a range that has rows always yields at least one.
+    pub fn prove_range(
+        &self,
+        range: &KeyRange,
+        max_rows: usize,
+        max_bytes: usize,
+    ) -> std::result::Result<RangeProof, StorageError> {
+        let mut prover = Prover {
+            pages: &self.pages,
+            range,
+            remaining_rows: max_rows,
+            remaining_bytes: max_bytes,
+            is_finished: false,
+            nodes: Vec::new(),
+        };
+        if let Some(root) = &self.tree {
+            prover.prove_subtree(root)?;
+        }
+        Ok(RangeProof { nodes: prover.nodes })
+    }
+
+    fn find_value(&self, node: &Node, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        if node.summary.critical_bit == NO_CRITICAL_BIT && node.get_first_key() != key {
+            return Ok(None);
+        }
+        match &*self.pages.load_content(node)? {
+            Content::Leaf { value } => Ok(Some(value.to_vec())),
+            Content::Branch { left, right } => self.find_value(
+                if get_bit(key, node.summary.critical_bit) { right } else { left },
+                key,
+            ),
+        }
+    }
+
+    fn collect_rows(
+        &self,
+        node: &Node,
+        range: &KeyRange,
+        max_rows: usize,
+        rows: &mut Vec<Row>,
+    ) -> Result<()> {
+        let key = node.get_first_key();
+        if rows.len() >= max_rows || is_after_range(key, range) {
+            return Ok(());
+        }
+        match &*self.pages.load_content(node)? {
+            Content::Leaf { .. } if key < &range.start[..] => {}
+            Content::Leaf { value } => rows.push((key.to_vec(), value.to_vec())),
+            Content::Branch { left, right } => {
+                if right.get_first_key() > &range.start[..] {
+                    self.collect_rows(left, range, max_rows, rows)?;
+                }
+                self.collect_rows(right, range, max_rows, rows)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl StateRead for Snapshot {
+    fn get_bytes(&self, key: &[u8]) -> std::result::Result<Option<Vec<u8>>, StorageError> {
+        Ok(self.tree.as_ref().map_or(Ok(None), |root| self.find_value(root, key))?)
+    }
+
+    fn scan_bytes(
+        &self,
+        range: &KeyRange,
+        max_rows: usize,
+    ) -> std::result::Result<Vec<Row>, StorageError> {
+        let mut rows = Vec::new();
+        if let Some(root) = &self.tree {
+            self.collect_rows(root, range, max_rows, &mut rows)?;
+        }
+        Ok(rows)
+    }
+}
+
+impl fmt::Debug for Snapshot {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Snapshot {{ height: {}, root: {} }}", self.height, self.get_root())
+    }
+}
+
+fn is_after_range(key: &[u8], range: &KeyRange) -> bool {
+    range.end.as_deref().is_some_and(|end| key >= end)
+}
+
+/// Reveals consecutive leaves, starting at the last one whose key is at most `range.start`.
+struct Prover<'a> {
+    pages: &'a PageReader,
+    range: &'a KeyRange,
+    remaining_rows: usize,
+    remaining_bytes: usize,
+    is_finished: bool,
+    nodes: Vec<ProofNode>,
+}
+
+impl Prover<'_> {
+    fn prove_subtree(&mut self, node: &Node) -> Result<()> {
+        if self.is_finished {
+            self.nodes.push(ProofNode::Pruned(node.summary.hash));
+            return Ok(());
+        }
+        match &*self.pages.load_content(node)? {
+            Content::Leaf { value } => self.reveal_leaf(node.get_first_key().to_vec(), value),
+            Content::Branch { left, right } => {
+                if right.get_first_key() > &self.range.start[..] {
+                    self.prove_subtree(left)?;
+                } else {
+                    self.nodes.push(ProofNode::Pruned(left.summary.hash));
+                }
+                self.prove_subtree(right)?;
+                self.nodes.push(ProofNode::Branch);
+            }
+        }
+        Ok(())
+    }
+
+    fn reveal_leaf(&mut self, key: Vec<u8>, value: &[u8]) {
+        self.is_finished = is_after_range(&key, self.range);
+        if self.is_finished || key < self.range.start {
+            self.nodes.push(ProofNode::Neighbor { key, value_hash: compute_value_hash(value) });
+            return;
+        }
+        self.remaining_rows = self.remaining_rows.saturating_sub(1);
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(key.len() + value.len());
+        let is_last_possible_key =
+            self.range.end.as_ref().is_some_and(|end| end.strip_suffix(&[0]) == Some(&key));
+        self.is_finished =
+            self.remaining_rows == 0 || self.remaining_bytes == 0 || is_last_possible_key;
+        self.nodes.push(ProofNode::Row { key, value: value.to_vec() });
+    }
+}

@@ -1,0 +1,100 @@
+//! Generated data, and a reference implementation of the state root.
+
+use std::collections::BTreeMap;
+
+use gerdt_store::{MemoryDisk, Snapshot, Store, StoreConfig};
+use gerdt_types::{Changes, Hash, KeyRange, StateRead, proof::*};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
+use rand_chacha::ChaCha8Rng;
+
+pub type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+pub const FULL_RANGE: KeyRange = KeyRange { start: Vec::new(), end: None };
+
+/// Limits so small that a few commits cause checkpoints, compaction and cache evictions.
+pub const SMALL_CONFIG: StoreConfig = StoreConfig {
+    cache_bytes: 64 << 10,
+    dirty_bytes: 96 << 10,
+    log_bytes: 12 << 10,
+    segment_bytes: 16 << 10,
+};
+
+pub fn open_store(disk: &MemoryDisk) -> Store {
+    Store::open_on_disk(disk.clone(), SMALL_CONFIG).unwrap()
+}
+
+/// Returns a short key over a small alphabet, so that keys are often prefixes of each other.
+pub fn generate_key(rng: &mut ChaCha8Rng) -> Vec<u8> {
+    (0..rng.random_range(0..6)).map(|_| *[0, 1, 0x7f, 0x80, 0xff].choose(rng).unwrap()).collect()
+}
+
+/// Returns a point, prefix, unbounded or arbitrary (possibly inverted) range.
+pub fn generate_range(rng: &mut ChaCha8Rng) -> KeyRange {
+    let start = generate_key(rng);
+    match rng.random_range(0..4) {
+        0 => KeyRange::from_key(start),
+        1 => KeyRange::from_prefix(start),
+        2 => KeyRange { start, end: None },
+        _ => KeyRange { start, end: Some(generate_key(rng)) },
+    }
+}
+
+/// Returns inserts, updates, deletions of absent keys and deletions of runs of `model`'s rows.
+pub fn generate_changes(rng: &mut ChaCha8Rng, model: &Model) -> Changes {
+    let mut changes = Changes::new();
+    for _ in 0..rng.random_range(0..30) {
+        let length = *[0, 1, 8, 30, 30, 100, 100, 600, 3000].choose(rng).unwrap();
+        changes
+            .insert(generate_key(rng), rng.random_ratio(4, 5).then(|| vec![rng.random(); length]));
+    }
+    if let Some(start) = model.keys().choose(rng) {
+        let deleted_rows = model.range(start.clone()..).take(rng.random_range(0..8));
+        changes.extend(deleted_rows.map(|(key, _)| (key.clone(), None)));
+    }
+    changes
+}
+
+pub fn apply_to_model(model: &mut Model, changes: &Changes) {
+    for (key, value) in changes.clone() {
+        match value {
+            Some(value) => model.insert(key, value),
+            None => model.remove(&key),
+        };
+    }
+}
+
+pub fn create_inserts(model: &Model) -> Changes {
+    model.iter().map(|(key, value)| (key.clone(), Some(value.clone()))).collect()
+}
+
+pub fn create_snapshot(model: &Model) -> Snapshot {
+    open_store(&MemoryDisk::default()).commit(1, &create_inserts(model), &Changes::new()).unwrap()
+}
+
+pub fn read_all_rows(snapshot: &Snapshot) -> Model {
+    snapshot.scan_bytes(&FULL_RANGE, usize::MAX).unwrap().into_iter().collect()
+}
+
+/// Computes the root from its definition in docs/storage.md, bit by bit.
+pub fn compute_reference_root(model: &Model) -> Hash {
+    fn hash_subtree(leaves: &[(String, Hash)], bit_index: usize) -> Option<Hash> {
+        if leaves.len() <= 1 {
+            return leaves.first().map(|(_, hash)| *hash);
+        }
+        let (left, right) =
+            leaves.split_at(leaves.partition_point(|(bits, _)| bits.as_bytes()[bit_index] == b'0'));
+        match (hash_subtree(left, bit_index + 1), hash_subtree(right, bit_index + 1)) {
+            (Some(left), Some(right)) => Some(compute_branch_hash(&left, &right)),
+            (left, right) => left.or(right),
+        }
+    }
+    let encode_bits =
+        |key: &[u8]| key.iter().map(|byte| format!("1{byte:08b}")).collect::<String>() + "0";
+    let leaves = model
+        .iter()
+        .map(|(key, value)| (encode_bits(key), compute_leaf_hash(key, &compute_value_hash(value))));
+    hash_subtree(&leaves.collect::<Vec<_>>(), 0).unwrap_or_else(compute_empty_root)
+}

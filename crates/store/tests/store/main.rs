@@ -1,0 +1,6 @@
+//! Tests of the store through its public API.
+
+mod durability;
+mod fixtures;
+mod model;
+mod proofs;
