@@ -3,8 +3,9 @@
 //! Bodies are JSON, or the canonical encoding when the request's content type is
 //! [`BINARY_CONTENT_TYPE`].
 
-use crate::{Height, KeyRange, Lane, Refusal, Transaction};
+use crate::{ChainId, Height, KeyRange, Lane, PublicKey, Refusal, Transaction};
 use crate::{certificate::FinalityProof, proof::RangeProof};
+use std::collections::BTreeMap;
 
 /// Selects the canonical encoding for a request and its reply.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
@@ -12,6 +13,13 @@ pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 pub const QUERY_PATH: &str = "/v1/query";
 /// `POST` [`Submission`], returns one [`Admission`] per transaction.
 pub const TRANSACTIONS_PATH: &str = "/v1/transactions";
+/// `GET`, returns [`NodeStatus`] as JSON.
+pub const STATUS_PATH: &str = "/v1/status";
+/// The size limit of the body of a [`Query`] or [`Submission`].
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// A sender repeats a claim or move to all validators at least this often until it is included.
+/// A validator that lost transactions relies on that before it sets a `drained` bit again (T3).
+pub const MAX_RESEND_INTERVAL_MS: u64 = 3000;
 
 wire_types! {
     /// Reads key ranges from one certified state.
@@ -51,5 +59,41 @@ wire_types! {
         Refused(Refusal),
         /// The transaction is valid, but its lane is full. Send it again.
         Overloaded(Lane),
+    }
+
+    /// The JSON body of every reply whose HTTP status is not 200.
+    pub struct ErrorReply {
+        pub error: String,
+    }
+
+    /// One validator's unproven report about itself.
+    pub struct NodeStatus {
+        pub protocol_version: u32,
+        pub chain_id: ChainId,
+        pub operator_key: PublicKey,
+        /// The height of the state that answers queries. Absent while queries are refused.
+        pub certified_height: Option<Height>,
+        /// The last block whose effects are on this validator's disk.
+        pub executed_height: Height,
+        /// The highest block that this validator knows to be final.
+        pub finalized_height: Height,
+        pub epoch: u64,
+        pub view: u64,
+        pub is_voting: bool,
+        pub lanes: Vec<LaneStatus>,
+        /// Queries that are waiting for a height or a change.
+        pub subscriber_count: u64,
+        /// What each component is doing or waiting for, by component name.
+        pub components: BTreeMap<String, String>,
+    }
+
+    /// One lane of a validator's mempool.
+    pub struct LaneStatus {
+        pub lane: Lane,
+        pub transaction_count: u64,
+        /// Memory in use, including each transaction's index entries.
+        pub memory_bytes: u64,
+        /// False while the validator must leave the lane's `drained` bit clear (T3).
+        pub is_synced: bool,
     }
 }

@@ -1,1 +1,5 @@
 //! The validator node.
+
+mod config;
+
+pub use config::ValidatorConfig;

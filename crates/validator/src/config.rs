@@ -1,0 +1,79 @@
+//! The configuration file of a validator.
+
+use serde::{Deserialize, Serialize};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+const DEFAULT_PEER_PORT: u16 = 7600;
+const DEFAULT_RPC_PORT: u16 = 7601;
+
+/// Where a validator finds its chain, keys and data, and where it listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ValidatorConfig {
+    /// The genesis file.
+    pub genesis: PathBuf,
+    /// The file of the key that authenticates peer connections and signs attestations.
+    pub operator_key_file: PathBuf,
+    /// The file of the key that signs votes.
+    pub consensus_key_file: PathBuf,
+    /// Holds votes, blocks and state. It is created if it does not exist.
+    pub data_dir: PathBuf,
+    /// The listen address for other validators.
+    #[serde(default = "get_loopback_address::<DEFAULT_PEER_PORT>")]
+    pub peer_address: SocketAddr,
+    /// The listen address of the HTTP API.
+    #[serde(default = "get_loopback_address::<DEFAULT_RPC_PORT>")]
+    pub rpc_address: SocketAddr,
+    /// Threads for each of: HTTP connections, proofs, admission, and a block's signatures.
+    #[serde(default = "ValidatorConfig::get_default_thread_count")]
+    pub thread_count: NonZeroUsize,
+}
+
+fn get_loopback_address<const PORT: u16>() -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, PORT).into()
+}
+
+impl ValidatorConfig {
+    /// Returns the `thread_count` that suits a validator with two cores.
+    pub const fn get_default_thread_count() -> NonZeroUsize {
+        NonZeroUsize::new(2).expect("2 is not zero")
+    }
+
+    /// Makes relative paths relative to `base_directory`, the directory of the configuration file.
+    pub fn resolve_paths(mut self, base_directory: &Path) -> Self {
+        let Self { genesis, operator_key_file, consensus_key_file, data_dir, .. } = &mut self;
+        for path in [genesis, operator_key_file, consensus_key_file, data_dir] {
+            *path = base_directory.join(&path);
+        }
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL_FILE: &str = "genesis = '/etc/genesis.json'\noperator_key_file = 'operator.key'\n\
+                                consensus_key_file = 'consensus.key'\ndata_dir = 'data'\n";
+
+    #[test]
+    fn listeners_default_to_loopback_and_paths_follow_the_file() {
+        let config: ValidatorConfig = toml::from_str(MINIMAL_FILE).unwrap();
+        let config = config.resolve_paths(Path::new("/srv"));
+        assert_eq!(config.peer_address.to_string(), "127.0.0.1:7600");
+        assert_eq!(config.rpc_address.to_string(), "127.0.0.1:7601");
+        assert_eq!(config.genesis, Path::new("/etc/genesis.json"));
+        assert_eq!(config.data_dir, Path::new("/srv/data"));
+    }
+
+    #[test]
+    fn unknown_fields_and_zero_threads_are_rejected() {
+        for (line, expected) in [("rpc_port = 1", "unknown field"), ("thread_count = 0", "nonzero")]
+        {
+            let error = toml::from_str::<ValidatorConfig>(&format!("{MINIMAL_FILE}{line}"));
+            assert!(error.unwrap_err().to_string().contains(expected));
+        }
+    }
+}
