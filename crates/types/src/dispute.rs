@@ -1,6 +1,7 @@
 //! Traces, claims, games and replays.
 
 use crate::{AccountId, Amount, ClaimIndex, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
+use crate::{ValidatorIndex, ValidatorSet};
 use gerdt_vm::TerminalState;
 
 wire_types! {
@@ -111,6 +112,38 @@ impl Trace {
     pub fn get_end_hash(&self, segment_index: usize) -> Hash {
         let checkpoint = self.checkpoints.get(segment_index).copied();
         checkpoint.unwrap_or_else(|| self.terminal_state.compute_hash())
+    }
+}
+
+impl Replay {
+    /// Returns the validators that owe this replay at `height`: f+1, and 2f+1 once widened (D7).
+    pub fn get_replay_committee(
+        &self,
+        validators: &ValidatorSet,
+        height: Height,
+    ) -> Vec<ValidatorIndex> {
+        let member_count = if height < self.widening_height {
+            validators.get_max_faulty_count() + 1
+        } else {
+            validators.get_quorum_count()
+        };
+        let validator_count = validators.0.len() as u64;
+        (0..member_count as u64)
+            .map(|index| (self.rotation_offset % validator_count + index) % validator_count)
+            .map(|index| index as ValidatorIndex)
+            .collect()
+    }
+}
+
+impl ReplayStatement {
+    /// Returns the key of the replay that this statement answers.
+    pub fn get_replay_key(&self) -> (JobId, ReplayTarget) {
+        match *self {
+            Self::Segment { job, segment_index, start_hash, .. } => {
+                (job, ReplayTarget::Segment { segment_index, start_hash })
+            }
+            Self::Job { job, .. } => (job, ReplayTarget::Job),
+        }
     }
 }
 

@@ -40,8 +40,26 @@ wire_types! {
         pub base_game_blocks: u64,
         /// The part of R that does not grow with the job (D6).
         pub base_replay_blocks: u64,
-        /// How long a batch's windows wait for its verifiers (C6).
+        /// How long after a job's first claim its window waits for the verifiers (C6).
         pub verification_blocks: u64,
+        /// The part of a replay's expected time that does not grow with its steps (D7).
+        pub base_widening_blocks: u64,
+        /// How long a settled job keeps its claims, traces, games and timeline.
+        pub retention_blocks: u64,
+        /// The backlog per core from which a worker gets no further lease.
+        pub prefetch_steps: u64,
+        /// The floor of a bond (B2).
+        pub min_bond: Amount,
+        /// A bond grows by the job's payout limit over this number (B2).
+        pub limit_to_bond_ratio: u64,
+        /// The steps of execution or replay that one minor unit buys (B2, B4).
+        pub steps_per_minor_unit: u64,
+        /// The fee for 1,024 transaction bytes in a lane that has room (B3).
+        pub min_fee_per_kib: Amount,
+        /// What an executor locks for each slot.
+        pub slot_deposit: Amount,
+        /// What an expired lease costs (B3).
+        pub lease_penalty: Amount,
     }
 }
 
@@ -66,6 +84,15 @@ impl Default for Parameters {
             base_game_blocks: 300,
             base_replay_blocks: 1500,
             verification_blocks: 216_000,
+            base_widening_blocks: 50,
+            retention_blocks: 216_000,
+            prefetch_steps: 20_000_000_000,
+            min_bond: Amount::from_units(100),
+            limit_to_bond_ratio: 100,
+            steps_per_minor_unit: 10_000_000_000,
+            min_fee_per_kib: Amount(1),
+            slot_deposit: Amount::from_units(10),
+            lease_penalty: Amount::from_units(1),
         }
     }
 }
@@ -78,8 +105,9 @@ impl Parameters {
             steps_per_block: 25_000_000,
             base_lease_blocks: 80,
             base_window_blocks: 12,
-            base_game_blocks: 120,
-            base_replay_blocks: 80,
+            base_game_blocks: 160,
+            base_replay_blocks: 30,
+            base_widening_blocks: 12,
             ..Self::default()
         }
     }

@@ -18,6 +18,10 @@ pub const RECEIPT_RETENTION_BLOCKS: u64 = 4096;
 pub const MAX_NAME_BYTES: usize = 128;
 /// Jobs in one batch.
 pub const MAX_BATCH_JOB_COUNT: u32 = 1_000_000;
+/// Steps of one job: about a day of one core.
+pub const MAX_STEP_LIMIT: u64 = 1 << 46;
+/// Chunks in which one program is uploaded.
+pub const MAX_PROGRAM_CHUNK_COUNT: u32 = 256;
 /// Verifier accounts of one batch.
 pub const MAX_VERIFIER_COUNT: usize = 8;
 /// Leases that one worker holds at a time.

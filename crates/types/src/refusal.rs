@@ -1,6 +1,8 @@
 //! The reasons for which the ledger refuses a transaction.
 
-use crate::Amount;
+use crate::limits::MAX_NAME_BYTES;
+use crate::{AccountId, Amount, BatchNumber, Hash, Height, JobId, PublicKey};
+use std::ops::RangeInclusive;
 
 wire_types! {
     /// Why a transaction had no effect.
@@ -13,5 +15,119 @@ wire_types! {
         Duplicate,
         #[error("the action needs {required}, but the balance is {available}")]
         InsufficientFunds { required: Amount, available: Amount },
+        #[error("{field} is {value}, expected {min} to {max}")]
+        OutOfRange { field: String, value: u64, min: u64, max: u64 },
+        #[error("{field} {name:?} has a control character, outer whitespace or a leading = + - @")]
+        InvalidName { field: String, name: String },
+        #[error("the action is not idempotent, so it needs an expiry")]
+        MissingExpiry,
+        #[error("the transaction expired at height {expiry_height}")]
+        Expired { expiry_height: Height },
+        #[error("expiry height is {expiry_height}, above the current limit of {max_height}")]
+        ExpiryTooHigh { expiry_height: Height, max_height: Height },
+        #[error("account {account} has not authorized worker key {signer}")]
+        UnauthorizedWorker { account: AccountId, signer: PublicKey },
+        #[error("the action must be signed by the account's own key, without a principal")]
+        AccountKeyRequired,
+        #[error("the worker key is registered with another account or role")]
+        WorkerConflict,
+        #[error("machine_version is {actual}, but the chain runs version {expected}")]
+        WrongMachineVersion { expected: u32, actual: u32 },
+        #[error("the uploaded program was discarded: {reason}")]
+        InvalidProgram { reason: String },
+        #[error("program {0} is not on the ledger")]
+        UnknownProgram(Hash),
+        #[error("shared data file {0} is not stored by a quorum of validators")]
+        UnknownData(Hash),
+        #[error("batch name {0:?} is taken by a batch with different jobs or verifiers")]
+        BatchConflict(String),
+        #[error("verifier {0} is listed twice")]
+        RepeatedVerifier(AccountId),
+        #[error("verifier {0} has not authorized this submitter")]
+        UnauthorizedSubmitter(AccountId),
+        #[error("batch {0} does not exist")]
+        UnknownBatch(BatchNumber),
+        #[error("the batch or claim belongs to account {owner}")]
+        NotOwner { owner: AccountId },
+        #[error("job {name:?} is invalid: {reason}")]
+        InvalidJob { name: String, reason: String },
+        #[error("job {0} does not exist")]
+        UnknownJob(JobId),
+        #[error("job {0} is already settled")]
+        JobSettled(JobId),
+        #[error("the first claim is reserved for the lease holder (C5)")]
+        NotLeaseHolder,
+        #[error("the job's window is closed (C6)")]
+        WindowClosed,
+        #[error("trace {0} is not on the ledger")]
+        UnknownTrace(Hash),
+        #[error("the trace is malformed (C3): {reason}")]
+        InvalidTrace { reason: String },
+        #[error("a replay certificate refutes segment {segment_index} of the trace (D5)")]
+        RefutedTrace { segment_index: u32 },
+        #[error("no game awaits this move")]
+        UnknownTurn,
+        #[error("the game has ended")]
+        GameEnded,
+        #[error("the move answers dissection {actual}, but the defender posted {expected}")]
+        WrongDissection { expected: Hash, actual: Hash },
+        #[error("the witness is invalid: {reason}")]
+        InvalidWitness { reason: String },
+        #[error("{0} is not a validator's operator key")]
+        NotValidator(PublicKey),
+        #[error("no pending replay matches the attestation")]
+        UnknownReplay,
     }
+}
+
+impl Refusal {
+    /// Returns whether sending the transaction again is pointless. Otherwise a later state may
+    /// admit it.
+    pub fn is_permanent(&self) -> bool {
+        !matches!(
+            self,
+            Self::InsufficientFunds { .. }
+                | Self::ExpiryTooHigh { .. }
+                | Self::UnauthorizedWorker { .. }
+                | Self::WorkerConflict
+                | Self::UnknownProgram(_)
+                | Self::UnknownData(_)
+                | Self::UnauthorizedSubmitter(_)
+                | Self::UnknownBatch(_)
+                | Self::UnknownJob(_)
+                | Self::NotLeaseHolder
+                | Self::WindowClosed
+                | Self::UnknownTrace(_)
+                | Self::UnknownTurn
+                | Self::UnknownReplay
+        )
+    }
+}
+
+/// Refuses a `value` of `field` that is outside `range`.
+pub fn validate_range(field: &str, value: u64, range: RangeInclusive<u64>) -> Result<(), Refusal> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(Refusal::OutOfRange { field: field.into(), value, min: *range.start(), max: *range.end() })
+}
+
+/// Refuses a `name` that a terminal, XML file or spreadsheet would not show as plain text. Names
+/// are permanent, so one bad name would otherwise break every later export of its batch.
+pub fn validate_name(field: &str, name: &str) -> Result<(), Refusal> {
+    if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+        let field = format!("the byte length of {field}");
+        return validate_range(&field, name.len() as u64, 1..=MAX_NAME_BYTES as u64);
+    }
+    // Line separators, bidirectional overrides, and the two code points that XML excludes.
+    let is_forbidden = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+            || matches!(character, '\u{fffe}' | '\u{ffff}')
+    };
+    if name.contains(is_forbidden) || name.trim() != name || name.starts_with(['=', '+', '-', '@'])
+    {
+        return Err(Refusal::InvalidName { field: field.into(), name: name.into() });
+    }
+    Ok(())
 }

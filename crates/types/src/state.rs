@@ -77,6 +77,22 @@ pub trait TableRead: StateRead {
 
 impl<S: StateRead + ?Sized> TableRead for S {}
 
+macro_rules! forward_state_read {
+    ($($pointer:ty),*) => {$(
+        impl<S: StateRead + ?Sized> StateRead for $pointer {
+            fn get_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+                (**self).get_bytes(key)
+            }
+
+            fn scan_bytes(&self, range: &KeyRange, max_rows: usize) -> Result<Vec<Row>, StorageError> {
+                (**self).scan_bytes(range, max_rows)
+            }
+        }
+    )*};
+}
+
+forward_state_read!(&S, std::sync::Arc<S>);
+
 impl StateRead for BTreeMap<Vec<u8>, Vec<u8>> {
     fn get_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         Ok(self.get(key).cloned())

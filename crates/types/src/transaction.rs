@@ -22,7 +22,8 @@ wire_types! {
         /// Grants or revokes the right of `worker` to register, claim and move for the account.
         AuthorizeWorker { worker: WorkerId, is_authorized: bool },
         /// Registers the signer or changes its slot count. With zero slots it gets no new leases.
-        RegisterWorker { role: Role, slot_count: u32, machine_version: u32 },
+        /// It executes `core_count` jobs at a time; the other slots hold prefetched leases.
+        RegisterWorker { role: Role, slot_count: u32, core_count: u32, machine_version: u32 },
         /// Stores one chunk of an ELF file. The last missing chunk completes the program.
         UploadProgram {
             program: Hash,
@@ -43,6 +44,8 @@ wire_types! {
         Prove { job: JobId, game: Game, witness: Box<Witness> },
         /// A validator's signature on the result of a replay (D5, D6).
         Attest(ReplayStatement),
+        /// Grants or revokes the right of `submitter` to name the account as a verifier.
+        AuthorizeSubmitter { submitter: AccountId, is_authorized: bool },
     }
 
     /// The signed part of a transaction.

@@ -36,6 +36,15 @@ wire_types! {
         pub role: Role,
         pub slot_count: u32,
         pub used_slot_count: u32,
+        /// The jobs that the worker executes at a time.
+        pub core_count: u32,
+        /// The expected steps of the jobs in its used slots.
+        pub backlog_steps: u64,
+        /// The height of its latest lease or registration.
+        pub last_lease_height: Height,
+        /// Set when its lease expires or its claim is eliminated. It then gets no new lease until
+        /// it registers again.
+        pub is_suspended: bool,
         /// Locked funds from which lease penalties are paid.
         pub deposit: Amount,
     }

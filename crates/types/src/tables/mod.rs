@@ -93,6 +93,10 @@ define_tables! {
     DisputeEvents = 17: (JobId, u32) => DisputeEvent;
     /// The replays that validators still owe.
     Replays = 18: (JobId, ReplayTarget) => Replay;
+    /// The submitters (second) that may name an account (first) as a verifier.
+    SubmitterAuthorizations = 19: (AccountId, AccountId) => ();
+    /// Total final payouts by batch owner and [`hash_name`] of the beneficiary.
+    BeneficiaryPayouts = 20: (AccountId, Hash) => Amount;
 }
 
 #[cfg(test)]
