@@ -1,1 +1,41 @@
-//! Job execution with traces and snapshots.
+//! Runs jobs: traces for claims, and hashes, witnesses and states for disputes.
+//!
+//! Every call blocks and is CPU-bound. `docs/engine.md` describes the design.
+//!
+//! ```
+//! use gerdt_engine::workloads::{Kernel, Workload};
+//! use gerdt_engine::*;
+//!
+//! let workload = Workload { kernel: Kernel::Montecarlo, steps: 50_000, seed: 7, result_bytes: 64 };
+//! let job = JobDefinition {
+//!     program: LoadedProgram::load(workload.kernel.get_elf(), Engine::default())?,
+//!     config: workload.create_machine_config(),
+//!     data: None,
+//!     stride: 10_000,
+//! };
+//! let execution = Execution::new(job, SnapshotCache::new(64 << 20).into())?;
+//! let cancellation = Cancellation::default();
+//! let trace = execution.compute_trace(&cancellation)?.trace;
+//! let witness = execution.create_witness(9_999, &cancellation)?;
+//! let pre_state = execution.compute_hashes(&[9_999], &cancellation)?[0];
+//! assert_eq!(gerdt_vm::verify_step(&pre_state, &witness)?, trace.checkpoints[0]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod alteration;
+mod cancellation;
+mod error;
+mod execution;
+mod instance;
+mod program;
+mod self_test;
+mod snapshot_cache;
+pub mod workloads;
+
+pub use alteration::Alteration;
+pub use cancellation::Cancellation;
+pub use error::EngineError;
+pub use execution::{Execution, JobDefinition, JobOutput, replay_segment};
+pub use program::{Engine, LoadedProgram};
+pub use self_test::run_self_test;
+pub use snapshot_cache::SnapshotCache;

@@ -1,0 +1,33 @@
+//! The crate's error type.
+
+use gerdt_vm::{ConfigError, ElfError, Hash, MAX_SEGMENT_COUNT, StateError};
+
+/// Why the engine gave no answer. A guest's trap is not an error but a terminal state (C2).
+#[derive(Debug, thiserror::Error)]
+pub enum EngineError {
+    #[error("execution was cancelled")]
+    Cancelled,
+    #[error(transparent)]
+    Elf(#[from] ElfError),
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(
+        "stride {stride} does not cover step_limit {step_limit} in {MAX_SEGMENT_COUNT} segments"
+    )]
+    InvalidStride { stride: u64, step_limit: u64 },
+    #[error(transparent)]
+    MalformedState(#[from] StateError),
+    #[error("state has hash {actual}, expected start_hash {expected}")]
+    WrongStartHash { expected: Hash, actual: Hash },
+    #[error(
+        "determinism self-test computed digest {actual}, expected {expected}; this host would lose its bonds"
+    )]
+    SelfTestFailed { expected: Hash, actual: Hash },
+}
+
+impl EngineError {
+    /// Whether the state given to [`crate::replay_segment`] is at fault, rather than the job or the host (D5).
+    pub fn is_invalid_state(&self) -> bool {
+        matches!(self, Self::MalformedState(_) | Self::WrongStartHash { .. })
+    }
+}

@@ -1,0 +1,233 @@
+//! Random access to the states of one job.
+
+use std::fmt;
+use std::sync::Arc;
+
+use gerdt_types::Trace;
+use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
+use parking_lot::Mutex;
+
+use crate::instance::Instance;
+use crate::snapshot_cache::CachePartition;
+use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache};
+
+/// Steps between snapshots, per byte of snapshot, in a job's first run. Most jobs are never disputed.
+const TRACE_STEPS_PER_BYTE: u64 = 4;
+/// The same when a state is requested, which predicts requests for nearby states.
+const DISPUTE_STEPS_PER_BYTE: u64 = 1;
+
+/// Everything that determines a job's trace (C1).
+#[derive(Clone, Debug)]
+pub struct JobDefinition {
+    pub program: Arc<LoadedProgram>,
+    pub config: MachineConfig,
+    /// The file that `config.data` names.
+    pub data: Option<Arc<SharedData>>,
+    /// Steps between checkpoints.
+    pub stride: u64,
+}
+
+/// What a complete run produces.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JobOutput {
+    pub trace: Trace,
+    /// Empty unless the guest halted.
+    pub result: Vec<u8>,
+}
+
+/// A handle to one job's run. Each request resumes from the nearest snapshot, or else from the start.
+///
+/// A `step` is a number of executed steps. Beyond the end of the run it names the terminal state (C2).
+/// Clones share the snapshots, which are freed with the last clone.
+#[derive(Clone)]
+pub struct Execution {
+    run: Arc<Run>,
+    alteration: Option<Alteration>,
+}
+
+struct Run {
+    job: JobDefinition,
+    snapshots: CachePartition,
+    /// Locked during the first run, so that concurrent callers share it.
+    trace: Mutex<Option<Trace>>,
+}
+
+impl Execution {
+    /// Validates `job`. Nothing runs yet.
+    pub fn new(job: JobDefinition, cache: Arc<SnapshotCache>) -> Result<Self, EngineError> {
+        InitialMemory::new(job.program.image.clone(), &job.config, job.data.clone())?;
+        let (stride, step_limit) = (job.stride, job.config.step_limit);
+        if compute_stride(step_limit, stride) != stride {
+            return Err(EngineError::InvalidStride { stride, step_limit });
+        }
+        let run = Run { job, snapshots: CachePartition::new(cache), trace: Mutex::default() };
+        Ok(Self { run: Arc::new(run), alteration: None })
+    }
+
+    /// Returns the job that this execution runs.
+    pub fn get_job(&self) -> &JobDefinition {
+        &self.run.job
+    }
+
+    /// Returns a liar's view of the same run. Its witnesses, states and result remain the honest ones.
+    pub fn derive_altered(&self, alteration: Alteration) -> Self {
+        Self { run: self.run.clone(), alteration: Some(alteration) }
+    }
+
+    /// Runs the job to its end. A repeated call only recomputes the result, from the last snapshot.
+    pub fn compute_trace(&self, cancellation: &Cancellation) -> Result<JobOutput, EngineError> {
+        let (mut trace, instance) = self.run.ensure_trace(cancellation)?;
+        let result = match instance {
+            Some(mut instance) => instance.read_result(),
+            None => self.run.inspect_state(u64::MAX, cancellation, Instance::read_result)?,
+        };
+        if let Some(alteration) = self.alteration {
+            trace = alteration.alter_trace(&trace, self.run.job.stride);
+        }
+        Ok(JobOutput { trace, result })
+    }
+
+    /// Computes the state hash at each of `steps`. Ascending order is fastest.
+    pub fn compute_hashes(
+        &self,
+        steps: &[u64],
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
+        let lie = match self.alteration {
+            Some(alteration) => Some((alteration, self.run.ensure_trace(cancellation)?.0)),
+            None => None,
+        };
+        let mut instance = Instance::new(&self.run.job)?;
+        let compute_hash = |&step: &u64| {
+            if let Some((alteration, trace)) = &lie
+                && let Some(hash) = alteration.fabricate_hash(step, &trace.terminal_state)
+            {
+                return Ok(hash);
+            }
+            self.run.seek_step(&mut instance, step, cancellation)?;
+            Ok(instance.compute_hash())
+        };
+        steps.iter().map(compute_hash).collect()
+    }
+
+    /// Creates the witness that leads from the state at `step` to the next one (D3).
+    pub fn create_witness(
+        &self,
+        step: u64,
+        cancellation: &Cancellation,
+    ) -> Result<Witness, EngineError> {
+        self.run.inspect_state(step, cancellation, Instance::create_witness)
+    }
+
+    /// Encodes the state at `step` for [`replay_segment`] (D5).
+    pub fn export_state(
+        &self,
+        step: u64,
+        cancellation: &Cancellation,
+    ) -> Result<Vec<u8>, EngineError> {
+        self.run.inspect_state(step, cancellation, Instance::export_state)
+    }
+
+    /// Computes the registers and the state hash at `step`.
+    pub fn compute_cpu(
+        &self,
+        step: u64,
+        cancellation: &Cancellation,
+    ) -> Result<(Cpu, Hash), EngineError> {
+        self.run.inspect_state(step, cancellation, |instance| {
+            (instance.get_cpu().clone(), instance.compute_hash())
+        })
+    }
+}
+
+impl fmt::Debug for Execution {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Execution").field(&self.run.job).field(&self.alteration).finish()
+    }
+}
+
+impl Run {
+    /// Returns the honest trace, and the terminal instance if this call had to run the job.
+    fn ensure_trace(
+        &self,
+        cancellation: &Cancellation,
+    ) -> Result<(Trace, Option<Instance>), EngineError> {
+        let mut known_trace = cancellation.lock_mutex(&self.trace)?;
+        if let Some(trace) = &*known_trace {
+            return Ok((trace.clone(), None));
+        }
+        let mut instance = Instance::new(&self.job)?;
+        let mut checkpoints = Vec::new();
+        let terminal_state = loop {
+            instance.run_steps(self.job.stride, cancellation)?;
+            if let Some(state) = instance.create_terminal_state() {
+                break state;
+            }
+            checkpoints.push(instance.compute_hash());
+            self.offer_snapshot(&mut instance, TRACE_STEPS_PER_BYTE);
+        };
+        Ok((known_trace.insert(Trace { checkpoints, terminal_state }).clone(), Some(instance)))
+    }
+
+    fn inspect_state<T>(
+        &self,
+        step: u64,
+        cancellation: &Cancellation,
+        inspect: impl FnOnce(&mut Instance) -> T,
+    ) -> Result<T, EngineError> {
+        let mut instance = Instance::new(&self.job)?;
+        self.seek_step(&mut instance, step, cancellation)?;
+        Ok(inspect(&mut instance))
+    }
+
+    /// Brings `instance` to the state at `step`.
+    fn seek_step(
+        &self,
+        instance: &mut Instance,
+        step: u64,
+        cancellation: &Cancellation,
+    ) -> Result<(), EngineError> {
+        if instance.get_cpu().step_count > step {
+            *instance = Instance::new(&self.job)?;
+        }
+        if let Some((snapshot_step, snapshot)) = self.snapshots.find_snapshot(step)
+            && snapshot_step > instance.get_cpu().step_count
+        {
+            instance.restore_snapshot(&snapshot);
+        }
+        instance.run_steps(step - instance.get_cpu().step_count, cancellation)?;
+        self.offer_snapshot(instance, DISPUTE_STEPS_PER_BYTE);
+        Ok(())
+    }
+
+    /// Takes a snapshot if it saves at least `steps_per_byte` steps for each of its bytes.
+    fn offer_snapshot(&self, instance: &mut Instance, steps_per_byte: u64) {
+        let (step, size_bytes) = (instance.get_cpu().step_count, instance.get_snapshot_bytes());
+        let previous_step = self.snapshots.find_snapshot(step).map_or(0, |(step, _)| step);
+        if step - previous_step >= size_bytes * steps_per_byte
+            && self.snapshots.can_hold(size_bytes)
+        {
+            self.snapshots.insert_snapshot(step, instance.create_snapshot().into());
+        }
+    }
+}
+
+/// Checks the untrusted `state` against `start_hash`, applies `step_count` steps and returns the hash (D5).
+///
+/// The state need not be reachable: its registers, step count and writable memory may be fabricated.
+pub fn replay_segment(
+    job: &JobDefinition,
+    state: &[u8],
+    start_hash: Hash,
+    step_count: u64,
+    cancellation: &Cancellation,
+) -> Result<Hash, EngineError> {
+    let mut instance = Instance::new(job)?;
+    instance.import_state(state)?;
+    let actual = instance.compute_hash();
+    if actual != start_hash {
+        return Err(EngineError::WrongStartHash { expected: start_hash, actual });
+    }
+    instance.run_steps(step_count, cancellation)?;
+    Ok(instance.compute_hash())
+}

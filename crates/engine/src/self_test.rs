@@ -1,0 +1,33 @@
+//! The determinism self-test that a worker passes before it bonds.
+
+use std::sync::Arc;
+
+use gerdt_types::{Hash, hash_value};
+
+use crate::workloads::{Kernel, Workload};
+use crate::{
+    Cancellation, Engine, EngineError, Execution, JobDefinition, LoadedProgram, SnapshotCache,
+};
+
+/// The digest of the reference interpreter's traces.
+const EXPECTED_DIGEST: &str = "d69d8bfe2c9ccadfafcc98ac427f2b7b149c21fee13edf39f241c1499f2ff1fe";
+
+/// Runs known jobs on `engine` and compares their traces with the recorded ones.
+///
+/// It detects a miscompiled binary, a faulty processor and a different machine version.
+pub fn run_self_test(engine: Engine) -> Result<(), EngineError> {
+    let cache = Arc::new(SnapshotCache::new(0));
+    let mut traces = Vec::new();
+    for kernel in Kernel::ALL {
+        let config = Workload { kernel, steps: 10_000, seed: 1, result_bytes: 5_000 }
+            .create_machine_config();
+        let program = LoadedProgram::load(kernel.get_elf(), engine)?;
+        let job = JobDefinition { program, config, data: None, stride: 7_001 };
+        traces.push(
+            Execution::new(job, cache.clone())?.compute_trace(&Cancellation::default())?.trace,
+        );
+    }
+    let expected: Hash = EXPECTED_DIGEST.parse().expect("EXPECTED_DIGEST is 64 hex digits");
+    let actual = hash_value("self-test", &traces);
+    if actual == expected { Ok(()) } else { Err(EngineError::SelfTestFailed { expected, actual }) }
+}

@@ -1,0 +1,123 @@
+//! The built-in synthetic jobs. Their sources are in `guests/kernels`.
+
+use std::sync::LazyLock;
+
+use gerdt_types::{Amount, Hash, JobSpec, hash_program};
+use gerdt_vm::{MAX_RESULT_BYTES, MachineConfig};
+use serde::{Deserialize, Serialize};
+
+/// The default of [`Workload::steps`].
+pub const DEFAULT_STEPS: u64 = 100_000_000;
+/// The default of [`Workload::result_bytes`].
+pub const DEFAULT_RESULT_BYTES: u64 = 2_000_000;
+
+/// Steps that a kernel spends on 8 bytes of result.
+const STEPS_PER_RESULT_WORD: u64 = 6;
+/// An upper bound on start-up, exit and one iteration of any kernel.
+const STEP_LIMIT_SLACK: u64 = 100_000;
+
+/// A built-in program.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Kernel {
+    /// Fixed-point shallow water on 8 MiB.
+    #[default]
+    Stencil,
+    /// Unpredictable branches and almost no memory.
+    Montecarlo,
+    /// Random writes over 16 MiB.
+    Scatter,
+}
+
+serde_plain::derive_display_from_serialize!(Kernel);
+serde_plain::derive_fromstr_from_deserialize!(Kernel);
+
+impl Kernel {
+    /// Every kernel.
+    pub const ALL: [Self; 3] = [Self::Stencil, Self::Montecarlo, Self::Scatter];
+
+    /// Returns the kernel's ELF file.
+    pub fn get_elf(self) -> &'static [u8] {
+        match self {
+            Self::Stencil => include_bytes!("../../../guests/elf/stencil.elf"),
+            Self::Montecarlo => include_bytes!("../../../guests/elf/montecarlo.elf"),
+            Self::Scatter => include_bytes!("../../../guests/elf/scatter.elf"),
+        }
+    }
+
+    /// Returns the hash by which a job names the kernel's ELF file.
+    pub fn get_program_hash(self) -> Hash {
+        static HASHES: LazyLock<[Hash; 3]> =
+            LazyLock::new(|| Kernel::ALL.map(|kernel| hash_program(kernel.get_elf())));
+        HASHES[self as usize]
+    }
+
+    /// Returns the measured mean cost of one iteration of the committed ELF file.
+    fn get_iteration_steps(self) -> u64 {
+        match self {
+            Self::Stencil => 48_940,
+            Self::Montecarlo => 1_947,
+            Self::Scatter => 17,
+        }
+    }
+
+    fn get_memory_bytes(self) -> u64 {
+        const STACK_BYTES: u64 = 64 << 10;
+        match self {
+            Self::Stencil => (8 << 20) + STACK_BYTES,
+            Self::Montecarlo => STACK_BYTES,
+            Self::Scatter => (16 << 20) + STACK_BYTES,
+        }
+    }
+}
+
+/// The parameters of one synthetic job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Workload {
+    pub kernel: Kernel,
+    /// The approximate length of the run. At least one iteration runs, and the whole result is written.
+    pub steps: u64,
+    pub seed: u64,
+    /// Above [`MAX_RESULT_BYTES`], the job fails.
+    pub result_bytes: u64,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            kernel: Kernel::default(),
+            steps: DEFAULT_STEPS,
+            seed: 0,
+            result_bytes: DEFAULT_RESULT_BYTES,
+        }
+    }
+}
+
+impl Workload {
+    /// Creates the job that runs this workload and pays `beneficiary` at most `limit`.
+    pub fn create_job_spec(&self, name: String, beneficiary: String, limit: Amount) -> JobSpec {
+        let iteration_steps = self.kernel.get_iteration_steps();
+        let output_steps =
+            self.result_bytes.min(MAX_RESULT_BYTES).div_ceil(8) * STEPS_PER_RESULT_WORD;
+        let expected_steps = self.steps.max(output_steps + iteration_steps);
+        let iteration_count = (expected_steps - output_steps) / iteration_steps;
+        JobSpec {
+            name,
+            beneficiary,
+            limit,
+            program: self.kernel.get_program_hash(),
+            expected_steps,
+            step_limit: expected_steps.saturating_add(expected_steps / 8 + STEP_LIMIT_SLACK),
+            memory_bytes: self.kernel.get_memory_bytes(),
+            input: [iteration_count, self.seed, self.result_bytes].map(u64::to_le_bytes).concat(),
+            data: None,
+        }
+    }
+
+    /// Creates the machine parameters of [`Self::create_job_spec`], for a run outside the ledger.
+    pub fn create_machine_config(&self) -> MachineConfig {
+        self.create_job_spec(String::new(), String::new(), Amount::ZERO).to_machine_config()
+    }
+}

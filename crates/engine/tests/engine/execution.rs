@@ -1,0 +1,128 @@
+//! Traces, random access, replay, cancellation and alterations.
+
+use std::sync::Arc;
+
+use gerdt_engine::workloads::{Kernel, Workload};
+use gerdt_engine::*;
+use gerdt_vm::verify_step;
+
+use crate::support::{create_execution, create_job, create_reference};
+
+const STRIDE: u64 = 700_001;
+
+fn create_small_job(kernel: Kernel) -> JobDefinition {
+    create_job(Workload { kernel, steps: 3_000_000, seed: 5, result_bytes: 10_001 }, STRIDE)
+}
+
+#[test]
+fn self_test_passes() {
+    run_self_test(Engine::default()).unwrap();
+    run_self_test(Engine::Interpreter).unwrap();
+}
+
+#[test]
+fn trace_equals_the_reference() {
+    for kernel in Kernel::ALL {
+        let job = create_small_job(kernel);
+        let execution = create_execution(&job);
+        let output = execution.compute_trace(&Cancellation::default()).unwrap();
+        let mut reference = create_reference(kernel.get_elf(), &job);
+        assert_eq!(output.trace.get_segment_count(), 5);
+        for index in 0..5 {
+            reference.run_steps(STRIDE);
+            assert_eq!(output.trace.get_end_hash(index), reference.compute_hash());
+        }
+        assert_eq!(output.result, reference.read_result());
+        assert_eq!(execution.compute_trace(&Cancellation::default()).unwrap(), output);
+    }
+}
+
+#[test]
+fn run_that_ends_on_a_checkpoint_has_no_empty_segment() {
+    let mut job = create_small_job(Kernel::Montecarlo);
+    job.config.step_limit = 2 * STRIDE;
+    let trace = create_execution(&job).compute_trace(&Cancellation::default()).unwrap().trace;
+    assert_eq!((trace.get_segment_count(), trace.terminal_state.step_count), (2, 2 * STRIDE));
+}
+
+#[test]
+fn states_are_reachable_in_any_order() {
+    let (job, cancellation) = (create_small_job(Kernel::Stencil), Cancellation::default());
+    let execution = create_execution(&job);
+    let steps = [2_000_000, 0, u64::MAX - 1, 17, 17, 1_999_999];
+    let hashes = execution.compute_hashes(&steps, &cancellation).unwrap();
+    for (step, hash) in steps.into_iter().zip(hashes) {
+        let mut reference = create_reference(Kernel::Stencil.get_elf(), &job);
+        reference.run_until(step);
+        assert_eq!(hash, reference.compute_hash());
+        assert!(execution.export_state(step, &cancellation).unwrap() == reference.export_state());
+        reference.run_steps(1);
+        let witness = execution.create_witness(step, &cancellation).unwrap();
+        assert_eq!(verify_step(&hash, &witness), Ok(reference.compute_hash()));
+    }
+}
+
+#[test]
+fn replay_checks_the_state_before_running() {
+    let (job, cancellation) = (create_small_job(Kernel::Scatter), Cancellation::default());
+    let execution = create_execution(&job);
+    let checkpoints = execution.compute_trace(&cancellation).unwrap().trace.checkpoints;
+    let mut state = execution.export_state(STRIDE, &cancellation).unwrap();
+    let replay_state =
+        |state: &[u8]| replay_segment(&job, state, checkpoints[0], STRIDE, &cancellation);
+    assert_eq!(replay_state(&state).unwrap(), checkpoints[1]);
+    *state.last_mut().unwrap() ^= 1;
+    assert!(matches!(replay_state(&state), Err(EngineError::WrongStartHash { .. })));
+    assert!(replay_state(&state[..100]).unwrap_err().is_invalid_state());
+}
+
+#[test]
+fn cancellation_stops_a_long_job_within_the_cache_limit() {
+    const CAPACITY_BYTES: u64 = 10 << 20;
+    let workload = Workload { kernel: Kernel::Montecarlo, steps: 1 << 34, ..Workload::default() };
+    let cache = Arc::new(SnapshotCache::new(CAPACITY_BYTES));
+    let execution = Execution::new(create_job(workload, 1 << 25), cache.clone()).unwrap();
+    let cancellation = Cancellation::default();
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| execution.compute_trace(&cancellation));
+        while cache.get_size_bytes() == 0 && !thread.is_finished() {
+            std::thread::yield_now();
+        }
+        cancellation.cancel();
+        assert!(matches!(thread.join().unwrap(), Err(EngineError::Cancelled)));
+    });
+    let steps: Vec<u64> = (1..8).map(|index| index * 5_000_000).collect();
+    execution.compute_hashes(&steps, &Cancellation::default()).unwrap();
+    assert!((1..=CAPACITY_BYTES).contains(&cache.get_size_bytes()));
+    drop(execution);
+    assert_eq!(cache.get_size_bytes(), 0);
+}
+
+#[test]
+fn stride_must_cover_the_step_limit() {
+    for stride in [0, 100] {
+        let job = JobDefinition { stride, ..create_small_job(Kernel::Stencil) };
+        let error = Execution::new(job, SnapshotCache::new(0).into()).unwrap_err();
+        assert!(matches!(error, EngineError::InvalidStride { .. }));
+    }
+}
+
+#[test]
+fn altered_execution_diverges_exactly_at_its_step() {
+    let cancellation = Cancellation::default();
+    let honest = create_execution(&create_small_job(Kernel::Montecarlo));
+    let honest_state = honest.compute_trace(&cancellation).unwrap().trace.terminal_state;
+    for first_wrong_step in [0, 1, STRIDE, STRIDE + 1, honest_state.step_count, u64::MAX] {
+        let liar = honest.derive_altered(Alteration { first_wrong_step, salt: 3 });
+        let step = first_wrong_step.clamp(1, honest_state.step_count);
+        let [expected, actual] = [&honest, &liar]
+            .map(|execution| execution.compute_hashes(&[step - 1, step], &cancellation).unwrap());
+        assert!(expected[0] == actual[0] && expected[1] != actual[1]);
+
+        let trace = liar.compute_trace(&cancellation).unwrap().trace;
+        assert_ne!(trace.terminal_state.get_outcome().unwrap().payout, honest_state.payout);
+        let hashes =
+            liar.compute_hashes(&[1, 2, 3, 4, 5].map(|index| index * STRIDE), &cancellation);
+        assert_eq!(hashes.unwrap(), [0, 1, 2, 3, 4].map(|index| trace.get_end_hash(index)));
+    }
+}

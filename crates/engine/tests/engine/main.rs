@@ -1,0 +1,5 @@
+//! Tests of the engine's public API, with the reference interpreter as the oracle.
+
+mod execution;
+mod support;
+mod workloads;

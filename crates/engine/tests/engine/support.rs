@@ -1,0 +1,24 @@
+//! Constructors shared by the tests.
+
+use gerdt_engine::workloads::Workload;
+use gerdt_engine::*;
+use gerdt_vm::Machine;
+
+pub fn create_job(workload: Workload, stride: u64) -> JobDefinition {
+    let program = LoadedProgram::load(workload.kernel.get_elf(), Engine::default()).unwrap();
+    JobDefinition { program, config: workload.create_machine_config(), data: None, stride }
+}
+
+pub fn create_execution(job: &JobDefinition) -> Execution {
+    Execution::new(job.clone(), SnapshotCache::new(256 << 20).into()).unwrap()
+}
+
+pub fn create_reference(elf: &[u8], job: &JobDefinition) -> Machine {
+    let program = gerdt_vm::Program::from_elf(elf).unwrap();
+    Machine::new(program.into(), &job.config, job.data.clone()).unwrap()
+}
+
+pub fn run_workload(workload: Workload) -> JobOutput {
+    let job = create_job(workload, gerdt_vm::DEFAULT_STRIDE);
+    create_execution(&job).compute_trace(&Cancellation::default()).unwrap()
+}

@@ -1,0 +1,59 @@
+/* The interface between a model and the Gerdt machine.
+ *
+ * A model is a C program whose main() returns 0. Any other exit code fails the job.
+ * Linked with native.c, the same source runs on the host. */
+#ifndef GERDT_H
+#define GERDT_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#define GERDT_MAX_INPUT_BYTES (64u << 10)
+#define GERDT_MAX_DATA_BYTES (256u << 20)
+#define GERDT_MAX_RESULT_BYTES (4u << 20)
+
+struct gerdt_input_region {
+    uint8_t bytes[GERDT_MAX_INPUT_BYTES];
+    uint64_t input_length;
+    uint64_t data_length;
+    uint64_t ram_end;
+};
+
+struct gerdt_output_region {
+    uint8_t bytes[GERDT_MAX_RESULT_BYTES];
+    uint64_t payout;
+    uint64_t result_length;
+};
+
+#if defined(__riscv) && !defined(__linux__)
+#define GERDT_OUTPUT ((struct gerdt_output_region *)0x48000000)
+#define GERDT_INPUT ((const struct gerdt_input_region *)0x50000000)
+#define GERDT_DATA ((const uint8_t *)0x60000000)
+#else
+extern struct gerdt_output_region GERDT_OUTPUT[1];
+extern struct gerdt_input_region GERDT_INPUT[1];
+extern uint8_t GERDT_DATA[];
+#endif
+
+/* Returns the job's read-only input. The rest of its region is zero. */
+static inline const void *gerdt_get_input(void) { return GERDT_INPUT->bytes; }
+
+/* Returns the input's length in bytes. */
+static inline size_t gerdt_get_input_length(void) { return GERDT_INPUT->input_length; }
+
+/* Returns the batch's read-only data file. */
+static inline const void *gerdt_get_data(void) { return GERDT_DATA; }
+
+/* Returns the data file's length in bytes, or 0 if the batch has none. */
+static inline size_t gerdt_get_data_length(void) { return GERDT_INPUT->data_length; }
+
+/* Returns the zero-initialized, 8-byte-aligned buffer of GERDT_MAX_RESULT_BYTES for the result. */
+static inline void *gerdt_get_result_buffer(void) { return GERDT_OUTPUT->bytes; }
+
+/* Makes the first `byte_count` bytes of the result buffer the job's result. */
+static inline void gerdt_set_result_length(size_t byte_count) { GERDT_OUTPUT->result_length = byte_count; }
+
+/* Sets the payout in minor units (cents). The ledger caps it at the job's limit. */
+static inline void gerdt_set_payout(uint64_t minor_units) { GERDT_OUTPUT->payout = minor_units; }
+
+#endif

@@ -1,0 +1,31 @@
+/* Immutable code and constants at 0x10000, then RAM from the next page: data, heap and stack. */
+ENTRY(_start)
+
+PHDRS {
+    code PT_LOAD FLAGS(5);
+    data PT_LOAD FLAGS(6);
+    tls PT_TLS;
+}
+
+SECTIONS {
+    . = 0x10000;
+    .text : { KEEP(*(.text.start)) *(.text .text.*) } :code
+    .rodata : { *(.rodata .rodata.* .srodata .srodata.* .data.rel.ro .data.rel.ro.*) } :code
+
+    . = ALIGN(4096);
+    .data : {
+        __init_array_start = .;
+        KEEP(*(SORT_BY_INIT_PRIORITY(.init_array.*))) KEEP(*(.init_array))
+        __init_array_end = .;
+        *(.data .data.* .got .got.*)
+        __global_pointer$ = . + 0x800;
+        *(.sdata .sdata.*)
+    } :data
+
+    /* The only thread uses the TLS image itself. picolibc keeps errno there. */
+    .tdata : ALIGN(64) { __tls_base = .; *(.tdata .tdata.* .tbss .tbss.* .tcommon) BYTE(0) } :data :tls
+    .bss : { *(.sbss .sbss.* .scommon) *(.bss .bss.* COMMON) } :data
+    __heap_start = ALIGN(16);
+
+    /DISCARD/ : { *(.eh_frame .eh_frame_hdr .note .note.* .comment) }
+}

@@ -1,0 +1,45 @@
+/* Runs a model on the host, for debugging and for speed comparisons:
+ *
+ *     cc -O2 -I guests/sdk model.c guests/sdk/native.c -lm -o model
+ *     GERDT_DATA_FILE=data.bin ./model < input > result
+ *
+ * The payout in minor units and the CPU time of main() go to stderr. */
+#include "gerdt.h"
+
+#include <inttypes.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+
+struct gerdt_output_region GERDT_OUTPUT[1];
+struct gerdt_input_region GERDT_INPUT[1];
+_Alignas(16) uint8_t GERDT_DATA[GERDT_MAX_DATA_BYTES];
+
+static clock_t start_time;
+
+static size_t read_file(FILE *file, const char *name, uint8_t *buffer, size_t capacity_bytes) {
+    size_t byte_count = file ? fread(buffer, 1, capacity_bytes, file) : 0;
+    if (!file || ferror(file) || fgetc(file) != EOF) {
+        fprintf(stderr, "%s is unreadable or exceeds %zu bytes\n", name, capacity_bytes);
+        _Exit(EXIT_FAILURE);
+    }
+    return byte_count;
+}
+
+__attribute__((constructor)) static void read_inputs(void) {
+    const char *data_path = getenv("GERDT_DATA_FILE");
+    GERDT_INPUT->input_length = read_file(stdin, "stdin", GERDT_INPUT->bytes, GERDT_MAX_INPUT_BYTES);
+    if (data_path)
+        GERDT_INPUT->data_length = read_file(fopen(data_path, "rb"), data_path, GERDT_DATA, GERDT_MAX_DATA_BYTES);
+    start_time = clock();
+}
+
+__attribute__((destructor)) static void write_outputs(void) {
+    double cpu_s = (double)(clock() - start_time) / CLOCKS_PER_SEC;
+    fprintf(stderr, "{\"payout\": %" PRIu64 ", \"cpu_s\": %.6f}\n", GERDT_OUTPUT->payout, cpu_s);
+    if (GERDT_OUTPUT->result_length > GERDT_MAX_RESULT_BYTES) {
+        fprintf(stderr, "result length exceeds %u bytes\n", GERDT_MAX_RESULT_BYTES);
+        _Exit(EXIT_FAILURE);
+    }
+    fwrite(GERDT_OUTPUT->bytes, 1, GERDT_OUTPUT->result_length, stdout);
+}
