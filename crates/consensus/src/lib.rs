@@ -1,1 +1,39 @@
-//! Block ordering with commonware Simplex.
+//! Block ordering with commonware Simplex. No other crate of a validator names that library.
+//!
+//! A validator creates a [`Consensus`], opens its own peer channels, takes a [`ConsensusHandle`]
+//! and then calls [`Consensus::run`] with its [`Application`].
+//!
+//! ```text
+//!  peers <-> network <-> Simplex engine (one per epoch) -> automaton -> Application::propose, verify
+//!               ^                 | certificates
+//!               |                 v
+//!               +----------> block archive (marshal) -> delivery -> Application::finalize
+//! ```
+//!
+//! Clock, disk, sockets and tasks all come from a [`Runtime`], so the same code runs on Tokio and
+//! in a seeded simulation.
+
+mod application;
+mod archive;
+mod automaton;
+mod committee;
+mod delivery;
+mod engine;
+mod epochs;
+mod error;
+mod handle;
+mod network;
+mod node;
+mod pacer;
+mod peer_channel;
+pub mod runtime;
+mod status;
+mod wire;
+
+pub use application::{Application, Payload};
+pub use error::ConsensusError;
+pub use handle::ConsensusHandle;
+pub use node::{Consensus, ConsensusConfig};
+pub use peer_channel::{MAX_PEER_MESSAGE_BYTES, PeerMessage, PeerReceiver, PeerSender};
+pub use runtime::Runtime;
+pub use status::{ConsensusStatus, VotingState};

@@ -1,6 +1,6 @@
 //! Blocks and their headers.
 
-use crate::{Hash, Height, Transaction, ValidatorIndex, hash_value};
+use crate::{ChainId, Hash, Height, Transaction, ValidatorIndex, ValidatorSet, hash_value};
 
 wire_types! {
     /// A class of transactions with reserved block space (T2).
@@ -23,13 +23,17 @@ wire_types! {
         pub view: u64,
         /// The proposer's index in the epoch's validator set.
         pub proposer: ValidatorIndex,
-        /// Paces blocks (T1). The ledger never reads it.
+        /// The proposer's Unix time, for display. It never decreases. The ledger never reads it.
         pub timestamp_ms: u64,
         /// The state after an earlier block, which keeps execution off the voting path.
         pub state: StateCommitment,
         /// One bit per lane, indexed by `lane as usize` (T3).
         pub drained: [bool; 4],
         pub transactions_hash: Hash,
+        /// The number of validator set changes before this epoch.
+        pub validator_set_index: u32,
+        /// The validators from the next epoch on. Only an epoch's last block changes them.
+        pub next_validators: Option<ValidatorSet>,
     }
 
     /// A header with the transactions that it commits to.
@@ -48,4 +52,30 @@ impl Header {
     pub fn compute_hash(&self) -> Hash {
         hash_value("header", self)
     }
+}
+
+impl Block {
+    /// Returns the parent of the first block. It is never certified or executed; the genesis
+    /// determines its parent and its state, so both are named by `chain_id`.
+    pub fn create_genesis(chain_id: &ChainId) -> Self {
+        let header = Header {
+            height: 0,
+            parent: *chain_id,
+            epoch: 0,
+            view: 0,
+            proposer: 0,
+            timestamp_ms: 0,
+            state: StateCommitment { height: 0, root: *chain_id },
+            drained: [false; 4],
+            transactions_hash: compute_transactions_hash(&[]),
+            validator_set_index: 0,
+            next_validators: None,
+        };
+        Self { header, transactions: Vec::new() }
+    }
+}
+
+/// Returns the value of [`Header::transactions_hash`].
+pub fn compute_transactions_hash(transactions: &[Transaction]) -> Hash {
+    hash_value("transactions", &transactions)
 }

@@ -1,0 +1,172 @@
+//! The archive of final blocks and certificates, which also fetches the missing ones from peers.
+
+use crate::committee::{Finalization, PeerKey, Scheme};
+use crate::network::{Channel, MAILBOX_SIZE, Oracle};
+use crate::wire::{Digest, WireBlock};
+use crate::{ConsensusError, ConsensusHandle, Runtime, delivery::DeliveryQueue};
+use commonware_broadcast::buffered;
+use commonware_codec::CodecShared;
+use commonware_consensus::marshal::{self, standard::Standard, store::Certificates};
+use commonware_consensus::types::{Height, ViewDelta};
+use commonware_cryptography::certificate::Verifier;
+use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
+use commonware_runtime::buffer::paged::{CacheRef, page_size};
+use commonware_storage::archive::{self, Identifier, prunable};
+use commonware_storage::translator::EightCap;
+use commonware_utils::{NZDuration, NZU64, NZUsize};
+use gerdt_types::Block;
+use std::num::{NonZeroU16, NonZeroUsize};
+use std::time::Duration;
+
+pub(crate) type Marshal = marshal::core::Mailbox<Scheme, Standard<WireBlock>>;
+type Archive<E, V> = prunable::Archive<EightCap, E, Digest, V>;
+
+/// The payload of a 4 KiB page. It is part of the storage format.
+pub(crate) const PAGE_BYTES: NonZeroU16 = page_size(4096);
+/// The size of each open file's write buffer, and of the buffer for reading it at start-up.
+pub(crate) const IO_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
+/// Views below the last finalized one whose votes and proposals are kept for slower peers.
+pub(crate) const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub(crate) fn create_page_cache() -> CacheRef {
+    CacheRef::new(PAGE_BYTES, NZUsize!(128))
+}
+
+pub(crate) struct ArchiveConfig<E: Runtime> {
+    pub handle: ConsensusHandle,
+    pub local_key: PeerKey,
+    pub oracle: Oracle,
+    pub block_channel: Channel<E>,
+    pub request_channel: Channel<E>,
+    pub delivery_queue: DeliveryQueue,
+}
+
+/// Opens the archive and starts its tasks.
+pub(crate) async fn start_archive<E: Runtime>(
+    context: &E,
+    config: ArchiveConfig<E>,
+) -> Result<(Marshal, Handle<()>), ConsensusError> {
+    let codec_config = Scheme::certificate_codec_config_unbounded();
+    let certificates = open_archive(context, "certificates", codec_config).await?;
+    let blocks = open_archive(context, "blocks", ()).await?;
+    let genesis_block = WireBlock::seal(Block::create_genesis(&config.handle.0.chain_id));
+    let marshal_config = marshal::Config {
+        epocher: config.handle.0.create_epocher(),
+        provider: config.handle,
+        start: marshal::Start::Genesis(genesis_block.expect("the genesis block is valid")),
+        partition_prefix: "marshal".into(),
+        mailbox_size: MAILBOX_SIZE,
+        view_retention: VIEW_RETENTION,
+        prunable_items_per_section: NZU64!(64),
+        page_cache: create_page_cache(),
+        replay_buffer: IO_BUFFER_BYTES,
+        key_write_buffer: IO_BUFFER_BYTES,
+        value_write_buffer: IO_BUFFER_BYTES,
+        block_codec_config: (),
+        max_repair: NZUsize!(32),
+        max_pending_acks: NZUsize!(8),
+        strategy: Sequential,
+    };
+    let certificates = DurableCertificates(certificates);
+    let (actor, marshal, _) =
+        marshal::core::Actor::init(context.child("marshal"), certificates, blocks, marshal_config)
+            .await;
+
+    let broadcast_config = buffered::Config {
+        public_key: config.local_key.clone(),
+        mailbox_size: MAILBOX_SIZE,
+        // Per sender. A leader's next block follows only after the votes on this one.
+        deque_size: 1,
+        priority: true,
+        codec_config: (),
+        peer_provider: config.oracle.clone(),
+        strategy: Sequential,
+    };
+    let (broadcast, buffer) = buffered::Engine::new(context.child("broadcast"), broadcast_config);
+    broadcast.start(config.block_channel);
+
+    let resolver_config = marshal::resolver::p2p::Config {
+        public_key: config.local_key,
+        peer_provider: config.oracle.clone(),
+        blocker: config.oracle,
+        mailbox_size: MAILBOX_SIZE,
+        fetch_timeout: NZDuration!(FETCH_TIMEOUT),
+        fetch_retry_delay: FETCH_RETRY_DELAY,
+        priority_requests: true,
+        priority_responses: false,
+    };
+    let resolver = marshal::resolver::p2p::init(
+        context.child("backfill"),
+        resolver_config,
+        config.request_channel,
+    );
+    Ok((marshal, actor.start(config.delivery_queue, buffer, resolver)))
+}
+
+async fn open_archive<E: Runtime, V: CodecShared>(
+    context: &E,
+    name: &'static str,
+    codec_config: V::Cfg,
+) -> Result<Archive<E, V>, ConsensusError> {
+    let config = prunable::Config {
+        translator: EightCap,
+        metadata_partition: format!("{name}-metadata"),
+        key_partition: format!("{name}-keys"),
+        key_page_cache: create_page_cache(),
+        value_partition: format!("{name}-values"),
+        compression: None,
+        codec_config,
+        items_per_section: NZU64!(512),
+        key_write_buffer: IO_BUFFER_BYTES,
+        value_write_buffer: IO_BUFFER_BYTES,
+        replay_buffer: IO_BUFFER_BYTES,
+    };
+    Archive::init(context.child(name), config).await.map_err(ConsensusError::from_storage)
+}
+
+/// Syncs each certificate as it is stored. The library's archive returns buffered writes, so a
+/// proof could otherwise reach a client and then be lost in a crash.
+struct DurableCertificates<E: Runtime>(Archive<E, Finalization>);
+
+impl<E: Runtime> Certificates for DurableCertificates<E> {
+    type BlockDigest = Digest;
+    type Commitment = Digest;
+    type Scheme = Scheme;
+    type Error = archive::Error;
+
+    async fn put(
+        self,
+        height: Height,
+        digest: Digest,
+        finalization: &Finalization,
+    ) -> Result<Self, Self::Error> {
+        Self(self.0.put(height, digest, finalization).await?).sync().await
+    }
+
+    async fn sync(self) -> Result<Self, Self::Error> {
+        self.0.sync().await.map(Self)
+    }
+
+    async fn get(&self, id: Identifier<'_, Digest>) -> Result<Option<Finalization>, Self::Error> {
+        self.0.get(id).await
+    }
+
+    async fn has(&self, height: Height) -> Result<bool, Self::Error> {
+        self.0.has(height).await
+    }
+
+    async fn prune(self, min_height: Height) -> Result<Self, Self::Error> {
+        Certificates::prune(self.0, min_height).await.map(Self)
+    }
+
+    fn last_index(&self) -> Option<Height> {
+        self.0.last_index()
+    }
+
+    fn ranges_from(&self, height: Height) -> impl Iterator<Item = (Height, Height)> {
+        self.0.ranges_from(height)
+    }
+}

@@ -1,0 +1,184 @@
+//! Builds and verifies blocks: the header rules here, the payload in the [`Application`].
+
+use crate::archive::Marshal;
+use crate::committee::{Committee, PeerKey, Scheme, to_public_key};
+use crate::handle::SharedState;
+use crate::wire::{Digest, WireBlock};
+use crate::{Application, Payload, Runtime, network::MAX_CLOCK_SKEW, pacer::Pacer};
+use commonware_consensus::{marshal::ancestry::Ancestry, simplex};
+use commonware_cryptography::Digested;
+use commonware_utils::SystemTimeExt;
+use futures::StreamExt;
+use gerdt_types::{Block, Hash, Header, compute_transactions_hash};
+use std::{future::pending, sync::Arc};
+use tracing::{error, warn};
+
+/// A validator with more final blocks than this to execute neither proposes nor votes for a
+/// proposal, which also slows the chain to the speed of execution.
+const MAX_EXECUTION_LAG_BLOCKS: u64 = 16;
+
+type ViewContext = simplex::types::Context<Digest, PeerKey>;
+
+pub(crate) struct BlockRules<A> {
+    pub application: Arc<A>,
+    pub shared: Arc<SharedState>,
+    pub committee: Arc<Committee>,
+    pub marshal: Marshal,
+    pub pacer: Arc<Pacer>,
+}
+
+impl<A: Application> BlockRules<A> {
+    async fn build_block(
+        &self,
+        context: impl Runtime,
+        view: ViewContext,
+        ancestry: impl Ancestry<WireBlock>,
+    ) -> Option<Digested<WireBlock>> {
+        if !self.is_execution_current() {
+            return None;
+        }
+        let has_peers = self.committee.validators.0.len() > 1;
+        let delay =
+            self.pacer.get_proposal_delay(view.parent.0.get(), context.current(), has_peers);
+        context.sleep(delay).await;
+
+        let ancestors = self.collect_ancestors(ancestry).await?;
+        let parent_timestamp_ms = ancestors.last()?.header.timestamp_ms;
+        let Payload { state, drained, transactions } =
+            self.application.propose(ancestors.clone()).await?;
+        let header = Header {
+            timestamp_ms: context.current().epoch_millis().max(parent_timestamp_ms),
+            state,
+            drained,
+            transactions_hash: compute_transactions_hash(&transactions),
+            ..self.derive_header(&view, &ancestors.last()?.header)
+        };
+        let block = WireBlock::seal(Block { header, transactions })
+            .inspect_err(|error| error!(%error, "the application built an invalid payload"))
+            .ok()?;
+        self.store_block(&view, &block).await;
+        self.pacer.record_block(view.round.view().get(), {
+            let now = context.current();
+            now + self.pacer.get_vote_delay(view.parent.0.get(), now)
+        });
+        Some(block)
+    }
+
+    /// Returns the verdict on the first block of `ancestry`, or `None` if an ancestor is missing.
+    async fn verify_block(
+        &self,
+        context: impl Runtime,
+        view: ViewContext,
+        mut ancestry: impl Ancestry<WireBlock>,
+    ) -> Option<bool> {
+        let block = ancestry.next().await?;
+        let header = block.inner().get_header();
+        let parent = ancestry.peek()?.inner().get_block();
+        if !self.is_valid_header(&view, header, &parent.header) {
+            warn!(header.height, header.proposer, "the proposed header is invalid");
+            return Some(false);
+        }
+        // The local clock may be the wrong one, so a future timestamp is a reason to abstain.
+        let latest_ms = (context.current() + MAX_CLOCK_SKEW).epoch_millis();
+        if header.timestamp_ms > latest_ms.max(parent.header.timestamp_ms) {
+            return None;
+        }
+        self.shared.wait_for_execution(|| self.is_execution_current()).await;
+        let ancestors = self.collect_ancestors(ancestry).await?;
+        if !self.application.verify(block.inner().get_block(), ancestors).await {
+            return Some(false);
+        }
+        self.store_block(&view, &block).await;
+        context.sleep(self.pacer.get_vote_delay(view.parent.0.get(), context.current())).await;
+        self.pacer.record_block(header.view, context.current());
+        Some(true)
+    }
+
+    /// Returns a child of `parent` with the fields that the proposer cannot choose.
+    fn derive_header(&self, view: &ViewContext, parent: &Header) -> Header {
+        Header {
+            height: parent.height + 1,
+            parent: Hash(view.parent.1.0),
+            epoch: view.round.epoch().get(),
+            view: view.round.view().get(),
+            proposer: self.committee.get_index(&to_public_key(&view.leader)),
+            validator_set_index: self.committee.index,
+            next_validators: None,
+            ..*parent
+        }
+    }
+
+    fn is_valid_header(&self, view: &ViewContext, header: &Header, parent: &Header) -> bool {
+        let &Header { timestamp_ms, state, drained, transactions_hash, .. } = header;
+        let derived = self.derive_header(view, parent);
+        *header == Header { timestamp_ms, state, drained, transactions_hash, ..derived }
+            && timestamp_ms >= parent.timestamp_ms
+            && (parent.state.height..header.height).contains(&state.height)
+    }
+
+    fn is_execution_current(&self) -> bool {
+        let executed_height = self.application.get_executed_height();
+        self.shared.get_finalized_height() <= executed_height + MAX_EXECUTION_LAG_BLOCKS
+    }
+
+    /// Returns the first block of `ancestry` and its unexecuted ancestors, oldest first.
+    async fn collect_ancestors(
+        &self,
+        mut ancestry: impl Ancestry<WireBlock>,
+    ) -> Option<Vec<Arc<Block>>> {
+        let mut ancestors = Vec::new();
+        loop {
+            let block = ancestry.next().await?.inner().get_block();
+            let is_oldest = block.header.height <= self.application.get_executed_height() + 1;
+            ancestors.push(block);
+            if is_oldest {
+                ancestors.reverse();
+                return Some(ancestors);
+            }
+        }
+    }
+
+    /// Makes `block` durable before the vote for it. The library would store it concurrently, and
+    /// a power loss could then leave a notarization whose block nobody has.
+    async fn store_block(&self, view: &ViewContext, block: &Digested<WireBlock>) {
+        if !self.marshal.verified(view.round, block.clone()).await {
+            pending().await
+        }
+    }
+}
+
+/// Adapts [`BlockRules`] to the library's application interface.
+pub(crate) struct Automaton<A>(pub Arc<BlockRules<A>>);
+
+impl<A> Clone for Automaton<A> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<E: Runtime, A: Application> commonware_consensus::Application<E> for Automaton<A> {
+    type SigningScheme = Scheme;
+    type Context = ViewContext;
+    type Block = WireBlock;
+    type Input = ();
+
+    async fn propose(
+        &mut self,
+        (context, view): (E, ViewContext),
+        ancestry: impl Ancestry<WireBlock>,
+        (): (),
+    ) -> Option<Digested<WireBlock>> {
+        self.0.build_block(context, view, ancestry).await
+    }
+
+    async fn verify(
+        &mut self,
+        (context, view): (E, ViewContext),
+        ancestry: impl Ancestry<WireBlock>,
+    ) -> bool {
+        match self.0.verify_block(context, view, ancestry).await {
+            Some(is_valid) => is_valid,
+            None => pending().await,
+        }
+    }
+}

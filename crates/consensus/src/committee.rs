@@ -1,0 +1,110 @@
+//! A validator set in the consensus library's terms.
+//!
+//! The library numbers participants by sorted operator key, while headers and certificates use
+//! the order of the [`ValidatorSet`].
+
+use crate::wire::Digest;
+use bytes::Bytes;
+use commonware_codec::{DecodeExt, EncodeFixed, Read};
+use commonware_consensus::simplex::elector::{Config, Elector, RoundRobin};
+use commonware_consensus::simplex::{self, scheme::bls12381_multisig};
+use commonware_consensus::types::{Epoch, Participant, Round, View};
+use commonware_cryptography::bls12381::primitives::variant::MinSig;
+use commonware_cryptography::{certificate::Scheme as _, ed25519};
+use commonware_utils::ordered::BiMap;
+use gerdt_types::certificate::{Certificate, ConsensusKey, FinalityProof};
+use gerdt_types::certificate::{create_signer_bitmap, create_vote_namespace};
+use gerdt_types::{ChainId, Header, PublicKey, ValidatorIndex, ValidatorSet, hash_value};
+use std::sync::Arc;
+
+pub(crate) type PeerKey = ed25519::PublicKey;
+pub(crate) type Scheme = bls12381_multisig::Scheme<PeerKey, MinSig>;
+pub(crate) type Finalization = simplex::types::Finalization<Scheme, Digest>;
+
+/// Decodes a key that `gerdt_types` generated or validated.
+pub(crate) fn decode_key<T: Read<Cfg = ()>>(bytes: &[u8]) -> T {
+    T::decode(Bytes::copy_from_slice(bytes)).expect("both libraries accept the same keys")
+}
+
+pub(crate) fn to_public_key(key: &PeerKey) -> PublicKey {
+    PublicKey(key.encode_fixed())
+}
+
+/// A validated validator set.
+pub(crate) struct Committee {
+    chain_id: ChainId,
+    /// The value of [`Header::validator_set_index`].
+    pub index: u32,
+    pub validators: Arc<ValidatorSet>,
+    /// Verifies votes and certificates; it cannot sign.
+    pub verifier: Arc<Scheme>,
+}
+
+impl Committee {
+    pub fn new(chain_id: ChainId, index: u32, validators: &ValidatorSet) -> Self {
+        let verifier = Scheme::verifier(&create_vote_namespace(&chain_id), decode_keys(validators));
+        Self { chain_id, index, validators: validators.clone().into(), verifier: verifier.into() }
+    }
+
+    /// Returns the scheme that signs with `consensus_key`, if the set has that pair of keys.
+    pub fn create_signer(
+        &self,
+        operator_key: &PublicKey,
+        consensus_key: &ConsensusKey,
+    ) -> Option<Scheme> {
+        let validator = &self.validators.0[usize::from(self.validators.find_index(operator_key)?)];
+        if validator.consensus_key != consensus_key.get_public_key() {
+            return None;
+        }
+        let namespace = create_vote_namespace(&self.chain_id);
+        let private_key = decode_key(&consensus_key.to_scalar());
+        Scheme::signer(&namespace, decode_keys(&self.validators), private_key)
+    }
+
+    /// Returns the leader order of `epoch`. Shuffling keeps adjacent faulty validators from
+    /// leading consecutive views in every epoch.
+    pub fn create_leader_order(&self, epoch: u64) -> RoundRobin {
+        RoundRobin::shuffled(&hash_value("leader-order", &(self.chain_id, epoch)).0)
+    }
+
+    /// Returns the leaders of the views of `epoch` from `first_view` on.
+    pub fn get_leaders(&self, epoch: u64, first_view: u64) -> impl Iterator<Item = PublicKey> {
+        let elector =
+            Config::<Scheme>::build(self.create_leader_order(epoch), self.verifier.participants());
+        (first_view..).map(move |view| {
+            self.get_operator_key(elector.elect(Round::new(Epoch::new(epoch), View::new(view)), ()))
+        })
+    }
+
+    pub fn get_operator_key(&self, participant: Participant) -> PublicKey {
+        to_public_key(&self.verifier.participants()[usize::from(participant)])
+    }
+
+    pub fn get_index(&self, member: &PublicKey) -> ValidatorIndex {
+        self.validators.find_index(member).expect("every participant is in the validator set")
+    }
+
+    /// Converts a verified `finalization` of `header` to the form that clients verify.
+    pub fn create_proof(&self, header: &Header, finalization: &Finalization) -> FinalityProof {
+        let Finalization { proposal, certificate } = finalization;
+        let signers = certificate.signers.iter();
+        let signers = signers.map(|signer| self.get_index(&self.get_operator_key(signer)));
+        let signature = certificate.signature.get().expect("a verified signature decodes");
+        let certificate = Certificate {
+            view: proposal.round.view().get(),
+            parent_view: proposal.parent.get(),
+            signer_bitmap: create_signer_bitmap(self.validators.0.len(), signers),
+            signature: signature.encode_fixed(),
+        };
+        FinalityProof { headers: vec![header.clone()], certificate }
+    }
+}
+
+fn decode_keys<K: Read<Cfg = ()> + Eq + std::hash::Hash>(
+    validators: &ValidatorSet,
+) -> BiMap<PeerKey, K> {
+    let keys: Vec<_> = (validators.0.iter())
+        .map(|member| (decode_key(&member.operator_key.0), decode_key(&member.consensus_key)))
+        .collect();
+    keys.try_into().expect("a validated set has no duplicate key")
+}

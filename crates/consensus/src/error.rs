@@ -1,0 +1,32 @@
+//! Why consensus cannot start or continue.
+
+use gerdt_types::{Height, PROTOCOL_VERSION, ValidatorSetError};
+use std::{fmt::Display, net::SocketAddr};
+
+/// A fatal error of the consensus layer.
+#[derive(Debug, thiserror::Error)]
+pub enum ConsensusError {
+    #[error("the genesis has protocol_version {0}; this binary supports {PROTOCOL_VERSION}")]
+    IncompatibleProtocolVersion(u32),
+    #[error("the genesis has epoch_length_blocks = {0}; the minimum is 2")]
+    EpochTooShort(u64),
+    #[error(transparent)]
+    InvalidValidatorSet(#[from] ValidatorSetError),
+    #[error("cannot listen for peers on {0}: the address is in use or is not local")]
+    Listen(SocketAddr),
+    #[error(
+        "consensus storage failed: {0}. If the disk is full, free space and restart. If data is \
+         damaged, delete the data directory; the node then recovers from its peers"
+    )]
+    Storage(String),
+    #[error("cannot execute the block at height {height}: {error:#}")]
+    Application { height: Height, error: anyhow::Error },
+    #[error("the {0} task stopped")]
+    TaskStopped(&'static str),
+}
+
+impl ConsensusError {
+    pub(crate) fn from_storage(error: impl Display) -> Self {
+        Self::Storage(error.to_string())
+    }
+}

@@ -1,0 +1,113 @@
+//! The state that consensus tasks share, and the application's read access to it.
+
+use crate::committee::{Committee, Scheme};
+use crate::{ConsensusError, ConsensusStatus};
+use commonware_consensus::types::{Epoch, FixedEpocher};
+use commonware_cryptography::certificate::{Provider, Scoped};
+use gerdt_types::certificate::FinalityVerifier;
+use gerdt_types::{ChainId, Genesis, Height, PROTOCOL_VERSION, PublicKey, ValidatorSet};
+use parking_lot::Mutex;
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
+use tokio::sync::Notify;
+
+/// Reads the state of a running [`crate::Consensus`]. Clones are cheap and no method blocks.
+#[derive(Clone)]
+pub struct ConsensusHandle(pub(crate) Arc<SharedState>);
+
+impl ConsensusHandle {
+    pub fn get_status(&self) -> ConsensusStatus {
+        self.0.status.lock().clone()
+    }
+
+    /// Returns the validators of the current epoch.
+    pub fn get_validators(&self) -> Arc<ValidatorSet> {
+        self.0.get_committee(self.get_status().epoch).validators.clone()
+    }
+
+    /// Returns the operator keys of the leaders of `view_count` views, from the current one on.
+    pub fn get_upcoming_leaders(&self, view_count: usize) -> Vec<PublicKey> {
+        let ConsensusStatus { epoch, view, .. } = self.get_status();
+        self.0.get_committee(epoch).get_leaders(epoch, view.max(1)).take(view_count).collect()
+    }
+
+    /// Returns a verifier with every validator set change that this node knows.
+    pub fn get_finality_verifier(&self) -> Arc<FinalityVerifier> {
+        self.0.verifier.clone()
+    }
+}
+
+impl Provider for ConsensusHandle {
+    type Scope = Epoch;
+    type Scheme = Scheme;
+
+    fn scoped(&self, epoch: Epoch) -> Option<Scoped<Scheme>> {
+        Some(Scoped::scheme(self.0.get_committee(epoch.get()).verifier.clone()))
+    }
+}
+
+pub(crate) struct SharedState {
+    pub chain_id: ChainId,
+    pub block_interval: Duration,
+    epoch_length_blocks: NonZeroU64,
+    verifier: Arc<FinalityVerifier>,
+    committee: Arc<Committee>,
+    status: Mutex<ConsensusStatus>,
+    /// Signals that the executed height has risen.
+    pub execution_progress: Notify,
+}
+
+impl SharedState {
+    pub fn new(genesis: &Genesis) -> Result<Self, ConsensusError> {
+        if genesis.protocol_version != PROTOCOL_VERSION {
+            return Err(ConsensusError::IncompatibleProtocolVersion(genesis.protocol_version));
+        }
+        let length = genesis.parameters.epoch_length_blocks;
+        let epoch_length_blocks = (NonZeroU64::new(length).filter(|_| length >= 2))
+            .ok_or(ConsensusError::EpochTooShort(length))?;
+        let chain_id = genesis.compute_chain_id();
+        Ok(Self {
+            chain_id,
+            block_interval: Duration::from_millis(genesis.parameters.block_interval_ms),
+            epoch_length_blocks,
+            verifier: FinalityVerifier::new(genesis)?.into(),
+            committee: Committee::new(chain_id, 0, &genesis.validators).into(),
+            status: Mutex::default(),
+            execution_progress: Notify::new(),
+        })
+    }
+
+    pub fn get_committee(&self, _epoch: u64) -> Arc<Committee> {
+        self.committee.clone()
+    }
+
+    pub fn create_epocher(&self) -> FixedEpocher {
+        FixedEpocher::new(self.epoch_length_blocks)
+    }
+
+    pub fn get_epoch(&self, height: Height) -> u64 {
+        height / self.epoch_length_blocks
+    }
+
+    pub fn get_last_height(&self, epoch: u64) -> Height {
+        (epoch + 1).saturating_mul(self.epoch_length_blocks.get()) - 1
+    }
+
+    pub fn get_finalized_height(&self) -> Height {
+        self.status.lock().finalized_height
+    }
+
+    pub fn update_status(&self, update: impl FnOnce(&mut ConsensusStatus)) {
+        update(&mut self.status.lock());
+    }
+
+    /// Waits until `condition`, which depends on the executed height, holds.
+    pub async fn wait_for_execution(&self, condition: impl Fn() -> bool) {
+        loop {
+            let progress = self.execution_progress.notified();
+            if condition() {
+                return;
+            }
+            progress.await;
+        }
+    }
+}

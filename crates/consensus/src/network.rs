@@ -1,0 +1,119 @@
+//! Authenticated, encrypted connections between validators.
+
+use crate::committee::{PeerKey, decode_key};
+use crate::runtime::{Runtime, SOCKET_TIMEOUT};
+use crate::{ConsensusConfig, MAX_PEER_MESSAGE_BYTES};
+use commonware_cryptography::{ChaCha20Poly1305, ed25519};
+use commonware_p2p::{Address, AddressableManager, Ingress, authenticated::lookup};
+use commonware_runtime::Quota;
+use commonware_stream::{SakeCups, cups, sake};
+use commonware_utils::{NZU32, NZUsize, ordered::Map};
+use gerdt_types::{ChainId, MAX_VALIDATOR_COUNT, ValidatorInfo};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::{num::NonZeroUsize, time::Duration};
+
+pub(crate) type Network<E> = lookup::Network<E, SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>>;
+pub(crate) type Oracle = lookup::Oracle<PeerKey>;
+pub(crate) type Sender<E> = lookup::Sender<PeerKey, E>;
+pub(crate) type Receiver = lookup::Receiver<PeerKey>;
+pub(crate) type Channel<E> = (Sender<E>, Receiver);
+
+/// The capacity of the library's internal queues, including each peer's send queue.
+pub(crate) const MAILBOX_SIZE: NonZeroUsize = NZUsize!(512);
+/// A full validator set, and room for validators that have just left it.
+const MAX_PEER_COUNT: usize = MAX_VALIDATOR_COUNT + 16;
+/// The clock difference between two validators above which they refuse each other's handshakes
+/// and delay each other's blocks.
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+
+/// The channels of consensus. Each has one inbox for all peers, so bulk data never shares one.
+#[derive(Clone, Copy)]
+pub(crate) enum ChannelKind {
+    Votes,
+    Certificates,
+    CertificateRequests,
+    Blocks,
+    BlockRequests,
+    Application(u8),
+}
+
+pub(crate) fn register_channel<E: Runtime>(
+    network: &mut Network<E>,
+    kind: ChannelKind,
+) -> Channel<E> {
+    // Rates are messages per second and peer. The inbox is allocated for one burst from each peer.
+    let (id, rate, burst) = match kind {
+        ChannelKind::Votes => (0, 1000, 32),
+        ChannelKind::Certificates => (1, 1000, 32),
+        ChannelKind::CertificateRequests => (2, 200, 8),
+        ChannelKind::Blocks => (3, 200, 4),
+        ChannelKind::BlockRequests => (4, 500, 16),
+        // An exceeded rate pauses the whole connection, votes included, so these channels are
+        // limited by queued bytes instead.
+        ChannelKind::Application(id) => (16 + u64::from(id), 1_000_000_000, 16),
+    };
+    network.register(id, Quota::per_second(NZU32!(rate)).allow_burst(NZU32!(burst)))
+}
+
+pub(crate) fn create_network<E: Runtime>(
+    context: E,
+    chain_id: &ChainId,
+    config: &ConsensusConfig,
+) -> (Network<E>, Oracle) {
+    let handshake = sake::Sake {
+        signer: decode_key(&config.operator_key.to_seed()),
+        synchrony_bound: MAX_CLOCK_SKEW,
+        max_handshake_age: MAX_CLOCK_SKEW,
+        version: sake::Version::V1,
+    };
+    let handshake_rate = Quota::per_second(NZU32!(500));
+    let network_config = lookup::Config {
+        handshake: cups::Cups::new(handshake, cups::Version::V1),
+        namespace: [b"gerdt-peer-", &chain_id.0[..]].concat(),
+        listen: config.listen_address,
+        // Peers are authenticated by key. Many may share one private or translated address.
+        allow_private_ips: true,
+        allow_dns: true,
+        bypass_ip_check: true,
+        max_message_size: MAX_PEER_MESSAGE_BYTES as u32,
+        max_peers_per_set: NZUsize!(MAX_PEER_COUNT + 1),
+        tracked_peer_sets: NZUsize!(1),
+        mailbox_size: MAILBOX_SIZE,
+        send_batch_size: NZUsize!(8),
+        handshake_timeout: Duration::from_secs(5),
+        dial_timeout: Duration::from_secs(5),
+        dial_frequency: Duration::from_millis(20),
+        peer_connection_cooldown: Duration::from_millis(500),
+        max_concurrent_handshakes: NZU32!(512),
+        allowed_handshake_rate_per_ip: handshake_rate,
+        allowed_handshake_rate_per_subnet: handshake_rate,
+        ping_frequency: SOCKET_TIMEOUT / 3,
+        // Short, so that a repaired validator soon counts toward the quorum again.
+        block_duration: Duration::from_secs(30),
+    };
+    Network::new(context, network_config)
+}
+
+/// Connects to `peers` and disconnects from all others. `version` must rise with each call.
+pub(crate) fn set_peers<'a>(
+    oracle: &mut Oracle,
+    version: u32,
+    peers: impl Iterator<Item = &'a ValidatorInfo>,
+) {
+    let addresses = (peers.take(MAX_PEER_COUNT))
+        .map(|peer| (decode_key::<PeerKey>(&peer.operator_key.0), parse_address(peer)));
+    let _ = oracle.track(version.into(), Map::from_iter_dedup(addresses));
+}
+
+fn parse_address(peer: &ValidatorInfo) -> Address {
+    if let Ok(address) = peer.peer_address.parse::<SocketAddr>() {
+        return address.into();
+    }
+    let (host, port) = peer.split_dns_address().expect("the validator set is validated");
+    let host = host.try_into().expect("both libraries accept the same host names");
+    // The egress address is unused with `bypass_ip_check`.
+    Address::Asymmetric {
+        ingress: Ingress::Dns { host, port },
+        egress: (Ipv4Addr::UNSPECIFIED, 0).into(),
+    }
+}

@@ -1,0 +1,59 @@
+//! The source of a validator's clock, tasks, randomness, disk and sockets.
+//!
+//! ```
+//! use gerdt_consensus::Runtime;
+//! use std::time::Duration;
+//!
+//! fn start_ticker(context: &impl Runtime) {
+//!     // The task ends when the task that owns `context` does.
+//!     context.child("ticker").spawn(|context| async move {
+//!         context.sleep(Duration::from_secs(1)).await;
+//!     });
+//! }
+//! ```
+
+pub use commonware_runtime::{Clock, Handle, Spawner, Supervisor, tokio::Context as TokioContext};
+
+use commonware_runtime::{Metrics, Network, Resolver, Runner, Storage, tokio};
+use rand::CryptoRng;
+use std::{path::Path, time::Duration};
+
+/// Threads that run asynchronous tasks.
+const WORKER_THREAD_COUNT: usize = 2;
+/// The limit on threads for file access and [`run_blocking`]. They start on demand.
+const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+/// A connection that makes no progress for this long is closed, which frees the messages queued
+/// for a frozen peer.
+pub(crate) const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Everything that a validator needs from its host.
+pub trait Runtime: Clock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng {}
+
+impl<E: Clock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng> Runtime for E {}
+
+/// Runs `main` on a new Tokio runtime that keeps votes and blocks in `storage_directory`, and
+/// stops all its tasks when `main` returns.
+pub fn run_on_tokio<F: Future>(
+    storage_directory: &Path,
+    main: impl FnOnce(TokioContext) -> F,
+) -> F::Output {
+    let config = tokio::Config::new()
+        .with_storage_directory(storage_directory)
+        .with_worker_threads(WORKER_THREAD_COUNT)
+        .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .with_read_write_timeout(SOCKET_TIMEOUT);
+    tokio::Runner::new(config).start(main)
+}
+
+/// Runs `function`, which may block on the CPU or the disk, off the asynchronous threads. It must
+/// not wait for another task: a simulation runs it on its only thread.
+pub async fn run_blocking<T: Send + 'static>(
+    context: &impl Runtime,
+    function: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match context.child("blocking").shared(true).spawn(|_| async { function() }).await {
+        Ok(output) => output,
+        // The runtime is stopping, after a panic or a shutdown, and drops the caller next.
+        Err(_) => std::future::pending().await,
+    }
+}

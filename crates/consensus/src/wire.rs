@@ -1,0 +1,101 @@
+//! Blocks in the form that the consensus library stores and sends.
+
+use bytes::{BufMut, Bytes};
+use commonware_codec::{Buf, EncodeSize, Error, Read, Write};
+use commonware_consensus::{BoundedBlock, Heightable, types::Height};
+use commonware_cryptography::{Digested, Digestible};
+use gerdt_types::{Block, Header, compute_transactions_hash, limits::MAX_BLOCK_BYTES};
+use gerdt_types::{decode, encode, get_encoded_length};
+use std::sync::Arc;
+
+pub(crate) use commonware_cryptography::blake3::Digest;
+
+/// Bounds a header that carries the largest valid validator set.
+pub(crate) const MAX_HEADER_BYTES: usize = 128 << 10;
+const LENGTH_PREFIX_BYTES: usize = size_of::<u32>();
+const MAX_ENCODED_BLOCK_BYTES: usize = MAX_HEADER_BYTES + LENGTH_PREFIX_BYTES + MAX_BLOCK_BYTES;
+
+/// A block within the size limit whose transactions match its header, so that the header's hash
+/// identifies all of it.
+#[derive(Clone, Debug)]
+pub(crate) struct WireBlock {
+    block: Arc<Block>,
+    encoding: Bytes,
+}
+
+impl WireBlock {
+    /// Wraps a block that this node built.
+    pub fn seal(block: Block) -> Result<Digested<Self>, Error> {
+        let encoding = encode(&block).into();
+        let block = Self::new(block, encoding)?;
+        let digest = block.digest();
+        Ok(Digested::precomputed(block, digest))
+    }
+
+    fn new(block: Block, encoding: Bytes) -> Result<Self, Error> {
+        let header_bytes = get_encoded_length(&block.header);
+        if encoding.len() - header_bytes - LENGTH_PREFIX_BYTES > MAX_BLOCK_BYTES {
+            return Err(Error::Invalid("Block", "transactions exceed MAX_BLOCK_BYTES"));
+        }
+        if block.header.transactions_hash != compute_transactions_hash(&block.transactions) {
+            return Err(Error::Invalid("Block", "transactions do not match transactions_hash"));
+        }
+        Ok(Self { block: Arc::new(block), encoding })
+    }
+
+    pub fn get_block(&self) -> Arc<Block> {
+        self.block.clone()
+    }
+
+    pub fn get_header(&self) -> &Header {
+        &self.block.header
+    }
+}
+
+impl Write for WireBlock {
+    fn write(&self, buffer: &mut impl BufMut) {
+        self.encoding.write(buffer);
+    }
+}
+
+impl EncodeSize for WireBlock {
+    fn encode_size(&self) -> usize {
+        self.encoding.encode_size()
+    }
+}
+
+impl Read for WireBlock {
+    type Cfg = ();
+
+    fn read_cfg(buffer: &mut impl Buf, (): &()) -> Result<Self, Error> {
+        let encoding = Bytes::read_cfg(buffer, &(..=MAX_ENCODED_BLOCK_BYTES).into())?;
+        let block = decode(&encoding).map_err(|error| Error::Wrapped("Block", error.into()))?;
+        Self::new(block, encoding)
+    }
+}
+
+impl Digestible for WireBlock {
+    type Digest = Digest;
+
+    fn digest(&self) -> Digest {
+        Digest(self.block.header.compute_hash().0)
+    }
+}
+
+impl Heightable for WireBlock {
+    fn height(&self) -> Height {
+        Height::new(self.block.header.height)
+    }
+}
+
+impl commonware_consensus::Block for WireBlock {
+    fn parent(&self) -> Digest {
+        Digest(self.block.header.parent.0)
+    }
+}
+
+impl BoundedBlock for WireBlock {
+    fn max_encode_size((): &()) -> usize {
+        MAX_ENCODED_BLOCK_BYTES.encode_size() + MAX_ENCODED_BLOCK_BYTES
+    }
+}
