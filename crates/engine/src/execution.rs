@@ -33,6 +33,8 @@ pub struct JobOutput {
     pub trace: Trace,
     /// Empty unless the guest halted.
     pub result: Vec<u8>,
+    /// The final pc and registers.
+    pub cpu: Cpu,
 }
 
 /// A handle to one job's run. Each request resumes from the nearest snapshot, or else from the start.
@@ -77,14 +79,16 @@ impl Execution {
     /// Runs the job to its end. A repeated call only recomputes the result, from the last snapshot.
     pub fn compute_trace(&self, cancellation: &Cancellation) -> Result<JobOutput, EngineError> {
         let (mut trace, instance) = self.run.ensure_trace(cancellation)?;
-        let result = match instance {
-            Some(mut instance) => instance.read_result(),
-            None => self.run.inspect_state(u64::MAX, cancellation, Instance::read_result)?,
+        let read_output =
+            |instance: &mut Instance| (instance.read_result(), instance.get_cpu().clone());
+        let (result, cpu) = match instance {
+            Some(mut instance) => read_output(&mut instance),
+            None => self.run.inspect_state(u64::MAX, cancellation, read_output)?,
         };
         if let Some(alteration) = self.alteration {
             trace = alteration.alter_trace(&trace, self.run.job.stride);
         }
-        Ok(JobOutput { trace, result })
+        Ok(JobOutput { trace, result, cpu })
     }
 
     /// Computes the state hash at each of `steps`. Ascending order is fastest.
@@ -126,17 +130,6 @@ impl Execution {
         cancellation: &Cancellation,
     ) -> Result<Vec<u8>, EngineError> {
         self.run.inspect_state(step, cancellation, Instance::export_state)
-    }
-
-    /// Computes the registers and the state hash at `step`.
-    pub fn compute_cpu(
-        &self,
-        step: u64,
-        cancellation: &Cancellation,
-    ) -> Result<(Cpu, Hash), EngineError> {
-        self.run.inspect_state(step, cancellation, |instance| {
-            (instance.get_cpu().clone(), instance.compute_hash())
-        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gerdt_vm::layout::{MAX_MEMORY_BYTES, PAGE_BYTES};
 use gerdt_vm::{Program, ProgramCommitment};
 use serde::{Deserialize, Serialize};
 
@@ -36,5 +37,12 @@ impl LoadedProgram {
     /// Returns the commitment from which c_0 follows.
     pub fn get_commitment(&self) -> ProgramCommitment {
         self.image.get_commitment()
+    }
+
+    /// Returns the `memory_bytes` of a job that names none: static data plus 64 MiB of heap and stack.
+    pub fn get_default_memory_bytes(&self) -> u64 {
+        const DYNAMIC_BYTES: u64 = 64 << 20;
+        let static_bytes = self.get_commitment().static_bytes.next_multiple_of(PAGE_BYTES);
+        (static_bytes + DYNAMIC_BYTES).min(MAX_MEMORY_BYTES)
     }
 }
