@@ -59,7 +59,8 @@ pub enum ConfigError {
 }
 
 impl MachineConfig {
-    fn validate_limits(&self, program: &ProgramCommitment) -> Result<(), ConfigError> {
+    /// Applies the checks of [`compute_initial_hash`] without hashing.
+    pub fn validate_limits(&self, program: &ProgramCommitment) -> Result<(), ConfigError> {
         let (memory_bytes, static_bytes) = (self.memory_bytes, program.static_bytes);
         let code_ends = PROGRAM_BASE + PAGE_BYTES..=PROGRAM_BASE + MAX_ELF_BYTES;
         if self.step_limit == 0 {

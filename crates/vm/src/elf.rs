@@ -180,7 +180,9 @@ fn parse_segments<'a>(file: &ElfFile<'a>) -> Result<Vec<Segment<'a>>, ElfError> 
     for header in file.segments().into_iter().flatten() {
         match header.p_type {
             abi::PT_INTERP | abi::PT_DYNAMIC => return Err(ElfError::NotStatic),
-            abi::PT_LOAD if header.p_memsz > 0 => segments.push(parse_segment(file, &header)?),
+            abi::PT_LOAD if has_content(&file.ehdr, &header) => {
+                segments.push(parse_segment(file, &header)?)
+            }
             _ => {}
         }
     }
@@ -193,17 +195,33 @@ fn parse_segments<'a>(file: &ElfFile<'a>) -> Result<Vec<Segment<'a>>, ElfError> 
     Ok(segments)
 }
 
+/// With `-Ttext=0x10000`, lld emits a segment of only the ELF headers, at the same address as the code.
+fn has_content(file_header: &FileHeader<LittleEndian>, header: &ProgramHeader) -> bool {
+    let table_bytes = u64::from(file_header.e_phnum) * u64::from(file_header.e_phentsize);
+    let header_bytes = u64::from(file_header.e_ehsize) + table_bytes;
+    let has_only_headers =
+        (header.p_offset, header.p_filesz, header.p_memsz) == (0, header_bytes, header_bytes);
+    header.p_memsz > 0 && !has_only_headers
+}
+
 fn parse_segment<'a>(file: &ElfFile<'a>, header: &ProgramHeader) -> Result<Segment<'a>, ElfError> {
-    let (address, size_bytes) = (header.p_vaddr, header.p_memsz);
+    let (mut address, size_bytes) = (header.p_vaddr, header.p_memsz);
     let end = address.saturating_add(size_bytes);
-    if address < PROGRAM_BASE || end > MAX_IMAGE_END {
-        return Err(ElfError::SegmentOutOfRange { address, size_bytes });
-    }
     if header.p_filesz > size_bytes {
         return Err(ElfError::Malformed(format!(
             "p_filesz {} exceeds p_memsz {size_bytes}",
             header.p_filesz
         )));
     }
-    Ok(Segment { address, bytes: file.segment_data(header)?, end, flags: header.p_flags })
+    // The file offset of a segment with only .bss is meaningless, and can lie past the end of the file.
+    let mut bytes = if header.p_filesz == 0 { &[] } else { file.segment_data(header)? };
+    // With `-Ttext=0x10000`, GNU ld starts the code segment with a page of ELF headers in the null guard.
+    if header.p_offset == 0 && address == PROGRAM_BASE - PAGE_BYTES && header.p_filesz > PAGE_BYTES
+    {
+        (address, bytes) = (PROGRAM_BASE, &bytes[PAGE_BYTES as usize..]);
+    }
+    if address < PROGRAM_BASE || end > MAX_IMAGE_END {
+        return Err(ElfError::SegmentOutOfRange { address: header.p_vaddr, size_bytes });
+    }
+    Ok(Segment { address, bytes, end, flags: header.p_flags })
 }

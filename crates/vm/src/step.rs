@@ -87,7 +87,7 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             }
         }
         Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
-            let address = add_offset(cpu.get_register(rs1), offset);
+            let address = compute_data_address(cpu.get_register(rs1), offset);
             trap_unless(cpu.can_load(address, byte_count.into()), Trap::LoadFault)?;
             let value = memory.load(address, byte_count.into());
             let shift = 64 - 8 * byte_count;
@@ -97,7 +97,7 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             );
         }
         Instruction::Store { byte_count, rs1, rs2, offset } => {
-            let address = add_offset(cpu.get_register(rs1), offset);
+            let address = compute_data_address(cpu.get_register(rs1), offset);
             trap_unless(cpu.can_store(address, byte_count.into()), Trap::StoreFault)?;
             memory.store(address, byte_count.into(), cpu.get_register(rs2));
         }
@@ -136,6 +136,12 @@ fn trap_unless(is_valid: bool, trap: Trap) -> Result<(), Status> {
 #[inline(always)]
 fn add_offset(address: u64, offset: i32) -> u64 {
     address.wrapping_add_signed(offset.into())
+}
+
+/// Loads and stores ignore the upper 32 address bits, so that a translator can replace every bounds check by guard pages.
+#[inline(always)]
+fn compute_data_address(base: u64, offset: i32) -> u64 {
+    (add_offset(base, offset) as u32).into()
 }
 
 impl Cpu {

@@ -58,9 +58,14 @@ impl Witness {
 
     /// Returns the instruction that the step fetches, if any. Its `Display` is the disassembly.
     pub fn get_instruction(&self) -> Option<Instruction> {
+        self.get_instruction_word().map(decode_instruction)
+    }
+
+    /// Returns the encoding of the instruction that the step fetches, if any.
+    pub fn get_instruction_word(&self) -> Option<u32> {
         let Self::Running { cpu, proofs, .. } = self else { return None };
         let word = proofs.first()?.bytes[(cpu.pc % LEAF_BYTES) as usize..].first_chunk()?;
-        Some(decode_instruction(u32::from_le_bytes(*word)))
+        Some(u32::from_le_bytes(*word))
     }
 }
 
