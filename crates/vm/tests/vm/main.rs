@@ -1,0 +1,12 @@
+//! Tests of the machine through its public API.
+
+mod abi;
+mod conformance;
+mod fabricated_states;
+mod fixtures;
+mod formats;
+mod loader;
+mod opcode_programs;
+mod toolchain;
+mod transfer;
+mod witness;
