@@ -59,6 +59,9 @@ wire_types! {
         Refused(Refusal),
         /// The transaction is valid, but its lane is full. Send it again.
         Overloaded(Lane),
+        /// Another pending transaction takes the same turn or reserves the funds. Send it again
+        /// after that one's block.
+        Conflicting,
     }
 
     /// The JSON body of every reply whose HTTP status is not 200.
