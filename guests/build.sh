@@ -4,7 +4,7 @@
 # in crates/engine/src/workloads.rs.
 set -eu
 cd "$(dirname "$0")"
-for source in kernels/*.c; do
+for source in kernels/*.c examples/*.c; do
     sdk/gerdt-cc -Wall -Wextra -Werror "$source" -o "elf/$(basename "$source" .c).elf"
 done
 chmod a-x elf/*.elf

@@ -23,8 +23,10 @@ SECTIONS {
     } :data
 
     /* The only thread uses the TLS image itself. picolibc keeps errno there. */
-    .tdata : ALIGN(64) { __tls_base = .; *(.tdata .tdata.* .tbss .tbss.* .tcommon) BYTE(0) } :data :tls
-    .bss : { *(.sbss .sbss.* .scommon) *(.bss .bss.* COMMON) } :data
+    .tdata : ALIGN(64) { *(.tdata .tdata.*) } :data :tls
+    .tbss : ALIGN(64) { *(.tbss .tbss.* .tcommon) } :data :tls
+    __tls_base = SIZEOF(.tdata) ? ADDR(.tdata) : ADDR(.tbss);
+    .bss ALIGN(ADDR(.tbss) + SIZEOF(.tbss), 64) : { *(.sbss .sbss.* .scommon) *(.bss .bss.* COMMON) } :data
     __heap_start = ALIGN(16);
 
     /DISCARD/ : { *(.eh_frame .eh_frame_hdr .note .note.* .comment) }

@@ -1,5 +1,7 @@
-/* Start-up code, and the two system calls that picolibc needs. */
+/* Start-up code, and the system interface that picolibc needs. */
 #include "gerdt.h"
+
+#include <stdio.h>
 
 /* RAM below the initial stack pointer that malloc() never uses. */
 #define STACK_RESERVE_BYTES (256u << 10)
@@ -41,3 +43,15 @@ void *sbrk(ptrdiff_t increment) {
     heap_end += increment;
     return heap_end - increment;
 }
+
+/* abort() and a failed assert() exit with code 134, as in a shell. */
+int getpid(void) { return 1; }
+int kill(__attribute__((unused)) int process_id, int signal_number) { _exit(128 + signal_number); }
+
+/* The machine has no console, so printf() output is discarded. */
+static int discard_character(char character, __attribute__((unused)) FILE *file) {
+    return (unsigned char)character;
+}
+
+static FILE null_stream = FDEV_SETUP_STREAM(discard_character, NULL, NULL, _FDEV_SETUP_WRITE);
+FILE *const stdin = &null_stream, *const stdout = &null_stream, *const stderr = &null_stream;

@@ -17,7 +17,7 @@ pub struct Alteration {
 
 impl Alteration {
     /// Returns the false counterpart of the honest `trace`.
-    pub(crate) fn alter_trace(&self, trace: &Trace, stride: u64) -> Trace {
+    pub fn alter_trace(&self, trace: &Trace, stride: u64) -> Trace {
         let checkpoints = (1..).zip(&trace.checkpoints).map(|(index, &hash)| {
             self.fabricate_hash(index * stride, &trace.terminal_state).unwrap_or(hash)
         });

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the reference interpreter's traces.
-const EXPECTED_DIGEST: &str = "d69d8bfe2c9ccadfafcc98ac427f2b7b149c21fee13edf39f241c1499f2ff1fe";
+const EXPECTED_DIGEST: &str = "5b1019066afdf2e3622adc14b8f489c883e4ff0634a4733ea4e968aa0725c979";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///

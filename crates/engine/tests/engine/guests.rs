@@ -1,0 +1,107 @@
+//! The guest SDK: the committed ELF files agree with native builds of their sources.
+
+use std::fs::File;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use gerdt_engine::workloads::{Kernel, Workload};
+use gerdt_engine::*;
+use gerdt_vm::{MachineConfig, SharedData, Status, Trap};
+
+use crate::support::{create_execution, run_workload};
+
+const GUESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
+const FLOOD_ELF: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
+
+/// Returns the payout and the result of a native build of `source`.
+fn run_native(source: &str, input: &[u8], data: &[u8]) -> (u64, Vec<u8>) {
+    let directory = tempfile::tempdir().unwrap();
+    let [binary, input_path, data_path] =
+        ["model", "input", "data"].map(|name| directory.path().join(name));
+    std::fs::write(&input_path, input).unwrap();
+    std::fs::write(&data_path, data).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-O2", "-Isdk", source, "sdk/native.c", "-lm", "-o"]).arg(&binary);
+    assert!(compiler.current_dir(GUESTS_DIRECTORY).status().unwrap().success());
+    let mut model = Command::new(binary);
+    model.env("GERDT_DATA_FILE", data_path).stdin(File::open(input_path).unwrap());
+    let output = model.output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stderr).unwrap();
+    (report["payout"].as_u64().unwrap(), output.stdout)
+}
+
+fn run_guest(elf: &[u8], engine: Engine, input: &[u8], data: &[u8]) -> JobOutput {
+    let program = LoadedProgram::load(elf, engine).unwrap();
+    let data = Arc::new(SharedData::new(data.to_vec()).unwrap());
+    let config = MachineConfig {
+        step_limit: 1 << 30,
+        memory_bytes: program.get_default_memory_bytes(),
+        input: input.to_vec(),
+        data: Some(data.get_commitment()),
+    };
+    let job = JobDefinition { program, config, data: Some(data), stride: 1 << 20 };
+    create_execution(&job).compute_trace(&Cancellation::default()).unwrap()
+}
+
+#[test]
+fn kernels_equal_their_native_builds() {
+    for kernel in Kernel::ALL {
+        let workload = Workload { kernel, steps: 30_000_000, seed: 9, result_bytes: 100 };
+        let output = run_workload(workload);
+        let expected = run_native(
+            &format!("kernels/{kernel}.c"),
+            &workload.create_machine_config().input,
+            &[],
+        );
+        assert_eq!((output.trace.terminal_state.payout, output.result), expected);
+    }
+}
+
+#[test]
+fn libm_example_equals_its_native_build() {
+    let data: Vec<u8> = (0..5000u16).flat_map(|index| (index % 400).to_le_bytes()).collect();
+    let expected = run_native("examples/flood.c", b"3.2 250000 500", &data);
+    for engine in [Engine::default(), Engine::Interpreter] {
+        let output = run_guest(FLOOD_ELF, engine, b"3.2 250000 500", &data);
+        assert_eq!((output.trace.terminal_state.payout, output.result), expected);
+        let status = run_guest(FLOOD_ELF, engine, b"high", &[]).cpu.status;
+        assert_eq!(status, Status::Trapped(Trap::ExitCode(1)));
+    }
+}
+
+#[test]
+#[ignore = "needs riscv64-unknown-elf-gcc and picolibc"]
+fn runtime_supports_the_c_library() {
+    const SOURCE: &str = r#"
+        #include "gerdt.h"
+        #include <assert.h>
+        #include <errno.h>
+        #include <stdio.h>
+        #include <stdlib.h>
+        STORAGE volatile long initialized = 5;
+        _Thread_local volatile long zeroed[40];
+        volatile long global[4];
+        __attribute__((constructor)) void set_global(void) { global[1] = 10; }
+        int main(void) {
+            for (int index = 0; index < 40; index++) zeroed[index] += 100;
+            strtol("99999999999999999999999", NULL, 10);
+            assert(errno == ERANGE && printf("%d", 42) == 2 && !gerdt_get_input_length());
+            assert(!malloc(1 << 29) && malloc(1 << 20));
+            gerdt_set_payout(initialized + global[0] + global[1] + zeroed[39]);
+            exit(0);
+        }"#;
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("model.c"), SOURCE).unwrap();
+    for storage in ["-DSTORAGE=", "-DSTORAGE=_Thread_local"] {
+        let mut compiler = Command::new(Path::new(GUESTS_DIRECTORY).join("sdk/gerdt-cc"));
+        compiler
+            .args([storage, "-fno-builtin", "model.c", "-o", "model.elf"])
+            .current_dir(&directory);
+        assert!(compiler.status().unwrap().success());
+        let elf = std::fs::read(directory.path().join("model.elf")).unwrap();
+        assert_eq!(run_guest(&elf, Engine::default(), b"", &[]).trace.terminal_state.payout, 115);
+        let status = run_guest(&elf, Engine::default(), b"x", &[]).cpu.status;
+        assert_eq!(status, Status::Trapped(Trap::ExitCode(134)));
+    }
+}
