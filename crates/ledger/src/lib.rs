@@ -1,1 +1,41 @@
-//! The settlement protocol as a pure state transition.
+//! The settlement protocol of `docs/protocol.md` as a pure state transition.
+//!
+//! [`apply_block`] maps a state and a block to the block's writes. [`BlockExecutor`] does the same
+//! one transaction at a time, for proposers and the mempool. Callers verify signatures.
+//!
+//! Three conventions shape the code:
+//!
+//! - An action is validated by a read-only `plan_` function, which returns its effect as a
+//!   closure. A refused transaction therefore has nothing to roll back.
+//! - A job's timers, queue entries and execution tasks are a function of its record. Saving the
+//!   record writes the difference, so none of them can go stale.
+//! - A transaction only records evidence. What follows for a job's many claims is applied by a
+//!   review in bounded batches at the end of the block, so no transaction's cost grows with the
+//!   number of sybils.
+
+mod accounts;
+mod audit;
+mod batches;
+mod claims;
+mod executor;
+mod games;
+mod genesis;
+mod job;
+mod lanes;
+mod ledger;
+mod overlay;
+mod programs;
+mod pruning;
+mod replays;
+mod review;
+mod scheduler;
+mod schema;
+mod settlement;
+mod timers;
+mod traces;
+mod workers;
+
+pub use audit::{AuditError, audit_supply};
+pub use executor::{BlockExecutor, Classification, apply_block};
+pub use genesis::{GenesisError, create_genesis_changes, validate_genesis};
+pub use overlay::Overlay;

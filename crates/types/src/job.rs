@@ -1,6 +1,7 @@
 //! Batches and jobs.
 
 use crate::{AccountId, Amount, ClaimIndex, Hash, Height, WorkerId};
+use crate::{Refusal, validate_name, validate_range};
 use gerdt_vm::{DataCommitment, MachineConfig, Outcome, ProgramCommitment};
 
 wire_types! {
@@ -113,6 +114,14 @@ pub fn hash_name(name: &str) -> Hash {
 }
 
 impl JobSpec {
+    /// Checks everything that needs no state. The ledger also requires a unique name, a known
+    /// program, and [`MachineConfig::validate_limits`] for that program.
+    pub fn validate(&self) -> Result<(), Refusal> {
+        validate_name("job name", &self.name)?;
+        validate_name("beneficiary", &self.beneficiary)?;
+        validate_range("step_limit", self.step_limit, 1..=crate::limits::MAX_STEP_LIMIT)
+    }
+
     /// Returns the part of the job that, with the program, fixes its initial state.
     pub fn to_machine_config(&self) -> MachineConfig {
         MachineConfig {

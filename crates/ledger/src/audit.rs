@@ -1,0 +1,33 @@
+//! The check that money is conserved.
+
+use crate::schema::{ChainStates, JobStates};
+use gerdt_types::tables::{Accounts, Batches, BeneficiaryPayouts, Table};
+use gerdt_types::*;
+
+/// Why the supply audit failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AuditError {
+    #[error("the state holds {actual} minor units, but the genesis created {expected}")]
+    WrongSupply { expected: u128, actual: u128 },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// Checks that `state` holds exactly the money of `genesis`. It reads every account and job.
+pub fn audit_supply(genesis: &Genesis, state: &dyn StateRead) -> Result<(), AuditError> {
+    let expected = genesis.balances.values().map(|balance| u128::from(balance.0)).sum();
+    let actual = sum_rows::<Accounts, _>(state, |account| [account.balance, account.bonded])?
+        + sum_rows::<Batches, _>(state, |batch| [batch.escrow])?
+        + sum_rows::<JobStates, _>(state, |job| [job.signer_reward, job.claimant_reward])?
+        + sum_rows::<BeneficiaryPayouts, _>(state, |payout| [payout])?
+        + sum_rows::<ChainStates, _>(state, |chain| [chain.burned])?;
+    if actual == expected { Ok(()) } else { Err(AuditError::WrongSupply { expected, actual }) }
+}
+
+fn sum_rows<T: Table, const N: usize>(
+    state: &dyn StateRead,
+    get_amounts: impl Fn(T::Value) -> [Amount; N],
+) -> Result<u128, StorageError> {
+    let rows = state.scan_rows::<T>(&(), usize::MAX)?.into_iter();
+    Ok(rows.flat_map(|(_, value)| get_amounts(value)).map(|amount| u128::from(amount.0)).sum())
+}

@@ -1,0 +1,188 @@
+//! Batch creation, job submission and escrow (C1).
+
+use crate::ledger::*;
+use crate::schema::UnallocatedLimits;
+use gerdt_types::limits::{MAX_BATCH_JOB_COUNT, MAX_VERIFIER_COUNT};
+use gerdt_types::tables::*;
+use gerdt_types::*;
+use gerdt_vm::MACHINE_VERSION;
+use std::collections::BTreeSet;
+
+pub fn validate_machine_version(actual: u32) -> Result<(), Refusal> {
+    let refusal = Refusal::WrongMachineVersion { expected: MACHINE_VERSION, actual };
+    require_condition(actual == MACHINE_VERSION, refusal)
+}
+
+fn create_job_refusal(spec: &JobSpec, reason: impl ToString) -> Refusal {
+    Refusal::InvalidJob { name: spec.name.clone(), reason: reason.to_string() }
+}
+
+impl Ledger<'_> {
+    pub fn plan_submitter_authorization(
+        verifier: AccountId,
+        submitter: AccountId,
+        is_authorized: bool,
+    ) -> PlanResult<'static> {
+        Ok(Plan::new(move |ledger| {
+            let value = is_authorized.then_some(&());
+            ledger.set_row::<SubmitterAuthorizations>(&(verifier, submitter), value);
+            Ok(())
+        }))
+    }
+
+    pub fn plan_batch<'t>(&self, owner: AccountId, spec: &'t BatchSpec) -> PlanResult<'t> {
+        validate_name("batch name", &spec.name)?;
+        validate_machine_version(spec.machine_version)?;
+        validate_range("job_count", spec.job_count.into(), 1..=MAX_BATCH_JOB_COUNT.into())?;
+        let name_key = (owner, hash_name(&spec.name));
+        if let Some(number) = self.get_row::<BatchNames>(&name_key)? {
+            let is_retry = self.get_existing_row::<Batches>(&number)?.spec == *spec;
+            Err(if is_retry {
+                Refusal::Duplicate
+            } else {
+                Refusal::BatchConflict(spec.name.clone())
+            })?;
+        }
+        self.validate_verifiers(owner, &spec.verifiers)?;
+        let number = self.chain.batch_count;
+        validate_range("the batch number", number.into(), 0..=u64::from(BatchNumber::MAX) - 1)?;
+
+        let plan = Plan::new(move |ledger| {
+            let batch = Batch {
+                owner,
+                spec: spec.clone(),
+                created_height: ledger.height,
+                added_count: 0,
+                settled_count: 0,
+                escrow: spec.total_limit,
+                total_payout: Amount::ZERO,
+            };
+            ledger.chain.batch_count += 1;
+            ledger.put_row::<Batches>(&number, &batch);
+            ledger.put_row::<BatchNames>(&name_key, &number);
+            ledger.put_row::<UnallocatedLimits>(&number, &spec.total_limit);
+            ledger.update_account(&owner, |account| account.balance -= spec.total_limit)
+        });
+        let conflict_key = Some(hash_value("batch slot", &name_key));
+        Ok(Plan { debit: spec.total_limit, conflict_key, ..plan })
+    }
+
+    /// A verifier executes and bonds every job of the batch, so it must have consented (C1).
+    fn validate_verifiers(
+        &self,
+        owner: AccountId,
+        verifiers: &[AccountId],
+    ) -> Result<(), PlanError> {
+        validate_range(
+            "the verifier count",
+            verifiers.len() as u64,
+            0..=MAX_VERIFIER_COUNT as u64,
+        )?;
+        for (index, &verifier) in verifiers.iter().enumerate() {
+            let is_repeated = verifiers[..index].contains(&verifier);
+            require_condition(!is_repeated, Refusal::RepeatedVerifier(verifier))?;
+            let is_authorized =
+                verifier == owner || self.has_row::<SubmitterAuthorizations>(&(verifier, owner))?;
+            require_condition(is_authorized, Refusal::UnauthorizedSubmitter(verifier))?;
+        }
+        Ok(())
+    }
+
+    pub fn plan_jobs<'t>(
+        &self,
+        owner: AccountId,
+        number: BatchNumber,
+        first_index: u32,
+        specs: &'t [JobSpec],
+    ) -> PlanResult<'t> {
+        let mut batch = self.get_row::<Batches>(&number)?.ok_or(Refusal::UnknownBatch(number))?;
+        require_condition(batch.owner == owner, Refusal::NotOwner { owner: batch.owner })?;
+        let first_id = JobId { batch: number, index: first_index };
+        self.validate_job_indexes(&batch, first_id, specs)?;
+        let unallocated_limit = self.validate_job_specs(number, specs)?;
+        let fees =
+            specs.iter().map(|spec| self.genesis.compute_job_terms(spec).execution_fee).sum();
+
+        let plan = Plan::new(move |ledger| {
+            for (index, spec) in (first_index..).zip(specs) {
+                let id = JobId { batch: number, index };
+                ledger.put_row::<JobNames>(&(number, hash_name(&spec.name)), &index);
+                ledger.put_row::<JobSpecs>(&id, spec);
+                ledger.create_job(id, spec, &batch.spec.verifiers)?;
+            }
+            batch.added_count += specs.len() as u32;
+            let is_complete = batch.added_count == batch.spec.job_count;
+            let refund = if is_complete { unallocated_limit } else { Amount::ZERO };
+            batch.escrow = batch.escrow + fees - refund;
+            ledger.put_row::<Batches>(&number, &batch);
+            ledger.set_row::<UnallocatedLimits>(
+                &number,
+                (!is_complete).then_some(&unallocated_limit),
+            );
+            ledger
+                .update_account(&owner, |account| account.balance = account.balance - fees + refund)
+        });
+        Ok(Plan { debit: fees, conflict_key: Some(hash_value("job slot", &first_id)), ..plan })
+    }
+
+    fn validate_job_indexes(
+        &self,
+        batch: &Batch,
+        first_id: JobId,
+        specs: &[JobSpec],
+    ) -> Result<(), PlanError> {
+        let (job_count, first_index) = (u64::from(batch.spec.job_count), first_id.index.into());
+        validate_range("first_index", first_index, 0..=job_count - 1)?;
+        validate_range("the number of jobs", specs.len() as u64, 1..=job_count - first_index)?;
+        let end_id = JobId { index: first_id.index + specs.len() as u32, ..first_id };
+        let range = get_key_range::<JobSpecs>(&first_id, &end_id);
+        let Some(row) = self.state.scan_bytes(&range, 1)?.pop() else { return Ok(()) };
+        // A client takes `Duplicate` as success, so a partial or altered overlap must differ.
+        for (index, spec) in (first_id.index..).zip(specs) {
+            if self.get_row::<JobSpecs>(&JobId { index, ..first_id })?.as_ref() != Some(spec) {
+                Err(Refusal::JobConflict(
+                    JobSpecs::decode_row(&row).map_err(StorageError::from)?.0,
+                ))?;
+            }
+        }
+        Err(Refusal::Duplicate)?
+    }
+
+    /// Returns the part of the batch's total limit that remains after `specs`.
+    fn validate_job_specs(
+        &self,
+        batch: BatchNumber,
+        specs: &[JobSpec],
+    ) -> Result<Amount, PlanError> {
+        let mut unallocated_limit = self.get_existing_row::<UnallocatedLimits>(&batch)?;
+        let mut names = BTreeSet::new();
+        for spec in specs {
+            self.validate_job_spec(spec)?;
+            if !names.insert(&spec.name)
+                || self.has_row::<JobNames>(&(batch, hash_name(&spec.name)))?
+            {
+                Err(create_job_refusal(spec, "another job of the batch has this name"))?;
+            }
+            unallocated_limit = unallocated_limit.checked_sub(spec.limit).ok_or_else(|| {
+                let limit = spec.limit;
+                let reason =
+                    format!("limit is {limit}, but {unallocated_limit} of total_limit remains");
+                create_job_refusal(spec, reason)
+            })?;
+        }
+        Ok(unallocated_limit)
+    }
+
+    fn validate_job_spec(&self, spec: &JobSpec) -> Result<(), PlanError> {
+        spec.validate()?;
+        let program = self.get_row::<Programs>(&spec.program)?;
+        let program = program.ok_or(Refusal::UnknownProgram(spec.program))?;
+        spec.to_machine_config()
+            .validate_limits(&program.commitment)
+            .map_err(|error| create_job_refusal(spec, error))?;
+        match spec.data {
+            Some(data) => Err(Refusal::UnknownData(data.root))?,
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The admission (C3-C5) and elimination (B1, B2) of claims.
+
+use crate::accounts::add_to_total;
+use crate::job::JobEntry;
+use crate::ledger::*;
+use crate::scheduler::Pool;
+use crate::traces::{TraceHashes, validate_trace};
+use gerdt_types::tables::{AccountClaims, Claims, Traces};
+use gerdt_types::*;
+use std::borrow::Cow;
+
+impl JobEntry {
+    /// Returns whether `account` holds the lease or is the verifier of `pool`.
+    fn is_run_owner(&self, pool: Pool, account: AccountId) -> bool {
+        match pool {
+            Pool::Executors => self.record.lease.is_some_and(|lease| lease.account == account),
+            Pool::Watchers(verifier) => verifier == account,
+        }
+    }
+
+    /// T2.
+    fn get_claim_lane(&self, account: AccountId, digest: Hash) -> Lane {
+        if self.record.first_challenge_height.is_some() {
+            Lane::Dispute
+        } else if self.state.get_leading_digest().is_some_and(|leading| leading != digest) {
+            Lane::Challenge
+        } else if self.state.runs.iter().any(|run| self.is_run_owner(run.pool, account)) {
+            Lane::Claim
+        } else {
+            Lane::General
+        }
+    }
+}
+
+impl Ledger<'_> {
+    pub fn plan_claim<'t>(
+        &self,
+        account: AccountId,
+        worker: WorkerId,
+        id: JobId,
+        reference: &'t TraceReference,
+    ) -> PlanResult<'t> {
+        let job = self.load_unsettled_job(id)?;
+        require_condition(!self.has_row::<AccountClaims>(&(id, account))?, Refusal::Duplicate)?;
+        require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
+        let (trace_digest, trace) = match reference {
+            TraceReference::Full(trace) => {
+                validate_trace(trace, &job.state)
+                    .map_err(|reason| Refusal::InvalidTrace { reason })?;
+                (trace.compute_digest(), Cow::Borrowed(&**trace))
+            }
+            &TraceReference::Digest(digest) => {
+                let trace = self.get_row::<Traces>(&(id, digest))?;
+                (digest, Cow::Owned(trace.ok_or(Refusal::UnknownTrace(digest))?))
+            }
+        };
+        let may_claim = job.state.is_claimable || job.is_run_owner(Pool::Executors, account);
+        require_condition(may_claim, Refusal::NotLeaseHolder)?;
+        if let Some(segment_index) = job.state.find_refuted_segment(&TraceHashes::new(&trace)) {
+            Err(Refusal::RefutedTrace { segment_index })?;
+        }
+
+        let (lane, bond) = (job.get_claim_lane(account, trace_digest), job.state.terms.bond);
+        let height = self.height;
+        let claim =
+            Claim { account, worker, trace_digest, bond, height, game: None, eliminated_by: None };
+        let conflict_key = Some(hash_value("claim slot", &(id, account)));
+        let plan = Plan::new(move |ledger| ledger.admit_claim(job, claim, &trace));
+        Ok(Plan { lane, debit: bond, conflict_key, ..plan })
+    }
+
+    fn admit_claim(&mut self, mut job: JobEntry, mut claim: Claim, trace: &Trace) -> Result<()> {
+        let index = job.record.claim_count;
+        job.record.claim_count += 1;
+        job.record.first_claim_height.get_or_insert(self.height);
+        self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
+        self.open_claims(&mut job);
+        self.complete_runs(&mut job, claim.account, index);
+        let leading_digest = job.state.get_leading_digest();
+        if leading_digest != Some(claim.trace_digest) {
+            self.ensure_row::<Traces>(&(job.id, claim.trace_digest), trace)?;
+            if let Some(leading_digest) = leading_digest {
+                job.record.first_challenge_height.get_or_insert(self.height);
+                self.start_game(&mut job, index, &mut claim, trace, leading_digest)?;
+                self.start_challenge(&job, index);
+            }
+        }
+        self.add_standing_claim(&mut job, claim.trace_digest, index)?;
+        self.put_row::<Claims>(&(job.id, index), &claim);
+        self.put_row::<AccountClaims>(&(job.id, claim.account), &index);
+        self.save_job(job)
+    }
+
+    fn complete_runs(&self, job: &mut JobEntry, account: AccountId, index: ClaimIndex) {
+        let was_checked = job.state.have_verifiers_claimed();
+        for run_index in 0..job.state.runs.len() {
+            if job.is_run_owner(job.state.runs[run_index].pool, account) {
+                job.state.runs[run_index].claim = Some(index);
+            }
+        }
+        if !was_checked && job.state.have_verifiers_claimed() {
+            job.record.checked_height = Some(self.height);
+        }
+    }
+
+    pub fn get_claim(&self, id: JobId, index: ClaimIndex) -> Result<Claim> {
+        self.get_existing_row::<Claims>(&(id, index))
+    }
+
+    /// Slashes a standing claim and suspends its worker (B1, S4).
+    pub fn eliminate_claim(
+        &mut self,
+        job: &mut JobEntry,
+        index: ClaimIndex,
+        evidence: Evidence,
+    ) -> Result<()> {
+        let mut claim = self.get_claim(job.id, index)?;
+        claim.eliminated_by = Some(evidence);
+        self.leave_game(job.id, &mut claim)?;
+        self.put_row::<Claims>(&(job.id, index), &claim);
+        let was_escalated = self.end_challenge(job.id, index)?
+            || job.state.escalated_defender == Some(index)
+            || !matches!(evidence, Evidence::Step { .. });
+        self.slash_bond(job, &claim, was_escalated)?;
+        self.update_worker(claim.worker, |worker| worker.is_suspended = true)?;
+        self.record_event(job, DisputeEventKind::Eliminated { claim: index, evidence });
+        // A settlement has already counted the claims that it eliminates.
+        if job.record.settlement.is_none() {
+            job.record.eliminated_claim_count += 1;
+            job.record.last_elimination_height = Some(self.height);
+            self.remove_standing_claim(job, claim.trace_digest, index)?;
+        }
+        Ok(())
+    }
+
+    /// B2. Burning half makes an attacker lose even when it is its own opponent.
+    fn slash_bond(&mut self, job: &mut JobEntry, claim: &Claim, was_escalated: bool) -> Result<()> {
+        let (burned, replay_share) =
+            (Amount(claim.bond.0.div_ceil(2)), job.state.terms.replay_share);
+        let refund = if was_escalated { Amount::ZERO } else { replay_share };
+        self.chain.burned += burned;
+        job.state.signer_reward += replay_share - refund;
+        job.state.claimant_reward += claim.bond - burned - replay_share;
+        self.update_account(&claim.account, |account| {
+            account.bonded -= claim.bond;
+            account.balance += refund;
+            add_to_total(&mut account.slashed, claim.bond - refund);
+        })
+    }
+}

@@ -1,0 +1,213 @@
+//! Blocks and the envelope of a transaction: size, expiry, authority, fee and receipt.
+
+use crate::ledger::*;
+use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
+use gerdt_types::tables::{Authorizations, Receipts};
+use gerdt_types::*;
+
+/// What a mempool needs to know about a valid transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Classification {
+    /// The lane on this state (T2).
+    pub lane: Lane,
+    /// What the transaction takes from the balance of its account, fee included (B3).
+    pub reserved_funds: Amount,
+    /// Equal for transactions that compete for one turn, claim slot, name or row.
+    pub conflict_key: Hash,
+}
+
+/// Returns the writes of `block` on `state`, which is the state after its parent.
+///
+/// Only storage can fail. A refused transaction has no effect but its receipt.
+pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> Result<Changes> {
+    let chain_id = std::cell::LazyCell::new(|| genesis.compute_chain_id());
+    let mut executor = BlockExecutor::new(genesis, state, block.header.height)?;
+    for transaction in &block.transactions {
+        let id = transaction.body.compute_id(&chain_id);
+        if let Err(refusal) = executor.apply_transaction(transaction, &id)? {
+            executor.ledger.record_refusal(&transaction.body, &id, refusal)?;
+        }
+    }
+    executor.finish_block(&block.header)
+}
+
+/// Judges and applies the transactions of one block, one at a time.
+pub struct BlockExecutor<'a> {
+    ledger: Ledger<'a>,
+    applied_bytes: [usize; Lane::ALL.len()],
+}
+
+/// A valid action in a valid envelope.
+struct PlannedTransaction<'t> {
+    plan: Plan<'t>,
+    byte_count: usize,
+    fee: Amount,
+    classification: Classification,
+}
+
+impl<'a> BlockExecutor<'a> {
+    /// Starts the block at `height` on `state`, which is the state after its ancestors.
+    pub fn new(genesis: &'a Genesis, state: &'a dyn StateRead, height: Height) -> Result<Self> {
+        Ok(Self { ledger: Ledger::new(genesis, state, height)?, applied_bytes: [0; _] })
+    }
+
+    /// Judges `transaction`, whose identifier is `id`, without applying it.
+    pub fn check_transaction(
+        &self,
+        transaction: &Transaction,
+        id: &Hash,
+    ) -> Result<Result<Classification, Refusal>> {
+        let planned = split_error(self.ledger.plan_transaction(transaction, id))?;
+        Ok(planned.map(|planned| planned.classification))
+    }
+
+    /// Applies `transaction`, whose identifier is `id`. A refusal writes nothing.
+    pub fn apply_transaction(
+        &mut self,
+        transaction: &Transaction,
+        id: &Hash,
+    ) -> Result<Result<Classification, Refusal>> {
+        let ledger = &mut self.ledger;
+        let planned = match split_error(ledger.plan_transaction(transaction, id))? {
+            Ok(planned) => planned,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        ledger.charge_fee(&transaction.body.get_account(), planned.fee)?;
+        ledger.write_receipt(&transaction.body, id, None);
+        (planned.plan.effect)(ledger)?;
+        self.applied_bytes[planned.plan.lane as usize] += planned.byte_count;
+        Ok(Ok(planned.classification))
+    }
+
+    /// Applies the header's bits, then expiries, then new leases (T5).
+    fn finish_block(self, header: &Header) -> Result<Changes> {
+        let mut ledger = self.ledger;
+        ledger.adjust_fees(header, self.applied_bytes);
+        let inclusion_heights = ledger.record_drained_bits(header)?;
+        ledger.fire_timers(inclusion_heights)?;
+        ledger.schedule_pools()?;
+        ledger.prune_receipts()?;
+        Ok(ledger.into_changes())
+    }
+}
+
+fn split_error<T>(result: Result<T, PlanError>) -> Result<Result<T, Refusal>> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(PlanError::Refused(refusal)) => Ok(Err(refusal)),
+        Err(PlanError::Storage(error)) => Err(error),
+    }
+}
+
+impl Ledger<'_> {
+    fn plan_transaction<'t>(
+        &self,
+        transaction: &'t Transaction,
+        id: &Hash,
+    ) -> Result<PlannedTransaction<'t>, PlanError> {
+        let (body, byte_count) = (&transaction.body, get_encoded_length(transaction));
+        let max_bytes = MAX_TRANSACTION_BYTES as u64;
+        validate_range("the transaction's byte length", byte_count as u64, 0..=max_bytes)?;
+        self.validate_expiry(body, id)?;
+        self.validate_authority(body)?;
+        let plan = self.plan_action(body, id)?;
+        let fee = self.compute_fee(&body.action, plan.lane, byte_count);
+        let classification = Classification {
+            lane: plan.lane,
+            reserved_funds: self.validate_funds(&body.get_account(), plan.debit, fee)?,
+            conflict_key: plan.conflict_key.unwrap_or(*id),
+        };
+        Ok(PlannedTransaction { plan, byte_count, fee, classification })
+    }
+
+    fn plan_action<'t>(&self, body: &'t TransactionBody, id: &Hash) -> PlanResult<'t> {
+        let account = body.get_account();
+        match body.action {
+            Action::Transfer { recipient, amount } => {
+                Self::plan_transfer(account, recipient, amount)
+            }
+            Action::AuthorizeWorker { worker, is_authorized } => {
+                Self::plan_worker_authorization(account, worker, is_authorized)
+            }
+            Action::AuthorizeSubmitter { submitter, is_authorized } => {
+                Self::plan_submitter_authorization(account, submitter, is_authorized)
+            }
+            Action::RegisterWorker { role, slot_count, core_count, machine_version } => {
+                self.plan_registration(body, role, slot_count, core_count, machine_version)
+            }
+            Action::UploadProgram { program, chunk_index, chunk_count, ref bytes } => {
+                self.plan_upload(body, *id, program, chunk_index, chunk_count, bytes)
+            }
+            Action::CreateBatch(ref spec) => self.plan_batch(account, spec),
+            Action::AddJobs { batch, first_index, ref jobs } => {
+                self.plan_jobs(account, batch, first_index, jobs)
+            }
+            Action::ReleaseSlots { ref jobs } => self.plan_slot_release(body.signer, jobs),
+            Action::Claim { job, ref trace } => self.plan_claim(account, body.signer, job, trace),
+            Action::Dissect { job, game, ref interior_hashes } => {
+                self.plan_dissection(account, job, game, interior_hashes)
+            }
+            Action::Select { job, game, dissection_hash, part_index } => {
+                self.plan_selection(account, job, game, dissection_hash, part_index)
+            }
+            Action::Prove { job, game, ref witness } => self.plan_proof(job, game, witness),
+            Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
+        }
+    }
+
+    fn validate_expiry(&self, body: &TransactionBody, id: &Hash) -> Result<(), PlanError> {
+        let Some(Expiry { height: expiry_height, .. }) = body.expiry else {
+            return Ok(require_condition(body.action.is_idempotent(), Refusal::MissingExpiry)?);
+        };
+        let max_height = self.height + MAX_TRANSACTION_LIFETIME_BLOCKS;
+        match self.get_row::<Receipts>(&(expiry_height, *id))? {
+            Some(Receipt { refusal: None, .. }) => Err(Refusal::Duplicate)?,
+            Some(Receipt { height, .. }) => Err(Refusal::AlreadyRefused { height })?,
+            None if expiry_height < self.height => Err(Refusal::Expired { expiry_height })?,
+            None if expiry_height > max_height => {
+                Err(Refusal::ExpiryTooHigh { expiry_height, max_height })?
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A worker key may register, claim and move for its account, but cannot move funds.
+    fn validate_authority(&self, body: &TransactionBody) -> Result<(), PlanError> {
+        let (account, signer) = (body.get_account(), body.signer);
+        if account == signer {
+            return Ok(());
+        }
+        match body.action {
+            Action::RegisterWorker { .. }
+            | Action::ReleaseSlots { .. }
+            | Action::Claim { .. }
+            | Action::Dissect { .. }
+            | Action::Select { .. }
+            | Action::Prove { .. } => {}
+            _ => Err(Refusal::AccountKeyRequired)?,
+        }
+        let is_authorized = self.has_row::<Authorizations>(&(account, signer))?;
+        Ok(require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer })?)
+    }
+
+    /// Writes a receipt only within the transaction's lifetime and only once, so that an earlier
+    /// receipt, or a proof of its absence after the expiry, stays true.
+    fn record_refusal(
+        &mut self,
+        body: &TransactionBody,
+        id: &Hash,
+        refusal: Refusal,
+    ) -> Result<()> {
+        if split_error(self.validate_expiry(body, id))?.is_ok() {
+            self.write_receipt(body, id, Some(refusal));
+        }
+        Ok(())
+    }
+
+    pub fn write_receipt(&mut self, body: &TransactionBody, id: &Hash, refusal: Option<Refusal>) {
+        if let Some(expiry) = body.expiry {
+            let receipt = Receipt { height: self.height, refusal };
+            self.put_row::<Receipts>(&(expiry.height, *id), &receipt);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Bisection from one segment to one step (D1-D3).
+
+use crate::job::JobEntry;
+use crate::ledger::*;
+use crate::schema::Games;
+use crate::traces::TraceHashes;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::tables::{AccountClaims, Claims, Tasks};
+use gerdt_types::*;
+use gerdt_vm::Witness;
+
+/// What the defender asserts about one interval. All challengers in the interval share it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct GameState {
+    defender_worker: WorkerId,
+    start_hash: Hash,
+    end_hash: Hash,
+    challenger_count: u32,
+    stage: GameStage,
+}
+
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+enum GameStage {
+    /// The interval awaits its dissection, or its witness if it has one step.
+    Open,
+    Dissected(Vec<Hash>),
+    /// A witness has shown that the defender's `end_hash` is right.
+    Proven,
+}
+
+impl GameState {
+    pub fn is_proven(&self) -> bool {
+        self.stage == GameStage::Proven
+    }
+}
+
+fn create_move_plan<'t>(
+    turn: &impl BorshSerialize,
+    effect: impl FnOnce(&mut Ledger) -> Result<()> + 't,
+) -> PlanResult<'t> {
+    Ok(Plan {
+        lane: Lane::Dispute,
+        conflict_key: Some(hash_value("turn", turn)),
+        ..Plan::new(effect)
+    })
+}
+
+impl Ledger<'_> {
+    /// Starts the game of the new challenge `claim` on `trace` (D1).
+    pub fn start_game(
+        &mut self,
+        job: &mut JobEntry,
+        index: ClaimIndex,
+        claim: &mut Claim,
+        trace: &Trace,
+        leading_digest: Hash,
+    ) -> Result<()> {
+        let defender = job.record.defender.expect("a leading trace has a standing claim");
+        let leading_trace = self.get_trace(job.id, leading_digest)?;
+        let leading_hashes = TraceHashes::new(&leading_trace);
+        let segment =
+            self.find_first_difference(job.id, &leading_hashes, &TraceHashes::new(trace))?;
+        let start = u64::from(segment.index) * job.state.terms.stride;
+        // The defender asserts its terminal state from its step count on, so the rest of the
+        // segment needs no rounds.
+        let end = leading_trace
+            .terminal_state
+            .step_count
+            .clamp(start + 1, start + job.state.terms.stride);
+        let game = Game { defender, interval: Interval { start, end } };
+        let hashes = [segment.start_hash, leading_hashes.get_end_hash(segment.index)];
+        self.record_event(job, DisputeEventKind::Challenged { claim: index, game });
+        self.join_game(job.id, claim, game, hashes)
+    }
+
+    /// Moves `claim` into `game`, for whose ends the defender asserts the given hashes.
+    fn join_game(
+        &mut self,
+        id: JobId,
+        claim: &mut Claim,
+        game: Game,
+        [start_hash, end_hash]: [Hash; 2],
+    ) -> Result<()> {
+        let mut state = match self.get_row::<Games>(&(id, game))? {
+            Some(state) => state,
+            None => GameState {
+                defender_worker: self.get_claim(id, game.defender)?.worker,
+                start_hash,
+                end_hash,
+                challenger_count: 0,
+                stage: GameStage::Open,
+            },
+        };
+        state.challenger_count += 1;
+        claim.game = Some(game);
+        if state.challenger_count == 1 && state.stage == GameStage::Open {
+            let is_step = game.interval.get_step_count() == 1;
+            let task = if is_step { Task::Prove { game } } else { Task::Dissect { game } };
+            self.put_row::<Tasks>(&(state.defender_worker, id, TaskKey::Move(game)), &task);
+        }
+        self.put_row::<Games>(&(id, game), &state);
+        self.assign_challenger_turn(id, claim.worker, game, state)
+    }
+
+    /// Takes `claim` out of its game, if it is in one. The caller writes `claim`.
+    pub fn leave_game(&mut self, id: JobId, claim: &mut Claim) -> Result<()> {
+        let Some(game) = claim.game.take() else { return Ok(()) };
+        let mut state = self.get_existing_row::<Games>(&(id, game))?;
+        state.challenger_count -= 1;
+        if state.challenger_count == 0 && state.stage == GameStage::Open {
+            self.delete_row::<Tasks>(&(state.defender_worker, id, TaskKey::Move(game)));
+        }
+        self.delete_row::<Tasks>(&(claim.worker, id, TaskKey::Move(game)));
+        self.put_row::<Games>(&(id, game), &state);
+        Ok(())
+    }
+
+    /// Gives the challenger `worker` the task that `game` has for it, if any.
+    pub fn assign_challenger_turn(
+        &mut self,
+        id: JobId,
+        worker: WorkerId,
+        game: Game,
+        state: GameState,
+    ) -> Result<()> {
+        let task = match state.stage {
+            GameStage::Open if game.interval.get_step_count() == 1 => Task::Prove { game },
+            GameStage::Dissected(interior_hashes) => Task::Select { game, interior_hashes },
+            GameStage::Open | GameStage::Proven => return Ok(()),
+        };
+        self.ensure_row::<Tasks>(&(worker, id, TaskKey::Move(game)), &task)
+    }
+
+    /// Loads a game whose defender still stands. Games never restart against the next one (D1).
+    fn load_game(&self, id: JobId, game: Game) -> Result<(JobEntry, GameState), PlanError> {
+        let job = self.load_unsettled_job(id)?;
+        let state = self.get_row::<Games>(&(id, game))?.ok_or(Refusal::UnknownTurn)?;
+        require_condition(job.record.defender == Some(game.defender), Refusal::GameEnded)?;
+        Ok((job, state))
+    }
+
+    /// Ends the defender's turn. The review passes the result on to the challengers.
+    fn advance_game(&mut self, job: &mut JobEntry, game: Game, state: GameState, stage: GameStage) {
+        self.delete_row::<Tasks>(&(state.defender_worker, job.id, TaskKey::Move(game)));
+        self.put_row::<Games>(&(job.id, game), &GameState { stage, ..state });
+        self.request_review(job);
+    }
+
+    /// D2.
+    pub fn plan_dissection<'t>(
+        &self,
+        account: AccountId,
+        id: JobId,
+        game: Game,
+        interior_hashes: &'t [Hash],
+    ) -> PlanResult<'t> {
+        let (mut job, state) = self.load_game(id, game)?;
+        let owner = self.get_claim(id, game.defender)?.account;
+        require_condition(account == owner, Refusal::NotOwner { owner })?;
+        require_condition(state.stage == GameStage::Open, Refusal::Duplicate)?;
+        require_condition(state.challenger_count > 0, Refusal::UnknownTurn)?;
+        let step_count = game.interval.get_step_count();
+        validate_range("the interval's step count", step_count, 2..=u64::MAX)?;
+        let expected = step_count.min(self.rules.dissection_arity.into()) - 1;
+        validate_range(
+            "the number of interior hashes",
+            interior_hashes.len() as u64,
+            expected..=expected,
+        )?;
+        create_move_plan(&(id, game), move |ledger| {
+            ledger.advance_game(
+                &mut job,
+                game,
+                state,
+                GameStage::Dissected(interior_hashes.to_vec()),
+            );
+            ledger.save_job(job)
+        })
+    }
+
+    /// D2.
+    pub fn plan_selection(
+        &self,
+        account: AccountId,
+        id: JobId,
+        game: Game,
+        dissection_hash: Hash,
+        part_index: u32,
+    ) -> PlanResult<'static> {
+        let (mut job, state) = self.load_game(id, game)?;
+        let index = self.get_row::<AccountClaims>(&(id, account))?.ok_or(Refusal::UnknownTurn)?;
+        let mut claim = self.get_claim(id, index)?;
+        let current = claim.game.ok_or(Refusal::GameEnded)?;
+        let is_answered = current.interval.get_step_count() < game.interval.get_step_count();
+        require_condition(!is_answered, Refusal::Duplicate)?;
+        require_condition(current == game, Refusal::UnknownTurn)?;
+        let GameStage::Dissected(interior_hashes) = state.stage else { Err(Refusal::UnknownTurn)? };
+        let expected = hash_dissection(&interior_hashes);
+        let refusal = Refusal::WrongDissection { expected, actual: dissection_hash };
+        require_condition(dissection_hash == expected, refusal)?;
+        validate_range("part_index", part_index.into(), 0..=interior_hashes.len() as u64)?;
+
+        create_move_plan(&(id, game, index), move |ledger| {
+            let part_index = part_index as usize;
+            let interval = game.interval.split_parts(ledger.rules.dissection_arity)[part_index];
+            let part = Game { interval, ..game };
+            let hashes = [&[state.start_hash], &interior_hashes[..], &[state.end_hash]].concat();
+            ledger.leave_game(id, &mut claim)?;
+            ledger.join_game(id, &mut claim, part, [hashes[part_index], hashes[part_index + 1]])?;
+            ledger.put_row::<Claims>(&(id, index), &claim);
+            ledger.record_event(&mut job, DisputeEventKind::Selected { claim: index, interval });
+            if ledger.get_existing_row::<Games>(&(id, part))?.is_proven() {
+                ledger.eliminate_claim(&mut job, index, Evidence::Step { step: interval.start })?;
+            }
+            ledger.save_job(job)
+        })
+    }
+
+    /// D3.
+    pub fn plan_proof<'t>(&self, id: JobId, game: Game, witness: &'t Witness) -> PlanResult<'t> {
+        let (mut job, state) = self.load_game(id, game)?;
+        validate_range("the interval's step count", game.interval.get_step_count(), 1..=1)?;
+        require_condition(state.stage == GameStage::Open, Refusal::Duplicate)?;
+        let post_state = gerdt_vm::verify_step(&state.start_hash, witness)
+            .map_err(|error| Refusal::InvalidWitness { reason: error.to_string() })?;
+
+        create_move_plan(&(id, game), move |ledger| {
+            let (step, is_defender_right) = (game.interval.start, post_state == state.end_hash);
+            let (pc, instruction) = (witness.get_pc().unwrap_or(0), witness.get_instruction_word());
+            let event = DisputeEventKind::StepExecuted { step, pc, instruction, is_defender_right };
+            ledger.record_event(&mut job, event);
+            if is_defender_right {
+                ledger.advance_game(&mut job, game, state, GameStage::Proven);
+            } else {
+                ledger.eliminate_claim(&mut job, game.defender, Evidence::Step { step })?;
+            }
+            ledger.save_job(job)
+        })
+    }
+}

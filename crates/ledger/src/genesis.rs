@@ -1,0 +1,91 @@
+//! Validation of a genesis, and the state at height 0.
+
+use crate::ledger::encode_row;
+use gerdt_types::limits::{MAX_SLOT_COUNT, MAX_STEP_LIMIT};
+use gerdt_types::tables::Accounts;
+use gerdt_types::*;
+use std::collections::BTreeSet;
+
+/// With these maxima no sum of heights and no product of prices overflows.
+const MAX_DURATION_BLOCKS: u64 = 1 << 32;
+const MAX_PRICE: u64 = (1 << 50) / MAX_SLOT_COUNT as u64;
+/// A dissection of this arity is as large as the largest trace.
+const MAX_DISSECTION_ARITY: u64 = 1024;
+
+/// Why no chain can start from a genesis.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("protocol_version is {0}, but this build runs version {PROTOCOL_VERSION}")]
+    WrongProtocolVersion(u32),
+    #[error("currency is {0:?}, expected an ISO 4217 code of three capital letters")]
+    InvalidCurrency(String),
+    #[error("validator {0:?} shares its name or a key with another validator")]
+    RepeatedValidator(String),
+    #[error("the balances sum to more than {}", Amount(u64::MAX))]
+    SupplyOverflow,
+    #[error(transparent)]
+    InvalidField(#[from] Refusal),
+}
+
+/// Checks everything that the ledger assumes of `genesis`. Consensus checks the BLS keys.
+pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
+    if genesis.protocol_version != PROTOCOL_VERSION {
+        return Err(GenesisError::WrongProtocolVersion(genesis.protocol_version));
+    }
+    validate_name("chain_name", &genesis.chain_name)?;
+    let currency = &genesis.currency;
+    if currency.len() != 3 || !currency.bytes().all(|byte| byte.is_ascii_uppercase()) {
+        return Err(GenesisError::InvalidCurrency(currency.clone()));
+    }
+    let mut balances = genesis.balances.values().copied();
+    balances.try_fold(Amount::ZERO, Amount::checked_add).ok_or(GenesisError::SupplyOverflow)?;
+    validate_validators(&genesis.validators)?;
+    Ok(validate_parameters(&genesis.parameters)?)
+}
+
+fn validate_validators(ValidatorSet(validators): &ValidatorSet) -> Result<(), GenesisError> {
+    validate_range("the validator count", validators.len() as u64, 1..=ValidatorIndex::MAX.into())?;
+    let mut identifiers = BTreeSet::<&[u8]>::new();
+    for validator in validators {
+        validate_name("validator name", &validator.name)?;
+        let own = [validator.name.as_bytes(), &validator.operator_key.0, &validator.consensus_key];
+        if !own.into_iter().all(|identifier| identifiers.insert(identifier)) {
+            return Err(GenesisError::RepeatedValidator(validator.name.clone()));
+        }
+    }
+    Ok(())
+}
+
+fn validate_parameters(rules: &Parameters) -> Result<(), Refusal> {
+    [
+        ("block_interval_ms", rules.block_interval_ms, 1..=60_000),
+        ("epoch_length_blocks", rules.epoch_length_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("steps_per_block", rules.steps_per_block, 1..=MAX_STEP_LIMIT),
+        ("min_stride_steps", rules.min_stride_steps, 1..=MAX_STEP_LIMIT),
+        ("dissection_arity", rules.dissection_arity.into(), 2..=MAX_DISSECTION_ARITY),
+        ("base_lease_blocks", rules.base_lease_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("base_window_blocks", rules.base_window_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("base_game_blocks", rules.base_game_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("base_replay_blocks", rules.base_replay_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("verification_blocks", rules.verification_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("base_widening_blocks", rules.base_widening_blocks, 0..=MAX_DURATION_BLOCKS),
+        ("retention_blocks", rules.retention_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("prefetch_steps", rules.prefetch_steps, 0..=MAX_STEP_LIMIT),
+        ("min_bond", rules.min_bond.0, 1..=MAX_PRICE),
+        ("limit_to_bond_ratio", rules.limit_to_bond_ratio, 1..=u64::MAX),
+        ("steps_per_minor_unit", rules.steps_per_minor_unit, 1..=u64::MAX),
+        ("min_fee_per_kib", rules.min_fee_per_kib.0, 1..=MAX_PRICE),
+        ("slot_deposit", rules.slot_deposit.0, 1..=MAX_PRICE),
+        ("lease_penalty", rules.lease_penalty.0, 1..=rules.slot_deposit.0),
+    ]
+    .into_iter()
+    .try_for_each(|(field, value, range)| validate_range(field, value, range))
+}
+
+/// Returns the writes that turn an empty state into the state at height 0.
+pub fn create_genesis_changes(genesis: &Genesis) -> Changes {
+    let rows = genesis.balances.iter().map(|(account, &balance)| {
+        encode_row::<Accounts>(account, &Account { balance, ..Account::default() })
+    });
+    rows.map(|(key, value)| (key, Some(value))).collect()
+}

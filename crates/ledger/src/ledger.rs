@@ -1,0 +1,144 @@
+//! The state during one block, with typed reads and writes. The other modules add the rules.
+
+use crate::Overlay;
+use crate::schema::{ChainState, ChainStates};
+use gerdt_types::tables::{KeyPart, Table};
+use gerdt_types::*;
+
+pub type Result<T, E = StorageError> = std::result::Result<T, E>;
+
+/// Why an action has no [`Plan`].
+pub enum PlanError {
+    Refused(Refusal),
+    Storage(StorageError),
+}
+
+impl From<Refusal> for PlanError {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<StorageError> for PlanError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+/// Returns `refusal` unless `condition` holds.
+pub fn require_condition(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(refusal) }
+}
+
+type Effect<'t> = Box<dyn FnOnce(&mut Ledger) -> Result<()> + 't>;
+
+/// A valid action that has not been applied yet.
+pub struct Plan<'t> {
+    pub lane: Lane,
+    /// What `effect` takes from the account's balance. It excludes the fee.
+    pub debit: Amount,
+    /// Equal for actions of which only one can apply. Defaults to the transaction's identifier.
+    pub conflict_key: Option<Hash>,
+    pub effect: Effect<'t>,
+}
+
+pub type PlanResult<'t> = Result<Plan<'t>, PlanError>;
+
+impl<'t> Plan<'t> {
+    /// Creates a plan in the general lane that takes no funds.
+    pub fn new(effect: impl FnOnce(&mut Ledger) -> Result<()> + 't) -> Self {
+        let effect = Box::new(effect);
+        Self { lane: Lane::General, debit: Amount::ZERO, conflict_key: None, effect }
+    }
+}
+
+/// The state while the block at `height` is applied.
+pub struct Ledger<'a> {
+    pub genesis: &'a Genesis,
+    pub rules: &'a Parameters,
+    pub validators: &'a ValidatorSet,
+    pub height: Height,
+    pub chain: ChainState,
+    pub state: Overlay<&'a dyn StateRead>,
+}
+
+impl<'a> Ledger<'a> {
+    pub fn new(genesis: &'a Genesis, state: &'a dyn StateRead, height: Height) -> Result<Self> {
+        Ok(Self {
+            genesis,
+            rules: &genesis.parameters,
+            validators: &genesis.validators,
+            height,
+            chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
+            state: Overlay::new(state, Changes::new()),
+        })
+    }
+
+    pub fn into_changes(mut self) -> Changes {
+        self.put_row::<ChainStates>(&(), &self.chain.clone());
+        self.state.changes
+    }
+
+    pub fn get_row<T: Table>(&self, key: &T::Key) -> Result<Option<T::Value>> {
+        self.state.get_row::<T>(key)
+    }
+
+    pub fn has_row<T: Table>(&self, key: &T::Key) -> Result<bool> {
+        Ok(self.state.get_bytes(&T::encode_key(key))?.is_some())
+    }
+
+    /// Reads a row that another row refers to. Only a damaged store lacks it.
+    pub fn get_existing_row<T: Table>(&self, key: &T::Key) -> Result<T::Value> {
+        self.get_row::<T>(key)?
+            .ok_or_else(|| StorageError(format!("row {:02x?} is missing", T::encode_key(key))))
+    }
+
+    pub fn get_first_row<T: Table>(&self, prefix: &impl KeyPart) -> Result<Option<TableRow<T>>> {
+        Ok(self.state.scan_rows::<T>(prefix, 1)?.pop())
+    }
+
+    pub fn put_row<T: Table>(&mut self, key: &T::Key, value: &T::Value) {
+        self.set_row::<T>(key, Some(value));
+    }
+
+    pub fn delete_row<T: Table>(&mut self, key: &T::Key) {
+        self.set_row::<T>(key, None);
+    }
+
+    pub fn set_row<T: Table>(&mut self, key: &T::Key, value: Option<&T::Value>) {
+        self.state.changes.insert(T::encode_key(key), value.map(encode));
+    }
+
+    /// Writes a row unless it has this value. Every write wakes the clients that follow its key.
+    pub fn ensure_row<T: Table>(&mut self, key: &T::Key, value: &T::Value) -> Result<()> {
+        let (key, value) = encode_row::<T>(key, value);
+        if self.state.get_bytes(&key)?.as_ref() != Some(&value) {
+            self.state.changes.insert(key, Some(value));
+        }
+        Ok(())
+    }
+
+    /// Writes the difference between the few rows derived from a record before and after a change.
+    pub fn replace_rows(&mut self, mut old_rows: Vec<Row>, new_rows: Vec<Row>) {
+        for (key, value) in new_rows {
+            let old_index = old_rows.iter().position(|row| row.0 == key);
+            if old_index.is_none_or(|index| old_rows.swap_remove(index).1 != value) {
+                self.state.changes.insert(key, Some(value));
+            }
+        }
+        self.delete_rows(old_rows);
+    }
+
+    pub fn delete_rows(&mut self, rows: Vec<Row>) {
+        self.state.changes.extend(rows.into_iter().map(|(key, _)| (key, None)));
+    }
+}
+
+pub fn encode_row<T: Table>(key: &T::Key, value: &T::Value) -> Row {
+    (T::encode_key(key), encode(value))
+}
+
+/// Returns the keys of `T` from the prefix `start` up to but excluding the prefix `end`.
+pub fn get_key_range<T: Table>(start: &impl KeyPart, end: &impl KeyPart) -> KeyRange {
+    KeyRange { start: T::get_prefix_range(start).start, end: Some(T::get_prefix_range(end).start) }
+}

@@ -1,0 +1,74 @@
+//! Program upload. A program cannot be recomputed, so the ledger holds all of it (C1).
+
+use crate::ledger::*;
+use crate::schema::Uploads;
+use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
+use gerdt_types::tables::{ProgramChunks, Programs};
+use gerdt_types::*;
+use std::collections::BTreeMap;
+
+/// The byte length of each chunk received so far, by chunk index.
+pub type Upload = BTreeMap<u32, u64>;
+
+impl Ledger<'_> {
+    pub fn plan_upload<'t>(
+        &self,
+        body: &'t TransactionBody,
+        id: Hash,
+        program: Hash,
+        chunk_index: u32,
+        chunk_count: u32,
+        bytes: &'t Vec<u8>,
+    ) -> PlanResult<'t> {
+        validate_range("chunk_count", chunk_count.into(), 1..=MAX_PROGRAM_CHUNK_COUNT.into())?;
+        validate_range("chunk_index", chunk_index.into(), 0..=u64::from(chunk_count) - 1)?;
+        require_condition(!self.has_row::<Programs>(&program)?, Refusal::Duplicate)?;
+        let uploader = body.get_account();
+        let mut upload = self.get_row::<Uploads>(&(program, uploader))?.unwrap_or_default();
+        upload.insert(chunk_index, bytes.len() as u64);
+        validate_range("the program's byte length", upload.values().sum(), 1..=MAX_ELF_BYTES)?;
+
+        let chunk_key = (program, uploader, chunk_index);
+        let plan = Plan::new(move |ledger| {
+            ledger.put_row::<ProgramChunks>(&chunk_key, bytes);
+            let is_complete = upload.range(..chunk_count).count() == chunk_count as usize;
+            ledger.set_row::<Uploads>(&(program, uploader), (!is_complete).then_some(&upload));
+            // Parsing belongs to the effect: as a validation, a small transaction could repeat
+            // megabytes of hashing for free.
+            if is_complete && let Err(reason) = ledger.complete_program(program, uploader)? {
+                ledger.write_receipt(body, &id, Some(Refusal::InvalidProgram { reason }));
+            }
+            Ok(())
+        });
+        Ok(Plan { conflict_key: Some(hash_value("chunk slot", &chunk_key)), ..plan })
+    }
+
+    /// Publishes the uploaded program, or deletes its chunks and returns the reason.
+    fn complete_program(
+        &mut self,
+        program: Hash,
+        uploader: AccountId,
+    ) -> Result<Result<(), String>> {
+        let rows = self.state.scan_rows::<ProgramChunks>(&(program, uploader), usize::MAX)?;
+        let (keys, chunks): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        let record = parse_program(program, uploader, &chunks.concat());
+        match &record {
+            Ok(record) => self.put_row::<Programs>(&program, record),
+            Err(_) => keys.iter().for_each(|key| self.delete_row::<ProgramChunks>(key)),
+        }
+        Ok(record.map(drop))
+    }
+}
+
+fn parse_program(expected: Hash, uploader: AccountId, elf: &[u8]) -> Result<ProgramRecord, String> {
+    let actual = hash_program(elf);
+    if actual != expected {
+        return Err(format!("its hash is {actual}, expected {expected}"));
+    }
+    let program = gerdt_vm::Program::from_elf(elf).map_err(|error| error.to_string())?;
+    Ok(ProgramRecord {
+        uploader,
+        length_bytes: elf.len() as u32,
+        commitment: program.get_commitment(),
+    })
+}

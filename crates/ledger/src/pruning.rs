@@ -1,0 +1,47 @@
+//! Deletion of what finality has made unnecessary. Specifications and settlements stay.
+
+use crate::ledger::{Ledger, Result, get_key_range};
+use crate::schema::*;
+use crate::timers::Timer;
+use gerdt_types::StateRead;
+use gerdt_types::limits::{MAX_BLOCK_BYTES, RECEIPT_RETENTION_BLOCKS};
+use gerdt_types::tables::*;
+
+/// More than a block can create, because a key and a signature alone take 96 bytes.
+const RECEIPT_BUDGET: usize = MAX_BLOCK_BYTES / 96;
+
+impl Ledger<'_> {
+    /// Deletes up to `max_rows` rows of the timer's job, and returns their number. The timer stays
+    /// until none is left.
+    pub fn prune_job(&mut self, timer: &Timer, max_rows: usize) -> Result<usize> {
+        let id = &timer.job;
+        let mut row_count = 0;
+        for range in [
+            Claims::get_prefix_range(id),
+            AccountClaims::get_prefix_range(id),
+            Traces::get_prefix_range(id),
+            DisputeEvents::get_prefix_range(id),
+            TraceClaims::get_prefix_range(id),
+            RivalTraces::get_prefix_range(id),
+            RivalOrder::get_prefix_range(id),
+            Games::get_prefix_range(id),
+        ] {
+            let rows = self.state.scan_bytes(&range, max_rows - row_count)?;
+            row_count += rows.len();
+            self.delete_rows(rows);
+            if row_count == max_rows {
+                return Ok(row_count);
+            }
+        }
+        self.delete_row::<JobStates>(id);
+        self.delete_row::<Timers>(timer);
+        Ok(row_count + 1)
+    }
+
+    pub fn prune_receipts(&mut self) -> Result<()> {
+        let end_height = self.height.saturating_sub(RECEIPT_RETENTION_BLOCKS);
+        let range = get_key_range::<Receipts>(&(), &end_height);
+        self.delete_rows(self.state.scan_bytes(&range, RECEIPT_BUDGET)?);
+        Ok(())
+    }
+}

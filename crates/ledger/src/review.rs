@@ -1,0 +1,199 @@
+//! The review, which brings each claim of a job up to date with the job's evidence and deadlines.
+//!
+//! One dissection, witness, certificate or settlement can affect any number of claims. Its
+//! transaction records the fact and requests a review, which visits the claims in bounded batches.
+//! The job does not settle by C7 while a review is pending, so late evidence is never lost.
+
+use crate::job::JobEntry;
+use crate::ledger::{Ledger, Result};
+use crate::schema::{Challenges, Games, Timers};
+use crate::timers::{Timer, TimerEvent, TimerQueue};
+use crate::traces::{Segment, TraceHashes};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::tables::Claims;
+use gerdt_types::*;
+
+/// A pending pass over the claims of a job.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Review {
+    /// Orders the review among those of other jobs.
+    pub height: Height,
+    next_index: ClaimIndex,
+    /// Whether a fact was recorded after the pass had started.
+    needs_repeat: bool,
+}
+
+/// The progress of a challenge towards a replay.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Challenge {
+    /// The height at which it was escalated (D4).
+    escalation_height: Option<Height>,
+    /// The segment whose replay it awaits (D5).
+    segment: Option<Segment>,
+    /// Its next deadline.
+    timer_height: Option<Height>,
+}
+
+impl Review {
+    pub fn new(height: Height) -> Self {
+        Self { height, next_index: 0, needs_repeat: false }
+    }
+}
+
+impl Ledger<'_> {
+    pub fn request_review(&self, job: &mut JobEntry) {
+        let review = job.state.review.get_or_insert(Review::new(self.height));
+        review.needs_repeat = review.next_index > 0;
+    }
+
+    /// Reviews up to `max_count` claims of `job`, and returns their number.
+    pub fn continue_review(&mut self, job: &mut JobEntry, max_count: usize) -> Result<usize> {
+        let mut reviewed_count = 0;
+        while let Some(review) = &mut job.state.review {
+            let index = review.next_index;
+            if index == job.record.claim_count {
+                job.state.review = review.needs_repeat.then(|| Review::new(self.height));
+            } else if reviewed_count == max_count {
+                review.height = self.height + 1;
+                return Ok(reviewed_count);
+            } else {
+                review.next_index += 1;
+                reviewed_count += 1;
+                self.review_claim(job, index)?;
+            }
+        }
+        self.pay_rewards(job)?;
+        Ok(reviewed_count)
+    }
+
+    /// Handles a challenge's deadline. The claims of a settled job are closed by its review alone,
+    /// which must visit each exactly once.
+    pub fn fire_challenge_timer(&mut self, job: &mut JobEntry, index: ClaimIndex) -> Result<()> {
+        match job.record.settlement {
+            Some(_) => self.end_challenge(job.id, index).map(drop),
+            None => self.review_claim(job, index),
+        }
+    }
+
+    fn review_claim(&mut self, job: &mut JobEntry, index: ClaimIndex) -> Result<()> {
+        let mut claim = self.get_claim(job.id, index)?;
+        if claim.eliminated_by.is_some() {
+            return Ok(());
+        }
+        if let Some(settlement) = &job.record.settlement {
+            return match claim.trace_digest == settlement.trace_digest {
+                true => self.refund_claim(job, index, claim),
+                false => self.eliminate_claim(job, index, Evidence::JobReplay),
+            };
+        }
+        if !job.state.certificates.is_empty() {
+            let hashes = TraceHashes::new(&self.get_trace(job.id, claim.trace_digest)?);
+            if let Some(segment_index) = job.state.find_refuted_segment(&hashes) {
+                return self.eliminate_claim(job, index, Evidence::SegmentReplay { segment_index });
+            }
+        }
+        if let Some(game) = claim.game {
+            let state = self.get_existing_row::<Games>(&(job.id, game))?;
+            if state.is_proven() {
+                return self.eliminate_claim(
+                    job,
+                    index,
+                    Evidence::Step { step: game.interval.start },
+                );
+            } else if job.record.defender == Some(game.defender) {
+                self.assign_challenger_turn(job.id, claim.worker, game, state)?;
+            } else {
+                self.leave_game(job.id, &mut claim)?;
+                self.put_row::<Claims>(&(job.id, index), &claim);
+            }
+        }
+        self.review_challenge(job, index, &claim)
+    }
+
+    /// B1.
+    fn refund_claim(&mut self, job: &JobEntry, index: ClaimIndex, mut claim: Claim) -> Result<()> {
+        if job.record.first_challenge_height.is_some() {
+            self.end_challenge(job.id, index)?;
+            self.leave_game(job.id, &mut claim)?;
+            self.ensure_row::<Claims>(&(job.id, index), &claim)?;
+        }
+        self.change_bond(&claim.account, claim.bond, Amount::ZERO)
+    }
+
+    pub fn start_challenge(&mut self, job: &JobEntry, index: ClaimIndex) {
+        let timer_height = Some(self.height + job.state.terms.game_blocks);
+        let challenge = Challenge { escalation_height: None, segment: None, timer_height };
+        self.save_challenge(job.id, index, None, Some(challenge));
+    }
+
+    /// Cancels the claim's deadline and replay, if any. Returns whether it was escalated.
+    pub fn end_challenge(&mut self, id: JobId, index: ClaimIndex) -> Result<bool> {
+        let Some(challenge) = self.get_row::<Challenges>(&(id, index))? else { return Ok(false) };
+        if let Some(segment) = challenge.segment {
+            self.leave_segment_replay(id, index, segment)?;
+        }
+        self.save_challenge(id, index, Some(challenge), None);
+        Ok(challenge.escalation_height.is_some())
+    }
+
+    /// Escalates the challenge when it is due (D4), and keeps its replay aimed at the current
+    /// leading trace (D5, D6).
+    fn review_challenge(
+        &mut self,
+        job: &mut JobEntry,
+        index: ClaimIndex,
+        claim: &Claim,
+    ) -> Result<()> {
+        let Some(old) = self.get_row::<Challenges>(&(job.id, index))? else { return Ok(()) };
+        let is_leading = job.state.get_leading_digest() == Some(claim.trace_digest);
+        // A standing claim is out of its game only if its defender was eliminated.
+        if claim.game.is_some() && self.height < claim.height + job.state.terms.game_blocks {
+            return Ok(());
+        }
+        let mut challenge = Challenge { segment: None, timer_height: None, ..old };
+        if !is_leading {
+            job.state.escalated_defender = job.record.defender;
+            let escalation_height = *challenge.escalation_height.get_or_insert(self.height);
+            let job_replay_height = escalation_height + job.state.terms.replay_blocks;
+            if self.height >= job_replay_height {
+                self.request_job_replay(job);
+            }
+            challenge.segment = self.request_segment_replay(job, claim.trace_digest)?;
+            let mut widening_height = None;
+            if let Some(segment) = challenge.segment {
+                widening_height = Some(self.assign_leading_suppliers(job, segment)?);
+            }
+            let deadlines = [job_replay_height].into_iter().chain(widening_height);
+            challenge.timer_height = deadlines.filter(|&height| height > self.height).min();
+        }
+        if challenge.segment != old.segment {
+            if let Some(segment) = old.segment {
+                self.leave_segment_replay(job.id, index, segment)?;
+            }
+            if let Some(segment) = challenge.segment {
+                self.join_segment_replay(job.id, index, segment)?;
+            }
+        }
+        self.save_challenge(job.id, index, Some(old), Some(challenge));
+        Ok(())
+    }
+
+    fn save_challenge(
+        &mut self,
+        job: JobId,
+        index: ClaimIndex,
+        old: Option<Challenge>,
+        new: Option<Challenge>,
+    ) {
+        if old == new {
+            return;
+        }
+        for (challenge, value) in [(old, None), (new, Some(&()))] {
+            if let Some(height) = challenge.and_then(|challenge| challenge.timer_height) {
+                let (queue, event) = (TimerQueue::Escalation, TimerEvent::Challenge(index));
+                self.set_row::<Timers>(&Timer { queue, height, job, event }, value);
+            }
+        }
+        self.set_row::<Challenges>(&(job, index), new.as_ref());
+    }
+}

@@ -1,0 +1,320 @@
+//! Leases: which worker runs which job (S1-S4).
+//!
+//! A job is run once by the executors and once by each verifier's watchers. Each of these pools
+//! has one queue of jobs and one index of available workers, so a lease costs a constant number of
+//! row operations.
+
+use crate::job::JobEntry;
+use crate::ledger::*;
+use crate::schema::{AvailableWorkers, ChangedPools, Pools, QueuedJobs};
+use crate::workers::{WorkerRank, compute_rank};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::limits::MAX_SLOT_COUNT;
+use gerdt_types::tables::{AccountClaims, KeyPart, Workers};
+use gerdt_types::*;
+use std::collections::BTreeSet;
+
+/// Jobs and workers that are matched in memory at a time.
+const ROUND_SIZE: usize = 256;
+/// Rounds of one pool in one block.
+const POOL_ROUND_BUDGET: usize = 16;
+/// Leases after which no further pool is scheduled in a block.
+const LEASE_BUDGET: usize = 2 * POOL_ROUND_BUDGET * ROUND_SIZE;
+const POOL_BUDGET: usize = 64;
+/// Workers that are tried for a job before it goes to one whose account has already claimed it.
+const MAX_CANDIDATE_COUNT: usize = 8;
+/// A lease doubles with each expiry, so that a pool of slow workers still finishes the job.
+const MAX_LEASE_DOUBLING_COUNT: u8 = 6;
+
+/// The workers that share a queue.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Pool {
+    Executors,
+    Watchers(AccountId),
+}
+
+/// The totals of a pool.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct PoolState {
+    /// The cores of the workers that accept leases.
+    pub core_count: u64,
+    /// The steps of the jobs that are queued or occupy a slot.
+    remaining_steps: u128,
+    /// The pool's position in [`ChangedPools`].
+    changed_height: Option<Height>,
+}
+
+/// One pool's execution of one job.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Run {
+    pub pool: Pool,
+    pub stage: RunStage,
+    pub expiry_count: u8,
+    /// The claim of the verifier, or of the latest lease holder.
+    pub claim: Option<ClaimIndex>,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum RunStage {
+    Idle,
+    Queued,
+    Assigned(Assignment),
+}
+
+/// The lease of an executor or watcher.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Assignment {
+    pub worker: WorkerId,
+    pub height: Height,
+    pub deadline_height: Height,
+    pub occupies_slot: bool,
+}
+
+impl KeyPart for Pool {
+    fn write_key(&self, output: &mut Vec<u8>) {
+        self.serialize(output).expect("writing to a Vec cannot fail");
+    }
+
+    fn read_key(input: &mut &[u8]) -> Option<Self> {
+        Self::deserialize(input).ok()
+    }
+}
+
+impl Run {
+    pub fn new(pool: Pool) -> Self {
+        Self { pool, stage: RunStage::Queued, expiry_count: 0, claim: None }
+    }
+}
+
+impl RunStage {
+    fn get_slot_owner(self) -> Option<WorkerId> {
+        match self {
+            Self::Assigned(Assignment { worker, occupies_slot: true, .. }) => Some(worker),
+            _ => None,
+        }
+    }
+
+    fn has_remaining_steps(self) -> bool {
+        self == Self::Queued || self.get_slot_owner().is_some()
+    }
+}
+
+impl JobEntry {
+    /// Queues the runs that the job needs and ends those that can no longer claim. A job with no
+    /// standing trace is leased again (C7).
+    pub fn update_runs(&mut self) {
+        let is_open = self.record.settlement.is_none() && !self.state.is_window_closed();
+        let has_leader = self.state.leader.is_some();
+        for run in &mut self.state.runs {
+            let is_needed = match run.pool {
+                Pool::Executors => !has_leader,
+                Pool::Watchers(_) => run.claim.is_none(),
+            };
+            run.stage = match run.stage {
+                RunStage::Assigned(_) if is_open && run.claim.is_none() => run.stage,
+                _ if is_open && is_needed => RunStage::Queued,
+                _ => RunStage::Idle,
+            };
+        }
+    }
+}
+
+impl Ledger<'_> {
+    /// Frees the slots that `worker` occupies as a watcher of `job_ids`. It uses the claim lane, so
+    /// that a full general lane stops no watcher (P4).
+    pub fn plan_slot_release(&self, worker: WorkerId, job_ids: &[JobId]) -> PlanResult<'static> {
+        validate_range("the number of jobs", job_ids.len() as u64, 1..=MAX_SLOT_COUNT.into())?;
+        let role = self.get_row::<Workers>(&worker)?.map(|worker| worker.role);
+        require_condition(role == Some(Role::Watcher), Refusal::WorkerConflict)?;
+        let mut occupying_ids = BTreeSet::new();
+        for &id in job_ids {
+            let task = self.get_row::<tables::Tasks>(&(worker, id, TaskKey::Execute))?;
+            if matches!(task, Some(Task::Execute { occupies_slot: true, .. })) {
+                occupying_ids.insert(id);
+            }
+        }
+        let first_id = occupying_ids.first().ok_or(Refusal::Duplicate)?;
+        let conflict_key = Some(hash_value("worker slot", &(worker, first_id)));
+        let plan = Plan::new(move |ledger| {
+            occupying_ids.into_iter().try_for_each(|id| ledger.release_slot(worker, id))
+        });
+        Ok(Plan { lane: Lane::Claim, conflict_key, ..plan })
+    }
+
+    fn release_slot(&mut self, worker: WorkerId, id: JobId) -> Result<()> {
+        let mut job = self.load_job(id)?;
+        for run in &mut job.state.runs {
+            if let RunStage::Assigned(assignment) = &mut run.stage {
+                assignment.occupies_slot &= assignment.worker != worker;
+            }
+        }
+        self.save_job(job)
+    }
+
+    /// Lets any account claim (C5). Watchers that were waiting for this get time to do so.
+    pub fn open_claims(&self, job: &mut JobEntry) {
+        if std::mem::replace(&mut job.state.is_claimable, true) {
+            return;
+        }
+        for run in &mut job.state.runs {
+            if let RunStage::Assigned(assignment) = &mut run.stage
+                && !assignment.occupies_slot
+            {
+                let min_height = self.height + self.rules.base_lease_blocks;
+                assignment.deadline_height = assignment.deadline_height.max(min_height);
+            }
+        }
+    }
+
+    /// S4.
+    pub fn expire_lease(&mut self, job: &mut JobEntry, run_index: usize) -> Result<()> {
+        let run = &mut job.state.runs[run_index];
+        run.expiry_count = (run.expiry_count + 1).min(MAX_LEASE_DOUBLING_COUNT);
+        if let RunStage::Assigned(assignment) = std::mem::replace(&mut run.stage, RunStage::Idle) {
+            self.penalize_worker(assignment.worker)?;
+        }
+        if run.pool == Pool::Executors {
+            self.open_claims(job);
+        }
+        Ok(())
+    }
+
+    /// Updates the worker and pool totals for a run of `run_steps` that has left `old_stage`.
+    pub fn move_load(&mut self, run: &Run, old_stage: RunStage, run_steps: u64) -> Result<()> {
+        if run.stage == old_stage {
+            return Ok(());
+        }
+        let height = self.height;
+        if let Some(id) = run.stage.get_slot_owner() {
+            self.update_worker(id, |worker| {
+                worker.used_slot_count += 1;
+                worker.backlog_steps += run_steps;
+                worker.last_lease_height = height;
+            })?;
+        }
+        if let Some(id) = old_stage.get_slot_owner() {
+            self.update_worker(id, |worker| {
+                worker.used_slot_count -= 1;
+                worker.backlog_steps -= run_steps;
+            })?;
+        }
+        let get_steps =
+            |stage: RunStage| u128::from(stage.has_remaining_steps()) * u128::from(run_steps);
+        self.update_pool(run.pool, |pool| {
+            pool.remaining_steps =
+                pool.remaining_steps - get_steps(old_stage) + get_steps(run.stage);
+        })
+    }
+
+    /// Changes the totals of `pool`, and has it scheduled at the end of the block.
+    pub fn update_pool(&mut self, pool: Pool, update: impl FnOnce(&mut PoolState)) -> Result<()> {
+        let mut state = self.get_row::<Pools>(&pool)?.unwrap_or_default();
+        update(&mut state);
+        if state.changed_height.is_none() {
+            state.changed_height = Some(self.height);
+            self.put_row::<ChangedPools>(&(self.height, pool), &());
+        }
+        self.put_row::<Pools>(&pool, &state);
+        Ok(())
+    }
+
+    pub fn schedule_pools(&mut self) -> Result<()> {
+        let mut lease_count = 0;
+        for ((changed_height, pool), ()) in
+            self.state.scan_rows::<ChangedPools>(&(), POOL_BUDGET)?
+        {
+            if lease_count >= LEASE_BUDGET {
+                break;
+            }
+            let mut next_height = Some(self.height + 1);
+            for _ in 0..POOL_ROUND_BUDGET {
+                let round_lease_count = self.schedule_round(pool)?;
+                lease_count += round_lease_count;
+                if round_lease_count < ROUND_SIZE {
+                    next_height = None;
+                    break;
+                }
+            }
+            self.delete_row::<ChangedPools>(&(changed_height, pool));
+            if let Some(height) = next_height {
+                self.put_row::<ChangedPools>(&(height, pool), &());
+            }
+            let state =
+                PoolState { changed_height: next_height, ..self.get_existing_row::<Pools>(&pool)? };
+            self.set_row::<Pools>(&pool, (state != PoolState::default()).then_some(&state));
+        }
+        Ok(())
+    }
+
+    /// Leases the first queued jobs to the least loaded workers, and returns their number (S1, S2).
+    fn schedule_round(&mut self, pool: Pool) -> Result<usize> {
+        let rows = self.state.scan_rows::<AvailableWorkers>(&pool, ROUND_SIZE)?;
+        let mut workers: BTreeSet<_> =
+            rows.into_iter().map(|((_, rank, id), ())| (rank, id)).collect();
+        if workers.is_empty() {
+            return Ok(0);
+        }
+        // A job that waits for longer than the pool's mean remaining time would end the batch late.
+        let totals = self.get_existing_row::<Pools>(&pool)?;
+        let mean_steps = totals.remaining_steps / u128::from(totals.core_count);
+        let max_wait_steps = mean_steps.min(self.rules.prefetch_steps.into()) as u64;
+
+        let mut lease_count = 0;
+        for ((_, _, job_id), ()) in self.state.scan_rows::<QueuedJobs>(&pool, ROUND_SIZE)? {
+            if workers.first().is_none_or(|((wait_steps, ..), _)| *wait_steps > max_wait_steps) {
+                break;
+            }
+            let job = self.load_job(job_id)?;
+            let (rank, id) = self.choose_worker(&job, &workers)?;
+            self.lease_job(job, pool, id, rank.0)?;
+            workers.remove(&(rank, id));
+            workers.extend(
+                compute_rank(&self.get_existing_row::<Workers>(&id)?).map(|rank| (rank, id)),
+            );
+            lease_count += 1;
+        }
+        Ok(lease_count)
+    }
+
+    /// Returns the first of `workers`, preferring one whose account can still claim `job` (C4).
+    fn choose_worker(
+        &self,
+        job: &JobEntry,
+        workers: &BTreeSet<(WorkerRank, WorkerId)>,
+    ) -> Result<(WorkerRank, WorkerId)> {
+        let candidate_count =
+            if job.record.eliminated_claim_count > 0 { MAX_CANDIDATE_COUNT } else { 0 };
+        for &(rank, id) in workers.iter().take(candidate_count) {
+            let account = self.get_existing_row::<Workers>(&id)?.account;
+            if !self.has_row::<AccountClaims>(&(job.id, account))? {
+                return Ok((rank, id));
+            }
+        }
+        Ok(*workers.first().expect("the caller found an available worker"))
+    }
+
+    /// S3.
+    fn lease_job(
+        &mut self,
+        mut job: JobEntry,
+        pool: Pool,
+        worker: WorkerId,
+        wait_steps: u64,
+    ) -> Result<()> {
+        let run_blocks = self.rules.compute_run_blocks(wait_steps + job.state.terms.run_steps);
+        let run = job.state.runs.iter_mut().find(|run| run.pool == pool);
+        let run = run.expect("a queue entry is derived from a run");
+        let height = self.height;
+        let deadline_height =
+            height + ((self.rules.base_lease_blocks + run_blocks) << run.expiry_count);
+        run.stage =
+            RunStage::Assigned(Assignment { worker, height, deadline_height, occupies_slot: true });
+        run.claim = None;
+        if pool == Pool::Executors {
+            let account = self.get_existing_row::<Workers>(&worker)?.account;
+            job.record.lease =
+                Some(Lease { account, worker, start_height: height, deadline_height });
+        }
+        self.save_job(job)
+    }
+}

@@ -1,0 +1,54 @@
+//! The tables that only the ledger reads. Their records are defined beside their rules.
+
+use crate::games::GameState;
+use crate::job::JobState;
+use crate::programs::Upload;
+use crate::replays::SegmentRequest;
+use crate::review::Challenge;
+use crate::scheduler::{Pool, PoolState};
+use crate::timers::Timer;
+use crate::traces::RivalTrace;
+use crate::workers::WorkerRank;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::*;
+
+/// The values of which a chain has only one.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct ChainState {
+    pub batch_count: BatchNumber,
+    /// Fees, penalties and the burned part of slashed bonds.
+    pub burned: Amount,
+    /// Where the next replay committee starts (D7).
+    pub rotation_offset: u64,
+    /// What each lane charges per KiB above the minimum fee (B3).
+    pub fee_surcharges: [Amount; Lane::ALL.len()],
+}
+
+define_tables! {
+    ChainStates = 128: () => ChainState;
+    /// By lane and validator, the height of its latest block with the `drained` bit set (T4).
+    DrainedHeights = 129: () => [Vec<Height>; Lane::ALL.len()];
+    Timers = 130: Timer => ();
+    /// Incomplete programs by hash and uploader.
+    Uploads = 131: (Hash, AccountId) => Upload;
+    /// The escrow of an incomplete batch that no job's limit has taken yet.
+    UnallocatedLimits = 132: BatchNumber => Amount;
+    JobStates = 133: JobId => JobState;
+    Pools = 134: Pool => PoolState;
+    /// The pools whose jobs or workers changed since they were last scheduled, oldest first.
+    ChangedPools = 135: (Height, Pool) => ();
+    /// The jobs that await a worker, lowest priority number first.
+    QueuedJobs = 136: (Pool, u64, JobId) => ();
+    /// The workers with a free slot, least loaded first.
+    AvailableWorkers = 137: (Pool, WorkerRank, WorkerId) => ();
+    /// The standing claims of each trace, oldest first.
+    TraceClaims = 138: (JobId, Hash, ClaimIndex) => ();
+    /// The standing traces other than the leading one, by digest.
+    RivalTraces = 139: (JobId, Hash) => RivalTrace;
+    /// Their digests, in the order in which they would lead (C4).
+    RivalOrder = 140: (JobId, ClaimIndex) => Hash;
+    /// The standing claims that were admitted as challenges.
+    Challenges = 141: (JobId, ClaimIndex) => Challenge;
+    Games = 142: (JobId, Game) => GameState;
+    SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
+}

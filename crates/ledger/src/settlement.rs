@@ -1,0 +1,134 @@
+//! Finality (C7, D6), and the payments that follow from it (B1, B2, B4).
+
+use crate::job::JobEntry;
+use crate::ledger::{Ledger, Result};
+use crate::review::Review;
+use gerdt_types::tables::{Batches, BeneficiaryPayouts, JobSpecs, Replays};
+use gerdt_types::*;
+use gerdt_vm::TerminalState;
+use std::collections::BTreeMap;
+
+/// Claims closed together with the settlement: enough for a lease holder and all verifiers, so an
+/// ordinary job's refunds never queue behind disputes.
+const IMMEDIATE_CLAIM_COUNT: usize = 16;
+
+impl Ledger<'_> {
+    /// C7.
+    pub fn settle_if_undisputed(&mut self, job: &mut JobEntry) -> Result<()> {
+        let state = &job.state;
+        if let Some(digest) = state.get_leading_digest()
+            && job.record.settlement.is_none()
+            && state.is_window_closed()
+            && state.rival_count == 0
+            && state.review.is_none()
+        {
+            let trace = self.get_trace(job.id, digest)?;
+            self.settle_job(job, digest, &trace.terminal_state, false)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the trace `trace_digest` final. `is_replayed` says that validators computed it (D6).
+    pub fn settle_job(
+        &mut self,
+        job: &mut JobEntry,
+        trace_digest: Hash,
+        terminal_state: &TerminalState,
+        is_replayed: bool,
+    ) -> Result<()> {
+        let outcome = terminal_state.get_outcome().expect("admission validated the terminal state");
+        let eliminated_count =
+            job.record.claim_count - self.count_standing_claims(job, trace_digest)?;
+        if eliminated_count > job.record.eliminated_claim_count {
+            job.record.eliminated_claim_count = eliminated_count;
+            job.record.last_elimination_height = Some(self.height);
+            job.record.defender = self.find_oldest_claim(job.id, trace_digest)?;
+        }
+        let run_claims = self.find_run_claims(job, trace_digest)?;
+        let is_verified = is_replayed || (run_claims.len() > 1 && !run_claims[1..].contains(&None));
+        let fee_recipient = run_claims.iter().flatten().next().map(|(_, account)| *account);
+        let payout = self.release_escrow(job, Amount(outcome.payout), fee_recipient)?;
+        let height = self.height;
+        job.record.settlement =
+            Some(Settlement { height, trace_digest, outcome, payout, is_verified });
+        if job.state.is_job_replay_requested {
+            self.delete_row::<Replays>(&(job.id, ReplayTarget::Job));
+        }
+        job.state.review = Some(Review::new(height));
+        self.continue_review(job, IMMEDIATE_CLAIM_COUNT).map(drop)
+    }
+
+    /// Returns, for each run of `job`, its claim and account if that claim stands on `digest`.
+    pub fn find_run_claims(
+        &self,
+        job: &JobEntry,
+        digest: Hash,
+    ) -> Result<Vec<Option<(ClaimIndex, AccountId)>>> {
+        let find_claim = |index: Option<ClaimIndex>| {
+            let Some(index) = index else { return Ok(None) };
+            let claim = self.get_claim(job.id, index)?;
+            let is_standing = claim.eliminated_by.is_none() && claim.trace_digest == digest;
+            Ok(is_standing.then_some((index, claim.account)))
+        };
+        job.state.runs.iter().map(|run| find_claim(run.claim)).collect()
+    }
+
+    /// Pays the beneficiary and the execution fee, and returns the rest of the job's escrow to the
+    /// batch's owner. Returns the payout, capped at the limit (C2, B4).
+    fn release_escrow(
+        &mut self,
+        job: &JobEntry,
+        computed_payout: Amount,
+        fee_recipient: Option<AccountId>,
+    ) -> Result<Amount> {
+        let spec = self.get_existing_row::<JobSpecs>(&job.id)?;
+        let (payout, fee) = (computed_payout.min(spec.limit), job.state.terms.execution_fee);
+        let mut batch = self.get_existing_row::<Batches>(&job.id.batch)?;
+        batch.settled_count += 1;
+        batch.escrow -= spec.limit + fee;
+        batch.total_payout += payout;
+        self.put_row::<Batches>(&job.id.batch, &batch);
+
+        let key = (batch.owner, hash_name(&spec.beneficiary));
+        let total = self.get_row::<BeneficiaryPayouts>(&key)?.unwrap_or_default() + payout;
+        self.put_row::<BeneficiaryPayouts>(&key, &total);
+
+        let mut refund = spec.limit - payout;
+        match fee_recipient {
+            Some(recipient) => self.pay_earnings(&recipient, fee)?,
+            None => refund += fee,
+        }
+        self.update_account(&batch.owner, |account| account.balance += refund)?;
+        Ok(payout)
+    }
+
+    /// Shares out the slashed bonds of a settled job whose claims are all closed (B2).
+    pub fn pay_rewards(&mut self, job: &mut JobEntry) -> Result<()> {
+        let Some(settlement) = &job.record.settlement else { return Ok(()) };
+        if job.record.eliminated_claim_count == 0 {
+            return Ok(());
+        }
+        let run_claims = self.find_run_claims(job, settlement.trace_digest)?;
+        let mut claimants: BTreeMap<_, _> =
+            run_claims.into_iter().flatten().map(|(_, account)| (account, 1)).collect();
+        if let Some(index) = job.record.defender {
+            claimants.insert(self.get_claim(job.id, index)?.account, 1);
+        }
+        self.share_reward(std::mem::take(&mut job.state.claimant_reward), claimants)?;
+        let signers = std::mem::take(&mut job.state.signer_steps);
+        self.share_reward(std::mem::take(&mut job.state.signer_reward), signers)
+    }
+
+    /// Pays `reward` in proportion to `weights`, and burns the remainder.
+    fn share_reward(&mut self, reward: Amount, weights: BTreeMap<AccountId, u64>) -> Result<()> {
+        let total_weight: u128 = weights.values().copied().map(u128::from).sum();
+        let mut remainder = reward;
+        for (account, weight) in weights {
+            let share = Amount((u128::from(reward.0) * u128::from(weight) / total_weight) as u64);
+            remainder -= share;
+            self.pay_earnings(&account, share)?;
+        }
+        self.chain.burned += remainder;
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+//! Deadlines. Each queue has its own budget per block, so a burst in one delays no other (T5).
+
+use crate::ledger::{Ledger, Result, get_key_range};
+use crate::schema::Timers;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::tables::{KeyPart, Table};
+use gerdt_types::*;
+
+/// The timers, reviewed claims or pruned rows after which a queue waits for the next block.
+const QUEUE_BUDGET: usize = 4096;
+/// The claims or rows that one job may take from that budget before the next job's turn.
+const JOB_BUDGET: usize = 1024;
+
+/// A class of timers that wait for the same lanes.
+#[derive(Clone, Copy)]
+pub enum TimerQueue {
+    Escalation,
+    Review,
+    Window,
+    ChallengedWindow,
+    Lease,
+    ChallengedLease,
+    Pruning,
+}
+
+/// What happens when a timer fires.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum TimerEvent {
+    /// W has expired (C6).
+    Window,
+    /// The verification deadline has expired (C6).
+    Verification,
+    /// The lease of the run with this index has expired (C5).
+    Lease(u8),
+    /// A challenge has reached its next stage (D4, D6, D7).
+    Challenge(ClaimIndex),
+    /// The job is not final G + R blocks after its window's nominal close (D6).
+    JobReplay,
+    Review,
+    Pruning,
+}
+
+/// A deadline. It is its own key, ordered by queue and height.
+pub struct Timer {
+    pub queue: TimerQueue,
+    pub height: Height,
+    pub job: JobId,
+    pub event: TimerEvent,
+}
+
+impl TimerQueue {
+    /// In firing order: evidence is applied before any window closes.
+    const ALL: [Self; 7] = [
+        Self::Escalation,
+        Self::Review,
+        Self::Window,
+        Self::ChallengedWindow,
+        Self::Lease,
+        Self::ChallengedLease,
+        Self::Pruning,
+    ];
+
+    /// Returns the lanes whose inclusion height must exceed a deadline (T4).
+    fn get_lanes(self) -> &'static [Lane] {
+        match self {
+            Self::Escalation | Self::Review | Self::Pruning => &[],
+            Self::Window => &[Lane::Challenge],
+            Self::ChallengedWindow => &[Lane::Challenge, Lane::Dispute],
+            Self::Lease => &[Lane::Challenge, Lane::Claim],
+            Self::ChallengedLease => &[Lane::Challenge, Lane::Claim, Lane::Dispute],
+        }
+    }
+}
+
+impl KeyPart for Timer {
+    fn write_key(&self, output: &mut Vec<u8>) {
+        (self.queue as u8, self.height, self.job).write_key(output);
+        self.event.serialize(output).expect("writing to a Vec cannot fail");
+    }
+
+    fn read_key(input: &mut &[u8]) -> Option<Self> {
+        let (queue_index, height, job) = <(u8, _, _)>::read_key(input)?;
+        let queue = *TimerQueue::ALL.get(usize::from(queue_index))?;
+        Some(Self { queue, height, job, event: TimerEvent::deserialize(input).ok()? })
+    }
+}
+
+impl Ledger<'_> {
+    pub fn fire_timers(&mut self, inclusion_heights: [Height; Lane::ALL.len()]) -> Result<()> {
+        for queue in TimerQueue::ALL {
+            let lane_heights =
+                queue.get_lanes().iter().map(|&lane| inclusion_heights[lane as usize]);
+            let end_height = lane_heights.min().unwrap_or(self.height + 1);
+            let range = get_key_range::<Timers>(&(queue as u8), &(queue as u8, end_height));
+            let mut work_count = 0;
+            for row in self.state.scan_bytes(&range, QUEUE_BUDGET)? {
+                let (timer, ()) = Timers::decode_row(&row)?;
+                // An earlier timer of this block may have cancelled this one.
+                if work_count < QUEUE_BUDGET && self.has_row::<Timers>(&timer)? {
+                    work_count += self.fire_timer(timer)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns what the timer took from its queue's budget.
+    fn fire_timer(&mut self, timer: Timer) -> Result<usize> {
+        let mut job = self.load_job(timer.job)?;
+        let mut work_count = 1;
+        match timer.event {
+            TimerEvent::Window => job.state.is_window_expired = true,
+            TimerEvent::Verification => job.state.is_verification_expired = true,
+            TimerEvent::Lease(run_index) => self.expire_lease(&mut job, run_index.into())?,
+            TimerEvent::Challenge(index) => self.fire_challenge_timer(&mut job, index)?,
+            TimerEvent::JobReplay => self.request_job_replay(&mut job),
+            TimerEvent::Review => work_count = self.continue_review(&mut job, JOB_BUDGET)?,
+            TimerEvent::Pruning => return self.prune_job(&timer, JOB_BUDGET),
+        }
+        self.save_job(job)?;
+        Ok(work_count)
+    }
+}
