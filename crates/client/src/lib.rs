@@ -1,1 +1,106 @@
 //! The verifying client.
+//!
+//! It trusts only the genesis. Every reply is checked against a finalization certificate and a
+//! range proof, and its height is at least that of every reply received before the request was
+//! sent. Requests go to one random *home* validator, which is replaced when it fails, lies, is
+//! silent or lags. See `docs/client.md`.
+
+mod config;
+mod error;
+pub mod files;
+mod finality;
+mod height;
+mod poller;
+mod query;
+mod read;
+mod send;
+mod status;
+mod transport;
+mod write;
+
+pub use config::ClientConfig;
+pub use error::{ClientError, ReplyError};
+pub use read::{RangeWatch, Verified, Watch, decode_rows};
+pub use send::Delivery;
+pub use status::NetworkStatus;
+pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
+
+use gerdt_types::{ChainId, Genesis, Height, ValidatorSet};
+use parking_lot::Mutex;
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+/// Optional settings of a [`Client`].
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// Replaces the URLs in the genesis, unless it is empty.
+    pub validator_urls: Vec<String>,
+    /// Keeps the highest verified height across restarts.
+    pub height_file: Option<PathBuf>,
+    /// How long a call waits for a verified reply, or a write for the next block.
+    pub timeout: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { validator_urls: Vec::new(), height_file: None, timeout: Duration::from_secs(20) }
+    }
+}
+
+/// A handle to a chain. Clones share connections, the home validator and the verified height.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<SharedState>,
+}
+
+struct SharedState {
+    genesis: Genesis,
+    chain_id: ChainId,
+    timeout: Duration,
+    transport: transport::Transport,
+    certificates: finality::CertificateCache,
+    floor: height::HeightFloor,
+    last_cross_check: Mutex<Option<tokio::time::Instant>>,
+}
+
+impl Client {
+    /// Creates a client for the chain of `genesis`. This sends no request.
+    pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ClientError> {
+        let ClientOptions { mut validator_urls, height_file, timeout } = options;
+        if validator_urls.is_empty() {
+            validator_urls.extend(genesis.validators.0.iter().map(|info| info.rpc_url.clone()));
+        }
+        let chain_id = genesis.compute_chain_id();
+        let shared = SharedState {
+            transport: transport::Transport::new(&validator_urls)?,
+            certificates: finality::CertificateCache::new(&genesis)?,
+            floor: height::HeightFloor::open(chain_id, height_file)?,
+            last_cross_check: Mutex::default(),
+            genesis,
+            chain_id,
+            timeout,
+        };
+        Ok(Self { shared: Arc::new(shared) })
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.shared.genesis
+    }
+
+    pub fn get_chain_id(&self) -> ChainId {
+        self.shared.chain_id
+    }
+
+    /// Returns the latest validator set that this client has verified.
+    pub fn get_validators(&self) -> ValidatorSet {
+        self.shared.certificates.get_validators()
+    }
+
+    /// Returns the highest height that this client has verified, without sending a request.
+    pub fn get_height(&self) -> Height {
+        self.shared.floor.get_height()
+    }
+
+    fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.shared.genesis.parameters.block_interval_ms)
+    }
+}

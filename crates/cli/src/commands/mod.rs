@@ -1,0 +1,20 @@
+//! One module per command. Doc comments on variants and arguments are the help text.
+
+mod status;
+
+use crate::context::{Context, block_on};
+use anyhow::Result;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the certified height and whether blocks are becoming final
+    Status(status::Arguments),
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Status(arguments) => block_on(arguments.run(context)),
+        }
+    }
+}

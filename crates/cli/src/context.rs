@@ -1,0 +1,54 @@
+//! The options that every command takes.
+
+use crate::output;
+use anyhow::{Context as _, Result};
+use gerdt_client::ClientConfig;
+use serde::Serialize;
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+#[derive(clap::Args)]
+pub struct Context {
+    /// Print data and logs as JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// The configuration file of the client or node
+    #[arg(long, global = true, env = "GERDT_CONFIG", hide_env_values = true, value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl Context {
+    /// Returns the path given by `--config` or `GERDT_CONFIG`.
+    pub fn get_config_path(&self) -> Result<&Path> {
+        self.config.as_deref().context(
+            "no configuration: pass --config FILE or set GERDT_CONFIG \
+             (`gerdt devnet up --dir D` writes D/client.toml)",
+        )
+    }
+
+    pub fn load_client_config(&self) -> Result<ClientConfig> {
+        Ok(ClientConfig::load(self.get_config_path()?)?)
+    }
+
+    /// Prints `value` as JSON under `--json`, and otherwise calls `write_text`.
+    pub fn print_data(
+        &self,
+        value: &impl Serialize,
+        write_text: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<()> {
+        output::write_stdout(|stdout| {
+            if !self.json {
+                return write_text(stdout);
+            }
+            serde_json::to_writer_pretty(&mut *stdout, value)?;
+            writeln!(stdout)
+        })
+    }
+}
+
+/// Runs `future` on a new single-threaded runtime. Nodes create their own runtimes instead.
+pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}

@@ -1,0 +1,34 @@
+//! Standard output, standard error and logging.
+
+use anyhow::{Context, Result};
+use std::{
+    fmt::Display,
+    io::{self, BufWriter, IsTerminal, Write},
+};
+use tracing_subscriber::EnvFilter;
+
+const DEFAULT_LOG_FILTER: &str = "error,gerdt=info";
+
+/// Sends logs to stderr, filtered by `RUST_LOG`.
+pub fn initialize_logging(is_json: bool) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    match is_json {
+        true => builder.json().init(),
+        false => builder.with_ansi(io::stderr().is_terminal()).init(),
+    }
+}
+
+/// Calls `write_data` on buffered stdout. A reader that closes the pipe early is not an error.
+pub fn write_stdout(write_data: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
+    let mut stdout = BufWriter::new(io::stdout().lock());
+    match write_data(&mut stdout).and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to stdout"),
+    }
+}
+
+/// Prints a line on stderr. Unlike `eprintln!`, it does not panic when stderr is closed.
+pub fn print_message(message: impl Display) {
+    let _ = writeln!(io::stderr(), "{message}");
+}

@@ -1,0 +1,73 @@
+//! The client configuration file.
+
+use crate::{
+    Client, ClientError, ClientOptions, Signer,
+    files::{self, ConfigFile, FileError},
+};
+use gerdt_types::AccountId;
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+
+/// The content of `client.toml`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    pub genesis: PathBuf,
+    /// The account's key. Reading needs none.
+    pub key_file: Option<PathBuf>,
+    /// The account whose batches are read. The default is the key's account.
+    pub batch_owner: Option<AccountId>,
+    /// The verifiers of new batches. The default is the key's account.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub verifiers: Vec<AccountId>,
+    /// Replaces the URLs in the genesis.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub validator_urls: Vec<String>,
+    /// Stores the highest verified height. See [`ClientConfig::load`] for the default.
+    pub height_file: Option<PathBuf>,
+}
+
+impl ConfigFile for ClientConfig {
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        let optional_paths = self.key_file.iter_mut().chain(&mut self.height_file);
+        optional_paths.chain([&mut self.genesis]).collect()
+    }
+}
+
+impl ClientConfig {
+    /// Loads the file at `path`. `height_file` defaults to `path` with the extension `height`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = files::load_config(path)?;
+        config.height_file.get_or_insert_with(|| path.with_extension("height"));
+        Ok(config)
+    }
+
+    /// Creates a client. This sends no request.
+    pub fn create_client(&self) -> Result<Client, ClientError> {
+        let options = ClientOptions {
+            validator_urls: self.validator_urls.clone(),
+            height_file: self.height_file.clone(),
+            ..ClientOptions::default()
+        };
+        Client::new(files::load_genesis(&self.genesis)?, options)
+    }
+
+    /// Reads `key_file`.
+    pub fn load_signer(&self) -> Result<Signer, ClientError> {
+        let path = self.key_file.as_deref().ok_or_else(|| {
+            ClientError::InvalidConfig("key_file is required to sign transactions".into())
+        })?;
+        Ok(files::read_key(path)?.into())
+    }
+
+    /// Returns `batch_owner`, or else the account of `key_file`.
+    pub fn resolve_batch_owner(&self) -> Result<AccountId, ClientError> {
+        match (self.batch_owner, &self.key_file) {
+            (Some(owner), _) => Ok(owner),
+            (None, Some(_)) => Ok(self.load_signer()?.get_account()),
+            (None, None) => Err(ClientError::InvalidConfig(
+                "batch_owner or key_file is required to find a batch".into(),
+            )),
+        }
+    }
+}

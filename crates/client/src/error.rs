@@ -1,0 +1,64 @@
+//! Errors of reads.
+
+use crate::files::FileError;
+use gerdt_types::{DecodeError, Height, proof::ProofError};
+
+/// A read failed. No unverified data is ever returned in its place.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("invalid client configuration: {0}")]
+    InvalidConfig(String),
+    #[error("no verified reply from any of {attempt_count} validator(s); {url}: {reason}")]
+    Unavailable { attempt_count: usize, url: String, reason: ReplyError },
+    #[error(
+        "no quorum: no block above height {height} became final in {elapsed_s} s; \
+         {quorum_count} validators must be running and connected"
+    )]
+    NoQuorum { height: Height, elapsed_s: u64, quorum_count: usize },
+    #[error("the certified state is incompatible with this binary: {0}")]
+    IncompatibleState(String),
+}
+
+/// Why one validator's reply was discarded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplyError {
+    #[error("{0}")]
+    Transport(String),
+    #[error("the request timed out")]
+    Timeout,
+    #[error("HTTP status {status}: {message:?}")]
+    Status { status: u16, message: String },
+    #[error("the reply exceeds {max_bytes} bytes")]
+    TooLarge { max_bytes: usize },
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("the reply has {actual} items, expected {expected}")]
+    WrongItemCount { expected: usize, actual: usize },
+    #[error("the finality proof is invalid for this genesis: {0}")]
+    InvalidCertificate(String),
+    #[error(transparent)]
+    InvalidProof(#[from] ProofError),
+    #[error("the reply has height {height}, below the already verified height {min_height}")]
+    Behind { height: Height, min_height: Height },
+}
+
+impl From<DecodeError> for ClientError {
+    fn from(error: DecodeError) -> Self {
+        Self::IncompatibleState(error.to_string())
+    }
+}
+
+impl From<reqwest::Error> for ReplyError {
+    fn from(error: reqwest::Error) -> Self {
+        if error.is_timeout() {
+            return Self::Timeout;
+        }
+        let mut cause: &dyn std::error::Error = &error;
+        while let Some(source) = cause.source() {
+            cause = source;
+        }
+        Self::Transport(cause.to_string())
+    }
+}

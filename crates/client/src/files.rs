@@ -1,0 +1,155 @@
+//! Genesis, configuration and key files, shared by every kind of node.
+
+use gerdt_types::{Genesis, PROTOCOL_VERSION, SecretKey};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{
+    fmt::Display,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+/// Versions the key file format.
+const SECRET_PREFIX: &str = "gerdt-secret-v1:";
+
+/// A file could not be read, parsed or written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}: {reason}", path.display())]
+pub struct FileError {
+    pub path: PathBuf,
+    pub reason: String,
+}
+
+impl FileError {
+    pub fn new(path: &Path, reason: impl Display) -> Self {
+        Self { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// A TOML configuration. Implementors set `#[serde(deny_unknown_fields)]`.
+pub trait ConfigFile: DeserializeOwned {
+    /// Returns the fields that [`load_config`] resolves against the file's directory.
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf>;
+}
+
+/// Loads a TOML configuration. Relative paths in it start at the directory of `path`.
+pub fn load_config<T: ConfigFile>(path: &Path) -> Result<T, FileError> {
+    let mut config: T =
+        toml::from_str(&read_text(path)?).map_err(|error| FileError::new(path, error))?;
+    for field in config.get_paths_mut() {
+        *field = get_parent_directory(path).join(&field);
+    }
+    Ok(config)
+}
+
+/// Writes a TOML configuration.
+pub fn write_config(path: &Path, config: &impl Serialize) -> Result<(), FileError> {
+    let text = toml::to_string(config).map_err(|error| FileError::new(path, error))?;
+    fs::write(path, text).map_err(|error| FileError::new(path, error))
+}
+
+/// Loads a genesis from JSON, refusing another protocol version.
+pub fn load_genesis(path: &Path) -> Result<Genesis, FileError> {
+    /// Parsed first, because another version may have other fields.
+    #[derive(Deserialize)]
+    struct Version {
+        protocol_version: u32,
+    }
+
+    let text = read_text(path)?;
+    let Version { protocol_version } =
+        serde_json::from_str(&text).map_err(|error| FileError::new(path, error))?;
+    if protocol_version != PROTOCOL_VERSION {
+        let reason = format!(
+            "protocol_version is {protocol_version}, but this binary supports {PROTOCOL_VERSION}"
+        );
+        return Err(FileError::new(path, reason));
+    }
+    serde_json::from_str(&text).map_err(|error| FileError::new(path, error))
+}
+
+/// Writes a genesis as JSON.
+pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
+    let text = serde_json::to_string_pretty(genesis).expect("a genesis has only string keys");
+    fs::write(path, text + "\n").map_err(|error| FileError::new(path, error))
+}
+
+/// Reads an Ed25519 key written by [`write_key`].
+pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
+    read_secret(path).map(SecretKey::from_seed)
+}
+
+/// Writes an Ed25519 key with [`write_secret`].
+pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    write_secret(path, &key.to_seed())
+}
+
+/// Reads a secret written by [`write_secret`]. Errors never quote the file's content.
+pub fn read_secret(path: &Path) -> Result<[u8; 32], FileError> {
+    let text = read_text(path)?;
+    let digits = text.trim().strip_prefix(SECRET_PREFIX);
+    digits.and_then(|digits| hex::FromHex::from_hex(digits).ok()).ok_or_else(|| {
+        FileError::new(path, format!("expected {SECRET_PREFIX:?} and 64 hexadecimal digits"))
+    })
+}
+
+/// Writes a secret atomically and durably with mode 0600. Fails if `path` exists.
+pub fn write_secret(path: &Path, secret: &[u8; 32]) -> Result<(), FileError> {
+    let write_file = || -> io::Result<()> {
+        let directory = get_parent_directory(path);
+        // `tempfile` creates files with mode 0600.
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{SECRET_PREFIX}{}", hex::encode(secret))?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write_file().map_err(|error| FileError::new(path, error))
+}
+
+/// Returns the directory that contains `path`, which is `.` for a bare file name.
+pub fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn read_text(path: &Path) -> Result<String, FileError> {
+    fs::read_to_string(path).map_err(|error| FileError::new(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClientConfig;
+    use std::os::unix::fs::PermissionsExt;
+
+    #[test]
+    fn key_file_is_private_and_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("account.key");
+        write_secret(&path, &[1; 32]).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert!(write_secret(&path, &[2; 32]).unwrap_err().reason.contains("exists"));
+        assert_eq!(read_secret(&path), Ok([1; 32]));
+    }
+
+    #[test]
+    fn config_resolves_paths_and_rejects_unknown_fields() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("client.toml");
+        fs::write(&path, "genesis = 'genesis.json'\nkey_file = '/keys/a.key'").unwrap();
+        let config: ClientConfig = load_config(&path).unwrap();
+        assert_eq!(config.genesis, directory.path().join("genesis.json"));
+        assert_eq!(config.key_file, Some("/keys/a.key".into()));
+
+        fs::write(&path, "genesis = 'genesis.json'\nverifier = []").unwrap();
+        let error = load_config::<ClientConfig>(&path).unwrap_err();
+        assert!(error.reason.contains("unknown field `verifier`"), "{error}");
+    }
+
+    #[test]
+    fn genesis_of_another_version_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, r#"{"protocol_version": 99, "new_field": 1}"#).unwrap();
+        assert!(load_genesis(file.path()).unwrap_err().reason.contains("protocol_version is 99"));
+    }
+}

@@ -1,0 +1,49 @@
+//! Reading once per block, and detection of a ledger that has stopped.
+
+use crate::{
+    Client, ClientError, Verified,
+    query::{RETRY_DELAY, WaitCondition},
+};
+use gerdt_types::{Height, KeyRange, Row};
+use tokio::time::{Instant, sleep_until};
+
+/// Reads from successive states. It retries until no block has been final for the client's timeout.
+pub(crate) struct BlockPoller<'a> {
+    client: &'a Client,
+    last_height: Option<Height>,
+}
+
+impl<'a> BlockPoller<'a> {
+    pub fn new(client: &'a Client) -> Self {
+        Self { client, last_height: None }
+    }
+
+    /// Reads `ranges` from a state above that of the previous call.
+    pub async fn read_next_state(
+        &mut self,
+        ranges: &[KeyRange],
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        let condition = self.last_height.map_or(WaitCondition::None, WaitCondition::BlockAfter);
+        let start = Instant::now();
+        loop {
+            let retry_time = Instant::now() + RETRY_DELAY;
+            let error = match self.client.poll_ranges(ranges.to_vec(), condition).await {
+                Ok(reply) if Some(reply.height) > self.last_height => {
+                    self.last_height = Some(reply.height);
+                    return Ok(reply);
+                }
+                Ok(reply) => ClientError::NoQuorum {
+                    height: reply.height,
+                    elapsed_s: start.elapsed().as_secs(),
+                    quorum_count: self.client.get_validators().get_quorum_count(),
+                },
+                Err(error @ ClientError::Unavailable { .. }) => error,
+                Err(error) => return Err(error),
+            };
+            if start.elapsed() >= self.client.shared.timeout {
+                return Err(error);
+            }
+            sleep_until(retry_time).await;
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! One verified query: failover, hedging and the cross-check for stale replies.
+
+use crate::{Client, ClientError, ReplyError};
+use futures::{StreamExt, stream::FuturesUnordered};
+use gerdt_types::{
+    Height, KeyRange,
+    api::{QUERY_PATH, Query, QueryReply},
+    decode, encode,
+    limits::{MAX_QUERY_BYTES, MAX_QUERY_ROW_COUNT},
+    proof::VerifiedRange,
+};
+use std::time::{Duration, SystemTime};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+/// How long a validator may be silent before the request also goes to another one.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The minimum duration of a poll that fails or brings no new height.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The duration of a long poll, which bounds how long a Byzantine home can withhold a change.
+const POLL_DURATION: Duration = Duration::from_secs(4);
+/// The delay before the next attempt grows by this much with each failed one.
+const BACKOFF_STEP: Duration = Duration::from_millis(3);
+/// Leaves room for the hashes and headers around the rows.
+const MAX_REPLY_BYTES: usize = 4 * MAX_QUERY_BYTES;
+/// A reply is stale when it is this many blocks old.
+const MAX_LAG_BLOCKS: u32 = 10;
+/// Validators asked for their height after a stale reply.
+const STALE_PROBE_COUNT: usize = 4;
+/// The period of the cross-check that does not depend on the local clock being right.
+const CROSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What a validator waits for before it replies.
+#[derive(Clone, Copy)]
+pub(crate) enum WaitCondition {
+    /// Only for the client's own height.
+    None,
+    /// For a state above this height.
+    BlockAfter(Height),
+    /// For a change in the queried ranges above this height.
+    ChangeAfter(Height),
+}
+
+/// A verified reply.
+pub(crate) struct Page {
+    pub height: Height,
+    /// The local time minus the timestamp of the certified header.
+    pub age: Duration,
+    /// A prefix of the requested ranges, empty only if they are.
+    pub ranges: Vec<VerifiedRange>,
+}
+
+impl Client {
+    /// Returns a verified reply whose height is at least that of every earlier reply.
+    pub(crate) async fn query_page(
+        &self,
+        ranges: &[KeyRange],
+        condition: WaitCondition,
+    ) -> Result<Page, ClientError> {
+        let page = self.query_with_failover(ranges, condition).await?;
+        let height = page.height;
+        if self.is_stale(&page) {
+            if self.schedule_cross_check(HEDGE_DELAY)
+                && self.cross_check_height(height, STALE_PROBE_COUNT).await?
+            {
+                return self.query_with_failover(ranges, WaitCondition::None).await;
+            }
+        } else if self.schedule_cross_check(CROSS_CHECK_INTERVAL) {
+            let (client, threshold) = (self.clone(), height + Height::from(MAX_LAG_BLOCKS));
+            tokio::spawn(async move { client.cross_check_height(threshold, 1).await });
+        }
+        Ok(page)
+    }
+
+    pub(crate) fn is_stale(&self, page: &Page) -> bool {
+        page.age > self.get_block_interval() * MAX_LAG_BLOCKS
+    }
+
+    /// Returns whether a cross-check is due, and if so records it as started.
+    fn schedule_cross_check(&self, min_interval: Duration) -> bool {
+        let mut last_start = self.shared.last_cross_check.lock();
+        let is_due = last_start.is_none_or(|start| start.elapsed() >= min_interval);
+        if is_due {
+            *last_start = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// Asks `probe_count` other validators for their height. The first that proves one above
+    /// `threshold` becomes the home. Returns whether any did.
+    async fn cross_check_height(
+        &self,
+        threshold: Height,
+        probe_count: usize,
+    ) -> Result<bool, ClientError> {
+        let order = self.shared.transport.choose_order();
+        let deadline = Instant::now() + HEDGE_DELAY;
+        let mut probes: FuturesUnordered<_> = (order[1..].iter().take(probe_count))
+            .map(|&index| self.attempt_query(index, &[], WaitCondition::None, Duration::ZERO))
+            .collect();
+        while let Ok(Some((index, result))) = timeout_at(deadline, probes.next()).await {
+            if let Some(page) = result.ok().filter(|page| page.height > threshold) {
+                self.shared.floor.raise_to(page.height)?;
+                self.shared.transport.replace_home(order[0], index);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Asks the home, then one more validator after each failure or [`HEDGE_DELAY`] of silence.
+    /// The sender of the first verified reply becomes the home.
+    async fn query_with_failover(
+        &self,
+        ranges: &[KeyRange],
+        condition: WaitCondition,
+    ) -> Result<Page, ClientError> {
+        let transport = &self.shared.transport;
+        let order = transport.choose_order();
+        let mut next_start = Instant::now();
+        let poll_end = match condition {
+            WaitCondition::None => next_start,
+            _ => next_start + POLL_DURATION,
+        };
+        let mut attempts = FuturesUnordered::new();
+        let mut attempt_count = 0;
+        let mut failure = (order[0], ReplyError::Timeout);
+        while attempt_count < order.len() || !attempts.is_empty() {
+            tokio::select! {
+                biased;
+                Some((index, result)) = attempts.next() => match result {
+                    Ok(page @ Page { height, .. }) => {
+                        self.shared.floor.raise_to(height)?;
+                        transport.replace_home(order[0], index);
+                        return Ok(page);
+                    }
+                    Err(reason) => {
+                        tracing::debug!(url = transport.get_urls()[index], %reason, "query failed");
+                        failure = (index, reason);
+                        next_start = Instant::now() + BACKOFF_STEP * attempt_count as u32;
+                    }
+                },
+                () = sleep_until(next_start), if attempt_count < order.len() => {
+                    let wait = poll_end.saturating_duration_since(Instant::now());
+                    attempts.push(self.attempt_query(order[attempt_count], ranges, condition, wait));
+                    attempt_count += 1;
+                    next_start = Instant::now() + wait + HEDGE_DELAY;
+                }
+                () = sleep_until(poll_end + self.shared.timeout) => break,
+            }
+        }
+        let (index, reason) = failure;
+        let url = transport.get_urls()[index].clone();
+        Err(ClientError::Unavailable { attempt_count, url, reason })
+    }
+
+    /// Queries one validator, which waits for `condition` for at most `wait`.
+    async fn attempt_query(
+        &self,
+        validator_index: usize,
+        ranges: &[KeyRange],
+        condition: WaitCondition,
+        wait: Duration,
+    ) -> (usize, Result<Page, ReplyError>) {
+        let floor = self.get_height();
+        let (min_height, changed_after, wait) = match condition {
+            WaitCondition::BlockAfter(height) if !wait.is_zero() => (height + 1, None, wait),
+            WaitCondition::ChangeAfter(height) if !wait.is_zero() => {
+                (height + 1, Some(height), wait)
+            }
+            // An honest validator may be a block behind the one that raised the floor.
+            _ => (floor, None, 2 * HEDGE_DELAY),
+        };
+        let query = Query {
+            ranges: ranges.to_vec(),
+            max_rows: MAX_QUERY_ROW_COUNT as u32,
+            min_height: min_height.max(floor),
+            changed_after,
+            wait_ms: wait.as_millis() as u32,
+        };
+        let body = encode(&query).into();
+        let transport = &self.shared.transport;
+        let reply = transport.post_bytes(validator_index, QUERY_PATH, body, MAX_REPLY_BYTES).await;
+        (validator_index, reply.and_then(|bytes| self.verify_reply(&bytes, ranges, floor)))
+    }
+
+    fn verify_reply(
+        &self,
+        bytes: &[u8],
+        ranges: &[KeyRange],
+        min_height: Height,
+    ) -> Result<Page, ReplyError> {
+        let QueryReply { finality, proofs } = decode(bytes)?;
+        let header = self.shared.certificates.verify_finality(&finality)?;
+        let height = header.state.height;
+        if height < min_height {
+            return Err(ReplyError::Behind { height, min_height });
+        }
+        if proofs.len() > ranges.len() || proofs.is_empty() != ranges.is_empty() {
+            return Err(ReplyError::WrongItemCount { expected: ranges.len(), actual: proofs.len() });
+        }
+        let ranges = (proofs.iter().zip(ranges))
+            .map(|(proof, range)| proof.verify(&header.state.root, range))
+            .collect::<Result<_, _>>()?;
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let age = now.saturating_sub(Duration::from_millis(header.timestamp_ms));
+        Ok(Page { height, age, ranges })
+    }
+}

@@ -1,0 +1,170 @@
+//! Typed and paginated reads, and long polls.
+
+use crate::{
+    Client, ClientError,
+    query::{RETRY_DELAY, WaitCondition},
+};
+use gerdt_types::{
+    Height, KeyRange, Row, TableRow,
+    limits::MAX_QUERY_RANGE_COUNT,
+    tables::{KeyPart, Table},
+};
+use std::{collections::VecDeque, marker::PhantomData};
+
+/// An honest validator truncates a reply only at its size limits, which are far above this.
+const MIN_TRUNCATED_PAGE_BYTES: usize = 64 << 10;
+
+/// A value proven against a finalization certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T> {
+    /// The height of the state that was read. Pages after the first may come from later states.
+    pub height: Height,
+    pub value: T,
+}
+
+/// Follows the rows of several key ranges. Created by [`Client::watch_ranges`].
+pub struct RangeWatch {
+    client: Client,
+    ranges: Vec<KeyRange>,
+    last_height: Option<Height>,
+}
+
+/// Follows rows of table `T`. Created by [`Client::watch_rows`].
+pub struct Watch<T>(RangeWatch, PhantomData<fn() -> T>);
+
+/// Decodes the rows of one range returned by [`Client::read_ranges`].
+pub fn decode_rows<T: Table>(rows: &[Row]) -> Result<Vec<TableRow<T>>, ClientError> {
+    Ok(rows.iter().map(T::decode_row).collect::<Result<_, _>>()?)
+}
+
+fn decode_first_range<T: Table>(
+    Verified { height, value }: Verified<Vec<Vec<Row>>>,
+) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
+    Ok(Verified { height, value: decode_rows::<T>(&value[0])? })
+}
+
+impl Client {
+    /// Returns the height of the latest certified state.
+    pub async fn fetch_height(&self) -> Result<Height, ClientError> {
+        Ok(self.query_page(&[], WaitCondition::None).await?.height)
+    }
+
+    /// Returns the value at `key`, or `None` if its absence is proven.
+    pub async fn get_row<T: Table>(
+        &self,
+        key: &T::Key,
+    ) -> Result<Verified<Option<T::Value>>, ClientError> {
+        let Verified { height, mut value } = self.get_rows::<T>(std::slice::from_ref(key)).await?;
+        Ok(Verified { height, value: value.pop().flatten() })
+    }
+
+    /// Returns a row that another certified row refers to, and that therefore exists.
+    pub(crate) async fn get_required_row<T: Table>(
+        &self,
+        key: &T::Key,
+    ) -> Result<T::Value, ClientError> {
+        self.get_row::<T>(key).await?.value.ok_or_else(|| {
+            let key = hex::encode(T::encode_key(key));
+            ClientError::IncompatibleState(format!("the referenced row {key} is absent"))
+        })
+    }
+
+    /// Returns the value at each of `keys`, in order.
+    pub async fn get_rows<T: Table>(
+        &self,
+        keys: &[T::Key],
+    ) -> Result<Verified<Vec<Option<T::Value>>>, ClientError> {
+        let ranges = keys.iter().map(|key| KeyRange::from_key(T::encode_key(key))).collect();
+        let Verified { height, value } = self.read_ranges(ranges).await?;
+        let decode_value = |rows: &Vec<Row>| Ok(decode_rows::<T>(rows)?.pop().map(|row| row.1));
+        let value = value.iter().map(decode_value).collect::<Result<_, ClientError>>()?;
+        Ok(Verified { height, value })
+    }
+
+    /// Returns every row whose key starts with `prefix`; `&()` selects the whole table.
+    pub async fn scan_rows<T: Table>(
+        &self,
+        prefix: &impl KeyPart,
+    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
+        decode_first_range::<T>(self.read_ranges(vec![T::get_prefix_range(prefix)]).await?)
+    }
+
+    /// Returns all rows of each range, in as many requests as the size limits require.
+    pub async fn read_ranges(
+        &self,
+        ranges: Vec<KeyRange>,
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        self.poll_ranges(ranges, WaitCondition::None).await
+    }
+
+    pub(crate) async fn poll_ranges(
+        &self,
+        mut ranges: Vec<KeyRange>,
+        mut condition: WaitCondition,
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        let mut rows = vec![Vec::new(); ranges.len()];
+        let mut pending: VecDeque<usize> = (0..ranges.len()).collect();
+        let mut first_height = None;
+        loop {
+            let request: Vec<KeyRange> = (pending.iter().take(MAX_QUERY_RANGE_COUNT))
+                .map(|&index| ranges[index].clone())
+                .collect();
+            let unrequested_count = pending.len() - request.len();
+            let page = self.query_page(&request, condition).await?;
+            let height = *first_height.get_or_insert(page.height);
+            let mut page_bytes = 0;
+            for range in page.ranges {
+                let index = pending.pop_front().expect("a page has at most the requested ranges");
+                page_bytes += range.rows.iter().map(|row| row.0.len() + row.1.len()).sum::<usize>();
+                rows[index].extend(range.rows);
+                if let Some(resume_key) = range.resume_key {
+                    ranges[index].start = resume_key;
+                    pending.push_back(index);
+                }
+            }
+            if pending.is_empty() {
+                return Ok(Verified { height, value: rows });
+            }
+            // A Byzantine home could otherwise serve a long list one row per request.
+            if pending.len() > unrequested_count && page_bytes < MIN_TRUNCATED_PAGE_BYTES {
+                self.shared.transport.rotate_home();
+            }
+            condition = WaitCondition::None;
+        }
+    }
+
+    /// Starts to follow the rows whose key starts with `prefix`.
+    pub fn watch_rows<T: Table>(&self, prefix: &impl KeyPart) -> Watch<T> {
+        Watch(self.watch_ranges(vec![T::get_prefix_range(prefix)]), PhantomData)
+    }
+
+    /// Starts to follow `ranges`.
+    pub fn watch_ranges(&self, ranges: Vec<KeyRange>) -> RangeWatch {
+        RangeWatch { client: self.clone(), ranges, last_height: None }
+    }
+}
+
+impl RangeWatch {
+    /// Returns all current rows of each range: at once on the first call, then when they change
+    /// or after a few seconds without a change.
+    ///
+    /// It delays errors and replies without a new height, so it may be called in a tight loop.
+    /// It is cancellation safe.
+    pub async fn wait_for_update(&mut self) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        let start = tokio::time::Instant::now();
+        let condition = self.last_height.map_or(WaitCondition::None, WaitCondition::ChangeAfter);
+        let result = self.client.poll_ranges(self.ranges.clone(), condition).await;
+        match result.as_ref().map(|update| Some(update.height)) {
+            Ok(height) if height > self.last_height => self.last_height = height,
+            _ => tokio::time::sleep_until(start + RETRY_DELAY).await,
+        }
+        result
+    }
+}
+
+impl<T: Table> Watch<T> {
+    /// The typed form of [`RangeWatch::wait_for_update`].
+    pub async fn wait_for_update(&mut self) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
+        decode_first_range::<T>(self.0.wait_for_update().await?)
+    }
+}

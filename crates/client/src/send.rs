@@ -1,0 +1,146 @@
+//! Delivery of transactions to mempools. Nothing in this module is proven.
+
+use crate::{Client, ReplyError, query::HEDGE_DELAY};
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use gerdt_types::{
+    Refusal, Transaction,
+    api::{Admission, Submission, TRANSACTIONS_PATH},
+    decode, encode, get_encoded_length,
+    limits::{MAX_BLOCK_BYTES, MAX_SUBMISSION_TRANSACTION_COUNT},
+};
+use std::sync::Arc;
+use tokio::time::{Instant, timeout, timeout_at};
+
+/// Each attempt reaches this many times as many validators as the one before.
+const FAN_OUT_FACTOR: usize = 4;
+const MAX_REPLY_BYTES: usize = 1 << 20;
+
+/// What validators said about one transaction. It is a hint, not a receipt.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Delivery {
+    /// Validators that admitted the transaction to their mempool.
+    pub pending_count: usize,
+    /// One entry per validator that refused it.
+    pub refusals: Vec<Refusal>,
+}
+
+/// An encoded [`Submission`].
+struct Request {
+    body: Bytes,
+    transaction_count: usize,
+}
+
+/// Splits `items` into non-empty runs of at most `max_count` items and `max_bytes` encoded bytes.
+/// An item above `max_bytes` forms its own run.
+pub(crate) fn split_by_size<T: BorshSerialize>(
+    mut items: &[T],
+    max_count: usize,
+    max_bytes: usize,
+) -> impl Iterator<Item = &[T]> {
+    std::iter::from_fn(move || {
+        let mut total_bytes = 0;
+        let fitting_items = items.iter().take(max_count).take_while(|item| {
+            total_bytes += get_encoded_length(item);
+            total_bytes <= max_bytes
+        });
+        let count = fitting_items.count().max(1);
+        items.split_off(..count)
+    })
+}
+
+impl Client {
+    /// Sends `transactions` without waiting for their inclusion, and returns one entry for each.
+    ///
+    /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the home, and
+    /// attempt k to 4^k validators, so repeated calls reach all of them (T3). If none of those
+    /// replies within a second, the fan-out widens within this call.
+    pub async fn send_transactions(
+        &self,
+        transactions: &[Transaction],
+        attempt: u32,
+    ) -> Vec<Delivery> {
+        if attempt == 1 {
+            // The first attempt was not included, so the home may be censoring.
+            self.shared.transport.rotate_home();
+        }
+        let requests = self.encode_requests(transactions);
+        let mut deliveries = vec![Delivery::default(); transactions.len()];
+        let mut targets = self.shared.transport.choose_order().into_iter();
+        let mut target_count = FAN_OUT_FACTOR.saturating_pow(attempt);
+        let mut tasks = FuturesUnordered::new();
+        let mut has_reply = false;
+        while !has_reply && (targets.len() > 0 || !tasks.is_empty()) {
+            // Spawned, so that a slow validator still receives its copy after this call returns.
+            tasks.extend(targets.by_ref().take(target_count).map(|validator_index| {
+                let future = self.clone().post_requests(validator_index, requests.clone());
+                tokio::spawn(timeout(self.shared.timeout, future))
+            }));
+            let deadline = Instant::now() + HEDGE_DELAY;
+            while let Ok(Some(result)) = timeout_at(deadline, tasks.next()).await {
+                if let Ok(Ok(Ok(admissions))) = result {
+                    record_admissions(&mut deliveries, admissions);
+                    has_reply = true;
+                }
+            }
+            target_count = target_count.saturating_mul(2);
+        }
+        deliveries
+    }
+
+    fn encode_requests(&self, transactions: &[Transaction]) -> Arc<[Request]> {
+        let min_height = self.get_height();
+        split_by_size(transactions, MAX_SUBMISSION_TRANSACTION_COUNT, MAX_BLOCK_BYTES / 2)
+            .map(|chunk| Request {
+                body: encode(&Submission { transactions: chunk.to_vec(), min_height }).into(),
+                transaction_count: chunk.len(),
+            })
+            .collect()
+    }
+
+    async fn post_requests(
+        self,
+        validator_index: usize,
+        requests: Arc<[Request]>,
+    ) -> Result<Vec<Admission>, ReplyError> {
+        let mut admissions = Vec::new();
+        for Request { body, transaction_count } in requests.iter() {
+            let reply = (self.shared.transport)
+                .post_bytes(validator_index, TRANSACTIONS_PATH, body.clone(), MAX_REPLY_BYTES)
+                .await?;
+            let reply: Vec<Admission> = decode(&reply)?;
+            let (expected, actual) = (*transaction_count, reply.len());
+            if actual != expected {
+                return Err(ReplyError::WrongItemCount { expected, actual });
+            }
+            admissions.extend(reply);
+        }
+        Ok(admissions)
+    }
+}
+
+fn record_admissions(deliveries: &mut [Delivery], admissions: Vec<Admission>) {
+    for (delivery, admission) in deliveries.iter_mut().zip(admissions) {
+        match admission {
+            Admission::Pending => delivery.pending_count += 1,
+            Admission::Refused(refusal) => delivery.refusals.push(refusal),
+            Admission::Overloaded(_) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_respect_both_limits() {
+        let get_lengths = |max_count, max_bytes| -> Vec<usize> {
+            split_by_size(&[0u32; 5], max_count, max_bytes).map(<[u32]>::len).collect()
+        };
+        assert_eq!(get_lengths(3, 100), [3, 2]);
+        assert_eq!(get_lengths(9, 8), [2, 2, 1]);
+        assert_eq!(get_lengths(9, 1), [1; 5]);
+    }
+}

@@ -1,0 +1,237 @@
+//! Writes whose outcome is decided only by proofs.
+
+use crate::{Client, ClientError, Delivery, decode_rows, poller::BlockPoller};
+use gerdt_types::{
+    AccountId, Action, Expiry, Height, KeyRange, Refusal, Row, SecretKey, TraceReference,
+    Transaction,
+    limits::RECEIPT_RETENTION_BLOCKS,
+    tables::{AccountClaims, Claims, Receipts, Table},
+};
+
+/// Bounds how late an abandoned transaction can take effect.
+const TRANSACTION_LIFETIME_BLOCKS: u64 = 600;
+/// Blocks between sends of a transaction. Inclusion is normally provable in half as many.
+const RESEND_INTERVAL_BLOCKS: u64 = 10;
+
+/// A key, and the account that it acts for.
+#[derive(Clone, Debug)]
+pub struct Signer {
+    pub key: SecretKey,
+    /// Set for a worker key. Absent when the key acts for itself.
+    pub principal: Option<AccountId>,
+}
+
+/// The height of the final block that saved a transaction, or why there is none.
+pub type WriteOutcome = Result<Height, WriteError>;
+
+/// A transaction is not known to be saved. Submitting the same transaction again is always safe.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WriteError {
+    /// Proven: it had no effect and never will.
+    #[error("refused: {0}")]
+    Refused(Refusal),
+    /// Proven: no block up to its expiry height contains it.
+    #[error("refused: the transaction expired at height {0} before any block included it")]
+    Expired(Height),
+    /// It may have taken effect, or still may.
+    #[error("{0} (the outcome is not proven; a retry is safe)")]
+    Unknown(UnknownCause),
+}
+
+/// Why the client stopped waiting for a proof.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnknownCause {
+    /// More than f mempools refuse it for now. A validator that holds it may still include it.
+    #[error("validators do not admit the transaction: {0}")]
+    NotAdmitted(Refusal),
+    #[error("the state holds no record of the transaction")]
+    NoRecord,
+    #[error(transparent)]
+    Read(ClientError),
+}
+
+impl From<SecretKey> for Signer {
+    fn from(key: SecretKey) -> Self {
+        Self { key, principal: None }
+    }
+}
+
+impl From<ClientError> for WriteError {
+    fn from(error: ClientError) -> Self {
+        Self::Unknown(UnknownCause::Read(error))
+    }
+}
+
+impl Signer {
+    /// Returns the account that this signer's transactions act for.
+    pub fn get_account(&self) -> AccountId {
+        self.principal.unwrap_or_else(|| self.key.get_public_key())
+    }
+}
+
+impl Client {
+    /// Signs `action` with an expiry relative to [`Client::get_height`], so that it gets a receipt.
+    pub fn sign_action(&self, signer: &Signer, action: Action) -> Transaction {
+        let height = self.get_height() + TRANSACTION_LIFETIME_BLOCKS;
+        let expiry = Some(Expiry { height, salt: rand::random() });
+        Transaction::sign(&self.get_chain_id(), &signer.key, signer.principal, expiry, action)
+    }
+
+    /// Signs and submits one action. See [`Client::submit_actions`].
+    pub async fn submit_action(&self, signer: &Signer, action: Action) -> WriteOutcome {
+        self.submit_actions(signer, vec![action]).await.remove(0)
+    }
+
+    /// Signs and submits actions, which the ledger may apply in any order.
+    ///
+    /// Each call creates new transactions. To retry an action that must not happen twice, such as
+    /// a transfer, keep the result of [`Client::sign_action`] and submit that again.
+    pub async fn submit_actions(&self, signer: &Signer, actions: Vec<Action>) -> Vec<WriteOutcome> {
+        if let Err(error) = self.fetch_height().await {
+            return vec![Err(error.into()); actions.len()];
+        }
+        let transactions: Vec<_> =
+            actions.into_iter().map(|action| self.sign_action(signer, action)).collect();
+        self.submit_transactions(&transactions).await
+    }
+
+    /// Sends `transactions` to more and more validators until each outcome is proven (T3).
+    ///
+    /// The proof is a receipt, or for a claim without an expiry its row. Other transactions
+    /// without an expiry leave no record: use [`Client::send_transactions`] for those.
+    pub async fn submit_transactions(&self, transactions: &[Transaction]) -> Vec<WriteOutcome> {
+        let mut outcomes = vec![None; transactions.len()];
+        let cause = match self.resolve_outcomes(transactions, &mut outcomes).await {
+            Ok(()) => UnknownCause::NoRecord,
+            Err(error) => UnknownCause::Read(error),
+        };
+        let unknown = Err(WriteError::Unknown(cause));
+        outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|| unknown.clone())).collect()
+    }
+
+    async fn resolve_outcomes(
+        &self,
+        transactions: &[Transaction],
+        outcomes: &mut [Option<WriteOutcome>],
+    ) -> Result<(), ClientError> {
+        let deliveries = self.send_transactions(transactions, 0).await;
+        let mut pending: Vec<PendingWrite> = (transactions.iter().zip(outcomes).zip(deliveries))
+            .filter_map(|((transaction, outcome), delivery)| {
+                let record_range = self.get_record_range(transaction)?;
+                Some(PendingWrite { transaction, record_range, delivery, outcome })
+            })
+            .collect();
+        let mut poller = BlockPoller::new(self);
+        let start_height = self.remove_decided(&mut pending, &mut poller).await?;
+        let (mut height, mut sent_height, mut attempt) = (start_height, start_height, 0);
+        while !pending.is_empty() && height <= start_height + RECEIPT_RETENTION_BLOCKS {
+            let is_refused = pending.iter().all(|PendingWrite { delivery, .. }| {
+                delivery.pending_count == 0 && !delivery.refusals.is_empty()
+            });
+            if is_refused || height >= sent_height + RESEND_INTERVAL_BLOCKS {
+                (sent_height, attempt) = (height, attempt + 1);
+                let copies: Vec<_> = pending.iter().map(|write| write.transaction.clone()).collect();
+                let deliveries = self.send_transactions(&copies, attempt).await;
+                for (write, delivery) in pending.iter_mut().zip(deliveries) {
+                    write.delivery = delivery;
+                }
+            }
+            height = self.remove_decided(&mut pending, &mut poller).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the next state, stores the outcomes that it decides, and returns its height.
+    async fn remove_decided(
+        &self,
+        pending: &mut Vec<PendingWrite<'_>>,
+        poller: &mut BlockPoller<'_>,
+    ) -> Result<Height, ClientError> {
+        let ranges: Vec<_> = pending.iter().map(|write| write.record_range.clone()).collect();
+        let records = poller.read_next_state(&ranges).await?;
+        for (write, rows) in pending.iter_mut().zip(&records.value) {
+            *write.outcome = match write.transaction.body.expiry {
+                Some(expiry) => self.decide_by_receipt(expiry, records.height, rows)?,
+                None => self.decide_by_claim(write.transaction, rows).await?,
+            }
+            .or_else(|| self.decide_by_admissions(&write.delivery));
+        }
+        pending.retain(|write| write.outcome.is_none());
+        Ok(records.height)
+    }
+
+    /// Returns the key at which the ledger records `transaction`.
+    fn get_record_range(&self, Transaction { body, .. }: &Transaction) -> Option<KeyRange> {
+        Some(KeyRange::from_key(match (body.expiry, &body.action) {
+            (Some(expiry), _) => {
+                Receipts::encode_key(&(expiry.height, body.compute_id(&self.get_chain_id())))
+            }
+            (None, Action::Claim { job, .. }) => {
+                AccountClaims::encode_key(&(*job, body.get_account()))
+            }
+            (None, _) => return None,
+        }))
+    }
+
+    fn decide_by_receipt(
+        &self,
+        expiry: Expiry,
+        read_height: Height,
+        rows: &[Row],
+    ) -> Result<Option<WriteOutcome>, ClientError> {
+        Ok(match decode_rows::<Receipts>(rows)?.pop() {
+            Some((_, receipt)) => {
+                Some(receipt.refusal.map(WriteError::Refused).map_or(Ok(receipt.height), Err))
+            }
+            None if read_height < expiry.height => None,
+            // The row was read between `read_height` and the client's height.
+            None if self.get_height() - expiry.height < RECEIPT_RETENTION_BLOCKS => {
+                Some(Err(WriteError::Expired(expiry.height)))
+            }
+            None => Some(Err(WriteError::Unknown(UnknownCause::NoRecord))),
+        })
+    }
+
+    /// An account has one claim per job (C4), so a claim on another trace excludes this one.
+    async fn decide_by_claim(
+        &self,
+        transaction: &Transaction,
+        rows: &[Row],
+    ) -> Result<Option<WriteOutcome>, ClientError> {
+        let (Action::Claim { job, trace }, Some((_, claim_index))) =
+            (&transaction.body.action, decode_rows::<AccountClaims>(rows)?.pop())
+        else {
+            return Ok(None);
+        };
+        let trace_digest = match trace {
+            TraceReference::Full(trace) => trace.compute_digest(),
+            TraceReference::Digest(digest) => *digest,
+        };
+        let claim = self.get_row::<Claims>(&(*job, claim_index)).await?.value;
+        Ok(claim.map(|claim| match claim.trace_digest == trace_digest {
+            true => Ok(claim.height),
+            false => Err(WriteError::Refused(Refusal::Duplicate)),
+        }))
+    }
+
+    /// Stops waiting when f+1 validators, of which one is honest, give the same refusal.
+    fn decide_by_admissions(&self, Delivery { refusals, .. }: &Delivery) -> Option<WriteOutcome> {
+        let is_credible = |candidate: &&Refusal| {
+            let max_faulty_count = self.get_validators().get_max_faulty_count();
+            let threshold = self.shared.transport.get_urls().len().min(max_faulty_count + 1);
+            // A duplicate is in a block whose state is not certified yet.
+            **candidate != Refusal::Duplicate
+                && refusals.iter().filter(|refusal| refusal == candidate).count() >= threshold
+        };
+        let refusal = refusals.iter().find(is_credible)?.clone();
+        Some(Err(WriteError::Unknown(UnknownCause::NotAdmitted(refusal))))
+    }
+}
+
+struct PendingWrite<'a> {
+    transaction: &'a Transaction,
+    record_range: KeyRange,
+    /// The answers to the latest send.
+    delivery: Delivery,
+    outcome: &'a mut Option<WriteOutcome>,
+}
