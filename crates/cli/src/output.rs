@@ -32,3 +32,13 @@ pub fn write_stdout(write_data: impl FnOnce(&mut dyn Write) -> io::Result<()>) -
 pub fn print_message(message: impl Display) {
     let _ = writeln!(io::stderr(), "{message}");
 }
+
+/// Tells the user that printed data is from a ledger that has stopped.
+pub async fn warn_without_quorum(client: &gerdt_client::Client) {
+    if let Some(status) = client.fetch_status().await.ok().filter(|status| !status.has_quorum) {
+        print_message(format_args!(
+            "warning: no quorum: this is the state at height {}, which is {:.0} s old",
+            status.height, status.block_age_s
+        ));
+    }
+}

@@ -5,12 +5,14 @@
 //! sent. Requests go to one random *home* validator, which is replaced when it fails, lies, is
 //! silent or lags. See `docs/client.md`.
 
+mod batch;
 mod config;
 mod error;
 pub mod files;
 mod finality;
 mod height;
 mod poller;
+mod program;
 mod query;
 mod read;
 mod send;
@@ -18,6 +20,7 @@ mod status;
 mod transport;
 mod write;
 
+pub use batch::*;
 pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};

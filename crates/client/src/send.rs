@@ -14,7 +14,7 @@ use std::sync::Arc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Each attempt reaches this many times as many validators as the one before.
-const FAN_OUT_FACTOR: usize = 4;
+const FAN_OUT_FACTOR: usize = 10;
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
 /// What validators said about one transaction. It is a hint, not a receipt.
@@ -54,7 +54,7 @@ impl Client {
     /// Sends `transactions` without waiting for their inclusion, and returns one entry for each.
     ///
     /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the home, and
-    /// attempt k to 4^k validators, so repeated calls reach all of them (T3). If none of those
+    /// attempt k to 10^k validators, so repeated calls reach all of them (T3). If none of those
     /// replies within a second, the fan-out widens within this call.
     pub async fn send_transactions(
         &self,

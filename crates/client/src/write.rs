@@ -4,14 +4,16 @@ use crate::{Client, ClientError, Delivery, decode_rows, poller::BlockPoller};
 use gerdt_types::{
     AccountId, Action, Expiry, Height, KeyRange, Refusal, Row, SecretKey, TraceReference,
     Transaction,
+    api::MAX_RESEND_INTERVAL_MS,
     limits::RECEIPT_RETENTION_BLOCKS,
     tables::{AccountClaims, Claims, Receipts, Table},
 };
+use std::mem::discriminant;
 
 /// Bounds how late an abandoned transaction can take effect.
 const TRANSACTION_LIFETIME_BLOCKS: u64 = 600;
-/// Blocks between sends of a transaction. Inclusion is normally provable in half as many.
-const RESEND_INTERVAL_BLOCKS: u64 = 10;
+/// Blocks before the first resend in the general lane. Inclusion normally takes half as many.
+const RESEND_INTERVAL_BLOCKS: u64 = 12;
 
 /// A key, and the account that it acts for.
 #[derive(Clone, Debug)]
@@ -128,7 +130,8 @@ impl Client {
             let is_refused = pending.iter().all(|PendingWrite { delivery, .. }| {
                 delivery.pending_count == 0 && !delivery.refusals.is_empty()
             });
-            if is_refused || height >= sent_height + RESEND_INTERVAL_BLOCKS {
+            let interval_blocks = self.get_resend_interval(&pending, attempt);
+            if is_refused || height >= sent_height + interval_blocks {
                 (sent_height, attempt) = (height, attempt + 1);
                 let copies: Vec<_> = pending.iter().map(|write| write.transaction.clone()).collect();
                 let deliveries = self.send_transactions(&copies, attempt).await;
@@ -139,6 +142,16 @@ impl Client {
             height = self.remove_decided(&mut pending, &mut poller).await?;
         }
         Ok(())
+    }
+
+    /// Claims and moves keep the pace that T3 relies on. Other transactions may be large and have
+    /// no deadline, so they back off.
+    fn get_resend_interval(&self, pending: &[PendingWrite], attempt: u32) -> u64 {
+        if pending.iter().any(|write| write.transaction.body.action.get_job().is_some()) {
+            MAX_RESEND_INTERVAL_MS / self.get_genesis().parameters.block_interval_ms.max(1)
+        } else {
+            RESEND_INTERVAL_BLOCKS * (u64::from(attempt) + 1)
+        }
     }
 
     /// Reads the next state, stores the outcomes that it decides, and returns its height.
@@ -214,14 +227,14 @@ impl Client {
         }))
     }
 
-    /// Stops waiting when f+1 validators, of which one is honest, give the same refusal.
+    /// Stops waiting when f+1 validators, of which one is honest, give the same kind of refusal.
     fn decide_by_admissions(&self, Delivery { refusals, .. }: &Delivery) -> Option<WriteOutcome> {
         let is_credible = |candidate: &&Refusal| {
             let max_faulty_count = self.get_validators().get_max_faulty_count();
             let threshold = self.shared.transport.get_urls().len().min(max_faulty_count + 1);
             // A duplicate is in a block whose state is not certified yet.
             **candidate != Refusal::Duplicate
-                && refusals.iter().filter(|refusal| refusal == candidate).count() >= threshold
+                && refusals.iter().map(discriminant).filter(|kind| *kind == discriminant(*candidate)).count() >= threshold
         };
         let refusal = refusals.iter().find(is_credible)?.clone();
         Some(Err(WriteError::Unknown(UnknownCause::NotAdmitted(refusal))))

@@ -1,5 +1,7 @@
 //! One module per command. Doc comments on variants and arguments are the help text.
 
+mod batch;
+mod job;
 mod status;
 
 use crate::context::{Context, block_on};
@@ -9,12 +11,20 @@ use anyhow::Result;
 pub enum Command {
     /// Show the certified height and whether blocks are becoming final
     Status(status::Arguments),
+    /// Submit, follow and report batches of jobs
+    #[command(subcommand)]
+    Batch(batch::Command),
+    /// Inspect one job
+    #[command(subcommand)]
+    Job(job::Command),
 }
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Status(arguments) => block_on(arguments.run(context)),
+            Self::Batch(command) => command.run(context),
+            Self::Job(command) => block_on(command.run(context)),
         }
     }
 }

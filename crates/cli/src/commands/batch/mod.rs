@@ -1,0 +1,86 @@
+//! `gerdt batch`, and the arguments that name a batch or a jobs file.
+
+mod report;
+mod run_local;
+mod submit;
+mod wait;
+
+use crate::context::{Context, block_on};
+use anyhow::{Context as _, Result, ensure};
+use gerdt_client::Client;
+use gerdt_formats::{JobList, ProgramOptions, read_jobs};
+use gerdt_types::BatchNumber;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Put a CSV file of jobs on the ledger; safe to interrupt and repeat
+    Submit(submit::Arguments),
+    /// Wait until every job of a batch is final or failed
+    Wait(wait::Arguments),
+    /// Print every job's status and payout as CSV, verified and complete
+    Report(report::Arguments),
+    /// Run the jobs on this machine and print the same CSV, with no network
+    RunLocal(run_local::Arguments),
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Submit(arguments) => block_on(arguments.run(context)),
+            Self::Wait(arguments) => block_on(arguments.run(context)),
+            Self::Report(arguments) => block_on(arguments.run(context)),
+            Self::RunLocal(arguments) => arguments.run(context),
+        }
+    }
+}
+
+/// The positional argument of every command that reads a batch.
+#[derive(clap::Args)]
+pub struct BatchArgument {
+    /// The batch, as named at submission
+    #[arg(value_name = "ID")]
+    pub batch_id: String,
+}
+
+impl BatchArgument {
+    /// Creates a client and finds the batch among those of the configured owner.
+    pub async fn open_batch(&self, context: &Context) -> Result<(Client, BatchNumber)> {
+        let config = context.load_client_config()?;
+        let client = config.create_client()?;
+        let number = client.find_batch(config.resolve_batch_owner()?, &self.batch_id).await?;
+        Ok((client, number))
+    }
+}
+
+#[derive(clap::Args)]
+struct JobsFileArguments {
+    /// The jobs: job_id,beneficiary,limit and optionally steps,seed,kernel,result_bytes
+    #[arg(value_name = "JOBS_CSV")]
+    jobs_file: PathBuf,
+    /// Run this RV64IM program; the columns are then job_id,beneficiary,limit,step_limit,input
+    #[arg(long, value_name = "ELF")]
+    program: Option<PathBuf>,
+}
+
+impl JobsFileArguments {
+    fn load_jobs(&self) -> Result<JobList> {
+        let program = self.program.as_deref().map(|path| {
+            add_path_context(path, || Ok(ProgramOptions::new(fs::read(path)?, None)?))
+        });
+        let program = program.transpose()?;
+        add_path_context(&self.jobs_file, || {
+            let list = read_jobs(fs::File::open(&self.jobs_file)?, program)?;
+            ensure!(!list.jobs.is_empty(), "the file has a header but no jobs");
+            Ok(list)
+        })
+    }
+}
+
+/// Runs `operation`, and names `path` in its error.
+pub fn add_path_context<T>(path: &Path, operation: impl FnOnce() -> Result<T>) -> Result<T> {
+    operation().with_context(|| path.display().to_string())
+}

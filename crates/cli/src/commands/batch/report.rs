@@ -1,0 +1,26 @@
+//! `gerdt batch report`
+
+use super::BatchArgument;
+use crate::{context::Context, output::warn_without_quorum};
+use anyhow::Result;
+use gerdt_client::ReportRow;
+use gerdt_formats::write_csv;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    batch: BatchArgument,
+}
+
+impl Arguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let (client, number) = self.batch.open_batch(context).await?;
+        print_report(context, &client.fetch_report(number).await?.value)?;
+        warn_without_quorum(&client).await;
+        Ok(())
+    }
+}
+
+pub fn print_report(context: &Context, rows: &[ReportRow]) -> Result<()> {
+    context.print_data(&rows, |stdout| write_csv(stdout, &ReportRow::COLUMNS, rows))
+}

@@ -1,0 +1,47 @@
+//! `gerdt batch submit`
+
+use super::JobsFileArguments;
+use crate::{context::Context, progress::Progress};
+use anyhow::{Result, anyhow};
+use gerdt_client::{BatchError, BatchRequest, SubmittedBatch};
+use gerdt_formats::JobList;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    input: JobsFileArguments,
+    /// The batch's name, unique for this account
+    #[arg(long, value_name = "ID")]
+    batch_id: String,
+    /// Name no verifier: a wrong result then becomes final unless some watcher challenges it
+    #[arg(long)]
+    no_verifier: bool,
+}
+
+impl Arguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let JobList { jobs, programs } = self.input.load_jobs()?;
+        let config = context.load_client_config()?;
+        let (client, signer) = (config.create_client()?, config.load_signer()?);
+        let verifiers = match config.verifiers {
+            _ if self.no_verifier => Vec::new(),
+            verifiers if verifiers.is_empty() => vec![signer.get_account()],
+            verifiers => verifiers,
+        };
+        let progress = Progress::new("jobs saved", jobs.len() as u64);
+        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers };
+        let result = client.submit_batch(&signer, &request, move |count| progress.set_count(count.into()));
+        let batch = result.await.map_err(|error| match error {
+            BatchError::NoWatcher(_) => {
+                anyhow!("{error}; start `gerdt watcher run` or pass --no-verifier")
+            }
+            error => error.into(),
+        })?;
+        let SubmittedBatch { batch_id, job_count, total_limit, height, .. } = &batch;
+        let currency = &client.get_genesis().currency;
+        context.print_data(&batch, |stdout| {
+            write!(stdout, "batch {batch_id} is saved at height {height}: ")?;
+            writeln!(stdout, "{job_count} jobs, total limit {total_limit} {currency}")
+        })
+    }
+}

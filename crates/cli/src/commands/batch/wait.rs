@@ -1,0 +1,86 @@
+//! `gerdt batch wait`
+
+use super::BatchArgument;
+use crate::{context::Context, output::print_message, progress::Progress};
+use anyhow::{Result, bail};
+use gerdt_client::{BatchError, Client, ClientError};
+use gerdt_types::{AccountId, Batch};
+use serde_json::json;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Bounds the search for the cause of a timeout.
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    batch: BatchArgument,
+    /// Fail after this long; the default is to wait through any outage
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
+    timeout: Option<u64>,
+}
+
+impl Arguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let config = context.load_client_config()?;
+        let (client, owner) = (config.create_client()?, config.resolve_batch_owner()?);
+        let (batch_id, timeout_s) = (&self.batch.batch_id, self.timeout.unwrap_or(u64::MAX));
+        let settlement = wait_for_settlement(&client, owner, batch_id);
+        let Ok(result) = timeout(Duration::from_secs(timeout_s), settlement).await else {
+            let cause = match timeout(DIAGNOSIS_TIMEOUT, describe_delay(&client, owner, batch_id)).await {
+                Ok(result) => result.unwrap_or_else(|error| error.to_string()),
+                Err(_) => "no validator replies".into(),
+            };
+            bail!("timeout after {timeout_s} s: {cause}");
+        };
+        let Batch { settled_count, total_payout, .. } = result?;
+        let currency = &client.get_genesis().currency;
+        let summary = json!({
+            "batch_id": batch_id,
+            "job_count": settled_count,
+            "total_payout": total_payout,
+            "height": client.get_height(),
+        });
+        context.print_data(&summary, |stdout| {
+            write!(stdout, "batch {batch_id} is settled: ")?;
+            writeln!(stdout, "{settled_count} jobs, total payout {total_payout} {currency}")
+        })
+    }
+}
+
+async fn wait_for_settlement(client: &Client, owner: AccountId, batch_id: &str) -> Result<Batch> {
+    let number = loop {
+        match client.find_batch(owner, batch_id).await {
+            Err(BatchError::Read(error @ ClientError::Unavailable { .. })) => {
+                print_message(format_args!("waiting: {error}"));
+                sleep(RETRY_DELAY).await;
+            }
+            result => break result?,
+        }
+    };
+    let progress = Progress::new("jobs settled", 0);
+    let batch = client.wait_for_batch(number, |update| match update {
+        Ok(batch) => {
+            progress.set_total_count(batch.spec.job_count.into());
+            progress.set_count(batch.settled_count.into());
+        }
+        Err(error) => progress.print_message(format_args!("waiting: {error}")),
+    });
+    Ok(batch.await?)
+}
+
+async fn describe_delay(client: &Client, owner: AccountId, batch_id: &str) -> Result<String> {
+    let batch = client.fetch_batch(client.find_batch(owner, batch_id).await?).await?;
+    let (added_count, job_count) = (batch.added_count, batch.spec.job_count);
+    let mut cause = format!("{} of {job_count} jobs are settled", batch.settled_count);
+    if added_count < job_count {
+        cause += &format!("; {}", BatchError::Incomplete { added_count, job_count });
+    }
+    let status = client.fetch_status().await?;
+    if !status.has_quorum {
+        cause += &format!("; no quorum: the ledger has stopped at height {}", status.height);
+    }
+    Ok(cause)
+}

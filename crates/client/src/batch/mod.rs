@@ -1,0 +1,94 @@
+//! Batches: submission, progress, reports and job details.
+
+mod job;
+mod report;
+mod submit;
+mod timeline;
+
+pub use job::JobDetails;
+pub use report::ReportRow;
+pub use submit::{BatchRequest, SubmittedBatch};
+pub use timeline::TimelineEntry;
+
+use crate::{Client, ClientError, WriteError, decode_rows, poller::BlockPoller};
+use gerdt_types::{
+    AccountId, Amount, Batch, BatchNumber, Hash, hash_name,
+    tables::{BatchNames, Batches, Table},
+};
+
+/// An operation on a batch or program failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BatchError {
+    #[error(transparent)]
+    Read(#[from] ClientError),
+    #[error(transparent)]
+    Write(#[from] WriteError),
+    #[error(transparent)]
+    InvalidProgram(#[from] gerdt_vm::ElfError),
+    #[error("program {0} is not on the ledger")]
+    UnknownProgram(Hash),
+    #[error("the chunks of program {expected} hash to {actual}")]
+    ProgramHashMismatch { expected: Hash, actual: Hash },
+    #[error("invalid batch: {0}")]
+    InvalidBatch(String),
+    #[error("account {owner} has no batch {name:?}")]
+    UnknownBatch { owner: AccountId, name: String },
+    #[error("the batch has no job {0:?}")]
+    UnknownJob(String),
+    #[error("batch {name:?} already exists with different {field}; choose another batch id")]
+    Conflict { name: String, field: &'static str },
+    #[error("verifier {0} has no registered watcher, so nobody would check the results")]
+    NoWatcher(AccountId),
+    #[error("the batch's limits and fees need {required}, but the balance is {available}")]
+    InsufficientFunds { required: Amount, available: Amount },
+    #[error("only {added_count} of {job_count} jobs are submitted; submit the batch again")]
+    Incomplete { added_count: u32, job_count: u32 },
+}
+
+impl Client {
+    /// Returns the number of the batch that `owner` submitted as `name`.
+    pub async fn find_batch(&self, owner: AccountId, name: &str) -> Result<BatchNumber, BatchError> {
+        let number = self.get_row::<BatchNames>(&(owner, hash_name(name))).await?.value;
+        number.ok_or_else(|| BatchError::UnknownBatch { owner, name: name.to_owned() })
+    }
+
+    /// Returns a batch whose number came from [`Client::find_batch`] or [`Client::submit_batch`].
+    pub async fn fetch_batch(&self, number: BatchNumber) -> Result<Batch, ClientError> {
+        self.get_required_row::<Batches>(&number).await
+    }
+
+    /// Waits, through any outage, until every job is final or failed.
+    ///
+    /// `on_progress` receives the batch after each block, or the reason why there is no new block.
+    pub async fn wait_for_batch(
+        &self,
+        number: BatchNumber,
+        mut on_progress: impl FnMut(Result<&Batch, &ClientError>),
+    ) -> Result<Batch, ClientError> {
+        let mut poller = BlockPoller::new(self);
+        loop {
+            let rows = match poller.read_next_state(&[Batches::get_prefix_range(&number)]).await {
+                Ok(reply) => decode_rows::<Batches>(&reply.value[0])?,
+                Err(error @ (ClientError::NoQuorum { .. } | ClientError::Unavailable { .. })) => {
+                    on_progress(Err(&error));
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
+            for (_, batch) in rows {
+                on_progress(Ok(&batch));
+                if batch.settled_count == batch.spec.job_count {
+                    return Ok(batch);
+                }
+            }
+        }
+    }
+}
+
+fn validate_complete(batch: &Batch) -> Result<(), BatchError> {
+    let (added_count, job_count) = (batch.added_count, batch.spec.job_count);
+    if added_count < job_count {
+        return Err(BatchError::Incomplete { added_count, job_count });
+    }
+    Ok(())
+}

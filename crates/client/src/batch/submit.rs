@@ -1,0 +1,192 @@
+//! Batch submission. Each step starts from the ledger's state, so an interrupted submission resumes.
+
+use super::{BatchError, validate_complete};
+use crate::{Client, Signer, program::CHUNK_BYTES, send::split_by_size};
+use gerdt_types::{
+    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobSpec, Role, hash_value,
+    limits::MAX_BATCH_JOB_COUNT, JobId, get_encoded_length, validate_name,
+    tables::{AccountWorkers, Accounts, Jobs, Programs, Workers},
+};
+use futures::future::try_join_all;
+use serde::Serialize;
+use std::collections::HashSet;
+
+/// A batch to submit.
+#[derive(Clone, Debug)]
+pub struct BatchRequest {
+    pub name: String,
+    pub jobs: Vec<JobSpec>,
+    /// The ELF files that the jobs name. Those already on the ledger may be omitted.
+    pub programs: Vec<Vec<u8>>,
+    /// The accounts that check every job (C6). With none, only a replay verifies a job.
+    pub verifiers: Vec<AccountId>,
+}
+
+/// A batch whose jobs are all in final blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SubmittedBatch {
+    pub batch_id: String,
+    pub number: BatchNumber,
+    pub job_count: u32,
+    pub total_limit: Amount,
+    /// A height at which the batch is complete.
+    pub height: Height,
+}
+
+impl BatchRequest {
+    /// Validates the request and returns what identifies it on the ledger.
+    fn create_spec(&self) -> Result<BatchSpec, String> {
+        let job_count = self.jobs.len();
+        if !(1..=MAX_BATCH_JOB_COUNT as usize).contains(&job_count) {
+            return Err(format!("it has {job_count} jobs, expected 1 to {MAX_BATCH_JOB_COUNT}"));
+        }
+        let mut names = HashSet::with_capacity(job_count);
+        if let Some(job) = self.jobs.iter().find(|job| !names.insert(&job.name)) {
+            return Err(format!("job {:?} occurs twice", job.name));
+        }
+        validate_name("batch id", &self.name).map_err(|error| error.to_string())?;
+        for job in &self.jobs {
+            job.validate().map_err(|error| format!("job {:?}: {error}", job.name))?;
+        }
+        let total_limit = (self.jobs.iter())
+            .try_fold(Amount::ZERO, |total, job| total.checked_add(job.limit))
+            .ok_or_else(|| format!("the sum of its limits exceeds {}", Amount(u64::MAX)))?;
+        let mut verifiers = self.verifiers.clone();
+        verifiers.sort();
+        verifiers.dedup();
+        Ok(BatchSpec {
+            name: self.name.clone(),
+            machine_version: gerdt_vm::MACHINE_VERSION,
+            job_count: job_count as u32,
+            total_limit,
+            jobs_digest: hash_value("jobs", &self.jobs),
+            verifiers,
+        })
+    }
+}
+
+impl Client {
+    /// Submits a batch and returns once all of it is in final blocks.
+    ///
+    /// The call may be interrupted, repeated or run concurrently: each job is added once. It
+    /// reports the number of jobs on the ledger to `on_progress`.
+    pub async fn submit_batch(
+        &self,
+        signer: &Signer,
+        request: &BatchRequest,
+        mut on_progress: impl FnMut(u32),
+    ) -> Result<SubmittedBatch, BatchError> {
+        let spec = request.create_spec().map_err(BatchError::InvalidBatch)?;
+        let number = match self.find_batch(signer.get_account(), &spec.name).await {
+            Err(BatchError::UnknownBatch { .. }) => self.create_batch(signer, request, &spec).await?,
+            result => result?,
+        };
+        let batch = self.fetch_batch(number).await?;
+        validate_same_spec(&batch, &spec)?;
+        if validate_complete(&batch).is_err() {
+            self.add_missing_jobs(signer, number, &request.jobs, &mut on_progress).await?;
+        }
+        let BatchSpec { name: batch_id, job_count, total_limit, .. } = spec;
+        on_progress(job_count);
+        Ok(SubmittedBatch { batch_id, number, job_count, total_limit, height: self.get_height() })
+    }
+
+    /// Makes every check before `CreateBatch`, because a batch that cannot be completed would
+    /// keep its escrow.
+    async fn create_batch(
+        &self,
+        signer: &Signer,
+        request: &BatchRequest,
+        spec: &BatchSpec,
+    ) -> Result<BatchNumber, BatchError> {
+        for verifier in &spec.verifiers {
+            self.validate_verifier(*verifier).await?;
+        }
+        self.validate_funds(signer.get_account(), &request.jobs, spec.total_limit).await?;
+        try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
+        self.validate_jobs(&request.jobs).await?;
+        let outcome = self.submit_action(signer, Action::CreateBatch(spec.clone())).await;
+        // A concurrent submission may have created the batch first.
+        let number = self.find_batch(signer.get_account(), &spec.name).await;
+        number.map_err(|error| outcome.err().map_or(error, BatchError::Write))
+    }
+
+    async fn validate_verifier(&self, verifier: AccountId) -> Result<(), BatchError> {
+        let rows = self.scan_rows::<AccountWorkers>(&(verifier, Role::Watcher)).await?.value;
+        let worker_ids: Vec<_> = rows.into_iter().map(|((_, _, worker), ())| worker).collect();
+        let watchers = self.get_rows::<Workers>(&worker_ids).await?.value;
+        let has_watcher = watchers.iter().flatten().any(|watcher| watcher.slot_count > 0);
+        has_watcher.then_some(()).ok_or(BatchError::NoWatcher(verifier))
+    }
+
+    /// Requires the limits, the execution fees and the minimum transaction fees.
+    async fn validate_funds(
+        &self,
+        account: AccountId,
+        jobs: &[JobSpec],
+        total_limit: Amount,
+    ) -> Result<(), BatchError> {
+        let genesis = self.get_genesis();
+        let size_kib = get_encoded_length(&jobs).div_ceil(1024) as u64;
+        let fees = (jobs.iter().map(|job| genesis.compute_job_terms(job).execution_fee.0))
+            .chain([size_kib.saturating_mul(genesis.parameters.min_fee_per_kib.0)]);
+        let required = Amount(fees.fold(total_limit.0, u64::saturating_add));
+        let available = self.get_row::<Accounts>(&account).await?.value.unwrap_or_default().balance;
+        if available < required {
+            return Err(BatchError::InsufficientFunds { required, available });
+        }
+        Ok(())
+    }
+
+    async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<(), BatchError> {
+        for program in jobs.iter().map(|job| job.program).collect::<HashSet<_>>() {
+            let record = self.get_row::<Programs>(&program).await?.value;
+            let record = record.ok_or(BatchError::UnknownProgram(program))?;
+            for job in jobs.iter().filter(|job| job.program == program) {
+                job.to_machine_config().validate_limits(&record.commitment).map_err(|error| {
+                    BatchError::InvalidBatch(format!("job {:?}: {error}", job.name))
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn add_missing_jobs(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        jobs: &[JobSpec],
+        on_progress: &mut impl FnMut(u32),
+    ) -> Result<(), BatchError> {
+        // Chunks depend only on the jobs, and each is applied atomically.
+        let chunks: Vec<(JobId, &[JobSpec])> = split_by_size(jobs, jobs.len(), CHUNK_BYTES)
+            .scan(0, |next_index, chunk| {
+                let index = std::mem::replace(next_index, *next_index + chunk.len() as u32);
+                Some((JobId { batch, index }, chunk))
+            })
+            .collect();
+        let first_ids: Vec<JobId> = chunks.iter().map(|(id, _)| *id).collect();
+        let first_jobs = self.get_rows::<Jobs>(&first_ids).await?.value;
+        let (actions, job_counts): (Vec<_>, Vec<_>) = (chunks.into_iter().zip(first_jobs))
+            .filter(|(_, first_job)| first_job.is_none())
+            .map(|((id, jobs), _)| {
+                (Action::AddJobs { batch, first_index: id.index, jobs: jobs.to_vec() }, jobs.len())
+            })
+            .unzip();
+        let mut added_count = jobs.len() - job_counts.iter().sum::<usize>();
+        let record_chunk = |index: usize| {
+            added_count += job_counts[index];
+            on_progress(added_count as u32);
+        };
+        self.submit_chunks(signer, actions, record_chunk).await?;
+        validate_complete(&self.fetch_batch(batch).await?)
+    }
+}
+
+fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError> {
+    if batch.spec == *spec {
+        return Ok(());
+    }
+    let field = if batch.spec.jobs_digest == spec.jobs_digest { "verifiers" } else { "jobs" };
+    Err(BatchError::Conflict { name: spec.name.clone(), field })
+}

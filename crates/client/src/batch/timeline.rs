@@ -1,0 +1,78 @@
+//! A job's history in words.
+
+use super::JobDetails;
+use gerdt_types::{DisputeEventKind, Evidence, Height, Interval, ReplayTarget};
+use serde::Serialize;
+
+/// One line of a job's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct TimelineEntry {
+    pub height: Height,
+    pub description: String,
+}
+
+impl JobDetails {
+    /// Describes the job's lease, claims, dispute events and settlement in order.
+    pub fn create_timeline(&self) -> Vec<TimelineEntry> {
+        let lease = self.job.lease.map(|lease| {
+            (lease.start_height, format!("leased to account {:.8}", lease.account))
+        });
+        let claims = self.claims.iter().map(|(index, claim)| {
+            let (account, bond, trace) = (claim.account, claim.bond, claim.trace_digest.to_string());
+            (claim.height, format!("claim {index}: account {account:.8} bonds {bond} on trace {trace:.8}"))
+        });
+        let events = self.events.iter().map(|event| (event.height, describe_event(&event.kind)));
+        let settlement = self.job.settlement.as_ref().map(|settlement| {
+            (settlement.height, format!("{} with payout {}", self.job.status, settlement.payout))
+        });
+        let mut entries: Vec<_> = std::iter::once((self.job.added_height, "submitted".to_owned()))
+            .chain(lease)
+            .chain(claims)
+            .chain(events)
+            .chain(settlement)
+            .map(|(height, description)| TimelineEntry { height, description })
+            .collect();
+        entries.sort_by_key(|entry| entry.height);
+        entries
+    }
+}
+
+fn describe_event(event: &DisputeEventKind) -> String {
+    match *event {
+        DisputeEventKind::Challenged { claim, game } => {
+            let (defender, interval) = (game.defender, describe_interval(game.interval));
+            format!("claim {claim} challenges claim {defender} over {interval}")
+        }
+        DisputeEventKind::Selected { claim, interval } => {
+            format!("claim {claim} narrows the dispute to {}", describe_interval(interval))
+        }
+        DisputeEventKind::StepExecuted { step, pc, instruction, is_defender_right } => {
+            let instruction = instruction.map_or("no instruction".to_owned(), |word| {
+                format!("`{}`", gerdt_vm::decode_instruction(word))
+            });
+            let verdict = if is_defender_right { "right" } else { "wrong" };
+            format!("validators execute step {step}, {instruction} at {pc:#x}: the defender is {verdict}")
+        }
+        DisputeEventKind::ReplayRequested { target: ReplayTarget::Segment { segment_index, .. } } => {
+            format!("escalated: validators replay segment {segment_index}")
+        }
+        DisputeEventKind::ReplayRequested { target: ReplayTarget::Job } => {
+            "escalated: validators replay the whole job".to_owned()
+        }
+        DisputeEventKind::Eliminated { claim, evidence } => {
+            let evidence = match evidence {
+                Evidence::Step { step } => format!("the execution of step {step}"),
+                Evidence::SegmentReplay { segment_index } => format!("the replay of segment {segment_index}"),
+                Evidence::JobReplay => "the replay of the job".to_owned(),
+            };
+            format!("claim {claim} is eliminated by {evidence} and slashed")
+        }
+    }
+}
+
+fn describe_interval(interval: Interval) -> String {
+    match interval.get_step_count() {
+        1 => format!("step {}", interval.start),
+        step_count => format!("{step_count} steps ({}..{})", interval.start, interval.end),
+    }
+}

@@ -1,0 +1,146 @@
+//! `jobs.csv`: one job per row.
+
+use crate::{
+    number::{parse_amount, parse_integer},
+    table::{Schema, TableError, TableRow, read_table},
+};
+use gerdt_engine::workloads::{Kernel, Workload};
+use gerdt_types::{
+    Amount, Hash, JobSpec, hash_program,
+    limits::{MAX_BATCH_JOB_COUNT, MAX_RESULT_BYTES, MAX_STEP_LIMIT},
+    validate_name,
+};
+use gerdt_vm::{ConfigError, DataCommitment, ElfError, Program, ProgramCommitment, layout::PAGE_BYTES};
+use std::{collections::HashMap, ops::RangeInclusive};
+
+const WORKLOAD_SCHEMA: Schema = Schema {
+    required: &["job_id", "beneficiary", "limit"],
+    optional: &["steps", "seed", "kernel", "result_bytes"],
+};
+const PROGRAM_SCHEMA: Schema = Schema {
+    required: &["job_id", "beneficiary", "limit", "step_limit"],
+    optional: &["input", "expected_steps", "memory_bytes"],
+};
+/// The default RAM beyond a program's static data.
+const DEFAULT_HEAP_AND_STACK_BYTES: u64 = 64 << 20;
+/// Leaves room for the slack between a workload's steps and its step limit.
+const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;
+
+/// A user's program, which every job of the file runs.
+pub struct ProgramOptions {
+    elf: Vec<u8>,
+    hash: Hash,
+    commitment: ProgramCommitment,
+    data: Option<DataCommitment>,
+}
+
+/// The content of a jobs file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JobList {
+    pub jobs: Vec<JobSpec>,
+    /// The ELF files that the jobs name.
+    pub programs: Vec<Vec<u8>>,
+}
+
+impl ProgramOptions {
+    /// Validates `elf`. `data` pins the read-only file that all jobs share.
+    pub fn new(elf: Vec<u8>, data: Option<DataCommitment>) -> Result<Self, ElfError> {
+        let commitment = Program::from_elf(&elf)?.get_commitment();
+        Ok(Self { hash: hash_program(&elf), commitment, elf, data })
+    }
+}
+
+/// Reads jobs for `program`, or without one for the built-in workloads. Stops at the first bad row.
+pub fn read_jobs(
+    input: impl std::io::Read,
+    program: Option<ProgramOptions>,
+) -> Result<JobList, TableError> {
+    let schema = if program.is_some() { &PROGRAM_SCHEMA } else { &WORKLOAD_SCHEMA };
+    let (mut jobs, mut lines_by_name) = (Vec::<JobSpec>::new(), HashMap::new());
+    read_table(input, schema, |row| {
+        let job = parse_job(row, program.as_ref())?;
+        if let Some(line) = lines_by_name.insert(job.name.clone(), row.line) {
+            let reason = format!("{:?} is a duplicate of line {line}", job.name);
+            return Err(row.create_cell_error("job_id", reason));
+        }
+        if jobs.len() == MAX_BATCH_JOB_COUNT as usize {
+            return Err(row.create_row_error(format!("a batch has at most {MAX_BATCH_JOB_COUNT} jobs")));
+        }
+        jobs.push(job);
+        Ok(())
+    })?;
+    let programs = match program {
+        Some(program) => vec![program.elf],
+        None => (Kernel::ALL.into_iter())
+            .filter(|kernel| jobs.iter().any(|job| job.program == kernel.get_program_hash()))
+            .map(|kernel| kernel.get_elf().to_vec())
+            .collect(),
+    };
+    Ok(JobList { jobs, programs })
+}
+
+/// Accepts only text that stays text in a terminal, an XML file and a spreadsheet.
+pub(crate) fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
+    validate_name("the value", text).map(|()| text.to_owned())
+}
+
+fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec, TableError> {
+    let name = row.parse_required("job_id", parse_name)?;
+    let beneficiary = row.parse_required("beneficiary", parse_name)?;
+    let limit: Amount = row.parse_required("limit", parse_amount)?;
+    let Some(program) = program else {
+        return Ok(parse_workload(row)?.create_job_spec(name, beneficiary, limit));
+    };
+    let step_limit = row.parse_required("step_limit", parse_in_range(1..=MAX_STEP_LIMIT))?;
+    let expected_steps = row.parse_optional("expected_steps", parse_in_range(1..=step_limit))?;
+    let static_bytes = program.commitment.static_bytes.next_multiple_of(PAGE_BYTES);
+    let memory_bytes = row.parse_optional("memory_bytes", parse_integer)?;
+    let job = JobSpec {
+        name,
+        beneficiary,
+        limit,
+        program: program.hash,
+        expected_steps: expected_steps.unwrap_or(step_limit),
+        step_limit,
+        memory_bytes: memory_bytes.unwrap_or(static_bytes + DEFAULT_HEAP_AND_STACK_BYTES),
+        input: row.parse_optional("input", parse_input)?.unwrap_or_default(),
+        data: program.data,
+    };
+    match job.to_machine_config().validate_limits(&program.commitment) {
+        Ok(()) => Ok(job),
+        Err(error @ ConfigError::InputTooLarge(_)) => Err(row.create_cell_error("input", error)),
+        Err(error) => Err(row.create_cell_error("memory_bytes", error)),
+    }
+}
+
+fn parse_workload(row: &TableRow) -> Result<Workload, TableError> {
+    let parse_kernel = |text: &str| text.to_lowercase().parse::<Kernel>();
+    let steps = row.parse_optional("steps", parse_in_range(1..=MAX_WORKLOAD_STEPS))?;
+    let result_bytes = row.parse_optional("result_bytes", parse_in_range(0..=MAX_RESULT_BYTES))?;
+    let default = Workload::default();
+    Ok(Workload {
+        kernel: row.parse_optional("kernel", parse_kernel)?.unwrap_or(default.kernel),
+        steps: steps.unwrap_or(default.steps),
+        seed: row.parse_optional("seed", parse_integer)?.unwrap_or(default.seed),
+        result_bytes: result_bytes.unwrap_or(default.result_bytes),
+    })
+}
+
+fn parse_in_range(range: RangeInclusive<u64>) -> impl FnOnce(&str) -> Result<u64, String> {
+    move |text| match parse_integer(text) {
+        Ok(value) if range.contains(&value) => Ok(value),
+        Ok(_) => Err(format!("expected {} to {}", range.start(), range.end())),
+        Err(error) => Err(error.to_string()),
+    }
+}
+
+fn parse_input(text: &str) -> Result<Vec<u8>, String> {
+    match text.strip_prefix("hex:") {
+        Some(digits) => hex::decode(digits).map_err(|error| error.to_string()),
+        // An unclosed quote would otherwise turn all later rows into this job's input.
+        None if text.contains('\n') => {
+            Err("the cell spans lines; close its quote, or write the bytes as hex:DIGITS".into())
+        }
+        None => Ok(text.into()),
+    }
+}

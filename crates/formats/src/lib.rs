@@ -1,0 +1,11 @@
+//! The files that users exchange with the ledger: job lists in, reports and payment files out.
+//!
+//! Input is CSV as spreadsheets save it. A value with two plausible readings is an error, never a
+//! guess. See `docs/batches.md`.
+
+mod jobs;
+mod number;
+mod table;
+
+pub use jobs::{JobList, ProgramOptions, read_jobs};
+pub use table::{TableError, write_csv};

@@ -1,0 +1,225 @@
+//! CSV tables: finding the header and the separator, and naming the position of an error.
+
+use csv::{ByteRecord, ReaderBuilder};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use serde::Serialize;
+use std::{
+    fmt::Display,
+    io::{self, Read, Write},
+};
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// The header must start within this many bytes.
+const HEADER_SEARCH_BYTES: u64 = 16 << 10;
+
+/// A CSV file was rejected. Lines and columns count from 1.
+#[derive(Debug, thiserror::Error)]
+pub enum TableError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("no header row; expected the columns {0}")]
+    MissingHeader(String),
+    #[error("line {line}: {reason}")]
+    Row { line: u64, reason: String },
+    #[error("line {line}, column {column} ({name}): {reason}")]
+    Cell { line: u64, column: usize, name: String, reason: String },
+}
+
+/// The columns of one kind of table.
+pub(crate) struct Schema {
+    pub required: &'static [&'static str],
+    pub optional: &'static [&'static str],
+}
+
+/// A non-empty data row.
+pub(crate) struct TableRow<'a> {
+    pub line: u64,
+    /// The schema's name for each column of the file. Columns without a heading have none.
+    names: &'a [Option<&'static str>],
+    record: &'a ByteRecord,
+}
+
+impl Schema {
+    /// Matches `heading` regardless of letter case, spaces and punctuation.
+    fn find_column(&self, heading: &[u8]) -> Option<&'static str> {
+        fn normalize_name(name: &[u8]) -> impl Iterator<Item = u8> {
+            name.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase)
+        }
+        let mut names = self.required.iter().chain(self.optional).copied();
+        names.find(|name| normalize_name(name.as_bytes()).eq(normalize_name(heading)))
+    }
+
+    fn is_header(&self, record: &ByteRecord) -> bool {
+        record.iter().filter_map(|heading| self.find_column(heading)).count() >= 2
+    }
+
+    fn format_columns(&self) -> String {
+        format!("{} and optionally {}", self.required.join(", "), self.optional.join(", "))
+    }
+
+    /// An unknown heading is an error: a misspelled optional column would silently get defaults.
+    fn parse_header(&self, record: &ByteRecord) -> Result<Vec<Option<&'static str>>, String> {
+        let mut names = Vec::new();
+        for heading in record.iter().map(<[u8]>::trim_ascii) {
+            let (name, text) = (self.find_column(heading), String::from_utf8_lossy(heading));
+            if name.is_none() && !heading.is_empty() {
+                return Err(format!("unknown column {text:?}; expected {}", self.format_columns()));
+            }
+            if name.is_some() && names.contains(&name) {
+                return Err(format!("column {text:?} occurs twice"));
+            }
+            names.push(name);
+        }
+        match self.required.iter().find(|name| !names.contains(&Some(name))) {
+            Some(name) => Err(format!("missing column {name}; expected {}", self.format_columns())),
+            None => Ok(names),
+        }
+    }
+}
+
+impl TableRow<'_> {
+    /// Parses a cell, without its outer whitespace. An empty cell or absent column gives `None`.
+    pub fn parse_optional<T, E: Display>(
+        &self,
+        name: &str,
+        parse_text: impl FnOnce(&str) -> Result<T, E>,
+    ) -> Result<Option<T>, TableError> {
+        let Some(index) = self.find_index(name) else { return Ok(None) };
+        let text = str::from_utf8(&self.record[index])
+            .map_err(|_| self.create_cell_error(name, "invalid UTF-8; save the file as CSV UTF-8"))?
+            .trim();
+        let value = (!text.is_empty()).then(|| parse_text(text)).transpose();
+        value.map_err(|reason| {
+            self.create_cell_error(name, format!("{:?}: {reason}", format!("{text:.60}")))
+        })
+    }
+
+    /// Parses a cell of a required column, which must not be empty.
+    pub fn parse_required<T, E: Display>(
+        &self,
+        name: &str,
+        parse_text: impl FnOnce(&str) -> Result<T, E>,
+    ) -> Result<T, TableError> {
+        let value = self.parse_optional(name, parse_text)?;
+        value.ok_or_else(|| self.create_cell_error(name, "a value is required"))
+    }
+
+    pub fn create_row_error(&self, reason: impl Display) -> TableError {
+        TableError::Row { line: self.line, reason: reason.to_string() }
+    }
+
+    /// Names only the line if the file has no column `name`.
+    pub fn create_cell_error(&self, name: &str, reason: impl Display) -> TableError {
+        let Some(index) = self.find_index(name) else { return self.create_row_error(reason) };
+        let (name, reason) = (name.to_owned(), reason.to_string());
+        TableError::Cell { line: self.line, column: index + 1, name, reason }
+    }
+
+    fn find_index(&self, name: &str) -> Option<usize> {
+        self.names.iter().position(|candidate| *candidate == Some(name))
+    }
+
+    /// Rejects a truncated row, and a row whose cells an unquoted separator has shifted.
+    fn validate_shape(&self, first_row_length: usize) -> Result<(), TableError> {
+        let (length, header_length) = (self.record.len(), self.names.len());
+        let has_missing_cell = self.names.iter().skip(length).any(Option::is_some);
+        let has_unnamed_value = self.record.iter().enumerate().any(|(index, cell)| {
+            self.names.get(index).is_none_or(Option::is_none) && !cell.trim_ascii().is_empty()
+        });
+        let reason = if has_unnamed_value {
+            "a value has no heading; quote values that contain the separator".to_owned()
+        } else if has_missing_cell {
+            format!("the row has {length} cells, but the header has {header_length}")
+        } else if length != first_row_length && length.max(first_row_length) > header_length {
+            format!("the row has {length} cells, but the first row has {first_row_length}")
+        } else {
+            return Ok(());
+        };
+        Err(self.create_row_error(reason))
+    }
+}
+
+/// Streams the data rows of `input` to `visit_row`. Rows above the header and empty rows are skipped.
+pub(crate) fn read_table(
+    input: impl Read,
+    schema: &Schema,
+    mut visit_row: impl FnMut(&TableRow) -> Result<(), TableError>,
+) -> Result<(), TableError> {
+    let input = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+    let mut input = NewlineNormalizer { input, previous_byte: 0 };
+    let mut prefix = Vec::new();
+    input.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix)?;
+    let has_header = |separator: &u8| {
+        let mut records = create_reader(&prefix[..], *separator).into_byte_records().flatten();
+        records.any(|record| schema.is_header(&record))
+    };
+    let separator = SEPARATORS.into_iter().find(has_header);
+    let separator = separator.ok_or_else(|| TableError::MissingHeader(schema.format_columns()))?;
+
+    let mut reader = create_reader(prefix.chain(input).chain(&b"\n"[..]), separator);
+    let (mut record, mut names, mut first_row_length) = (ByteRecord::new(), Vec::new(), None);
+    while reader.read_byte_record(&mut record).map_err(io::Error::from)? {
+        // The record's own position precedes the empty lines above it, so count back from its end.
+        let newline_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
+        let start_line = record.position().map_or(1, csv::Position::line);
+        let line = start_line.max(reader.position().line() - 1 - newline_count as u64);
+        if names.is_empty() {
+            if schema.is_header(&record) {
+                names = schema.parse_header(&record).map_err(|reason| TableError::Row { line, reason })?;
+            }
+        } else if !record.as_slice().trim_ascii().is_empty() {
+            let row = TableRow { line, names: &names, record: &record };
+            row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
+            visit_row(&row)?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes `header` and `rows`, whose fields are in the header's order.
+///
+/// Text fields must have passed [`gerdt_types::validate_name`], which excludes everything that a
+/// spreadsheet evaluates as a formula.
+pub fn write_csv(
+    output: impl Write,
+    header: &[&str],
+    rows: impl IntoIterator<Item = impl Serialize>,
+) -> io::Result<()> {
+    // The library's own conversion hides the error kind, by which callers detect a closed pipe.
+    let convert_error = |error: csv::Error| match error.into_kind() {
+        csv::ErrorKind::Io(error) => error,
+        kind => io::Error::other(format!("{kind:?}")),
+    };
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(output);
+    writer.write_record(header).map_err(convert_error)?;
+    rows.into_iter().try_for_each(|row| writer.serialize(row)).map_err(convert_error)?;
+    writer.flush()
+}
+
+fn create_reader<R: Read>(input: R, separator: u8) -> csv::Reader<R> {
+    ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(input)
+}
+
+/// Converts CRLF and CR to LF, the only line ending that the CSV reader counts.
+struct NewlineNormalizer<R> {
+    input: R,
+    previous_byte: u8,
+}
+
+impl<R: Read> Read for NewlineNormalizer<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            let (input_count, mut output_count) = (self.input.read(buffer)?, 0);
+            for index in 0..input_count {
+                let byte = buffer[index];
+                if (std::mem::replace(&mut self.previous_byte, byte), byte) != (b'\r', b'\n') {
+                    buffer[output_count] = if byte == b'\r' { b'\n' } else { byte };
+                    output_count += 1;
+                }
+            }
+            if output_count > 0 || input_count == 0 {
+                return Ok(output_count);
+            }
+        }
+    }
+}
