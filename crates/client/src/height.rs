@@ -56,7 +56,8 @@ impl Drop for HeightFloor {
 /// Stores and returns the greater of `height` and the stored height. Processes may share the file.
 fn merge_height(path: &Path, chain_id: &ChainId, height: Height) -> Result<Height, FileError> {
     let update_file = || -> io::Result<Height> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         file.lock()?;
         let stored_height = parse_height(&io::read_to_string(&file)?, chain_id)
             .ok_or_else(|| io::Error::other("not a height file; delete it or set height_file"))?;

@@ -24,8 +24,11 @@ impl Client {
         let chunk_count = elf.len().div_ceil(CHUNK_BYTES) as u32;
         let actions = ((0..).zip(elf.chunks(CHUNK_BYTES)))
             .filter(|(chunk_index, _)| stored.iter().all(|(key, _)| key.2 != *chunk_index))
-            .map(|(chunk_index, bytes)| {
-                Action::UploadProgram { program, chunk_index, chunk_count, bytes: bytes.to_vec() }
+            .map(|(chunk_index, bytes)| Action::UploadProgram {
+                program,
+                chunk_index,
+                chunk_count,
+                bytes: bytes.to_vec(),
             });
         let result = self.submit_chunks(signer, actions.collect(), |_| {}).await;
         // Another account may have completed the same program meanwhile.

@@ -178,8 +178,8 @@ impl Client {
             wait_ms: wait.as_millis() as u32,
         };
         let body = encode(&query).into();
-        let transport = &self.shared.transport;
-        let reply = transport.post_bytes(validator_index, QUERY_PATH, body, MAX_REPLY_BYTES).await;
+        let url = &self.shared.transport.get_urls()[validator_index];
+        let reply = self.post_bytes(url, QUERY_PATH, body, MAX_REPLY_BYTES).await;
         (validator_index, reply.and_then(|bytes| self.verify_reply(&bytes, ranges, floor)))
     }
 
@@ -196,7 +196,10 @@ impl Client {
             return Err(ReplyError::Behind { height, min_height });
         }
         if proofs.len() > ranges.len() || proofs.is_empty() != ranges.is_empty() {
-            return Err(ReplyError::WrongItemCount { expected: ranges.len(), actual: proofs.len() });
+            return Err(ReplyError::WrongItemCount {
+                expected: ranges.len(),
+                actual: proofs.len(),
+            });
         }
         let ranges = (proofs.iter().zip(ranges))
             .map(|(proof, range)| proof.verify(&header.state.root, range))

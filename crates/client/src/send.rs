@@ -104,11 +104,11 @@ impl Client {
         validator_index: usize,
         requests: Arc<[Request]>,
     ) -> Result<Vec<Admission>, ReplyError> {
+        let url = &self.shared.transport.get_urls()[validator_index];
         let mut admissions = Vec::new();
         for Request { body, transaction_count } in requests.iter() {
-            let reply = (self.shared.transport)
-                .post_bytes(validator_index, TRANSACTIONS_PATH, body.clone(), MAX_REPLY_BYTES)
-                .await?;
+            let reply =
+                self.post_bytes(url, TRANSACTIONS_PATH, body.clone(), MAX_REPLY_BYTES).await?;
             let reply: Vec<Admission> = decode(&reply)?;
             let (expected, actual) = (*transaction_count, reply.len());
             if actual != expected {
@@ -125,7 +125,7 @@ fn record_admissions(deliveries: &mut [Delivery], admissions: Vec<Admission>) {
         match admission {
             Admission::Pending => delivery.pending_count += 1,
             Admission::Refused(refusal) => delivery.refusals.push(refusal),
-            Admission::Overloaded(_) => {}
+            Admission::Overloaded(_) | Admission::Conflicting => {}
         }
     }
 }

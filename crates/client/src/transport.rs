@@ -1,6 +1,6 @@
 //! HTTP requests to validators, and the choice of which validator to ask first.
 
-use crate::{ClientError, ReplyError};
+use crate::{Client, ClientError, ReplyError};
 use bytes::Bytes;
 use gerdt_types::api::BINARY_CONTENT_TYPE;
 use rand::seq::SliceRandom;
@@ -39,7 +39,7 @@ impl Transport {
             .map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
         Ok(Self {
             http,
-            urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
+            urls: urls.to_vec(),
             home_index: AtomicUsize::new(rand::random_range(0..urls.len())),
         })
     }
@@ -76,16 +76,20 @@ impl Transport {
             self.replace_home(old_index, new_index);
         }
     }
+}
 
-    /// Posts `body` in the canonical encoding and returns a reply of at most `max_bytes`.
+impl Client {
+    /// Posts binary `body` to the validator at `rpc_url`, and returns its unverified reply of at
+    /// most `max_bytes`. The caller sets the timeout.
     pub async fn post_bytes(
         &self,
-        validator_index: usize,
+        rpc_url: &str,
         path: &str,
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
-        let request = self.http.post(format!("{}{path}", self.urls[validator_index]));
+        let request =
+            self.shared.transport.http.post(format!("{}{path}", rpc_url.trim_end_matches('/')));
         let request = request.header(reqwest::header::CONTENT_TYPE, BINARY_CONTENT_TYPE);
         read_reply(request.body(body), max_bytes).await
     }

@@ -133,7 +133,8 @@ impl Client {
             let interval_blocks = self.get_resend_interval(&pending, attempt);
             if is_refused || height >= sent_height + interval_blocks {
                 (sent_height, attempt) = (height, attempt + 1);
-                let copies: Vec<_> = pending.iter().map(|write| write.transaction.clone()).collect();
+                let copies: Vec<_> =
+                    pending.iter().map(|write| write.transaction.clone()).collect();
                 let deliveries = self.send_transactions(&copies, attempt).await;
                 for (write, delivery) in pending.iter_mut().zip(deliveries) {
                     write.delivery = delivery;
@@ -234,7 +235,12 @@ impl Client {
             let threshold = self.shared.transport.get_urls().len().min(max_faulty_count + 1);
             // A duplicate is in a block whose state is not certified yet.
             **candidate != Refusal::Duplicate
-                && refusals.iter().map(discriminant).filter(|kind| *kind == discriminant(*candidate)).count() >= threshold
+                && refusals
+                    .iter()
+                    .map(discriminant)
+                    .filter(|kind| *kind == discriminant(*candidate))
+                    .count()
+                    >= threshold
         };
         let refusal = refusals.iter().find(is_credible)?.clone();
         Some(Err(WriteError::Unknown(UnknownCause::NotAdmitted(refusal))))

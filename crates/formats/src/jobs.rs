@@ -10,7 +10,9 @@ use gerdt_types::{
     limits::{MAX_BATCH_JOB_COUNT, MAX_RESULT_BYTES, MAX_STEP_LIMIT},
     validate_name,
 };
-use gerdt_vm::{ConfigError, DataCommitment, ElfError, Program, ProgramCommitment, layout::PAGE_BYTES};
+use gerdt_vm::{
+    ConfigError, DataCommitment, ElfError, Program, ProgramCommitment, layout::PAGE_BYTES,
+};
 use std::{collections::HashMap, ops::RangeInclusive};
 
 const WORKLOAD_SCHEMA: Schema = Schema {
@@ -64,7 +66,9 @@ pub fn read_jobs(
             return Err(row.create_cell_error("job_id", reason));
         }
         if jobs.len() == MAX_BATCH_JOB_COUNT as usize {
-            return Err(row.create_row_error(format!("a batch has at most {MAX_BATCH_JOB_COUNT} jobs")));
+            return Err(
+                row.create_row_error(format!("a batch has at most {MAX_BATCH_JOB_COUNT} jobs"))
+            );
         }
         jobs.push(job);
         Ok(())

@@ -11,7 +11,9 @@ const ROUNDED_DIGIT_COUNT: usize = 6;
 pub(crate) enum NumberError {
     #[error("expected a number without a sign or unit")]
     Malformed,
-    #[error("the separator may be a decimal mark or group thousands; remove digit grouping and use at most 2 decimals")]
+    #[error(
+        "the separator may be a decimal mark or group thousands; remove digit grouping and use at most 2 decimals"
+    )]
     Ambiguous,
     #[error("a spreadsheet has probably rounded it; format the column to show all digits")]
     Rounded,
@@ -37,16 +39,18 @@ fn parse_scaled(text: &str, decimal_count: u8) -> Result<u64, NumberError> {
         }
         None => (text, None),
     };
-    let (integer, fraction) = match [['.', ','], [',', '.']].map(|marks| split_decimal(mantissa, marks)) {
-        [Some(first), Some(second)] if first != second && exponent.is_none() => {
-            return Err(NumberError::Ambiguous);
-        }
-        // A mantissa has no groups, so the reading with a fraction is the right one.
-        readings => (readings.into_iter().flatten())
-            .max_by_key(|(_, fraction)| fraction.len())
-            .ok_or(NumberError::Malformed)?,
-    };
-    let digits: String = integer.chars().filter(char::is_ascii_digit).chain(fraction.chars()).collect();
+    let (integer, fraction) =
+        match [['.', ','], [',', '.']].map(|marks| split_decimal(mantissa, marks)) {
+            [Some(first), Some(second)] if first != second && exponent.is_none() => {
+                return Err(NumberError::Ambiguous);
+            }
+            // A mantissa has no groups, so the reading with a fraction is the right one.
+            readings => (readings.into_iter().flatten())
+                .max_by_key(|(_, fraction)| fraction.len())
+                .ok_or(NumberError::Malformed)?,
+        };
+    let digits: String =
+        integer.chars().filter(char::is_ascii_digit).chain(fraction.chars()).collect();
     let power = i64::from(exponent.unwrap_or(0)) - fraction.len() as i64;
     let significant = digits.trim_end_matches('0');
     if significant.is_empty() {
@@ -82,7 +86,16 @@ mod tests {
 
     #[test]
     fn amounts_are_exact_in_every_unambiguous_notation() {
-        for text in ["1234.5", "1234,50", "1,234.50", "1.234,5", "1 234,50", "1'234.50", "1.2345E+03", "1234.500"] {
+        for text in [
+            "1234.5",
+            "1234,50",
+            "1,234.50",
+            "1.234,5",
+            "1 234,50",
+            "1'234.50",
+            "1.2345E+03",
+            "1234.500",
+        ] {
             assert_eq!(parse_amount(text), Ok(Amount(123_450)), "{text}");
         }
         assert_eq!(parse_amount("0.290"), Ok(Amount(29)));
@@ -91,7 +104,15 @@ mod tests {
 
     #[test]
     fn integers_accept_exponents_and_groups() {
-        for text in ["1e8", "1.00E+08", "1,000E+08", "100,000,000", "100.000.000", "100000000.0", "100_000_000"] {
+        for text in [
+            "1e8",
+            "1.00E+08",
+            "1,000E+08",
+            "100,000,000",
+            "100.000.000",
+            "100000000.0",
+            "100_000_000",
+        ] {
             assert_eq!(parse_integer(text), Ok(100_000_000), "{text}");
         }
         assert_eq!(parse_integer("0"), Ok(0));
@@ -101,8 +122,13 @@ mod tests {
     #[test]
     fn ambiguous_or_invalid_numbers_are_errors() {
         let cases = [
-            ("1.234", Ambiguous), ("1,000", Ambiguous), ("1.23457E+11", Rounded), ("0.001", Inexact(2)),
-            ("1234.567", Inexact(2)), ("184467440737095516.16", Overflow), ("1e99", Overflow),
+            ("1.234", Ambiguous),
+            ("1,000", Ambiguous),
+            ("1.23457E+11", Rounded),
+            ("0.001", Inexact(2)),
+            ("1234.567", Inexact(2)),
+            ("184467440737095516.16", Overflow),
+            ("1e99", Overflow),
         ];
         for (text, expected) in cases {
             assert_eq!(parse_amount(text), Err(expected), "{text}");

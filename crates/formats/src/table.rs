@@ -165,7 +165,9 @@ pub(crate) fn read_table(
         let line = start_line.max(reader.position().line() - 1 - newline_count as u64);
         if names.is_empty() {
             if schema.is_header(&record) {
-                names = schema.parse_header(&record).map_err(|reason| TableError::Row { line, reason })?;
+                names = schema
+                    .parse_header(&record)
+                    .map_err(|reason| TableError::Row { line, reason })?;
             }
         } else if !record.as_slice().trim_ascii().is_empty() {
             let row = TableRow { line, names: &names, record: &record };

@@ -49,11 +49,19 @@ pub fn write_job(output: &mut dyn Write, details: &JobDetails) -> io::Result<()>
         writeln!(output, "payout       {}", settlement.payout)?;
         writeln!(output, "verified     {}", settlement.is_verified)?;
         writeln!(output, "run          {} after {} steps", outcome.status, outcome.step_count)?;
-        writeln!(output, "result       {} bytes, root {}", outcome.result_bytes, outcome.result_root)?;
+        writeln!(
+            output,
+            "result       {} bytes, root {}",
+            outcome.result_bytes, outcome.result_root
+        )?;
     } else if let Some(deadline) = job.window_deadline_height {
         writeln!(output, "window       until height {deadline} or later (now {})", details.height)?;
     }
-    writeln!(output, "claims       {} ({} eliminated)", job.claim_count, job.eliminated_claim_count)?;
+    writeln!(
+        output,
+        "claims       {} ({} eliminated)",
+        job.claim_count, job.eliminated_claim_count
+    )?;
     writeln!(output, "\n  height  event")?;
     for TimelineEntry { height, description } in details.create_timeline() {
         writeln!(output, "{height:>8}  {description}")?;

@@ -22,7 +22,11 @@ impl Arguments {
             writeln!(stdout, "chain       {} ({})", status.chain_name, status.chain_id)?;
             writeln!(stdout, "height      {} ({:.1} s old)", status.height, status.block_age_s)?;
             writeln!(stdout, "state       {state}")?;
-            writeln!(stdout, "validators  {} (quorum {})", status.validator_count, status.quorum_count)?;
+            writeln!(
+                stdout,
+                "validators  {} (quorum {})",
+                status.validator_count, status.quorum_count
+            )?;
             writeln!(stdout, "served by   {}", status.validator_url)
         })
     }

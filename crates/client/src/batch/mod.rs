@@ -47,7 +47,11 @@ pub enum BatchError {
 
 impl Client {
     /// Returns the number of the batch that `owner` submitted as `name`.
-    pub async fn find_batch(&self, owner: AccountId, name: &str) -> Result<BatchNumber, BatchError> {
+    pub async fn find_batch(
+        &self,
+        owner: AccountId,
+        name: &str,
+    ) -> Result<BatchNumber, BatchError> {
         let number = self.get_row::<BatchNames>(&(owner, hash_name(name))).await?.value;
         number.ok_or_else(|| BatchError::UnknownBatch { owner, name: name.to_owned() })
     }

@@ -24,7 +24,17 @@ pub struct ReportRow {
 
 impl ReportRow {
     /// The names of the fields, in order.
-    pub const COLUMNS: [&str; 9] = ["job_id","beneficiary","status","payout","step_count","result_root","final_height","verified","eliminated_claims"];
+    pub const COLUMNS: [&str; 9] = [
+        "job_id",
+        "beneficiary",
+        "status",
+        "payout",
+        "step_count",
+        "result_root",
+        "final_height",
+        "verified",
+        "eliminated_claims",
+    ];
 
     pub fn new(spec: JobSpec, job: &Job) -> Self {
         let settlement = job.settlement.as_ref();
@@ -52,7 +62,8 @@ impl Client {
         validate_complete(&batch)?;
         let (specs, jobs) =
             tokio::try_join!(self.scan_rows::<JobSpecs>(&number), self.scan_rows::<Jobs>(&number))?;
-        let (expected, actual) = (batch.spec.job_count as usize, [specs.value.len(), jobs.value.len()]);
+        let (expected, actual) =
+            (batch.spec.job_count as usize, [specs.value.len(), jobs.value.len()]);
         if actual != [expected; 2] {
             let reason = format!("batch {number} has {actual:?} rows, expected {expected} each");
             return Err(ClientError::IncompatibleState(reason).into());

@@ -2,12 +2,14 @@
 
 use super::{BatchError, validate_complete};
 use crate::{Client, Signer, program::CHUNK_BYTES, send::split_by_size};
-use gerdt_types::{
-    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobSpec, Role, hash_value,
-    limits::MAX_BATCH_JOB_COUNT, JobId, get_encoded_length, validate_name,
-    tables::{AccountWorkers, Accounts, Jobs, Programs, Workers},
-};
 use futures::future::try_join_all;
+use gerdt_types::{
+    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobId, JobSpec, Role,
+    get_encoded_length, hash_value,
+    limits::MAX_BATCH_JOB_COUNT,
+    tables::{AccountWorkers, Accounts, Jobs, Programs, Workers},
+    validate_name,
+};
 use serde::Serialize;
 use std::collections::HashSet;
 
@@ -78,7 +80,9 @@ impl Client {
     ) -> Result<SubmittedBatch, BatchError> {
         let spec = request.create_spec().map_err(BatchError::InvalidBatch)?;
         let number = match self.find_batch(signer.get_account(), &spec.name).await {
-            Err(BatchError::UnknownBatch { .. }) => self.create_batch(signer, request, &spec).await?,
+            Err(BatchError::UnknownBatch { .. }) => {
+                self.create_batch(signer, request, &spec).await?
+            }
             result => result?,
         };
         let batch = self.fetch_batch(number).await?;

@@ -14,12 +14,17 @@ pub struct TimelineEntry {
 impl JobDetails {
     /// Describes the job's lease, claims, dispute events and settlement in order.
     pub fn create_timeline(&self) -> Vec<TimelineEntry> {
-        let lease = self.job.lease.map(|lease| {
-            (lease.start_height, format!("leased to account {:.8}", lease.account))
-        });
+        let lease = self
+            .job
+            .lease
+            .map(|lease| (lease.start_height, format!("leased to account {:.8}", lease.account)));
         let claims = self.claims.iter().map(|(index, claim)| {
-            let (account, bond, trace) = (claim.account, claim.bond, claim.trace_digest.to_string());
-            (claim.height, format!("claim {index}: account {account:.8} bonds {bond} on trace {trace:.8}"))
+            let (account, bond, trace) =
+                (claim.account, claim.bond, claim.trace_digest.to_string());
+            (
+                claim.height,
+                format!("claim {index}: account {account:.8} bonds {bond} on trace {trace:.8}"),
+            )
         });
         let events = self.events.iter().map(|event| (event.height, describe_event(&event.kind)));
         let settlement = self.job.settlement.as_ref().map(|settlement| {
@@ -51,9 +56,13 @@ fn describe_event(event: &DisputeEventKind) -> String {
                 format!("`{}`", gerdt_vm::decode_instruction(word))
             });
             let verdict = if is_defender_right { "right" } else { "wrong" };
-            format!("validators execute step {step}, {instruction} at {pc:#x}: the defender is {verdict}")
+            format!(
+                "validators execute step {step}, {instruction} at {pc:#x}: the defender is {verdict}"
+            )
         }
-        DisputeEventKind::ReplayRequested { target: ReplayTarget::Segment { segment_index, .. } } => {
+        DisputeEventKind::ReplayRequested {
+            target: ReplayTarget::Segment { segment_index, .. },
+        } => {
             format!("escalated: validators replay segment {segment_index}")
         }
         DisputeEventKind::ReplayRequested { target: ReplayTarget::Job } => {
@@ -62,7 +71,9 @@ fn describe_event(event: &DisputeEventKind) -> String {
         DisputeEventKind::Eliminated { claim, evidence } => {
             let evidence = match evidence {
                 Evidence::Step { step } => format!("the execution of step {step}"),
-                Evidence::SegmentReplay { segment_index } => format!("the replay of segment {segment_index}"),
+                Evidence::SegmentReplay { segment_index } => {
+                    format!("the replay of segment {segment_index}")
+                }
                 Evidence::JobReplay => "the replay of the job".to_owned(),
             };
             format!("claim {claim} is eliminated by {evidence} and slashed")

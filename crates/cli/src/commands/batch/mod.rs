@@ -68,9 +68,10 @@ struct JobsFileArguments {
 
 impl JobsFileArguments {
     fn load_jobs(&self) -> Result<JobList> {
-        let program = self.program.as_deref().map(|path| {
-            add_path_context(path, || Ok(ProgramOptions::new(fs::read(path)?, None)?))
-        });
+        let program = self
+            .program
+            .as_deref()
+            .map(|path| add_path_context(path, || Ok(ProgramOptions::new(fs::read(path)?, None)?)));
         let program = program.transpose()?;
         add_path_context(&self.jobs_file, || {
             let list = read_jobs(fs::File::open(&self.jobs_file)?, program)?;

@@ -45,8 +45,12 @@ impl Arguments {
 
 fn execute_job(job: &JobSpec, program: Arc<LoadedProgram>) -> Result<ReportRow> {
     // The outcome does not depend on the stride, and one segment needs no intermediate hashes.
-    let definition =
-        JobDefinition { program, config: job.to_machine_config(), data: None, stride: job.step_limit };
+    let definition = JobDefinition {
+        program,
+        config: job.to_machine_config(),
+        data: None,
+        stride: job.step_limit,
+    };
     let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
     let trace = execution.compute_trace(&Cancellation::default())?.trace;
     let outcome = trace.terminal_state.get_outcome()?;

@@ -30,7 +30,8 @@ impl Arguments {
         };
         let progress = Progress::new("jobs saved", jobs.len() as u64);
         let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers };
-        let result = client.submit_batch(&signer, &request, move |count| progress.set_count(count.into()));
+        let result =
+            client.submit_batch(&signer, &request, move |count| progress.set_count(count.into()));
         let batch = result.await.map_err(|error| match error {
             BatchError::NoWatcher(_) => {
                 anyhow!("{error}; start `gerdt watcher run` or pass --no-verifier")

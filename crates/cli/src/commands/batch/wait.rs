@@ -29,10 +29,11 @@ impl Arguments {
         let (batch_id, timeout_s) = (&self.batch.batch_id, self.timeout.unwrap_or(u64::MAX));
         let settlement = wait_for_settlement(&client, owner, batch_id);
         let Ok(result) = timeout(Duration::from_secs(timeout_s), settlement).await else {
-            let cause = match timeout(DIAGNOSIS_TIMEOUT, describe_delay(&client, owner, batch_id)).await {
-                Ok(result) => result.unwrap_or_else(|error| error.to_string()),
-                Err(_) => "no validator replies".into(),
-            };
+            let cause =
+                match timeout(DIAGNOSIS_TIMEOUT, describe_delay(&client, owner, batch_id)).await {
+                    Ok(result) => result.unwrap_or_else(|error| error.to_string()),
+                    Err(_) => "no validator replies".into(),
+                };
             bail!("timeout after {timeout_s} s: {cause}");
         };
         let Batch { settled_count, total_payout, .. } = result?;
