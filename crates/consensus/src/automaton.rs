@@ -13,10 +13,6 @@ use gerdt_types::{Block, Hash, Header, compute_transactions_hash};
 use std::{future::pending, sync::Arc};
 use tracing::{error, warn};
 
-/// A validator with more final blocks than this to execute neither proposes nor votes for a
-/// proposal, which also slows the chain to the speed of execution.
-const MAX_EXECUTION_LAG_BLOCKS: u64 = 16;
-
 type ViewContext = simplex::types::Context<Digest, PeerKey>;
 
 pub(crate) struct BlockRules<A> {
@@ -34,7 +30,7 @@ impl<A: Application> BlockRules<A> {
         view: ViewContext,
         ancestry: impl Ancestry<WireBlock>,
     ) -> Option<Digested<WireBlock>> {
-        if !self.is_execution_current() {
+        if !self.shared.get_status().is_execution_current() {
             return None;
         }
         let has_peers = self.committee.validators.0.len() > 1;
@@ -83,7 +79,7 @@ impl<A: Application> BlockRules<A> {
         if header.timestamp_ms > latest_ms.max(parent.header.timestamp_ms) {
             return None;
         }
-        self.shared.wait_for_execution(|| self.is_execution_current()).await;
+        self.shared.wait_for_execution(|| self.shared.get_status().is_execution_current()).await;
         let ancestors = self.collect_ancestors(ancestry).await?;
         if !self.application.verify(block.inner().get_block(), ancestors).await {
             return Some(false);
@@ -114,11 +110,6 @@ impl<A: Application> BlockRules<A> {
         *header == Header { timestamp_ms, state, drained, transactions_hash, ..derived }
             && timestamp_ms >= parent.timestamp_ms
             && (parent.state.height..header.height).contains(&state.height)
-    }
-
-    fn is_execution_current(&self) -> bool {
-        let executed_height = self.application.get_executed_height();
-        self.shared.get_finalized_height() <= executed_height + MAX_EXECUTION_LAG_BLOCKS
     }
 
     /// Returns the first block of `ancestry` and its unexecuted ancestors, oldest first.

@@ -41,12 +41,25 @@ pub(crate) struct Delivery<A> {
 
 impl<A: Application> Delivery<A> {
     pub async fn run(mut self) -> Result<(), ConsensusError> {
+        self.shared.set_executed_height(self.application.get_executed_height());
+        self.redeliver_blocks().await?;
         while let Some((block, acknowledgement)) = self.receiver.recv().await {
             // After a restart the archive repeats the blocks whose acknowledgement it lost.
             if block.header.height > self.application.get_executed_height() {
                 self.execute_block(block).await?;
             }
             acknowledgement.acknowledge();
+        }
+        Ok(())
+    }
+
+    /// Executes the acknowledged blocks that the application has lost, which the archive would not
+    /// deliver again.
+    async fn redeliver_blocks(&self) -> Result<(), ConsensusError> {
+        let Some(acknowledged) = self.marshal.get_processed().await else { return Ok(()) };
+        for height in self.application.get_executed_height() + 1..=acknowledged.height().get() {
+            let Some(block) = self.marshal.get_block(Height::new(height)).await else { break };
+            self.execute_block(block.inner().get_block()).await?;
         }
         Ok(())
     }
@@ -58,7 +71,7 @@ impl<A: Application> Delivery<A> {
         let proof = finalization.map(|value| committee.create_proof(&block.header, &value));
         let result = self.application.finalize(block, proof).await;
         result.map_err(|error| ConsensusError::Application { height, error })?;
-        self.shared.execution_progress.notify_waiters();
+        self.shared.set_executed_height(self.application.get_executed_height());
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! The state that consensus tasks share, and the application's read access to it.
 
 use crate::committee::{Committee, Scheme};
-use crate::{ConsensusError, ConsensusStatus};
+use crate::{ConsensusError, ConsensusStatus, VotingState};
 use commonware_consensus::types::{Epoch, FixedEpocher};
 use commonware_cryptography::certificate::{Provider, Scoped};
 use gerdt_types::certificate::FinalityVerifier;
@@ -16,7 +16,13 @@ pub struct ConsensusHandle(pub(crate) Arc<SharedState>);
 
 impl ConsensusHandle {
     pub fn get_status(&self) -> ConsensusStatus {
-        self.0.status.lock().clone()
+        self.0.get_status()
+    }
+
+    /// Returns whether the validator votes and has executed all but the last few final blocks.
+    pub fn is_caught_up(&self) -> bool {
+        let status = self.0.status.lock();
+        status.voting == VotingState::Voting && status.is_execution_current()
     }
 
     /// Returns the validators of the current epoch.
@@ -53,7 +59,7 @@ pub(crate) struct SharedState {
     committee: Arc<Committee>,
     status: Mutex<ConsensusStatus>,
     /// Signals that the executed height has risen.
-    pub execution_progress: Notify,
+    execution_progress: Notify,
 }
 
 impl SharedState {
@@ -92,8 +98,13 @@ impl SharedState {
         (epoch + 1).saturating_mul(self.epoch_length_blocks.get()) - 1
     }
 
-    pub fn get_finalized_height(&self) -> Height {
-        self.status.lock().finalized_height
+    pub fn get_status(&self) -> ConsensusStatus {
+        self.status.lock().clone()
+    }
+
+    pub fn set_executed_height(&self, height: Height) {
+        self.status.lock().executed_height = height;
+        self.execution_progress.notify_waiters();
     }
 
     pub fn update_status(&self, update: impl FnOnce(&mut ConsensusStatus)) {

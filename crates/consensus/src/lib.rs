@@ -27,6 +27,7 @@ mod node;
 mod pacer;
 mod peer_channel;
 pub mod runtime;
+pub mod simulation;
 mod status;
 mod wire;
 

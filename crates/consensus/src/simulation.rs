@@ -1,0 +1,206 @@
+//! Simulated machines on which the unmodified validator runs from a seed.
+//!
+//! Each [`Host`] is a [`crate::Runtime`] with its own disk and its own position in the network.
+//! Everything above the sockets and files is the production code, handshakes included. Time is
+//! virtual, and the seed fixes the task order, the latencies and the outcome of each power loss.
+
+mod context;
+mod disk;
+mod network;
+
+pub use context::HostContext;
+pub use disk::DiskImage;
+
+use crate::ConsensusConfig;
+use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor, deterministic};
+use gerdt_types::certificate::ConsensusKey;
+use gerdt_types::{Genesis, SecretKey, ValidatorInfo, hash_value};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::{net::SocketAddr, ops::Range, time::Duration};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Runs `scenario` in virtual time. Equal seeds give equal runs.
+pub fn run_simulation<F: Future>(seed: u64, scenario: impl FnOnce(Simulation) -> F) -> F::Output {
+    deterministic::Runner::seeded(seed).start(|context| {
+        let rng = Mutex::new(ChaCha8Rng::seed_from_u64(seed));
+        scenario(Simulation(Arc::new(Environment { context, rng, listeners: Mutex::default() })))
+    })
+}
+
+/// The clock, randomness and network that all hosts share.
+#[derive(Clone)]
+pub struct Simulation(Arc<Environment>);
+
+struct Environment {
+    context: deterministic::Context,
+    rng: Mutex<ChaCha8Rng>,
+    listeners: Mutex<Vec<network::Binding>>,
+}
+
+impl Simulation {
+    /// Returns a stopped host with an empty disk that can reach all others.
+    pub fn create_host(&self) -> Host {
+        Host {
+            simulation: self.clone(),
+            partition_mask: Arc::new(u32::MAX.into()),
+            disk: Arc::default(),
+            process: None,
+        }
+    }
+
+    /// Returns the virtual time since the start.
+    pub fn get_elapsed_time(&self) -> Duration {
+        commonware_utils::SystemTimeExt::epoch(&self.0.context.current())
+    }
+
+    pub fn sample_range(&self, range: Range<u64>) -> u64 {
+        self.0.rng.lock().random_range(range)
+    }
+
+    pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + use<> {
+        self.0.context.sleep(duration)
+    }
+
+    /// Returns whether `condition` became true within `timeout`.
+    pub async fn wait_until(&self, timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
+        let deadline = self.get_elapsed_time() + timeout;
+        while !condition() {
+            if self.get_elapsed_time() >= deadline {
+                return false;
+            }
+            self.sleep(POLL_INTERVAL).await;
+        }
+        true
+    }
+}
+
+/// A simulated machine that runs at most one process.
+pub struct Host {
+    simulation: Simulation,
+    partition_mask: Arc<AtomicU32>,
+    disk: Arc<disk::Disk>,
+    process: Option<(Arc<Process>, Handle<()>)>,
+}
+
+/// One run of a program on a [`Host`].
+struct Process {
+    simulation: Simulation,
+    partition_mask: Arc<AtomicU32>,
+    disk: Arc<disk::Disk>,
+    /// Once this is set, no task of the process is polled again.
+    exit_message: OnceLock<String>,
+}
+
+impl Host {
+    /// Kills the running process, if any, and starts `main`. The process ends when `main` returns
+    /// its exit message or when any of its tasks panics.
+    pub fn start_process<F>(&mut self, main: impl FnOnce(HostContext) -> F + Send + 'static)
+    where
+        F: Future<Output = String> + Send + 'static,
+    {
+        self.kill_process();
+        let process = Arc::new(Process {
+            simulation: self.simulation.clone(),
+            partition_mask: self.partition_mask.clone(),
+            disk: self.disk.clone(),
+            exit_message: OnceLock::new(),
+        });
+        let inner = self.simulation.0.context.child("host");
+        let task = HostContext { inner, process: process.clone() }.spawn(|context| async {
+            let process = context.process.clone();
+            let _ = process.exit_message.set(main(context).await);
+        });
+        self.process = Some((process, task));
+    }
+
+    /// Ends the process at once. The disk keeps all its writes.
+    pub fn kill_process(&mut self) {
+        if self.process.is_some() {
+            self.restore_disk(self.copy_disk());
+        }
+    }
+
+    /// Ends the process at once. Each unsynced write is kept, lost or torn.
+    pub fn cut_power(&mut self) {
+        let image = self.disk.copy_after_power_loss(&mut *self.simulation.0.rng.lock());
+        self.restore_disk(image);
+    }
+
+    pub fn copy_disk(&self) -> DiskImage {
+        self.disk.copy_contents()
+    }
+
+    /// Ends the process at once and replaces the disk with one that holds `image`.
+    pub fn restore_disk(&mut self, image: DiskImage) {
+        if let Some((process, task)) = self.process.take() {
+            let _ = process.exit_message.set("killed".into());
+            task.abort();
+        }
+        self.disk = Arc::new(image.into());
+    }
+
+    /// Fails every write of the running process from now on.
+    pub fn fill_disk(&self) {
+        self.disk.is_full.store(true, Ordering::Relaxed);
+    }
+
+    /// Two hosts can communicate while their masks share a bit. Otherwise their connections
+    /// break and the bytes in flight are lost.
+    pub fn set_partition_mask(&self, mask: u32) {
+        self.partition_mask.store(mask, Ordering::Relaxed);
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some() && self.get_exit_message().is_none()
+    }
+
+    /// Returns why the process ended, if it ended by itself.
+    pub fn get_exit_message(&self) -> Option<&str> {
+        self.process.as_ref()?.0.exit_message.get().map(String::as_str)
+    }
+}
+
+/// The well-known keys and the address of one simulated validator.
+#[derive(Clone, Copy, Debug)]
+pub struct SimulatedIdentity(pub u8);
+
+impl SimulatedIdentity {
+    pub fn create_operator_key(self) -> SecretKey {
+        SecretKey::from_seed(hash_value("simulated-operator-key", &self.0).0)
+    }
+
+    pub fn create_consensus_key(self) -> ConsensusKey {
+        ConsensusKey::from_seed(hash_value("simulated-consensus-key", &self.0).0)
+    }
+
+    pub fn create_info(self) -> ValidatorInfo {
+        let operator_key = self.create_operator_key().get_public_key();
+        let consensus_key = self.create_consensus_key();
+        ValidatorInfo {
+            name: format!("validator-{}", self.0),
+            operator_key,
+            consensus_key: consensus_key.get_public_key(),
+            proof_of_possession: consensus_key.create_proof_of_possession(&operator_key),
+            peer_address: self.get_address().to_string(),
+            rpc_url: String::new(),
+        }
+    }
+
+    pub fn create_config(self, genesis: Arc<Genesis>) -> ConsensusConfig {
+        ConsensusConfig {
+            genesis,
+            operator_key: self.create_operator_key(),
+            consensus_key: self.create_consensus_key(),
+            listen_address: self.get_address(),
+        }
+    }
+
+    fn get_address(self) -> SocketAddr {
+        ([127, 0, 1, self.0], 9000).into()
+    }
+}

@@ -1,0 +1,128 @@
+//! Stream sockets in memory, with random latency and partitions.
+
+use super::{HostContext, Simulation};
+use bytes::BytesMut;
+use commonware_runtime::{Error, IoBuf, IoBufs, Listener, Network, Sink, Stream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::{net::SocketAddr, ops::Range, time::Duration};
+use tokio::sync::mpsc;
+
+const ONE_WAY_LATENCY_MS: Range<u64> = 5..50;
+
+/// The partition masks of the two ends of a connection.
+#[derive(Clone)]
+struct Link([Arc<AtomicU32>; 2]);
+
+impl Link {
+    fn is_up(&self) -> bool {
+        self.0[0].load(Ordering::Relaxed) & self.0[1].load(Ordering::Relaxed) != 0
+    }
+}
+
+/// A listening socket. Several hosts may bind one address, as twins do; a connection then goes to
+/// a random one that the dialer can reach.
+pub(super) struct Binding {
+    address: SocketAddr,
+    partition_mask: Arc<AtomicU32>,
+    backlog: mpsc::UnboundedSender<(SocketWriter, SocketReader)>,
+}
+
+pub struct SocketListener {
+    address: SocketAddr,
+    backlog: mpsc::UnboundedReceiver<(SocketWriter, SocketReader)>,
+}
+
+/// Bytes in flight, with the time of their arrival.
+type Segment = (Duration, IoBuf);
+
+pub struct SocketWriter {
+    simulation: Simulation,
+    segments: mpsc::UnboundedSender<Segment>,
+}
+
+pub struct SocketReader {
+    simulation: Simulation,
+    link: Link,
+    segments: mpsc::UnboundedReceiver<Segment>,
+    buffer: BytesMut,
+}
+
+fn create_pipe(simulation: &Simulation, link: &Link) -> (SocketWriter, SocketReader) {
+    let (sender, segments) = mpsc::unbounded_channel();
+    let (simulation, link) = (simulation.clone(), link.clone());
+    let writer = SocketWriter { simulation: simulation.clone(), segments: sender };
+    (writer, SocketReader { simulation, link, segments, buffer: BytesMut::new() })
+}
+
+impl Network for HostContext {
+    type Listener = SocketListener;
+
+    async fn bind(&self, address: SocketAddr) -> Result<SocketListener, Error> {
+        let (sender, backlog) = mpsc::unbounded_channel();
+        let partition_mask = self.process.partition_mask.clone();
+        let mut listeners = self.process.simulation.0.listeners.lock();
+        listeners.retain(|binding| !binding.backlog.is_closed());
+        listeners.push(Binding { address, partition_mask, backlog: sender });
+        Ok(SocketListener { address, backlog })
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(SocketWriter, SocketReader), Error> {
+        let simulation = &self.process.simulation;
+        let local_mask = &self.process.partition_mask;
+        let listeners = simulation.0.listeners.lock();
+        let (binding, link) = (listeners.iter().filter(|binding| binding.address == address))
+            .map(|binding| (binding, Link([local_mask.clone(), binding.partition_mask.clone()])))
+            .filter(|(_, link)| link.is_up())
+            .min_by_key(|_| simulation.sample_range(0..u64::MAX))
+            .ok_or(Error::ConnectionFailed)?;
+        let (local_writer, remote_reader) = create_pipe(simulation, &link);
+        let (remote_writer, local_reader) = create_pipe(simulation, &link);
+        binding
+            .backlog
+            .send((remote_writer, remote_reader))
+            .map_err(|_| Error::ConnectionFailed)?;
+        Ok((local_writer, local_reader))
+    }
+}
+
+impl Listener for SocketListener {
+    type Sink = SocketWriter;
+    type Stream = SocketReader;
+
+    async fn accept(&mut self) -> Result<(SocketAddr, SocketWriter, SocketReader), Error> {
+        let (writer, reader) = self.backlog.recv().await.ok_or(Error::Closed)?;
+        Ok((([127, 0, 0, 1], 0).into(), writer, reader))
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        Ok(self.address)
+    }
+}
+
+impl Sink for SocketWriter {
+    async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        let latency = Duration::from_millis(self.simulation.sample_range(ONE_WAY_LATENCY_MS));
+        let segment = (self.simulation.get_elapsed_time() + latency, buffers.into().coalesce());
+        self.segments.send(segment).map_err(|_| Error::SendFailed)
+    }
+}
+
+impl Stream for SocketReader {
+    async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
+        while self.buffer.len() < length {
+            let (arrival_time, bytes) = self.segments.recv().await.ok_or(Error::RecvFailed)?;
+            let simulation = &self.simulation;
+            simulation.sleep(arrival_time.saturating_sub(simulation.get_elapsed_time())).await;
+            if !self.link.is_up() {
+                return Err(Error::RecvFailed);
+            }
+            self.buffer.extend_from_slice(bytes.as_ref());
+        }
+        Ok(self.buffer.split_to(length).freeze().into())
+    }
+
+    fn peek(&self, max_length: usize) -> &[u8] {
+        &self.buffer[..max_length.min(self.buffer.len())]
+    }
+}

@@ -1,0 +1,81 @@
+//! Real sockets and files.
+
+use crate::{cluster::create_genesis, test_application::TestApplication};
+use gerdt_consensus::runtime::{Supervisor, run_on_tokio};
+use gerdt_consensus::simulation::SimulatedIdentity;
+use gerdt_consensus::{Application, Consensus, ConsensusConfig, MAX_PEER_MESSAGE_BYTES};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{net::TcpListener, time::Duration};
+
+/// Returns each validator's configuration with the socket that reserves its port.
+fn create_configs(validator_count: u8) -> (Vec<ConsensusConfig>, Vec<TcpListener>) {
+    let mut genesis = create_genesis(validator_count, 4);
+    let listeners =
+        Vec::from_iter((0..validator_count).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+    for (validator, listener) in genesis.validators.0.iter_mut().zip(&listeners) {
+        validator.peer_address = listener.local_addr().unwrap().to_string();
+    }
+    let genesis = Arc::new(genesis);
+    let configs = (0..).zip(&listeners).map(|(index, listener)| ConsensusConfig {
+        listen_address: listener.local_addr().unwrap(),
+        ..SimulatedIdentity(index).create_config(genesis.clone())
+    });
+    (configs.collect(), listeners)
+}
+
+#[test]
+fn validators_exchange_messages_and_restart_from_their_files() {
+    let (configs, _) = create_configs(2);
+    let nodes = Vec::from_iter(configs.into_iter().map(|config| {
+        (config, tempfile::tempdir().unwrap(), Arc::new(TestApplication::default()))
+    }));
+    for target_height in [5, 10] {
+        let finished_count = AtomicUsize::new(0);
+        let run_node = |(config, directory, application): &(
+            ConsensusConfig,
+            tempfile::TempDir,
+            Arc<TestApplication>,
+        )| {
+            run_on_tokio(directory.path(), async |context| {
+                let mut consensus = Consensus::new(context.child("node"), config.clone()).unwrap();
+                let (sender, mut receiver) = consensus.open_channel(0);
+                let check_progress = async {
+                    let message = receiver.receive().await;
+                    assert_ne!(message.sender, config.operator_key.get_public_key());
+                    assert!(message.bytes == message.sender.0.repeat(MAX_PEER_MESSAGE_BYTES / 32));
+                    while application.get_executed_height() < target_height {
+                        tokio::time::sleep(Duration::from_millis(50)).await;
+                    }
+                    finished_count.fetch_add(1, Ordering::Relaxed);
+                };
+                let send_messages = async {
+                    while finished_count.load(Ordering::Relaxed) < nodes.len() {
+                        let key = config.operator_key.get_public_key();
+                        sender.broadcast(key.0.repeat(MAX_PEER_MESSAGE_BYTES / 32));
+                        tokio::time::sleep(Duration::from_millis(500)).await;
+                    }
+                };
+                tokio::select! {
+                    error = consensus.run(application.clone()) => panic!("{error}"),
+                    _ = tokio::time::sleep(Duration::from_secs(300)) => panic!("timeout"),
+                    _ = futures::future::join(check_progress, send_messages) => {}
+                }
+            });
+        };
+        std::thread::scope(|scope| {
+            nodes.iter().for_each(|node| drop(scope.spawn(|| run_node(node))))
+        });
+    }
+}
+
+#[test]
+fn an_address_in_use_is_reported() {
+    let (mut configs, _listeners) = create_configs(1);
+    let address = configs[0].listen_address;
+    let directory = tempfile::tempdir().unwrap();
+    let error = run_on_tokio(directory.path(), |context| {
+        Consensus::new(context, configs.remove(0)).unwrap().run(Arc::<TestApplication>::default())
+    });
+    assert!(error.to_string().starts_with(&format!("cannot listen for peers on {address}")));
+}
