@@ -1,9 +1,10 @@
 //! The configuration file of a validator.
 
+use gerdt_client::files::ConfigFile;
 use serde::{Deserialize, Serialize};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 const DEFAULT_PEER_PORT: u16 = 7600;
 const DEFAULT_RPC_PORT: u16 = 7601;
@@ -40,14 +41,12 @@ impl ValidatorConfig {
     pub const fn get_default_thread_count() -> NonZeroUsize {
         NonZeroUsize::new(2).expect("2 is not zero")
     }
+}
 
-    /// Makes relative paths relative to `base_directory`, the directory of the configuration file.
-    pub fn resolve_paths(mut self, base_directory: &Path) -> Self {
-        let Self { genesis, operator_key_file, consensus_key_file, data_dir, .. } = &mut self;
-        for path in [genesis, operator_key_file, consensus_key_file, data_dir] {
-            *path = base_directory.join(&path);
-        }
-        self
+impl ConfigFile for ValidatorConfig {
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        let Self { genesis, operator_key_file, consensus_key_file, data_dir, .. } = self;
+        vec![genesis, operator_key_file, consensus_key_file, data_dir]
     }
 }
 
@@ -59,13 +58,10 @@ mod tests {
                                 consensus_key_file = 'consensus.key'\ndata_dir = 'data'\n";
 
     #[test]
-    fn listeners_default_to_loopback_and_paths_follow_the_file() {
+    fn listeners_default_to_loopback() {
         let config: ValidatorConfig = toml::from_str(MINIMAL_FILE).unwrap();
-        let config = config.resolve_paths(Path::new("/srv"));
         assert_eq!(config.peer_address.to_string(), "127.0.0.1:7600");
         assert_eq!(config.rpc_address.to_string(), "127.0.0.1:7601");
-        assert_eq!(config.genesis, Path::new("/etc/genesis.json"));
-        assert_eq!(config.data_dir, Path::new("/srv/data"));
     }
 
     #[test]

@@ -1,5 +1,33 @@
 //! The validator node.
+//!
+//! ```text
+//! clients -> rpc -> mempool <-> the next leaders' mempools
+//!    ^                 | application: propose, verify
+//!    |                 v
+//!    |             consensus -> execution -> store
+//!    +------ rpc <- certified state <-+
+//! ```
+//!
+//! [`start_node`] starts everything but the HTTP server on any [`gerdt_consensus::Runtime`] and
+//! returns a [`Node`], through which services and tests follow the certified state and submit
+//! transactions. [`run_validator`] adds files, Tokio and HTTP.
 
+mod application;
+mod certified;
 mod config;
+mod execution;
+mod hooks;
+mod mempool;
+mod node;
+mod process;
+mod rpc;
+mod signatures;
+mod start;
 
+pub use certified::CertifiedState;
 pub use config::ValidatorConfig;
+pub use gerdt_consensus::Payload;
+pub use hooks::ValidatorHooks;
+pub use node::{Node, Unavailable};
+pub use process::{run_validator, run_validator_until};
+pub use start::{NodeConfig, RunningNode, start_node};

@@ -1,0 +1,153 @@
+//! Executes final blocks, with one atomic commit each, and publishes the states they certify.
+//!
+//! A header commits to the state after an earlier block, normally its parent. So the effects of a
+//! transaction become provable when the next block is final.
+
+use crate::certified::{CertifiedState, Publisher};
+use crate::mempool::Mempool;
+use anyhow::ensure;
+use gerdt_ledger::{apply_block, create_genesis_changes};
+use gerdt_store::{Snapshot, Store};
+use gerdt_types::certificate::FinalityProof;
+use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateCommitment};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::sync::watch;
+
+/// The node-local row that binds a store to its chain.
+const CHAIN_ID_KEY: &[u8] = b"chain_id";
+/// A subscriber that is further behind than this gets a reply even if nothing changed for it.
+const CHANGE_RETENTION_BLOCKS: u64 = 16;
+
+/// The only writer of the state.
+pub(crate) struct Executor {
+    pub store: Arc<Store>,
+    pub mempool: Mempool,
+    pub publisher: Publisher,
+    /// The latest durable state. The mempool has already moved to it.
+    pub executed_state: watch::Sender<Snapshot>,
+    genesis: Arc<Genesis>,
+    /// Held while the state changes.
+    write_lock: Mutex<()>,
+    history: Mutex<History>,
+}
+
+/// What recent blocks produced, by height. It starts afresh at each restart.
+struct History {
+    /// Every state that a future header may commit to.
+    snapshots: BTreeMap<Height, Snapshot>,
+    changes: BTreeMap<Height, Arc<Changes>>,
+}
+
+impl History {
+    fn new(state: Snapshot) -> Self {
+        Self { snapshots: [(state.get_height(), state)].into(), changes: BTreeMap::new() }
+    }
+
+    /// Splits off what no header after one that commits to `height` needs.
+    fn remove_older(&mut self, height: Height) -> Self {
+        let snapshots = self.snapshots.split_off(&height);
+        let changes = self.changes.split_off(&height.saturating_sub(CHANGE_RETENTION_BLOCKS));
+        std::mem::replace(self, Self { snapshots, changes })
+    }
+}
+
+/// Returns the state in `store`, after committing the genesis state if the store is new.
+pub(crate) fn load_state(store: &Store, genesis: &Genesis) -> anyhow::Result<Snapshot> {
+    let chain_id = genesis.compute_chain_id();
+    let Some(stored_chain_id) = store.get_local(CHAIN_ID_KEY)? else {
+        let local = Changes::from([(CHAIN_ID_KEY.to_vec(), Some(chain_id.0.to_vec()))]);
+        return Ok(store.commit(0, &create_genesis_changes(genesis), &local)?);
+    };
+    ensure!(
+        stored_chain_id == chain_id.0,
+        "data_dir belongs to chain {}, but the genesis defines chain {chain_id}",
+        hex::encode(stored_chain_id)
+    );
+    Ok(store.get_snapshot())
+}
+
+impl Executor {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        store: Arc<Store>,
+        mempool: Mempool,
+        state: Snapshot,
+    ) -> Self {
+        Self {
+            store,
+            mempool,
+            publisher: Publisher::default(),
+            executed_state: watch::Sender::new(state.clone()),
+            genesis,
+            write_lock: Mutex::new(()),
+            history: Mutex::new(History::new(state)),
+        }
+    }
+
+    /// Returns the state root at `height`, unless that is pruned or older than this process.
+    pub fn get_root(&self, height: Height) -> Option<Hash> {
+        self.history.lock().snapshots.get(&height).map(Snapshot::get_root)
+    }
+
+    /// Applies the final `block` durably. It ignores a block that a state sync has overtaken.
+    pub fn execute_block(&self, block: &Block, proof: Option<FinalityProof>) -> anyhow::Result<()> {
+        let _write_guard = self.write_lock.lock();
+        let (height, parent_state) = (block.header.height, self.executed_state.borrow().clone());
+        if height != parent_state.get_height() + 1 {
+            return Ok(());
+        }
+        self.certify_state(block.header.state, proof)?;
+
+        let changes = apply_block(&self.genesis, &parent_state, block)?;
+        let state = self.store.commit(height, &changes, &Changes::new())?;
+        // Freeing the old states takes milliseconds, so it waits until the new one is visible.
+        let _expired_history = {
+            let mut history = self.history.lock();
+            history.snapshots.insert(height, state.clone());
+            history.changes.insert(height, Arc::new(changes));
+            history.remove_older(block.header.state.height)
+        };
+        self.mempool.record_execution(block, state.clone())?;
+        self.executed_state.send_replace(state);
+        tracing::debug!(height, transaction_count = block.transactions.len(), "executed a block");
+        Ok(())
+    }
+
+    /// Runs `install` between two blocks, and continues from the state that it leaves.
+    pub fn replace_state(
+        &self,
+        install: impl FnOnce(&Store) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let _write_guard = self.write_lock.lock();
+        install(&self.store)?;
+        let state = self.store.get_snapshot();
+        *self.history.lock() = History::new(state.clone());
+        self.mempool.replace_state(state.clone())?;
+        self.executed_state.send_replace(state);
+        Ok(())
+    }
+
+    fn certify_state(
+        &self,
+        commitment: StateCommitment,
+        proof: Option<FinalityProof>,
+    ) -> anyhow::Result<()> {
+        let StateCommitment { height, root } = commitment;
+        let history = self.history.lock();
+        let Some(snapshot) = history.snapshots.get(&height).cloned() else { return Ok(()) };
+        ensure!(
+            snapshot.get_root() == root,
+            "the state root at height {height} is {}, but a quorum certified {root}; check this \
+             binary's version, then delete data_dir to restore the state from peers",
+            snapshot.get_root()
+        );
+        let recent_changes =
+            history.changes.range(..=height).rev().map(|(_, changes)| changes.clone()).collect();
+        drop(history);
+        if let Some(finality) = proof {
+            self.publisher.publish_state(CertifiedState { snapshot, finality, recent_changes });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,40 @@
+//! The points at which a test network's validator may deviate from the protocol.
+
+use crate::CertifiedState;
+use gerdt_consensus::Payload;
+use gerdt_types::api::QueryReply;
+use gerdt_types::{Action, Height, Lane, Transaction};
+use std::{sync::Arc, time::Duration};
+
+/// Alters an honest validator. Each default is the honest behaviour. A node accepts hooks only if
+/// its genesis sets `is_test_network`.
+pub trait ValidatorHooks: Send + Sync {
+    /// Returns whether to answer a valid transaction with `Pending` and discard it.
+    fn is_censored(&self, _transaction: &Transaction, _lane: Lane) -> bool {
+        false
+    }
+
+    /// Returns the extra time to wait before building a block.
+    fn get_proposal_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Alters the payload that this validator proposes at `height`.
+    fn alter_payload(&self, _payload: &mut Payload, _height: Height) {}
+
+    /// Alters an action before the operator key signs it.
+    fn alter_action(&self, _action: &mut Action) {}
+
+    /// Chooses the state from which a query is answered.
+    fn select_state(&self, latest: Arc<CertifiedState>) -> Arc<CertifiedState> {
+        latest
+    }
+
+    /// Alters the reply to a query.
+    fn alter_reply(&self, _reply: &mut QueryReply) {}
+}
+
+/// The hooks of an honest validator.
+pub(crate) struct HonestHooks;
+
+impl ValidatorHooks for HonestHooks {}

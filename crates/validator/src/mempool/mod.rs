@@ -1,0 +1,269 @@
+//! Transactions that wait for a block: admission, selection and dissemination (T2, T3, B3).
+//!
+//! Only a transaction that is valid on the executed state occupies memory, so invalid traffic
+//! displaces nothing and clears no `drained` bit. A transaction enters the `challenge` or `dispute`
+//! lane only when another one on its job executes, so after each block those jobs are checked
+//! again. A bounded sweep finds what changed for other reasons, such as expiry.
+
+mod forward;
+mod message;
+mod pool;
+mod queue;
+mod receive;
+mod resync;
+mod selection;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use selection::Selection;
+
+use crate::signatures::{SignedDigest, to_signed_digest, verify_each_signature};
+use crate::{Node, ValidatorHooks};
+use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
+use gerdt_ledger::BlockExecutor;
+use gerdt_store::Snapshot;
+use gerdt_types::api::{Admission, LaneStatus, MAX_RESEND_INTERVAL_MS};
+use gerdt_types::tables::Accounts;
+use gerdt_types::{
+    Amount, Block, ChainId, Genesis, Hash, Height, JobId, Lane, Refusal, StateRead, StorageError,
+    TableRead, Transaction,
+};
+use parking_lot::Mutex;
+use pool::{Pool, Verdict};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::sync::Notify;
+
+/// The mempool's clock. It advances about once per block interval, even while the chain is halted.
+type Tick = u64;
+
+/// The memory limit of each lane.
+const LANE_CAPACITY_BYTES: usize = 32 << 20;
+/// The order in which lanes appear in a block and receive its spare space. Transfers come last, so
+/// that they cannot take the funds of a claim in the same block.
+const LANE_PRIORITY: [Lane; 4] = [Lane::Claim, Lane::Challenge, Lane::Dispute, Lane::General];
+/// The transactions that the sweep checks after each block.
+const SWEEP_TRANSACTION_COUNT: usize = 1024;
+const MIN_TICK_INTERVAL_MS: u64 = 100;
+
+/// Where a transaction came from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// A client or this node. The transaction is forwarded at once.
+    Client,
+    /// Another validator. The transaction is forwarded only when it is overdue.
+    Peer,
+}
+
+/// The pending transactions of one validator. All methods block.
+pub(crate) struct Mempool {
+    genesis: Arc<Genesis>,
+    chain_id: ChainId,
+    hooks: Arc<dyn ValidatorHooks>,
+    tick_interval: Duration,
+    contents: Mutex<Contents>,
+    /// Signals that `submitted_ids` is not empty.
+    submission_signal: Notify,
+}
+
+struct Contents {
+    /// The state on which every entry's lane is current.
+    state: Snapshot,
+    pool: Pool,
+    /// Clients' transactions that have not been forwarded yet.
+    submitted_ids: Vec<Hash>,
+}
+
+/// Judges transactions as candidates for the block after one state.
+struct Checker<'a> {
+    state: &'a dyn StateRead,
+    executor: BlockExecutor<'a>,
+}
+
+impl<'a> Checker<'a> {
+    fn new(
+        genesis: &'a Genesis,
+        state: &'a dyn StateRead,
+        state_height: Height,
+    ) -> Result<Self, StorageError> {
+        Ok(Self { state, executor: BlockExecutor::new(genesis, state, state_height + 1)? })
+    }
+
+    fn check_transaction(
+        &self,
+        transaction: &Transaction,
+        id: &Hash,
+    ) -> Result<Result<Verdict, Refusal>, StorageError> {
+        let classification = match self.executor.check_transaction(transaction, id)? {
+            Ok(classification) => classification,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let cost = classification.reserved_funds;
+        let account = match cost {
+            Amount::ZERO => None,
+            _ => self.state.get_row::<Accounts>(&transaction.body.get_account())?,
+        };
+        let balance = account.unwrap_or_default().balance;
+        Ok(Ok(Verdict {
+            lane: classification.lane,
+            turn: classification.conflict_key,
+            cost,
+            balance,
+        }))
+    }
+}
+
+impl Mempool {
+    pub fn new(genesis: Arc<Genesis>, state: Snapshot, hooks: Arc<dyn ValidatorHooks>) -> Self {
+        let pool = Pool::new(LANE_CAPACITY_BYTES);
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            tick_interval: Duration::from_millis(
+                genesis.parameters.block_interval_ms.max(MIN_TICK_INTERVAL_MS),
+            ),
+            genesis,
+            hooks,
+            contents: Mutex::new(Contents { state, pool, submitted_ids: Vec::new() }),
+            submission_signal: Notify::new(),
+        }
+    }
+
+    /// Checks `transactions`, cheapest test first, and keeps the valid ones.
+    pub fn admit_transactions(
+        &self,
+        transactions: Vec<Transaction>,
+        origin: Origin,
+    ) -> Result<Vec<Admission>, StorageError> {
+        let mut admissions = vec![Admission::Pending; transactions.len()];
+        let ids = self.compute_ids(&transactions);
+        let mut unknown: Vec<_> = ids.into_iter().zip(transactions).zip(&mut admissions).collect();
+        let state = {
+            let contents = self.contents.lock();
+            unknown.retain(|((id, _), _)| contents.pool.get_entry(id).is_none());
+            contents.state.clone()
+        };
+
+        let checker = self.create_checker(&state)?;
+        let (mut candidates, mut signatures) = (Vec::new(), Vec::new());
+        for ((id, transaction), admission) in unknown {
+            match checker.check_transaction(&transaction, &id)? {
+                Ok(verdict) => {
+                    signatures.push(to_signed_digest(id, &transaction));
+                    candidates.push((id, transaction, verdict, admission));
+                }
+                Err(refusal) => *admission = Admission::Refused(refusal),
+            }
+        }
+        let signature_verdicts = verify_each_signature(&signatures);
+
+        let Contents { state: current_state, pool, submitted_ids } = &mut *self.contents.lock();
+        // A block that executed during the checks above may have changed a verdict.
+        let has_advanced = current_state.get_height() != state.get_height();
+        let new_checker = has_advanced.then(|| self.create_checker(current_state)).transpose()?;
+        for ((id, transaction, verdict, admission), is_signed) in
+            candidates.into_iter().zip(signature_verdicts)
+        {
+            let verdict = match &new_checker {
+                _ if !is_signed => Err(Refusal::InvalidSignature),
+                Some(checker) => checker.check_transaction(&transaction, &id)?,
+                None => Ok(verdict),
+            };
+            *admission = match verdict {
+                Ok(verdict) if self.hooks.is_censored(&transaction, verdict.lane) => continue,
+                Ok(verdict) => pool.admit_transaction(id, transaction, verdict),
+                Err(refusal) => Admission::Refused(refusal),
+            };
+            if origin == Origin::Client && *admission == Admission::Pending {
+                submitted_ids.push(id);
+                self.submission_signal.notify_one();
+            }
+        }
+        Ok(admissions)
+    }
+
+    /// Notes that a leader proposed `transactions`, and returns the signatures not yet verified.
+    pub fn record_proposal(&self, transactions: &[Transaction]) -> Vec<SignedDigest> {
+        let ids = self.compute_ids(transactions);
+        let pool = &mut self.contents.lock().pool;
+        (ids.into_iter().zip(transactions))
+            .filter(|(id, transaction)| !pool.mark_proposed(id, transaction))
+            .map(|(id, transaction)| to_signed_digest(id, transaction))
+            .collect()
+    }
+
+    /// Moves to `new_state`, the result of `block`.
+    pub fn record_execution(&self, block: &Block, new_state: Snapshot) -> Result<(), StorageError> {
+        let included_ids = self.compute_ids(&block.transactions);
+        let contents = &mut *self.contents.lock();
+        for id in &included_ids {
+            contents.pool.remove_entry(id);
+        }
+        let mut ids = contents.pool.advance_sweep(SWEEP_TRANSACTION_COUNT);
+        for job in collect_jobs(&block.transactions) {
+            ids.extend(contents.pool.list_job(job).map(|entry| entry.item.id));
+        }
+        self.update_verdicts(contents, new_state, ids)
+    }
+
+    /// Moves to `new_state`, which may be any number of blocks ahead.
+    pub fn replace_state(&self, new_state: Snapshot) -> Result<(), StorageError> {
+        let contents = &mut *self.contents.lock();
+        let entries = Lane::ALL.into_iter().flat_map(|lane| contents.pool.list_lane_by_age(lane));
+        let ids = entries.map(|entry| entry.item.id).collect();
+        self.update_verdicts(contents, new_state, ids)
+    }
+
+    pub fn get_lane_statuses(&self) -> Vec<LaneStatus> {
+        let contents = self.contents.lock();
+        Lane::ALL.map(|lane| contents.pool.get_lane_status(lane)).into()
+    }
+
+    /// Returns the time within which every sender has repeated a lost transaction, with slack.
+    fn get_resend_ticks(&self) -> Tick {
+        (2 * MAX_RESEND_INTERVAL_MS).div_ceil(self.tick_interval.as_millis() as u64)
+    }
+
+    fn update_verdicts(
+        &self,
+        contents: &mut Contents,
+        new_state: Snapshot,
+        ids: Vec<Hash>,
+    ) -> Result<(), StorageError> {
+        contents.state = new_state;
+        let checker = self.create_checker(&contents.state)?;
+        for id in ids {
+            if let Some(entry) = contents.pool.get_entry(&id) {
+                let verdict = checker.check_transaction(&entry.transaction, &id)?;
+                contents.pool.update_verdict(&id, verdict.ok());
+            }
+        }
+        Ok(())
+    }
+
+    fn create_checker<'a>(&'a self, state: &'a Snapshot) -> Result<Checker<'a>, StorageError> {
+        Checker::new(&self.genesis, state, state.get_height())
+    }
+
+    fn compute_ids(&self, transactions: &[Transaction]) -> Vec<Hash> {
+        transactions.iter().map(|transaction| transaction.body.compute_id(&self.chain_id)).collect()
+    }
+}
+
+/// Starts the tasks that exchange transactions with other validators over `channel`.
+pub(crate) fn start_dissemination(
+    context: &impl Runtime,
+    node: &Node,
+    channel: (PeerSender, PeerReceiver),
+) {
+    let (forwarder_node, sender) = (node.clone(), channel.0.clone());
+    context
+        .child("forwarder")
+        .spawn(|context| forward::run_forwarder(context, forwarder_node, sender));
+    let (node, (sender, receiver)) = (node.clone(), channel);
+    context
+        .child("receiver")
+        .spawn(|context| receive::run_receiver(context, node, sender, receiver));
+}
+
+fn collect_jobs(transactions: &[Transaction]) -> BTreeSet<JobId> {
+    transactions.iter().filter_map(|transaction| transaction.body.action.get_job()).collect()
+}

@@ -1,0 +1,204 @@
+//! The pending transactions and their indexes. Nothing here reads the state.
+
+use super::Tick;
+use super::queue::{Group, LaneQueue, QueueItem};
+use super::resync::LaneSync;
+use gerdt_types::api::{Admission, LaneStatus};
+use gerdt_types::{AccountId, Amount, Hash, JobId, Lane, Transaction, get_encoded_length};
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+/// What a state says about a valid transaction.
+#[derive(Clone, Copy, Debug)]
+pub struct Verdict {
+    pub lane: Lane,
+    /// Equal for transactions of which at most one can take effect.
+    pub turn: Hash,
+    /// The funds that the transaction takes from its account.
+    pub cost: Amount,
+    /// The account's balance, if `cost` is not zero.
+    pub balance: Amount,
+}
+
+/// A pending transaction.
+pub struct Entry {
+    pub transaction: Transaction,
+    pub verdict: Verdict,
+    pub item: QueueItem,
+    pub admission_tick: Tick,
+    /// From this tick on the transaction is overdue, and is offered to every upcoming leader.
+    pub overdue_tick: Tick,
+}
+
+/// A transaction normally reaches a proposal within this many ticks.
+const INCLUSION_TICKS: Tick = 2;
+/// A proposal is normally executed within this many ticks.
+const EXECUTION_TICKS: Tick = 3;
+
+/// Pending transactions: bounded per lane, one per turn, with their costs reserved (B3).
+pub struct Pool {
+    pub tick: Tick,
+    pub lane_syncs: [LaneSync; 4],
+    lane_capacity_bytes: usize,
+    lanes: [LaneQueue; 4],
+    entries: HashMap<Hash, Box<Entry>>,
+    /// Every entry by job and sequence number.
+    ids_by_job: BTreeMap<(Option<JobId>, u64), Hash>,
+    turns: HashSet<Hash>,
+    reserved_funds: HashMap<AccountId, Amount>,
+    next_sequence: u64,
+    /// The key of `ids_by_job` at which the next sweep starts.
+    sweep_cursor: (Option<JobId>, u64),
+}
+
+impl Pool {
+    /// Creates an empty pool, which has lost whatever it held before a restart.
+    pub fn new(lane_capacity_bytes: usize) -> Self {
+        Self {
+            tick: 0,
+            lane_syncs: Lane::ALL.map(|_| LaneSync::Lost { tick: 0 }),
+            lane_capacity_bytes,
+            lanes: Default::default(),
+            entries: HashMap::new(),
+            ids_by_job: BTreeMap::new(),
+            turns: HashSet::new(),
+            reserved_funds: HashMap::new(),
+            next_sequence: 0,
+            sweep_cursor: (None, 0),
+        }
+    }
+
+    pub fn get_entry(&self, id: &Hash) -> Option<&Entry> {
+        self.entries.get(id).map(Box::as_ref)
+    }
+
+    /// Returns the entries of `lane` in order of service.
+    pub fn list_lane(&self, lane: Lane) -> impl Iterator<Item = &Entry> {
+        let items = self.lanes[lane as usize].list_in_fair_order();
+        items.into_iter().filter_map(|item| self.get_entry(&item.id))
+    }
+
+    /// Returns the entries of `lane`, oldest first.
+    pub fn list_lane_by_age(&self, lane: Lane) -> impl Iterator<Item = &Entry> {
+        self.lanes[lane as usize].list_by_age().filter_map(|id| self.get_entry(id))
+    }
+
+    /// Returns the claims, moves and attestations on `job`, oldest first.
+    pub fn list_job(&self, job: JobId) -> impl Iterator<Item = &Entry> {
+        let ids = self.ids_by_job.range((Some(job), 0)..=(Some(job), u64::MAX));
+        ids.filter_map(|(_, id)| self.get_entry(id))
+    }
+
+    /// Returns the next `max_count` entries of a cycle through the whole pool.
+    pub fn advance_sweep(&mut self, max_count: usize) -> Vec<Hash> {
+        let mut remaining = self.ids_by_job.range(self.sweep_cursor..);
+        let ids = remaining.by_ref().take(max_count).map(|(_, id)| *id).collect();
+        self.sweep_cursor = remaining.next().map_or((None, 0), |(key, _)| *key);
+        ids
+    }
+
+    pub fn get_lane_status(&self, lane: Lane) -> LaneStatus {
+        let queue = &self.lanes[lane as usize];
+        LaneStatus {
+            lane,
+            transaction_count: queue.get_item_count() as u64,
+            memory_bytes: queue.get_memory_bytes() as u64,
+            is_synced: self.lane_syncs[lane as usize] == LaneSync::Synced,
+        }
+    }
+
+    /// Adds a transaction whose signature is valid.
+    pub fn admit_transaction(
+        &mut self,
+        id: Hash,
+        transaction: Transaction,
+        verdict: Verdict,
+    ) -> Admission {
+        if self.entries.contains_key(&id) {
+            return Admission::Pending;
+        }
+        let item = QueueItem {
+            id,
+            group: Group::from_transaction(&transaction.body, verdict.lane),
+            sequence: self.next_sequence,
+            size_bytes: get_encoded_length(&transaction),
+        };
+        self.next_sequence += 1;
+        let (admission_tick, overdue_tick) = (self.tick, self.tick + INCLUSION_TICKS);
+        self.insert_entry(Box::new(Entry {
+            transaction,
+            verdict,
+            item,
+            admission_tick,
+            overdue_tick,
+        }))
+    }
+
+    /// Applies the verdict of a newer state to the entry `id`. `None` removes it.
+    pub fn update_verdict(&mut self, id: &Hash, verdict: Option<Verdict>) {
+        if let (Some(mut entry), Some(verdict)) = (self.remove_entry(id), verdict) {
+            entry.verdict = verdict;
+            entry.item.group = Group::from_transaction(&entry.transaction.body, verdict.lane);
+            self.insert_entry(entry);
+        }
+    }
+
+    /// Notes that a proposal holds `transaction`, and returns whether the pool has verified its
+    /// signature. The identifier does not cover the signature, so that is compared too.
+    pub fn mark_proposed(&mut self, id: &Hash, transaction: &Transaction) -> bool {
+        self.entries.get_mut(id).is_some_and(|entry| {
+            entry.overdue_tick = self.tick + EXECUTION_TICKS;
+            entry.transaction.signature == transaction.signature
+        })
+    }
+
+    pub fn remove_entry(&mut self, id: &Hash) -> Option<Box<Entry>> {
+        let entry = self.entries.remove(id)?;
+        let body = &entry.transaction.body;
+        self.lanes[entry.verdict.lane as usize].remove_item(&entry.item);
+        self.ids_by_job.remove(&(body.action.get_job(), entry.item.sequence));
+        self.turns.remove(&entry.verdict.turn);
+        let account = body.get_account();
+        self.set_reserved_funds(account, self.get_reserved_funds(&account) - entry.verdict.cost);
+        Some(entry)
+    }
+
+    /// A conflict over a turn or over funds is not a loss: the sender can create such conflicts
+    /// for free, and the transaction that won stands in for the one refused.
+    fn insert_entry(&mut self, entry: Box<Entry>) -> Admission {
+        let (Verdict { lane, turn, cost, balance }, item) = (entry.verdict, entry.item);
+        let account = entry.transaction.body.get_account();
+        if self.turns.contains(&turn) {
+            return Admission::Conflicting;
+        }
+        let reserved = self.get_reserved_funds(&account);
+        if cost > balance.checked_sub(reserved).unwrap_or_default() {
+            return Admission::Conflicting;
+        }
+        self.set_reserved_funds(account, reserved + cost);
+        self.turns.insert(turn);
+        self.ids_by_job.insert((entry.transaction.body.action.get_job(), item.sequence), item.id);
+        self.lanes[lane as usize].insert_item(item);
+        self.entries.insert(item.id, entry);
+
+        while self.lanes[lane as usize].get_memory_bytes() > self.lane_capacity_bytes {
+            self.lane_syncs[lane as usize] = LaneSync::Lost { tick: self.tick };
+            let evicted_id = self.lanes[lane as usize].select_eviction(&item);
+            self.remove_entry(&evicted_id);
+            if evicted_id == item.id {
+                return Admission::Overloaded(lane);
+            }
+        }
+        Admission::Pending
+    }
+
+    fn get_reserved_funds(&self, account: &AccountId) -> Amount {
+        self.reserved_funds.get(account).copied().unwrap_or_default()
+    }
+
+    fn set_reserved_funds(&mut self, account: AccountId, amount: Amount) {
+        match amount {
+            Amount::ZERO => self.reserved_funds.remove(&account),
+            _ => self.reserved_funds.insert(account, amount),
+        };
+    }
+}

@@ -1,0 +1,164 @@
+//! The fair queue of one lane (T2).
+
+use gerdt_types::{AccountId, Action, Hash, JobId, Lane, PublicKey, TransactionBody};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+/// The memory of a decoded transaction and its index entries, beyond its encoded size.
+const ENTRY_OVERHEAD_BYTES: usize = 768;
+
+/// The unit of fairness: groups get equal shares of a lane's block space and memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Group {
+    /// One validator's attestations. They precede all other groups.
+    Attester(PublicKey),
+    Job(JobId),
+    Account(AccountId),
+}
+
+impl Group {
+    pub fn from_transaction(body: &TransactionBody, lane: Lane) -> Self {
+        match (&body.action, body.action.get_job()) {
+            (Action::Attest(_), _) => Self::Attester(body.signer),
+            (_, Some(job)) if lane != Lane::General => Self::Job(job),
+            _ => Self::Account(body.get_account()),
+        }
+    }
+}
+
+/// A transaction's position in a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct QueueItem {
+    pub id: Hash,
+    pub group: Group,
+    /// The order of arrival.
+    pub sequence: u64,
+    /// The encoded size of the transaction.
+    pub size_bytes: usize,
+}
+
+impl QueueItem {
+    fn get_memory_bytes(&self) -> usize {
+        self.size_bytes + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// The transactions of one lane, in order of arrival within each group.
+#[derive(Default)]
+pub struct LaneQueue {
+    items: BTreeMap<(Group, u64), QueueItem>,
+    ids_by_sequence: BTreeMap<u64, Hash>,
+    group_bytes: HashMap<Group, usize>,
+    groups_by_bytes: BTreeSet<(usize, Group)>,
+    memory_bytes: usize,
+}
+
+impl LaneQueue {
+    pub fn get_item_count(&self) -> usize {
+        self.items.len()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub fn insert_item(&mut self, item: QueueItem) {
+        self.items.insert((item.group, item.sequence), item);
+        self.ids_by_sequence.insert(item.sequence, item.id);
+        self.set_group_bytes(
+            item.group,
+            self.get_group_bytes(item.group) + item.get_memory_bytes(),
+        );
+    }
+
+    pub fn remove_item(&mut self, item: &QueueItem) {
+        self.items.remove(&(item.group, item.sequence));
+        self.ids_by_sequence.remove(&item.sequence);
+        self.set_group_bytes(
+            item.group,
+            self.get_group_bytes(item.group) - item.get_memory_bytes(),
+        );
+    }
+
+    /// Returns the item to drop after `inserted` overfilled the lane: the newest of the largest
+    /// group, or `inserted` itself if no group is larger than its own.
+    pub fn select_eviction(&self, inserted: &QueueItem) -> Hash {
+        (self.groups_by_bytes.last())
+            .filter(|(bytes, _)| *bytes > self.get_group_bytes(inserted.group))
+            .and_then(|&(_, group)| self.items.range(..=(group, u64::MAX)).next_back())
+            .map_or(inserted.id, |(_, item)| item.id)
+    }
+
+    /// Returns all identifiers, oldest first.
+    pub fn list_by_age(&self) -> impl Iterator<Item = &Hash> {
+        self.ids_by_sequence.values()
+    }
+
+    /// Returns all items in order of service: round-robin by bytes over the groups, oldest first.
+    pub fn list_in_fair_order(&self) -> Vec<&QueueItem> {
+        let (mut current_group, mut offset_bytes) = (None, 0);
+        let mut ranked = Vec::with_capacity(self.items.len());
+        for item in self.items.values() {
+            if current_group.replace(item.group) != Some(item.group) {
+                offset_bytes = 0;
+            }
+            let is_ordinary = !matches!(item.group, Group::Attester(_));
+            ranked.push(((is_ordinary, offset_bytes, item.sequence), item));
+            offset_bytes += item.size_bytes;
+        }
+        ranked.sort_unstable_by_key(|(rank, _)| *rank);
+        ranked.into_iter().map(|(_, item)| item).collect()
+    }
+
+    fn get_group_bytes(&self, group: Group) -> usize {
+        self.group_bytes.get(&group).copied().unwrap_or(0)
+    }
+
+    fn set_group_bytes(&mut self, group: Group, bytes: usize) {
+        let previous_bytes = self.group_bytes.remove(&group).unwrap_or(0);
+        self.groups_by_bytes.remove(&(previous_bytes, group));
+        self.memory_bytes = self.memory_bytes - previous_bytes + bytes;
+        if bytes > 0 {
+            self.group_bytes.insert(group, bytes);
+            self.groups_by_bytes.insert((bytes, group));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST_JOB: Group = Group::Job(JobId { batch: 0, index: 9 });
+    const SECOND_JOB: Group = Group::Job(JobId { batch: 0, index: 1 });
+
+    fn create_queue(groups: &[Group]) -> (LaneQueue, Vec<QueueItem>) {
+        let create_item = |(&group, index): (&Group, u8)| QueueItem {
+            id: Hash([index; 32]),
+            group,
+            sequence: index.into(),
+            size_bytes: 100,
+        };
+        let items: Vec<_> = groups.iter().zip(0..).map(create_item).collect();
+        let mut queue = LaneQueue::default();
+        items.iter().for_each(|item| queue.insert_item(*item));
+        (queue, items)
+    }
+
+    #[test]
+    fn attestations_precede_a_round_robin_over_jobs() {
+        let attester = Group::Attester(PublicKey([0; 32]));
+        let (queue, _) =
+            create_queue(&[FIRST_JOB, FIRST_JOB, FIRST_JOB, SECOND_JOB, SECOND_JOB, attester]);
+        let order: Vec<_> = queue.list_in_fair_order().iter().map(|item| item.sequence).collect();
+        assert_eq!(order, [5, 0, 3, 1, 4, 2]);
+    }
+
+    #[test]
+    fn eviction_takes_the_newest_item_of_a_larger_group_only() {
+        let (mut queue, items) = create_queue(&[FIRST_JOB, FIRST_JOB, SECOND_JOB]);
+        assert_eq!(queue.select_eviction(&items[2]), items[1].id);
+        queue.remove_item(&items[1]);
+        assert_eq!(queue.select_eviction(&items[2]), items[2].id);
+        assert_eq!(queue.get_memory_bytes(), 2 * (100 + ENTRY_OVERHEAD_BYTES));
+    }
+}

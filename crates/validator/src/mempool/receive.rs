@@ -1,0 +1,166 @@
+//! Handles the messages of other validators' mempools.
+
+use super::message::{MAX_ID_COUNT, MAX_MESSAGE_BYTES, Message};
+use super::pool::Pool;
+use super::{Mempool, Origin, Tick};
+use crate::Node;
+use gerdt_consensus::runtime::run_blocking;
+use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
+use gerdt_types::api::Admission;
+use gerdt_types::limits::MAX_BLOCK_BYTES;
+use gerdt_types::{Hash, PublicKey, Refusal, StorageError, decode, encode};
+use std::collections::{HashMap, HashSet};
+
+/// The limit on messages whose signatures are verified together.
+const MAX_BATCH_MESSAGE_COUNT: usize = 32;
+/// A longer inventory is not sent: the lane has a backlog, and the requester asks again.
+const MAX_INVENTORY_ID_COUNT: usize = 512;
+/// An honest peer asks once per lane and tick at most; the rest allows for delayed messages.
+const MAX_INVENTORY_COUNT_PER_TICK: usize = 8;
+/// How long a peer is ignored after a message that no honest validator sends.
+const MUTE_TICKS: Tick = 256;
+
+/// Handles peers' messages for as long as the node runs.
+pub async fn run_receiver(
+    context: impl Runtime,
+    node: Node,
+    sender: PeerSender,
+    mut receiver: PeerReceiver,
+) {
+    let mut handler = MessageHandler::default();
+    loop {
+        let mut messages = vec![receiver.receive().await];
+        messages.extend(
+            std::iter::from_fn(|| receiver.try_receive()).take(MAX_BATCH_MESSAGE_COUNT - 1),
+        );
+        let (node, sender) = (node.clone(), sender.clone());
+        let handle_batch = move || {
+            let send_reply = |peer: &PublicKey, reply| sender.send(peer, encode(&reply));
+            if let Err(error) = handler.handle_messages(node.get_mempool(), messages, send_reply) {
+                node.report_fault(error);
+            }
+            handler
+        };
+        handler = run_blocking(&context, handle_batch).await;
+    }
+}
+
+/// What one peer has cost this node in the current tick.
+#[derive(Default)]
+struct PeerUsage {
+    served_bytes: usize,
+    requested_id_count: usize,
+    inventory_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct MessageHandler {
+    tick: Tick,
+    /// The transactions requested in this tick, so that n announcements cause one transfer.
+    requested_ids: HashSet<Hash>,
+    usage: HashMap<PublicKey, PeerUsage>,
+    mute_end_ticks: HashMap<PublicKey, Tick>,
+}
+
+impl MessageHandler {
+    pub fn handle_messages(
+        &mut self,
+        mempool: &Mempool,
+        messages: Vec<PeerMessage>,
+        mut send_reply: impl FnMut(&PublicKey, Message),
+    ) -> Result<(), StorageError> {
+        self.advance_tick(mempool.contents.lock().pool.tick);
+        let (mut transactions, mut senders) = (Vec::new(), Vec::new());
+        for PeerMessage { sender, bytes } in messages {
+            if self.mute_end_ticks.contains_key(&sender) {
+                continue;
+            }
+            match (bytes.len() <= MAX_MESSAGE_BYTES).then(|| decode(&bytes).ok()).flatten() {
+                Some(Message::Transactions(batch)) => {
+                    transactions.extend(batch);
+                    senders.resize(transactions.len(), sender);
+                }
+                Some(message) => {
+                    let reply =
+                        self.create_reply(&mut mempool.contents.lock().pool, sender, message);
+                    reply.into_iter().for_each(|reply| send_reply(&sender, reply));
+                }
+                None => self.mute_peer(sender),
+            }
+        }
+        let admissions = mempool.admit_transactions(transactions, Origin::Peer)?;
+        for (sender, admission) in senders.into_iter().zip(admissions) {
+            if admission == Admission::Refused(Refusal::InvalidSignature) {
+                self.mute_peer(sender);
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_tick(&mut self, tick: Tick) {
+        if std::mem::replace(&mut self.tick, tick) != tick {
+            self.requested_ids = HashSet::new();
+            self.usage.clear();
+            self.mute_end_ticks.retain(|_, end_tick| *end_tick > tick);
+        }
+    }
+
+    fn mute_peer(&mut self, peer: PublicKey) {
+        if self.mute_end_ticks.insert(peer, self.tick + MUTE_TICKS).is_none() {
+            tracing::warn!(%peer, "ignoring a peer that sent a malformed message or an invalid signature");
+        }
+    }
+
+    fn create_reply(
+        &mut self,
+        pool: &mut Pool,
+        peer: PublicKey,
+        message: Message,
+    ) -> Option<Message> {
+        let usage = self.usage.entry(peer).or_default();
+        match message {
+            Message::Transactions(_) => None,
+            Message::Announce(ids) => self.request_missing(pool, peer, ids),
+            Message::Fetch(ids) => {
+                let entries = ids.iter().filter_map(|id| pool.get_entry(id)).take_while(|entry| {
+                    usage.served_bytes += entry.item.size_bytes;
+                    usage.served_bytes <= MAX_BLOCK_BYTES
+                });
+                let transactions: Vec<_> = entries.map(|entry| entry.transaction.clone()).collect();
+                (!transactions.is_empty()).then_some(Message::Transactions(transactions))
+            }
+            Message::InventoryRequest { lane, round, min_age_ticks } => {
+                usage.inventory_count += 1;
+                if usage.inventory_count > MAX_INVENTORY_COUNT_PER_TICK {
+                    return None;
+                }
+                let ids: Vec<_> = (pool.list_lane_by_age(lane))
+                    .take_while(|entry| pool.tick - entry.admission_tick >= min_age_ticks)
+                    .map(|entry| entry.item.id)
+                    .take(MAX_INVENTORY_ID_COUNT + 1)
+                    .collect();
+                (ids.len() <= MAX_INVENTORY_ID_COUNT).then_some(Message::Inventory {
+                    lane,
+                    round,
+                    ids,
+                })
+            }
+            Message::Inventory { lane, round, ids } => {
+                if ids.iter().all(|id| pool.get_entry(id).is_some()) {
+                    pool.lane_syncs[lane as usize].confirm_peer(peer, round);
+                }
+                self.request_missing(pool, peer, ids)
+            }
+        }
+    }
+
+    fn request_missing(&mut self, pool: &Pool, peer: PublicKey, ids: Vec<Hash>) -> Option<Message> {
+        let usage = self.usage.entry(peer).or_default();
+        let missing_ids: Vec<_> = (ids.into_iter())
+            .filter(|id| pool.get_entry(id).is_none() && self.requested_ids.insert(*id))
+            .take(MAX_ID_COUNT - usage.requested_id_count)
+            .collect();
+        usage.requested_id_count += missing_ids.len();
+        (!missing_ids.is_empty()).then_some(Message::Fetch(missing_ids))
+    }
+}

@@ -1,0 +1,80 @@
+//! Reserved space and `drained` bits (T2, T3, P4).
+
+use super::*;
+use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
+
+fn sum_bytes<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> usize {
+    transactions.into_iter().map(get_encoded_length).sum()
+}
+
+/// Admits more than a block of claims on `job_index`.
+fn admit_sybil_claims(chain: &TestChain, job_index: u32) {
+    for account_index in 10..ACCOUNT_COUNT {
+        assert_eq!(
+            chain.admit_transaction(&chain.sign_claim(account_index, job_index)),
+            Admission::Pending
+        );
+    }
+}
+
+#[test]
+fn full_dispute_and_general_lanes_delay_no_claim_or_first_challenge() {
+    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let claims = [(LEASE_HOLDER, 0), (2, 0), (LEASE_HOLDER, 1)];
+    chain.execute_block(
+        claims.map(|(account_index, job_index)| chain.sign_claim(account_index, job_index)).into(),
+    );
+    admit_sybil_claims(&chain, 0);
+    let transfers = (0..8000).map(|salt| sign_transfer(&chain.genesis, 3, salt, Amount(1)));
+    chain.get_mempool().admit_transactions(transfers.collect(), Origin::Peer).unwrap();
+    let newest = [
+        chain.sign_claim(LEASE_HOLDER, 2),
+        chain.sign_claim(2, 1),
+        sign_transfer(&chain.genesis, 4, 0, Amount(1)),
+    ];
+    chain.get_mempool().admit_transactions(newest.to_vec(), Origin::Peer).unwrap();
+
+    let Selection { transactions, drained } = chain.select_transactions(&[]);
+    assert_eq!(drained, [true, true, false, false]);
+    assert!(newest.iter().all(|transaction| transactions.contains(transaction)));
+    assert!((MAX_BLOCK_BYTES - 200..=MAX_BLOCK_BYTES).contains(&sum_bytes(&transactions)));
+    for job in [None, Some(get_job(0))] {
+        let lane =
+            transactions.iter().filter(|transaction| transaction.body.action.get_job() == job);
+        assert!(sum_bytes(lane) > LANE_RESERVED_BYTES - 200);
+    }
+}
+
+#[test]
+fn lanes_and_validity_follow_the_unexecuted_ancestors() {
+    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
+    admit_sybil_claims(&chain, 0);
+    let first = chain.select_transactions(&[]);
+    assert_eq!(first.drained, [true, false, true, true]);
+
+    // After one challenge the others are `dispute` traffic. The second claim takes account 11's turn.
+    let parent = chain.create_block(vec![chain.sign_claim(10, 0), chain.sign_trace(11, 0, 99)]);
+    let second = chain.select_transactions(std::slice::from_ref(&parent));
+    assert_eq!(second.drained, [true, true, false, true]);
+    assert_eq!(second.transactions[0], chain.sign_claim(12, 0));
+
+    // If the parent is orphaned, nothing is lost.
+    assert_eq!(chain.select_transactions(&[]).transactions, first.transactions);
+
+    chain.execute_block(parent.transactions.clone());
+    assert_eq!(chain.get_transaction_counts(), [0, 0, u64::from(ACCOUNT_COUNT) - 12, 0]);
+    assert_eq!(chain.select_transactions(&[]).transactions, second.transactions);
+}
+
+#[test]
+fn transactions_that_an_ancestor_invalidates_clear_no_bit() {
+    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
+    admit_sybil_claims(&chain, 0);
+    let amount = INITIAL_BALANCE - Amount::from_units(1);
+    let withdrawals =
+        (10..ACCOUNT_COUNT).map(|index| sign_transfer(&chain.genesis, index, 0, amount));
+    let selection = chain.select_transactions(&[chain.create_block(withdrawals.collect())]);
+    assert_eq!((selection.transactions.len(), selection.drained), (0, [true; 4]));
+}

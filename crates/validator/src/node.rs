@@ -1,0 +1,198 @@
+//! The handle through which the HTTP API, services and tests use a validator.
+
+use crate::execution::{Executor, load_state};
+use crate::hooks::HonestHooks;
+use crate::mempool::{Mempool, Origin};
+use crate::{CertifiedState, NodeConfig, ValidatorHooks};
+use anyhow::ensure;
+use gerdt_consensus::{ConsensusHandle, VotingState};
+use gerdt_store::{Snapshot, Store};
+use gerdt_types::api::{Admission, NodeStatus, Query, QueryReply};
+use gerdt_types::{
+    Action, ChainId, Genesis, Height, PROTOCOL_VERSION, SecretKey, StorageError, Transaction,
+};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::sync::{mpsc, watch};
+
+/// Why a validator cannot answer a request now.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    #[error("the validator is catching up from height {executed_height}, or cannot reach a quorum")]
+    CatchingUp { executed_height: Height },
+    #[error("the validator is stopping after a storage fault")]
+    Stopping,
+}
+
+/// One validator. Clones are cheap and work on any thread and runtime. Call the methods that are
+/// documented as blocking through `run_blocking` or `spawn_blocking`.
+#[derive(Clone)]
+pub struct Node(Arc<NodeState>);
+
+struct NodeState {
+    genesis: Arc<Genesis>,
+    chain_id: ChainId,
+    operator_key: SecretKey,
+    hooks: Arc<dyn ValidatorHooks>,
+    consensus: ConsensusHandle,
+    executor: Executor,
+    component_statuses: Mutex<BTreeMap<String, String>>,
+    faults: mpsc::Sender<anyhow::Error>,
+}
+
+impl Node {
+    pub(crate) fn new(
+        config: NodeConfig,
+        consensus: ConsensusHandle,
+        faults: mpsc::Sender<anyhow::Error>,
+    ) -> anyhow::Result<Self> {
+        let genesis = config.consensus.genesis;
+        gerdt_ledger::validate_genesis(&genesis)?;
+        ensure!(
+            config.hooks.is_none() || genesis.is_test_network,
+            "adversarial hooks need a genesis with is_test_network = true"
+        );
+        let hooks = config.hooks.unwrap_or_else(|| Arc::new(HonestHooks));
+        let state = load_state(&config.store, &genesis)?;
+        let mempool = Mempool::new(genesis.clone(), state.clone(), hooks.clone());
+        Ok(Self(Arc::new(NodeState {
+            chain_id: genesis.compute_chain_id(),
+            executor: Executor::new(genesis.clone(), config.store, mempool, state),
+            genesis,
+            operator_key: config.consensus.operator_key,
+            hooks,
+            consensus,
+            component_statuses: Mutex::default(),
+            faults,
+        })))
+    }
+
+    pub fn get_genesis(&self) -> &Arc<Genesis> {
+        &self.0.genesis
+    }
+
+    pub fn get_chain_id(&self) -> &ChainId {
+        &self.0.chain_id
+    }
+
+    pub fn get_operator_key(&self) -> &SecretKey {
+        &self.0.operator_key
+    }
+
+    pub fn get_consensus(&self) -> &ConsensusHandle {
+        &self.0.consensus
+    }
+
+    /// Returns the latest durable state. It is final, but no certificate covers its root yet.
+    pub fn get_executed_state(&self) -> Snapshot {
+        self.0.executor.executed_state.borrow().clone()
+    }
+
+    /// Waits until the block at `height` is executed.
+    pub async fn wait_for_execution(&self, height: Height) {
+        let mut states = self.0.executor.executed_state.subscribe();
+        let _ = states.wait_for(|state| state.get_height() >= height).await;
+    }
+
+    /// Follows the latest certified state. A slow subscriber skips states, and learns what it
+    /// missed from [`CertifiedState::list_changed_keys`].
+    pub fn subscribe_certified_state(&self) -> watch::Receiver<Option<Arc<CertifiedState>>> {
+        self.0.executor.publisher.latest.subscribe()
+    }
+
+    /// Waits until the certified state meets the conditions of `query`. It ignores `wait_ms`.
+    pub async fn wait_for_query(&self, query: Arc<Query>) {
+        self.0.executor.publisher.wait_for_query(query).await;
+    }
+
+    /// Proves `query` on the latest certified state, in about `max_bytes`. Blocking.
+    pub fn answer_query(&self, query: &Query, max_bytes: usize) -> Result<QueryReply, Unavailable> {
+        let state = self.0.hooks.select_state(self.get_served_state()?);
+        let mut reply =
+            state.prove_query(query, max_bytes).map_err(|error| self.stop_serving(error))?;
+        self.0.hooks.alter_reply(&mut reply);
+        Ok(reply)
+    }
+
+    /// Admits `transactions` to the mempool and forwards them to the next leaders. Blocking.
+    pub fn submit_transactions(
+        &self,
+        transactions: Vec<Transaction>,
+    ) -> Result<Vec<Admission>, Unavailable> {
+        self.get_served_state()?;
+        let admissions = self.get_mempool().admit_transactions(transactions, Origin::Client);
+        admissions.map_err(|error| self.stop_serving(error))
+    }
+
+    /// Submits the idempotent `action` under the operator key. Repeating it is cheap. Blocking.
+    pub fn submit_action(&self, mut action: Action) -> Result<Admission, Unavailable> {
+        self.0.hooks.alter_action(&mut action);
+        let transaction =
+            Transaction::sign(&self.0.chain_id, &self.0.operator_key, None, None, action);
+        Ok(self.submit_transactions(vec![transaction])?.remove(0))
+    }
+
+    /// Pauses execution, runs `install`, and continues from the state that it leaves in the
+    /// store, which must be that of a final block. Blocking.
+    pub fn replace_state(
+        &self,
+        install: impl FnOnce(&Store) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.0.executor.replace_state(install)
+    }
+
+    /// Stops the node with `error`. The first error is the one reported.
+    pub fn report_fault(&self, error: impl Into<anyhow::Error>) {
+        let _ = self.0.faults.try_send(error.into());
+    }
+
+    /// Sets what the status says about `component`.
+    pub fn set_component_status(&self, component: &str, description: String) {
+        self.0.component_statuses.lock().insert(component.to_owned(), description);
+    }
+
+    /// Returns this validator's report about itself. Blocking.
+    pub fn get_status(&self) -> NodeStatus {
+        let consensus = self.0.consensus.get_status();
+        let mut components = self.0.component_statuses.lock().clone();
+        components.insert("consensus".to_owned(), consensus.voting.to_string());
+        NodeStatus {
+            protocol_version: PROTOCOL_VERSION,
+            chain_id: self.0.chain_id,
+            operator_key: self.0.operator_key.get_public_key(),
+            certified_height: self.get_served_state().ok().map(|state| state.get_height()),
+            executed_height: self.get_executed_state().get_height(),
+            finalized_height: consensus.finalized_height,
+            epoch: consensus.epoch,
+            view: consensus.view,
+            is_voting: consensus.voting == VotingState::Voting,
+            lanes: self.get_mempool().get_lane_statuses(),
+            subscriber_count: self.0.executor.publisher.count_subscribers() as u64,
+            components,
+        }
+    }
+
+    pub(crate) fn get_executor(&self) -> &Executor {
+        &self.0.executor
+    }
+
+    pub(crate) fn get_mempool(&self) -> &Mempool {
+        &self.0.executor.mempool
+    }
+
+    pub(crate) fn get_hooks(&self) -> &dyn ValidatorHooks {
+        &*self.0.hooks
+    }
+
+    fn get_served_state(&self) -> Result<Arc<CertifiedState>, Unavailable> {
+        let state = self.0.executor.publisher.latest.borrow().clone();
+        state.filter(|_| self.0.consensus.is_caught_up()).ok_or_else(|| Unavailable::CatchingUp {
+            executed_height: self.get_executed_state().get_height(),
+        })
+    }
+
+    fn stop_serving(&self, error: StorageError) -> Unavailable {
+        self.report_fault(error);
+        Unavailable::Stopping
+    }
+}

@@ -1,0 +1,52 @@
+//! A validator as an operating system process: files, sockets and threads.
+
+use crate::rpc::RpcServer;
+use crate::{NodeConfig, ValidatorConfig, ValidatorHooks, start_node};
+use anyhow::Context;
+use gerdt_client::files::{load_genesis, read_key, read_secret};
+use gerdt_consensus::{ConsensusConfig, runtime::run_on_tokio};
+use gerdt_store::Store;
+use gerdt_types::certificate::ConsensusKey;
+use std::sync::Arc;
+
+/// Runs a validator until a fatal error. Call it outside any asynchronous runtime.
+///
+/// There is no shutdown procedure: all that the node has acknowledged is durable, so any signal
+/// may end the process.
+pub fn run_validator(
+    config: ValidatorConfig,
+    hooks: Option<Arc<dyn ValidatorHooks>>,
+) -> anyhow::Result<()> {
+    run_validator_until(config, hooks, std::future::pending())
+}
+
+/// Like [`run_validator`], but returns `Ok` as soon as `shutdown` completes.
+pub fn run_validator_until(
+    config: ValidatorConfig,
+    hooks: Option<Arc<dyn ValidatorHooks>>,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let ValidatorConfig { data_dir, peer_address, rpc_address, thread_count, .. } = config;
+    let consensus = ConsensusConfig {
+        genesis: Arc::new(load_genesis(&config.genesis)?),
+        operator_key: read_key(&config.operator_key_file)?,
+        consensus_key: ConsensusKey::from_seed(read_secret(&config.consensus_key_file)?),
+        listen_address: peer_address,
+    };
+    // The store's lock also keeps a second process away from the votes.
+    let store = Store::open(data_dir.join("state"))
+        .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
+    let node_config = NodeConfig { consensus, store: Arc::new(store), thread_count, hooks };
+    let mut server = RpcServer::bind(rpc_address, thread_count)?;
+
+    run_on_tokio(&data_dir.join("consensus"), async |context| {
+        let running = start_node(&context, node_config)?;
+        server.serve_node(running.node.clone(), running.service_routes.clone());
+        let height = running.node.get_executed_state().get_height();
+        tracing::info!(height, %peer_address, %rpc_address, "the validator started");
+        tokio::select! {
+            error = running.wait_for_fault() => Err(error),
+            () = shutdown => Ok(()),
+        }
+    })
+}

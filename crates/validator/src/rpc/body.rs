@@ -1,0 +1,130 @@
+//! Request and reply bodies in JSON or the canonical encoding, within a memory budget.
+
+use super::ApiError;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::{StatusCode, header::CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use gerdt_types::api::{BINARY_CONTENT_TYPE, MAX_REQUEST_BYTES};
+use gerdt_types::{decode, encode};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The part of each body that needs no reservation. It covers a claim with the longest trace, so
+/// bulk traffic cannot exclude a claim or a move. The connection limit bounds the sum.
+pub const UNMETERED_BYTES: usize = 40 << 10;
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Memory that all connections share for large bodies.
+pub struct MemoryBudget(Arc<Semaphore>);
+
+/// A share of a [`MemoryBudget`]. Dropping it returns the share.
+pub struct Reservation(OwnedSemaphorePermit);
+
+impl MemoryBudget {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self(Arc::new(Semaphore::new(capacity_bytes)))
+    }
+
+    /// Returns a reservation that covers [`UNMETERED_BYTES`].
+    pub fn create_reservation(&self) -> Reservation {
+        Reservation(self.0.clone().try_acquire_many_owned(0).expect("the semaphore stays open"))
+    }
+}
+
+impl Reservation {
+    /// Makes the reservation cover `size_bytes`, and returns false if the budget is exhausted.
+    pub fn try_resize(&mut self, size_bytes: usize) -> bool {
+        let (required, held) = (size_bytes.saturating_sub(UNMETERED_BYTES), self.0.num_permits());
+        if required <= held {
+            drop(self.0.split(held - required));
+            return true;
+        }
+        let additional =
+            self.0.semaphore().clone().try_acquire_many_owned((required - held) as u32);
+        additional.map(|permit| self.0.merge(permit)).is_ok()
+    }
+}
+
+/// The encoding of a request, which its reply shares.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Encoding {
+    Binary,
+    Json,
+}
+
+/// A reply that holds its reservation until the connection has written or dropped it.
+struct ReservedBytes(Vec<u8>, Reservation);
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Encoding {
+    /// Encodes `value`, and keeps as much of `reservation` as the body needs until it is sent.
+    pub fn create_response(
+        self,
+        value: &(impl BorshSerialize + Serialize),
+        reservation: Reservation,
+    ) -> Response {
+        let (content_type, bytes) = match self {
+            Self::Binary => (BINARY_CONTENT_TYPE, encode(value)),
+            Self::Json => {
+                ("application/json", serde_json::to_vec(value).expect("API types are valid JSON"))
+            }
+        };
+        let mut body = ReservedBytes(bytes, reservation);
+        body.1.try_resize(body.0.len());
+        ([(CONTENT_TYPE, content_type)], Bytes::from_owner(body)).into_response()
+    }
+}
+
+/// Reads and decodes the body of `request`, growing `reservation` as the bytes arrive.
+pub async fn decode_request<T: BorshDeserialize + DeserializeOwned>(
+    request: Request,
+    reservation: &mut Reservation,
+) -> Result<(T, Encoding), ApiError> {
+    let is_binary =
+        request.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_CONTENT_TYPE);
+    let read = tokio::time::timeout(BODY_TIMEOUT, read_body(request.into_body(), reservation));
+    let bytes = read.await.map_err(|_| {
+        ApiError(
+            StatusCode::REQUEST_TIMEOUT,
+            format!("the body did not arrive within {BODY_TIMEOUT:?}"),
+        )
+    })??;
+    Ok(if is_binary {
+        (decode(&bytes).map_err(ApiError::from_bad_request)?, Encoding::Binary)
+    } else {
+        (serde_json::from_slice(&bytes).map_err(ApiError::from_bad_request)?, Encoding::Json)
+    })
+}
+
+/// A body that exceeds the budget is read and discarded: closing the connection instead would
+/// reset it, and the client would not see the refusal.
+async fn read_body(body: Body, reservation: &mut Reservation) -> Result<Vec<u8>, ApiError> {
+    let (mut chunks, mut buffer, mut size_bytes) = (body.into_data_stream(), Some(Vec::new()), 0);
+    while let Some(chunk) = chunks.try_next().await.map_err(ApiError::from_bad_request)? {
+        size_bytes += chunk.len();
+        if size_bytes > MAX_REQUEST_BYTES {
+            let reason = format!("the body exceeds the limit of {MAX_REQUEST_BYTES} bytes");
+            return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, reason));
+        }
+        buffer = buffer.filter(|_| reservation.try_resize(size_bytes));
+        match &mut buffer {
+            Some(buffer) => buffer.extend_from_slice(&chunk),
+            None => _ = reservation.try_resize(0),
+        }
+    }
+    buffer.ok_or_else(|| {
+        ApiError::from_unavailable(format!(
+            "the validator is overloaded and accepts only bodies of up to {UNMETERED_BYTES} bytes"
+        ))
+    })
+}

@@ -1,0 +1,29 @@
+//! Errors of the HTTP API.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use gerdt_types::api::ErrorReply;
+use std::fmt::Display;
+
+/// An HTTP status and the text of its [`ErrorReply`].
+#[derive(Debug)]
+pub struct ApiError(pub StatusCode, pub String);
+
+impl ApiError {
+    /// The request is wrong, and every validator would refuse it.
+    pub fn from_bad_request(reason: impl Display) -> Self {
+        Self(StatusCode::BAD_REQUEST, reason.to_string())
+    }
+
+    /// This validator cannot answer now. The client should retry or ask another.
+    pub fn from_unavailable(reason: impl Display) -> Self {
+        Self(StatusCode::SERVICE_UNAVAILABLE, reason.to_string())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        (self.0, Json(ErrorReply { error: self.1 })).into_response()
+    }
+}

@@ -1,0 +1,84 @@
+//! The HTTP API, on its own port and threads so that readers cannot slow blocks.
+
+mod body;
+mod error;
+mod listener;
+mod routes;
+
+pub(crate) use error::ApiError;
+
+use crate::Node;
+use anyhow::Context;
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::{net::SocketAddr, num::NonZeroUsize};
+use tokio::runtime::Runtime;
+
+const MAX_CONNECTION_COUNT: u64 = 8192;
+
+/// A bound HTTP port and its threads. Dropping it closes every connection.
+pub(crate) struct RpcServer {
+    runtime: Runtime,
+    listener: Option<tokio::net::TcpListener>,
+    thread_count: NonZeroUsize,
+    max_connection_count: usize,
+}
+
+impl RpcServer {
+    /// Binds `address`. Call it outside any asynchronous runtime.
+    pub fn bind(address: SocketAddr, thread_count: NonZeroUsize) -> anyhow::Result<Self> {
+        // Clients get half of the descriptors, so they cannot make the store fail to open a file.
+        let descriptor_count = raise_descriptor_limit(2 * MAX_CONNECTION_COUNT)?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(thread_count.get())
+            .thread_name("rpc")
+            .enable_all()
+            .build()?;
+        let listener = (runtime.block_on(async { create_listener(address) }))
+            .with_context(|| format!("cannot listen on rpc_address {address}"))?;
+        let max_connection_count = descriptor_count as usize / 2;
+        Ok(Self { runtime, listener: Some(listener), thread_count, max_connection_count })
+    }
+
+    /// Starts serving the API of `node` and `service_routes`.
+    pub fn serve_node(&mut self, node: Node, service_routes: Router) {
+        let router = routes::create_routes(node, self.thread_count)
+            .merge(service_routes)
+            .fallback(async |uri: Uri| {
+                ApiError(StatusCode::NOT_FOUND, format!("there is no endpoint {:?}", uri.path()))
+            })
+            .method_not_allowed_fallback(async |method: Method| {
+                ApiError(
+                    StatusCode::METHOD_NOT_ALLOWED,
+                    format!("this endpoint does not accept {method}"),
+                )
+            });
+        let listener = self.listener.take().expect("a server serves one node");
+        self.runtime.spawn(listener::serve_connections(
+            listener,
+            router,
+            self.max_connection_count,
+        ));
+    }
+}
+
+/// The default backlog of 128 would drop connections when all workers reconnect at once.
+fn create_listener(address: SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+    use tokio::net::TcpSocket;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(MAX_CONNECTION_COUNT as u32)
+}
+
+/// Raises the soft limit on open files toward `target_count`, and returns how many of those the
+/// hard limit allows.
+fn raise_descriptor_limit(target_count: u64) -> anyhow::Result<u64> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let allowed_count = target_count.min(maximum.unwrap_or(u64::MAX));
+    let current = current.map(|count| count.max(allowed_count));
+    setrlimit(Resource::Nofile, Rlimit { current, maximum })
+        .with_context(|| format!("cannot raise the open file limit to {allowed_count}"))?;
+    Ok(allowed_count)
+}

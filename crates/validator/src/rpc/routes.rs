@@ -1,0 +1,143 @@
+//! The handlers for queries, submissions and the status.
+
+use super::ApiError;
+use super::body::{Encoding, MemoryBudget, UNMETERED_BYTES, decode_request};
+use crate::Node;
+use axum::extract::{Request, State};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use gerdt_types::api::{NodeStatus, QUERY_PATH, Query, STATUS_PATH, Submission, TRANSACTIONS_PATH};
+use gerdt_types::limits::{
+    MAX_KEY_BYTES, MAX_QUERY_BYTES, MAX_QUERY_RANGE_COUNT, MAX_QUERY_WAIT_MS,
+    MAX_SUBMISSION_TRANSACTION_COUNT,
+};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use tokio::{sync::Semaphore, time::timeout};
+
+const REQUEST_BUDGET_BYTES: usize = 32 << 20;
+const REPLY_BUDGET_BYTES: usize = 128 << 20;
+/// JSON spends up to this many characters on a byte of a key or value.
+const JSON_EXPANSION_FACTOR: usize = 4;
+/// A submission queues again after this many transactions, so connections share the admission
+/// threads equally whatever the size of their requests.
+const ADMISSION_CHUNK_SIZE: usize = 64;
+/// How long a submission waits for its `min_height`.
+const EXECUTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A first-in, first-out queue for a fixed number of threads.
+struct WorkQueue(Arc<Semaphore>);
+
+impl WorkQueue {
+    fn new(thread_count: NonZeroUsize) -> Self {
+        Self(Arc::new(Semaphore::new(thread_count.get())))
+    }
+
+    async fn run_task<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        // The task owns the permit, because it outlives a request that is cancelled.
+        let permit = self.0.clone().acquire_owned().await;
+        let run_with_permit = move || {
+            let _permit = permit;
+            task()
+        };
+        tokio::task::spawn_blocking(run_with_permit).await.map_err(ApiError::from_unavailable)?
+    }
+}
+
+struct ApiState {
+    node: Node,
+    request_budget: MemoryBudget,
+    reply_budget: MemoryBudget,
+    proof_queue: WorkQueue,
+    admission_queue: WorkQueue,
+}
+
+pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
+    let state = ApiState {
+        node,
+        request_budget: MemoryBudget::new(REQUEST_BUDGET_BYTES),
+        reply_budget: MemoryBudget::new(REPLY_BUDGET_BYTES),
+        proof_queue: WorkQueue::new(thread_count),
+        admission_queue: WorkQueue::new(thread_count),
+    };
+    Router::new()
+        .route(QUERY_PATH, post(handle_query))
+        .route(TRANSACTIONS_PATH, post(handle_submission))
+        .route(STATUS_PATH, get(handle_status))
+        .with_state(Arc::new(state))
+}
+
+async fn handle_status(State(api): State<Arc<ApiState>>) -> Result<Json<NodeStatus>, ApiError> {
+    let node = api.node.clone();
+    api.proof_queue.run_task(move || Ok(Json(node.get_status()))).await
+}
+
+async fn handle_query(
+    State(api): State<Arc<ApiState>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let mut request_reservation = api.request_budget.create_reservation();
+    let (query, encoding) = decode_request::<Query>(request, &mut request_reservation).await?;
+    validate_limit("range count", query.ranges.len(), MAX_QUERY_RANGE_COUNT)?;
+    for bound in query.ranges.iter().flat_map(|range| range.end.iter().chain([&range.start])) {
+        // The range of a single key ends with that key and a zero byte.
+        validate_limit("length of a range bound", bound.len(), MAX_KEY_BYTES + 1)?;
+    }
+    drop(request_reservation);
+
+    let query = Arc::new(query);
+    let wait = Duration::from_millis(query.wait_ms.min(MAX_QUERY_WAIT_MS).into());
+    let _ = timeout(wait, api.node.wait_for_query(query.clone())).await;
+
+    let (node, mut reservation) = (api.node.clone(), api.reply_budget.create_reservation());
+    let create_response = move || {
+        // While slow readers hold the budget, other clients get smaller pages, not errors.
+        let mut max_bytes =
+            if reservation.try_resize(MAX_QUERY_BYTES) { MAX_QUERY_BYTES } else { UNMETERED_BYTES };
+        if encoding == Encoding::Json {
+            max_bytes /= JSON_EXPANSION_FACTOR;
+        }
+        let reply = node.answer_query(&query, max_bytes).map_err(ApiError::from_unavailable)?;
+        Ok(encoding.create_response(&reply, reservation))
+    };
+    api.proof_queue.run_task(create_response).await
+}
+
+async fn handle_submission(
+    State(api): State<Arc<ApiState>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let mut reservation = api.request_budget.create_reservation();
+    let (Submission { transactions, min_height }, encoding) =
+        decode_request(request, &mut reservation).await?;
+    validate_limit("transaction count", transactions.len(), MAX_SUBMISSION_TRANSACTION_COUNT)?;
+    timeout(EXECUTION_TIMEOUT, api.node.wait_for_execution(min_height)).await.map_err(|_| {
+        let height = api.node.get_executed_state().get_height();
+        ApiError::from_unavailable(format!(
+            "the validator is at height {height}, below min_height {min_height}"
+        ))
+    })?;
+
+    let mut admissions = Vec::with_capacity(transactions.len());
+    let mut transactions = transactions.into_iter();
+    while transactions.len() > 0 {
+        let (node, chunk) =
+            (api.node.clone(), transactions.by_ref().take(ADMISSION_CHUNK_SIZE).collect());
+        let admit_chunk =
+            move || node.submit_transactions(chunk).map_err(ApiError::from_unavailable);
+        admissions.extend(api.admission_queue.run_task(admit_chunk).await?);
+    }
+    Ok(encoding.create_response(&admissions, reservation))
+}
+
+fn validate_limit(name: &str, value: usize, limit: usize) -> Result<(), ApiError> {
+    if value > limit {
+        return Err(ApiError::from_bad_request(format!(
+            "the {name} is {value}; the limit is {limit}"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Assembles a validator on any runtime: Tokio in production, or a seeded simulation.
+
+use crate::application::LedgerApplication;
+use crate::mempool::start_dissemination;
+use crate::{Node, ValidatorHooks};
+use gerdt_consensus::{Consensus, ConsensusConfig, Runtime};
+use gerdt_store::Store;
+use std::{num::NonZeroUsize, sync::Arc};
+use tokio::sync::mpsc;
+
+/// The peer channels. The numbers are part of the wire protocol.
+enum PeerChannel {
+    Mempool = 0,
+}
+
+/// The parts of a validator, with no reference to the file system.
+pub struct NodeConfig {
+    pub consensus: ConsensusConfig,
+    pub store: Arc<Store>,
+    /// Threads that verify a block's signatures.
+    pub thread_count: NonZeroUsize,
+    /// Absent on an honest validator.
+    pub hooks: Option<Arc<dyn ValidatorHooks>>,
+}
+
+/// A validator whose tasks run until the task that owns their context ends.
+pub struct RunningNode {
+    pub node: Node,
+    /// The HTTP routes of the services that run beside the ledger.
+    pub(crate) service_routes: axum::Router,
+    faults: mpsc::Receiver<anyhow::Error>,
+}
+
+impl RunningNode {
+    /// Waits for the first fatal error. The caller must then end the node's tasks.
+    pub async fn wait_for_fault(mut self) -> anyhow::Error {
+        self.faults.recv().await.expect("`self.node` holds a sender")
+    }
+}
+
+/// Starts every task of a validator except its HTTP server.
+pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<RunningNode> {
+    let mut consensus = Consensus::new(context.child("consensus"), config.consensus.clone())?;
+    let (fault_sender, faults) = mpsc::channel(1);
+    let thread_count = config.thread_count;
+    let node = Node::new(config, consensus.get_handle(), fault_sender)?;
+    let service_routes = axum::Router::new();
+
+    start_dissemination(context, &node, consensus.open_channel(PeerChannel::Mempool as u8));
+
+    let application = Arc::new(LedgerApplication {
+        context: context.child("application"),
+        node: node.clone(),
+        thread_count,
+    });
+    context.child("ordering").spawn(|_| async move {
+        application.node.report_fault(consensus.run(application.clone()).await);
+    });
+    Ok(RunningNode { node, service_routes, faults })
+}

@@ -1,0 +1,99 @@
+//! Many subscribers, readers that stall, and floods of invalid transactions.
+
+use crate::api::{count_rows, create_query};
+use crate::cluster::{Cluster, wait_until};
+use crate::fixture::*;
+use futures::future::join_all;
+use gerdt_types::api::*;
+use gerdt_types::*;
+use std::cell::Cell;
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpSocket, TcpStream};
+
+/// Pipelines `query` until the replies exceed the kernel's buffers, and never reads one.
+async fn open_stalled_reader(cluster: &Cluster, query: &Query) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let mut stream = socket.connect(cluster.configs[0].rpc_address).await.unwrap();
+    let body = encode(query);
+    let head = format!(
+        "POST {QUERY_PATH} HTTP/1.1\r\ncontent-type: {BINARY_CONTENT_TYPE}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    stream.write_all(&[head.as_bytes(), &body].concat().repeat(8)).await.unwrap();
+    stream
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_thousand_subscribers_are_served_while_others_never_read() {
+    let cluster = Cluster::start(&[None]).await;
+    let action = Action::Transfer { recipient: PublicKey([0xed; 32]), amount: Amount(1) };
+    let transfers = (0..1000).map(|salt| sign_action(&cluster.genesis, 0, salt, action.clone()));
+    cluster.post_transactions(0, transfers.collect()).await;
+    cluster.wait_for_blocks(0, 3).await;
+
+    // Each reply has the maximum size, and together they exceed the reply budget.
+    let large_query =
+        Query { ranges: vec![KeyRange::from_prefix(vec![]); 256], ..create_query(None) };
+    let mut stalled_readers =
+        join_all((0..150).map(|_| open_stalled_reader(&cluster, &large_query))).await;
+
+    let follow_recipient = async || {
+        let mut query = create_query(Some(0));
+        loop {
+            let reply = cluster.post_query(0, &query).await;
+            if count_rows(&query, &reply) == 1 {
+                return;
+            }
+            query.changed_after = Some(reply.finality.headers[0].state.height);
+        }
+    };
+    let pay_recipient = async {
+        cluster.wait_for_status(0, |status| status.subscriber_count == 2000).await;
+        cluster.post_transactions(0, vec![sign_transfer(&cluster.genesis, 1, 0, Amount(1))]).await;
+    };
+    tokio::join!(join_all((0..2000).map(|_| follow_recipient())), pay_recipient);
+
+    // The first reader got a full-size reply. Writing to it fails once the validator has closed it.
+    wait_until("a stalled reader is disconnected", async || {
+        stalled_readers[0].write_all(b"\r\n").await.is_err()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_invalid_transactions_is_refused_and_clears_no_bit() {
+    let cluster = Cluster::start(&[None]).await;
+    let applied = sign_transfer(&cluster.genesis, 0, 0, Amount(1));
+    cluster
+        .create_client(0)
+        .submit_transactions(std::slice::from_ref(&applied))
+        .await
+        .remove(0)
+        .unwrap();
+    cluster.wait_for_status(0, |status| status.lanes.iter().all(|lane| lane.is_synced)).await;
+    let forged = Transaction {
+        signature: applied.signature,
+        ..sign_transfer(&cluster.genesis, 1, 0, Amount(1))
+    };
+    let unfunded = sign_transfer(&cluster.genesis, ACCOUNT_COUNT, 0, Amount(1));
+    let invalid = [vec![forged; 100], vec![applied; 450], vec![unfunded; 450]].concat();
+
+    // 16 x 25 x 1,000 transactions are more than ten times what a lane holds.
+    let is_saved = Cell::new(false);
+    let send_flood = async || {
+        for _ in (0..).take_while(|&request_index| request_index < 25 || !is_saved.get()) {
+            let admissions = cluster.post_transactions(0, invalid.clone()).await;
+            assert!(admissions.iter().all(|admission| matches!(admission, Admission::Refused(_))));
+        }
+    };
+    let send_valid = async {
+        let transfer = sign_transfer(&cluster.genesis, 2, 0, Amount(10));
+        assert_eq!(cluster.post_transactions(0, vec![transfer]).await, [Admission::Pending]);
+        cluster.wait_for_balance(0, Amount(11)).await;
+        is_saved.set(true);
+    };
+    tokio::join!(join_all((0..16).map(|_| send_flood())), send_valid);
+    let lanes = cluster.fetch_status(0).await.unwrap().lanes;
+    assert!(lanes.iter().all(|lane| lane.is_synced && lane.memory_bytes == 0), "{lanes:?}");
+}

@@ -1,0 +1,7 @@
+//! Validators on real sockets and disks, driven through the HTTP API.
+
+mod api;
+mod back_pressure;
+mod cluster;
+mod fixture;
+mod replication;
