@@ -95,6 +95,15 @@ fn only_the_exact_list_of_valid_proofs_is_accepted() {
 }
 
 #[test]
+fn a_leaf_index_outside_the_tree_is_refused() {
+    let (pre_state, mut witness) = create_witnesses().remove(0);
+    let Witness::Running { proofs, .. } = &mut witness else { panic!() };
+    proofs[0].index += ADDRESS_SPACE_BYTES / LEAF_BYTES;
+    let expected = WitnessError::InvalidProof(proofs[0].index);
+    assert_eq!(verify_step(&pre_state, &witness), Err(expected));
+}
+
+#[test]
 fn a_witness_of_another_step_is_refused() {
     for pair in create_witnesses().windows(2) {
         let expected = WitnessError::WrongPreState { expected: pair[0].0, actual: pair[1].0 };
