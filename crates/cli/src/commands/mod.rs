@@ -3,6 +3,7 @@
 mod batch;
 mod job;
 mod status;
+mod vm;
 
 use crate::context::{Context, block_on};
 use anyhow::Result;
@@ -17,6 +18,9 @@ pub enum Command {
     /// Inspect one job
     #[command(subcommand)]
     Job(job::Command),
+    /// Run guest programs without a network
+    #[command(subcommand)]
+    Vm(vm::Command),
 }
 
 impl Command {
@@ -24,6 +28,7 @@ impl Command {
         match self {
             Self::Status(arguments) => block_on(arguments.run(context)),
             Self::Batch(command) => command.run(context),
+            Self::Vm(vm::Command::Run(arguments)) => arguments.run(),
             Self::Job(command) => block_on(command.run(context)),
         }
     }

@@ -1,0 +1,137 @@
+//! `gerdt vm run`
+
+use crate::output;
+use anyhow::{Context as _, Result, ensure};
+use gerdt_engine::{
+    Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
+};
+use gerdt_types::{Amount, Hash};
+use gerdt_vm::{
+    DEFAULT_STRIDE, MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_INPUT_BYTES, MachineConfig, SharedData,
+    Status, Trap, compute_stride,
+};
+use serde::Serialize;
+use std::{
+    fs,
+    io::Read,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run one program locally and print its final state as JSON; a guest's failure is not an error
+    Run(Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A static RV64IM executable linked at 0x10000
+    program: PathBuf,
+    /// How instructions are executed; `interpreter` runs on every processor
+    #[arg(long, default_value_t)]
+    engine: Engine,
+    /// The job's input as text
+    #[arg(long, value_name = "TEXT", conflicts_with = "input_file")]
+    input: Option<String>,
+    /// The job's input as a file
+    #[arg(long, value_name = "FILE")]
+    input_file: Option<PathBuf>,
+    /// The shared read-only data file
+    #[arg(long, value_name = "FILE")]
+    data: Option<PathBuf>,
+    /// Stop with status step_limit after this many steps
+    #[arg(long, value_name = "STEPS", default_value_t = 100_000_000_000)]
+    step_limit: u64,
+    /// RAM size [default: the program's static data plus 64 MiB]
+    #[arg(long, value_name = "BYTES")]
+    memory_bytes: Option<u64>,
+    /// Write the result's bytes to this file
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    /// `halted` for any exit code.
+    status: &'static str,
+    /// Why the job would settle as failed.
+    failure: Option<String>,
+    step_count: u64,
+    payout: Amount,
+    result_bytes: u64,
+    result_root: Hash,
+    state_hash: Hash,
+    pc: u64,
+    registers: [u64; 32],
+}
+
+impl Arguments {
+    pub fn run(self) -> Result<()> {
+        let execution = Execution::new(self.load_job()?, SnapshotCache::new(0).into())?;
+        let JobOutput { trace, result, cpu } = execution.compute_trace(&Cancellation::default())?;
+        let state = trace.terminal_state;
+        if let Some(path) = &self.output {
+            fs::write(path, result).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let (status, failure) = match state.status {
+            Status::Halted => ("halted", None),
+            Status::Trapped(trap @ Trap::ExitCode(_)) => ("halted", Some(trap.to_string())),
+            Status::Trapped(trap) => ("trapped", Some(trap.to_string())),
+            Status::StepLimit | Status::Running => {
+                ("step_limit", Some(format!("no exit within --step-limit {}", self.step_limit)))
+            }
+        };
+        let report = Report {
+            status,
+            failure,
+            step_count: state.step_count,
+            payout: Amount(state.payout),
+            result_bytes: state.result_bytes,
+            result_root: state.result_root,
+            state_hash: state.compute_hash(),
+            pc: cpu.pc,
+            registers: cpu.registers,
+        };
+        let json = serde_json::to_string_pretty(&report)?;
+        output::write_stdout(|stdout| writeln!(stdout, "{json}"))
+    }
+
+    fn load_job(&self) -> Result<JobDefinition> {
+        let program = LoadedProgram::load(&read_file(&self.program, MAX_ELF_BYTES)?, self.engine)
+            .with_context(|| format!("cannot load {}", self.program.display()))?;
+        let input = match &self.input_file {
+            Some(path) => read_file(path, MAX_INPUT_BYTES)?,
+            None => self.input.clone().unwrap_or_default().into_bytes(),
+        };
+        let data = match &self.data {
+            Some(path) => Some(Arc::new(SharedData::new(read_file(path, MAX_DATA_BYTES)?)?)),
+            None => None,
+        };
+        let config = MachineConfig {
+            step_limit: self.step_limit,
+            memory_bytes: self.memory_bytes.unwrap_or(program.get_default_memory_bytes()),
+            input,
+            data: data.as_ref().map(|data| data.get_commitment()),
+        };
+        Ok(JobDefinition {
+            program,
+            config,
+            data,
+            stride: compute_stride(self.step_limit, DEFAULT_STRIDE),
+        })
+    }
+}
+
+fn read_file(path: &Path, limit_bytes: u64) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    fs::File::open(path)
+        .and_then(|file| file.take(limit_bytes + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        bytes.len() as u64 <= limit_bytes,
+        "{} exceeds the limit of {limit_bytes} bytes",
+        path.display()
+    );
+    Ok(bytes)
+}
