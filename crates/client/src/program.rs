@@ -68,7 +68,8 @@ impl Client {
             })
             .buffer_unordered(MAX_PENDING_CHUNK_COUNT);
         while let Some((index, outcome)) = outcomes.next().await {
-            if outcome != Err(WriteError::Refused(Refusal::Duplicate)) {
+            if outcome.as_ref().is_err_and(|error| error.get_refusal() != Some(&Refusal::Duplicate))
+            {
                 outcome?;
             }
             on_saved(index);

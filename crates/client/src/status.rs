@@ -32,7 +32,7 @@ impl Client {
             page = self.query_page(&[], WaitCondition::BlockAfter(old_height)).await?;
             has_quorum = page.height > old_height;
         }
-        let (validators, transport) = (self.get_validators(), &self.shared.transport);
+        let validators = self.get_validators();
         Ok(NetworkStatus {
             chain_name: self.get_genesis().chain_name.clone(),
             chain_id: self.get_chain_id(),
@@ -41,7 +41,7 @@ impl Client {
             has_quorum,
             validator_count: validators.0.len(),
             quorum_count: validators.get_quorum_count(),
-            validator_url: transport.get_urls()[transport.get_home_index()].clone(),
+            validator_url: self.get_home_url(),
         })
     }
 }

@@ -48,7 +48,7 @@ impl Transport {
         &self.urls
     }
 
-    pub fn get_home_index(&self) -> usize {
+    fn get_home_index(&self) -> usize {
         self.home_index.load(Ordering::Relaxed)
     }
 
@@ -79,6 +79,12 @@ impl Transport {
 }
 
 impl Client {
+    /// Returns the URL of the validator that currently receives every request first.
+    pub fn get_home_url(&self) -> String {
+        let transport = &self.shared.transport;
+        transport.urls[transport.get_home_index()].clone()
+    }
+
     /// Posts binary `body` to the validator at `rpc_url`, and returns its unverified reply of at
     /// most `max_bytes`. The caller sets the timeout.
     pub async fn post_bytes(

@@ -14,6 +14,8 @@ use std::mem::discriminant;
 const TRANSACTION_LIFETIME_BLOCKS: u64 = 600;
 /// Blocks before the first resend in the general lane. Inclusion normally takes half as many.
 const RESEND_INTERVAL_BLOCKS: u64 = 12;
+/// Blocks within which a state that one validator has executed is normally certified.
+const CERTIFICATION_BLOCKS: u64 = 8;
 
 /// A key, and the account that it acts for.
 #[derive(Clone, Debug)]
@@ -61,6 +63,18 @@ impl From<SecretKey> for Signer {
 impl From<ClientError> for WriteError {
     fn from(error: ClientError) -> Self {
         Self::Unknown(UnknownCause::Read(error))
+    }
+}
+
+impl WriteError {
+    /// Returns the ledger's reason, whether it is proven or only reported by f+1 validators.
+    pub fn get_refusal(&self) -> Option<&Refusal> {
+        match self {
+            Self::Refused(refusal) | Self::Unknown(UnknownCause::NotAdmitted(refusal)) => {
+                Some(refusal)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -120,16 +134,20 @@ impl Client {
         let mut pending: Vec<PendingWrite> = (transactions.iter().zip(outcomes).zip(deliveries))
             .filter_map(|((transaction, outcome), delivery)| {
                 let record_range = self.get_record_range(transaction)?;
-                Some(PendingWrite { transaction, record_range, delivery, outcome })
+                Some(PendingWrite {
+                    transaction,
+                    record_range,
+                    delivery,
+                    duplicate_height: None,
+                    outcome,
+                })
             })
             .collect();
         let mut poller = BlockPoller::new(self);
         let start_height = self.remove_decided(&mut pending, &mut poller).await?;
         let (mut height, mut sent_height, mut attempt) = (start_height, start_height, 0);
         while !pending.is_empty() && height <= start_height + RECEIPT_RETENTION_BLOCKS {
-            let is_refused = pending.iter().all(|PendingWrite { delivery, .. }| {
-                delivery.pending_count == 0 && !delivery.refusals.is_empty()
-            });
+            let is_refused = pending.iter().all(PendingWrite::needs_more_answers);
             let interval_blocks = self.get_resend_interval(&pending, attempt);
             if is_refused || height >= sent_height + interval_blocks {
                 (sent_height, attempt) = (height, attempt + 1);
@@ -163,12 +181,15 @@ impl Client {
     ) -> Result<Height, ClientError> {
         let ranges: Vec<_> = pending.iter().map(|write| write.record_range.clone()).collect();
         let records = poller.read_next_state(&ranges).await?;
+        let min_count = self.get_validators().get_max_faulty_count() + 1;
+        let min_count = min_count.min(self.shared.transport.get_urls().len());
         for (write, rows) in pending.iter_mut().zip(&records.value) {
-            *write.outcome = match write.transaction.body.expiry {
+            let outcome = match write.transaction.body.expiry {
                 Some(expiry) => self.decide_by_receipt(expiry, records.height, rows)?,
                 None => self.decide_by_claim(write.transaction, rows).await?,
-            }
-            .or_else(|| self.decide_by_admissions(&write.delivery));
+            };
+            *write.outcome =
+                outcome.or_else(|| write.decide_by_admissions(min_count, records.height));
         }
         pending.retain(|write| write.outcome.is_none());
         Ok(records.height)
@@ -227,24 +248,6 @@ impl Client {
             false => Err(WriteError::Refused(Refusal::Duplicate)),
         }))
     }
-
-    /// Stops waiting when f+1 validators, of which one is honest, give the same kind of refusal.
-    fn decide_by_admissions(&self, Delivery { refusals, .. }: &Delivery) -> Option<WriteOutcome> {
-        let is_credible = |candidate: &&Refusal| {
-            let max_faulty_count = self.get_validators().get_max_faulty_count();
-            let threshold = self.shared.transport.get_urls().len().min(max_faulty_count + 1);
-            // A duplicate is in a block whose state is not certified yet.
-            **candidate != Refusal::Duplicate
-                && refusals
-                    .iter()
-                    .map(discriminant)
-                    .filter(|kind| *kind == discriminant(*candidate))
-                    .count()
-                    >= threshold
-        };
-        let refusal = refusals.iter().find(is_credible)?.clone();
-        Some(Err(WriteError::Unknown(UnknownCause::NotAdmitted(refusal))))
-    }
 }
 
 struct PendingWrite<'a> {
@@ -252,5 +255,31 @@ struct PendingWrite<'a> {
     record_range: KeyRange,
     /// The answers to the latest send.
     delivery: Delivery,
+    /// The height since which enough validators have called the transaction a duplicate.
+    duplicate_height: Option<Height>,
     outcome: &'a mut Option<WriteOutcome>,
+}
+
+impl PendingWrite<'_> {
+    /// Returns whether too few validators have been asked to know if a refusal is honest.
+    fn needs_more_answers(&self) -> bool {
+        let Delivery { pending_count, refusals } = &self.delivery;
+        *pending_count == 0 && !refusals.is_empty() && self.duplicate_height.is_none()
+    }
+
+    /// Stops waiting once `min_count` validators give the same kind of refusal.
+    fn decide_by_admissions(&mut self, min_count: usize, height: Height) -> Option<WriteOutcome> {
+        let refusals = &self.delivery.refusals;
+        let refusal = refusals.iter().find(|candidate| {
+            let kinds = refusals.iter().map(discriminant);
+            kinds.filter(|kind| *kind == discriminant(*candidate)).count() >= min_count
+        })?;
+        // Either another transaction did the same, or this one's receipt is not certified yet.
+        if matches!(refusal, Refusal::Duplicate | Refusal::AlreadyRefused { .. })
+            && height < *self.duplicate_height.get_or_insert(height) + CERTIFICATION_BLOCKS
+        {
+            return None;
+        }
+        Some(Err(WriteError::Unknown(UnknownCause::NotAdmitted(refusal.clone()))))
+    }
 }

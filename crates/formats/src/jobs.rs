@@ -4,16 +4,17 @@ use crate::{
     number::{parse_amount, parse_integer},
     table::{Schema, TableError, TableRow, read_table},
 };
-use gerdt_engine::workloads::{Kernel, Workload};
+use gerdt_engine::{
+    Engine, EngineError, LoadedProgram,
+    workloads::{Kernel, Workload},
+};
 use gerdt_types::{
     Amount, Hash, JobSpec, hash_program,
     limits::{MAX_BATCH_JOB_COUNT, MAX_RESULT_BYTES, MAX_STEP_LIMIT},
     validate_name,
 };
-use gerdt_vm::{
-    ConfigError, DataCommitment, ElfError, Program, ProgramCommitment, layout::PAGE_BYTES,
-};
-use std::{collections::HashMap, ops::RangeInclusive};
+use gerdt_vm::{ConfigError, DataCommitment};
+use std::{collections::HashMap, ops::RangeInclusive, sync::Arc};
 
 const WORKLOAD_SCHEMA: Schema = Schema {
     required: &["job_id", "beneficiary", "limit"],
@@ -23,8 +24,6 @@ const PROGRAM_SCHEMA: Schema = Schema {
     required: &["job_id", "beneficiary", "limit", "step_limit"],
     optional: &["input", "expected_steps", "memory_bytes"],
 };
-/// The default RAM beyond a program's static data.
-const DEFAULT_HEAP_AND_STACK_BYTES: u64 = 64 << 20;
 /// Leaves room for the slack between a workload's steps and its step limit.
 const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;
 
@@ -32,7 +31,7 @@ const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;
 pub struct ProgramOptions {
     elf: Vec<u8>,
     hash: Hash,
-    commitment: ProgramCommitment,
+    loaded: Arc<LoadedProgram>,
     data: Option<DataCommitment>,
 }
 
@@ -46,9 +45,9 @@ pub struct JobList {
 
 impl ProgramOptions {
     /// Validates `elf`. `data` pins the read-only file that all jobs share.
-    pub fn new(elf: Vec<u8>, data: Option<DataCommitment>) -> Result<Self, ElfError> {
-        let commitment = Program::from_elf(&elf)?.get_commitment();
-        Ok(Self { hash: hash_program(&elf), commitment, elf, data })
+    pub fn new(elf: Vec<u8>, data: Option<DataCommitment>) -> Result<Self, EngineError> {
+        let loaded = LoadedProgram::load(&elf, Engine::default())?;
+        Ok(Self { hash: hash_program(&elf), loaded, elf, data })
     }
 }
 
@@ -97,7 +96,6 @@ fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec
     };
     let step_limit = row.parse_required("step_limit", parse_in_range(1..=MAX_STEP_LIMIT))?;
     let expected_steps = row.parse_optional("expected_steps", parse_in_range(1..=step_limit))?;
-    let static_bytes = program.commitment.static_bytes.next_multiple_of(PAGE_BYTES);
     let memory_bytes = row.parse_optional("memory_bytes", parse_integer)?;
     let job = JobSpec {
         name,
@@ -106,11 +104,11 @@ fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec
         program: program.hash,
         expected_steps: expected_steps.unwrap_or(step_limit),
         step_limit,
-        memory_bytes: memory_bytes.unwrap_or(static_bytes + DEFAULT_HEAP_AND_STACK_BYTES),
+        memory_bytes: memory_bytes.unwrap_or(program.loaded.get_default_memory_bytes()),
         input: row.parse_optional("input", parse_input)?.unwrap_or_default(),
         data: program.data,
     };
-    match job.to_machine_config().validate_limits(&program.commitment) {
+    match job.to_machine_config().validate_limits(&program.loaded.get_commitment()) {
         Ok(()) => Ok(job),
         Err(error @ ConfigError::InputTooLarge(_)) => Err(row.create_cell_error("input", error)),
         Err(error) => Err(row.create_cell_error("memory_bytes", error)),

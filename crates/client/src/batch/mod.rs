@@ -39,7 +39,7 @@ pub enum BatchError {
     Conflict { name: String, field: &'static str },
     #[error("verifier {0} has no registered watcher, so nobody would check the results")]
     NoWatcher(AccountId),
-    #[error("the batch's limits and fees need {required}, but the balance is {available}")]
+    #[error("the batch's limits, fees and bond need {required}, but the balance is {available}")]
     InsufficientFunds { required: Amount, available: Amount },
     #[error("only {added_count} of {job_count} jobs are submitted; submit the batch again")]
     Incomplete { added_count: u32, job_count: u32 },

@@ -106,7 +106,7 @@ impl Client {
         for verifier in &spec.verifiers {
             self.validate_verifier(*verifier).await?;
         }
-        self.validate_funds(signer.get_account(), &request.jobs, spec.total_limit).await?;
+        self.validate_funds(signer.get_account(), &request.jobs, spec).await?;
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
         self.validate_jobs(&request.jobs).await?;
         let outcome = self.submit_action(signer, Action::CreateBatch(spec.clone())).await;
@@ -123,18 +123,21 @@ impl Client {
         has_watcher.then_some(()).ok_or(BatchError::NoWatcher(verifier))
     }
 
-    /// Requires the limits, the execution fees and the minimum transaction fees.
+    /// Requires the limits, the execution fees and the minimum transaction fees. An account that
+    /// verifies its own batch also needs one bond, without which no window would close.
     async fn validate_funds(
         &self,
         account: AccountId,
         jobs: &[JobSpec],
-        total_limit: Amount,
+        spec: &BatchSpec,
     ) -> Result<(), BatchError> {
         let genesis = self.get_genesis();
         let size_kib = get_encoded_length(&jobs).div_ceil(1024) as u64;
         let fees = (jobs.iter().map(|job| genesis.compute_job_terms(job).execution_fee.0))
             .chain([size_kib.saturating_mul(genesis.parameters.min_fee_per_kib.0)]);
-        let required = Amount(fees.fold(total_limit.0, u64::saturating_add));
+        let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond.0);
+        let bond = bonds.max().filter(|_| spec.verifiers.contains(&account));
+        let required = Amount(fees.chain(bond).fold(spec.total_limit.0, u64::saturating_add));
         let available = self.get_row::<Accounts>(&account).await?.value.unwrap_or_default().balance;
         if available < required {
             return Err(BatchError::InsufficientFunds { required, available });

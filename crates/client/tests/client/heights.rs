@@ -1,0 +1,79 @@
+//! Monotonic heights, failover and staleness.
+
+use crate::mock::*;
+use gerdt_client::{ClientError, ClientOptions, ReplyError};
+use gerdt_types::tables::Accounts;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+#[tokio::test]
+async fn height_survives_a_restart_of_the_client() {
+    let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
+    let height_file = Some(directory.path().join("height"));
+    let options = ClientOptions { height_file, ..Default::default() };
+    let client = network.create_client_with(options.clone());
+    let saved_height = client.submit_action(&create_signer(0), TRANSFER).await.unwrap();
+
+    network.set_all_faults(create_lag_fault(|_| 0));
+    let restarted = network.create_client_with(options);
+    assert!(restarted.get_height() >= saved_height);
+    let error = restarted.fetch_height().await.unwrap_err();
+    assert!(matches!(
+        error,
+        ClientError::Unavailable { reason: ReplyError::Behind { height: 0, .. }, .. }
+    ));
+}
+
+#[tokio::test]
+async fn concurrent_reads_never_go_below_an_earlier_reply() {
+    let network = Network::start().await;
+    network.set_all_faults(create_lag_fault(|height| rand::random_range(height / 2..=height)));
+    let (client, highest) = (network.create_client(), AtomicU64::new(0));
+    let read_heights = async |_| {
+        while highest.load(SeqCst) < 20 {
+            let floor = highest.load(SeqCst);
+            if let Ok(height) = client.fetch_height().await {
+                assert!(height >= floor, "{height} after {floor}");
+                highest.fetch_max(height, SeqCst);
+            }
+        }
+    };
+    run_with_timeout(futures::future::join_all((0..8).map(read_heights))).await;
+}
+
+#[tokio::test]
+async fn a_faulty_home_cannot_withhold_a_change() {
+    let cases = [
+        (Fault::Silent, 0),
+        (Fault::Unavailable, 0),
+        (create_lag_fault(|_| 1), 0),
+        (create_lag_fault(|height| 1 + height / 1000), 0),
+        // The client's clock is a day behind, so the frozen state never looks old.
+        (create_lag_fault(|_| 1), 86_400_000),
+    ];
+    let check_case = async |(fault, clock_offset_ms)| {
+        let network = Network::start().await;
+        network.chain.lock().clock_offset_ms = clock_offset_ms;
+        network.chain.lock().produce_block();
+        network.set_all_faults(create_lag_fault(|_| 1));
+        let client = network.create_client();
+        let mut watch = client.watch_rows::<Accounts>(&RECIPIENT);
+        // The second poll outlasts the client's initial cross-check.
+        for _ in 0..2 {
+            assert_eq!(watch.wait_for_update().await.unwrap().value, []);
+        }
+        network.set_home_fault(&client, fault);
+        network.create_client().submit_action(&create_signer(0), TRANSFER).await.unwrap();
+        while watch.wait_for_update().await.unwrap().value.is_empty() {}
+    };
+    run_with_timeout(futures::future::join_all(cases.map(check_case))).await;
+}
+
+#[tokio::test]
+async fn first_read_bypasses_a_frozen_home() {
+    let network = Network::start().await;
+    network.chain.lock().states[0].0.timestamp_ms -= 60_000;
+    network.create_client().submit_action(&create_signer(0), TRANSFER).await.unwrap();
+    let client = network.create_client();
+    network.set_home_fault(&client, create_lag_fault(|_| 0));
+    assert!(client.get_row::<Accounts>(&RECIPIENT).await.unwrap().value.is_some());
+}

@@ -1,0 +1,7 @@
+//! The client against validators that lie. They serve a real ledger and store over loopback HTTP.
+
+mod batches;
+mod heights;
+mod mock;
+mod proofs;
+mod writes;

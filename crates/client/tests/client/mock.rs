@@ -1,0 +1,267 @@
+//! Four HTTP servers in front of one chain. Each can be given a [`Fault`].
+
+use axum::{Router, body::Bytes, extract::State, http::StatusCode, routing::post};
+use gerdt_client::{Client, ClientOptions, Signer};
+use gerdt_ledger::{BlockExecutor, apply_block, create_genesis_changes};
+use gerdt_store::{MemoryDisk, Snapshot, Store};
+use gerdt_types::{api::*, certificate::*, limits::MAX_QUERY_BYTES, *};
+use parking_lot::Mutex;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+pub const VALIDATOR_COUNT: usize = 4;
+pub const BALANCE: Amount = Amount::from_units(1_000_000);
+const BLOCK_INTERVAL: Duration = Duration::from_millis(20);
+
+pub type Forgery = Arc<dyn Fn(&Chain, &Query) -> Vec<u8> + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub enum Fault {
+    #[default]
+    None,
+    Unavailable,
+    /// Keeps the connection open and never replies.
+    Silent,
+    /// Answers queries with these bytes.
+    Forge(Forgery),
+    /// Drops transactions and gives this answer.
+    Censor(Admission),
+    /// Includes transactions, but answers that they are refused.
+    FalseRefusal,
+}
+
+pub struct Chain {
+    pub genesis: Genesis,
+    pub faults: [Fault; VALIDATOR_COUNT],
+    pub is_stopped: bool,
+    /// Added to the timestamps of new headers.
+    pub clock_offset_ms: u64,
+    /// By height.
+    pub states: Vec<(Header, Snapshot)>,
+    pub mempool: Vec<Transaction>,
+    store: Store,
+}
+
+pub struct Network {
+    pub chain: Arc<Mutex<Chain>>,
+    pub urls: Vec<String>,
+}
+
+pub fn create_signer(seed: u8) -> Signer {
+    SecretKey::from_seed([seed; 32]).into()
+}
+
+pub fn create_consensus_keys(count: usize) -> Vec<ConsensusKey> {
+    (0..count).map(|index| ConsensusKey::from_seed([index as u8; 32])).collect()
+}
+
+fn create_genesis() -> Genesis {
+    let validators = (0..).zip(create_consensus_keys(VALIDATOR_COUNT)).map(|(index, key)| {
+        let operator_key = create_signer(100 + index).get_account();
+        ValidatorInfo {
+            name: format!("validator-{index}"),
+            operator_key,
+            consensus_key: key.get_public_key(),
+            proof_of_possession: key.create_proof_of_possession(&operator_key),
+            // Never dialed: every client overrides the URLs.
+            peer_address: format!("127.0.0.1:1{index}"),
+            rpc_url: format!("http://127.0.0.1:2{index}"),
+        }
+    });
+    Genesis {
+        protocol_version: PROTOCOL_VERSION,
+        chain_name: "mock".into(),
+        is_test_network: true,
+        currency: "EUR".into(),
+        validators: ValidatorSet(validators.collect()),
+        balances: (0..8).map(|seed| (create_signer(seed).get_account(), BALANCE)).collect(),
+        parameters: Parameters { block_interval_ms: 100, ..Parameters::for_devnet() },
+    }
+}
+
+impl Chain {
+    fn new() -> Self {
+        let mut chain = Self {
+            genesis: create_genesis(),
+            faults: Default::default(),
+            is_stopped: false,
+            clock_offset_ms: 0,
+            states: Vec::new(),
+            mempool: Vec::new(),
+            store: Store::open_on_disk(MemoryDisk::default(), Default::default()).unwrap(),
+        };
+        chain.commit_state(&create_genesis_changes(&chain.genesis));
+        chain
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.states.len() as Height - 1
+    }
+
+    pub fn get_state(&self) -> &Snapshot {
+        &self.states.last().unwrap().1
+    }
+
+    fn create_header(&self, height: Height) -> Header {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        Header {
+            height,
+            view: height,
+            proposer: (height % VALIDATOR_COUNT as u64) as ValidatorIndex,
+            timestamp_ms: now_ms + self.clock_offset_ms,
+            drained: [true; 4],
+            ..Block::create_genesis(&self.genesis.compute_chain_id()).header
+        }
+    }
+
+    fn commit_state(&mut self, changes: &Changes) {
+        let height = self.states.len() as Height;
+        let snapshot = self.store.commit(height, changes, &Changes::new()).unwrap();
+        let state = StateCommitment { height, root: snapshot.get_root() };
+        self.states.push((Header { state, ..self.create_header(height + 1) }, snapshot));
+    }
+
+    pub fn produce_block(&mut self) {
+        let header = self.create_header(self.get_height() + 1);
+        let block = Block { header, transactions: std::mem::take(&mut self.mempool) };
+        self.commit_state(&apply_block(&self.genesis, self.get_state(), &block).unwrap());
+    }
+
+    /// Returns the honest reply from the state at `height`.
+    pub fn create_reply(&self, height: Height, query: &Query) -> QueryReply {
+        let (header, snapshot) = &self.states[height as usize];
+        let prove_range =
+            |range| snapshot.prove_range(range, query.max_rows as usize, MAX_QUERY_BYTES).unwrap();
+        QueryReply {
+            finality: FinalityProof::sign(
+                &self.genesis,
+                vec![header.clone()],
+                &create_consensus_keys(3),
+            ),
+            proofs: query.ranges.iter().map(prove_range).collect(),
+        }
+    }
+
+    fn admit_transaction(&mut self, transaction: Transaction) -> Admission {
+        let id = transaction.body.compute_id(&self.genesis.compute_chain_id());
+        let executor = BlockExecutor::new(&self.genesis, self.get_state(), self.get_height() + 1);
+        if let Err(refusal) = executor.unwrap().check_transaction(&transaction, &id).unwrap() {
+            return Admission::Refused(refusal);
+        }
+        self.mempool.push(transaction);
+        Admission::Pending
+    }
+}
+
+type Server = (Arc<Mutex<Chain>>, usize);
+
+async fn apply_fault((chain, index): &Server) -> Result<Fault, StatusCode> {
+    let fault = chain.lock().faults[*index].clone();
+    match fault {
+        Fault::Unavailable => Err(StatusCode::SERVICE_UNAVAILABLE),
+        Fault::Silent => std::future::pending().await,
+        fault => Ok(fault),
+    }
+}
+
+async fn handle_query(State(server): State<Server>, body: Bytes) -> Result<Vec<u8>, StatusCode> {
+    let (chain, query) = (&server.0, decode::<Query>(&body).unwrap());
+    if let Fault::Forge(forge_reply) = apply_fault(&server).await? {
+        return Ok(forge_reply(&chain.lock(), &query));
+    }
+    let deadline = Instant::now() + Duration::from_millis(query.wait_ms.into());
+    while chain.lock().get_height() < query.min_height && Instant::now() < deadline {
+        tokio::time::sleep(BLOCK_INTERVAL / 2).await;
+    }
+    let chain = chain.lock();
+    Ok(encode(&chain.create_reply(chain.get_height(), &query)))
+}
+
+async fn handle_submission(
+    State(server): State<Server>,
+    body: Bytes,
+) -> Result<Vec<u8>, StatusCode> {
+    let fault = apply_fault(&server).await?;
+    let mut chain = server.0.lock();
+    let transactions = decode::<Submission>(&body).unwrap().transactions.into_iter();
+    let admissions = transactions.map(|transaction| match &fault {
+        Fault::Censor(admission) => admission.clone(),
+        Fault::FalseRefusal => {
+            chain.admit_transaction(transaction);
+            Admission::Refused(Refusal::InvalidSignature)
+        }
+        _ => chain.admit_transaction(transaction),
+    });
+    Ok(encode(&admissions.collect::<Vec<_>>()))
+}
+
+impl Network {
+    pub async fn start() -> Self {
+        let chain = Arc::new(Mutex::new(Chain::new()));
+        let mut urls = Vec::new();
+        for index in 0..VALIDATOR_COUNT {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            let router = Router::new()
+                .route(QUERY_PATH, post(handle_query))
+                .route(TRANSACTIONS_PATH, post(handle_submission))
+                .with_state((chain.clone(), index));
+            tokio::spawn(axum::serve(listener, router).into_future());
+        }
+        let producer = chain.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(BLOCK_INTERVAL).await;
+                let mut chain = producer.lock();
+                if !chain.is_stopped {
+                    chain.produce_block();
+                }
+            }
+        });
+        Self { chain, urls }
+    }
+
+    pub fn create_client(&self) -> Client {
+        self.create_client_with(ClientOptions::default())
+    }
+
+    pub fn create_client_with(&self, mut options: ClientOptions) -> Client {
+        if options.validator_urls.is_empty() {
+            options.validator_urls = self.urls.clone();
+        }
+        Client::new(self.chain.lock().genesis.clone(), options).unwrap()
+    }
+
+    pub fn set_all_faults(&self, fault: Fault) {
+        self.chain.lock().faults.fill(fault);
+    }
+
+    /// Gives `fault` to the home validator of `client`, and makes the others honest.
+    pub fn set_home_fault(&self, client: &Client, fault: Fault) {
+        self.set_all_faults(Fault::None);
+        let index = self.urls.iter().position(|url| *url == client.get_home_url()).unwrap();
+        self.chain.lock().faults[index] = fault;
+    }
+
+    pub fn get_balance(&self, account: AccountId) -> Amount {
+        let account = self.chain.lock().get_state().get_row::<tables::Accounts>(&account);
+        account.unwrap().unwrap_or_default().balance
+    }
+}
+
+/// Returns a fault that serves the valid state at `map_height(latest height)`.
+pub fn create_lag_fault(map_height: fn(Height) -> Height) -> Fault {
+    Fault::Forge(Arc::new(move |chain, query| {
+        encode(&chain.create_reply(map_height(chain.get_height()), query))
+    }))
+}
+
+pub const RECIPIENT: AccountId = PublicKey([9; 32]);
+pub const TRANSFER: Action = Action::Transfer { recipient: RECIPIENT, amount: Amount(500) };
+
+/// Fails the test if `future` hangs.
+pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(120), future).await.expect("timeout")
+}

@@ -1,0 +1,98 @@
+//! Only proofs decide the outcome of a write.
+
+use crate::mock::*;
+use gerdt_client::{ClientError, ClientOptions, UnknownCause, WriteError};
+use gerdt_types::{Action, Amount, Expiry, Refusal, Transaction, api::Admission, limits};
+use std::time::Duration;
+
+#[tokio::test]
+async fn a_faulty_home_cannot_block_or_misreport_a_write() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    let faults = [
+        Fault::Silent,
+        Fault::Unavailable,
+        Fault::Censor(Admission::Pending),
+        Fault::Censor(Admission::Refused(Refusal::InvalidSignature)),
+        Fault::Censor(Admission::Refused(Refusal::Duplicate)),
+        Fault::FalseRefusal,
+    ];
+    for (transfer_count, fault) in (1..).zip(faults) {
+        network.set_home_fault(&client, fault);
+        let transactions = [client.sign_action(&create_signer(0), TRANSFER)];
+        client.submit_transactions(&transactions).await.remove(0).unwrap();
+        assert_eq!(network.get_balance(RECIPIENT), Amount(500 * transfer_count));
+    }
+}
+
+#[tokio::test]
+async fn without_a_quorum_the_outcome_is_unknown_and_a_retry_applies_once() {
+    let network = Network::start().await;
+    network.chain.lock().is_stopped = true;
+    let client = network.create_client_with(ClientOptions {
+        timeout: Duration::from_secs(5),
+        ..Default::default()
+    });
+    let transactions = [client.sign_action(&create_signer(0), TRANSFER)];
+    let error = client.submit_transactions(&transactions).await.remove(0).unwrap_err();
+    assert!(
+        matches!(error, WriteError::Unknown(UnknownCause::Read(ClientError::NoQuorum { .. }))),
+        "{error}"
+    );
+    assert!(!client.fetch_status().await.unwrap().has_quorum);
+
+    network.chain.lock().is_stopped = false;
+    for _ in 0..2 {
+        assert_eq!(network.create_client().submit_transactions(&transactions).await, [Ok(1)]);
+    }
+    assert_eq!(network.get_balance(RECIPIENT), Amount(500));
+    assert!(client.fetch_status().await.unwrap().has_quorum);
+}
+
+#[tokio::test]
+async fn a_mempool_refusal_is_not_reported_as_proven() {
+    let network = Network::start().await;
+    let (client, unfunded) = (network.create_client(), create_signer(50));
+    let transactions = [client.sign_action(&unfunded, TRANSFER)];
+    let error = client.submit_transactions(&transactions).await.remove(0).unwrap_err();
+    assert!(matches!(
+        error,
+        WriteError::Unknown(UnknownCause::NotAdmitted(Refusal::InsufficientFunds { .. }))
+    ));
+
+    let funding = Action::Transfer { recipient: unfunded.get_account(), amount: Amount(900) };
+    client.submit_action(&create_signer(0), funding).await.unwrap();
+    assert!(client.submit_transactions(&transactions).await[0].is_ok());
+}
+
+#[tokio::test]
+async fn a_receipt_proves_a_refusal() {
+    let network = Network::start().await;
+    let action = Action::Transfer { recipient: RECIPIENT, amount: BALANCE - Amount(100) };
+    let outcomes = network.create_client().submit_actions(&create_signer(0), vec![action; 2]).await;
+    assert!(matches!(
+        outcomes[..],
+        [Ok(_), Err(WriteError::Refused(Refusal::InsufficientFunds { .. }))]
+    ));
+}
+
+#[tokio::test]
+async fn absence_proves_expiry_only_while_receipts_are_retained() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    let [saved, censored] = [0, 1].map(|salt| {
+        let expiry = Some(Expiry { height: 10, salt });
+        Transaction::sign(&client.get_chain_id(), &create_signer(0).key, None, expiry, TRANSFER)
+    });
+    network.chain.lock().mempool.push(saved.clone());
+    network.set_all_faults(Fault::Censor(Admission::Pending));
+    let transactions = [saved, censored];
+    assert_eq!(
+        client.submit_transactions(&transactions).await,
+        [Ok(1), Err(WriteError::Expired(10))]
+    );
+
+    (0..=limits::RECEIPT_RETENTION_BLOCKS).for_each(|_| network.chain.lock().produce_block());
+    let expected = vec![Err(WriteError::Unknown(UnknownCause::NoRecord)); 2];
+    assert_eq!(client.submit_transactions(&transactions).await, expected);
+}

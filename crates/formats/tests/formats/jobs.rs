@@ -1,0 +1,93 @@
+//! Reading `jobs.csv`.
+
+use gerdt_engine::workloads::{Kernel, Workload};
+use gerdt_formats::{ProgramOptions, read_jobs};
+use gerdt_types::Amount;
+
+const CLEAN_FILE: &str =
+    "job_id,beneficiary,limit,steps,kernel\n007,Müller,1234.50,100000000,scatter\nj2,b,7,,\n";
+
+fn create_program() -> Option<ProgramOptions> {
+    Some(ProgramOptions::new(Kernel::Montecarlo.get_elf().to_vec(), None).unwrap())
+}
+
+#[test]
+fn spreadsheet_variants_give_the_same_jobs() {
+    let workload = Workload { kernel: Kernel::Scatter, steps: 100_000_000, ..Workload::default() };
+    let expected = [
+        workload.create_job_spec("007".into(), "Müller".into(), Amount(123_450)),
+        Workload::default().create_job_spec("j2".into(), "b".into(), Amount(700)),
+    ];
+    let variants: [Vec<u8>; 10] = [
+        CLEAN_FILE.into(),
+        CLEAN_FILE.trim_end().into(),
+        CLEAN_FILE.replace('\n', "\r").into(),
+        CLEAN_FILE.replace('\n', ",,\r\n,,,\r\n\r\n").into(),
+        CLEAN_FILE.replace(',', "\t").into(),
+        format!("\u{feff}{CLEAN_FILE}").into(),
+        format!("\u{feff}{CLEAN_FILE}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+        format!("Flood jobs; limit in EUR,,\n\n{CLEAN_FILE}").into(),
+        format!("sep=;\n{}", CLEAN_FILE.replace(',', ";").replace("1234.50", "1.234,50")).into(),
+        "Kernel,LIMIT, Job ID ,Steps,Beneficiary\nScatter,\"1,234.5\",007,1e8, Müller\n,7.00,j2,,b"
+            .into(),
+    ];
+    for (index, variant) in variants.iter().enumerate() {
+        let list = read_jobs(&variant[..], None).unwrap_or_else(|error| panic!("{index}: {error}"));
+        assert_eq!(list.jobs, expected, "variant {index}");
+        assert_eq!(list.programs, [Kernel::Stencil.get_elf(), Kernel::Scatter.get_elf()]);
+    }
+}
+
+#[test]
+fn a_bad_row_is_named_by_line_and_column() {
+    let cases = [
+        ("j3,b,1.234,,", "line 5, column 3 (limit): \"1.234\": the separator may be"),
+        ("j3,b,,,", "line 5, column 3 (limit): a value is required"),
+        ("j2,b,1,,", "line 5, column 1 (job_id): \"j2\" is a duplicate of line 3"),
+        ("j3,=A1,1,,", "line 5, column 2 (beneficiary)"),
+        ("j3,\"a\nb\",1,,", "line 5, column 2 (beneficiary)"),
+        ("j3,b,1,0,", "line 5, column 4 (steps): \"0\": expected 1 to"),
+        ("j3,b,1,,wave", "line 5, column 5 (kernel)"),
+        ("j3,b,1", "line 5: the row has 3 cells, but the header has 5"),
+        ("j3,b,1,500,,", "line 5: the row has 6 cells, but the first row has 5"),
+        ("j3,b,1,500,9,scatter", "line 5: a value has no heading"),
+    ];
+    for (row, expected) in cases {
+        for (newline, suffix) in [("\n", ""), ("\n", "\n"), ("\r\n", "\n"), ("\r", "")] {
+            let text = format!("{CLEAN_FILE}\n{row}{suffix}").replace('\n', newline);
+            let error = read_jobs(text.as_bytes(), None).unwrap_err().to_string();
+            assert!(error.starts_with(expected), "{text:?}: {error}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_header_or_encoding_is_named() {
+    let cases: [(&[u8], &str); 5] = [
+        (b"", "no header row"),
+        (b"job_id,limit\n", "line 1: missing column beneficiary"),
+        (b"job_id,beneficiary,limit,stepz\n", "line 1: unknown column \"stepz\""),
+        (b"job_id,beneficiary,limit,Limit\n", "line 1: column \"Limit\" occurs twice"),
+        (
+            b"job_id,beneficiary,limit\nj,M\xfcller,1\n",
+            "line 2, column 2 (beneficiary): invalid UTF-8",
+        ),
+    ];
+    for (bytes, expected) in cases {
+        let error = read_jobs(bytes, None).unwrap_err().to_string();
+        assert!(error.starts_with(expected), "{error}");
+    }
+}
+
+#[test]
+fn program_input_is_text_or_hexadecimal() {
+    let header = "job_id,beneficiary,limit,step_limit,input\n";
+    let text = format!("{header}a,b,1,1e6,\"3.2, 10\"\nc,b,1,9,hex:00ff\nd,b,1,9,\n");
+    let jobs = read_jobs(text.as_bytes(), create_program()).unwrap().jobs;
+    let actual: Vec<_> = jobs.iter().map(|job| (job.step_limit, &job.input[..])).collect();
+    assert_eq!(actual, [(1_000_000, &b"3.2, 10"[..]), (9, &[0, 255]), (9, &[])]);
+
+    let unclosed_quote = format!("{header}a,b,1,9,\"x\nc,b,1,9,y\n");
+    let error = read_jobs(unclosed_quote.as_bytes(), create_program()).unwrap_err().to_string();
+    assert!(error.starts_with("line 2, column 5 (input)"), "{error}");
+}

@@ -1,0 +1,3 @@
+//! Files as users save them, and as banks read them.
+
+mod jobs;
