@@ -97,7 +97,10 @@ impl Executor {
         if height != parent_state.get_height() + 1 {
             return Ok(());
         }
-        self.certify_state(block.header.state, proof)?;
+        // The first headers repeat the genesis header's commitment, which is not a state root.
+        if block.header.state.height > 0 {
+            self.certify_state(block.header.state, proof)?;
+        }
 
         let changes = apply_block(&self.genesis, &parent_state, block)?;
         let state = self.store.commit(height, &changes, &Changes::new())?;
