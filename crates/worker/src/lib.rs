@@ -1,1 +1,63 @@
 //! The executor and watcher daemon.
+//!
+//! The ledger writes everything that it awaits from a worker into that worker's rows of the
+//! `Tasks` table, and deletes a row once it is done or no longer needed. The daemon mirrors those
+//! rows through verified long polls, a pure planner decides what to do about them, and a
+//! transaction is sent again until its row is gone. A worker therefore stores nothing that it needs
+//! after a restart. See `docs/workers.md`.
+
+mod config;
+mod daemon;
+mod error;
+mod plan;
+mod requests;
+mod runtime;
+mod task;
+mod view;
+
+pub use config::WorkerConfig;
+pub use daemon::run_daemon;
+pub use error::WorkerError;
+pub use runtime::WorkerRuntime;
+pub use task::{HonestHooks, TaskContext, TaskOutput, WorkerHooks, perform_task};
+pub use view::Capacity;
+
+use gerdt_types::Role;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Runs a worker process. The first SIGTERM or SIGINT drains it: it takes no new lease, and returns
+/// once its tasks are done. The second one makes it return at once.
+pub async fn run_worker(
+    config: WorkerConfig,
+    role: Role,
+    hooks: impl WorkerHooks,
+) -> Result<(), WorkerError> {
+    let capacity = config.resolve_capacity(role)?;
+    let signer = config.load_signer()?;
+    let runtime = config.create_runtime()?;
+    // An engine that miscounts a step on this processor would lose every bond that it posts.
+    gerdt_engine::run_self_test(config.engine)?;
+    let (worker, account) = (signer.key.get_public_key(), signer.get_account());
+    tracing::info!(%worker, %account, ?capacity, "starting");
+
+    let mut terminate = signal(SignalKind::terminate()).map_err(WorkerError::Signal)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(WorkerError::Signal)?;
+    let mut wait_for_signal = async move || {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    let drain_request = tokio::sync::Notify::new();
+    let signals = async {
+        wait_for_signal().await;
+        tracing::info!("draining; send the signal again to exit at once");
+        drain_request.notify_one();
+        wait_for_signal().await;
+    };
+    let daemon = run_daemon(runtime, signer, Some(capacity), hooks, drain_request.notified());
+    tokio::select! {
+        result = daemon => result,
+        () = signals => Ok(()),
+    }
+}

@@ -1,0 +1,113 @@
+//! The worker's configuration file.
+
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
+
+use gerdt_client::files::{self, ConfigFile, FileError};
+use gerdt_client::{ClientConfig, Signer};
+use gerdt_engine::Engine;
+use gerdt_types::{AccountId, Role, limits::MAX_SLOT_COUNT, validate_range};
+use serde::{Deserialize, Serialize};
+
+use crate::{Capacity, WorkerError, WorkerRuntime};
+
+/// Enough short jobs to keep a core busy during the blocks between a claim and the next lease.
+/// The ledger also bounds a worker's backlog in steps, so long jobs do not fill these slots.
+const DEFAULT_SLOTS_PER_THREAD: u32 = 16;
+const DEFAULT_SNAPSHOT_CACHE_MIB: u32 = 1024;
+
+/// The content of an executor's or watcher's TOML file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkerConfig {
+    pub genesis: PathBuf,
+    /// The key that signs this worker's transactions. No two workers share one.
+    pub key_file: PathBuf,
+    /// The account that has authorized the key and posts the bonds. The default is the key's own.
+    pub account: Option<AccountId>,
+    /// Holds the highest verified height. Losing it is safe.
+    pub data_dir: PathBuf,
+    /// Replaces the URLs in the genesis.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub validator_urls: Vec<String>,
+    /// Jobs executed at a time. The default is the number of cores.
+    pub thread_count: Option<NonZeroUsize>,
+    /// Leases held at a time. The default is 16 per thread.
+    pub slot_count: Option<u32>,
+    /// Memory for the snapshots that shorten dispute moves. The default is 1,024.
+    pub snapshot_cache_mib: Option<u32>,
+    #[serde(default)]
+    pub engine: Engine,
+}
+
+impl ConfigFile for WorkerConfig {
+    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
+        vec![&mut self.genesis, &mut self.key_file, &mut self.data_dir]
+    }
+}
+
+impl WorkerConfig {
+    fn resolve_thread_count(&self) -> NonZeroUsize {
+        let get_core_count = || std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        self.thread_count.unwrap_or_else(get_core_count)
+    }
+
+    pub(crate) fn resolve_capacity(&self, role: Role) -> Result<Capacity, WorkerError> {
+        let validate_count = |field, count, min_count| {
+            validate_range(field, count, min_count..=MAX_SLOT_COUNT.into())
+                .map_err(WorkerError::InvalidConfig)
+        };
+        let thread_count = self.resolve_thread_count().get() as u64;
+        validate_count("thread_count", thread_count, 1)?;
+        let core_count = thread_count as u32;
+        let default_slot_count = (core_count * DEFAULT_SLOTS_PER_THREAD).min(MAX_SLOT_COUNT);
+        let slot_count = self.slot_count.unwrap_or(default_slot_count);
+        validate_count("slot_count", slot_count.into(), thread_count)?;
+        Ok(Capacity { role, slot_count, core_count })
+    }
+
+    pub(crate) fn load_signer(&self) -> Result<Signer, FileError> {
+        let key = files::read_key(&self.key_file)?;
+        let principal = self.account.filter(|account| *account != key.get_public_key());
+        Ok(Signer { key, principal })
+    }
+
+    pub(crate) fn create_runtime(&self) -> Result<Arc<WorkerRuntime>, WorkerError> {
+        std::fs::create_dir_all(&self.data_dir)
+            .map_err(|error| FileError::new(&self.data_dir, error))?;
+        let client_config = ClientConfig {
+            genesis: self.genesis.clone(),
+            validator_urls: self.validator_urls.clone(),
+            height_file: Some(self.data_dir.join("height")),
+            ..ClientConfig::default()
+        };
+        let cache_mib = self.snapshot_cache_mib.unwrap_or(DEFAULT_SNAPSHOT_CACHE_MIB);
+        Ok(WorkerRuntime::new(
+            client_config.create_client()?,
+            self.engine,
+            self.resolve_thread_count(),
+            u64::from(cache_mib) << 20,
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn resolve_slot_count(thread_count: usize, slot_count: Option<u32>) -> Result<u32, String> {
+        let thread_count = NonZeroUsize::new(thread_count);
+        let config = WorkerConfig { thread_count, slot_count, ..WorkerConfig::default() };
+        let capacity = config.resolve_capacity(Role::Executor);
+        capacity.map(|capacity| capacity.slot_count).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn slot_count_stays_within_the_ledger_limits() {
+        assert_eq!(resolve_slot_count(2, None), Ok(32));
+        assert_eq!(resolve_slot_count(256, None), Ok(MAX_SLOT_COUNT));
+        assert_eq!(
+            resolve_slot_count(4, Some(3)).unwrap_err(),
+            "invalid worker configuration: slot_count is 3, expected 4 to 1024"
+        );
+    }
+}

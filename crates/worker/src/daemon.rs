@@ -1,0 +1,190 @@
+//! The event loop: it feeds the [`View`] and carries out the planner's effects.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
+use gerdt_types::tables::{Table, Tasks, Workers};
+use gerdt_types::{Action, Height, JobId, JobSpec, Row, Task};
+
+use crate::plan::{Effect, Plan, plan_actions};
+use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
+use crate::view::{Progress, SendRecord, TaskId, View};
+use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
+
+/// The completion of one of the daemon's futures.
+enum Event {
+    Polled(RangeWatch, Result<Verified<Vec<Vec<Row>>>, ClientError>),
+    Registered(Result<Option<Height>, WorkerError>),
+    FetchedSpecs(Result<Vec<(JobId, Arc<JobSpec>)>, ClientError>),
+    FinishedTask(TaskId, TaskOutput),
+    DrainRequested,
+}
+
+struct Daemon<'a, H> {
+    runtime: &'a Arc<WorkerRuntime>,
+    signer: &'a Arc<Signer>,
+    hooks: &'a H,
+    view: View,
+    futures: FuturesUnordered<BoxFuture<'a, Option<Event>>>,
+    running_tasks: BTreeMap<TaskId, AbortHandle>,
+}
+
+/// Answers the tasks of `signer`'s key until `drain_request` has completed and none is left.
+///
+/// Without a `capacity` the key takes no leases, and only plays the games of its claims.
+pub async fn run_daemon(
+    runtime: Arc<WorkerRuntime>,
+    signer: Signer,
+    capacity: Option<Capacity>,
+    hooks: impl WorkerHooks,
+    drain_request: impl Future<Output = ()> + Send,
+) -> Result<(), WorkerError> {
+    let (worker, signer) = (signer.key.get_public_key(), Arc::new(signer));
+    let block_interval_ms = runtime.client.get_genesis().parameters.block_interval_ms;
+    let mut daemon = Daemon {
+        runtime: &runtime,
+        signer: &signer,
+        hooks: &hooks,
+        view: View::new(capacity, Duration::from_millis(block_interval_ms)),
+        futures: FuturesUnordered::new(),
+        running_tasks: BTreeMap::new(),
+    };
+    let ranges = vec![Workers::get_prefix_range(&worker), Tasks::get_prefix_range(&worker)];
+    daemon.start_poll(runtime.client.watch_ranges(ranges));
+    daemon.push_future(drain_request.map(|()| Event::DrainRequested));
+    daemon.run_loop().await
+}
+
+impl<'a, H: WorkerHooks> Daemon<'a, H> {
+    async fn run_loop(&mut self) -> Result<(), WorkerError> {
+        let mut last_reason = None;
+        loop {
+            match plan_actions(&self.view) {
+                Plan::Act(effects) => self.apply_effects(effects),
+                Plan::Finished => return Ok(()),
+                Plan::Wait(reason) => {
+                    if last_reason.replace(reason) != Some(reason) {
+                        tracing::debug!(?reason, task_count = self.view.tasks.len(), "waiting");
+                    }
+                    // Planning is linear in the tasks, so it runs once for all ready events.
+                    let mut next_event = self.futures.next().await;
+                    while let Some(event) = next_event {
+                        event.map(|event| self.handle_event(event)).transpose()?;
+                        next_event = self.futures.next().now_or_never().flatten();
+                    }
+                }
+            }
+        }
+    }
+
+    fn push_future(&self, future: impl Future<Output = Event> + Send + 'a) {
+        self.futures.push(future.map(Some).boxed());
+    }
+
+    fn start_poll(&self, mut watch: RangeWatch) {
+        self.push_future(async move {
+            let result = watch.wait_for_update().await;
+            Event::Polled(watch, result)
+        });
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), WorkerError> {
+        match event {
+            Event::Polled(watch, result) => {
+                self.start_poll(watch);
+                skip_outage(result)?.map(|update| self.apply_update(update)).transpose()?;
+            }
+            Event::Registered(result) => {
+                self.view.is_registering = false;
+                self.view.registration_height = result?.or(self.view.registration_height);
+            }
+            Event::FetchedSpecs(result) => {
+                self.view.is_fetching_specs = false;
+                self.view.specs.extend(result?);
+            }
+            Event::FinishedTask(id, output) => {
+                self.running_tasks.remove(&id);
+                self.view.tasks.entry(id).and_modify(|state| state.progress = Progress::Done(output));
+            }
+            Event::DrainRequested => self.view.is_draining = true,
+        }
+        Ok(())
+    }
+
+    fn apply_update(&mut self, update: Verified<Vec<Vec<Row>>>) -> Result<(), ClientError> {
+        (self.view.height, self.view.read_time) = (update.height, Instant::now());
+        self.view.worker = decode_rows::<Workers>(&update.value[0])?.pop().map(|row| row.1);
+        let rows = decode_rows::<Tasks>(&update.value[1])?;
+        let tasks = rows.into_iter().map(|((_, job, key), task)| ((job, key), task));
+        for id in self.view.replace_tasks(tasks) {
+            self.running_tasks.remove(&id).inspect(|handle| handle.abort());
+        }
+        Ok(())
+    }
+
+    fn apply_effects(&mut self, effects: Vec<Effect>) {
+        let (client, signer) = (&self.runtime.client, self.signer);
+        let mut actions_by_attempt = BTreeMap::<u32, Vec<Action>>::new();
+        for effect in effects {
+            match effect {
+                Effect::Register(capacity) => {
+                    self.view.is_registering = true;
+                    self.push_future(register_worker(client, signer, capacity).map(Event::Registered));
+                }
+                Effect::FetchSpecs(jobs) => {
+                    self.view.is_fetching_specs = true;
+                    self.push_future(fetch_specs(client, jobs).map(Event::FetchedSpecs));
+                }
+                Effect::StartTask(id) => self.start_task(id),
+                Effect::Send { tasks, action, attempt } => {
+                    let record = SendRecord { attempt, height: self.view.height, time: Instant::now() };
+                    for id in tasks {
+                        self.view.tasks.entry(id).and_modify(|state| state.last_send = Some(record));
+                    }
+                    actions_by_attempt.entry(attempt).or_default().push(action);
+                }
+            }
+        }
+        for (attempt, actions) in actions_by_attempt {
+            self.futures.push(send_actions(client, signer, actions, attempt).map(|()| None).boxed());
+        }
+    }
+
+    fn start_task(&mut self, id: TaskId) {
+        let state = self.view.tasks.get_mut(&id).expect("the planner starts only existing tasks");
+        state.progress = Progress::Running;
+        let (task, spec) = (state.task.clone(), self.view.specs[&id.0].clone());
+        let (future, handle) =
+            abortable(run_task(self.runtime, self.signer, self.hooks, id.0, spec, task));
+        self.running_tasks.insert(id, handle);
+        self.futures.push(async move { Some(Event::FinishedTask(id, future.await.ok()?)) }.boxed());
+    }
+}
+
+/// Retries a task until it succeeds, so that one failing job does not stop the others.
+async fn run_task(
+    runtime: &Arc<WorkerRuntime>,
+    signer: &Arc<Signer>,
+    hooks: &impl WorkerHooks,
+    job: JobId,
+    spec: Arc<JobSpec>,
+    task: Task,
+) -> TaskOutput {
+    loop {
+        let (runtime, signer) = (runtime.clone(), signer.clone());
+let (spec, task) = (spec.clone(), task.clone());
+        let attempt = async {
+            let execution = runtime.load_execution(job, &spec).await?;
+            hooks.perform_task(TaskContext { runtime, signer, job, spec, task, execution }).await
+        };
+        match attempt.await {
+            Ok(output) => return output,
+            Err(error) => tracing::warn!(%job, %error, "task failed; retrying"),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}

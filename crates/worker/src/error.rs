@@ -1,0 +1,24 @@
+//! The worker's errors.
+
+use gerdt_client::{BatchError, ClientError, files::FileError};
+use gerdt_engine::EngineError;
+use gerdt_types::Refusal;
+
+/// Why a worker stopped, or why one attempt at a task failed.
+#[derive(Debug, thiserror::Error)]
+pub enum WorkerError {
+    #[error("invalid worker configuration: {0}")]
+    InvalidConfig(Refusal),
+    #[error("the ledger refuses this worker's registration: {0}")]
+    RegistrationRefused(Refusal),
+    #[error("cannot install a signal handler: {0}")]
+    Signal(std::io::Error),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error(transparent)]
+    Program(#[from] BatchError),
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+}

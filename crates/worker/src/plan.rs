@@ -1,0 +1,168 @@
+//! The daemon's decisions, as a pure function of its [`View`].
+//!
+//! Executors and watchers share every rule. They differ in the queue that the ledger feeds them
+//! from, and in that a watcher's job becomes claimable only after the lease holder's claim (C5).
+//! A challenge is not a separate decision: it is a claim whose trace differs from the leading one.
+
+use std::cmp::Reverse;
+
+use gerdt_types::{Action, JobId, Task, TraceReference, limits::MAX_SLOT_COUNT};
+
+use crate::view::{Progress, TaskId, TaskState, View};
+use crate::{Capacity, TaskOutput};
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Plan {
+    Act(Vec<Effect>),
+    Wait(WaitReason),
+    /// The worker has drained.
+    Finished,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Register(Capacity),
+    FetchSpecs(Vec<JobId>),
+    StartTask(TaskId),
+    Send { tasks: Vec<TaskId>, action: Action, attempt: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WaitReason {
+    Registration,
+    JobSpecs,
+    Computation,
+    /// A transaction has been sent, and no verified state shows its effect yet.
+    Inclusion,
+    /// A watcher has executed jobs that their lease holders have not claimed (C5).
+    LeaseHolders,
+    NoTasks,
+}
+
+/// Decides what the worker does next.
+pub(crate) fn plan_actions(view: &View) -> Plan {
+    let mut effects = Vec::from_iter(plan_registration(view));
+    effects.extend(plan_spec_fetch(view));
+    effects.extend(plan_task_starts(view));
+    effects.extend(view.tasks.iter().filter_map(|(&id, state)| {
+        let attempt = view.get_due_attempt(state)?;
+        Some(Effect::Send { action: create_action(view, id.0, state)?, tasks: vec![id], attempt })
+    }));
+    effects.extend(plan_slot_release(view));
+    if !effects.is_empty() {
+        return Plan::Act(effects);
+    }
+    match get_wait_reason(view) {
+        WaitReason::NoTasks if view.is_draining => Plan::Finished,
+        reason => Plan::Wait(reason),
+    }
+}
+
+/// Whether a registration is under way, or is saved in a state that the view has not reached.
+fn is_registration_pending(view: &View) -> bool {
+    view.is_registering || view.registration_height > Some(view.height)
+}
+
+fn plan_registration(view: &View) -> Option<Effect> {
+    let capacity = view.capacity.filter(|_| !is_registration_pending(view))?;
+    let active_worker = view.worker.as_ref().filter(|worker| worker.slot_count > 0);
+    if view.is_draining {
+        return active_worker.map(|_| Effect::Register(Capacity { slot_count: 0, ..capacity }));
+    }
+    // Every start registers, because that is where the ledger checks the machine version.
+    let is_required = view.registration_height.is_none()
+        || active_worker.is_none_or(|worker| worker.is_suspended);
+    is_required.then_some(Effect::Register(capacity))
+}
+
+fn plan_spec_fetch(view: &View) -> Option<Effect> {
+    if view.is_fetching_specs {
+        return None;
+    }
+    let jobs = view.tasks.keys().map(|id| id.0).filter(|job| !view.specs.contains_key(job));
+    let mut jobs = Vec::from_iter(jobs);
+    jobs.dedup();
+    (!jobs.is_empty()).then_some(Effect::FetchSpecs(jobs))
+}
+
+/// Starts moves by job and ascending step, so that each resumes from the snapshot of the one
+/// before. Executions follow in the order from which the ledger computed their lease deadlines.
+fn plan_task_starts(view: &View) -> impl Iterator<Item = Effect> {
+    let new_tasks = view.tasks.iter().filter(|(_, state)| state.progress == Progress::New);
+    let mut starts = Vec::from_iter(new_tasks.filter_map(|(&id, state)| {
+        let spec = view.specs.get(&id.0)?;
+        let lease_order = match state.task {
+            Task::Execute { assigned_height, .. } => {
+                Some((assigned_height, Reverse(spec.expected_steps)))
+            }
+            _ => None,
+        };
+        Some((lease_order, id))
+    }));
+    starts.sort_unstable();
+    starts.into_iter().map(|(_, id)| Effect::StartTask(id))
+}
+
+fn create_action(view: &View, job: JobId, state: &TaskState) -> Option<Action> {
+    let Progress::Done(output) = &state.progress else { return None };
+    match (output, &state.task) {
+        (TaskOutput::Action(action), _) => Some(action.clone()),
+        // No bond is posted before the ledger has accepted this binary's machine version.
+        (TaskOutput::Trace(trace), Task::Execute { is_claimable: true, leading_trace, .. })
+            if view.registration_height.is_some() =>
+        {
+            let trace = match leading_trace.filter(|digest| *digest == trace.compute_digest()) {
+                Some(digest) => TraceReference::Digest(digest),
+                None => TraceReference::Full(trace.clone()),
+            };
+            Some(Action::Claim { job, trace })
+        }
+        _ => None,
+    }
+}
+
+/// Frees the slots of executed jobs that may not be claimed yet, so that a slow lease holder does
+/// not idle the watcher. A claim frees its slot without this extra transaction, so the release
+/// waits until the remaining backlog is short.
+fn plan_slot_release(view: &View) -> Option<Effect> {
+    let (mut tasks, mut attempt, mut backlog_count) = (Vec::new(), 0, 0);
+    for (&id, state) in &view.tasks {
+        let Task::Execute { is_claimable, occupies_slot, .. } = state.task else { continue };
+        if !matches!(state.progress, Progress::Done(_)) {
+            backlog_count += 1;
+        } else if occupies_slot
+            && !is_claimable
+            && let Some(due_attempt) = view.get_due_attempt(state)
+        {
+            tasks.push(id);
+            attempt = attempt.max(due_attempt);
+        }
+    }
+    let min_backlog_count = tasks.len().max(2 * view.capacity?.core_count as usize);
+    if tasks.is_empty() || backlog_count > min_backlog_count {
+        return None;
+    }
+    tasks.truncate(MAX_SLOT_COUNT as usize);
+    let action = Action::ReleaseSlots { jobs: tasks.iter().map(|id| id.0).collect() };
+    Some(Effect::Send { tasks, action, attempt })
+}
+
+fn get_wait_reason(view: &View) -> WaitReason {
+    let has_task = |predicate: fn(&TaskState) -> bool| view.tasks.values().any(predicate);
+    if is_registration_pending(view) {
+        WaitReason::Registration
+    } else if view.tasks.is_empty() {
+        WaitReason::NoTasks
+    } else if has_task(|state| state.progress == Progress::New) {
+        WaitReason::JobSpecs
+    } else if has_task(|state| state.progress == Progress::Running) {
+        WaitReason::Computation
+    } else if has_task(|state| state.last_send.is_some()) {
+        WaitReason::Inclusion
+    } else {
+        WaitReason::LeaseHolders
+    }
+}
+
+#[cfg(test)]
+mod tests;

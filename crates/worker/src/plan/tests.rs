@@ -1,0 +1,175 @@
+use std::time::Duration;
+
+use gerdt_engine::workloads::Workload;
+use gerdt_types::*;
+use gerdt_vm::{Status, TerminalState};
+
+use super::*;
+use crate::view::SendRecord;
+
+const CAPACITY: Capacity = Capacity { role: Role::Watcher, slot_count: 16, core_count: 1 };
+const BLOCK_INTERVAL: Duration = Duration::from_millis(250);
+const GAME: Game = Game { defender: 0, interval: Interval { start: 0, end: 100 } };
+
+fn create_task_id(index: u32) -> TaskId {
+    (JobId { batch: 0, index }, TaskKey::Execute)
+}
+
+fn create_lease(assigned_height: Height, is_claimable: bool, leading_trace: Option<Hash>) -> Task {
+    Task::Execute { assigned_height, is_claimable, occupies_slot: true, leading_trace }
+}
+
+fn create_trace() -> Box<Trace> {
+    let terminal_state = TerminalState {
+        status: Status::Halted,
+        step_count: 100,
+        payout: 5,
+        result_root: Hash([1; 32]),
+        result_bytes: 0,
+        machine_hash: Hash([2; 32]),
+    };
+    Box::new(Trace { checkpoints: Vec::new(), terminal_state })
+}
+
+/// Returns the view of a registered worker whose job `index` has `tasks[index]`.
+fn create_view(tasks: impl IntoIterator<Item = Task>) -> View {
+    let mut view = View::new(Some(CAPACITY), BLOCK_INTERVAL);
+    view.registration_height = Some(0);
+    view.worker = Some(Worker {
+        account: PublicKey([3; 32]),
+        role: CAPACITY.role,
+        slot_count: CAPACITY.slot_count,
+        used_slot_count: 0,
+        core_count: CAPACITY.core_count,
+        backlog_steps: 0,
+        last_lease_height: 0,
+        is_suspended: false,
+        deposit: Amount(0),
+    });
+    view.replace_tasks((0..).map(create_task_id).zip(tasks));
+    for &(job, _) in view.tasks.keys() {
+        let workload = Workload { steps: 1_000_000 << job.index, ..Workload::default() };
+        let spec = workload.create_job_spec("job".into(), "payee".into(), Amount(9));
+        view.specs.insert(job, JobSpec { expected_steps: workload.steps, ..spec }.into());
+    }
+    view
+}
+
+fn get_task_mut(view: &mut View, index: u32) -> &mut TaskState {
+    view.tasks.get_mut(&create_task_id(index)).unwrap()
+}
+
+fn finish_execution(view: &mut View, index: u32) {
+    get_task_mut(view, index).progress = Progress::Done(TaskOutput::Trace(create_trace()));
+}
+
+fn create_claim_plan(trace: TraceReference, attempt: u32) -> Plan {
+    let id = create_task_id(0);
+    let action = Action::Claim { job: id.0, trace };
+    Plan::Act(vec![Effect::Send { tasks: vec![id], action, attempt }])
+}
+
+#[test]
+fn restarted_worker_claims_nothing_before_its_registration_is_accepted() {
+    let mut view = create_view([create_lease(1, true, None)]);
+    finish_execution(&mut view, 0);
+    view.registration_height = None;
+    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Register(CAPACITY)]));
+    view.is_registering = true;
+    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Registration));
+}
+
+#[test]
+fn suspended_worker_registers_once() {
+    let mut view = create_view([]);
+    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::NoTasks));
+    view.worker.as_mut().unwrap().is_suspended = true;
+    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Register(CAPACITY)]));
+    view.registration_height = Some(view.height + 1);
+    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Registration));
+}
+
+#[test]
+fn moves_start_first_then_leases_by_height_and_length() {
+    let [early, late] = [1, 2].map(|height| create_lease(height, true, None));
+    let view = create_view([early.clone(), early, late, Task::Dissect { game: GAME }]);
+    let expected = [3, 1, 0, 2].map(|index| Effect::StartTask(create_task_id(index)));
+    assert_eq!(plan_actions(&view), Plan::Act(expected.into()));
+}
+
+#[test]
+fn task_waits_for_its_spec() {
+    let mut view = create_view([create_lease(1, true, None)]);
+    view.specs.clear();
+    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::FetchSpecs(vec![create_task_id(0).0])]));
+    view.is_fetching_specs = true;
+    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::JobSpecs));
+}
+
+#[test]
+fn claim_names_the_leading_trace_only_if_it_is_equal() {
+    let digest = create_trace().compute_digest();
+    for (leading_trace, expected) in [
+        (Some(digest), TraceReference::Digest(digest)),
+        (Some(Hash([9; 32])), TraceReference::Full(create_trace())),
+        (None, TraceReference::Full(create_trace())),
+    ] {
+        let mut view = create_view([create_lease(1, true, leading_trace)]);
+        finish_execution(&mut view, 0);
+        assert_eq!(plan_actions(&view), create_claim_plan(expected, 0));
+    }
+}
+
+#[test]
+fn resend_needs_both_blocks_and_time() {
+    let resend = || create_claim_plan(TraceReference::Full(create_trace()), 1);
+    for (block_count, interval_count, expected) in [
+        (7, 100, Plan::Wait(WaitReason::Inclusion)),
+        (100, 7, Plan::Wait(WaitReason::Inclusion)),
+        (8, 8, resend()),
+    ] {
+        let mut view = create_view([create_lease(1, true, None)]);
+        finish_execution(&mut view, 0);
+        let record = SendRecord { attempt: 0, height: view.height, time: view.read_time };
+        get_task_mut(&mut view, 0).last_send = Some(record);
+        view.height += block_count;
+        view.read_time += BLOCK_INTERVAL * interval_count;
+        assert_eq!(plan_actions(&view), expected);
+    }
+}
+
+#[test]
+fn watcher_releases_slots_once_its_backlog_is_short() {
+    let mut view = create_view(vec![create_lease(1, false, None); 4]);
+    view.tasks.values_mut().for_each(|state| state.progress = Progress::Running);
+    finish_execution(&mut view, 0);
+    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Computation));
+    finish_execution(&mut view, 1);
+    let tasks = vec![create_task_id(0), create_task_id(1)];
+    let action = Action::ReleaseSlots { jobs: vec![tasks[0].0, tasks[1].0] };
+    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Send { tasks, action, attempt: 0 }]));
+}
+
+#[test]
+fn update_keeps_a_finished_execution_and_cancels_a_deleted_one() {
+    let mut view = create_view(vec![create_lease(1, false, None); 2]);
+    finish_execution(&mut view, 0);
+    get_task_mut(&mut view, 1).progress = Progress::Running;
+    let cancelled_ids = view.replace_tasks([(create_task_id(0), create_lease(1, true, None))]);
+    assert_eq!(cancelled_ids, [create_task_id(1)]);
+    assert_eq!(view.specs.len(), 1);
+    assert_eq!(plan_actions(&view), create_claim_plan(TraceReference::Full(create_trace()), 0));
+}
+
+#[test]
+fn drain_deregisters_then_waits_for_the_last_task() {
+    let mut view = create_view([create_lease(1, true, None)]);
+    get_task_mut(&mut view, 0).progress = Progress::Running;
+    view.is_draining = true;
+    let expected = Effect::Register(Capacity { slot_count: 0, ..CAPACITY });
+    assert_eq!(plan_actions(&view), Plan::Act(vec![expected]));
+    view.worker.as_mut().unwrap().slot_count = 0;
+    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Computation));
+    view.replace_tasks([]);
+    assert_eq!(plan_actions(&view), Plan::Finished);
+}

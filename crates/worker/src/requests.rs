@@ -1,0 +1,88 @@
+//! The daemon's requests to validators, and which of their failures stop the worker.
+
+use std::{sync::Arc, time::Duration};
+
+use gerdt_client::{Client, ClientError, Signer, UnknownCause, WriteError};
+use gerdt_types::{Action, Height, JobId, JobSpec, Refusal, Transaction, tables::JobSpecs};
+use gerdt_vm::MACHINE_VERSION;
+
+use crate::{Capacity, WorkerError};
+
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Logs a network outage and returns `None` for it. Any other error is local and fatal.
+pub(crate) fn skip_outage<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+    match result {
+        Err(error @ (ClientError::Unavailable { .. } | ClientError::NoQuorum { .. })) => {
+            tracing::warn!(%error, "cannot read the ledger; retrying");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// Returns the height of the registration, or `None` if it has to be tried again.
+pub(crate) async fn register_worker(
+    client: &Client,
+    signer: &Signer,
+    Capacity { role, slot_count, core_count }: Capacity,
+) -> Result<Option<Height>, WorkerError> {
+    let machine_version = MACHINE_VERSION;
+    let action = Action::RegisterWorker { role, slot_count, core_count, machine_version };
+    match client.submit_action(signer, action).await {
+        Ok(height) => {
+            tracing::info!(height, slot_count, "registered");
+            Ok(Some(height))
+        }
+        Err(
+            WriteError::Refused(refusal) | WriteError::Unknown(UnknownCause::NotAdmitted(refusal)),
+        ) if matches!(refusal, Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. }) => {
+            Err(WorkerError::RegistrationRefused(refusal))
+        }
+        Err(error) => {
+            tracing::warn!(%error, "cannot register; retrying");
+            tokio::time::sleep(RETRY_DELAY).await;
+            Ok(None)
+        }
+    }
+}
+
+/// Returns the specs of `jobs` that could be read.
+pub(crate) async fn fetch_specs(
+    client: &Client,
+    jobs: Vec<JobId>,
+) -> Result<Vec<(JobId, Arc<JobSpec>)>, ClientError> {
+    let reply = skip_outage(client.get_rows::<JobSpecs>(&jobs).await)?;
+    let rows = jobs.iter().zip(reply.map(|reply| reply.value).unwrap_or_default());
+    let specs = Vec::from_iter(rows.filter_map(|(&job, spec)| Some((job, Arc::new(spec?)))));
+    if specs.len() < jobs.len() {
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    Ok(specs)
+}
+
+/// Signs and sends idempotent `actions`. A refusal is unproven, so it is only logged.
+pub(crate) async fn send_actions(
+    client: &Client,
+    signer: &Signer,
+    actions: Vec<Action>,
+    attempt: u32,
+) {
+    let sign_action = |action| {
+        Transaction::sign(&client.get_chain_id(), &signer.key, signer.principal, None, action)
+    };
+    let transactions = Vec::from_iter(actions.into_iter().map(sign_action));
+    let deliveries = client.send_transactions(&transactions, attempt).await;
+    for (transaction, delivery) in transactions.iter().zip(deliveries) {
+        let (0, Some(refusal)) = (delivery.pending_count, delivery.refusals.first()) else {
+            continue;
+        };
+        let job = transaction.body.action.get_job().map(tracing::field::display);
+        // A first attempt often races with the end of its game or job.
+        if attempt == 0 || *refusal == Refusal::Duplicate {
+            tracing::debug!(job, attempt, %refusal, "transaction refused");
+        } else {
+            tracing::warn!(job, attempt, %refusal, "transaction refused");
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The connection, cores and caches that all tasks of a process share.
+
+use std::{num::NonZeroUsize, sync::Arc};
+
+use gerdt_client::Client;
+use gerdt_engine::{
+    ComputePool, Engine, Execution, JobDefinition, LoadedProgram, Priority, SnapshotCache,
+};
+use gerdt_types::{Hash, JobId, JobSpec};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::WorkerError;
+
+const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// An execution outlives its claim, so that a later challenge finds its snapshots.
+const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+
+/// The resources of one worker process.
+pub struct WorkerRuntime {
+    pub client: Client,
+    pub pool: ComputePool,
+    engine: Engine,
+    snapshots: Arc<SnapshotCache>,
+    programs: Mutex<LruCache<Hash, Arc<OnceCell<Arc<LoadedProgram>>>>>,
+    executions: Mutex<LruCache<JobId, Execution>>,
+}
+
+impl WorkerRuntime {
+    pub fn new(
+        client: Client,
+        engine: Engine,
+        thread_count: NonZeroUsize,
+        snapshot_cache_bytes: u64,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            client,
+            pool: ComputePool::new(thread_count),
+            engine,
+            snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
+            programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),
+            executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
+        })
+    }
+
+    /// Returns the execution of `job`. All tasks on one job share it, and with it the snapshots.
+    pub async fn load_execution(
+        &self,
+        job: JobId,
+        spec: &JobSpec,
+    ) -> Result<Execution, WorkerError> {
+        let definition = JobDefinition {
+            program: self.load_program(spec.program).await?,
+            config: spec.to_machine_config(),
+            data: None,
+            stride: self.client.get_genesis().compute_job_terms(spec).stride,
+        };
+        let create_execution = || Execution::new(definition, self.snapshots.clone());
+        Ok(self.executions.lock().try_get_or_insert(job, create_execution)?.clone())
+    }
+
+    /// Downloads and translates a program once, however many tasks wait for it.
+    async fn load_program(&self, program: Hash) -> Result<Arc<LoadedProgram>, WorkerError> {
+        let cell = self.programs.lock().get_or_insert(program, Arc::default).clone();
+        let initialize_cell = || async {
+            let (elf, engine) = (self.client.fetch_program(&program).await?, self.engine);
+            let load = self.pool.run_work(Priority::Urgent(0), move |_| LoadedProgram::load(&elf, engine));
+            Ok(load.await?)
+        };
+        cell.get_or_try_init(initialize_cell).await.cloned()
+    }
+}

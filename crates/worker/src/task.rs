@@ -1,0 +1,119 @@
+//! The computation that answers one task.
+
+use std::sync::Arc;
+
+use gerdt_client::Signer;
+use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
+use gerdt_types::{Action, Game, Hash, JobId, JobSpec, Task, Trace, hash_dissection};
+
+use crate::{WorkerError, WorkerRuntime};
+
+/// Everything that one task needs.
+#[derive(Clone)]
+pub struct TaskContext {
+    pub runtime: Arc<WorkerRuntime>,
+    pub signer: Arc<Signer>,
+    pub job: JobId,
+    pub spec: Arc<JobSpec>,
+    pub task: Task,
+    pub execution: Execution,
+}
+
+/// What a task leaves for the daemon to send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TaskOutput {
+    /// The trace to claim as soon as C5 allows.
+    Trace(Box<Trace>),
+    /// The action that makes the ledger delete the task.
+    Action(Action),
+}
+
+/// Lets a test network replace the way in which tasks are answered.
+pub trait WorkerHooks: Send + Sync {
+    /// Answers one task. The future is dropped when the ledger deletes the task.
+    fn perform_task(
+        &self,
+        context: TaskContext,
+    ) -> impl Future<Output = Result<TaskOutput, WorkerError>> + Send;
+}
+
+/// The hooks of an honest worker.
+pub struct HonestHooks;
+
+impl WorkerHooks for HonestHooks {
+    async fn perform_task(&self, context: TaskContext) -> Result<TaskOutput, WorkerError> {
+        perform_task(context).await
+    }
+}
+
+/// Answers `context.task` correctly for `context.execution`.
+pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerError> {
+    let job = context.job;
+    let action = match context.task {
+        Task::Execute { .. } => return execute_job(&context).await,
+        Task::Dissect { game } => {
+            Action::Dissect { job, game, interior_hashes: context.compute_dissection(game).await? }
+        }
+        Task::Select { game, ref interior_hashes } => {
+            let own_hashes = context.compute_dissection(game).await?;
+            let part_index = find_disputed_part(&own_hashes, interior_hashes);
+            Action::Select { job, game, dissection_hash: hash_dissection(interior_hashes), part_index }
+        }
+        Task::Prove { game } => {
+            let witness = context.run_engine(move |execution, cancellation| {
+                execution.create_witness(game.interval.start, cancellation)
+            });
+            Action::Prove { job, game, witness: witness.await?.into() }
+        }
+        // Validators recompute a start state that nobody supplies.
+        Task::SupplyState { .. } => std::future::pending().await,
+    };
+    Ok(TaskOutput::Action(action))
+}
+
+async fn execute_job(context: &TaskContext) -> Result<TaskOutput, WorkerError> {
+    let output = context.run_engine(Execution::compute_trace).await?;
+    tracing::debug!(job = %context.job, state = ?output.trace.terminal_state, "executed");
+    Ok(TaskOutput::Trace(output.trace.into()))
+}
+
+/// Returns the first part whose end hashes differ. The interval's own end is always disputed (D2).
+fn find_disputed_part(own_hashes: &[Hash], defender_hashes: &[Hash]) -> u32 {
+    own_hashes.iter().zip(defender_hashes).take_while(|(own, other)| own == other).count() as u32
+}
+
+impl TaskContext {
+    /// Runs `work` on a core: executions in lease order, and everything else ahead of them.
+    pub async fn run_engine<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        let priority = match self.task {
+            Task::Execute { assigned_height, .. } => Priority::Background(assigned_height),
+            _ => Priority::Urgent(0),
+        };
+        let execution = self.execution.clone();
+        let work = move |cancellation: &Cancellation| work(&execution, cancellation);
+        self.runtime.pool.run_work(priority, work).await
+    }
+
+    async fn compute_dissection(&self, game: Game) -> Result<Vec<Hash>, EngineError> {
+        let arity = self.runtime.client.get_genesis().parameters.dissection_arity;
+        let steps = game.interval.get_interior_steps(arity);
+        self.run_engine(move |execution, cancellation| execution.compute_hashes(&steps, cancellation))
+            .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disputed_part_ends_at_the_first_wrong_hash() {
+        let [first, second, wrong] = [1, 2, 9].map(|byte| Hash([byte; 32]));
+        assert_eq!(find_disputed_part(&[first, second], &[wrong, second]), 0);
+        assert_eq!(find_disputed_part(&[first, second], &[first, wrong]), 1);
+        assert_eq!(find_disputed_part(&[first, second], &[first, second]), 2);
+    }
+}

@@ -1,0 +1,116 @@
+//! What the daemon knows: its verified rows, and its own progress on each of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use gerdt_types::{Height, JobId, JobSpec, Role, Task, TaskKey, Worker};
+
+use crate::TaskOutput;
+
+/// Blocks after which a transaction without effect is sent again. The usual delay until a
+/// certified state shows the effect is half of this.
+const RESEND_INTERVAL_BLOCKS: u32 = 8;
+/// The interval grows by its own length with each attempt up to this one, which reaches 256
+/// validators.
+const MAX_BACKOFF_ATTEMPT: u32 = 4;
+
+/// A task among those of one worker.
+pub(crate) type TaskId = (JobId, TaskKey);
+
+/// What a worker offers to the ledger's scheduler.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Capacity {
+    pub role: Role,
+    pub slot_count: u32,
+    pub core_count: u32,
+}
+
+/// The planner's whole input.
+pub(crate) struct View {
+    /// Absent for an account that takes no leases and only plays the games of its claims.
+    pub capacity: Option<Capacity>,
+    pub block_interval: Duration,
+    pub is_draining: bool,
+    /// The height of the state that `worker` and `tasks` mirror, and the time of its arrival.
+    pub height: Height,
+    pub read_time: Instant,
+    pub worker: Option<Worker>,
+    pub tasks: BTreeMap<TaskId, TaskState>,
+    pub specs: BTreeMap<JobId, Arc<JobSpec>>,
+    pub is_fetching_specs: bool,
+    pub is_registering: bool,
+    /// The height of this process's latest accepted registration.
+    pub registration_height: Option<Height>,
+}
+
+pub(crate) struct TaskState {
+    pub task: Task,
+    pub progress: Progress,
+    /// The latest send since `task` last changed.
+    pub last_send: Option<SendRecord>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Progress {
+    New,
+    Running,
+    Done(TaskOutput),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SendRecord {
+    pub attempt: u32,
+    pub height: Height,
+    pub time: Instant,
+}
+
+impl View {
+    pub fn new(capacity: Option<Capacity>, block_interval: Duration) -> Self {
+        Self {
+            capacity,
+            block_interval,
+            is_draining: false,
+            height: 0,
+            read_time: Instant::now(),
+            worker: None,
+            tasks: BTreeMap::new(),
+            specs: BTreeMap::new(),
+            is_fetching_specs: false,
+            is_registering: false,
+            registration_height: None,
+        }
+    }
+
+    /// Replaces the tasks by `rows`, and returns those whose running work is no longer needed.
+    pub fn replace_tasks(&mut self, rows: impl IntoIterator<Item = (TaskId, Task)>) -> Vec<TaskId> {
+        let mut obsolete_tasks = std::mem::take(&mut self.tasks);
+        let mut old_specs = std::mem::take(&mut self.specs);
+        for (id, task) in rows {
+            let mut state = TaskState { task, progress: Progress::New, last_send: None };
+            match obsolete_tasks.remove(&id) {
+                Some(old) if old.task == state.task => state = old,
+                // The flags of an execution change what is sent, but not what is computed.
+                Some(old) if id.1 == TaskKey::Execute => state.progress = old.progress,
+                old => obsolete_tasks.extend(old.map(|old| (id, old))),
+            }
+            self.tasks.insert(id, state);
+            self.specs.extend(old_specs.remove_entry(&id.0));
+        }
+        obsolete_tasks.retain(|_, state| state.progress == Progress::Running);
+        obsolete_tasks.into_keys().collect()
+    }
+
+    /// Returns the attempt number if the transaction of `state` is due (T3).
+    ///
+    /// A resend needs both blocks and time to have passed. Time alone would make every worker
+    /// widen its fan-out just when the ledger is slow. Blocks alone would resend at once, because
+    /// the height known at a send can be a whole long poll old.
+    pub fn get_due_attempt(&self, state: &TaskState) -> Option<u32> {
+        let Some(SendRecord { attempt, height, time }) = state.last_send else { return Some(0) };
+        let interval_blocks = RESEND_INTERVAL_BLOCKS * attempt.clamp(1, MAX_BACKOFF_ATTEMPT);
+        let is_due = self.height >= height + Height::from(interval_blocks)
+            && self.read_time >= time + self.block_interval * interval_blocks;
+        is_due.then_some(attempt + 1)
+    }
+}
