@@ -1,1 +1,3 @@
 //! Local networks, adversaries and benchmarks.
+
+pub mod adversary;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -44,12 +44,11 @@ pub async fn run_daemon(
     drain_request: impl Future<Output = ()> + Send,
 ) -> Result<(), WorkerError> {
     let (worker, signer) = (signer.key.get_public_key(), Arc::new(signer));
-    let block_interval_ms = runtime.client.get_genesis().parameters.block_interval_ms;
     let mut daemon = Daemon {
         runtime: &runtime,
         signer: &signer,
         hooks: &hooks,
-        view: View::new(capacity, Duration::from_millis(block_interval_ms)),
+        view: View::new(capacity, &runtime.client.get_genesis().parameters),
         futures: FuturesUnordered::new(),
         running_tasks: BTreeMap::new(),
     };
@@ -108,7 +107,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             }
             Event::FinishedTask(id, output) => {
                 self.running_tasks.remove(&id);
-                self.view.tasks.entry(id).and_modify(|state| state.progress = Progress::Done(output));
+                self.view
+                    .tasks
+                    .entry(id)
+                    .and_modify(|state| state.progress = Progress::Done(output));
             }
             Event::DrainRequested => self.view.is_draining = true,
         }
@@ -133,7 +135,9 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             match effect {
                 Effect::Register(capacity) => {
                     self.view.is_registering = true;
-                    self.push_future(register_worker(client, signer, capacity).map(Event::Registered));
+                    self.push_future(
+                        register_worker(client, signer, capacity).map(Event::Registered),
+                    );
                 }
                 Effect::FetchSpecs(jobs) => {
                     self.view.is_fetching_specs = true;
@@ -141,16 +145,21 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 }
                 Effect::StartTask(id) => self.start_task(id),
                 Effect::Send { tasks, action, attempt } => {
-                    let record = SendRecord { attempt, height: self.view.height, time: Instant::now() };
+                    let record =
+                        SendRecord { attempt, height: self.view.height, time: Instant::now() };
                     for id in tasks {
-                        self.view.tasks.entry(id).and_modify(|state| state.last_send = Some(record));
+                        self.view
+                            .tasks
+                            .entry(id)
+                            .and_modify(|state| state.last_send = Some(record));
                     }
                     actions_by_attempt.entry(attempt).or_default().push(action);
                 }
             }
         }
         for (attempt, actions) in actions_by_attempt {
-            self.futures.push(send_actions(client, signer, actions, attempt).map(|()| None).boxed());
+            self.futures
+                .push(send_actions(client, signer, actions, attempt).map(|()| None).boxed());
         }
     }
 
@@ -176,7 +185,7 @@ async fn run_task(
 ) -> TaskOutput {
     loop {
         let (runtime, signer) = (runtime.clone(), signer.clone());
-let (spec, task) = (spec.clone(), task.clone());
+        let (spec, task) = (spec.clone(), task.clone());
         let attempt = async {
             let execution = runtime.load_execution(job, &spec).await?;
             hooks.perform_task(TaskContext { runtime, signer, job, spec, task, execution }).await

@@ -123,11 +123,14 @@ fn create_action(view: &View, job: JobId, state: &TaskState) -> Option<Action> {
 
 /// Frees the slots of executed jobs that may not be claimed yet, so that a slow lease holder does
 /// not idle the watcher. A claim frees its slot without this extra transaction, so the release
-/// waits until the remaining backlog is short.
+/// waits until the remaining backlog is short, or a lease is on its way to expiry.
 fn plan_slot_release(view: &View) -> Option<Effect> {
     let (mut tasks, mut attempt, mut backlog_count) = (Vec::new(), 0, 0);
+    let mut is_expiring = false;
     for (&id, state) in &view.tasks {
-        let Task::Execute { is_claimable, occupies_slot, .. } = state.task else { continue };
+        let Task::Execute { assigned_height, is_claimable, occupies_slot, .. } = state.task else {
+            continue;
+        };
         if !matches!(state.progress, Progress::Done(_)) {
             backlog_count += 1;
         } else if occupies_slot
@@ -136,10 +139,11 @@ fn plan_slot_release(view: &View) -> Option<Effect> {
         {
             tasks.push(id);
             attempt = attempt.max(due_attempt);
+            is_expiring |= view.height >= assigned_height + view.base_lease_blocks / 4;
         }
     }
     let min_backlog_count = tasks.len().max(2 * view.capacity?.core_count as usize);
-    if tasks.is_empty() || backlog_count > min_backlog_count {
+    if tasks.is_empty() || (backlog_count > min_backlog_count && !is_expiring) {
         return None;
     }
     tasks.truncate(MAX_SLOT_COUNT as usize);

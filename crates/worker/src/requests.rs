@@ -36,7 +36,11 @@ pub(crate) async fn register_worker(
         }
         Err(
             WriteError::Refused(refusal) | WriteError::Unknown(UnknownCause::NotAdmitted(refusal)),
-        ) if matches!(refusal, Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. }) => {
+        ) if matches!(
+            refusal,
+            Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. }
+        ) =>
+        {
             Err(WorkerError::RegistrationRefused(refusal))
         }
         Err(error) => {

@@ -65,7 +65,8 @@ impl WorkerRuntime {
         let cell = self.programs.lock().get_or_insert(program, Arc::default).clone();
         let initialize_cell = || async {
             let (elf, engine) = (self.client.fetch_program(&program).await?, self.engine);
-            let load = self.pool.run_work(Priority::Urgent(0), move |_| LoadedProgram::load(&elf, engine));
+            let load =
+                self.pool.run_work(Priority::Urgent(0), move |_| LoadedProgram::load(&elf, engine));
             Ok(load.await?)
         };
         cell.get_or_try_init(initialize_cell).await.cloned()

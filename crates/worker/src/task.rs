@@ -57,7 +57,12 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
         Task::Select { game, ref interior_hashes } => {
             let own_hashes = context.compute_dissection(game).await?;
             let part_index = find_disputed_part(&own_hashes, interior_hashes);
-            Action::Select { job, game, dissection_hash: hash_dissection(interior_hashes), part_index }
+            Action::Select {
+                job,
+                game,
+                dissection_hash: hash_dissection(interior_hashes),
+                part_index,
+            }
         }
         Task::Prove { game } => {
             let witness = context.run_engine(move |execution, cancellation| {
@@ -100,8 +105,10 @@ impl TaskContext {
     async fn compute_dissection(&self, game: Game) -> Result<Vec<Hash>, EngineError> {
         let arity = self.runtime.client.get_genesis().parameters.dissection_arity;
         let steps = game.interval.get_interior_steps(arity);
-        self.run_engine(move |execution, cancellation| execution.compute_hashes(&steps, cancellation))
-            .await
+        self.run_engine(move |execution, cancellation| {
+            execution.compute_hashes(&steps, cancellation)
+        })
+        .await
     }
 }
 

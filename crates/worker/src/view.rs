@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gerdt_types::{Height, JobId, JobSpec, Role, Task, TaskKey, Worker};
+use gerdt_types::{Height, JobId, JobSpec, Parameters, Role, Task, TaskKey, Worker};
 
 use crate::TaskOutput;
 
 /// Blocks after which a transaction without effect is sent again. The usual delay until a
 /// certified state shows the effect is half of this.
 const RESEND_INTERVAL_BLOCKS: u32 = 8;
-/// The interval grows by its own length with each attempt up to this one, which reaches 256
-/// validators.
+/// The interval grows by its own length with each attempt up to this one.
 const MAX_BACKOFF_ATTEMPT: u32 = 4;
 
 /// A task among those of one worker.
@@ -31,6 +30,7 @@ pub(crate) struct View {
     /// Absent for an account that takes no leases and only plays the games of its claims.
     pub capacity: Option<Capacity>,
     pub block_interval: Duration,
+    pub base_lease_blocks: u64,
     pub is_draining: bool,
     /// The height of the state that `worker` and `tasks` mirror, and the time of its arrival.
     pub height: Height,
@@ -66,10 +66,11 @@ pub(crate) struct SendRecord {
 }
 
 impl View {
-    pub fn new(capacity: Option<Capacity>, block_interval: Duration) -> Self {
+    pub fn new(capacity: Option<Capacity>, parameters: &Parameters) -> Self {
         Self {
             capacity,
-            block_interval,
+            block_interval: Duration::from_millis(parameters.block_interval_ms),
+            base_lease_blocks: parameters.base_lease_blocks,
             is_draining: false,
             height: 0,
             read_time: Instant::now(),

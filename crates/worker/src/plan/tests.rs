@@ -1,5 +1,3 @@
-use std::time::Duration;
-
 use gerdt_engine::workloads::Workload;
 use gerdt_types::*;
 use gerdt_vm::{Status, TerminalState};
@@ -8,7 +6,6 @@ use super::*;
 use crate::view::SendRecord;
 
 const CAPACITY: Capacity = Capacity { role: Role::Watcher, slot_count: 16, core_count: 1 };
-const BLOCK_INTERVAL: Duration = Duration::from_millis(250);
 const GAME: Game = Game { defender: 0, interval: Interval { start: 0, end: 100 } };
 
 fn create_task_id(index: u32) -> TaskId {
@@ -33,7 +30,7 @@ fn create_trace() -> Box<Trace> {
 
 /// Returns the view of a registered worker whose job `index` has `tasks[index]`.
 fn create_view(tasks: impl IntoIterator<Item = Task>) -> View {
-    let mut view = View::new(Some(CAPACITY), BLOCK_INTERVAL);
+    let mut view = View::new(Some(CAPACITY), &Parameters::default());
     view.registration_height = Some(0);
     view.worker = Some(Worker {
         account: PublicKey([3; 32]),
@@ -133,7 +130,7 @@ fn resend_needs_both_blocks_and_time() {
         let record = SendRecord { attempt: 0, height: view.height, time: view.read_time };
         get_task_mut(&mut view, 0).last_send = Some(record);
         view.height += block_count;
-        view.read_time += BLOCK_INTERVAL * interval_count;
+        view.read_time += view.block_interval * interval_count;
         assert_eq!(plan_actions(&view), expected);
     }
 }
@@ -147,6 +144,17 @@ fn watcher_releases_slots_once_its_backlog_is_short() {
     finish_execution(&mut view, 1);
     let tasks = vec![create_task_id(0), create_task_id(1)];
     let action = Action::ReleaseSlots { jobs: vec![tasks[0].0, tasks[1].0] };
+    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Send { tasks, action, attempt: 0 }]));
+}
+
+#[test]
+fn busy_watcher_releases_a_slot_before_its_lease_expires() {
+    let mut view = create_view(vec![create_lease(1, false, None); 8]);
+    view.tasks.values_mut().for_each(|state| state.progress = Progress::Running);
+    finish_execution(&mut view, 0);
+    view.height = view.base_lease_blocks / 2;
+    let tasks = vec![create_task_id(0)];
+    let action = Action::ReleaseSlots { jobs: vec![tasks[0].0] };
     assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Send { tasks, action, attempt: 0 }]));
 }
 

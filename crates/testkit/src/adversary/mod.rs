@@ -1,0 +1,5 @@
+//! Misbehaving nodes, built from the honest code and its hooks. They run only on a test network.
+
+mod worker;
+
+pub use worker::{ClaimPolicy, LiePosition, Strategy, WorkerBehavior, run_adversarial_worker};

@@ -1,0 +1,164 @@
+//! Workers that lie, stall or withhold. A liar is the honest player on an altered execution.
+
+use std::{future::pending, time::Duration};
+
+use anyhow::ensure;
+use gerdt_client::files::load_genesis;
+use gerdt_engine::Alteration;
+use gerdt_types::{Genesis, JobId, Role, Task, Trace, hash_value, tables::Traces};
+use gerdt_worker::{
+    TaskContext, TaskOutput, WorkerConfig, WorkerError, WorkerHooks, perform_task, run_worker,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+/// A staller makes this many moves in G blocks, which is too few to finish a game (D4).
+const STALLER_MOVES_PER_GAME: u32 = 3;
+
+/// How a worker deviates from the protocol. The default is honest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WorkerBehavior {
+    /// Determines the lies. Workers with one seed collude: they claim the same false traces.
+    pub seed: u64,
+    pub claim_policy: ClaimPolicy,
+    pub strategy: Strategy,
+    /// Added to every execution.
+    pub execution_delay_ms: u64,
+}
+
+/// What a worker does with a lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClaimPolicy {
+    #[default]
+    Honest,
+    /// Claims a false trace with a wrong payout.
+    Lie(LiePosition),
+    /// Claims a trace that is on the ledger, without executing the job.
+    Copy,
+    /// Never claims, and registers again after every suspension.
+    Hoard,
+}
+
+/// The first wrong state of a false trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LiePosition {
+    /// Uniform over the run, by seed and job.
+    Seeded,
+    Step(u64),
+    TerminalState,
+}
+
+/// How a worker plays its games.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Strategy {
+    /// Moves promptly and correctly for its own trace.
+    #[default]
+    Play,
+    /// Moves so slowly that its games are escalated.
+    Stall,
+    /// Never moves, and supplies no start state.
+    Silent,
+    /// Moves promptly and wrongly, so that even a right claim is eliminated.
+    Lose,
+}
+
+serde_plain::derive_display_from_serialize!(Strategy);
+serde_plain::derive_fromstr_from_deserialize!(Strategy);
+
+/// Runs a worker process with `behavior`.
+pub async fn run_adversarial_worker(
+    config: WorkerConfig,
+    role: Role,
+    behavior: WorkerBehavior,
+) -> anyhow::Result<()> {
+    ensure_test_network(&load_genesis(&config.genesis)?)?;
+    Ok(run_worker(config, role, behavior).await?)
+}
+
+pub(super) fn ensure_test_network(genesis: &Genesis) -> anyhow::Result<()> {
+    let name = &genesis.chain_name;
+    ensure!(
+        genesis.is_test_network,
+        "adversaries need is_test_network, which chain {name:?} does not set"
+    );
+    Ok(())
+}
+
+impl WorkerBehavior {
+    /// Returns a worker that lies on every job and plays promptly, so it loses at one instruction.
+    pub fn create_liar(seed: u64) -> Self {
+        Self { seed, claim_policy: ClaimPolicy::Lie(LiePosition::Seeded), ..Self::default() }
+    }
+
+    /// Returns the lie about `job`, whose honest run has about `step_count` steps.
+    pub(super) fn derive_alteration(
+        &self,
+        position: LiePosition,
+        job: JobId,
+        step_count: u64,
+    ) -> Alteration {
+        let first_wrong_step = match position {
+            LiePosition::Seeded => {
+                let digest = hash_value("lie position", &(self.seed, job));
+                1 + u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])) % step_count
+            }
+            LiePosition::Step(step) => step,
+            LiePosition::TerminalState => u64::MAX,
+        };
+        Alteration { first_wrong_step, salt: self.seed }
+    }
+
+    /// Waits until the strategy makes its next move.
+    pub(super) async fn delay_move(&self, genesis: &Genesis) {
+        match self.strategy {
+            Strategy::Play | Strategy::Lose => {}
+            Strategy::Stall => {
+                let game_ms =
+                    genesis.parameters.base_game_blocks * genesis.parameters.block_interval_ms;
+                sleep(Duration::from_millis(game_ms) / STALLER_MOVES_PER_GAME).await;
+            }
+            Strategy::Silent => pending().await,
+        }
+    }
+}
+
+impl WorkerHooks for WorkerBehavior {
+    async fn perform_task(&self, mut context: TaskContext) -> Result<TaskOutput, WorkerError> {
+        let is_lease = matches!(context.task, Task::Execute { .. });
+        if is_lease {
+            sleep(Duration::from_millis(self.execution_delay_ms)).await;
+        } else {
+            self.delay_move(context.runtime.client.get_genesis()).await;
+        }
+        match self.claim_policy {
+            ClaimPolicy::Hoard if is_lease => return pending().await,
+            ClaimPolicy::Copy if is_lease => {
+                return Ok(TaskOutput::Trace(wait_for_trace(&context).await?.into()));
+            }
+            _ if !is_lease && self.strategy == Strategy::Lose => {
+                let alteration = Alteration { first_wrong_step: 1, salt: !self.seed };
+                context.execution = context.execution.derive_altered(alteration);
+            }
+            ClaimPolicy::Lie(position) => {
+                let step_count = context.spec.expected_steps;
+                let alteration = self.derive_alteration(position, context.job, step_count);
+                context.execution = context.execution.derive_altered(alteration);
+            }
+            _ => {}
+        }
+        perform_task(context).await
+    }
+}
+
+async fn wait_for_trace(context: &TaskContext) -> Result<Trace, WorkerError> {
+    let mut watch = context.runtime.client.watch_rows::<Traces>(&context.job);
+    loop {
+        if let Some((_, trace)) = watch.wait_for_update().await?.value.pop() {
+            return Ok(trace);
+        }
+    }
+}
