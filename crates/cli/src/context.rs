@@ -48,7 +48,7 @@ impl Context {
     }
 }
 
-/// Runs `future` on a new single-threaded runtime. Nodes create their own runtimes instead.
+/// Runs `future` on a new single-threaded runtime.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
 }

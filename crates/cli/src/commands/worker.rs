@@ -1,0 +1,31 @@
+//! `gerdt executor` and `gerdt watcher`
+
+use crate::context::Context;
+use anyhow::{Context as _, Result};
+use gerdt_client::files::load_config;
+use gerdt_testkit::adversary::run_adversarial_worker;
+use gerdt_types::Role;
+use gerdt_worker::{HonestHooks, run_worker};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run the worker that --config describes; the first SIGTERM or Ctrl-C drains it
+    Run {
+        /// Misbehave as this JSON describes. It is refused outside a test network
+        #[arg(long, hide = true, value_name = "JSON")]
+        behavior: Option<String>,
+    },
+}
+
+impl Command {
+    pub async fn run(self, context: &Context, role: Role) -> Result<()> {
+        let config = load_config(context.get_config_path()?)?;
+        match self {
+            Self::Run { behavior: None } => Ok(run_worker(config, role, HonestHooks).await?),
+            Self::Run { behavior: Some(json) } => {
+                let behavior = serde_json::from_str(&json).context("invalid --behavior")?;
+                run_adversarial_worker(config, role, behavior).await
+            }
+        }
+    }
+}
