@@ -139,7 +139,7 @@ fn parse_in_range(range: RangeInclusive<u64>) -> impl FnOnce(&str) -> Result<u64
 fn parse_input(text: &str) -> Result<Vec<u8>, String> {
     match text.strip_prefix("hex:") {
         Some(digits) => hex::decode(digits).map_err(|error| error.to_string()),
-        // An unclosed quote would otherwise turn all later rows into this job's input.
+        // A stray quote would otherwise turn the rows up to the next one into this job's input.
         None if text.contains('\n') => {
             Err("the cell spans lines; close its quote, or write the bytes as hex:DIGITS".into())
         }

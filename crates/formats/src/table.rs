@@ -31,11 +31,19 @@ pub(crate) struct Schema {
     pub optional: &'static [&'static str],
 }
 
+/// A column of the file.
+#[derive(PartialEq)]
+enum Column {
+    Known(&'static str),
+    Ignored,
+    /// It has no heading, so its cells must be empty.
+    Unnamed,
+}
+
 /// A non-empty data row.
 pub(crate) struct TableRow<'a> {
     pub line: u64,
-    /// The schema's name for each column of the file. Columns without a heading have none.
-    names: &'a [Option<&'static str>],
+    columns: &'a [Column],
     record: &'a ByteRecord,
 }
 
@@ -57,23 +65,32 @@ impl Schema {
         format!("{} and optionally {}", self.required.join(", "), self.optional.join(", "))
     }
 
-    /// An unknown heading is an error: a misspelled optional column would silently get defaults.
-    fn parse_header(&self, record: &ByteRecord) -> Result<Vec<Option<&'static str>>, String> {
-        let mut names = Vec::new();
+    /// Ignores unknown columns only if no optional one is absent: a misspelled optional column
+    /// would otherwise silently get its default.
+    fn parse_header(&self, record: &ByteRecord) -> Result<Vec<Column>, String> {
+        let (mut columns, mut unknown_heading) = (Vec::new(), None);
         for heading in record.iter().map(<[u8]>::trim_ascii) {
-            let (name, text) = (self.find_column(heading), String::from_utf8_lossy(heading));
-            if name.is_none() && !heading.is_empty() {
-                return Err(format!("unknown column {text:?}; expected {}", self.format_columns()));
-            }
-            if name.is_some() && names.contains(&name) {
-                return Err(format!("column {text:?} occurs twice"));
-            }
-            names.push(name);
+            columns.push(match self.find_column(heading) {
+                Some(name) if columns.contains(&Column::Known(name)) => {
+                    return Err(format!("column {name} occurs twice"));
+                }
+                Some(name) => Column::Known(name),
+                None if heading.is_empty() => Column::Unnamed,
+                None => {
+                    unknown_heading.get_or_insert(String::from_utf8_lossy(heading));
+                    Column::Ignored
+                }
+            });
         }
-        match self.required.iter().find(|name| !names.contains(&Some(name))) {
-            Some(name) => Err(format!("missing column {name}; expected {}", self.format_columns())),
-            None => Ok(names),
-        }
+        let is_absent = |name: &&'static str| !columns.contains(&Column::Known(name));
+        let problem = match (self.required.iter().copied().find(is_absent), unknown_heading) {
+            (Some(name), _) => format!("missing column {name}"),
+            (_, Some(text)) if self.optional.iter().any(is_absent) => {
+                format!("unknown column {text:?}")
+            }
+            _ => return Ok(columns),
+        };
+        Err(format!("{problem}; expected {}", self.format_columns()))
     }
 }
 
@@ -116,15 +133,19 @@ impl TableRow<'_> {
     }
 
     fn find_index(&self, name: &str) -> Option<usize> {
-        self.names.iter().position(|candidate| *candidate == Some(name))
+        self.columns
+            .iter()
+            .position(|column| matches!(column, Column::Known(known) if *known == name))
     }
 
     /// Rejects a truncated row, and a row whose cells an unquoted separator has shifted.
     fn validate_shape(&self, first_row_length: usize) -> Result<(), TableError> {
-        let (length, header_length) = (self.record.len(), self.names.len());
-        let has_missing_cell = self.names.iter().skip(length).any(Option::is_some);
+        let (length, header_length) = (self.record.len(), self.columns.len());
+        let has_missing_cell =
+            self.columns.iter().skip(length).any(|column| *column != Column::Unnamed);
         let has_unnamed_value = self.record.iter().enumerate().any(|(index, cell)| {
-            self.names.get(index).is_none_or(Option::is_none) && !cell.trim_ascii().is_empty()
+            self.columns.get(index).is_none_or(|column| *column == Column::Unnamed)
+                && !cell.trim_ascii().is_empty()
         });
         let reason = if has_unnamed_value {
             "a value has no heading; quote values that contain the separator".to_owned()
@@ -156,21 +177,25 @@ pub(crate) fn read_table(
     let separator = SEPARATORS.into_iter().find(has_header);
     let separator = separator.ok_or_else(|| TableError::MissingHeader(schema.format_columns()))?;
 
-    let mut reader = create_reader(prefix.chain(input).chain(&b"\n"[..]), separator);
-    let (mut record, mut names, mut first_row_length) = (ByteRecord::new(), Vec::new(), None);
+    let mut reader = create_reader(prefix.chain(input).chain(&b"\n\n"[..]), separator);
+    let (mut record, mut columns, mut first_row_length) = (ByteRecord::new(), Vec::new(), None);
     while reader.read_byte_record(&mut record).map_err(io::Error::from)? {
         // The record's own position precedes the empty lines above it, so count back from its end.
         let newline_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
         let start_line = record.position().map_or(1, csv::Position::line);
         let line = start_line.max(reader.position().line() - 1 - newline_count as u64);
-        if names.is_empty() {
+        if columns.is_empty() {
             if schema.is_header(&record) {
-                names = schema
+                columns = schema
                     .parse_header(&record)
                     .map_err(|reason| TableError::Row { line, reason })?;
             }
         } else if !record.as_slice().trim_ascii().is_empty() {
-            let row = TableRow { line, names: &names, record: &record };
+            let row = TableRow { line, columns: &columns, record: &record };
+            // An unclosed quote takes in the rest of the file, with the two newlines appended above.
+            if record.as_slice().ends_with(b"\n\n") {
+                return Err(row.create_row_error("a quote is not closed"));
+            }
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
             visit_row(&row)?;
         }

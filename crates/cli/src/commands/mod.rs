@@ -3,8 +3,8 @@
 mod batch;
 mod job;
 mod status;
-mod vm;
 mod validator;
+mod vm;
 mod worker;
 
 use crate::context::{Context, block_on};

@@ -18,8 +18,11 @@ fn spreadsheet_variants_give_the_same_jobs() {
         workload.create_job_spec("007".into(), "Müller".into(), Amount(123_450)),
         Workload::default().create_job_spec("j2".into(), "b".into(), Amount(700)),
     ];
-    let variants: [Vec<u8>; 10] = [
+    let variants: [Vec<u8>; 11] = [
         CLEAN_FILE.into(),
+        "job_id,beneficiary,limit,steps,seed,kernel,result_bytes,Remarks\n\
+         007,Müller,1234.5,,,scatter,,urgent\nj2,b,7,,,,,"
+            .into(),
         CLEAN_FILE.trim_end().into(),
         CLEAN_FILE.replace('\n', "\r").into(),
         CLEAN_FILE.replace('\n', ",,\r\n,,,\r\n\r\n").into(),
@@ -67,7 +70,7 @@ fn a_bad_header_or_encoding_is_named() {
         (b"", "no header row"),
         (b"job_id,limit\n", "line 1: missing column beneficiary"),
         (b"job_id,beneficiary,limit,stepz\n", "line 1: unknown column \"stepz\""),
-        (b"job_id,beneficiary,limit,Limit\n", "line 1: column \"Limit\" occurs twice"),
+        (b"job_id,beneficiary,limit,Limit\n", "line 1: column limit occurs twice"),
         (
             b"job_id,beneficiary,limit\nj,M\xfcller,1\n",
             "line 2, column 2 (beneficiary): invalid UTF-8",
@@ -89,5 +92,5 @@ fn program_input_is_text_or_hexadecimal() {
 
     let unclosed_quote = format!("{header}a,b,1,9,\"x\nc,b,1,9,y\n");
     let error = read_jobs(unclosed_quote.as_bytes(), create_program()).unwrap_err().to_string();
-    assert!(error.starts_with("line 2, column 5 (input)"), "{error}");
+    assert!(error.starts_with("line 2: a quote is not closed"), "{error}");
 }
