@@ -33,7 +33,7 @@ pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> R
 
 /// Judges and applies the transactions of one block, one at a time.
 pub struct BlockExecutor<'a> {
-    ledger: Ledger<'a>,
+    pub(crate) ledger: Ledger<'a>,
     applied_bytes: [usize; Lane::ALL.len()],
 }
 

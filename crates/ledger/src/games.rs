@@ -70,17 +70,18 @@ impl Ledger<'_> {
         let game = Game { defender, interval: Interval { start, end } };
         let hashes = [segment.start_hash, leading_hashes.get_end_hash(segment.index)];
         self.record_event(job, DisputeEventKind::Challenged { claim: index, game });
-        self.join_game(job.id, claim, game, hashes)
+        self.join_game(job, claim, game, hashes)
     }
 
     /// Moves `claim` into `game`, for whose ends the defender asserts the given hashes.
     fn join_game(
         &mut self,
-        id: JobId,
+        job: &mut JobEntry,
         claim: &mut Claim,
         game: Game,
         [start_hash, end_hash]: [Hash; 2],
     ) -> Result<()> {
+        let id = job.id;
         let mut state = match self.get_row::<Games>(&(id, game))? {
             Some(state) => state,
             None => GameState {
@@ -93,6 +94,9 @@ impl Ledger<'_> {
         };
         state.challenger_count += 1;
         claim.game = Some(game);
+        if state.is_proven() {
+            self.request_review(job);
+        }
         if state.challenger_count == 1 && state.stage == GameStage::Open {
             let is_step = game.interval.get_step_count() == 1;
             let task = if is_step { Task::Prove { game } } else { Task::Dissect { game } };
@@ -206,12 +210,14 @@ impl Ledger<'_> {
             let part = Game { interval, ..game };
             let hashes = [&[state.start_hash], &interior_hashes[..], &[state.end_hash]].concat();
             ledger.leave_game(id, &mut claim)?;
-            ledger.join_game(id, &mut claim, part, [hashes[part_index], hashes[part_index + 1]])?;
+            ledger.join_game(
+                &mut job,
+                &mut claim,
+                part,
+                [hashes[part_index], hashes[part_index + 1]],
+            )?;
             ledger.put_row::<Claims>(&(id, index), &claim);
             ledger.record_event(&mut job, DisputeEventKind::Selected { claim: index, interval });
-            if ledger.get_existing_row::<Games>(&(id, part))?.is_proven() {
-                ledger.eliminate_claim(&mut job, index, Evidence::Step { step: interval.start })?;
-            }
             ledger.save_job(job)
         })
     }
@@ -233,6 +239,8 @@ impl Ledger<'_> {
                 ledger.advance_game(&mut job, game, state, GameStage::Proven);
             } else {
                 ledger.eliminate_claim(&mut job, game.defender, Evidence::Step { step })?;
+                #[cfg(test)]
+                crate::tests::eliminate_trace_if_planted(ledger, &mut job, game.defender)?;
             }
             ledger.save_job(job)
         })

@@ -4,7 +4,6 @@ use crate::ledger::encode_row;
 use gerdt_types::limits::{MAX_SLOT_COUNT, MAX_STEP_LIMIT};
 use gerdt_types::tables::Accounts;
 use gerdt_types::*;
-use std::collections::BTreeSet;
 
 /// With these maxima no sum of heights and no product of prices overflows.
 const MAX_DURATION_BLOCKS: u64 = 1 << 32;
@@ -19,15 +18,15 @@ pub enum GenesisError {
     WrongProtocolVersion(u32),
     #[error("currency is {0:?}, expected an ISO 4217 code of three capital letters")]
     InvalidCurrency(String),
-    #[error("validator {0:?} shares its name or a key with another validator")]
-    RepeatedValidator(String),
+    #[error(transparent)]
+    InvalidValidators(#[from] ValidatorSetError),
     #[error("the balances sum to more than {}", Amount(u64::MAX))]
     SupplyOverflow,
     #[error(transparent)]
     InvalidField(#[from] Refusal),
 }
 
-/// Checks everything that the ledger assumes of `genesis`. Consensus checks the BLS keys.
+/// Checks everything that nodes and clients assume of `genesis`.
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
     if genesis.protocol_version != PROTOCOL_VERSION {
         return Err(GenesisError::WrongProtocolVersion(genesis.protocol_version));
@@ -39,21 +38,8 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
     }
     let mut balances = genesis.balances.values().copied();
     balances.try_fold(Amount::ZERO, Amount::checked_add).ok_or(GenesisError::SupplyOverflow)?;
-    validate_validators(&genesis.validators)?;
-    Ok(validate_parameters(&genesis.parameters)?)
-}
-
-fn validate_validators(ValidatorSet(validators): &ValidatorSet) -> Result<(), GenesisError> {
-    validate_range("the validator count", validators.len() as u64, 1..=ValidatorIndex::MAX.into())?;
-    let mut identifiers = BTreeSet::<&[u8]>::new();
-    for validator in validators {
-        validate_name("validator name", &validator.name)?;
-        let own = [validator.name.as_bytes(), &validator.operator_key.0, &validator.consensus_key];
-        if !own.into_iter().all(|identifier| identifiers.insert(identifier)) {
-            return Err(GenesisError::RepeatedValidator(validator.name.clone()));
-        }
-    }
-    Ok(())
+    validate_parameters(&genesis.parameters)?;
+    Ok(genesis.validators.validate()?)
 }
 
 fn validate_parameters(rules: &Parameters) -> Result<(), Refusal> {

@@ -31,6 +31,8 @@ mod review;
 mod scheduler;
 mod schema;
 mod settlement;
+#[cfg(test)]
+mod tests;
 mod timers;
 mod traces;
 mod workers;

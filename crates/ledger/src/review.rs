@@ -27,9 +27,9 @@ pub struct Review {
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Challenge {
     /// The height at which it was escalated (D4).
-    escalation_height: Option<Height>,
+    pub escalation_height: Option<Height>,
     /// The segment whose replay it awaits (D5).
-    segment: Option<Segment>,
+    pub segment: Option<Segment>,
     /// Its next deadline.
     timer_height: Option<Height>,
 }
@@ -54,7 +54,6 @@ impl Ledger<'_> {
             if index == job.record.claim_count {
                 job.state.review = review.needs_repeat.then(|| Review::new(self.height));
             } else if reviewed_count == max_count {
-                review.height = self.height + 1;
                 return Ok(reviewed_count);
             } else {
                 review.next_index += 1;
@@ -149,6 +148,10 @@ impl Ledger<'_> {
         // A standing claim is out of its game only if its defender was eliminated.
         if claim.game.is_some() && self.height < claim.height + job.state.terms.game_blocks {
             return Ok(());
+        }
+        #[cfg(test)]
+        if !is_leading && crate::tests::Fault::TimeoutEliminates.is_planted() {
+            return self.eliminate_claim(job, index, Evidence::JobReplay);
         }
         let mut challenge = Challenge { segment: None, timer_height: None, ..old };
         if !is_leading {

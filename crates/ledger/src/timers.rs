@@ -61,7 +61,7 @@ impl TimerQueue {
     ];
 
     /// Returns the lanes whose inclusion height must exceed a deadline (T4).
-    fn get_lanes(self) -> &'static [Lane] {
+    pub fn get_lanes(self) -> &'static [Lane] {
         match self {
             Self::Escalation | Self::Review | Self::Pruning => &[],
             Self::Window => &[Lane::Challenge],
@@ -114,7 +114,13 @@ impl Ledger<'_> {
             TimerEvent::Lease(run_index) => self.expire_lease(&mut job, run_index.into())?,
             TimerEvent::Challenge(index) => self.fire_challenge_timer(&mut job, index)?,
             TimerEvent::JobReplay => self.request_job_replay(&mut job),
-            TimerEvent::Review => work_count = self.continue_review(&mut job, JOB_BUDGET)?,
+            TimerEvent::Review => {
+                work_count = self.continue_review(&mut job, JOB_BUDGET)?;
+                // An unfinished review goes behind those of other jobs.
+                if let Some(review) = &mut job.state.review {
+                    review.height = self.height + 1;
+                }
+            }
             TimerEvent::Pruning => return self.prune_job(&timer, JOB_BUDGET),
         }
         self.save_job(job)?;

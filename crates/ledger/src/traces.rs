@@ -185,6 +185,10 @@ impl Ledger<'_> {
     /// The window opens for a full W whenever the leading trace changes (C6).
     fn set_leader(&self, job: &mut JobEntry, leader: Option<LeadingTrace>) {
         job.state.leader = leader;
+        #[cfg(test)]
+        if job.record.claim_count > 1 && crate::tests::Fault::WindowNeverReopens.is_planted() {
+            return;
+        }
         job.state.is_window_expired = false;
         job.record.window_deadline_height =
             leader.map(|_| self.height + job.state.terms.window_blocks);

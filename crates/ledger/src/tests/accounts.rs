@@ -1,0 +1,180 @@
+//! Genesis, transfers, receipts, worker keys and fees.
+
+use super::support::*;
+use crate::{AuditError, GenesisError, audit_supply, validate_genesis};
+use gerdt_types::limits::*;
+
+const FEE: Amount = Amount(1);
+
+fn create_transfer(amount: Amount) -> Action {
+    Action::Transfer { recipient: WATCHER, amount }
+}
+
+fn find_receipt(chain: &TestChain, transaction: &Transaction) -> Option<Receipt> {
+    let body = &transaction.body;
+    chain.find_row::<Receipts>(&(body.expiry.unwrap().height, body.compute_id(&chain.chain_id)))
+}
+
+#[test]
+fn invalid_genesis_names_the_field() {
+    let validate = |change: fn(&mut Genesis)| {
+        let mut genesis = create_genesis(0);
+        change(&mut genesis);
+        validate_genesis(&genesis).unwrap_err()
+    };
+    assert_eq!(
+        validate(|genesis| genesis.protocol_version = 0),
+        GenesisError::WrongProtocolVersion(0)
+    );
+    assert_eq!(
+        validate(|genesis| genesis.currency = "eur".into()),
+        GenesisError::InvalidCurrency("eur".into())
+    );
+    assert_eq!(
+        validate(|genesis| genesis.balances.extend([(WATCHER, Amount(u64::MAX))])),
+        GenesisError::SupplyOverflow
+    );
+    assert_eq!(
+        validate(|genesis| genesis.parameters.dissection_arity = 1).to_string(),
+        "dissection_arity is 1, expected 2 to 1024"
+    );
+    // Both presets pass, so validation reaches the test validators, which have no real keys.
+    let errors = [
+        validate(|genesis| genesis.parameters = Parameters::default()),
+        validate(|genesis| genesis.parameters = Parameters::for_devnet()),
+    ];
+    assert!(errors.iter().all(|error| matches!(error, GenesisError::InvalidValidators(_))));
+}
+
+#[test]
+fn audit_detects_one_created_minor_unit() {
+    let mut chain = TestChain::new(create_genesis(0));
+    let account = Account { balance: Amount(1), ..Account::default() };
+    chain.state.insert(Accounts::encode_key(&get_sybil(0)), encode(&account));
+    let expected = 3 * u128::from(INITIAL_BALANCE.0);
+    let error = AuditError::WrongSupply { expected, actual: expected + 1 };
+    assert_eq!(audit_supply(&chain.genesis, &chain.state), Err(error));
+}
+
+#[test]
+fn transfer_applies_once_even_after_its_receipt_is_pruned() {
+    let mut chain = TestChain::new(create_genesis(0));
+    let transfer = chain.create_transaction(SUBMITTER, SUBMITTER, create_transfer(Amount(500)));
+    chain.end_block(0, ALL_DRAINED, vec![transfer.clone(), transfer.clone()]);
+    assert_eq!(chain.check_transaction(&transfer), Err(Refusal::Duplicate));
+
+    chain.advance_to_height(101 + RECEIPT_RETENTION_BLOCKS + 1);
+    assert_eq!(find_receipt(&chain, &transfer), Some(Receipt { height: 1, refusal: None }));
+    chain.advance_blocks(1);
+    assert_eq!(chain.check_transaction(&transfer), Err(Refusal::Expired { expiry_height: 101 }));
+    chain.end_block(0, ALL_DRAINED, vec![transfer.clone()]);
+    assert_eq!(find_receipt(&chain, &transfer), None);
+    assert_eq!(chain.get_account(WATCHER).balance, INITIAL_BALANCE + Amount(500));
+    assert_eq!(chain.get_account(SUBMITTER).balance, INITIAL_BALANCE - Amount(500) - FEE);
+}
+
+#[test]
+fn refused_transaction_leaves_only_its_receipt_and_never_applies_later() {
+    let mut chain = TestChain::new(create_genesis(0));
+    let transfer = chain.create_transaction(SUBMITTER, SUBMITTER, create_transfer(INITIAL_BALANCE));
+    let mut empty_chain = chain.clone();
+    empty_chain.end_block(0, ALL_DRAINED, Vec::new());
+    chain.end_block(0, ALL_DRAINED, vec![transfer.clone()]);
+
+    let refusal =
+        Refusal::InsufficientFunds { required: INITIAL_BALANCE + FEE, available: INITIAL_BALANCE };
+    assert!(!refusal.is_permanent());
+    assert_eq!(
+        find_receipt(&chain, &transfer),
+        Some(Receipt { height: 1, refusal: Some(refusal) })
+    );
+    assert!(chain.state.iter().filter(|(key, _)| key[0] != Receipts::ID).eq(&empty_chain.state));
+
+    chain.apply_action(EXECUTOR, Action::Transfer { recipient: SUBMITTER, amount: FEE });
+    assert_eq!(chain.submit_transaction(&transfer), Err(Refusal::AlreadyRefused { height: 1 }));
+}
+
+#[test]
+fn expiry_is_required_and_bounded() {
+    let mut chain = TestChain::new(create_genesis(0));
+    let mut transfer = chain.create_transaction(SUBMITTER, SUBMITTER, create_transfer(FEE));
+    let max_height = 1 + MAX_TRANSACTION_LIFETIME_BLOCKS;
+    for (height, expected) in [
+        (None, Some(Refusal::MissingExpiry)),
+        (Some(0), Some(Refusal::Expired { expiry_height: 0 })),
+        (Some(1), None),
+        (Some(max_height), None),
+        (
+            Some(max_height + 1),
+            Some(Refusal::ExpiryTooHigh { expiry_height: max_height + 1, max_height }),
+        ),
+    ] {
+        transfer.body.expiry = height.map(|height| Expiry { height, salt: 0 });
+        assert_eq!(chain.check_transaction(&transfer).err(), expected);
+    }
+}
+
+#[test]
+fn worker_key_acts_only_while_authorized_and_cannot_move_funds() {
+    let (mut chain, worker) = (TestChain::new(create_genesis(0)), get_worker(0));
+    let registration = create_registration(Role::Executor, 3, 1);
+    let unauthorized = Err(Refusal::UnauthorizedWorker { account: EXECUTOR, signer: worker });
+    assert_eq!(chain.submit_worker_action(EXECUTOR, worker, registration.clone()), unauthorized);
+
+    chain.add_worker(EXECUTOR, worker, registration.clone());
+    assert_eq!(chain.get_account(EXECUTOR).bonded, Amount::from_units(30));
+    for action in [
+        create_transfer(FEE),
+        create_upload(&create_program(6)),
+        Action::AuthorizeWorker { worker: get_worker(1), is_authorized: true },
+        Action::AuthorizeSubmitter { submitter: worker, is_authorized: true },
+        Action::CreateBatch(create_batch_spec("night", &[], &[])),
+        Action::AddJobs { batch: 0, first_index: 0, jobs: Vec::new() },
+    ] {
+        assert_eq!(
+            chain.submit_worker_action(EXECUTOR, worker, action),
+            Err(Refusal::AccountKeyRequired)
+        );
+    }
+
+    // Another account's revocation does not touch the worker.
+    chain.apply_action(WATCHER, Action::AuthorizeWorker { worker, is_authorized: false });
+    assert_eq!(chain.get_row::<Workers>(&worker).slot_count, 3);
+    chain.apply_action(EXECUTOR, Action::AuthorizeWorker { worker, is_authorized: false });
+    chain.advance_blocks(1);
+    assert_eq!(chain.submit_worker_action(EXECUTOR, worker, registration), unauthorized);
+    assert_eq!(chain.get_account(EXECUTOR).bonded, Amount::ZERO);
+    assert_eq!(chain.list_rows::<AccountWorkers>(&()), []);
+}
+
+#[test]
+fn fee_rises_to_its_cap_while_the_lane_is_full_and_then_falls() {
+    let (mut chain, truth) = TestChain::with_default_job(&[]);
+    let chunk = Action::UploadProgram {
+        program: Hash([1; 32]),
+        chunk_index: 0,
+        chunk_count: 2,
+        bytes: vec![0; 100_000],
+    };
+    let get_fee = |chain: &mut TestChain| {
+        let transaction = chain.create_transaction(SUBMITTER, SUBMITTER, chunk.clone());
+        chain.check_transaction(&transaction).unwrap().reserved_funds
+    };
+    let fill_block = |chain: &mut TestChain, sender, drained| {
+        let transactions =
+            [(); 2].map(|()| chain.create_transaction(sender, sender, chunk.clone()));
+        chain.end_block(0, drained, transactions.into());
+    };
+    assert_eq!(get_fee(&mut chain), Amount(98));
+    // Neither refused bytes nor a drained lane count.
+    fill_block(&mut chain, get_worker(0), [false; 4]);
+    fill_block(&mut chain, SUBMITTER, ALL_DRAINED);
+    assert_eq!(get_fee(&mut chain), Amount(98));
+
+    (0..60).for_each(|_| fill_block(&mut chain, SUBMITTER, [false; 4]));
+    assert_eq!(get_fee(&mut chain), Amount(100_155));
+    let claim = chain.apply_action(EXECUTOR, create_claim(JOB, &chain.create_trace(&truth)));
+    assert_eq!(claim.reserved_funds, chain.get_terms().bond + FEE);
+    chain.advance_blocks(60);
+    assert_eq!(get_fee(&mut chain), Amount(98));
+}

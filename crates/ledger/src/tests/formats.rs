@@ -1,0 +1,120 @@
+//! Golden digests. If one changes, old and new nodes disagree: raise `PROTOCOL_VERSION`.
+
+use super::support::*;
+
+/// Applies one transaction per block and keeps the blocks.
+struct Recorder {
+    chain: TestChain,
+    blocks: Vec<Vec<Transaction>>,
+}
+
+impl Recorder {
+    fn record_action(&mut self, account: AccountId, signer: PublicKey, action: Action) {
+        let transaction = self.chain.create_transaction(account, signer, action);
+        self.chain.submit_transaction(&transaction).unwrap();
+        self.chain.advance_blocks(1);
+        self.blocks.push(vec![transaction]);
+    }
+
+    fn record_empty_blocks(&mut self, block_count: usize) {
+        self.chain.advance_blocks(block_count as u64);
+        self.blocks.extend(vec![Vec::new(); block_count]);
+    }
+
+    fn record_certificate(&mut self, truth: &History, target: ReplayTarget) {
+        let statement = self.chain.create_statement(truth, target).unwrap();
+        for key in [0, 1].map(get_validator) {
+            self.record_action(key, key, Action::Attest(statement.clone()));
+        }
+    }
+}
+
+/// Returns a new chain, and blocks in which one job meets every action and kind of evidence.
+pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
+    let initial_chain = TestChain::new(create_genesis(3));
+    let mut recorder = Recorder { chain: initial_chain.clone(), blocks: Vec::new() };
+    let (elf, worker) = (create_program(200), get_worker(0));
+    let jobs = vec![create_job_spec(0, hash_program(&elf), 1000)];
+    let truth = History::execute_job(&elf, &jobs[0]);
+    let trace = initial_chain.create_trace(&truth);
+    for (account, signer, action) in [
+        (SUBMITTER, SUBMITTER, Action::Transfer { recipient: EXECUTOR, amount: Amount(5) }),
+        (WATCHER, WATCHER, Action::AuthorizeWorker { worker, is_authorized: true }),
+        (
+            WATCHER,
+            WATCHER,
+            Action::AuthorizeSubmitter { submitter: SUBMITTER, is_authorized: true },
+        ),
+        (WATCHER, worker, create_registration(Role::Watcher, 2, 1)),
+        (EXECUTOR, EXECUTOR, create_registration(Role::Executor, 2, 1)),
+        (SUBMITTER, SUBMITTER, create_upload(&elf)),
+        (SUBMITTER, SUBMITTER, Action::CreateBatch(create_batch_spec("night", &jobs, &[WATCHER]))),
+        (SUBMITTER, SUBMITTER, Action::AddJobs { batch: 0, first_index: 0, jobs }),
+        (WATCHER, worker, Action::ReleaseSlots { jobs: vec![JOB] }),
+        (EXECUTOR, EXECUTOR, create_claim(JOB, &trace)),
+        (
+            WATCHER,
+            worker,
+            Action::Claim { job: JOB, trace: TraceReference::Digest(trace.compute_digest()) },
+        ),
+    ] {
+        recorder.record_action(account, signer, action);
+    }
+    let sybils = [0, 1, 2].map(|index| Player {
+        account: get_sybil(index),
+        history: truth.forge_run(10 + 64 * index as u64, 200, 0),
+    });
+    for Player { account, history } in &sybils {
+        recorder.record_action(
+            *account,
+            *account,
+            create_claim(JOB, &initial_chain.create_trace(history)),
+        );
+    }
+    for player in [&Player { account: EXECUTOR, history: truth.clone() }, &sybils[0]]
+        .into_iter()
+        .cycle()
+        .take(7)
+    {
+        recorder.record_action(
+            player.account,
+            player.account,
+            recorder.chain.plan_moves(player).remove(0),
+        );
+    }
+    recorder.record_empty_blocks(35);
+    recorder.record_certificate(&truth, recorder.chain.list_replay_targets()[0]);
+    recorder.record_empty_blocks(20);
+    recorder.record_certificate(&truth, ReplayTarget::Job);
+    let evidence = [
+        Evidence::Step { step: 9 },
+        Evidence::SegmentReplay { segment_index: 1 },
+        Evidence::JobReplay,
+    ];
+    assert_eq!(recorder.chain.list_eliminations()[2..], evidence.map(Some));
+    (initial_chain, recorder.blocks)
+}
+
+#[test]
+fn encodings_and_state_transitions_match_their_golden_digests() {
+    let (mut chain, blocks) = record_scenario();
+    let state_digests = Vec::from_iter(blocks.iter().map(|transactions| {
+        chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions.clone());
+        hash_value("state", &chain.state)
+    }));
+    let json = serde_json::to_string(&blocks).unwrap();
+    let actual = [
+        format!("genesis {}", chain.chain_id),
+        format!("transactions {}", hash_value("blocks", &blocks)),
+        format!("json {}", hash_value("blocks", &json)),
+        format!("states {}", hash_value("states", &state_digests)),
+    ];
+    assert_eq!(
+        actual.join("\n"),
+        include_str!("golden_digests.txt").trim_end(),
+        "\n{}\n",
+        actual.join("\n")
+    );
+    assert_eq!(serde_json::from_str::<Vec<Vec<Transaction>>>(&json).unwrap(), blocks);
+    assert_eq!(decode(&encode(&blocks)), Ok(blocks));
+}

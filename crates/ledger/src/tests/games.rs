@@ -1,0 +1,375 @@
+//! Bisection to one step (D1-D3).
+
+use super::support::*;
+use gerdt_vm::assembler::*;
+use gerdt_vm::{Status, TerminalState, Trap};
+
+/// Plays `lie` as defender and as challenger, and asserts that it loses at `step` both times.
+#[track_caller]
+fn assert_lie_loses(chain: &TestChain, truth: &History, lie: &History, step: u64) {
+    for (histories, loser_index) in [([lie, truth], 0), ([truth, lie], 1)] {
+        let mut chain = chain.clone();
+        let players = [
+            chain.claim_history(EXECUTOR, histories[0]),
+            chain.claim_history(WATCHER, histories[1]),
+        ];
+        chain.play_games(&players);
+        let mut expected = [None; 2];
+        expected[loser_index] = Some(Evidence::Step { step });
+        assert_eq!(chain.list_eliminations(), expected);
+        chain.assert_settles_to(truth);
+        assert_eq!(chain.get_account(players[1 - loser_index].account).slashed, Amount::ZERO);
+    }
+}
+
+fn create_chain(arity: u32, step_count: u64) -> (TestChain, History) {
+    let mut genesis = create_genesis(0);
+    genesis.parameters.dissection_arity = arity;
+    TestChain::with_job(genesis, &create_program(step_count), &[])
+}
+
+#[test]
+fn lie_is_narrowed_to_one_instruction_and_slashed() {
+    let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
+    let players = [
+        chain.claim_history(EXECUTOR, &truth.forge_run(101, 300, 0)),
+        chain.claim_history(WATCHER, &truth),
+    ];
+    assert_eq!(chain.get_job().status, JobStatus::Disputed);
+    chain.play_games(&players);
+    assert!(chain.assert_settles_to(&truth).is_verified);
+
+    let create_selection =
+        |start, end| DisputeEventKind::Selected { claim: 1, interval: Interval { start, end } };
+    let expected = [
+        DisputeEventKind::Challenged {
+            claim: 1,
+            game: Game { defender: 0, interval: Interval { start: 64, end: 128 } },
+        },
+        create_selection(96, 112),
+        create_selection(100, 104),
+        create_selection(100, 101),
+        DisputeEventKind::StepExecuted {
+            step: 100,
+            pc: 0x10000 + 400,
+            instruction: Some(addi(A2, A2, 1)),
+            is_defender_right: false,
+        },
+        DisputeEventKind::Eliminated { claim: 0, evidence: Evidence::Step { step: 100 } },
+    ];
+    let events = chain.list_rows::<DisputeEvents>(&JOB).into_iter();
+    assert_eq!(events.map(|(_, event)| event.kind).collect::<Vec<_>>(), expected);
+    // Of the bond of 110, 55 is burned and the replay share of 3 returns to the loser. The
+    // verifier gets the other 52 and the execution fee of 1.
+    assert_eq!(chain.get_account(EXECUTOR).slashed, Amount::from_units(107));
+    assert_eq!(chain.get_account(WATCHER).earnings, Amount::from_units(53));
+    assert!(chain.get_row::<Workers>(&EXECUTOR).is_suspended);
+}
+
+#[test]
+fn lie_at_every_boundary_step_loses() {
+    for arity in [2, 16] {
+        for step_count in [1, 2, 3, 15, 16, 17, 63, 64, 65, 127, 128, 129, 255, 256, 257] {
+            let (chain, truth) = create_chain(arity, step_count);
+            for wrong_step in [1, 63, 64, 65, 128, step_count - 1, step_count] {
+                if (1..=step_count).contains(&wrong_step) {
+                    assert_lie_loses(
+                        &chain,
+                        &truth,
+                        &truth.forge_run(wrong_step, step_count, 0),
+                        wrong_step - 1,
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn shorter_and_longer_runs_lose() {
+    for step_count in [1, 64, 65, 128, 200] {
+        let (chain, truth) = create_chain(2, step_count);
+        for claimed_count in [0, 1, 63, 64, 65, 128, 129, 1000] {
+            let wrong_step = claimed_count.clamp(1, step_count);
+            assert_lie_loses(
+                &chain,
+                &truth,
+                &truth.forge_run(wrong_step, claimed_count, 0),
+                wrong_step - 1,
+            );
+        }
+    }
+}
+
+#[test]
+fn lie_after_the_halt_loses() {
+    // The lie's checkpoint at step 128 is the true terminal state, from which it runs on.
+    for step_count in [100, 128] {
+        let (chain, truth) = create_chain(4, step_count);
+        assert_lie_loses(&chain, &truth, &truth.forge_run(129, 190, 0), 128);
+    }
+}
+
+#[test]
+fn right_checkpoints_with_one_wrong_terminal_field_lose() {
+    let (chain, truth) = create_chain(16, 300);
+    let right = chain.create_trace(&truth).terminal_state;
+    let failed = TerminalState { payout: 0, ..right.clone() };
+    for (terminal_state, step) in [
+        (TerminalState { payout: right.payout + 1, ..right }, 299),
+        (TerminalState { payout: u64::MAX, ..right }, 299),
+        (TerminalState { step_count: 299, ..right }, 298),
+        (TerminalState { step_count: 301, ..right }, 299),
+        (TerminalState { result_root: Hash([0; 32]), ..right }, 299),
+        (TerminalState { result_bytes: 1, ..right }, 299),
+        (TerminalState { machine_hash: Hash([255; 32]), ..right }, 299),
+        (TerminalState { status: Status::StepLimit, ..failed }, 299),
+        (TerminalState { status: Status::Trapped(Trap::LoadFault), ..failed }, 299),
+    ] {
+        let lie = truth.forge_outcome(300, terminal_state);
+        assert_eq!(chain.create_trace(&lie).checkpoints, chain.create_trace(&truth).checkpoints);
+        assert_lie_loses(&chain, &truth, &lie, step);
+    }
+}
+
+#[test]
+fn sentinel_hashes_are_ordinary_wrong_values() {
+    let (chain, truth) = create_chain(4, 300);
+    for hash in [
+        Hash([0; 32]),
+        Hash([255; 32]),
+        truth.get_hash(0),
+        truth.get_hash(99),
+        truth.get_hash(192),
+        truth.get_hash(300),
+    ] {
+        // The value is a checkpoint, every later interior hash and the disputed post-state.
+        let lie = (100..=128)
+            .fold(truth.forge_run(100, 300, 0), |lie, step| lie.replace_hash(step, hash));
+        assert_lie_loses(&chain, &truth, &lie, 99);
+    }
+}
+
+#[test]
+fn trace_that_rejoins_the_truth_loses() {
+    let (chain, truth) = create_chain(4, 300);
+    assert_lie_loses(&chain, &truth, &truth.clone().replace_hash(128, Hash([7; 32])), 127);
+}
+
+/// Disputes each step of `code`, as defender and as challenger.
+fn dispute_steps(code: &[u32], first_step: u64) {
+    let elf = build_elf(code, &[0x80; 512]);
+    let spec = JobSpec { memory_bytes: 4096, ..create_job_spec(0, hash_program(&elf), 150) };
+    let (chain, truth) = TestChain::with_spec(create_genesis(0), &elf, spec, &[]);
+    assert!(first_step < truth.get_step_count());
+    for step in first_step..truth.get_step_count() {
+        assert_lie_loses(
+            &chain,
+            &truth,
+            &truth.forge_run(step + 1, truth.get_step_count(), 0),
+            step,
+        );
+    }
+}
+
+#[test]
+fn every_opcode_is_disputed_with_edge_operands() {
+    let register_operations = [
+        add, sll, slt, sltu, xor, srl, or, and, sub, sra, mul, mulh, mulhsu, mulhu, div, divu, rem,
+        remu, addw, sllw, srlw, subw, sraw, mulw, divw, divuw, remw, remuw,
+    ];
+    let body = [
+        &register_operations.map(|encode| encode(A3, A1, A2))[..],
+        &[addi, slti, sltiu, xori, ori, andi, addiw].map(|encode| encode(A3, A1, -2048)),
+        &[slli, srli, srai, slliw, srliw, sraiw].map(|encode| encode(A3, A1, 31)),
+        // Offset 255 straddles two Merkle leaves.
+        &[sb, sh, sw, sd].map(|encode| encode(A1, A4, 255)),
+        &[lb, lh, lw, ld, lbu, lhu, lwu].map(|encode| encode(A3, A4, 255)),
+        &[beq, bne, blt, bge, bltu, bgeu].map(|encode| [encode(A1, A2, 8), fence()]).concat(),
+        &[lui(A3, 0x80000), jal(A3, 4), auipc(A3, 0), jalr(A3, A3, 9), add(ZERO, A1, A2)],
+        &exit_program(0),
+    ]
+    .concat();
+    for (left, right) in [
+        (1 << 63, u64::MAX),
+        (i32::MIN as u64, u64::MAX),
+        (u64::MAX, 0),
+        (0, 0),
+        (u64::MAX >> 1, 64),
+    ] {
+        let setup = [
+            load_immediate(A1, left),
+            load_immediate(A2, right),
+            load_immediate(A4, get_data_address(200)),
+        ]
+        .concat();
+        dispute_steps(&[&setup[..], &body].concat(), setup.len() as u64);
+    }
+}
+
+#[test]
+fn every_trap_and_an_endless_loop_are_disputed() {
+    let oversized_result = [
+        load_immediate(A4, gerdt_vm::layout::RESULT_LENGTH_ADDRESS),
+        vec![sd(A4, A4, 0)],
+        exit_program(0),
+    ];
+    let single_instructions = [
+        0,
+        ebreak(),
+        ecall(),
+        ld(A1, ZERO, 0),
+        sd(A1, ZERO, 0),
+        jalr(ZERO, ZERO, 0),
+        jal(ZERO, 2),
+        jal(ZERO, 0),
+    ];
+    single_instructions.iter().for_each(|&instruction| dispute_steps(&[instruction], 0));
+    dispute_steps(&exit_program(1), 0);
+    dispute_steps(&oversized_result.concat(), 0);
+}
+
+#[test]
+fn defender_that_loses_on_purpose_eliminates_only_its_own_claim() {
+    let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
+    chain.claim_history(EXECUTOR, &truth);
+    chain.claim_history(WATCHER, &truth);
+    let sybil = chain.claim_history(get_sybil(0), &truth.forge_run(120, 300, 0));
+    let squatter = Player { account: EXECUTOR, history: truth.forge_run(70, 300, 1) };
+    chain.play_games(&[squatter, sybil]);
+    assert_eq!(chain.list_eliminations(), [Some(Evidence::Step { step: 69 }), None, None]);
+
+    // The game does not restart against the next defender. The challenge is escalated instead.
+    let start_hash = truth.get_hash(64);
+    assert_eq!(
+        chain.list_tasks(WATCHER),
+        [Task::SupplyState { claim: 1, segment_index: 1, start_hash }]
+    );
+    chain.serve_replays(&truth);
+    assert!(chain.assert_settles_to(&truth).is_verified);
+    assert_eq!(chain.get_account(EXECUTOR).earnings, Amount::ZERO);
+}
+
+#[test]
+fn window_reopens_when_the_only_right_claim_loses_on_purpose() {
+    let (mut chain, truth) = TestChain::with_default_job(&[]);
+    chain.claim_history(EXECUTOR, &truth);
+    let sybil = chain.claim_history(get_sybil(0), &truth.forge_run(120, 300, 0));
+    chain.advance_blocks(20);
+    chain.assert_refused(
+        WATCHER,
+        create_claim(JOB, &chain.create_trace(&truth)),
+        Refusal::WindowClosed,
+    );
+    chain.play_games(&[
+        Player { account: EXECUTOR, history: truth.forge_run(70, 300, 1) },
+        sybil.clone(),
+    ]);
+
+    let job = chain.get_job();
+    assert_eq!(job.window_deadline_height, Some(job.last_elimination_height.unwrap() + 11));
+    let watcher = chain.claim_history(WATCHER, &truth);
+    chain.play_games(&[sybil, watcher]);
+    chain.assert_settles_to(&truth);
+}
+
+#[test]
+fn late_challenger_reuses_the_dissections_and_the_proof() {
+    let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
+    let players = [
+        chain.claim_history(EXECUTOR, &truth),
+        chain.claim_history(get_sybil(0), &truth.forge_run(70, 300, 0)),
+    ];
+    chain.play_games(&players);
+    let late_sybil = chain.claim_history(get_sybil(1), &truth.forge_run(70, 300, 1));
+    chain.play_games(&[late_sybil]);
+    let evidence = Some(Evidence::Step { step: 69 });
+    assert_eq!(chain.list_eliminations(), [None, evidence, evidence]);
+}
+
+#[test]
+fn challenge_that_starts_at_a_proven_step_is_eliminated_at_once() {
+    let (mut chain, truth) = TestChain::with_job(create_genesis(2), &create_program(65), &[]);
+    let players = [
+        chain.claim_history(EXECUTOR, &truth),
+        chain.claim_history(get_sybil(0), &truth.forge_run(65, 65, 0)),
+    ];
+    chain.play_games(&players);
+    chain.claim_history(get_sybil(1), &truth.forge_run(65, 65, 1));
+    chain.advance_blocks(1);
+    assert_eq!(chain.list_eliminations()[2], Some(Evidence::Step { step: 64 }));
+}
+
+#[test]
+fn move_is_bound_to_its_owner_job_game_and_dissection() {
+    let (mut chain, truth) = TestChain::with_default_job(&[]);
+    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
+    let (job, other_job, challenger) = (JOB, JobId { batch: 1, index: 0 }, get_sybil(0));
+    let defender = chain.claim_history(EXECUTOR, &truth);
+    let sybils = [(0, 70), (1, 200)]
+        .map(|(index, step)| chain.claim_history(get_sybil(index), &truth.forge_run(step, 300, 0)));
+
+    let dissection = chain.plan_moves(&defender).remove(0);
+    let Action::Dissect { game, interior_hashes, .. } = dissection.clone() else {
+        panic!("expected a dissection")
+    };
+    let create_dissection = |job, game, count| Action::Dissect {
+        job,
+        game,
+        interior_hashes: interior_hashes[..count].to_vec(),
+    };
+    chain.assert_refused(challenger, dissection.clone(), Refusal::NotOwner { owner: EXECUTOR });
+    chain.assert_refused(EXECUTOR, create_dissection(other_job, game, 3), Refusal::UnknownTurn);
+    chain.assert_refused(
+        challenger,
+        create_dissection(job, Game { defender: 1, ..game }, 3),
+        Refusal::UnknownTurn,
+    );
+    chain.assert_refused(
+        EXECUTOR,
+        create_dissection(job, game, 2),
+        create_range_refusal("the number of interior hashes", 2, 3, 3),
+    );
+
+    let (expected, actual) = (hash_dissection(&interior_hashes), Hash([0; 32]));
+    let create_selection =
+        |dissection_hash, part_index| Action::Select { job, game, dissection_hash, part_index };
+    chain.assert_refused(challenger, create_selection(expected, 0), Refusal::UnknownTurn);
+    chain.apply_action(EXECUTOR, dissection.clone());
+    chain.assert_refused(EXECUTOR, dissection, Refusal::Duplicate);
+    chain.assert_refused(
+        challenger,
+        create_selection(actual, 0),
+        Refusal::WrongDissection { expected, actual },
+    );
+    chain.assert_refused(
+        challenger,
+        create_selection(expected, 4),
+        create_range_refusal("part_index", 4, 0, 3),
+    );
+    chain.assert_refused(get_sybil(1), create_selection(expected, 0), Refusal::UnknownTurn);
+    chain.assert_refused(WATCHER, create_selection(expected, 0), Refusal::UnknownTurn);
+    chain.apply_action(challenger, create_selection(expected, 0));
+    chain.assert_refused(challenger, create_selection(expected, 1), Refusal::Duplicate);
+
+    let players = [&sybils[..], &[defender]].concat();
+    let game = loop {
+        chain.play_round(&players);
+        if let [Task::Prove { game }] = chain.list_tasks(challenger)[..] {
+            break game;
+        }
+    };
+    let create_proof = |job, step| Action::Prove {
+        job,
+        game,
+        witness: truth.get_witness(step).unwrap().clone().into(),
+    };
+    assert!(matches!(
+        chain.submit_action(challenger, create_proof(job, 199)),
+        Err(Refusal::InvalidWitness { .. })
+    ));
+    chain.assert_refused(challenger, create_proof(other_job, 69), Refusal::UnknownTurn);
+    // Anyone may prove, even without funds.
+    chain.apply_action(get_worker(0), create_proof(job, 69));
+    chain.assert_refused(challenger, create_proof(job, 69), Refusal::Duplicate);
+}

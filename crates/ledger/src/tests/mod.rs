@@ -1,0 +1,58 @@
+//! The ledger's tests. They are unit tests because the planted faults exist only under `cfg(test)`.
+
+mod accounts;
+mod batches;
+mod claims;
+mod deadlines;
+mod extremes;
+mod floods;
+mod formats;
+mod games;
+mod model;
+mod night;
+mod overlay;
+mod replays;
+mod scale;
+mod scheduler;
+mod simulation;
+mod support;
+
+use crate::job::JobEntry;
+use crate::ledger::{Ledger, Result};
+use gerdt_types::{ClaimIndex, Evidence};
+use std::cell::Cell;
+
+/// A deliberate violation of a rule, which the checkers must detect.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// D4 eliminates the challenge instead of escalating it.
+    TimeoutEliminates,
+    /// C6 does not open the window again when the leading trace changes.
+    WindowNeverReopens,
+    /// D3 eliminates every claim on the defender's trace.
+    StepEliminatesTrace,
+}
+
+thread_local! {
+    static PLANTED_FAULT: Cell<Option<Fault>> = const { Cell::new(None) };
+}
+
+impl Fault {
+    pub fn is_planted(self) -> bool {
+        PLANTED_FAULT.get() == Some(self)
+    }
+}
+
+pub fn eliminate_trace_if_planted(
+    ledger: &mut Ledger,
+    job: &mut JobEntry,
+    defender: ClaimIndex,
+) -> Result<()> {
+    while Fault::StepEliminatesTrace.is_planted()
+        && let digest = ledger.get_claim(job.id, defender)?.trace_digest
+        && let Some(index) = ledger.find_oldest_claim(job.id, digest)?
+    {
+        ledger.eliminate_claim(job, index, Evidence::JobReplay)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,230 @@
+//! Exhaustive search of the real ledger on one tiny job, for P1-P3, P5 and the money supply.
+//!
+//! The job runs 5 steps in 3 segments, with k = 2. One account is honest, but the adversary decides
+//! whether and when each of its transactions lands, which covers crashes, eviction and held moves.
+//! The adversary also owns the other accounts and one of four validators, picks the proposers, and
+//! can fill any lane. Honest validators follow T3 and attest only true statements.
+//!
+//! `GERDT_MODEL_SYBIL_COUNT` and `GERDT_MODEL_LIE_COUNT` (up to 5) enlarge the search.
+
+mod state;
+mod transitions;
+
+use super::Fault;
+use super::support::*;
+use state::ModelState;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use transitions::ModelAction;
+
+/// The role of the honest account.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum HonestRole {
+    LeaseHolder,
+    Verifier,
+    /// Claims only when a wrong trace stands.
+    Watcher,
+}
+
+struct LedgerModel {
+    initial_chain: TestChain,
+    role: HonestRole,
+    fault: Option<Fault>,
+    honest_account: AccountId,
+    /// In the order in which they claim. They are interchangeable, so one order suffices.
+    sybils: Vec<AccountId>,
+    /// The true history, then the lies.
+    histories: Vec<History>,
+    true_digest: Hash,
+}
+
+impl LedgerModel {
+    fn new(role: HonestRole, fault: Option<Fault>, sybil_count: usize, lie_count: usize) -> Self {
+        let mut genesis = create_genesis(sybil_count);
+        genesis.parameters = Parameters {
+            min_stride_steps: 2,
+            dissection_arity: 2,
+            base_lease_blocks: 0,
+            base_window_blocks: 0,
+            base_game_blocks: 1,
+            base_replay_blocks: 1,
+            base_widening_blocks: 0,
+            verification_blocks: 2,
+            ..genesis.parameters
+        };
+        let elf = create_program(5);
+        let spec = JobSpec { expected_steps: 5, ..create_job_spec(0, hash_program(&elf), 8) };
+        let fabricated = History::execute_job(&create_program(6), &spec);
+        let verifiers = if role == HonestRole::Verifier { &[WATCHER][..] } else { &[] };
+        let (mut initial_chain, truth) = TestChain::with_spec(genesis, &elf, spec, verifiers);
+        initial_chain.is_audited = false;
+        initial_chain.state.retain(|key, _| ![Receipts::ID, ProgramChunks::ID].contains(&key[0]));
+
+        let early_lie = truth.splice_run(1, &fabricated);
+        let mut histories = vec![
+            truth.clone(),
+            // A shorter run, a jump to other real states, and a lie about those states.
+            truth.forge_run(3, 4, 0),
+            early_lie.clone(),
+            early_lie.forge_run(4, 4, 0),
+            // A run that continues after the true terminal state, and a wrong last step.
+            truth.forge_run(7, 7, 0),
+            truth.forge_run(5, 5, 0),
+        ];
+        histories.truncate(1 + lie_count);
+        let (honest_account, first_sybil) = match role {
+            HonestRole::LeaseHolder => (EXECUTOR, WATCHER),
+            _ => (WATCHER, EXECUTOR),
+        };
+        let sybils = [first_sybil].into_iter().chain((1..sybil_count).map(get_sybil)).collect();
+        let true_digest = initial_chain.create_trace(&truth).compute_digest();
+        Self { initial_chain, role, fault, honest_account, sybils, histories, true_digest }
+    }
+
+    fn find_honest_claim(&self, chain: &TestChain) -> Option<Claim> {
+        let index = chain.find_row::<AccountClaims>(&(JOB, self.honest_account))?;
+        chain.find_row::<Claims>(&(JOB, index))
+    }
+
+    fn is_wrong_trace_final(&self, state: &ModelState) -> bool {
+        state
+            .chain
+            .get_job()
+            .settlement
+            .is_some_and(|settlement| settlement.trace_digest != self.true_digest)
+    }
+
+    /// Returns whether the job becomes final when every worker dies and one validator censors.
+    /// Nobody supplies a start state, so validators can replay only the whole job.
+    fn settles_without_workers(&self, state: &ModelState) -> bool {
+        let mut chain = state.chain.clone();
+        let terms = chain.get_terms();
+        // The last 4 blocks let an honest leader follow the verification deadline (T4).
+        let block_count = chain.genesis.parameters.verification_blocks
+            + terms.game_blocks
+            + terms.replay_blocks
+            + 4;
+        (0..block_count).any(|_| {
+            if chain.list_replay_targets().contains(&ReplayTarget::Job) {
+                chain.certify_statement(
+                    &chain.create_statement(&self.histories[0], ReplayTarget::Job).unwrap(),
+                );
+            } else if chain.get_job().settlement.is_none() {
+                chain.end_block(chain.get_proposer(), [chain.get_proposer() != 0; 4], Vec::new());
+            }
+            chain.get_job().settlement.is_some()
+        })
+    }
+}
+
+fn has_evidence(state: &ModelState, predicate: fn(&Evidence) -> bool) -> bool {
+    state.chain.list_eliminations().iter().flatten().any(predicate)
+}
+
+impl Model for LedgerModel {
+    type State = ModelState;
+    type Action = ModelAction;
+
+    fn init_states(&self) -> Vec<ModelState> {
+        vec![ModelState::new(self.initial_chain.clone())]
+    }
+
+    fn actions(&self, state: &ModelState, actions: &mut Vec<ModelAction>) {
+        self.list_actions(&state.chain, actions);
+    }
+
+    fn next_state(&self, state: &ModelState, action: ModelAction) -> Option<ModelState> {
+        super::PLANTED_FAULT.set(self.fault);
+        self.apply_action(state.clone(), action)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always("P1", |model, state| {
+                model.find_honest_claim(&state.chain).is_none()
+                    || !model.is_wrong_trace_final(state)
+            }),
+            Property::<Self>::always("P2: termination", |model, state| {
+                model.find_honest_claim(&state.chain).is_none()
+                    || model.settles_without_workers(state)
+            }),
+            Property::<Self>::always("P2: bound", |_, state| {
+                let terms = state.chain.get_terms();
+                state.delay_blocks
+                    <= terms.window_blocks + 2 * (terms.game_blocks + terms.replay_blocks)
+            }),
+            Property::<Self>::always("P3", |model, state| {
+                state.chain.get_account(model.honest_account).slashed == Amount::ZERO
+            }),
+            Property::<Self>::always("P5", |model, state| {
+                model.role == HonestRole::LeaseHolder || !model.is_wrong_trace_final(state)
+            }),
+            Property::<Self>::always("money and indexes", |_, state| {
+                std::panic::catch_unwind(|| state.chain.assert_invariants()).is_ok()
+            }),
+            Property::sometimes("D3", |_, state| {
+                has_evidence(state, |evidence| matches!(evidence, Evidence::Step { .. }))
+            }),
+            Property::sometimes("D5", |_, state| {
+                has_evidence(state, |evidence| matches!(evidence, Evidence::SegmentReplay { .. }))
+            }),
+            Property::sometimes("D6", |_, state| {
+                has_evidence(state, |evidence| *evidence == Evidence::JobReplay)
+            }),
+            Property::<Self>::sometimes("expired lease", |_, state| {
+                state.chain.get_account(EXECUTOR).penalties > Amount::ZERO
+            }),
+        ]
+    }
+}
+
+fn check_model(model: LedgerModel, stop_condition: HasDiscoveries) -> impl Checker<LedgerModel> {
+    let thread_count = read_setting("GERDT_MODEL_THREAD_COUNT", 2) as usize;
+    let checker =
+        model.checker().threads(thread_count).finish_when(stop_condition).spawn_bfs().join();
+    println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
+    checker
+}
+
+fn assert_properties_hold(role: HonestRole) {
+    let size =
+        [read_setting("GERDT_MODEL_SYBIL_COUNT", 2), read_setting("GERDT_MODEL_LIE_COUNT", 1)];
+    for [sybil_count, lie_count] in [[1, 5], size] {
+        let model = LedgerModel::new(role, None, sybil_count as usize, lie_count as usize);
+        check_model(model, HasDiscoveries::AnyFailures).assert_properties();
+    }
+}
+
+fn assert_fault_violates(fault: Fault, property: &'static str) {
+    let model = LedgerModel::new(HonestRole::Watcher, Some(fault), 2, 1);
+    check_model(model, HasDiscoveries::AnyOf([property].into())).assert_any_discovery(property);
+}
+
+#[test]
+fn properties_hold_for_an_honest_lease_holder() {
+    assert_properties_hold(HonestRole::LeaseHolder);
+}
+
+#[test]
+fn properties_hold_for_an_honest_verifier() {
+    assert_properties_hold(HonestRole::Verifier);
+}
+
+#[test]
+fn properties_hold_for_an_honest_watcher() {
+    assert_properties_hold(HonestRole::Watcher);
+}
+
+#[test]
+fn timeout_that_eliminates_violates_p1() {
+    assert_fault_violates(Fault::TimeoutEliminates, "P1");
+}
+
+#[test]
+fn window_that_never_reopens_violates_p5() {
+    assert_fault_violates(Fault::WindowNeverReopens, "P5");
+}
+
+#[test]
+fn step_that_eliminates_the_trace_violates_p3() {
+    assert_fault_violates(Fault::StepEliminatesTrace, "P3");
+}

@@ -1,0 +1,109 @@
+//! A state of the model, and which states count as equal.
+
+use crate::scheduler::RunStage;
+use crate::schema::*;
+use crate::tests::support::*;
+
+#[derive(Clone)]
+pub struct ModelState {
+    pub chain: TestChain,
+    /// Whether the honest account has seen a reason to claim. Its claim takes the longest time
+    /// that P5 allows, W = 1 block, to reach the validators.
+    pub is_claim_due: bool,
+    /// Whether the honest validators have received the honest account's claim.
+    pub is_claim_sent: bool,
+    /// Its lane, if it was valid on the state after the open block's ancestors (T2).
+    pub pending_lane: Option<Lane>,
+    /// Blocks for which the job was challenged and had an honest claim, but no whole replay.
+    pub delay_blocks: u64,
+}
+
+impl ModelState {
+    pub fn new(chain: TestChain) -> Self {
+        Self {
+            chain,
+            is_claim_due: false,
+            is_claim_sent: false,
+            pending_lane: None,
+            delay_blocks: 0,
+        }
+    }
+
+    /// Encodes what determines the future. Deadlines are relative to the current height, which
+    /// makes the search finite without a bound on height. Balances, the timeline and the heights
+    /// of past events are left out.
+    fn encode_identity(&self) -> Vec<u8> {
+        let chain = &self.chain;
+        let (job, state) = (chain.get_job(), chain.get_row::<JobStates>(&JOB));
+        let claims = chain
+            .list_rows::<Claims>(&())
+            .into_iter()
+            .map(|(_, claim)| (claim.account, claim.trace_digest, claim.game, claim.eliminated_by));
+        let mut bytes = encode(&Vec::from_iter(claims));
+        if let Some(settlement) = job.settlement {
+            return encode(&(bytes, settlement.trace_digest));
+        }
+        let is_challenged = job.first_challenge_height.is_some();
+        bytes.extend(encode(&(
+            self.is_claim_due,
+            self.is_claim_sent,
+            self.pending_lane,
+            self.delay_blocks,
+            is_challenged,
+        )));
+        bytes.extend(encode(&(
+            state.is_claimable,
+            state.leader,
+            state.is_window_expired,
+            state.is_window_closed(),
+        )));
+        bytes.extend(encode(&(
+            state.segment_cost_steps,
+            state.is_job_replay_requested,
+            &state.certificates,
+        )));
+        bytes.extend(state.runs.iter().map(|run| u8::from(run.stage == RunStage::Queued)));
+
+        let drained_heights = chain.get_row::<DrainedHeights>(&());
+        let mut append_deadline = |tag: Vec<u8>, deadline: Height, lanes: &[Lane]| {
+            bytes.extend(encode(&(tag, (deadline + 1).saturating_sub(chain.height))));
+            let heights = lanes.iter().flat_map(|&lane| &drained_heights[lane as usize]);
+            bytes.extend(heights.map(|&height| u8::from(height > deadline)));
+        };
+        for (timer, ()) in chain.list_rows::<Timers>(&()) {
+            append_deadline(encode(&timer.event), timer.height, timer.queue.get_lanes());
+        }
+        if let Some(height) = job.first_claim_height.filter(|_| !state.have_verifiers_claimed()) {
+            append_deadline(Vec::new(), height + chain.genesis.parameters.verification_blocks, &[]);
+        }
+        for (key, challenge) in chain.list_rows::<Challenges>(&()) {
+            let deadline =
+                challenge.escalation_height.map_or(0, |height| height + state.terms.replay_blocks);
+            append_deadline(encode(&(key, challenge.segment)), deadline, &[]);
+        }
+        // Games against an eliminated defender matter only until the pending review has run.
+        let mut games = chain.list_rows::<Games>(&());
+        games
+            .retain(|((_, game), _)| state.review.is_some() || job.defender == Some(game.defender));
+        bytes.extend(encode(&(games, chain.list_rows::<RivalOrder>(&()))));
+        bytes
+    }
+}
+
+impl std::hash::Hash for ModelState {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        self.encode_identity().hash(hasher);
+    }
+}
+
+impl PartialEq for ModelState {
+    fn eq(&self, other: &Self) -> bool {
+        self.encode_identity() == other.encode_identity()
+    }
+}
+
+impl std::fmt::Debug for ModelState {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (self.chain.get_job(), self.chain.list_rows::<DisputeEvents>(&())).fmt(formatter)
+    }
+}

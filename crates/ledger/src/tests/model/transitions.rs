@@ -1,0 +1,124 @@
+//! Everything that can happen next in the model.
+
+use super::{HonestRole, LedgerModel, ModelState};
+use crate::schema::JobStates;
+use crate::tests::support::*;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ModelAction {
+    /// A transaction lands in the open block.
+    Submit(AccountId, Action),
+    /// The Byzantine validator attests a false statement, then f+1 honest ones this one.
+    Certify(ReplayStatement),
+    /// The Byzantine validator ends the block with every bit set.
+    EndByzantineBlock,
+    /// An honest validator ends the block with every bit set that T3 allows.
+    EndHonestBlock,
+    /// The block ends with no bit set.
+    EndCongestedBlock,
+}
+
+impl LedgerModel {
+    fn create_honest_claim(&self, chain: &TestChain) -> Action {
+        create_claim(JOB, &chain.create_trace(&self.histories[0]))
+    }
+
+    pub fn list_actions(&self, chain: &TestChain, actions: &mut Vec<ModelAction>) {
+        use ModelAction::*;
+        if chain.get_job().settlement.is_some() {
+            return;
+        }
+        actions.extend([EndByzantineBlock, EndHonestBlock, EndCongestedBlock]);
+        if self.find_honest_claim(chain).is_none() {
+            actions.push(Submit(self.honest_account, self.create_honest_claim(chain)));
+        }
+        let mut sybils = self.sybils.iter().copied();
+        if let Some(sybil) =
+            sybils.find(|&sybil| chain.find_row::<AccountClaims>(&(JOB, sybil)).is_none())
+        {
+            let traces = self.histories.iter().map(|history| chain.create_trace(history));
+            actions.extend(traces.map(|trace| Submit(sybil, create_claim(JOB, &trace))));
+        }
+        for ((account, ..), task) in chain.list_rows::<Tasks>(&()) {
+            let moves = match account == self.honest_account {
+                true => Vec::from_iter(self.histories[0].plan_move(JOB, &task, 2)),
+                false => self.list_adversarial_moves(&task),
+            };
+            actions.extend(moves.into_iter().map(|action| Submit(account, action)));
+        }
+        for target in chain.list_replay_targets() {
+            // The first history that contains a state holds its true successor.
+            let statement =
+                self.histories.iter().find_map(|history| chain.create_statement(history, target));
+            actions.extend(statement.map(Certify));
+        }
+    }
+
+    /// A sybil may select any part, and post the hashes of any history, not only its own.
+    fn list_adversarial_moves(&self, task: &Task) -> Vec<Action> {
+        if let Task::Select { game, ref interior_hashes } = *task {
+            let dissection_hash = hash_dissection(interior_hashes);
+            return [0, 1]
+                .map(|part_index| Action::Select { job: JOB, game, dissection_hash, part_index })
+                .into();
+        }
+        let mut moves: Vec<_> =
+            self.histories.iter().filter_map(|history| history.plan_move(JOB, task, 2)).collect();
+        moves.dedup();
+        moves
+    }
+
+    pub fn apply_action(&self, mut state: ModelState, action: ModelAction) -> Option<ModelState> {
+        match action {
+            ModelAction::Submit(account, action) => {
+                state.chain.submit_action(account, action).ok()?;
+                if account == self.honest_account {
+                    state = ModelState::new(state.chain);
+                }
+            }
+            ModelAction::Certify(statement) => {
+                let mut forged = statement.clone();
+                let (ReplayStatement::Segment { end_hash: hash, .. }
+                | ReplayStatement::Job { trace_digest: hash, .. }) = &mut forged;
+                *hash = Hash([0; 32]);
+                state.chain.apply_action(get_validator(0), Action::Attest(forged));
+                state.chain.certify_statement(&statement);
+            }
+            ModelAction::EndByzantineBlock => self.end_block(&mut state, 0, ALL_DRAINED),
+            ModelAction::EndCongestedBlock => self.end_block(&mut state, 0, [false; 4]),
+            ModelAction::EndHonestBlock => {
+                let drained = create_bits(state.pending_lane.as_slice());
+                self.end_block(&mut state, 1, drained);
+            }
+        }
+        Some(state)
+    }
+
+    fn end_block(&self, state: &mut ModelState, proposer: ValidatorIndex, drained: [bool; 4]) {
+        let chain = &mut state.chain;
+        chain.end_block(proposer, drained, Vec::new());
+        if self.find_honest_claim(chain).is_some() {
+            let is_delayed = chain.get_job().first_challenge_height.is_some()
+                && !chain.get_row::<JobStates>(&JOB).is_job_replay_requested;
+            state.delay_blocks = if is_delayed { state.delay_blocks + 1 } else { 0 };
+            return;
+        }
+        state.is_claim_sent = state.is_claim_due;
+        state.is_claim_due |= match self.role {
+            HonestRole::LeaseHolder => false,
+            HonestRole::Verifier => true,
+            HonestRole::Watcher => chain.list_rows::<Claims>(&()).iter().any(|(_, claim)| {
+                claim.eliminated_by.is_none() && claim.trace_digest != self.true_digest
+            }),
+        };
+        if state.is_claim_sent {
+            let claim = chain.create_transaction(
+                self.honest_account,
+                self.honest_account,
+                self.create_honest_claim(chain),
+            );
+            state.pending_lane =
+                chain.check_transaction(&claim).ok().map(|classification| classification.lane);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Leases (S1-S4, C5).
+
+use super::support::*;
+
+/// Creates a chain with one batch of jobs of `step_limits`, which [`WATCHER`] verifies.
+fn create_chain(step_limits: &[u64]) -> (TestChain, Trace) {
+    let (mut chain, elf) = (TestChain::new(create_genesis(4)), create_program(10));
+    let jobs = step_limits.iter().enumerate();
+    let jobs: Vec<_> =
+        jobs.map(|(index, &steps)| create_job_spec(index, hash_program(&elf), steps)).collect();
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    chain.submit_batch(&jobs, &[WATCHER]);
+    let trace = chain.create_trace(&History::execute_job(&elf, &jobs[0]));
+    (chain, trace)
+}
+
+fn list_job_indexes(chain: &TestChain, worker: WorkerId) -> Vec<u32> {
+    chain.list_rows::<Tasks>(&worker).iter().map(|((_, job, _), _)| job.index).collect()
+}
+
+#[test]
+fn both_pools_get_the_longest_jobs_first() {
+    let (mut chain, trace) = create_chain(&[100, 400, 200, 300]);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 2, 2));
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 2, 2));
+    chain.apply_action(get_sybil(0), create_registration(Role::Watcher, 2, 2));
+    chain.advance_blocks(1);
+    let indexes = [EXECUTOR, WATCHER, get_sybil(0)].map(|worker| list_job_indexes(&chain, worker));
+    assert_eq!(indexes, [vec![1, 3], vec![1, 3], vec![]]);
+
+    chain.apply_action(EXECUTOR, create_claim(get_job_id(3), &trace));
+    chain.advance_blocks(1);
+    assert_eq!(list_job_indexes(&chain, EXECUTOR), [1, 2]);
+}
+
+#[test]
+fn nothing_is_prefetched_behind_a_job_that_ends_the_batch() {
+    let (mut chain, _) = create_chain(&[20_000, 2000, 2000, 2000, 2000, 2000]);
+    chain.apply_action(get_sybil(0), create_registration(Role::Executor, 3, 1));
+    chain.apply_action(get_sybil(1), create_registration(Role::Executor, 3, 1));
+    chain.advance_blocks(1);
+    assert_eq!(list_job_indexes(&chain, get_sybil(0)), [0]);
+    assert_eq!(list_job_indexes(&chain, get_sybil(1)), [1, 2, 3]);
+    // A lease covers the jobs ahead of it.
+    let deadlines = [0, 1, 2, 3]
+        .map(|index| chain.get_row::<Jobs>(&get_job_id(index)).lease.unwrap().deadline_height);
+    assert_eq!(deadlines, [21 + 20, 21 + 2, 21 + 4, 21 + 6]);
+}
+
+#[test]
+fn hoarding_costs_the_job_one_lease_and_the_hoarder_a_penalty() {
+    let (mut chain, trace) = create_chain(&[1000, 500]);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+    chain.advance_blocks(1);
+    let release = Action::ReleaseSlots { jobs: vec![JOB] };
+    chain.assert_refused(EXECUTOR, release.clone(), Refusal::WorkerConflict);
+    assert_eq!(chain.apply_action(WATCHER, release.clone()).lane, Lane::Claim);
+    chain.assert_refused(WATCHER, release, Refusal::Duplicate);
+    chain.advance_blocks(1);
+    chain.apply_action(WATCHER, Action::ReleaseSlots { jobs: vec![JOB, get_job_id(1)] });
+    chain.advance_to_height(24);
+    chain.assert_refused(WATCHER, create_claim(JOB, &trace), Refusal::NotLeaseHolder);
+
+    chain.advance_blocks(10);
+    assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::from_units(1));
+    assert_eq!(chain.list_tasks(EXECUTOR), []);
+    let task = Task::Execute {
+        assigned_height: 1,
+        is_claimable: true,
+        occupies_slot: false,
+        leading_trace: None,
+    };
+    assert_eq!(chain.list_tasks(WATCHER)[0], task);
+    chain.apply_action(WATCHER, create_claim(JOB, &trace));
+    assert!(chain.wait_for_settlement().is_verified);
+    assert_eq!(chain.get_account(WATCHER).earnings, Amount::from_units(1));
+
+    // A watcher that waits for an executor has no deadline.
+    assert!(!chain.get_row::<Workers>(&WATCHER).is_suspended);
+    let registration = chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    assert_eq!(registration.reserved_funds, Amount(101));
+    chain.advance_blocks(1);
+    assert_eq!(list_job_indexes(&chain, EXECUTOR), [1]);
+}
+
+#[test]
+fn watchers_cover_for_one_that_dies_before_or_after_executing() {
+    for has_executed in [false, true] {
+        let (mut chain, trace) = create_chain(&[1000]);
+        chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+        for index in 0..2 {
+            chain.add_worker(WATCHER, get_worker(index), create_registration(Role::Watcher, 4, 1));
+        }
+        chain.advance_blocks(1);
+        if has_executed {
+            chain
+                .submit_worker_action(
+                    WATCHER,
+                    get_worker(0),
+                    Action::ReleaseSlots { jobs: vec![JOB] },
+                )
+                .unwrap();
+        }
+        chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+        chain.advance_to_height(25);
+        assert_eq!(
+            [0, 1].map(|index| list_job_indexes(&chain, get_worker(index))),
+            [vec![], vec![0]]
+        );
+        chain.submit_worker_action(WATCHER, get_worker(1), create_claim(JOB, &trace)).unwrap();
+        assert!(chain.wait_for_settlement().is_verified);
+    }
+}
+
+#[test]
+fn expired_job_goes_first_and_its_lease_doubles() {
+    let (mut chain, _) = create_chain(&[1000]);
+    let lease_blocks = [(); 3].map(|()| {
+        chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+        chain.advance_blocks(1);
+        let longer_job = JobSpec { step_limit: 9000, ..chain.get_row::<JobSpecs>(&JOB) };
+        chain.submit_batch(&[longer_job], &[]);
+        let lease = chain.get_job().lease.unwrap();
+        chain.advance_to_height(lease.deadline_height + 3);
+        lease.deadline_height - lease.start_height
+    });
+    assert_eq!(lease_blocks, [21, 42, 84]);
+}
+
+#[test]
+fn draining_worker_keeps_the_deposit_of_its_last_lease() {
+    let (mut chain, trace) = create_chain(&[1000]);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 2));
+    chain.advance_blocks(1);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 0, 0));
+    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
+    chain.advance_blocks(1);
+    assert_eq!(chain.get_account(EXECUTOR).bonded, Amount::from_units(10));
+    chain.assert_refused(
+        EXECUTOR,
+        create_registration(Role::Watcher, 1, 1),
+        Refusal::WorkerConflict,
+    );
+
+    chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+    chain.advance_blocks(1);
+    assert_eq!((chain.find_row::<Workers>(&EXECUTOR), chain.list_tasks(EXECUTOR)), (None, vec![]));
+}

@@ -1,0 +1,281 @@
+//! Seeded random runs of whole batches against colluding executors, sybils and f validators.
+//!
+//! The adversary claims true and false traces, plays on the wrong history, hoards leases, orders
+//! each block, holds honest transactions back and repeats old ones. `GERDT_SEED` selects the first
+//! seed and `GERDT_SEED_COUNT` their number.
+
+use super::support::*;
+use super::{Fault, PLANTED_FAULT};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+
+const JOB_COUNT: usize = 8;
+const SYBIL_COUNT: usize = 24;
+
+struct Simulation {
+    chain: TestChain,
+    random: ChaCha8Rng,
+    /// By job: the true history, then the lies.
+    histories: Vec<Vec<History>>,
+    /// The index of the history that each sybil claimed.
+    claimed_indexes: BTreeMap<(AccountId, JobId), usize>,
+    /// Honest transactions by conflict key, with the height by which every validator has them.
+    mempool: BTreeMap<Hash, (Height, Transaction)>,
+    old_transactions: Vec<Transaction>,
+    is_verifier: bool,
+    /// Probabilities per block, in percent. With zero, that party is dead.
+    claim_percent: u32,
+    sybil_move_percent: u32,
+    honest_move_percent: u32,
+    segment_replay_percent: u32,
+}
+
+impl Simulation {
+    fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut genesis =
+            Genesis { validators: create_validators(7), ..create_genesis(SYBIL_COUNT) };
+        genesis.parameters.dissection_arity = *[2, 3, 16].choose(&mut random).unwrap();
+        genesis.parameters.min_stride_steps = *[1, 7, 16].choose(&mut random).unwrap();
+        genesis.parameters.retention_blocks = random.random_range(1..30);
+        let (mut chain, elf) =
+            (TestChain::new(genesis), create_program(random.random_range(1..70)));
+        let specs: Vec<_> = (0..JOB_COUNT)
+            .map(|index| create_job_spec(index, hash_program(&elf), 50 + 8 * index as u64))
+            .collect();
+        let is_verifier = random.random();
+        chain.apply_action(SUBMITTER, create_upload(&elf));
+        chain.submit_batch(&specs, if is_verifier { &[WATCHER] } else { &[] });
+        let histories = specs.iter().map(|spec| {
+            let mut histories = vec![History::execute_job(&elf, spec)];
+            for salt in 0..6 {
+                let (base, step_count) = (
+                    histories.choose(&mut random).unwrap(),
+                    random.random_range(0..=spec.step_limit),
+                );
+                histories.push(base.forge_run(
+                    random.random_range(1..=base.get_step_count() + 1),
+                    step_count,
+                    salt,
+                ));
+            }
+            histories
+        });
+        let histories = histories.collect();
+        let [sybil_move_percent, honest_move_percent, segment_replay_percent] =
+            [(); 3].map(|()| *[0, 20, 50, 100].choose(&mut random).unwrap());
+        Self {
+            claim_percent: *[5, 15, 80].choose(&mut random).unwrap(),
+            chain,
+            random,
+            histories,
+            claimed_indexes: BTreeMap::new(),
+            mempool: BTreeMap::new(),
+            old_transactions: Vec::new(),
+            is_verifier,
+            sybil_move_percent,
+            honest_move_percent,
+            segment_replay_percent,
+        }
+    }
+
+    fn get_true_digest(&self, id: JobId) -> Hash {
+        self.chain.create_trace(&self.histories[id.index as usize][0]).compute_digest()
+    }
+
+    fn plan_honest_actions(&mut self) -> Vec<(AccountId, Action)> {
+        let mut actions = Vec::new();
+        for (id, job) in self.chain.list_rows::<Jobs>(&()) {
+            let (truth, true_digest) =
+                (&self.histories[id.index as usize][0], self.get_true_digest(id));
+            let claim = create_claim(id, &self.chain.create_trace(truth));
+            let mut claims = self.chain.list_rows::<Claims>(&id).into_iter();
+            if self.is_verifier
+                || claims.any(|(_, claim)| {
+                    claim.eliminated_by.is_none() && claim.trace_digest != true_digest
+                })
+            {
+                actions.push((WATCHER, claim.clone()));
+            }
+            if job.lease.is_some_and(|lease| lease.account == EXECUTOR) {
+                actions.push((EXECUTOR, claim));
+            }
+            for ((_, target), replay) in self.chain.list_rows::<Replays>(&id) {
+                let probability =
+                    if target == ReplayTarget::Job { 30 } else { self.segment_replay_percent };
+                for index in
+                    replay.get_replay_committee(&self.chain.genesis.validators, self.chain.height)
+                {
+                    // Validators 0 and 1 attest a lie.
+                    let history = &self.histories[id.index as usize][usize::from(index < 2)];
+                    let statement = history.replay_target(
+                        id,
+                        target,
+                        self.chain.genesis.parameters.min_stride_steps,
+                    );
+                    let statement =
+                        statement.filter(|_| self.random.random_ratio(probability, 100));
+                    actions.extend(
+                        statement.map(|statement| {
+                            (get_validator(index.into()), Action::Attest(statement))
+                        }),
+                    );
+                }
+            }
+        }
+        actions
+    }
+
+    fn plan_moves(&mut self) -> Vec<(AccountId, Action)> {
+        let arity = self.chain.genesis.parameters.dissection_arity;
+        let moves = self.chain.list_rows::<Tasks>(&()).into_iter().filter_map(
+            |((account, id, _), task)| {
+                let histories = &self.histories[id.index as usize];
+                let (history, probability) = match self.claimed_indexes.get(&(account, id)) {
+                    None => (&histories[0], self.honest_move_percent),
+                    Some(_) if self.random.random() => {
+                        (histories.choose(&mut self.random)?, self.sybil_move_percent)
+                    }
+                    Some(&index) => (&histories[index], self.sybil_move_percent),
+                };
+                let action = history.plan_move(id, &task, arity)?;
+                self.random.random_ratio(probability, 100).then_some((account, action))
+            },
+        );
+        moves.collect()
+    }
+
+    fn plan_sybil_claims(&mut self) -> Vec<(AccountId, Action)> {
+        let claims = self.chain.list_rows::<Jobs>(&()).into_iter().filter_map(|(id, job)| {
+            let holder = job
+                .lease
+                .map(|lease| lease.account)
+                .filter(|&account| account != EXECUTOR && job.claim_count == 0);
+            let account = holder.unwrap_or(get_sybil(self.random.random_range(0..SYBIL_COUNT)));
+            let histories = &self.histories[id.index as usize];
+            let random_index = if self.random.random_ratio(1, 3) {
+                0
+            } else {
+                self.random.random_range(0..histories.len())
+            };
+            let history =
+                &histories[*self.claimed_indexes.entry((account, id)).or_insert(random_index)];
+            self.random
+                .random_ratio(self.claim_percent, 100)
+                .then(|| (account, create_claim(id, &self.chain.create_trace(history))))
+        });
+        claims.collect()
+    }
+
+    fn run_block(&mut self) {
+        for (account, action) in self.plan_honest_actions() {
+            let transaction = self.chain.create_transaction(account, account, action);
+            if let Ok(classification) = self.chain.check_transaction(&transaction) {
+                // A watcher may take all of W = 11 blocks to react.
+                let height = self.chain.height + self.random.random_range(0..=11);
+                self.mempool.entry(classification.conflict_key).or_insert((height, transaction));
+            }
+        }
+        let registrant = *[WATCHER, EXECUTOR, get_sybil(0), get_sybil(1), get_sybil(2)]
+            .choose(&mut self.random)
+            .unwrap();
+        let role = if registrant == WATCHER { Role::Watcher } else { Role::Executor };
+        let registration =
+            (registrant, create_registration(role, self.random.random_range(0..3), 1));
+        let actions =
+            [self.plan_sybil_claims(), self.plan_moves(), vec![registration]].concat().into_iter();
+        let mut transactions: Vec<_> = actions
+            .map(|(account, action)| self.chain.create_transaction(account, account, action))
+            .collect();
+        self.old_transactions.extend(transactions.clone());
+        transactions.retain(|_| self.random.random_ratio(4, 5));
+        transactions.extend(self.old_transactions.sample(&mut self.random, 3).cloned());
+
+        // An honest proposer includes a lane's honest transactions or leaves its bit clear (T3).
+        let proposer = self.random.random_range(0..7);
+        let drained = [(); 4].map(|()| proposer < 2 || self.random.random_ratio(2, 3));
+        let has_room = |transaction: &&Transaction| {
+            proposer >= 2
+                && self
+                    .chain
+                    .check_transaction(transaction)
+                    .is_ok_and(|classification| drained[classification.lane as usize])
+        };
+        let received = self.mempool.values().filter(|(height, _)| *height <= self.chain.height);
+        transactions.extend(received.map(|(_, transaction)| transaction).filter(has_room).cloned());
+        transactions.shuffle(&mut self.random);
+        self.chain.end_block(proposer, drained, transactions);
+        self.mempool.retain(|_, (_, transaction)| {
+            !self.chain.check_transaction(transaction).is_err_and(|refusal| refusal.is_permanent())
+        });
+    }
+
+    /// Runs until every job is settled and pruned. Returns the first violated property.
+    fn find_violation(mut self) -> Option<&'static str> {
+        for _ in 0..5000 {
+            self.run_block();
+            if [EXECUTOR, WATCHER]
+                .iter()
+                .any(|&account| self.chain.get_account(account).slashed > Amount::ZERO)
+            {
+                return Some("P3");
+            }
+            for (id, job) in self.chain.list_rows::<Jobs>(&()) {
+                match job.settlement {
+                    Some(settlement) if settlement.trace_digest != self.get_true_digest(id) => {
+                        return Some("P5");
+                    }
+                    None if self.is_overdue(id, &job) => return Some("P2"),
+                    _ => {}
+                }
+            }
+            if self.chain.list_rows::<crate::schema::JobStates>(&()).is_empty() {
+                return None;
+            }
+        }
+        Some("termination")
+    }
+
+    /// Returns whether a challenged job with an honest claim still lacks its whole replay after
+    /// W + 2(G + R).
+    fn is_overdue(&self, id: JobId, job: &Job) -> bool {
+        let terms = self.chain.genesis.compute_job_terms(&self.chain.get_row::<JobSpecs>(&id));
+        let mut claims = self.chain.list_rows::<Claims>(&id).into_iter().map(|(_, claim)| claim);
+        let claim = claims.find(|claim| {
+            claim.account == WATCHER || (claim.account == EXECUTOR && !self.is_verifier)
+        });
+        let bound = terms.window_blocks + 2 * (terms.game_blocks + terms.replay_blocks);
+        job.first_challenge_height.is_some()
+            && claim.is_some_and(|claim| self.chain.height > claim.height + bound)
+            && self.chain.find_row::<Replays>(&(id, ReplayTarget::Job)).is_none()
+    }
+}
+
+#[test]
+fn random_adversary_violates_no_property() {
+    let first_seed = read_setting("GERDT_SEED", 0);
+    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 100) {
+        println!(
+            "to replay: GERDT_SEED={seed} GERDT_SEED_COUNT=1 cargo test -p gerdt-ledger random_adversary_violates"
+        );
+        assert_eq!(Simulation::new(seed).find_violation(), None);
+    }
+}
+
+#[test]
+fn random_adversary_finds_each_planted_fault() {
+    for (fault, expected) in [
+        (Fault::TimeoutEliminates, "P3"),
+        (Fault::WindowNeverReopens, "P5"),
+        (Fault::StepEliminatesTrace, "P3"),
+    ] {
+        PLANTED_FAULT.set(Some(fault));
+        let seed = (0..1000).find(|&seed| Simulation::new(seed).find_violation() == Some(expected));
+        println!(
+            "{fault:?} violates {expected} with seed {}",
+            seed.expect("no seed finds the fault")
+        );
+    }
+}

@@ -1,0 +1,264 @@
+//! A chain in memory. A script submits transactions to the open block, then ends the block.
+
+use super::*;
+use crate::schema::{ChainStates, JobStates};
+use crate::{BlockExecutor, Classification, apply_block, create_genesis_changes};
+use borsh::BorshDeserialize;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub type State = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// The `drained` bits of a block whose proposer has nothing left to include.
+pub const ALL_DRAINED: [bool; 4] = [true; 4];
+
+/// Returns the `drained` bits of a block in which `full_lanes` had no room.
+pub fn create_bits(full_lanes: &[Lane]) -> [bool; 4] {
+    Lane::ALL.map(|lane| !full_lanes.contains(&lane))
+}
+
+pub fn commit_changes(state: &mut State, changes: Changes) {
+    for (key, value) in changes {
+        assert!(key.len() <= limits::MAX_KEY_BYTES);
+        match value {
+            Some(value) => state.insert(key, value),
+            None => state.remove(&key),
+        };
+    }
+}
+
+#[derive(Clone)]
+pub struct TestChain {
+    pub genesis: Arc<Genesis>,
+    pub chain_id: ChainId,
+    pub state: State,
+    /// The height of the open block.
+    pub height: Height,
+    /// Whether the invariants, which read the whole state, are checked after every block.
+    pub is_audited: bool,
+    next_salt: u32,
+}
+
+impl TestChain {
+    pub fn new(genesis: Genesis) -> Self {
+        let mut state = State::new();
+        commit_changes(&mut state, create_genesis_changes(&genesis));
+        let chain_id = genesis.compute_chain_id();
+        Self { genesis: genesis.into(), chain_id, state, height: 1, is_audited: true, next_salt: 0 }
+    }
+
+    /// Starts a chain on which [`EXECUTOR`] leases [`JOB`], of 300 steps in 5 segments, at height 1.
+    pub fn with_default_job(verifiers: &[AccountId]) -> (Self, History) {
+        Self::with_job(create_genesis(4), &create_program(300), verifiers)
+    }
+
+    pub fn with_job(genesis: Genesis, elf: &[u8], verifiers: &[AccountId]) -> (Self, History) {
+        Self::with_spec(genesis, elf, create_job_spec(0, hash_program(elf), 1000), verifiers)
+    }
+
+    pub fn with_spec(
+        genesis: Genesis,
+        elf: &[u8],
+        spec: JobSpec,
+        verifiers: &[AccountId],
+    ) -> (Self, History) {
+        let (mut chain, history) = (Self::new(genesis), History::execute_job(elf, &spec));
+        chain.apply_action(SUBMITTER, create_upload(elf));
+        chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+        chain.submit_batch(&[spec], verifiers);
+        chain.advance_blocks(1);
+        (chain, history)
+    }
+
+    pub fn submit_batch(&mut self, jobs: &[JobSpec], verifiers: &[AccountId]) {
+        for &verifier in verifiers {
+            self.apply_action(
+                verifier,
+                Action::AuthorizeSubmitter { submitter: SUBMITTER, is_authorized: true },
+            );
+        }
+        let batch = self.get_row::<ChainStates>(&()).batch_count;
+        let spec = create_batch_spec(&format!("batch-{batch}"), jobs, verifiers);
+        self.apply_action(SUBMITTER, Action::CreateBatch(spec));
+        for (first_index, jobs) in (0..).step_by(500).zip(jobs.chunks(500)) {
+            self.apply_action(
+                SUBMITTER,
+                Action::AddJobs { batch, first_index, jobs: jobs.to_vec() },
+            );
+        }
+    }
+
+    /// Authorizes `worker` for `account` and applies its `registration`.
+    pub fn add_worker(&mut self, account: AccountId, worker: WorkerId, registration: Action) {
+        self.apply_action(account, Action::AuthorizeWorker { worker, is_authorized: true });
+        self.submit_worker_action(account, worker, registration).unwrap();
+    }
+
+    pub fn create_transaction(
+        &mut self,
+        account: AccountId,
+        signer: PublicKey,
+        action: Action,
+    ) -> Transaction {
+        self.next_salt += 1;
+        let expiry = Expiry { height: self.height + 100, salt: self.next_salt };
+        let expiry = (!action.is_idempotent()).then_some(expiry);
+        let principal = (account != signer).then_some(account);
+        Transaction {
+            body: TransactionBody { signer, principal, expiry, action },
+            signature: Signature([0; 64]),
+        }
+    }
+
+    pub fn check_transaction(&self, transaction: &Transaction) -> Result<Classification, Refusal> {
+        let executor = BlockExecutor::new(&self.genesis, &self.state, self.height).unwrap();
+        executor
+            .check_transaction(transaction, &transaction.body.compute_id(&self.chain_id))
+            .unwrap()
+    }
+
+    pub fn submit_transaction(
+        &mut self,
+        transaction: &Transaction,
+    ) -> Result<Classification, Refusal> {
+        let id = transaction.body.compute_id(&self.chain_id);
+        let mut executor = BlockExecutor::new(&self.genesis, &self.state, self.height).unwrap();
+        let result = executor.apply_transaction(transaction, &id).unwrap();
+        let changes = executor.ledger.into_changes();
+        commit_changes(&mut self.state, changes);
+        result
+    }
+
+    pub fn submit_worker_action(
+        &mut self,
+        account: AccountId,
+        worker: WorkerId,
+        action: Action,
+    ) -> Result<Classification, Refusal> {
+        let transaction = self.create_transaction(account, worker, action);
+        self.submit_transaction(&transaction)
+    }
+
+    pub fn submit_action(
+        &mut self,
+        account: AccountId,
+        action: Action,
+    ) -> Result<Classification, Refusal> {
+        self.submit_worker_action(account, account, action)
+    }
+
+    /// Submits an action that must be valid.
+    #[track_caller]
+    pub fn apply_action(&mut self, account: AccountId, action: Action) -> Classification {
+        self.submit_action(account, action).unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_refused(&mut self, account: AccountId, action: Action, expected: Refusal) {
+        assert_eq!(self.submit_action(account, action), Err(expected));
+    }
+
+    pub fn create_block(
+        &self,
+        proposer: ValidatorIndex,
+        drained: [bool; 4],
+        transactions: Vec<Transaction>,
+    ) -> Block {
+        // The ledger reads only three fields, so the others are all zero.
+        let zero_header = Header::deserialize(&mut &[0; 1024][..]).unwrap();
+        Block {
+            header: Header { height: self.height, proposer, drained, ..zero_header },
+            transactions,
+        }
+    }
+
+    /// Ends the open block with the result of [`apply_block`].
+    pub fn commit_block(&mut self, changes: Changes) {
+        commit_changes(&mut self.state, changes);
+        self.height += 1;
+        if self.is_audited {
+            self.assert_invariants();
+        }
+    }
+
+    /// Appends `transactions` to the open block and ends it.
+    pub fn end_block(
+        &mut self,
+        proposer: ValidatorIndex,
+        drained: [bool; 4],
+        transactions: Vec<Transaction>,
+    ) {
+        let block = self.create_block(proposer, drained, transactions);
+        self.commit_block(apply_block(&self.genesis, &self.state, &block).unwrap());
+    }
+
+    /// Validators propose in turn.
+    pub fn get_proposer(&self) -> ValidatorIndex {
+        (self.height % self.genesis.validators.0.len() as u64) as ValidatorIndex
+    }
+
+    pub fn advance_blocks(&mut self, block_count: u64) {
+        self.advance_congested_blocks(block_count, &[]);
+    }
+
+    pub fn advance_congested_blocks(&mut self, block_count: u64, full_lanes: &[Lane]) {
+        for _ in 0..block_count {
+            self.end_block(self.get_proposer(), create_bits(full_lanes), Vec::new());
+        }
+    }
+
+    /// Ends blocks until the open one has `height`.
+    pub fn advance_to_height(&mut self, height: Height) {
+        self.advance_blocks(height - self.height);
+    }
+
+    /// Ends blocks until [`JOB`] is settled.
+    #[track_caller]
+    pub fn wait_for_settlement(&mut self) -> Settlement {
+        for _ in 0..1000 {
+            if let Some(settlement) = self.get_job().settlement {
+                return settlement;
+            }
+            self.advance_blocks(1);
+        }
+        panic!("the job is not settled at height {}: {:?}", self.height, self.get_job());
+    }
+
+    pub fn find_row<T: Table>(&self, key: &T::Key) -> Option<T::Value> {
+        self.state.get_row::<T>(key).unwrap()
+    }
+
+    #[track_caller]
+    pub fn get_row<T: Table>(&self, key: &T::Key) -> T::Value {
+        self.find_row::<T>(key).unwrap()
+    }
+
+    pub fn list_rows<T: Table>(&self, prefix: &impl KeyPart) -> Vec<TableRow<T>> {
+        self.state.scan_rows::<T>(prefix, usize::MAX).unwrap()
+    }
+
+    pub fn get_job(&self) -> Job {
+        self.get_row::<Jobs>(&JOB)
+    }
+
+    pub fn get_terms(&self) -> JobTerms {
+        self.get_row::<JobStates>(&JOB).terms
+    }
+
+    pub fn get_account(&self, account: AccountId) -> Account {
+        self.find_row::<Accounts>(&account).unwrap_or_default()
+    }
+
+    pub fn list_tasks(&self, worker: WorkerId) -> Vec<Task> {
+        self.list_rows::<Tasks>(&worker).into_iter().map(|(_, task)| task).collect()
+    }
+
+    /// Returns, for each claim of [`JOB`], the evidence that eliminated it.
+    pub fn list_eliminations(&self) -> Vec<Option<Evidence>> {
+        self.list_rows::<Claims>(&JOB).into_iter().map(|(_, claim)| claim.eliminated_by).collect()
+    }
+
+    pub fn list_replay_targets(&self) -> Vec<ReplayTarget> {
+        self.list_rows::<Replays>(&JOB).into_iter().map(|((_, target), _)| target).collect()
+    }
+}

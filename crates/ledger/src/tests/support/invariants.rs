@@ -1,0 +1,73 @@
+//! What must hold after every block.
+
+use super::*;
+use crate::schema::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+impl TestChain {
+    pub fn assert_invariants(&self) {
+        crate::audit_supply(&self.genesis, &self.state).unwrap();
+        let jobs = self.list_rows::<Jobs>(&());
+        let unsettled: BTreeSet<_> =
+            jobs.iter().filter(|(_, job)| job.settlement.is_none()).map(|(id, _)| *id).collect();
+        self.assert_escrow(&unsettled);
+        self.assert_slots();
+        let states = self.list_rows::<JobStates>(&());
+        if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
+            self.assert_bonds(&unsettled);
+            self.assert_no_orphan_rows(&unsettled);
+            for (id, _) in states {
+                let claims = self.list_rows::<Claims>(&id);
+                let count =
+                    claims.iter().filter(|(_, claim)| claim.eliminated_by.is_some()).count();
+                assert_eq!(self.get_row::<Jobs>(&id).eliminated_claim_count as usize, count);
+            }
+        }
+    }
+
+    fn assert_escrow(&self, unsettled: &BTreeSet<JobId>) {
+        for (number, batch) in self.list_rows::<Batches>(&()) {
+            let mut expected = self.find_row::<UnallocatedLimits>(&number).unwrap_or_default();
+            for id in unsettled.iter().filter(|id| id.batch == number) {
+                let spec = self.get_row::<JobSpecs>(id);
+                expected += spec.limit + self.genesis.compute_job_terms(&spec).execution_fee;
+            }
+            assert_eq!(batch.escrow, expected);
+        }
+    }
+
+    fn assert_slots(&self) {
+        for (id, worker) in self.list_rows::<Workers>(&()) {
+            let tasks = self.list_tasks(id).into_iter();
+            let expected =
+                tasks.filter(|task| matches!(task, Task::Execute { occupies_slot: true, .. }));
+            assert_eq!(worker.used_slot_count as usize, expected.count());
+            assert_eq!(worker.used_slot_count == 0, worker.backlog_steps == 0);
+        }
+    }
+
+    fn assert_bonds(&self, unsettled: &BTreeSet<JobId>) {
+        let mut expected = BTreeMap::<AccountId, Amount>::new();
+        for (_, worker) in self.list_rows::<Workers>(&()) {
+            *expected.entry(worker.account).or_default() += worker.deposit;
+        }
+        for ((id, _), claim) in self.list_rows::<Claims>(&()) {
+            if unsettled.contains(&id) && claim.eliminated_by.is_none() {
+                *expected.entry(claim.account).or_default() += claim.bond;
+            }
+        }
+        for (id, account) in self.list_rows::<Accounts>(&()) {
+            assert_eq!(account.bonded, expected.remove(&id).unwrap_or_default());
+        }
+    }
+
+    fn assert_no_orphan_rows(&self, unsettled: &BTreeSet<JobId>) {
+        let mut ids = BTreeSet::new();
+        ids.extend(self.list_rows::<Tasks>(&()).iter().map(|(key, _)| key.1));
+        ids.extend(self.list_rows::<Replays>(&()).iter().map(|(key, _)| key.0));
+        ids.extend(self.list_rows::<Challenges>(&()).iter().map(|(key, _)| key.0));
+        ids.extend(self.list_rows::<SegmentRequests>(&()).iter().map(|(key, _)| key.0));
+        ids.extend(self.list_rows::<QueuedJobs>(&()).iter().map(|(key, _)| key.2));
+        assert!(ids.is_subset(unsettled), "settled jobs have pending rows: {:?}", &ids - unsettled);
+    }
+}

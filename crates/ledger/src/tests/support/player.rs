@@ -1,0 +1,146 @@
+//! Claimants and replaying validators.
+
+use super::*;
+
+/// An account that plays correctly on its own history, which may be forged.
+#[derive(Clone)]
+pub struct Player {
+    pub account: AccountId,
+    pub history: History,
+}
+
+impl History {
+    /// Returns the move that answers `task`, if this history has one.
+    pub fn plan_move(&self, job: JobId, task: &Task, arity: u32) -> Option<Action> {
+        match *task {
+            Task::Dissect { game } => {
+                let steps = game.interval.get_interior_steps(arity).into_iter();
+                let interior_hashes = steps.map(|step| self.get_hash(step)).collect();
+                Some(Action::Dissect { job, game, interior_hashes })
+            }
+            Task::Select { game, ref interior_hashes } => {
+                let pairs =
+                    game.interval.get_interior_steps(arity).into_iter().zip(interior_hashes);
+                let part_index =
+                    pairs.take_while(|(step, hash)| self.get_hash(*step) == **hash).count() as u32;
+                Some(Action::Select {
+                    job,
+                    game,
+                    dissection_hash: hash_dissection(interior_hashes),
+                    part_index,
+                })
+            }
+            Task::Prove { game } => {
+                let witness = Box::new(self.get_witness(game.interval.start)?.clone());
+                Some(Action::Prove { job, game, witness })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns what a replay of this history yields, unless the start state is not in it.
+    pub fn replay_target(
+        &self,
+        job: JobId,
+        target: ReplayTarget,
+        stride: u64,
+    ) -> Option<ReplayStatement> {
+        let ReplayTarget::Segment { segment_index, start_hash } = target else {
+            let trace = self.to_trace(stride);
+            let trace_digest = trace.compute_digest();
+            return Some(ReplayStatement::Job {
+                job,
+                trace_digest,
+                terminal_state: trace.terminal_state.into(),
+            });
+        };
+        let start = u64::from(segment_index) * stride;
+        let end_hash = self.get_hash(start + stride);
+        (self.get_hash(start) == start_hash).then_some(ReplayStatement::Segment {
+            job,
+            segment_index,
+            start_hash,
+            end_hash,
+        })
+    }
+}
+
+impl TestChain {
+    pub fn create_trace(&self, history: &History) -> Trace {
+        history.to_trace(self.genesis.parameters.min_stride_steps)
+    }
+
+    /// Claims `history` on [`JOB`].
+    #[track_caller]
+    pub fn claim_history(&mut self, account: AccountId, history: &History) -> Player {
+        self.apply_action(account, create_claim(JOB, &self.create_trace(history)));
+        Player { account, history: history.clone() }
+    }
+
+    pub fn plan_moves(&self, player: &Player) -> Vec<Action> {
+        let arity = self.genesis.parameters.dissection_arity;
+        let tasks = self.list_rows::<Tasks>(&player.account).into_iter();
+        tasks
+            .filter_map(|((_, job, _), task)| player.history.plan_move(job, &task, arity))
+            .collect()
+    }
+
+    /// Ends a block with every move that `players` have. Returns the number of moves.
+    pub fn play_round(&mut self, players: &[Player]) -> usize {
+        let mut transactions = Vec::new();
+        for player in players {
+            for action in self.plan_moves(player) {
+                let transaction = self.create_transaction(player.account, player.account, action);
+                let classification = self.check_transaction(&transaction).unwrap();
+                assert_eq!(
+                    (classification.lane, classification.reserved_funds),
+                    (Lane::Dispute, Amount::ZERO)
+                );
+                transactions.push(transaction);
+            }
+        }
+        let move_count = transactions.len();
+        self.end_block(self.get_proposer(), ALL_DRAINED, transactions);
+        move_count
+    }
+
+    /// Plays until no player has a move.
+    pub fn play_games(&mut self, players: &[Player]) {
+        while self.play_round(players) > 0 {}
+    }
+
+    /// Has the last f+1 validators attest `statement`.
+    pub fn certify_statement(&mut self, statement: &ReplayStatement) {
+        let validators = &self.genesis.validators;
+        for index in (0..validators.0.len()).rev().take(validators.get_max_faulty_count() + 1) {
+            self.apply_action(get_validator(index), Action::Attest(statement.clone()));
+        }
+    }
+
+    pub fn create_statement(
+        &self,
+        history: &History,
+        target: ReplayTarget,
+    ) -> Option<ReplayStatement> {
+        history.replay_target(JOB, target, self.genesis.parameters.min_stride_steps)
+    }
+
+    /// Certifies each pending replay of [`JOB`] that starts from a state of `history`.
+    pub fn serve_replays(&mut self, history: &History) {
+        for target in self.list_replay_targets() {
+            if let Some(statement) = self.create_statement(history, target) {
+                self.certify_statement(&statement);
+            }
+        }
+    }
+
+    /// Waits until [`JOB`] is settled, and asserts that `truth` is final.
+    #[track_caller]
+    pub fn assert_settles_to(&mut self, truth: &History) -> Settlement {
+        let settlement = self.wait_for_settlement();
+        let trace = self.create_trace(truth);
+        assert_eq!(settlement.trace_digest, trace.compute_digest());
+        assert_eq!(settlement.outcome, trace.terminal_state.get_outcome().unwrap());
+        settlement
+    }
+}
