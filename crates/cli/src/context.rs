@@ -1,13 +1,14 @@
 //! The options that every command takes.
 
 use crate::output;
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use gerdt_client::ClientConfig;
 use serde::Serialize;
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
 };
+use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct Context {
@@ -51,4 +52,21 @@ impl Context {
 /// Runs `future` on a new single-threaded runtime.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}
+
+/// Runs `future` on all cores. SIGINT or SIGTERM drops it, so that its destructors stop the
+/// processes and delete the files that it created.
+pub fn run_until_interrupted<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            result = future => result,
+            _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+            _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+        }
+    });
+    runtime.shutdown_background();
+    result
 }

@@ -17,10 +17,19 @@ struct Cli {
     command: commands::Command,
     #[command(flatten, next_help_heading = "Global options")]
     context: Context,
+    /// Exit when stdin closes, which ties a node to the process that started it
+    #[arg(long, global = true, hide = true)]
+    exit_on_stdin_eof: bool,
 }
 
 fn main() -> ExitCode {
-    let Cli { command, context } = Cli::parse();
+    let Cli { command, context, exit_on_stdin_eof } = Cli::parse();
+    if exit_on_stdin_eof {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(1)
+        });
+    }
     output::initialize_logging(context.json);
     match command.run(&context) {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,3 +1,6 @@
 //! Local networks, adversaries and benchmarks.
 
 pub mod adversary;
+pub mod bench;
+pub mod devnet;
+pub mod reference;

@@ -1,18 +1,29 @@
 //! One module per command. Doc comments on variants and arguments are the help text.
 
 mod batch;
+mod bench;
+mod demo;
+mod devnet;
 mod job;
 mod status;
 mod validator;
 mod vm;
 mod worker;
 
-use crate::context::{Context, block_on};
+use crate::context::{Context, block_on, run_until_interrupted};
 use anyhow::Result;
 use gerdt_types::Role;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Settle a small batch on a temporary network with a lying executor
+    Demo(demo::Arguments),
+    /// Run a test network of real processes
+    #[command(subcommand)]
+    Devnet(devnet::Command),
+    /// Measure a scenario on real processes and check every answer
+    #[command(subcommand)]
+    Bench(bench::Command),
     /// Show the certified height and whether blocks are becoming final
     Status(status::Arguments),
     /// Submit, follow and report batches of jobs
@@ -38,6 +49,9 @@ pub enum Command {
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
+            Self::Demo(arguments) => run_until_interrupted(arguments.run(context)),
+            Self::Devnet(command) => command.run(context),
+            Self::Bench(command) => command.run(context),
             Self::Status(arguments) => block_on(arguments.run(context)),
             Self::Batch(command) => command.run(context),
             Self::Vm(vm::Command::Run(arguments)) => arguments.run(),

@@ -1,0 +1,51 @@
+//! `gerdt bench`
+
+use crate::context::{Context, run_until_interrupted};
+use anyhow::Result;
+use gerdt_testkit::bench::{BenchReport, night};
+use serde::Serialize;
+use serde_json::Value;
+use std::io::{self, Write};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Settle a batch and compare the time with the compute floor
+    Night(night::NightOptions),
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Night(options) => run_benchmark(context, night::run_night(options)),
+        }
+    }
+}
+
+/// Prints the report, and then fails if it shows a broken promise.
+fn run_benchmark<F: Serialize>(
+    context: &Context,
+    benchmark: impl Future<Output = Result<BenchReport<F>>>,
+) -> Result<()> {
+    let report = run_until_interrupted(benchmark)?;
+    context
+        .print_data(&report, |stdout| write_figures(stdout, "", &serde_json::to_value(&report)?))?;
+    report.violations.ensure_none()
+}
+
+/// Writes one line per figure, named by its path in the JSON form.
+fn write_figures(output: &mut dyn Write, path: &str, value: &Value) -> io::Result<()> {
+    let name = path.trim_start_matches('.');
+    match value {
+        Value::Object(fields) => fields
+            .iter()
+            .try_for_each(|(key, field)| write_figures(output, &format!("{path}.{key}"), field)),
+        Value::Array(items) => items
+            .iter()
+            .enumerate()
+            .try_for_each(|(index, item)| write_figures(output, &format!("{path}.{index}"), item)),
+        _ => match value.as_f64().filter(|_| value.is_f64()) {
+            Some(number) => writeln!(output, "{name:<40} {number:.3}"),
+            None => writeln!(output, "{name:<40} {value}"),
+        },
+    }
+}

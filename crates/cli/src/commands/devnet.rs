@@ -1,0 +1,132 @@
+//! `gerdt devnet`
+
+use crate::context::{Context, run_until_interrupted};
+use anyhow::{Result, ensure};
+use gerdt_testkit::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole};
+use std::{env::current_exe, path::PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create and start a network on this machine; returns once it accepts batches
+    Up(Shape),
+    /// Write the files of a network for several machines, each of which then runs `devnet start --host`
+    Create {
+        #[command(flatten)]
+        shape: Shape,
+        /// The machines that run validators
+        #[arg(long, value_name = "HOST,...", value_delimiter = ',', default_value = LOCAL_HOST)]
+        validator_hosts: Vec<String>,
+        /// The machines that run executors and watchers
+        #[arg(long, value_name = "HOST,...", value_delimiter = ',', default_value = LOCAL_HOST)]
+        worker_hosts: Vec<String>,
+    },
+    /// Start stopped nodes and update devnet.json
+    Start {
+        #[command(flatten)]
+        location: Location,
+        /// The name of this machine in `devnet create`
+        #[arg(long, default_value = LOCAL_HOST, conflicts_with = "nodes")]
+        host: String,
+        /// Names such as validator-0 [default: every node of the host]
+        #[arg(value_name = "NODE")]
+        nodes: Vec<String>,
+    },
+    /// Stop every node on this machine; the data is kept
+    Down(Location),
+}
+
+#[derive(clap::Args)]
+pub struct Location {
+    /// The directory of the network's keys, configuration, data and logs
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Shape {
+    #[command(flatten)]
+    location: Location,
+    /// Validator processes
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    validators: usize,
+    /// One-core executor processes
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    executors: usize,
+    /// Executors, among --executors, that lie on every job
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    lying_executors: usize,
+    /// One-core watcher processes, which check the batches submitted with client.toml
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    watchers: usize,
+}
+
+impl Shape {
+    fn create_devnet(&self, base_options: DevnetOptions) -> Result<Devnet> {
+        let options = DevnetOptions {
+            validator_count: self.validators,
+            executor_count: self.executors,
+            lying_executor_count: self.lying_executors,
+            watcher_count: self.watchers,
+            ..base_options
+        };
+        Ok(Devnet::create(&current_exe()?, &self.location.dir, &options)?.detach())
+    }
+}
+
+impl Location {
+    fn open_devnet(&self) -> Result<Devnet> {
+        Ok(Devnet::open(&current_exe()?, &self.dir)?.detach())
+    }
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let mut devnet;
+        match self {
+            Self::Up(shape) => {
+                devnet = shape.create_devnet(DevnetOptions::default())?;
+                if let Err(error) = run_until_interrupted(devnet.start_network()) {
+                    devnet.kill_nodes(|_| true)?;
+                    return Err(error);
+                }
+            }
+            Self::Create { shape, validator_hosts, worker_hosts } => {
+                devnet = shape.create_devnet(DevnetOptions {
+                    validator_hosts,
+                    worker_hosts,
+                    ..Default::default()
+                })?;
+            }
+            Self::Start { location, host, nodes } if nodes.is_empty() => {
+                devnet = location.open_devnet()?;
+                let has_host = devnet.get_manifest().nodes.iter().any(|node| node.host == host);
+                ensure!(has_host, "the devnet has no node on --host {host:?}");
+                devnet.start_nodes(|node| node.host == host)?;
+            }
+            Self::Start { location, nodes, .. } => {
+                devnet = location.open_devnet()?;
+                nodes.iter().try_for_each(|name| devnet.get_node(name).map(drop))?;
+                devnet.start_nodes(|node| nodes.contains(&node.name))?;
+            }
+            Self::Down(location) => {
+                devnet = location.open_devnet()?;
+                devnet.kill_nodes(|_| true)?;
+            }
+        }
+        print_devnet(context, &devnet)
+    }
+}
+
+fn print_devnet(context: &Context, devnet: &Devnet) -> Result<()> {
+    context.print_data(devnet.get_manifest(), |stdout| {
+        for role in [NodeRole::Validator, NodeRole::Executor, NodeRole::Watcher] {
+            let running_count = devnet.list_nodes(role).filter(|node| node.is_running()).count();
+            writeln!(
+                stdout,
+                "{running_count} of {} {role}s running",
+                devnet.list_nodes(role).count()
+            )?;
+        }
+        writeln!(stdout, "client configuration: {}", devnet.get_client_config_path().display())
+    })
+}

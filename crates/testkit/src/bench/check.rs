@@ -1,0 +1,99 @@
+//! Compares the ledger's outcomes with local execution.
+
+use super::BenchNetwork;
+use anyhow::{Result, ensure};
+use gerdt_client::ReportRow;
+use gerdt_types::{BatchNumber, tables::Claims};
+
+/// Counts of broken promises.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Violations {
+    /// Settled jobs whose outcome differs from local execution, plus batches whose total paid is
+    /// not the sum of their jobs' payouts.
+    pub wrong_payouts: usize,
+    /// Jobs that were not settled within the timeout.
+    pub stuck_jobs: usize,
+    /// Eliminated claims of honest accounts.
+    pub honest_bonds_slashed: usize,
+}
+
+impl Violations {
+    /// Adds the violations of one batch, whose jobs locally gave `expected_rows`.
+    pub async fn check_batch(
+        &mut self,
+        network: &BenchNetwork,
+        number: BatchNumber,
+        expected_rows: &[ReportRow],
+    ) -> Result<()> {
+        let client = &network.client;
+        let batch = client.fetch_batch(number).await?;
+        let rows = client.fetch_report(number).await?.value;
+        self.compare_rows(&rows, expected_rows);
+        if batch.settled_count == batch.spec.job_count {
+            self.wrong_payouts +=
+                usize::from(batch.total_payout != rows.iter().filter_map(|row| row.payout).sum());
+        }
+        let claims = client.scan_rows::<Claims>(&number).await?.value;
+        let slashed_claims = claims.iter().filter(|(_, claim)| claim.eliminated_by.is_some());
+        self.honest_bonds_slashed += slashed_claims
+            .filter(|(_, claim)| network.honest_accounts.contains(&claim.account))
+            .count();
+        Ok(())
+    }
+
+    /// Fails unless every count is zero.
+    pub fn ensure_none(&self) -> Result<()> {
+        ensure!(*self == Self::default(), "a promise was broken: {self:?}");
+        Ok(())
+    }
+
+    fn compare_rows(&mut self, rows: &[ReportRow], expected_rows: &[ReportRow]) {
+        self.stuck_jobs += expected_rows.len().saturating_sub(rows.len());
+        self.wrong_payouts += rows.len().saturating_sub(expected_rows.len());
+        for (row, expected) in rows.iter().zip(expected_rows) {
+            let ReportRow { final_height, verified, eliminated_claims, .. } = *row;
+            if final_height.is_none() {
+                self.stuck_jobs += 1;
+            } else if *row
+                != (ReportRow { final_height, verified, eliminated_claims, ..expected.clone() })
+            {
+                self.wrong_payouts += 1;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::{Amount, Hash, JobStatus};
+
+    #[test]
+    fn planted_faults_are_counted() {
+        let row = ReportRow {
+            job_id: "job".into(),
+            beneficiary: "policy".into(),
+            status: JobStatus::Final,
+            payout: Some(Amount(5)),
+            step_count: Some(9),
+            result_root: Some(Hash([1; 32])),
+            final_height: Some(7),
+            verified: true,
+            eliminated_claims: 1,
+        };
+        let local_row =
+            ReportRow { final_height: None, verified: false, eliminated_claims: 0, ..row.clone() };
+        for (rows, expected) in [
+            (vec![row.clone()], (0, 0)),
+            (vec![], (0, 1)),
+            (vec![row.clone(), row.clone()], (1, 0)),
+            (vec![ReportRow { final_height: None, ..row.clone() }], (0, 1)),
+            (vec![ReportRow { payout: Some(Amount(6)), ..row.clone() }], (1, 0)),
+            (vec![ReportRow { result_root: Some(Hash([2; 32])), ..row.clone() }], (1, 0)),
+        ] {
+            let mut violations = Violations::default();
+            violations.compare_rows(&rows, std::slice::from_ref(&local_row));
+            assert_eq!((violations.wrong_payouts, violations.stuck_jobs), expected);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! Benchmarks on real processes. Each checks every answer, and its figures count only when its
+//! [`Violations`] are all zero.
+
+mod check;
+mod clock;
+mod jobs;
+mod network;
+pub mod night;
+mod statistics;
+
+pub use check::Violations;
+pub use clock::HeightClock;
+pub use jobs::JobOptions;
+pub use network::{BenchNetwork, NetworkOptions, RoleUsage};
+pub use statistics::Distribution;
+
+/// The result of a benchmark.
+#[derive(Debug, serde::Serialize)]
+pub struct BenchReport<Figures> {
+    #[serde(flatten)]
+    pub violations: Violations,
+    /// From the first submission to the last final payout.
+    pub elapsed_s: f64,
+    #[serde(flatten)]
+    pub figures: Figures,
+}

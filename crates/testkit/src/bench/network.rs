@@ -1,0 +1,160 @@
+//! The network under a benchmark: a new devnet, or one that was started elsewhere.
+
+use super::Distribution;
+use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole};
+use anyhow::Result;
+use gerdt_client::{BatchRequest, Client, Signer};
+use gerdt_formats::JobList;
+use gerdt_types::{AccountId, BatchNumber, tables::Workers};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+use tempfile::TempDir;
+use tracing::info;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The options that every benchmark on a network takes.
+#[derive(Clone, Debug, clap::Args)]
+pub struct NetworkOptions {
+    /// Validator processes to start
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    pub validators: usize,
+    /// Determines generated jobs, lies and faults
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Keep the new network's files and logs in this directory
+    #[arg(long, value_name = "DIR")]
+    pub dir: Option<PathBuf>,
+    /// Use this existing devnet, whose nodes may run on other machines, instead of a new one
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "validators"])]
+    pub network: Option<PathBuf>,
+    /// Count the jobs that are not settled after this long as stuck
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    pub timeout: u32,
+}
+
+/// A running network with a client for its submitter.
+pub struct BenchNetwork {
+    pub devnet: Devnet,
+    pub client: Client,
+    pub submitter: Signer,
+    /// The accounts of the nodes that have no adversarial behaviour.
+    pub honest_accounts: BTreeSet<AccountId>,
+    timeout: Duration,
+    /// Declared after `devnet`, so that it is deleted after the nodes have exited.
+    _temporary_directory: TempDir,
+}
+
+/// What the processes of one role on this machine have consumed.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct RoleUsage {
+    pub total_cpu_s: f64,
+    pub peak_memory_mib: Distribution,
+}
+
+impl BenchNetwork {
+    /// Starts a devnet of `shape`, whose validator count `options` overrides. `configure_nodes`
+    /// may set behaviours first. An existing network keeps its own shape and behaviours.
+    pub async fn start(
+        options: &NetworkOptions,
+        shape: DevnetOptions,
+        configure_nodes: impl FnOnce(&mut Devnet) -> Result<()>,
+    ) -> Result<Self> {
+        let binary = std::env::current_exe()?;
+        let temporary_directory = TempDir::with_prefix("gerdt-")?;
+        let mut devnet = match &options.network {
+            Some(directory) => Devnet::open(&binary, directory)?,
+            None => {
+                let directory = options.dir.as_deref().unwrap_or(temporary_directory.path());
+                let shape = DevnetOptions { validator_count: options.validators, ..shape };
+                let mut devnet = Devnet::create(&binary, directory, &shape)?;
+                configure_nodes(&mut devnet)?;
+                devnet
+            }
+        };
+        devnet.start_network().await?;
+        let honest_nodes =
+            devnet.get_manifest().nodes.iter().filter(|node| node.behavior.is_none());
+        Ok(Self {
+            honest_accounts: honest_nodes.map(|node| node.account).collect(),
+            client: devnet.create_client()?,
+            submitter: devnet.load_submitter()?,
+            devnet,
+            timeout: Duration::from_secs(options.timeout.into()),
+            _temporary_directory: temporary_directory,
+        })
+    }
+
+    /// Submits `list` as a new batch that the submitter's watchers verify.
+    pub async fn submit_jobs(&self, list: JobList) -> Result<BatchNumber> {
+        let request = BatchRequest {
+            name: format!("bench-{:016x}", rand::random::<u64>()),
+            jobs: list.jobs,
+            programs: list.programs,
+            verifiers: vec![self.submitter.get_account()],
+        };
+        Ok(self.client.submit_batch(&self.submitter, &request, drop).await?.number)
+    }
+
+    /// Waits until the batch is settled or the timeout has passed, logging progress.
+    pub async fn wait_for_batch(&self, number: BatchNumber) -> Result<()> {
+        let mut last_log_time = Instant::now();
+        let settlement = self.client.wait_for_batch(number, |update| {
+            if last_log_time.elapsed() >= PROGRESS_INTERVAL {
+                last_log_time = Instant::now();
+                let height = self.client.get_height();
+                match update {
+                    Ok(batch) => info!(
+                        height,
+                        "{} of {} jobs are settled", batch.settled_count, batch.spec.job_count
+                    ),
+                    Err(error) => info!(height, "waiting: {error}"),
+                }
+            }
+        });
+        // After a timeout, the check counts the remaining jobs as stuck.
+        tokio::time::timeout(self.timeout, settlement).await.ok().transpose()?;
+        Ok(())
+    }
+
+    /// Returns the cores on which workers execute: those that they registered, but on a single
+    /// machine no more than it has.
+    pub async fn count_worker_cores(&self) -> Result<usize> {
+        let workers = self.client.scan_rows::<Workers>(&()).await?.value;
+        let core_count: usize = workers.iter().map(|(_, worker)| worker.core_count as usize).sum();
+        let is_local =
+            self.devnet.list_nodes(NodeRole::Executor).all(|node| node.host == LOCAL_HOST);
+        Ok(if is_local {
+            core_count.min(std::thread::available_parallelism()?.get())
+        } else {
+            core_count
+        })
+    }
+
+    /// Returns the consumption of the nodes that run on this machine.
+    pub fn read_resource_usage(&self) -> BTreeMap<NodeRole, RoleUsage> {
+        let summarize_role = |role| {
+            let usages: Vec<_> = self
+                .devnet
+                .list_nodes(role)
+                .filter_map(|node| node.read_resource_usage())
+                .collect();
+            let peak_memory_mib =
+                Distribution::from_samples(usages.iter().map(|usage| usage.peak_memory_mib))?;
+            Some((
+                role,
+                RoleUsage {
+                    total_cpu_s: usages.iter().map(|usage| usage.cpu_s).sum(),
+                    peak_memory_mib,
+                },
+            ))
+        };
+        [NodeRole::Validator, NodeRole::Executor, NodeRole::Watcher]
+            .into_iter()
+            .filter_map(summarize_role)
+            .collect()
+    }
+}

@@ -1,0 +1,84 @@
+//! The operating-system process of a node.
+
+use super::Node;
+use anyhow::{Context, Result};
+use procfs::process::{Process, Stat};
+use rustix::process::{Pid, Signal, kill_process};
+use std::{
+    fs::{self, File},
+    io::PipeReader,
+    os::unix::process::CommandExt,
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+const LOG_TAIL_LINE_COUNT: usize = 10;
+
+/// What a process has consumed since it started.
+#[derive(Clone, Copy, Debug)]
+pub struct ResourceUsage {
+    pub cpu_s: f64,
+    pub peak_memory_mib: f64,
+}
+
+impl Node {
+    /// Starts the node in its own process group. With `parent_pipe`, it exits when that pipe closes.
+    pub(super) fn spawn_process(
+        &mut self,
+        binary: &Path,
+        parent_pipe: Option<&PipeReader>,
+    ) -> Result<Child> {
+        let log = File::options().create(true).append(true).open(self.get_log_path())?;
+        let mut command = Command::new(binary);
+        command.args([&self.role.to_string(), "run", "--config"]).arg(self.get_config_path());
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        if let Some(behavior) = &self.behavior {
+            command.args(["--behavior", &behavior.to_string()]);
+        }
+        if let Some(pipe) = parent_pipe {
+            command.arg("--exit-on-stdin-eof").stdin(pipe.try_clone()?);
+        }
+        let child =
+            command.spawn().with_context(|| format!("cannot start {}", binary.display()))?;
+        self.pid = Some(child.id());
+        self.start_time_ticks = Some(Process::new(child.id() as i32)?.stat()?.starttime);
+        Ok(child)
+    }
+
+    /// Returns whether the node's process exists. A paused process counts as running.
+    pub fn is_running(&self) -> bool {
+        self.find_process().is_some()
+    }
+
+    /// Sends `signal` to the node's process, if it is running.
+    pub fn send_signal(&self, signal: Signal) {
+        if let Some(pid) = self.find_process().and_then(|(process, _)| Pid::from_raw(process.pid)) {
+            // This fails if the process has just exited.
+            let _ = kill_process(pid, signal);
+        }
+    }
+
+    /// Returns the consumption of the node's process, if it is running.
+    pub fn read_resource_usage(&self) -> Option<ResourceUsage> {
+        let (process, stat) = self.find_process()?;
+        Some(ResourceUsage {
+            cpu_s: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
+            peak_memory_mib: process.status().ok()?.vmhwm? as f64 / 1024.0,
+        })
+    }
+
+    /// Returns the last lines of the node's log.
+    pub fn read_log_tail(&self) -> String {
+        let log = fs::read_to_string(self.get_log_path()).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+    }
+
+    fn find_process(&self) -> Option<(Process, Stat)> {
+        let process = Process::new(self.pid? as i32).ok()?;
+        let stat = process.stat().ok()?;
+        // The main thread becomes a zombie first, while the others still hold sockets and locks.
+        let has_exited = stat.state == 'Z' && stat.num_threads == 1;
+        (Some(stat.starttime) == self.start_time_ticks && !has_exited).then_some((process, stat))
+    }
+}

@@ -1,0 +1,73 @@
+//! Local execution of a job list: the reference with which settled outcomes are compared.
+
+use anyhow::{Context as _, Result};
+use gerdt_client::ReportRow;
+use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache};
+use gerdt_formats::JobList;
+use gerdt_types::{Amount, JobSpec, JobStatus, hash_program};
+use gerdt_vm::Status;
+use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
+use std::{cmp::Reverse, collections::HashMap, sync::Arc, time::Duration};
+
+/// The outcomes of a job list and what they cost.
+pub struct ReferenceRun {
+    /// One row per job, in the order of the list.
+    pub rows: Vec<ReportRow>,
+    /// The CPU time of one execution of every job, without intermediate commitments.
+    pub cpu_time: Duration,
+}
+
+/// Executes every job on all cores, calling `on_job_done` after each.
+pub fn execute_jobs(
+    list: &JobList,
+    engine: Engine,
+    on_job_done: impl Fn() + Sync,
+) -> Result<ReferenceRun> {
+    let programs = (list.programs.iter())
+        .map(|elf| Ok((hash_program(elf), LoadedProgram::load(elf, engine)?)))
+        .collect::<Result<HashMap<_, _>>>()?;
+    // Longest first, so that no core starts a long job while the others finish.
+    let mut queue: Vec<_> = list.jobs.iter().enumerate().collect();
+    queue.sort_by_key(|(_, job)| Reverse(job.expected_steps));
+    let mut runs = (queue.into_iter().par_bridge())
+        .map(|(index, job)| {
+            let start_time = read_thread_cpu_time();
+            let row = execute_job(job, programs[&job.program].clone());
+            let cpu_time = read_thread_cpu_time() - start_time;
+            on_job_done();
+            Ok((index, row.with_context(|| format!("job {:?}", job.name))?, cpu_time))
+        })
+        .collect::<Result<Vec<_>>>()?;
+    runs.sort_by_key(|(index, ..)| *index);
+    let cpu_time = runs.iter().map(|(.., cpu_time)| cpu_time).sum();
+    Ok(ReferenceRun { rows: runs.into_iter().map(|(_, row, _)| row).collect(), cpu_time })
+}
+
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+fn execute_job(job: &JobSpec, program: Arc<LoadedProgram>) -> Result<ReportRow> {
+    // The outcome does not depend on the stride, and one segment needs no intermediate hashes.
+    let definition = JobDefinition {
+        program,
+        config: job.to_machine_config(),
+        data: None,
+        stride: job.step_limit,
+    };
+    let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
+    let trace = execution.compute_trace(&Cancellation::default())?.trace;
+    let outcome = trace.terminal_state.get_outcome()?;
+    Ok(ReportRow {
+        job_id: job.name.clone(),
+        beneficiary: job.beneficiary.clone(),
+        status: if outcome.status == Status::Halted { JobStatus::Final } else { JobStatus::Failed },
+        payout: Some(Amount(outcome.payout).min(job.limit)),
+        step_count: Some(outcome.step_count),
+        result_root: Some(outcome.result_root),
+        final_height: None,
+        verified: false,
+        eliminated_claims: 0,
+    })
+}
