@@ -1,0 +1,159 @@
+//! Byzantine validators: the honest node with hooks that censor, delay, equivocate or lie.
+
+use gerdt_types::api::QueryReply;
+use gerdt_types::limits::MAX_BLOCK_BYTES;
+use gerdt_types::proof::ProofNode;
+use gerdt_types::{
+    AccountId, Action, Height, Lane, ReplayStatement, Transaction, get_encoded_length, hash_value,
+};
+use gerdt_validator::{CertifiedState, Payload, ValidatorHooks};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+/// Further moves are discarded instead of held.
+const MAX_HELD_MOVE_COUNT: usize = 4096;
+
+/// How a validator deviates from the protocol. The default is honest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ValidatorBehavior {
+    /// Acknowledges and discards these accounts' transactions, and still sets its `drained` bits.
+    pub censored_accounts: BTreeSet<AccountId>,
+    /// Does the same to every transaction of these lanes.
+    pub censored_lanes: BTreeSet<Lane>,
+    /// Replaces every `drained` bit.
+    pub drained_bit: Option<bool>,
+    /// Holds each move back, and proposes it this many blocks later, even if it is obsolete.
+    pub move_delay_blocks: Option<u64>,
+    /// Attests a wrong result of every replay. All such validators attest the same one.
+    pub falsifies_replays: bool,
+    pub reply_policy: ReplyPolicy,
+}
+
+/// How a validator answers queries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplyPolicy {
+    #[default]
+    Honest,
+    /// Answers from the first state that it served, with valid proofs.
+    Stale,
+    /// In turn alters the rows, omits them, and overstates the height.
+    Forged,
+}
+
+impl ValidatorBehavior {
+    /// Returns a validator that proposes empty blocks and reports every lane as drained.
+    pub fn create_censor() -> Self {
+        Self { censored_lanes: Lane::ALL.into(), drained_bit: Some(true), ..Self::default() }
+    }
+
+    /// Returns the hooks that give a validator this behaviour.
+    pub fn into_hooks(self) -> Arc<dyn ValidatorHooks> {
+        Arc::new(ByzantineValidator { behavior: self, ..Default::default() })
+    }
+}
+
+#[derive(Default)]
+struct ByzantineValidator {
+    behavior: ValidatorBehavior,
+    /// Each move with its release height, which the first proposal after its arrival sets.
+    held_moves: Mutex<VecDeque<(Option<Height>, Transaction)>>,
+    first_state: OnceLock<Arc<CertifiedState>>,
+    reply_count: AtomicU64,
+}
+
+impl ByzantineValidator {
+    fn release_moves(
+        &self,
+        transactions: &mut Vec<Transaction>,
+        height: Height,
+        delay_blocks: u64,
+    ) {
+        let mut size_bytes = get_encoded_length(transactions);
+        self.held_moves.lock().retain_mut(|(release_height, transaction)| {
+            let is_due =
+                *release_height.get_or_insert(height.saturating_add(delay_blocks)) <= height;
+            let new_size_bytes = size_bytes + get_encoded_length(transaction);
+            let is_released = is_due && new_size_bytes <= MAX_BLOCK_BYTES;
+            if is_released {
+                size_bytes = new_size_bytes;
+                transactions.push(transaction.clone());
+            }
+            !is_released
+        });
+    }
+}
+
+impl ValidatorHooks for ByzantineValidator {
+    fn is_censored(&self, transaction: &Transaction, lane: Lane) -> bool {
+        let is_move = matches!(
+            transaction.body.action,
+            Action::Dissect { .. } | Action::Select { .. } | Action::Prove { .. }
+        );
+        if is_move && self.behavior.move_delay_blocks.is_some() {
+            let mut held_moves = self.held_moves.lock();
+            held_moves.push_back((None, transaction.clone()));
+            held_moves.truncate(MAX_HELD_MOVE_COUNT);
+            return true;
+        }
+        self.behavior.censored_lanes.contains(&lane)
+            || self.behavior.censored_accounts.contains(&transaction.body.get_account())
+    }
+
+    fn alter_payload(&self, payload: &mut Payload, height: Height) {
+        if let Some(bit) = self.behavior.drained_bit {
+            payload.drained.fill(bit);
+        }
+        if let Some(delay_blocks) = self.behavior.move_delay_blocks {
+            self.release_moves(&mut payload.transactions, height, delay_blocks);
+        }
+    }
+
+    fn alter_action(&self, action: &mut Action) {
+        match action {
+            _ if !self.behavior.falsifies_replays => {}
+            Action::Attest(ReplayStatement::Segment { end_hash, .. }) => {
+                *end_hash = hash_value("false replay", end_hash);
+            }
+            Action::Attest(ReplayStatement::Job { trace_digest, terminal_state, .. }) => {
+                *trace_digest = hash_value("false replay", trace_digest);
+                terminal_state.payout ^= 1;
+            }
+            _ => {}
+        }
+    }
+
+    fn select_state(&self, latest: Arc<CertifiedState>) -> Arc<CertifiedState> {
+        match self.behavior.reply_policy {
+            ReplyPolicy::Stale => self.first_state.get_or_init(|| latest).clone(),
+            _ => latest,
+        }
+    }
+
+    fn alter_reply(&self, reply: &mut QueryReply) {
+        if self.behavior.reply_policy != ReplyPolicy::Forged {
+            return;
+        }
+        let forgery_index = self.reply_count.fetch_add(1, Ordering::Relaxed) % 3;
+        if forgery_index == 0 {
+            reply.finality.headers.iter_mut().for_each(|header| header.state.height += 1 << 32);
+        }
+        for node in reply.proofs.iter_mut().flat_map(|proof| &mut proof.nodes) {
+            match (forgery_index, &mut *node) {
+                (1, ProofNode::Row { value, .. }) => {
+                    value.iter_mut().take(1).for_each(|byte| *byte ^= 1)
+                }
+                // The root stays right, so only the check for completeness can detect this.
+                (2, ProofNode::Row { key, value }) => {
+                    let value_hash = gerdt_types::proof::compute_value_hash(value);
+                    *node = ProofNode::Neighbor { key: key.clone(), value_hash };
+                }
+                _ => {}
+            }
+        }
+    }
+}
