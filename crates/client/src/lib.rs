@@ -24,7 +24,7 @@ pub use batch::*;
 pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
-pub use send::Delivery;
+pub use send::{Delivery, split_by_size};
 pub use status::NetworkStatus;
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
 

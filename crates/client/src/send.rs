@@ -34,7 +34,7 @@ struct Request {
 
 /// Splits `items` into non-empty runs of at most `max_count` items and `max_bytes` encoded bytes.
 /// An item above `max_bytes` forms its own run.
-pub(crate) fn split_by_size<T: BorshSerialize>(
+pub fn split_by_size<T: BorshSerialize>(
     mut items: &[T],
     max_count: usize,
     max_bytes: usize,

@@ -5,7 +5,7 @@
 //! all validators, which would give each leader n copies. So a validator sends bodies only within
 //! its share of a leader's bandwidth, and announces the rest by identifier.
 
-use super::message::{MAX_ID_COUNT, Message};
+use super::message::Message;
 use super::pool::{Entry, Pool};
 use super::resync::LaneSync;
 use super::{LANE_PRIORITY, Tick};
@@ -91,9 +91,8 @@ impl Forwarder {
             }
         }
         let bodies = (!transactions.is_empty()).then_some(Message::Transactions(transactions));
-        let announcements = ids.chunks(MAX_ID_COUNT).map(|ids| Message::Announce(ids.to_vec()));
-        for message in bodies.into_iter().chain(announcements) {
-            let bytes = bytes::Bytes::from(encode(&message));
+        let announcement = (!ids.is_empty()).then_some(Message::Announce(ids));
+        for bytes in bodies.iter().chain(&announcement).flat_map(Message::encode_parts) {
             for leader in self.node.get_consensus().get_upcoming_leaders(LEADER_COUNT) {
                 self.sender.send(&leader, bytes.clone());
             }

@@ -1,6 +1,6 @@
 //! Handles the messages of other validators' mempools.
 
-use super::message::{MAX_ID_COUNT, MAX_MESSAGE_BYTES, Message};
+use super::message::Message;
 use super::pool::Pool;
 use super::{Mempool, Origin, Tick};
 use crate::Node;
@@ -8,11 +8,13 @@ use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
 use gerdt_types::api::Admission;
 use gerdt_types::limits::MAX_BLOCK_BYTES;
-use gerdt_types::{Hash, PublicKey, Refusal, StorageError, decode, encode};
+use gerdt_types::{Hash, PublicKey, Refusal, StorageError};
 use std::collections::{HashMap, HashSet};
 
 /// The limit on messages whose signatures are verified together.
 const MAX_BATCH_MESSAGE_COUNT: usize = 32;
+/// The limit on requests to one peer in a tick: more than a block of the smallest transactions.
+const MAX_REQUESTED_ID_COUNT: usize = 16_384;
 /// A longer inventory is not sent: the lane has a backlog, and the requester asks again.
 const MAX_INVENTORY_ID_COUNT: usize = 512;
 /// An honest peer asks once per lane and tick at most; the rest allows for delayed messages.
@@ -35,7 +37,9 @@ pub async fn run_receiver(
         );
         let (node, sender) = (node.clone(), sender.clone());
         let handle_batch = move || {
-            let send_reply = |peer: &PublicKey, reply| sender.send(peer, encode(&reply));
+            let send_reply = |peer: &PublicKey, reply: Message| {
+                reply.encode_parts().into_iter().for_each(|part| sender.send(peer, part));
+            };
             if let Err(error) = handler.handle_messages(node.get_mempool(), messages, send_reply) {
                 node.report_fault(error);
             }
@@ -75,7 +79,7 @@ impl MessageHandler {
             if self.mute_end_ticks.contains_key(&sender) {
                 continue;
             }
-            match (bytes.len() <= MAX_MESSAGE_BYTES).then(|| decode(&bytes).ok()).flatten() {
+            match Message::decode_part(&bytes) {
                 Some(Message::Transactions(batch)) => {
                     transactions.extend(batch);
                     senders.resize(transactions.len(), sender);
@@ -158,7 +162,7 @@ impl MessageHandler {
         let usage = self.usage.entry(peer).or_default();
         let missing_ids: Vec<_> = (ids.into_iter())
             .filter(|id| pool.get_entry(id).is_none() && self.requested_ids.insert(*id))
-            .take(MAX_ID_COUNT - usage.requested_id_count)
+            .take(MAX_REQUESTED_ID_COUNT - usage.requested_id_count)
             .collect();
         usage.requested_id_count += missing_ids.len();
         (!missing_ids.is_empty()).then_some(Message::Fetch(missing_ids))

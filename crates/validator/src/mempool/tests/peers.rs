@@ -87,3 +87,19 @@ fn a_peer_that_forwards_an_invalid_signature_is_ignored() {
         assert_eq!(peer.chain.get_transaction_counts(), [0, 0, 0, expected_count]);
     }
 }
+
+#[test]
+fn a_long_list_travels_in_parts_and_is_refused_whole() {
+    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let transfers = vec![sign_transfer(&chain.genesis, 5, 0, Amount(1)); 300];
+    for transactions in [transfers, vec![chain.sign_claim(LEASE_HOLDER, 0); 5]] {
+        let message = Message::Transactions(transactions.clone());
+        assert_eq!(Message::decode_part(&encode(&message)), None);
+        let received =
+            message.encode_parts().into_iter().flat_map(|part| match Message::decode_part(&part) {
+                Some(Message::Transactions(items)) => items,
+                other => panic!("unexpected part {other:?}"),
+            });
+        assert!(received.eq(transactions));
+    }
+}
