@@ -2,7 +2,7 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::Result;
-use gerdt_testkit::bench::{BenchReport, night};
+use gerdt_testkit::bench::{BenchReport, ledger, night};
 use serde::Serialize;
 use serde_json::Value;
 use std::io::{self, Write};
@@ -11,12 +11,15 @@ use std::io::{self, Write};
 pub enum Command {
     /// Settle a batch and compare the time with the compute floor
     Night(night::NightOptions),
+    /// Offer signed transfers at a fixed rate and measure their finality
+    Ledger(ledger::LedgerOptions),
 }
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Night(options) => run_benchmark(context, night::run_night(options)),
+            Self::Ledger(options) => run_benchmark(context, ledger::run_ledger(options)),
         }
     }
 }

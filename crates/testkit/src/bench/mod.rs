@@ -4,6 +4,7 @@
 mod check;
 mod clock;
 mod jobs;
+pub mod ledger;
 mod network;
 pub mod night;
 mod statistics;
