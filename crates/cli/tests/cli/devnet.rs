@@ -1,0 +1,51 @@
+//! `gerdt devnet`, and restarts of its nodes.
+
+use crate::support::*;
+use gerdt_testkit::devnet::{Devnet, DevnetOptions, Manifest, Node, NodeRole};
+use serde_json::Value;
+use std::path::Path;
+
+/// Stops detached nodes when a test fails.
+struct DevnetGuard<'a>(&'a Path);
+
+impl Drop for DevnetGuard<'_> {
+    fn drop(&mut self) {
+        let _ = Devnet::open(Path::new(BINARY), self.0)
+            .and_then(|mut devnet| devnet.kill_nodes(|_| true));
+    }
+}
+
+#[tokio::test]
+async fn devnet_starts_stops_and_resumes() {
+    let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
+    let guard = DevnetGuard(directory.path());
+    let manifest: Manifest =
+        run_json(guard.0, "devnet up --dir . --executors 1 --watchers 1").await;
+    assert_eq!(manifest.nodes.iter().filter(|node| node.is_running()).count(), 6);
+    let old_height = run_json::<Value>(guard.0, "status").await["height"].as_u64().unwrap();
+    assert!(run_failing_command(guard.0, "devnet up --dir .").await.contains("devnet.json exists"));
+    assert!(
+        run_failing_command(guard.0, "devnet start --dir . node-9")
+            .await
+            .contains("no node \"node-9\"")
+    );
+
+    run_command(guard.0, "devnet down --dir .").await;
+    assert!(!manifest.nodes.iter().any(Node::is_running));
+    run_command(guard.0, "devnet start --dir . validator-0 validator-1 validator-2 validator-3")
+        .await;
+    let client = Devnet::open(Path::new(BINARY), guard.0).unwrap().create_client().unwrap();
+    wait_until("blocks flow again", async || {
+        client.fetch_height().await.is_ok_and(|height| height > old_height + 20)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn batch_survives_killing_every_validator_after_submission() {
+    let mut network = TestNetwork::start(DevnetOptions::default()).await;
+    network.submit_jobs("night", 6, 1_000_000).await;
+    network.devnet.kill_nodes(|node| node.role == NodeRole::Validator).unwrap();
+    network.devnet.start_nodes(|_| true).unwrap();
+    assert_eq!(network.assert_settles_correctly("night").await.len(), 6);
+}
