@@ -2,7 +2,11 @@
 //!
 //! `cargo run --release -p gerdt-store --example store_benchmark -- ROW_COUNT ledger|skewed|uniform`
 
-use std::{error::Error, fs, time::Instant};
+use std::{
+    error::Error,
+    fs,
+    time::{Duration, Instant},
+};
 
 use gerdt_store::Store;
 use gerdt_types::{Changes, KeyRange, StateRead};
@@ -11,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 const BLOCK_COUNT: u64 = 200;
 const ROWS_PER_BLOCK: u64 = 10_000;
-const READ_COUNT: u32 = 50_000;
+const READ_DURATION: Duration = Duration::from_secs(1);
 const WORKER_COUNT: u64 = 2000;
 
 const JOB_TABLE: u8 = 1;
@@ -73,8 +77,12 @@ fn print_read_time<T, E: Error + 'static>(
     mut read: impl FnMut() -> Result<T, E>,
 ) -> Result<(), E> {
     let start = Instant::now();
-    (0..READ_COUNT).try_for_each(|_| read().map(drop))?;
-    println!("{name}: {:.1?}", start.elapsed() / READ_COUNT);
+    let mut read_count = 0;
+    while start.elapsed() < READ_DURATION {
+        read()?;
+        read_count += 1;
+    }
+    println!("{name}: {:.1?}", start.elapsed() / read_count);
     Ok(())
 }
 
@@ -114,7 +122,7 @@ fn measure_commits(
         durations.push(start.elapsed());
     }
     durations.sort();
-    let mean = durations.iter().sum::<std::time::Duration>() / BLOCK_COUNT as u32;
+    let mean = durations.iter().sum::<Duration>() / BLOCK_COUNT as u32;
     let (median, maximum) = (durations[durations.len() / 2], durations[durations.len() - 1]);
     println!("commit: mean {mean:.1?}, median {median:.1?}, maximum {maximum:.1?}");
     let written_bytes = read_process_counter("io", "wchar:") - initial_written_bytes;
