@@ -2,7 +2,7 @@
 
 use std::io;
 
-use gerdt_types::{StorageError, limits::MAX_KEY_BYTES};
+use gerdt_types::{Hash, StorageError, limits::MAX_KEY_BYTES};
 
 pub(crate) type Result<T> = std::result::Result<T, StoreError>;
 
@@ -22,6 +22,8 @@ pub enum StoreError {
     KeyTooLong { length_bytes: usize },
     #[error("cannot commit height {height} below the state store's height {current_height}")]
     HeightRegression { height: u64, current_height: u64 },
+    #[error("the staged state has root {actual}, expected {expected}")]
+    StagedRootMismatch { expected: Hash, actual: Hash },
     #[error("state store rejects writes after a failed write until it is reopened")]
     Poisoned,
 }

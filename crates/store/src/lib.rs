@@ -9,6 +9,7 @@
 //! Nothing here starts a thread or reads a clock, and all I/O goes through [`Disk`].
 
 mod checkpoint;
+mod chunk;
 mod disk;
 mod error;
 mod log;
@@ -16,9 +17,11 @@ mod node;
 mod pages;
 mod segments;
 mod snapshot;
+mod splice;
 mod store;
 mod update;
 
+pub use chunk::{ChunkDescriptor, VerifiedChunk};
 pub use disk::{Disk, DiskFile, MemoryDisk, SystemDisk};
 pub use error::StoreError;
 pub use snapshot::Snapshot;

@@ -7,8 +7,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::proof::{compute_branch_hash, compute_leaf_hash, compute_value_hash};
-use gerdt_vm::Hash;
+use gerdt_types::Hash;
+use gerdt_types::proof::{
+    compute_branch_hash, compute_empty_root, compute_leaf_hash, compute_value_hash,
+};
 
 const BITS_PER_KEY_BYTE: usize = 9;
 
@@ -107,6 +109,22 @@ impl Node {
 
     pub fn get_first_key(&self) -> &[u8] {
         &self.summary.first_key
+    }
+}
+
+pub fn get_root(tree: &Tree) -> Hash {
+    tree.as_ref().map_or_else(compute_empty_root, |root| root.summary.hash)
+}
+
+pub fn get_row_bytes(tree: &Tree) -> u64 {
+    tree.as_ref().map_or(0, |root| root.summary.row_bytes)
+}
+
+/// Joins two trees whose keys first differ at `critical_bit`.
+pub fn join_children(critical_bit: u16, left: Tree, right: Tree) -> Tree {
+    match (left, right) {
+        (Some(left), Some(right)) => Some(Node::create_branch(critical_bit, left, right)),
+        (left, right) => left.or(right),
     }
 }
 

@@ -87,6 +87,13 @@ impl PageReader {
         }
     }
 
+    pub fn load_children(&self, branch: &Node) -> Result<[Arc<Node>; 2]> {
+        match &*self.load_content(branch)? {
+            Content::Branch { left, right } => Ok([left.clone(), right.clone()]),
+            Content::Leaf { .. } => unreachable!("a node with a critical bit is a branch"),
+        }
+    }
+
     fn load_page(&self, node: &Node, location: &PageLocation) -> Result<Arc<Node>> {
         let cache_key = (location.segment_id, location.offset);
         if let Some(root) = self.cache.get(&cache_key) {

@@ -2,15 +2,15 @@
 
 use std::{fmt, sync::Arc};
 
+use gerdt_types::Hash;
 use gerdt_types::{
     KeyRange, Row, StateRead, StorageError,
-    proof::{ProofNode, RangeProof, compute_empty_root, compute_value_hash},
+    proof::{ProofNode, RangeProof, compute_value_hash},
 };
-use gerdt_vm::Hash;
 
 use crate::{
     error::Result,
-    node::{Content, NO_CRITICAL_BIT, Node, Tree, get_bit},
+    node::{Content, NO_CRITICAL_BIT, Node, Tree, get_bit, get_root, get_row_bytes},
     pages::PageReader,
 };
 
@@ -33,12 +33,12 @@ impl Snapshot {
 
     /// Returns the state root, which depends only on the rows.
     pub fn get_root(&self) -> Hash {
-        self.tree.as_ref().map_or_else(compute_empty_root, |root| root.summary.hash)
+        get_root(&self.tree)
     }
 
     /// Returns the encoded size of all rows.
     pub fn get_size_bytes(&self) -> u64 {
-        self.tree.as_ref().map_or(0, |root| root.summary.row_bytes)
+        get_row_bytes(&self.tree)
     }
 
     /// Returns whether the state has no rows, as before the genesis commit.

@@ -3,16 +3,19 @@
 use std::{path::Path, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::{Changes, KeyRange, Row, StateRead, StorageError, limits::MAX_KEY_BYTES};
+use gerdt_types::{
+    Changes, KeyRange, Row, StateCommitment, StateRead, StorageError, limits::MAX_KEY_BYTES,
+};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Disk, Snapshot, StoreError, SystemDisk,
+    Disk, Snapshot, StoreError, SystemDisk, VerifiedChunk,
     checkpoint::write_trees,
     log::{LOG_FILE_NAME, Log},
-    node::{Node, PageReference, Tree},
+    node::{Node, PageReference, Tree, get_root},
     pages::{PageReader, SEGMENT_FILE_PREFIX},
     segments::{SegmentLengths, open_segments, remove_unlisted_segments},
+    splice::replace_range,
     update::apply_changes,
 };
 
@@ -44,8 +47,8 @@ impl Default for StoreConfig {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct CheckpointRecord {
     height: u64,
-    /// The state tree and the local tree.
-    roots: [Option<PageReference>; 2],
+    /// In the order of [`Version::get_trees`].
+    roots: [Option<PageReference>; 3],
     segment_lengths: SegmentLengths,
 }
 
@@ -63,13 +66,15 @@ struct Version {
     height: u64,
     state: Tree,
     local: Tree,
+    /// The state that a sync is assembling. Only checkpoints make it durable.
+    staged: Tree,
     pages: Arc<PageReader>,
 }
 
 impl Version {
     fn from_checkpoint(checkpoint: CheckpointRecord, pages: PageReader) -> Self {
-        let [state, local] = checkpoint.roots.map(|root| root.map(Node::create_stored));
-        Self { height: checkpoint.height, state, local, pages: Arc::new(pages) }
+        let [state, local, staged] = checkpoint.roots.map(|root| root.map(Node::create_stored));
+        Self { height: checkpoint.height, state, local, staged, pages: Arc::new(pages) }
     }
 
     fn apply_commit(
@@ -78,14 +83,22 @@ impl Version {
         state: &Changes,
         local: &Changes,
     ) -> Result<(), StoreError> {
-        self.height = height;
+        self.set_height(height)?;
         self.state = apply_changes(&self.pages, &self.state, state)?;
         self.local = apply_changes(&self.pages, &self.local, local)?;
         Ok(())
     }
 
-    fn get_trees(&self) -> [&Tree; 2] {
-        [&self.state, &self.local]
+    fn set_height(&mut self, height: u64) -> Result<(), StoreError> {
+        if height < self.height {
+            return Err(StoreError::HeightRegression { height, current_height: self.height });
+        }
+        self.height = height;
+        Ok(())
+    }
+
+    fn get_trees(&self) -> [&Tree; 3] {
+        [&self.state, &self.local, &self.staged]
     }
 
     fn get_dirty_bytes(&self) -> u64 {
@@ -95,6 +108,13 @@ impl Version {
     fn create_snapshot(&self, tree: &Tree) -> Snapshot {
         Snapshot { height: self.height, tree: tree.clone(), pages: self.pages.clone() }
     }
+}
+
+/// How a write becomes durable unless a checkpoint is due anyway.
+enum Durability<'a> {
+    LogRecord(CommitRecord<&'a Changes>),
+    Checkpoint,
+    Deferred,
 }
 
 /// The authenticated state, and node-local rows that are committed atomically with it.
@@ -173,19 +193,72 @@ impl Store {
         local: &Changes,
     ) -> Result<Snapshot, StoreError> {
         validate_keys(changes.keys().chain(local.keys()))?;
+        let record = CommitRecord { height, state: changes, local };
+        self.write_version(Durability::LogRecord(record), |version| {
+            version.apply_commit(height, changes, local)
+        })
+    }
+
+    /// Returns the staged state, which a sync assembles beside the live one. It is what an earlier
+    /// sync left, also before a restart, or else a copy of the live state.
+    pub fn open_staged_state(&self) -> Result<Snapshot, StoreError> {
+        self.write_version(Durability::Deferred, |version| {
+            version.staged = version.staged.take().or_else(|| version.state.clone());
+            Ok(())
+        })?;
+        let version = self.current.read();
+        Ok(version.create_snapshot(&version.staged))
+    }
+
+    /// Replaces the staged rows in `chunk`'s range. A crash loses at most the last
+    /// [`StoreConfig::dirty_bytes`] of staged chunks.
+    pub fn stage_chunk(&self, chunk: VerifiedChunk) -> Result<(), StoreError> {
+        self.write_version(Durability::Deferred, |version| {
+            version.staged =
+                replace_range(&version.pages, &version.staged, &chunk.range, chunk.tree)?;
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Deletes the staged state, if there is one.
+    pub fn discard_staged_state(&self) -> Result<(), StoreError> {
+        self.write_version(Durability::Deferred, |version| {
+            version.staged = None;
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Atomically and durably makes the staged state the live one, if its root is that of `target`.
+    /// Node-local rows stay as they are.
+    pub fn install_staged_state(&self, target: StateCommitment) -> Result<Snapshot, StoreError> {
+        self.write_version(Durability::Checkpoint, |version| {
+            version.state = version.staged.take();
+            let actual = get_root(&version.state);
+            if actual != target.root {
+                return Err(StoreError::StagedRootMismatch { expected: target.root, actual });
+            }
+            version.set_height(target.height)
+        })
+    }
+
+    /// Applies `update` to a copy of the current version, persists it, and then publishes it.
+    fn write_version(
+        &self,
+        durability: Durability,
+        update: impl FnOnce(&mut Version) -> Result<(), StoreError>,
+    ) -> Result<Snapshot, StoreError> {
         let mut log_slot = self.log.lock();
         let mut version = self.current.read().clone();
-        if height < version.height {
-            return Err(StoreError::HeightRegression { height, current_height: version.height });
-        }
+        update(&mut version)?;
         let mut log = log_slot.take().ok_or(StoreError::Poisoned)?;
-        version.apply_commit(height, changes, local)?;
-        if version.get_dirty_bytes() > self.config.dirty_bytes
-            || log.length_bytes > self.config.log_bytes
-        {
-            (log, version) = self.write_checkpoint(&version)?;
-        } else {
-            log.append_record(&CommitRecord { height, state: changes, local })?;
+        let is_within_limits = version.get_dirty_bytes() <= self.config.dirty_bytes
+            && log.length_bytes <= self.config.log_bytes;
+        match durability {
+            Durability::LogRecord(record) if is_within_limits => log.append_record(&record)?,
+            Durability::Deferred if is_within_limits => {}
+            _ => (log, version) = self.write_checkpoint(&version)?,
         }
         let snapshot = version.create_snapshot(&version.state);
         // The swap frees the previous version after the readers' lock is released.

@@ -6,7 +6,7 @@ use gerdt_types::Changes;
 
 use crate::{
     error::Result,
-    node::{Content, NO_CRITICAL_BIT, Node, Tree, find_critical_bit, get_bit, join_subtrees},
+    node::{NO_CRITICAL_BIT, Node, Tree, find_critical_bit, get_bit, join_children, join_subtrees},
     pages::PageReader,
 };
 
@@ -39,10 +39,8 @@ fn update_subtree(
     } else if node_bit == NO_CRITICAL_BIT {
         build_subtree(changes)
     } else {
-        let Content::Branch { left, right } = &*pages.load_content(node)? else {
-            unreachable!("a node with critical bit {node_bit} is a branch");
-        };
-        update_children(pages, node_bit, [Some(left), Some(right)], changes)?
+        let [left, right] = pages.load_children(node)?;
+        update_children(pages, node_bit, [Some(&left), Some(&right)], changes)?
     };
     // Keeping the old node when nothing changed spares the next checkpoint from rewriting its page.
     Ok(updated.map(
@@ -58,15 +56,8 @@ fn update_children(
 ) -> Result<Tree> {
     let (left_changes, right_changes) =
         changes.split_at(changes.partition_point(|(key, _)| !get_bit(key, bit)));
-    Ok(
-        match (
-            update_subtree(pages, left, left_changes)?,
-            update_subtree(pages, right, right_changes)?,
-        ) {
-            (Some(left), Some(right)) => Some(Node::create_branch(bit, left, right)),
-            (left, right) => left.or(right),
-        },
-    )
+    let left = update_subtree(pages, left, left_changes)?;
+    Ok(join_children(bit, left, update_subtree(pages, right, right_changes)?))
 }
 
 fn build_subtree(changes: &[Change]) -> Tree {

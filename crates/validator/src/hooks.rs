@@ -1,6 +1,6 @@
 //! The points at which a test network's validator may deviate from the protocol.
 
-use crate::CertifiedState;
+use crate::{CertifiedState, SyncReply};
 use gerdt_consensus::Payload;
 use gerdt_types::api::QueryReply;
 use gerdt_types::{Action, Height, Lane, Transaction};
@@ -32,6 +32,11 @@ pub trait ValidatorHooks: Send + Sync {
 
     /// Alters the reply to a query.
     fn alter_reply(&self, _reply: &mut QueryReply) {}
+
+    /// Alters or withholds a reply to a peer's state sync.
+    fn alter_sync_reply(&self, reply: SyncReply) -> Option<SyncReply> {
+        Some(reply)
+    }
 }
 
 /// The hooks of an honest validator.

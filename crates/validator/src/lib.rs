@@ -23,6 +23,7 @@ mod process;
 mod rpc;
 mod signatures;
 mod start;
+mod sync;
 
 pub use certified::CertifiedState;
 pub use config::ValidatorConfig;
@@ -31,3 +32,4 @@ pub use hooks::ValidatorHooks;
 pub use node::{Node, Unavailable};
 pub use process::{run_validator, run_validator_until};
 pub use start::{NodeConfig, RunningNode, start_node};
+pub use sync::{Offer, PartId, SyncReply};

@@ -2,6 +2,7 @@
 
 use crate::application::LedgerApplication;
 use crate::mempool::start_dissemination;
+use crate::sync::start_sync;
 use crate::{Node, ValidatorHooks};
 use gerdt_consensus::{Consensus, ConsensusConfig, Runtime};
 use gerdt_store::Store;
@@ -11,6 +12,8 @@ use tokio::sync::mpsc;
 /// The peer channels. The numbers are part of the wire protocol.
 enum PeerChannel {
     Mempool = 0,
+    SyncRequests = 8,
+    SyncReplies = 9,
 }
 
 /// The parts of a validator, with no reference to the file system.
@@ -47,6 +50,13 @@ pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<
     let service_routes = axum::Router::new();
 
     start_dissemination(context, &node, consensus.open_channel(PeerChannel::Mempool as u8));
+    let sync_requests = consensus.open_channel(PeerChannel::SyncRequests as u8);
+    start_sync(
+        context,
+        &node,
+        sync_requests,
+        consensus.open_channel(PeerChannel::SyncReplies as u8),
+    );
 
     let application = Arc::new(LedgerApplication {
         context: context.child("application"),

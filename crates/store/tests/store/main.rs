@@ -4,3 +4,4 @@ mod durability;
 mod fixtures;
 mod model;
 mod proofs;
+mod staging;

@@ -1,0 +1,116 @@
+//! Cuts a state into chunks for state sync, and verifies chunks from untrusted peers.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::{Hash, KeyRange, limits::MAX_KEY_BYTES};
+
+use crate::{
+    Snapshot, StoreError,
+    node::{
+        Body, Content, NO_CRITICAL_BIT, Node, PageLocation, Tree, get_root, get_row_bytes,
+        join_subtrees,
+    },
+    pages::{PageEntry, read_page},
+    splice::extract_range,
+};
+
+/// Identifies the rows of one key range.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkDescriptor {
+    pub range: KeyRange,
+    /// The root of a state that holds only these rows.
+    pub root: Hash,
+    /// The length of the exported chunk.
+    pub size_bytes: u64,
+}
+
+/// Rows that match a [`ChunkDescriptor`].
+pub struct VerifiedChunk {
+    pub(crate) range: KeyRange,
+    pub(crate) tree: Tree,
+}
+
+impl ChunkDescriptor {
+    /// Returns the chunk if the untrusted `bytes` are exactly its export.
+    pub fn verify_chunk(&self, mut bytes: &[u8]) -> Option<VerifiedChunk> {
+        if bytes.len() as u64 != self.size_bytes {
+            return None;
+        }
+        let mut leaves: Vec<Arc<Node>> = Vec::new();
+        while !bytes.is_empty() {
+            let Ok(PageEntry::Row { key, value }) = PageEntry::deserialize(&mut bytes) else {
+                return None;
+            };
+            // Only sorted keys of limited length bound the depth of the tree that is built next.
+            if key.len() > MAX_KEY_BYTES
+                || leaves.last().is_some_and(|last| last.get_first_key() >= &key[..])
+            {
+                return None;
+            }
+            leaves.push(Node::create_leaf(key, value));
+        }
+        let tree = join_subtrees(leaves.into_iter());
+        (get_root(&tree) == self.root).then(|| VerifiedChunk { range: self.range.clone(), tree })
+    }
+}
+
+impl Snapshot {
+    /// Partitions the whole key space into chunks of at most `max_chunk_bytes`, or one row if that
+    /// is larger. The result depends only on the rows, and only the tree's upper levels are read.
+    pub fn list_chunks(&self, max_chunk_bytes: u64) -> Result<Vec<ChunkDescriptor>, StoreError> {
+        let mut chunks = Vec::new();
+        let (mut start, mut chunk_bytes) = (Vec::new(), 0);
+        let mut stack = Vec::from_iter(self.tree.clone());
+        while let Some(node) = stack.pop() {
+            let row_bytes = node.summary.row_bytes;
+            if row_bytes > max_chunk_bytes && node.summary.critical_bit != NO_CRITICAL_BIT {
+                stack.extend(self.pages.load_children(&node)?.into_iter().rev());
+                continue;
+            }
+            if chunk_bytes > 0 && chunk_bytes + row_bytes > max_chunk_bytes {
+                let end = node.get_first_key().to_vec();
+                chunks.push(self.describe_chunk(KeyRange { start, end: Some(end.clone()) })?);
+                (start, chunk_bytes) = (end, 0);
+            }
+            chunk_bytes += row_bytes;
+        }
+        chunks.push(self.describe_chunk(KeyRange { start, end: None })?);
+        Ok(chunks)
+    }
+
+    /// Returns the descriptor of the rows in `range`, without reading them.
+    pub fn describe_chunk(&self, range: KeyRange) -> Result<ChunkDescriptor, StoreError> {
+        let tree = extract_range(&self.pages, &self.tree, &range)?;
+        Ok(ChunkDescriptor { range, root: get_root(&tree), size_bytes: get_row_bytes(&tree) })
+    }
+
+    /// Encodes the rows in `range`. It verifies checksums but leaves hashing to the receiver, and
+    /// bypasses the cache, so serving a peer evicts nothing that execution needs.
+    pub fn export_chunk(&self, range: &KeyRange) -> Result<Vec<u8>, StoreError> {
+        let tree = extract_range(&self.pages, &self.tree, range)?;
+        let mut bytes = Vec::with_capacity(get_row_bytes(&tree) as usize);
+        let mut stack = Vec::from_iter(&tree);
+        while let Some(node) = stack.pop() {
+            match &node.body {
+                Body::Loaded(Content::Branch { left, right }) => stack.extend([right, left]),
+                Body::Loaded(Content::Leaf { value }) => {
+                    let key = node.summary.first_key.clone();
+                    PageEntry::Row { key, value: value.clone() }.serialize(&mut bytes)?;
+                }
+                Body::Stored(location) => self.export_page(location, &mut bytes)?,
+            }
+        }
+        Ok(bytes)
+    }
+
+    fn export_page(&self, location: &PageLocation, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
+        for entry in read_page(&self.pages.files, location)? {
+            match entry {
+                PageEntry::Child(child) => self.export_page(&child.location, bytes)?,
+                row => row.serialize(bytes)?,
+            }
+        }
+        Ok(())
+    }
+}

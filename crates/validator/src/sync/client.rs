@@ -1,0 +1,211 @@
+//! Detects that this validator is behind, downloads a state and installs it.
+
+use super::download::Download;
+use super::import::import_part;
+use super::message::{Offer, SyncReply, SyncRequest};
+use super::offers::OfferTable;
+use super::{MIN_LAG_BLOCKS, PartId};
+use crate::Node;
+use futures::{StreamExt, stream::FuturesUnordered};
+use gerdt_consensus::runtime::run_blocking;
+use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
+use gerdt_types::{Height, PublicKey, decode, encode};
+use std::time::{Duration, SystemTime};
+use std::{convert::Infallible, pin::pin};
+
+const STATUS_COMPONENT: &str = "state_sync";
+/// How often offers are requested and compared.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A validator that considers itself caught up asks this often, in case it is mistaken.
+const CAUGHT_UP_POLL_INTERVAL: Duration = Duration::from_secs(10);
+/// Parts that are imported at once: two are hashed while one waits for the disk.
+const MAX_CONCURRENT_IMPORT_COUNT: usize = 3;
+
+struct ReceivedPart {
+    peer: PublicKey,
+    height: Height,
+    id: PartId,
+    bytes: Vec<u8>,
+}
+
+pub(super) struct SyncClient {
+    node: Node,
+    requests: PeerSender,
+    replies: PeerReceiver,
+    offers: OfferTable,
+    /// The status while there is nothing to sync.
+    idle_status: Option<String>,
+}
+
+impl SyncClient {
+    pub fn new(node: Node, requests: PeerSender, replies: PeerReceiver) -> Self {
+        Self { node, requests, replies, offers: OfferTable::default(), idle_status: None }
+    }
+
+    /// Runs until a storage fault.
+    pub async fn run(&mut self, context: &impl Runtime) -> anyhow::Result<Infallible> {
+        loop {
+            let mut download = Download::new(self.wait_for_offer(context).await?);
+            let Offer { state, size_bytes, .. } = download.offer;
+            tracing::info!(state.height, size_bytes, "started a state sync");
+            self.fetch_parts(context, &mut download).await?;
+            if download.is_complete() {
+                self.install_state(context, &download).await?;
+            }
+        }
+    }
+
+    async fn wait_for_offer(&mut self, context: &impl Runtime) -> anyhow::Result<Offer> {
+        let mut time_since_poll = Duration::ZERO;
+        loop {
+            let required_count = self.refresh_offers(context.current());
+            let min_height = self.get_executed_height() + MIN_LAG_BLOCKS;
+            if let Some(offer) = self.offers.select_offer(min_height, required_count) {
+                return Ok(offer.clone());
+            }
+            let is_caught_up = self.node.get_consensus().is_caught_up();
+            if !is_caught_up || time_since_poll >= CAUGHT_UP_POLL_INTERVAL {
+                time_since_poll = Duration::ZERO;
+                self.requests.broadcast(encode(&SyncRequest::Offers { min_height }));
+                if is_caught_up {
+                    let store = self.node.get_executor().store.clone();
+                    run_blocking(context, move || store.discard_staged_state()).await?;
+                }
+            }
+            let status = match &self.idle_status {
+                Some(status) => status.clone(),
+                None if is_caught_up => "not needed".to_owned(),
+                None => format!(
+                    "not syncing: fewer than {required_count} validators offer the same state at height {min_height} or above"
+                ),
+            };
+            self.node.set_component_status(STATUS_COMPONENT, status);
+            self.collect_offers(context).await;
+            time_since_poll += POLL_INTERVAL;
+        }
+    }
+
+    /// Receives replies for one poll interval.
+    async fn collect_offers(&mut self, context: &impl Runtime) {
+        let mut poll_timer = pin!(context.sleep(POLL_INTERVAL));
+        loop {
+            let message = tokio::select! {
+                biased;
+                () = &mut poll_timer => return,
+                message = self.replies.receive() => message,
+            };
+            self.receive_reply(message, context.current());
+        }
+    }
+
+    /// Returns when `download` is complete or obsolete, and none of its imports is running.
+    async fn fetch_parts(
+        &mut self,
+        context: &impl Runtime,
+        download: &mut Download,
+    ) -> anyhow::Result<()> {
+        let height = download.offer.state.height;
+        let mut imports = FuturesUnordered::new();
+        let mut poll_timer = pin!(context.sleep(Duration::ZERO));
+        while !download.is_complete() {
+            for (peer, id) in
+                download.plan_requests(&self.offers.list_peers(&download.offer), context.current())
+            {
+                self.requests.send(&peer, encode(&SyncRequest::Part { height, id }));
+            }
+            tokio::select! {
+                biased;
+                Some((peer, id, outcome)) = imports.next() => {
+                    let outcome: anyhow::Result<_> = outcome;
+                    download.finish_import(peer, id, outcome?);
+                }
+                () = &mut poll_timer => {
+                    if self.is_obsolete(&download.offer, context.current()) {
+                        break;
+                    }
+                    self.requests.broadcast(encode(&SyncRequest::Offers { min_height: height }));
+                    self.report_progress(download);
+                    poll_timer.set(context.sleep(POLL_INTERVAL));
+                }
+                message = self.replies.receive(), if imports.len() < MAX_CONCURRENT_IMPORT_COUNT => {
+                    if let Some(part) = self.receive_reply(message, context.current())
+                        && part.height == height
+                        && let Some(commitment) = download.start_import(part.peer, part.id)
+                    {
+                        let store = self.node.get_executor().store.clone();
+                        imports.push(run_blocking(context, move || {
+                            (part.peer, part.id, import_part(&store, commitment, &part.bytes))
+                        }));
+                    }
+                }
+            }
+        }
+        // A late import could overwrite rows that the next download has already counted as held.
+        while let Some((.., outcome)) = imports.next().await {
+            outcome?;
+        }
+        Ok(())
+    }
+
+    async fn install_state(
+        &mut self,
+        context: &impl Runtime,
+        download: &Download,
+    ) -> anyhow::Result<()> {
+        let (node, state) = (self.node.clone(), download.offer.state);
+        let install = move |store: &gerdt_store::Store| {
+            // Block execution continues during a download and may have overtaken it.
+            if store.get_snapshot().get_height() < state.height {
+                store.install_staged_state(state)?;
+            }
+            Ok(())
+        };
+        run_blocking(context, move || node.replace_state(install)).await?;
+        let Download { fetched_bytes, reused_bytes, .. } = download;
+        tracing::info!(state.height, fetched_bytes, reused_bytes, "finished a state sync");
+        self.idle_status =
+            Some(format!("synced to height {}: {}", state.height, download.describe_progress()));
+        Ok(())
+    }
+
+    /// Records the offers in `message`, or returns the part that it holds.
+    fn receive_reply(&mut self, message: PeerMessage, now: SystemTime) -> Option<ReceivedPart> {
+        let peer = message.sender;
+        match decode(&message.bytes).ok()? {
+            SyncReply::Offers(offers) => {
+                self.offers.record_offers(peer, offers, now);
+                None
+            }
+            SyncReply::Part { height, id, bytes } => Some(ReceivedPart { peer, height, id, bytes }),
+        }
+    }
+
+    /// Removes stale offers, and returns f+1 for the latest known validator set.
+    fn refresh_offers(&mut self, now: SystemTime) -> usize {
+        let verifier = self.node.get_consensus().get_finality_verifier();
+        let validators = verifier.get_validators();
+        self.offers.remove_stale_offers(now, |peer| validators.find_index(peer).is_some());
+        validators.get_max_faulty_count() + 1
+    }
+
+    /// Returns whether execution has reached `offer`, or honest peers may have replaced it.
+    fn is_obsolete(&mut self, offer: &Offer, now: SystemTime) -> bool {
+        let required_count = self.refresh_offers(now);
+        self.get_executed_height() >= offer.state.height
+            || self.offers.list_peers(offer).len() < required_count
+    }
+
+    fn report_progress(&self, download: &Download) {
+        let (height, peer_count) =
+            (download.offer.state.height, self.offers.list_peers(&download.offer).len());
+        let status = format!(
+            "syncing to height {height} from {peer_count} peers: {}",
+            download.describe_progress()
+        );
+        self.node.set_component_status(STATUS_COMPONENT, status);
+    }
+
+    fn get_executed_height(&self) -> Height {
+        self.node.get_executed_state().get_height()
+    }
+}

@@ -1,0 +1,217 @@
+//! Decides which part of one offered state to request from which peer. It does no I/O.
+//!
+//! Each peer has its own few request slots, so a fast peer serves many parts and a silent one only
+//! blocks its own slots. A part that stays unanswered is also requested from another peer.
+
+use super::{Offer, PartId};
+use gerdt_store::ChunkDescriptor;
+use gerdt_types::{Hash, PublicKey};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+/// The request slots that the peers share. Each peer has at least one.
+const TOTAL_SLOT_COUNT: usize = 64;
+/// Keeps a peer's replies below the size at which its channel drops messages.
+const MAX_SLOTS_PER_PEER: usize = 7;
+/// After this time a part may be requested from one more peer.
+const DUPLICATE_REQUEST_DELAY: Duration = Duration::from_secs(1);
+/// After this time a request is considered lost and frees its slot. A later reply still counts.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const BYTES_PER_MEGABYTE: u64 = 1_000_000;
+
+/// What the bytes of a part must match.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum PartCommitment {
+    ManifestPage(Hash),
+    Chunk(ChunkDescriptor),
+}
+
+/// The result of checking and storing a part.
+pub(super) enum ImportOutcome {
+    Invalid(PartCommitment),
+    ManifestPage { missing_chunks: Vec<(u32, ChunkDescriptor)>, reused_bytes: u64 },
+    Chunk { size_bytes: u64 },
+}
+
+pub(super) struct Download {
+    pub offer: Offer,
+    pub fetched_bytes: u64,
+    pub reused_bytes: u64,
+    /// The parts that have not arrived, each with the time from which it may be requested.
+    missing_parts: BTreeMap<PartId, (PartCommitment, SystemTime)>,
+    /// The same parts, ordered by that time.
+    schedule: BTreeSet<(SystemTime, PartId)>,
+    /// The parts that have arrived and have no [`ImportOutcome`] yet.
+    importing_count: usize,
+    /// Each peer's unanswered requests, with their expiry times.
+    requests: BTreeMap<PublicKey, BTreeMap<PartId, SystemTime>>,
+    /// The peers that sent an invalid part.
+    excluded_peers: BTreeSet<PublicKey>,
+}
+
+impl Download {
+    pub fn new(offer: Offer) -> Self {
+        let manifest_hashes = offer.manifest_hashes.clone();
+        let mut download = Self {
+            offer,
+            fetched_bytes: 0,
+            reused_bytes: 0,
+            missing_parts: BTreeMap::new(),
+            schedule: BTreeSet::new(),
+            importing_count: 0,
+            requests: BTreeMap::new(),
+            excluded_peers: BTreeSet::new(),
+        };
+        for (index, hash) in (0..).zip(manifest_hashes) {
+            download.add_part(PartId::ManifestPage(index), PartCommitment::ManifestPage(hash));
+        }
+        download
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing_parts.is_empty() && self.importing_count == 0
+    }
+
+    /// Fills the free slots of `peers`, and returns the requests to send.
+    pub fn plan_requests(
+        &mut self,
+        peers: &[PublicKey],
+        now: SystemTime,
+    ) -> Vec<(PublicKey, PartId)> {
+        let slot_count = TOTAL_SLOT_COUNT.div_ceil(peers.len().max(1)).min(MAX_SLOTS_PER_PEER);
+        let mut planned = Vec::new();
+        for peer in peers.iter().filter(|peer| !self.excluded_peers.contains(peer)) {
+            let requests = self.requests.entry(*peer).or_default();
+            requests.retain(|_, expiry| *expiry > now);
+            while requests.len() < slot_count {
+                let mut due_parts = self.schedule.iter().take_while(|(time, _)| *time <= now);
+                let Some(&(time, id)) = due_parts.find(|(_, id)| !requests.contains_key(id)) else {
+                    break;
+                };
+                let next_time = now + DUPLICATE_REQUEST_DELAY;
+                self.schedule.remove(&(time, id));
+                self.schedule.insert((next_time, id));
+                self.missing_parts.entry(id).and_modify(|(_, time)| *time = next_time);
+                requests.insert(id, now + REQUEST_TIMEOUT);
+                planned.push((*peer, id));
+            }
+        }
+        planned
+    }
+
+    /// Records a reply. If the part is needed, returns what to check it against; the caller must
+    /// then call [`Self::finish_import`].
+    pub fn start_import(&mut self, peer: PublicKey, id: PartId) -> Option<PartCommitment> {
+        if self.excluded_peers.contains(&peer) {
+            return None;
+        }
+        self.requests.get_mut(&peer)?.remove(&id);
+        let (commitment, time) = self.missing_parts.remove(&id)?;
+        self.schedule.remove(&(time, id));
+        self.importing_count += 1;
+        Some(commitment)
+    }
+
+    pub fn finish_import(&mut self, peer: PublicKey, id: PartId, outcome: ImportOutcome) {
+        self.importing_count -= 1;
+        match outcome {
+            ImportOutcome::Invalid(commitment) => {
+                tracing::warn!(%peer, ?id, "a peer sent an invalid part of the state");
+                self.excluded_peers.insert(peer);
+                self.add_part(id, commitment);
+            }
+            ImportOutcome::ManifestPage { missing_chunks, reused_bytes } => {
+                self.reused_bytes += reused_bytes;
+                for (index, chunk) in missing_chunks {
+                    self.add_part(PartId::Chunk(index), PartCommitment::Chunk(chunk));
+                }
+            }
+            ImportOutcome::Chunk { size_bytes } => self.fetched_bytes += size_bytes,
+        }
+    }
+
+    pub fn describe_progress(&self) -> String {
+        format!(
+            "{} MB fetched and {} MB already held of {} MB; {} peers sent invalid data",
+            self.fetched_bytes / BYTES_PER_MEGABYTE,
+            self.reused_bytes / BYTES_PER_MEGABYTE,
+            self.offer.size_bytes / BYTES_PER_MEGABYTE,
+            self.excluded_peers.len()
+        )
+    }
+
+    fn add_part(&mut self, id: PartId, commitment: PartCommitment) {
+        self.missing_parts.insert(id, (commitment, SystemTime::UNIX_EPOCH));
+        self.schedule.insert((SystemTime::UNIX_EPOCH, id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::StateCommitment;
+
+    const PART_COUNT: usize = 4000;
+    const TICK: Duration = Duration::from_millis(100);
+
+    /// A peer's delay in ticks and whether its reply is valid, or `None` for no reply.
+    type Reply = Option<(u32, bool)>;
+
+    /// Returns the simulated time of a download from `peer_count` peers.
+    fn simulate_download(peer_count: u8, mut create_reply: impl FnMut(u8) -> Reply) -> Duration {
+        let state = StateCommitment { height: 1, root: Hash([0; 32]) };
+        let mut download = Download::new(Offer {
+            state,
+            size_bytes: 0,
+            manifest_hashes: vec![state.root; PART_COUNT],
+        });
+        let peers: Vec<_> = (0..peer_count).map(|index| PublicKey([index; 32])).collect();
+        let mut replies: BTreeMap<u32, Vec<_>> = BTreeMap::new();
+        for tick in 0..100_000 {
+            for (peer, id, is_valid) in replies.remove(&tick).unwrap_or_default() {
+                let Some(commitment) = download.start_import(peer, id) else { continue };
+                let outcome = if is_valid {
+                    ImportOutcome::Chunk { size_bytes: 1 }
+                } else {
+                    ImportOutcome::Invalid(commitment)
+                };
+                download.finish_import(peer, id, outcome);
+            }
+            if download.is_complete() {
+                assert_eq!(download.fetched_bytes, PART_COUNT as u64);
+                return TICK * tick;
+            }
+            for (peer, id) in download.plan_requests(&peers, SystemTime::UNIX_EPOCH + TICK * tick) {
+                if let Some((delay, is_valid)) = create_reply(peer.0[0]) {
+                    replies.entry(tick + delay).or_default().push((peer, id, is_valid));
+                }
+            }
+        }
+        panic!("the download did not finish");
+    }
+
+    #[test]
+    fn a_third_of_the_peers_cannot_delay_the_download_by_more_than_seconds() {
+        let honest_duration = simulate_download(66, |_| Some((1, true)));
+        let slow_replies = [9, 11, 25, 99, 101]
+            .into_iter()
+            .flat_map(|delay| [Some((delay, true)), Some((delay, false))]);
+        for faulty_reply in slow_replies.chain([None, Some((1, false))]) {
+            let duration =
+                simulate_download(
+                    99,
+                    |peer| if peer < 33 { faulty_reply } else { Some((1, true)) },
+                );
+            assert!(
+                duration <= honest_duration + Duration::from_secs(5),
+                "{faulty_reply:?}: {duration:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn lost_and_late_replies_from_the_only_peer_are_tolerated() {
+        let mut replies = [None, Some((150, true)), Some((1, true))].into_iter().cycle();
+        assert!(simulate_download(1, |_| replies.next().unwrap()) > REQUEST_TIMEOUT);
+    }
+}

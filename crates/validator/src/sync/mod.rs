@@ -1,0 +1,45 @@
+//! State sync: a validator that is far behind fetches a recent state instead of the blocks.
+//!
+//! 1. Every validator retains its state at a few recent heights, the same ones as its peers.
+//! 2. A validator asks all peers for *offers* of states far above its own. An offer holds a height,
+//!    a root and the hashes of a *manifest*, which lists the state's chunks with their roots.
+//! 3. An offer made by f+1 validators is the true state, because one of them is honest.
+//! 4. The validator fetches the manifest, and the chunks that it lacks, from all who made the offer.
+//!    It verifies each on arrival and adds it to the store's staged state, which outlives a restart
+//!    and a change to a newer offer.
+//! 5. It installs the staged state atomically. Consensus continues from there, and the next
+//!    certified header checks the root again before any client is answered from it.
+
+mod client;
+mod download;
+mod import;
+mod message;
+mod offers;
+mod server;
+
+pub use message::{Offer, PartId, SyncReply};
+
+use crate::Node;
+use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
+
+/// States are retained at the multiples of this height.
+const SNAPSHOT_INTERVAL_BLOCKS: u64 = 32;
+/// A validator that is less far behind a retained state executes the missing blocks instead.
+const MIN_LAG_BLOCKS: u64 = 64;
+
+/// Starts to serve peers, and to sync whenever this validator is behind. Replies have their own
+/// channel, so that they never queue behind rate-limited requests.
+pub(crate) fn start_sync(
+    context: &impl Runtime,
+    node: &Node,
+    (request_sender, requests): (PeerSender, PeerReceiver),
+    (reply_sender, replies): (PeerSender, PeerReceiver),
+) {
+    server::start_server(context, node.clone(), requests, reply_sender);
+    let node = node.clone();
+    context.child("sync_client").spawn(|context| async move {
+        let mut client = client::SyncClient::new(node.clone(), request_sender, replies);
+        let Err(error) = client.run(&context).await;
+        node.report_fault(error);
+    });
+}

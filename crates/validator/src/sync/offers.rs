@@ -1,0 +1,84 @@
+//! The peers' current offers, and the choice of one to download.
+
+use super::Offer;
+use gerdt_types::{Height, PublicKey, get_encoded_length};
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+/// The offers of a peer that has not repeated them for this long are withdrawn.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds what one peer can make this node store and compare. It suffices for 200 GB of state.
+const MAX_OFFER_BYTES: usize = 32 << 10;
+const MAX_OFFERS_PER_PEER: usize = 4;
+
+/// Each peer's latest offers, with their expiry time.
+#[derive(Default)]
+pub(super) struct OfferTable(BTreeMap<PublicKey, (Vec<Offer>, SystemTime)>);
+
+impl OfferTable {
+    pub fn record_offers(&mut self, peer: PublicKey, offers: Vec<Offer>, now: SystemTime) {
+        let offers = offers
+            .iter()
+            .take(MAX_OFFERS_PER_PEER)
+            .filter(|offer| get_encoded_length(offer) <= MAX_OFFER_BYTES);
+        self.0.insert(peer, (offers.cloned().collect(), now + OFFER_TIMEOUT));
+    }
+
+    /// Removes the offers that have expired, and those of peers that are not validators now.
+    pub fn remove_stale_offers(
+        &mut self,
+        now: SystemTime,
+        is_validator: impl Fn(&PublicKey) -> bool,
+    ) {
+        self.0.retain(|peer, (_, expiry)| *expiry > now && is_validator(peer));
+    }
+
+    /// Returns the peers that make `offer`.
+    pub fn list_peers(&self, offer: &Offer) -> Vec<PublicKey> {
+        self.0
+            .iter()
+            .filter(|(_, (offers, _))| offers.contains(offer))
+            .map(|(peer, _)| *peer)
+            .collect()
+    }
+
+    /// Returns the highest offer from `min_height` on that `required_count` peers make.
+    pub fn select_offer(&self, min_height: Height, required_count: usize) -> Option<&Offer> {
+        let mut candidates: Vec<_> = self.0.values().flat_map(|(offers, _)| offers).collect();
+        candidates.retain(|offer| offer.state.height >= min_height);
+        candidates.sort_by_key(|offer| offer.state.height);
+        candidates.into_iter().rfind(|offer| self.list_peers(offer).len() >= required_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::{Hash, StateCommitment};
+
+    const START: SystemTime = SystemTime::UNIX_EPOCH;
+
+    fn create_offer(height: Height) -> Offer {
+        let state = StateCommitment { height, root: Hash([1; 32]) };
+        Offer { state, size_bytes: 1, manifest_hashes: vec![Hash([2; 32])] }
+    }
+
+    #[test]
+    fn only_an_offer_from_enough_distinct_validators_is_selected() {
+        let mut table = OfferTable::default();
+        let false_manifest = Offer { manifest_hashes: vec![], ..create_offer(128) };
+        let false_offers = vec![create_offer(u64::MAX), create_offer(u64::MAX), false_manifest];
+        table.record_offers(PublicKey([0; 32]), false_offers, START);
+        table.record_offers(PublicKey([1; 32]), [64, 96, 128].map(create_offer).into(), START);
+        assert_eq!(table.select_offer(0, 2), None);
+
+        table.record_offers(PublicKey([2; 32]), [64, 96].map(create_offer).into(), START);
+        assert_eq!(table.select_offer(0, 2), Some(&create_offer(96)));
+        assert_eq!(table.select_offer(97, 2), None);
+
+        table.remove_stale_offers(START, |peer| *peer != PublicKey([2; 32]));
+        assert_eq!(table.select_offer(0, 2), None);
+        table.remove_stale_offers(START + OFFER_TIMEOUT, |_| true);
+        assert_eq!(table.select_offer(0, 1), None);
+    }
+}
