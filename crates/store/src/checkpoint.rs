@@ -10,17 +10,17 @@ use crate::{
 
 /// The size above which a subtree is split into several pages. Changing one row rewrites its whole
 /// page, and reading one hashes its whole page, so pages are small (journal/state-tree.md).
-const MAX_PAGE_BYTES: u64 = 2048;
+const MAX_PAGE_BYTES: u64 = 1024;
 
 /// The size below which a subtree stays in its parent's page. It exceeds the largest page
 /// reference, so every page saves more space in its parent than its reference takes.
-const MIN_PAGE_BYTES: u64 = 512;
+const MIN_PAGE_BYTES: u64 = 384;
 
 /// Compaction starts when the segments take more than this multiple of the live rows' size.
-const MAX_SPACE_AMPLIFICATION: u64 = 2;
+const MAX_SPACE_AMPLIFICATION: u64 = 3;
 
 /// Bytes of old segments that a checkpoint may compact per byte of changed pages. Above the space
-/// limit about half of those are garbage, so this outpaces the writes and still bounds the pause.
+/// limit over half of those are garbage, so this outpaces the writes and still bounds the pause.
 const COMPACTION_RATE: u64 = 3;
 
 /// Durably writes `trees`. Returns each tree's root page, and the segments that are still needed.

@@ -116,7 +116,7 @@ fn disk_usage_stays_proportional_to_live_rows() {
         let disk_bytes: u64 =
             names.iter().map(|name| disk.open_file(name).unwrap().get_length().unwrap()).sum();
         assert!(
-            disk_bytes < 3 * live_bytes,
+            disk_bytes < 4 * live_bytes,
             "{disk_bytes} bytes on disk for {live_bytes} at height {height}"
         );
     }
