@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{AccountClaims, KeyPart, Workers};
 use gerdt_types::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, btree_map::Entry};
 
 /// Jobs and workers that are matched in memory at a time.
 const ROUND_SIZE: usize = 256;
@@ -27,7 +27,7 @@ const MAX_CANDIDATE_COUNT: usize = 8;
 const MAX_LEASE_DOUBLING_COUNT: u8 = 6;
 
 /// The workers that share a queue.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Pool {
     Executors,
     Watchers(AccountId),
@@ -208,17 +208,26 @@ impl Ledger<'_> {
 
     /// Changes the totals of `pool`, and has it scheduled at the end of the block.
     pub fn update_pool(&mut self, pool: Pool, update: impl FnOnce(&mut PoolState)) -> Result<()> {
-        let mut state = self.get_row::<Pools>(&pool)?.unwrap_or_default();
-        update(&mut state);
-        if state.changed_height.is_none() {
-            state.changed_height = Some(self.height);
-            self.put_row::<ChangedPools>(&(self.height, pool), &());
-        }
-        self.put_row::<Pools>(&pool, &state);
+        let state = match self.pools.entry(pool) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(self.state.get_row::<Pools>(&pool)?.unwrap_or_default())
+            }
+        };
+        update(state);
         Ok(())
     }
 
+    pub fn save_pools(&mut self) {
+        for (pool, mut state) in std::mem::take(&mut self.pools) {
+            let changed_height = *state.changed_height.get_or_insert(self.height);
+            self.put_row::<ChangedPools>(&(changed_height, pool), &());
+            self.put_row::<Pools>(&pool, &state);
+        }
+    }
+
     pub fn schedule_pools(&mut self) -> Result<()> {
+        self.save_pools();
         let mut lease_count = 0;
         for ((changed_height, pool), ()) in
             self.state.scan_rows::<ChangedPools>(&(), POOL_BUDGET)?
@@ -273,6 +282,7 @@ impl Ledger<'_> {
             );
             lease_count += 1;
         }
+        self.save_pools();
         Ok(lease_count)
     }
 

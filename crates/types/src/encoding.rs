@@ -20,7 +20,10 @@ pub struct DecodeError(pub String);
 
 /// Returns the canonical encoding of `value`.
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("writing to a Vec cannot fail")
+    // `borsh::to_vec` reserves 1 KiB for every value, and most state rows are far smaller.
+    let mut bytes = Vec::with_capacity(get_encoded_length(value));
+    value.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+    bytes
 }
 
 /// Returns the length of the canonical encoding of `value`.
