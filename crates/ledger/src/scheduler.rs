@@ -20,8 +20,9 @@ const ROUND_SIZE: usize = 256;
 const POOL_ROUND_BUDGET: usize = 16;
 /// Leases after which no further pool is scheduled in a block.
 const LEASE_BUDGET: usize = 2 * POOL_ROUND_BUDGET * ROUND_SIZE;
-const POOL_BUDGET: usize = 64;
-/// Workers that are tried for a job before it goes to one whose account has already claimed it.
+/// More than the transactions of one block can change, so that they cannot build a backlog.
+const POOL_BUDGET: usize = 1 << 16;
+/// Workers that are tried for a job before it goes to one that has already failed it.
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// A lease doubles with each expiry, so that a pool of slow workers still finishes the job.
 const MAX_LEASE_DOUBLING_COUNT: u8 = 6;
@@ -286,17 +287,21 @@ impl Ledger<'_> {
         Ok(lease_count)
     }
 
-    /// Returns the first of `workers`, preferring one whose account can still claim `job` (C4).
+    /// Returns the first of `workers`, preferring one whose account has neither claimed `job` (C4)
+    /// nor held its previous lease.
     fn choose_worker(
         &self,
         job: &JobEntry,
         workers: &BTreeSet<(WorkerRank, WorkerId)>,
     ) -> Result<(WorkerRank, WorkerId)> {
-        let candidate_count =
-            if job.record.eliminated_claim_count > 0 { MAX_CANDIDATE_COUNT } else { 0 };
+        let previous_holder = job.record.lease.map(|lease| lease.account);
+        let is_retry = job.state.is_claimable && job.state.leader.is_none();
+        let candidate_count = if is_retry { MAX_CANDIDATE_COUNT } else { 0 };
         for &(rank, id) in workers.iter().take(candidate_count) {
             let account = self.get_existing_row::<Workers>(&id)?.account;
-            if !self.has_row::<AccountClaims>(&(job.id, account))? {
+            if previous_holder != Some(account)
+                && !self.has_row::<AccountClaims>(&(job.id, account))?
+            {
                 return Ok((rank, id));
             }
         }

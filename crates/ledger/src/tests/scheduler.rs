@@ -147,3 +147,28 @@ fn draining_worker_keeps_the_deposit_of_its_last_lease() {
     chain.advance_blocks(1);
     assert_eq!((chain.find_row::<Workers>(&EXECUTOR), chain.list_tasks(EXECUTOR)), (None, vec![]));
 }
+
+/// A registration creates a pool for one minor unit, so pools must not queue for long (P4).
+#[test]
+fn block_full_of_new_pools_delays_no_lease() {
+    let (mut chain, truth) = TestChain::with_job(create_genesis(8000), &create_program(10), &[]);
+    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
+    for index in 0..8000 {
+        chain.apply_action(get_sybil(index), create_registration(Role::Watcher, 1, 1));
+    }
+    chain.advance_blocks(1);
+    chain.claim_history(EXECUTOR, &truth);
+    chain.advance_blocks(1);
+    assert_eq!(chain.get_row::<Jobs>(&JobId { batch: 1, index: 0 }).status, JobStatus::Leased);
+}
+
+#[test]
+fn hoarder_that_registers_again_does_not_get_the_same_job() {
+    let (mut chain, _) = TestChain::with_default_job(&[]);
+    chain.advance_blocks(30);
+    for account in [EXECUTOR, get_sybil(0)] {
+        chain.apply_action(account, create_registration(Role::Executor, 1, 1));
+    }
+    chain.advance_blocks(1);
+    assert_eq!(chain.get_job().lease.unwrap().account, get_sybil(0));
+}
