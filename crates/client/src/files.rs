@@ -8,6 +8,7 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
 };
+use tempfile::{NamedTempFile, PersistError};
 
 /// Versions the key file format.
 const SECRET_PREFIX: &str = "gerdt-secret-v1:";
@@ -95,13 +96,49 @@ pub fn read_secret(path: &Path) -> Result<[u8; 32], FileError> {
 
 /// Writes a secret atomically and durably with mode 0600. Fails if `path` exists.
 pub fn write_secret(path: &Path, secret: &[u8; 32]) -> Result<(), FileError> {
+    let line = format!("{SECRET_PREFIX}{}\n", hex::encode(secret));
+    write_atomically(path, |file| file.write_all(line.as_bytes()), NamedTempFile::persist_noclobber)
+}
+
+/// An output file that appears complete or not at all, with mode 0600.
+pub struct AtomicFile<'a> {
+    path: &'a Path,
+}
+
+impl<'a> AtomicFile<'a> {
+    /// Checks that `path` can be written, so that a command fails before it has any effect.
+    pub fn create(path: &'a Path) -> Result<Self, FileError> {
+        // A rename would replace a device or symbolic link instead of writing through it.
+        if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(FileError::new(path, "it exists and is not a regular file"));
+        }
+        tempfile::tempfile_in(get_parent_directory(path))
+            .map_err(|error| FileError::new(path, error.kind()))?;
+        Ok(Self { path })
+    }
+
+    /// Calls `write_content` on a temporary file, syncs it and renames it over the path.
+    pub fn commit(
+        self,
+        write_content: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> Result<(), FileError> {
+        write_atomically(self.path, write_content, NamedTempFile::persist)
+    }
+}
+
+fn write_atomically<'a>(
+    path: &'a Path,
+    write_content: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    persist_file: fn(NamedTempFile, &'a Path) -> Result<File, PersistError>,
+) -> Result<(), FileError> {
     let write_file = || -> io::Result<()> {
         let directory = get_parent_directory(path);
         // `tempfile` creates files with mode 0600.
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        writeln!(file, "{SECRET_PREFIX}{}", hex::encode(secret))?;
+        let mut writer = io::BufWriter::new(NamedTempFile::new_in(directory)?);
+        write_content(&mut writer)?;
+        let file = writer.into_inner()?;
         file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
+        persist_file(file, path)?;
         File::open(directory)?.sync_all()
     };
     write_file().map_err(|error| FileError::new(path, error))

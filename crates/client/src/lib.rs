@@ -17,6 +17,7 @@ mod query;
 mod read;
 mod send;
 mod status;
+mod storage;
 mod transport;
 mod write;
 
@@ -26,6 +27,7 @@ pub use error::{ClientError, ReplyError};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};
 pub use status::NetworkStatus;
+pub use storage::*;
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
 
 use gerdt_types::{ChainId, Genesis, Height, ValidatorSet};

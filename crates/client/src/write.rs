@@ -233,7 +233,7 @@ impl Client {
         transaction: &Transaction,
         rows: &[Row],
     ) -> Result<Option<WriteOutcome>, ClientError> {
-        let (Action::Claim { job, trace }, Some((_, claim_index))) =
+        let (Action::Claim { job, trace, .. }, Some((_, claim_index))) =
             (&transaction.body.action, decode_rows::<AccountClaims>(rows)?.pop())
         else {
             return Ok(None);

@@ -1,6 +1,6 @@
 //! The check that money is conserved.
 
-use crate::schema::{ChainStates, JobStates};
+use crate::schema::{ChainStates, JobStates, UnpaidFees};
 use gerdt_types::tables::{Accounts, Batches, BeneficiaryPayouts, Table};
 use gerdt_types::*;
 
@@ -19,6 +19,7 @@ pub fn audit_supply(genesis: &Genesis, state: &dyn StateRead) -> Result<(), Audi
     let actual = sum_rows::<Accounts, _>(state, |account| [account.balance, account.bonded])?
         + sum_rows::<Batches, _>(state, |batch| [batch.escrow])?
         + sum_rows::<JobStates, _>(state, |job| [job.signer_reward, job.claimant_reward])?
+        + sum_rows::<UnpaidFees, _>(state, |fee| [fee.amount])?
         + sum_rows::<BeneficiaryPayouts, _>(state, |payout| [payout])?
         + sum_rows::<ChainStates, _>(state, |chain| [chain.burned])?;
     if actual == expected { Ok(()) } else { Err(AuditError::WrongSupply { expected, actual }) }

@@ -181,8 +181,10 @@ impl Ledger<'_> {
             .validate_limits(&program.commitment)
             .map_err(|error| create_job_refusal(spec, error))?;
         match spec.data {
-            Some(data) => Err(Refusal::UnknownData(data.root))?,
-            None => Ok(()),
+            Some(data) if !self.has_row::<DataFiles>(&storage::hash_data_commitment(&data))? => {
+                Err(Refusal::UnknownData(data.root))?
+            }
+            _ => Ok(()),
         }
     }
 }

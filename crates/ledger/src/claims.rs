@@ -5,6 +5,7 @@ use crate::job::JobEntry;
 use crate::ledger::*;
 use crate::scheduler::Pool;
 use crate::traces::{TraceHashes, validate_trace};
+use gerdt_types::storage::{ShardCommitment, Uploader};
 use gerdt_types::tables::{AccountClaims, Claims, Traces};
 use gerdt_types::*;
 use std::borrow::Cow;
@@ -39,6 +40,7 @@ impl Ledger<'_> {
         worker: WorkerId,
         id: JobId,
         reference: &'t TraceReference,
+        shards: Option<ShardCommitment>,
     ) -> PlanResult<'t> {
         let job = self.load_unsettled_job(id)?;
         require_condition(!self.has_row::<AccountClaims>(&(id, account))?, Refusal::Duplicate)?;
@@ -65,7 +67,15 @@ impl Ledger<'_> {
         let claim =
             Claim { account, worker, trace_digest, bond, height, game: None, eliminated_by: None };
         let conflict_key = Some(hash_value("claim slot", &(id, account)));
-        let plan = Plan::new(move |ledger| ledger.admit_claim(job, claim, &trace));
+        let plan = Plan::new(move |ledger| {
+            let own_run = job.state.runs.iter().rfind(|run| job.is_run_owner(run.pool, account));
+            if let Some((run, shards)) = own_run.zip(shards) {
+                let (uploader, is_verifier) =
+                    (Uploader { account, worker }, run.pool != Pool::Executors);
+                ledger.commit_result(id, uploader, is_verifier, &trace.terminal_state, shards)?;
+            }
+            ledger.admit_claim(job, claim, &trace)
+        });
         Ok(Plan { lane, debit: bond, conflict_key, ..plan })
     }
 

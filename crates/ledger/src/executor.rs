@@ -86,6 +86,9 @@ impl<'a> BlockExecutor<'a> {
         let inclusion_heights = ledger.record_drained_bits(header)?;
         ledger.fire_timers(inclusion_heights)?;
         ledger.schedule_pools()?;
+        ledger.update_shard_holders()?;
+        ledger.fire_encoding_timers()?;
+        ledger.expire_data_uploads()?;
         ledger.prune_receipts()?;
         Ok(ledger.into_changes())
     }
@@ -143,7 +146,9 @@ impl Ledger<'_> {
                 self.plan_jobs(account, batch, first_index, jobs)
             }
             Action::ReleaseSlots { ref jobs } => self.plan_slot_release(body.signer, jobs),
-            Action::Claim { job, ref trace } => self.plan_claim(account, body.signer, job, trace),
+            Action::Claim { job, ref trace, shards } => {
+                self.plan_claim(account, body.signer, job, trace, shards)
+            }
             Action::Dissect { job, game, ref interior_hashes } => {
                 self.plan_dissection(account, job, game, interior_hashes)
             }
@@ -151,6 +156,13 @@ impl Ledger<'_> {
                 self.plan_selection(account, job, game, dissection_hash, part_index)
             }
             Action::Prove { job, game, ref witness } => self.plan_proof(job, game, witness),
+            Action::AcknowledgeShards { ref groups } => {
+                self.plan_shard_acknowledgement(body.signer, groups)
+            }
+            Action::RegisterData(ref manifest) => self.plan_data_registration(account, manifest),
+            Action::AcknowledgeData { manifest_id } => {
+                self.plan_data_acknowledgement(body.signer, manifest_id)
+            }
             Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
         }
     }

@@ -56,6 +56,7 @@ fn validate_parameters(rules: &Parameters) -> Result<(), Refusal> {
         ("verification_blocks", rules.verification_blocks, 1..=MAX_DURATION_BLOCKS),
         ("base_widening_blocks", rules.base_widening_blocks, 0..=MAX_DURATION_BLOCKS),
         ("retention_blocks", rules.retention_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("result_retention_blocks", rules.result_retention_blocks, 1..=MAX_DURATION_BLOCKS),
         ("prefetch_steps", rules.prefetch_steps, 0..=MAX_STEP_LIMIT),
         ("min_bond", rules.min_bond.0, 1..=MAX_PRICE),
         ("limit_to_bond_ratio", rules.limit_to_bond_ratio, 1..=u64::MAX),

@@ -11,9 +11,10 @@ const FEE_CHANGE_DIVISOR: u64 = 8;
 const MAX_FEE_MULTIPLIER: u64 = 1024;
 
 impl Ledger<'_> {
-    /// Moves and attestations are free, because each turn admits only one (B3).
+    /// Moves, attestations and acknowledgements are free, because each turn admits only one (B3).
     pub fn compute_fee(&self, action: &Action, lane: Lane, byte_count: usize) -> Amount {
-        if action.get_job().is_some() && !matches!(action, Action::Claim { .. }) {
+        let is_move = action.get_job().is_some() && !matches!(action, Action::Claim { .. });
+        if is_move || action.is_acknowledgement() {
             return Amount::ZERO;
         }
         let fee_per_kib = self.rules.min_fee_per_kib + self.chain.fee_surcharges[lane as usize];

@@ -52,3 +52,12 @@ define_tables! {
     Games = 142: (JobId, Game) => GameState;
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
 }
+
+define_tables! {
+    /// The height at which each encoding becomes overdue, is abandoned or expires.
+    EncodingTimers = 170: (Height, storage::EncodingNumber) => ();
+    /// The execution fees that wait for a result to be stored (B4).
+    UnpaidFees = 171: JobId => crate::results::UnpaidFee;
+    /// The height at which each pending data file is abandoned.
+    DataUploadTimers = 172: (Height, Hash) => ();
+}

@@ -2,10 +2,11 @@
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
+use crate::results::UnpaidFee;
 use crate::review::Review;
 use gerdt_types::tables::{Batches, BeneficiaryPayouts, JobSpecs, Replays};
 use gerdt_types::*;
-use gerdt_vm::TerminalState;
+use gerdt_vm::{Outcome, TerminalState};
 use std::collections::BTreeMap;
 
 /// Claims closed together with the settlement: enough for a lease holder and all verifiers, so an
@@ -46,8 +47,8 @@ impl Ledger<'_> {
         }
         let run_claims = self.find_run_claims(job, trace_digest)?;
         let is_verified = is_replayed || (run_claims.len() > 1 && !run_claims[1..].contains(&None));
-        let fee_recipient = run_claims.iter().flatten().next().map(|(_, account)| *account);
-        let payout = self.release_escrow(job, Amount(outcome.payout), fee_recipient)?;
+        let fee_candidates = run_claims.iter().flatten().map(|(_, account)| *account).collect();
+        let payout = self.release_escrow(job, &outcome, fee_candidates)?;
         let height = self.height;
         job.record.settlement =
             Some(Settlement { height, trace_digest, outcome, payout, is_verified });
@@ -73,16 +74,16 @@ impl Ledger<'_> {
         job.state.runs.iter().map(|run| find_claim(run.claim)).collect()
     }
 
-    /// Pays the beneficiary and the execution fee, and returns the rest of the job's escrow to the
-    /// batch's owner. Returns the payout, capped at the limit (C2, B4).
+    /// Pays the beneficiary, sets the execution fee aside, and returns the rest of the job's escrow
+    /// to the batch's owner. Returns the payout, capped at the limit (C2, B4).
     fn release_escrow(
         &mut self,
         job: &JobEntry,
-        computed_payout: Amount,
-        fee_recipient: Option<AccountId>,
+        outcome: &Outcome,
+        fee_candidates: Vec<AccountId>,
     ) -> Result<Amount> {
         let spec = self.get_existing_row::<JobSpecs>(&job.id)?;
-        let (payout, fee) = (computed_payout.min(spec.limit), job.state.terms.execution_fee);
+        let (payout, fee) = (Amount(outcome.payout).min(spec.limit), job.state.terms.execution_fee);
         let mut batch = self.get_existing_row::<Batches>(&job.id.batch)?;
         batch.settled_count += 1;
         batch.escrow -= spec.limit + fee;
@@ -93,11 +94,9 @@ impl Ledger<'_> {
         let total = self.get_row::<BeneficiaryPayouts>(&key)?.unwrap_or_default() + payout;
         self.put_row::<BeneficiaryPayouts>(&key, &total);
 
-        let mut refund = spec.limit - payout;
-        match fee_recipient {
-            Some(recipient) => self.pay_earnings(&recipient, fee)?,
-            None => refund += fee,
-        }
+        let fee = UnpaidFee { amount: fee, owner: batch.owner, candidates: fee_candidates };
+        self.settle_result(job.id, outcome, fee)?;
+        let refund = spec.limit - payout;
         self.update_account(&batch.owner, |account| account.balance += refund)?;
         Ok(payout)
     }

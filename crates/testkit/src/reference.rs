@@ -2,10 +2,12 @@
 
 use anyhow::{Context as _, Result};
 use gerdt_client::ReportRow;
-use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache};
+use gerdt_engine::{
+    Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
+};
 use gerdt_formats::JobList;
 use gerdt_types::{Amount, JobSpec, JobStatus, hash_program};
-use gerdt_vm::Status;
+use gerdt_vm::{SharedData, Status};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use std::{cmp::Reverse, collections::HashMap, sync::Arc, time::Duration};
@@ -24,6 +26,16 @@ pub fn execute_jobs(
     engine: Engine,
     on_job_done: impl Fn() + Sync,
 ) -> Result<ReferenceRun> {
+    execute_jobs_with_data(list, None, engine, on_job_done)
+}
+
+/// Like [`execute_jobs`], for jobs that may name the data file `data`.
+pub fn execute_jobs_with_data(
+    list: &JobList,
+    data: Option<Arc<SharedData>>,
+    engine: Engine,
+    on_job_done: impl Fn() + Sync,
+) -> Result<ReferenceRun> {
     let programs = (list.programs.iter())
         .map(|elf| Ok((hash_program(elf), LoadedProgram::load(elf, engine)?)))
         .collect::<Result<HashMap<_, _>>>()?;
@@ -33,7 +45,7 @@ pub fn execute_jobs(
     let mut runs = (queue.into_iter().par_bridge())
         .map(|(index, job)| {
             let start_time = read_thread_cpu_time();
-            let row = execute_job(job, programs[&job.program].clone());
+            let row = execute_job(job, programs[&job.program].clone(), data.clone());
             let cpu_time = read_thread_cpu_time() - start_time;
             on_job_done();
             Ok((index, row.with_context(|| format!("job {:?}", job.name))?, cpu_time))
@@ -48,16 +60,26 @@ fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
-fn execute_job(job: &JobSpec, program: Arc<LoadedProgram>) -> Result<ReportRow> {
+/// Runs `job` to its end, without intermediate commitments.
+pub fn compute_output(
+    job: &JobSpec,
+    program: Arc<LoadedProgram>,
+    data: Option<Arc<SharedData>>,
+    cancellation: &Cancellation,
+) -> Result<JobOutput> {
     // The outcome does not depend on the stride, and one segment needs no intermediate hashes.
-    let definition = JobDefinition {
-        program,
-        config: job.to_machine_config(),
-        data: None,
-        stride: job.step_limit,
-    };
+    let definition =
+        JobDefinition { program, config: job.to_machine_config(), data, stride: job.step_limit };
     let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
-    let trace = execution.compute_trace(&Cancellation::default())?.trace;
+    Ok(execution.compute_trace(cancellation)?)
+}
+
+fn execute_job(
+    job: &JobSpec,
+    program: Arc<LoadedProgram>,
+    data: Option<Arc<SharedData>>,
+) -> Result<ReportRow> {
+    let trace = compute_output(job, program, data, &Cancellation::default())?.trace;
     let outcome = trace.terminal_state.get_outcome()?;
     Ok(ReportRow {
         job_id: job.name.clone(),

@@ -46,6 +46,8 @@ wire_types! {
         pub base_widening_blocks: u64,
         /// How long a settled job keeps its claims, traces, games and timeline.
         pub retention_blocks: u64,
+        /// How long after its claim validators keep a result's shards (R5).
+        pub result_retention_blocks: u64,
         /// The backlog per core from which a worker gets no further lease.
         pub prefetch_steps: u64,
         /// The floor of a bond (B2).
@@ -86,6 +88,7 @@ impl Default for Parameters {
             verification_blocks: 216_000,
             base_widening_blocks: 50,
             retention_blocks: 216_000,
+            result_retention_blocks: 7 * 216_000,
             prefetch_steps: 20_000_000_000,
             min_bond: Amount::from_units(100),
             limit_to_bond_ratio: 100,

@@ -19,6 +19,7 @@ pub mod limits;
 pub mod proof;
 mod refusal;
 mod state;
+pub mod storage;
 pub mod tables;
 mod terms;
 mod transaction;

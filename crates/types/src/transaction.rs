@@ -4,6 +4,7 @@
 //! other lanes. An action that the state admits only once needs no other replay protection. Any
 //! other action carries an expiry height, and its receipt rejects a second copy until then.
 
+use crate::storage::{DataManifest, ShardCommitment};
 use crate::*;
 use gerdt_vm::Witness;
 
@@ -38,12 +39,19 @@ wire_types! {
         AddJobs { batch: BatchNumber, first_index: u32, jobs: Vec<JobSpec> },
         /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5).
         ReleaseSlots { jobs: Vec<JobId> },
-        Claim { job: JobId, trace: TraceReference },
+        /// `shards` entitles a lease holder or verifier to store the result (R1).
+        Claim { job: JobId, trace: TraceReference, shards: Option<ShardCommitment> },
         Dissect { job: JobId, game: Game, interior_hashes: Vec<Hash> },
         Select { job: JobId, game: Game, dissection_hash: Hash, part_index: u32 },
         Prove { job: JobId, game: Game, witness: Box<Witness> },
         /// A validator's signature on the result of a replay (D5, D6).
         Attest(ReplayStatement),
+        /// A validator has synced its shards of these encodings, by group index and bitmap (R2).
+        AcknowledgeShards { groups: Vec<(u64, u64)> },
+        /// Pays for a data file, whose chunks validators then accept (R7).
+        RegisterData(DataManifest),
+        /// A validator has synced the whole data file and checked its commitment (R7).
+        AcknowledgeData { manifest_id: Hash },
         /// Grants or revokes the right of `submitter` to name the account as a verifier.
         AuthorizeSubmitter { submitter: AccountId, is_authorized: bool },
     }
@@ -84,7 +92,14 @@ wire_types! {
 impl Action {
     /// Returns whether a second copy of this action can do no harm, so that it needs no expiry.
     pub fn is_idempotent(&self) -> bool {
-        self.get_job().is_some() || matches!(self, Self::ReleaseSlots { .. })
+        self.get_job().is_some()
+            || self.is_acknowledgement()
+            || matches!(self, Self::ReleaseSlots { .. })
+    }
+
+    /// Returns whether this is a validator's acknowledgement of stored bytes.
+    pub fn is_acknowledgement(&self) -> bool {
+        matches!(self, Self::AcknowledgeShards { .. } | Self::AcknowledgeData { .. })
     }
 
     /// Returns the job of a claim, move or attestation.

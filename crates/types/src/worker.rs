@@ -56,6 +56,7 @@ wire_types! {
         Execute,
         Move(Game),
         SupplyState { segment_index: u32 },
+        Store,
     }
 
     /// Something that the ledger awaits from a worker. The row is deleted once it is done or
@@ -79,5 +80,7 @@ wire_types! {
         Prove { game: Game },
         /// Send the state that starts the segment to its replay committee (D5).
         SupplyState { claim: ClaimIndex, segment_index: u32, start_hash: Hash },
+        /// Upload the result as the encoding with this number (R3).
+        Store { number: crate::storage::EncodingNumber },
     }
 }

@@ -19,7 +19,7 @@ pub struct ValidatorConfig {
     pub operator_key_file: PathBuf,
     /// The file of the key that signs votes.
     pub consensus_key_file: PathBuf,
-    /// Holds votes, blocks and state. It is created if it does not exist.
+    /// Holds votes, blocks, state and shards. It is created if it does not exist.
     pub data_dir: PathBuf,
     /// The listen address for other validators.
     #[serde(default = "get_loopback_address::<DEFAULT_PEER_PORT>")]
@@ -30,6 +30,9 @@ pub struct ValidatorConfig {
     /// Threads for each of: HTTP connections, proofs, admission, and a block's signatures.
     #[serde(default = "ValidatorConfig::get_default_thread_count")]
     pub thread_count: NonZeroUsize,
+    /// Limits on result shards and data files.
+    #[serde(default)]
+    pub storage: crate::StorageConfig,
 }
 
 fn get_loopback_address<const PORT: u16>() -> SocketAddr {

@@ -30,6 +30,9 @@ pub trait ValidatorHooks: Send + Sync {
         latest
     }
 
+    /// Alters a shard or a chunk of a data file before it is served.
+    fn alter_stored_bytes(&self, _bytes: &mut Vec<u8>) {}
+
     /// Alters the reply to a query.
     fn alter_reply(&self, _reply: &mut QueryReply) {}
 

@@ -3,6 +3,7 @@
 use crate::execution::{Executor, load_state};
 use crate::hooks::HonestHooks;
 use crate::mempool::{Mempool, Origin};
+use crate::results::DataFileStore;
 use crate::{CertifiedState, NodeConfig, ValidatorHooks};
 use anyhow::ensure;
 use gerdt_consensus::{ConsensusHandle, VotingState};
@@ -12,7 +13,10 @@ use gerdt_types::{
     Action, ChainId, Genesis, Height, PROTOCOL_VERSION, SecretKey, StorageError, Transaction,
 };
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 use tokio::sync::{mpsc, watch};
 
 /// Why a validator cannot answer a request now.
@@ -37,6 +41,7 @@ struct NodeState {
     consensus: ConsensusHandle,
     executor: Executor,
     component_statuses: Mutex<BTreeMap<String, String>>,
+    data_files: OnceLock<Arc<DataFileStore>>,
     faults: mpsc::Sender<anyhow::Error>,
 }
 
@@ -63,6 +68,7 @@ impl Node {
             hooks,
             consensus,
             component_statuses: Mutex::default(),
+            data_files: OnceLock::new(),
             faults,
         })))
     }
@@ -178,6 +184,11 @@ impl Node {
 
     pub(crate) fn get_mempool(&self) -> &Mempool {
         &self.0.executor.mempool
+    }
+
+    /// Returns the cell that the storage service fills when it starts.
+    pub(crate) fn get_data_files(&self) -> &OnceLock<Arc<DataFileStore>> {
+        &self.0.data_files
     }
 
     pub(crate) fn get_hooks(&self) -> &dyn ValidatorHooks {

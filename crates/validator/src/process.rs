@@ -1,5 +1,6 @@
 //! A validator as an operating system process: files, sockets and threads.
 
+use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
 use crate::{NodeConfig, ValidatorConfig, ValidatorHooks, start_node};
 use anyhow::Context;
@@ -38,10 +39,14 @@ pub fn run_validator_until(
         .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
     let node_config = NodeConfig { consensus, store: Arc::new(store), thread_count, hooks };
     let mut server = RpcServer::bind(rpc_address, thread_count)?;
+    let storage_runtime = create_storage_runtime()?;
 
     run_on_tokio(&data_dir.join("consensus"), async |context| {
         let running = start_node(&context, node_config)?;
-        server.serve_node(running.node.clone(), running.service_routes.clone());
+        let storage_routes =
+            start_storage(&storage_runtime, &running.node, &data_dir, config.storage)?;
+        server
+            .serve_node(running.node.clone(), running.service_routes.clone().merge(storage_routes));
         let height = running.node.get_executed_state().get_height();
         tracing::info!(height, %peer_address, %rpc_address, "the validator started");
         tokio::select! {

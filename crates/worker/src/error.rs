@@ -1,6 +1,6 @@
 //! The worker's errors.
 
-use gerdt_client::{BatchError, ClientError, files::FileError};
+use gerdt_client::{BatchError, ClientError, TransferError, files::FileError};
 use gerdt_engine::EngineError;
 use gerdt_types::Refusal;
 
@@ -19,6 +19,8 @@ pub enum WorkerError {
     Client(#[from] ClientError),
     #[error(transparent)]
     Program(#[from] BatchError),
+    #[error(transparent)]
+    Transfer(#[from] TransferError),
     #[error(transparent)]
     Engine(#[from] EngineError),
 }

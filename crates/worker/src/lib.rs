@@ -11,6 +11,7 @@ mod daemon;
 mod error;
 mod plan;
 mod requests;
+mod results;
 mod runtime;
 mod task;
 mod view;

@@ -108,14 +108,15 @@ fn create_action(view: &View, job: JobId, state: &TaskState) -> Option<Action> {
     match (output, &state.task) {
         (TaskOutput::Action(action), _) => Some(action.clone()),
         // No bond is posted before the ledger has accepted this binary's machine version.
-        (TaskOutput::Trace(trace), Task::Execute { is_claimable: true, leading_trace, .. })
-            if view.registration_height.is_some() =>
-        {
+        (
+            TaskOutput::Trace(trace, shards),
+            Task::Execute { is_claimable: true, leading_trace, .. },
+        ) if view.registration_height.is_some() => {
             let trace = match leading_trace.filter(|digest| *digest == trace.compute_digest()) {
                 Some(digest) => TraceReference::Digest(digest),
                 None => TraceReference::Full(trace.clone()),
             };
-            Some(Action::Claim { job, trace })
+            Some(Action::Claim { job, trace, shards: *shards })
         }
         _ => None,
     }

@@ -2,18 +2,22 @@
 
 use std::{num::NonZeroUsize, sync::Arc};
 
+use futures::future::OptionFuture;
 use gerdt_client::Client;
 use gerdt_engine::{
-    ComputePool, Engine, Execution, JobDefinition, LoadedProgram, Priority, SnapshotCache,
+    ComputePool, Engine, EngineError, Execution, JobDefinition, LoadedProgram, Priority,
+    SnapshotCache,
 };
 use gerdt_types::{Hash, JobId, JobSpec};
+use gerdt_vm::{DataCommitment, SharedData};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
-use crate::WorkerError;
+use crate::{WorkerError, results::ResultBuffer};
 
 const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+const MAX_CACHED_DATA_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// An execution outlives its claim, so that a later challenge finds its snapshots.
 const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 
@@ -24,7 +28,9 @@ pub struct WorkerRuntime {
     engine: Engine,
     snapshots: Arc<SnapshotCache>,
     programs: Mutex<LruCache<Hash, Arc<OnceCell<Arc<LoadedProgram>>>>>,
+    data_files: Mutex<LruCache<DataCommitment, Arc<OnceCell<Arc<SharedData>>>>>,
     executions: Mutex<LruCache<JobId, Execution>>,
+    pub(crate) results: ResultBuffer,
 }
 
 impl WorkerRuntime {
@@ -41,6 +47,8 @@ impl WorkerRuntime {
             snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
             programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),
             executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
+            data_files: LruCache::new(MAX_CACHED_DATA_FILE_COUNT).into(),
+            results: ResultBuffer::new(thread_count.get()),
         })
     }
 
@@ -53,11 +61,26 @@ impl WorkerRuntime {
         let definition = JobDefinition {
             program: self.load_program(spec.program).await?,
             config: spec.to_machine_config(),
-            data: None,
+            data: OptionFuture::from(spec.data.map(|data| self.load_data(data)))
+                .await
+                .transpose()?,
             stride: self.client.get_genesis().compute_job_terms(spec).stride,
         };
         let create_execution = || Execution::new(definition, self.snapshots.clone());
         Ok(self.executions.lock().try_get_or_insert(job, create_execution)?.clone())
+    }
+
+    /// Downloads and hashes a data file once. [`Execution::new`] compares its commitment.
+    async fn load_data(&self, commitment: DataCommitment) -> Result<Arc<SharedData>, WorkerError> {
+        let cell = self.data_files.lock().get_or_insert(commitment, Arc::default).clone();
+        let initialize_cell = || async {
+            let bytes = self.client.fetch_data(&commitment).await?;
+            let load = self.pool.run_work(Priority::Urgent(0), move |_| {
+                SharedData::new(bytes).map_err(EngineError::from)
+            });
+            Ok(Arc::new(load.await?))
+        };
+        cell.get_or_try_init(initialize_cell).await.cloned()
     }
 
     /// Downloads and translates a program once, however many tasks wait for it.

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
+use gerdt_types::storage::ShardCommitment;
 use gerdt_types::{Action, Game, Hash, JobId, JobSpec, Task, Trace, hash_dissection};
 
+use crate::results::{execute_job, store_result};
 use crate::{WorkerError, WorkerRuntime};
 
 /// Everything that one task needs.
@@ -22,8 +24,8 @@ pub struct TaskContext {
 /// What a task leaves for the daemon to send.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TaskOutput {
-    /// The trace to claim as soon as C5 allows.
-    Trace(Box<Trace>),
+    /// The trace to claim as soon as C5 allows, and the commitment to its result's shards (R1).
+    Trace(Box<Trace>, Option<ShardCommitment>),
     /// The action that makes the ledger delete the task.
     Action(Action),
 }
@@ -50,7 +52,10 @@ impl WorkerHooks for HonestHooks {
 pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerError> {
     let job = context.job;
     let action = match context.task {
-        Task::Execute { .. } => return execute_job(&context).await,
+        Task::Execute { is_claimable, leading_trace, .. } => {
+            return execute_job(&context, is_claimable && leading_trace.is_none()).await;
+        }
+        Task::Store { number } => return store_result(&context, number).await,
         Task::Dissect { game } => {
             Action::Dissect { job, game, interior_hashes: context.compute_dissection(game).await? }
         }
@@ -76,25 +81,20 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
     Ok(TaskOutput::Action(action))
 }
 
-async fn execute_job(context: &TaskContext) -> Result<TaskOutput, WorkerError> {
-    let output = context.run_engine(Execution::compute_trace).await?;
-    tracing::debug!(job = %context.job, state = ?output.trace.terminal_state, "executed");
-    Ok(TaskOutput::Trace(output.trace.into()))
-}
-
 /// Returns the first part whose end hashes differ. The interval's own end is always disputed (D2).
 fn find_disputed_part(own_hashes: &[Hash], defender_hashes: &[Hash]) -> u32 {
     own_hashes.iter().zip(defender_hashes).take_while(|(own, other)| own == other).count() as u32
 }
 
 impl TaskContext {
-    /// Runs `work` on a core: executions in lease order, and everything else ahead of them.
+    /// Runs `work` on a core: executions in order of arrival, and dispute moves ahead of them.
     pub async fn run_engine<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
         let priority = match self.task {
             Task::Execute { assigned_height, .. } => Priority::Background(assigned_height),
+            Task::Store { .. } => Priority::Background(self.runtime.client.get_height()),
             _ => Priority::Urgent(0),
         };
         let execution = self.execution.clone();

@@ -57,6 +57,7 @@ pub fn write_job(output: &mut dyn Write, details: &JobDetails) -> io::Result<()>
     } else if let Some(deadline) = job.window_deadline_height {
         writeln!(output, "window       until height {deadline} or later (now {})", details.height)?;
     }
+    writeln!(output, "storage      {}", details.storage)?;
     writeln!(
         output,
         "claims       {} ({} eliminated)",

@@ -5,6 +5,7 @@ mod bench;
 mod demo;
 mod devnet;
 mod job;
+mod result;
 mod status;
 mod validator;
 mod vm;
@@ -32,6 +33,9 @@ pub enum Command {
     /// Inspect one job
     #[command(subcommand)]
     Job(job::Command),
+    /// Download the bytes of a job's result
+    #[command(subcommand)]
+    Result(result::Command),
     /// Run guest programs without a network
     #[command(subcommand)]
     Vm(vm::Command),
@@ -58,6 +62,7 @@ impl Command {
             Self::Validator(command) => command.run(context),
             Self::Executor(command) => block_on(command.run(context, Role::Executor)),
             Self::Watcher(command) => block_on(command.run(context, Role::Watcher)),
+            Self::Result(command) => block_on(command.run(context)),
             Self::Job(command) => block_on(command.run(context)),
         }
     }

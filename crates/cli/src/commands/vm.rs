@@ -104,10 +104,7 @@ impl Arguments {
             Some(path) => read_file(path, MAX_INPUT_BYTES)?,
             None => self.input.clone().unwrap_or_default().into_bytes(),
         };
-        let data = match &self.data {
-            Some(path) => Some(Arc::new(SharedData::new(read_file(path, MAX_DATA_BYTES)?)?)),
-            None => None,
-        };
+        let data = self.data.as_deref().map(load_data_file).transpose()?;
         let config = MachineConfig {
             step_limit: self.step_limit,
             memory_bytes: self.memory_bytes.unwrap_or(program.get_default_memory_bytes()),
@@ -134,4 +131,9 @@ fn read_file(path: &Path, limit_bytes: u64) -> Result<Vec<u8>> {
         path.display()
     );
     Ok(bytes)
+}
+
+/// Reads and hashes the shared data file at `path`.
+pub(super) fn load_data_file(path: &Path) -> Result<Arc<SharedData>> {
+    Ok(SharedData::new(read_file(path, MAX_DATA_BYTES)?)?.into())
 }

@@ -2,5 +2,6 @@
 
 mod demo;
 mod devnet;
+mod results;
 mod settlement;
 mod support;

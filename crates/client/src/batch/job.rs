@@ -1,7 +1,7 @@
 //! Everything that the ledger records about one job.
 
 use super::BatchError;
-use crate::{Client, Verified, decode_rows};
+use crate::{Client, ResultState, Verified, decode_rows};
 use gerdt_types::{
     BatchNumber, Claim, ClaimIndex, DisputeEvent, Height, Job, JobId, JobSpec, hash_name,
     tables::{Claims, DisputeEvents, JobNames, JobSpecs, Jobs, Table},
@@ -18,6 +18,7 @@ pub struct JobDetails {
     pub spec: JobSpec,
     #[serde(flatten)]
     pub job: Job,
+    pub storage: ResultState,
     pub claims: BTreeMap<ClaimIndex, Claim>,
     /// In order of occurrence.
     pub events: Vec<DisputeEvent>,
@@ -48,6 +49,7 @@ impl Client {
             height,
             id,
             spec,
+            storage: self.fetch_result_state(id, &job).await?,
             job,
             claims: claims.map(|((_, index), claim)| (index, claim)).collect(),
             events: events.map(|(_, event)| event).collect(),

@@ -119,6 +119,7 @@ async fn the_state_decides_the_outcome_of_a_claim() {
         let mut trace = compute_trace(&request);
         trace.terminal_state.payout = payout;
         let action = Action::Claim {
+            shards: None,
             job: JobId { batch: 0, index: 0 },
             trace: TraceReference::Full(trace.into()),
         };

@@ -11,7 +11,8 @@ fn verified_job_pays_beneficiary_and_executor() {
     let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
     let trace = chain.create_trace(&truth);
     let digest = trace.compute_digest();
-    let digest_claim = Action::Claim { job: JOB, trace: TraceReference::Digest(digest) };
+    let digest_claim =
+        Action::Claim { job: JOB, trace: TraceReference::Digest(digest), shards: None };
     assert_eq!(chain.get_job().status, JobStatus::Leased);
     chain.assert_refused(WATCHER, create_claim(JOB, &trace), Refusal::NotLeaseHolder);
     chain.assert_refused(EXECUTOR, digest_claim.clone(), Refusal::UnknownTrace(digest));

@@ -1,5 +1,6 @@
 //! Golden digests. If one changes, old and new nodes disagree: raise `PROTOCOL_VERSION`.
 
+use super::storage::create_manifest;
 use super::support::*;
 
 /// Applies one transaction per block and keeps the blocks.
@@ -19,6 +20,26 @@ impl Recorder {
     fn record_empty_blocks(&mut self, block_count: usize) {
         self.chain.advance_blocks(block_count as u64);
         self.blocks.extend(vec![Vec::new(); block_count]);
+    }
+
+    /// Stores a data file, and the result of a second job that `trace` fits.
+    fn record_storage(&mut self, mut trace: Trace) {
+        let (jobs, manifest) = (vec![self.chain.get_row::<JobSpecs>(&JOB)], create_manifest());
+        let (job, manifest_id) = (JobId { batch: 1, index: 0 }, manifest.compute_id());
+        let shards = Some(storage::ShardCommitment { shard_count: 4, root: manifest_id });
+        trace.terminal_state.result_bytes = 100;
+        for (account, action) in [
+            (SUBMITTER, Action::RegisterData(manifest)),
+            (SUBMITTER, Action::CreateBatch(create_batch_spec("storage", &jobs, &[]))),
+            (SUBMITTER, Action::AddJobs { batch: 1, first_index: 0, jobs }),
+            (EXECUTOR, Action::Claim { job, trace: TraceReference::Full(trace.into()), shards }),
+        ] {
+            self.record_action(account, account, action);
+        }
+        for key in [0, 1, 2].map(get_validator) {
+            self.record_action(key, key, Action::AcknowledgeShards { groups: vec![(0, 1)] });
+            self.record_action(key, key, Action::AcknowledgeData { manifest_id });
+        }
     }
 
     fn record_certificate(&mut self, truth: &History, target: ReplayTarget) {
@@ -55,7 +76,11 @@ pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
         (
             WATCHER,
             worker,
-            Action::Claim { job: JOB, trace: TraceReference::Digest(trace.compute_digest()) },
+            Action::Claim {
+                job: JOB,
+                trace: TraceReference::Digest(trace.compute_digest()),
+                shards: None,
+            },
         ),
     ] {
         recorder.record_action(account, signer, action);
@@ -92,6 +117,7 @@ pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
         Evidence::JobReplay,
     ];
     assert_eq!(recorder.chain.list_eliminations()[2..], evidence.map(Some));
+    recorder.record_storage(trace);
     (initial_chain, recorder.blocks)
 }
 

@@ -15,6 +15,7 @@ mod replays;
 mod scale;
 mod scheduler;
 mod simulation;
+mod storage;
 mod support;
 
 use crate::job::JobEntry;

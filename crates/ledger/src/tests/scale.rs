@@ -122,7 +122,7 @@ fn measure_load(load: Load) -> usize {
                     actions.push((
                         account,
                         worker,
-                        Action::Claim { job, trace: TraceReference::Digest(digest) },
+                        Action::Claim { job, trace: TraceReference::Digest(digest), shards: None },
                     ));
                 }
                 Task::Execute { is_claimable: true, .. } => {

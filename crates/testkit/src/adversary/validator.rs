@@ -30,6 +30,8 @@ pub struct ValidatorBehavior {
     pub move_delay_blocks: Option<u64>,
     /// Attests a wrong result of every replay. All such validators attest the same one.
     pub falsifies_replays: bool,
+    /// Flips a bit of every shard and data file chunk that it serves.
+    pub corrupts_stored_bytes: bool,
     pub reply_policy: ReplyPolicy,
 }
 
@@ -131,6 +133,12 @@ impl ValidatorHooks for ByzantineValidator {
         match self.behavior.reply_policy {
             ReplyPolicy::Stale => self.first_state.get_or_init(|| latest).clone(),
             _ => latest,
+        }
+    }
+
+    fn alter_stored_bytes(&self, bytes: &mut Vec<u8>) {
+        if let Some(byte) = bytes.first_mut() {
+            *byte ^= u8::from(self.behavior.corrupts_stored_bytes);
         }
     }
 

@@ -6,9 +6,7 @@ use anyhow::ensure;
 use gerdt_client::files::load_genesis;
 use gerdt_engine::Alteration;
 use gerdt_types::{Genesis, JobId, Role, Task, Trace, hash_value, tables::Traces};
-use gerdt_worker::{
-    TaskContext, TaskOutput, WorkerConfig, WorkerError, WorkerHooks, perform_task, run_worker,
-};
+use gerdt_worker::{TaskContext, TaskOutput, WorkerConfig, WorkerError, WorkerHooks, run_worker};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -23,6 +21,7 @@ pub struct WorkerBehavior {
     pub seed: u64,
     pub claim_policy: ClaimPolicy,
     pub strategy: Strategy,
+    pub result_policy: super::ResultPolicy,
     /// Added to every execution.
     pub execution_delay_ms: u64,
 }
@@ -137,7 +136,7 @@ impl WorkerHooks for WorkerBehavior {
         match self.claim_policy {
             ClaimPolicy::Hoard if is_lease => return pending().await,
             ClaimPolicy::Copy if is_lease => {
-                return Ok(TaskOutput::Trace(wait_for_trace(&context).await?.into()));
+                return Ok(TaskOutput::Trace(wait_for_trace(&context).await?.into(), None));
             }
             _ if !is_lease && self.strategy == Strategy::Lose => {
                 let alteration = Alteration { first_wrong_step: 1, salt: !self.seed };
@@ -150,7 +149,7 @@ impl WorkerHooks for WorkerBehavior {
             }
             _ => {}
         }
-        perform_task(context).await
+        self.result_policy.perform_task(context).await
     }
 }
 

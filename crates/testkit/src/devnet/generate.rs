@@ -169,6 +169,7 @@ impl Generator<'_> {
             peer_address: (listen_ip, peer_port).into(),
             rpc_address: (listen_ip, rpc_port).into(),
             thread_count: self.options.validator_thread_count,
+            storage: Default::default(),
         };
         files::write_config(&node.get_config_path(), &config)?;
         Ok(ValidatorInfo {

@@ -87,6 +87,7 @@ impl KeyPart for TaskKey {
             Self::Execute => 0u8.write_key(output),
             Self::Move(game) => (1u8, game).write_key(output),
             Self::SupplyState { segment_index } => (2u8, segment_index).write_key(output),
+            Self::Store => 3u8.write_key(output),
         }
     }
 
@@ -95,6 +96,7 @@ impl KeyPart for TaskKey {
             0 => Some(Self::Execute),
             1 => read_part(input).map(Self::Move),
             2 => Some(Self::SupplyState { segment_index: read_part(input)? }),
+            3 => Some(Self::Store),
             _ => None,
         }
     }

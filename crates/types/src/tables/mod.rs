@@ -99,6 +99,23 @@ define_tables! {
     BeneficiaryPayouts = 20: (AccountId, Hash) => Amount;
 }
 
+define_tables! {
+    /// The encodings of results that validators store or await.
+    Encodings = 50: storage::EncodingNumber => storage::ResultEncoding;
+    /// The encodings of each job.
+    JobEncodings = 51: (JobId, storage::EncodingNumber) => ();
+    /// The number of the next encoding.
+    EncodingCounts = 52: () => storage::EncodingNumber;
+    /// The acknowledgements of pending encodings, by group index.
+    AcknowledgementGroups = 53: u64 => storage::AcknowledgementGroup;
+    /// The validators, in the order that assigns shard indexes.
+    ShardHolders = 54: () => Vec<storage::ShardHolder>;
+    /// Pending data files by manifest identifier.
+    DataUploads = 55: Hash => storage::DataUpload;
+    /// Stored data files by [`storage::hash_data_commitment`].
+    DataFiles = 56: Hash => storage::DataManifest;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

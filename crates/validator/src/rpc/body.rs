@@ -90,9 +90,19 @@ pub async fn decode_request<T: BorshDeserialize + DeserializeOwned>(
     request: Request,
     reservation: &mut Reservation,
 ) -> Result<(T, Encoding), ApiError> {
+    decode_limited_request(request, reservation, MAX_REQUEST_BYTES).await
+}
+
+/// Like [`decode_request`], for a body of up to `max_bytes`.
+pub async fn decode_limited_request<T: BorshDeserialize + DeserializeOwned>(
+    request: Request,
+    reservation: &mut Reservation,
+    max_bytes: usize,
+) -> Result<(T, Encoding), ApiError> {
     let is_binary =
         request.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_CONTENT_TYPE);
-    let read = tokio::time::timeout(BODY_TIMEOUT, read_body(request.into_body(), reservation));
+    let read =
+        tokio::time::timeout(BODY_TIMEOUT, read_body(request.into_body(), reservation, max_bytes));
     let bytes = read.await.map_err(|_| {
         ApiError(
             StatusCode::REQUEST_TIMEOUT,
@@ -108,12 +118,16 @@ pub async fn decode_request<T: BorshDeserialize + DeserializeOwned>(
 
 /// A body that exceeds the budget is read and discarded: closing the connection instead would
 /// reset it, and the client would not see the refusal.
-async fn read_body(body: Body, reservation: &mut Reservation) -> Result<Vec<u8>, ApiError> {
+async fn read_body(
+    body: Body,
+    reservation: &mut Reservation,
+    max_bytes: usize,
+) -> Result<Vec<u8>, ApiError> {
     let (mut chunks, mut buffer, mut size_bytes) = (body.into_data_stream(), Some(Vec::new()), 0);
     while let Some(chunk) = chunks.try_next().await.map_err(ApiError::from_bad_request)? {
         size_bytes += chunk.len();
-        if size_bytes > MAX_REQUEST_BYTES {
-            let reason = format!("the body exceeds the limit of {MAX_REQUEST_BYTES} bytes");
+        if size_bytes > max_bytes {
+            let reason = format!("the body exceeds the limit of {max_bytes} bytes");
             return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, reason));
         }
         buffer = buffer.filter(|_| reservation.try_resize(size_bytes));

@@ -5,6 +5,7 @@ mod error;
 mod listener;
 mod routes;
 
+pub(crate) use body::{Encoding, MemoryBudget, decode_limited_request};
 pub(crate) use error::ApiError;
 
 use crate::Node;

@@ -70,6 +70,7 @@ impl Cluster {
                 peer_address,
                 rpc_address,
                 thread_count: ValidatorConfig::get_default_thread_count(),
+                storage: Default::default(),
             }
         });
         Self {

@@ -57,12 +57,12 @@ fn get_task_mut(view: &mut View, index: u32) -> &mut TaskState {
 }
 
 fn finish_execution(view: &mut View, index: u32) {
-    get_task_mut(view, index).progress = Progress::Done(TaskOutput::Trace(create_trace()));
+    get_task_mut(view, index).progress = Progress::Done(TaskOutput::Trace(create_trace(), None));
 }
 
 fn create_claim_plan(trace: TraceReference, attempt: u32) -> Plan {
     let id = create_task_id(0);
-    let action = Action::Claim { job: id.0, trace };
+    let action = Action::Claim { job: id.0, trace, shards: None };
     Plan::Act(vec![Effect::Send { tasks: vec![id], action, attempt }])
 }
 

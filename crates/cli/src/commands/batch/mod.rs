@@ -5,14 +5,17 @@ mod run_local;
 mod submit;
 mod wait;
 
+use super::vm::load_data_file;
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::Client;
 use gerdt_formats::{JobList, ProgramOptions, read_jobs};
 use gerdt_types::BatchNumber;
+use gerdt_vm::SharedData;
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 #[derive(clap::Subcommand)]
@@ -64,19 +67,23 @@ struct JobsFileArguments {
     /// Run this RV64IM program; the columns are then job_id,beneficiary,limit,step_limit,input
     #[arg(long, value_name = "ELF")]
     program: Option<PathBuf>,
+    /// A read-only file of up to 256 MiB that every job of the program can read
+    #[arg(long, value_name = "FILE", requires = "program")]
+    data: Option<PathBuf>,
 }
 
 impl JobsFileArguments {
-    fn load_jobs(&self) -> Result<JobList> {
-        let program = self
-            .program
-            .as_deref()
-            .map(|path| add_path_context(path, || Ok(ProgramOptions::new(fs::read(path)?, None)?)));
+    fn load_jobs(&self) -> Result<(JobList, Option<Arc<SharedData>>)> {
+        let data = self.data.as_deref().map(load_data_file).transpose()?;
+        let commitment = data.as_ref().map(|data| data.get_commitment());
+        let program = self.program.as_deref().map(|path| {
+            add_path_context(path, || Ok(ProgramOptions::new(fs::read(path)?, commitment)?))
+        });
         let program = program.transpose()?;
         add_path_context(&self.jobs_file, || {
             let list = read_jobs(fs::File::open(&self.jobs_file)?, program)?;
             ensure!(!list.jobs.is_empty(), "the file has a header but no jobs");
-            Ok(list)
+            Ok((list, data))
         })
     }
 }

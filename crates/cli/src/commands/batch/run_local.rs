@@ -4,7 +4,7 @@ use super::{JobsFileArguments, report::print_report};
 use crate::{context::Context, progress::Progress};
 use anyhow::Result;
 use gerdt_engine::Engine;
-use gerdt_testkit::reference::execute_jobs;
+use gerdt_testkit::reference::execute_jobs_with_data;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -17,11 +17,12 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
-        let list = self.input.load_jobs()?;
+        let (list, data) = self.input.load_jobs()?;
         let progress = Progress::new("jobs executed", list.jobs.len() as u64);
-        let run = execute_jobs(&list, self.engine.unwrap_or_default(), move || {
-            progress.increment_count()
-        })?;
+        let run =
+            execute_jobs_with_data(&list, data, self.engine.unwrap_or_default(), move || {
+                progress.increment_count()
+            })?;
         print_report(context, &run.rows)
     }
 }

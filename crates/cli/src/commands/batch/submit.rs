@@ -1,7 +1,7 @@
 //! `gerdt batch submit`
 
 use super::JobsFileArguments;
-use crate::{context::Context, progress::Progress};
+use crate::{context::Context, output::print_message, progress::Progress};
 use anyhow::{Result, anyhow};
 use gerdt_client::{BatchError, BatchRequest, SubmittedBatch};
 use gerdt_formats::JobList;
@@ -20,7 +20,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let JobList { jobs, programs } = self.input.load_jobs()?;
+        let (JobList { jobs, programs }, data) = self.input.load_jobs()?;
         let config = context.load_client_config()?;
         let (client, signer) = (config.create_client()?, config.load_signer()?);
         let verifiers = match config.verifiers {
@@ -28,6 +28,13 @@ impl Arguments {
             verifiers if verifiers.is_empty() => vec![signer.get_account()],
             verifiers => verifiers,
         };
+        if let Some(data) = data {
+            print_message(format_args!(
+                "replicating the data file ({} bytes)",
+                data.get_bytes().len()
+            ));
+            client.upload_data(&signer, &data).await?;
+        }
         let progress = Progress::new("jobs saved", jobs.len() as u64);
         let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers };
         let result =

@@ -63,7 +63,9 @@ impl TestChain {
 
     fn assert_no_orphan_rows(&self, unsettled: &BTreeSet<JobId>) {
         let mut ids = BTreeSet::new();
-        ids.extend(self.list_rows::<Tasks>(&()).iter().map(|(key, _)| key.1));
+        let task_keys = self.list_rows::<Tasks>(&()).into_iter().map(|(key, _)| key);
+        // An upload may outlast finality (C8).
+        ids.extend(task_keys.filter(|key| key.2 != TaskKey::Store).map(|key| key.1));
         ids.extend(self.list_rows::<Replays>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<Challenges>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<SegmentRequests>(&()).iter().map(|(key, _)| key.0));

@@ -128,7 +128,7 @@ pub fn create_upload(elf: &[u8]) -> Action {
 }
 
 pub fn create_claim(job: JobId, trace: &Trace) -> Action {
-    Action::Claim { job, trace: TraceReference::Full(Box::new(trace.clone())) }
+    Action::Claim { job, trace: TraceReference::Full(Box::new(trace.clone())), shards: None }
 }
 
 pub fn create_range_refusal(field: &str, value: u64, min: u64, max: u64) -> Refusal {

@@ -114,7 +114,7 @@ impl TestChain {
             &self.genesis,
             account_index,
             0,
-            Action::Claim { job: get_job(job_index), trace },
+            Action::Claim { job: get_job(job_index), trace, shards: None },
         )
     }
 

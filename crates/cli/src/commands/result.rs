@@ -1,0 +1,104 @@
+//! `gerdt result get`
+
+use super::batch::BatchArgument;
+use crate::{context::Context, output::print_message};
+use anyhow::{Context as _, Result, ensure};
+use gerdt_client::{Client, JobDetails, TransferError, files::AtomicFile};
+use gerdt_engine::{ComputePool, Engine, LoadedProgram, Priority};
+use gerdt_testkit::reference::compute_output;
+use gerdt_types::{Hash, JobId, JobSpec};
+use gerdt_vm::{SharedData, compute_result_root};
+use serde::Serialize;
+use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a final job's result to a file, checked against its result_root
+    Get {
+        #[command(flatten)]
+        batch: BatchArgument,
+        /// The job_id of its row in the jobs file
+        job_id: String,
+        /// The file to write; it is replaced only by a complete, verified result
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// Fail if the validators cannot serve the result, instead of executing the job here
+        #[arg(long)]
+        no_recompute: bool,
+    },
+}
+
+#[derive(Serialize)]
+struct ResultView {
+    output: PathBuf,
+    result_bytes: u64,
+    result_root: Hash,
+    /// `shards` or `recomputation`.
+    source: &'static str,
+}
+
+impl Command {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let Self::Get { batch, job_id, output, no_recompute } = self;
+        let file = AtomicFile::create(&output)?;
+        let (client, number) = batch.open_batch(context).await?;
+        let JobDetails { id, spec, job, .. } =
+            client.fetch_job_details(client.find_job(number, &job_id).await?).await?;
+        let status = job.status;
+        let settlement = job.settlement.with_context(|| {
+            format!("job {job_id:?} is {status}, so it has no final result yet")
+        })?;
+        let (result, source) = match client.fetch_result(id).await {
+            Err(error @ (TransferError::NoEncoding | TransferError::Download(_)))
+                if !no_recompute =>
+            {
+                print_message(format_args!("{error}; executing the job on this machine"));
+                // An upload may still be under way, and finish long before a 20-minute job does.
+                tokio::select! {
+                    result = retry_download(&client, id) => (result, "shards"),
+                    result = recompute_result(&client, spec) => (result?, "recomputation"),
+                }
+            }
+            result => (result?, "shards"),
+        };
+        let (result_root, expected_root) =
+            (compute_result_root(&result), settlement.outcome.result_root);
+        ensure!(
+            result_root == expected_root,
+            "executing the job gives result_root {result_root}, but the final one is {expected_root}"
+        );
+        file.commit(|file| file.write_all(&result))?;
+        let view = ResultView { output, result_bytes: result.len() as u64, result_root, source };
+        context.print_data(&view, |stdout| {
+            write!(stdout, "wrote {} bytes to {} ", view.result_bytes, view.output.display())?;
+            writeln!(stdout, "from {source}; they match result_root {result_root}")
+        })
+    }
+}
+
+async fn retry_download(client: &Client, job: JobId) -> Vec<u8> {
+    loop {
+        sleep(RETRY_DELAY).await;
+        if let Ok(result) = client.fetch_result(job).await {
+            return result;
+        }
+    }
+}
+
+/// Executes `spec`. Dropping the future cancels the execution.
+async fn recompute_result(client: &Client, spec: JobSpec) -> Result<Vec<u8>> {
+    let program =
+        LoadedProgram::load(&client.fetch_program(&spec.program).await?, Engine::default())?;
+    let data = match &spec.data {
+        Some(commitment) => Some(Arc::new(SharedData::new(client.fetch_data(commitment).await?)?)),
+        None => None,
+    };
+    let pool = ComputePool::new(NonZeroUsize::MIN);
+    let run = pool.run_work(Priority::Urgent(0), move |cancellation| {
+        compute_output(&spec, program, data, cancellation)
+    });
+    Ok(run.await?.result)
+}

@@ -1,0 +1,294 @@
+//! Result storage and shared data files.
+
+use crate::support::{TestNetwork, run_failing_command, wait_until};
+use gerdt_client::{Client, ReplyError, ReportRow, encode_result, files};
+use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
+use gerdt_types::{Hash, JobId, Parameters, api, encode, storage::*, tables::Encodings};
+use gerdt_validator::ValidatorConfig;
+use serde_json::{Value, json};
+use std::{fs, path::PathBuf};
+
+const JOB_COUNT: usize = 4;
+const STEP_COUNT: u64 = 2_000_000;
+const FLOOD_MODEL: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
+const MODEL_ARGUMENTS: &str = "model.csv --program flood.elf --data terrain.bin";
+
+fn create_options() -> DevnetOptions {
+    DevnetOptions { executor_count: 1, watcher_count: 1, ..DevnetOptions::default() }
+}
+
+impl TestNetwork {
+    async fn wait_until_stored(&self) -> Client {
+        self.run_command("batch wait night").await;
+        let client = self.devnet.create_client().unwrap();
+        tokio::time::timeout(crate::support::TIMEOUT, client.wait_for_results(0))
+            .await
+            .unwrap()
+            .unwrap();
+        let counts = client.count_stored_results(0).await.unwrap();
+        assert_eq!((counts.pending_count, counts.missing_count), (0, 0));
+        client
+    }
+
+    /// Asserts that `result get` returns every result of the batch from `expected_source`.
+    async fn assert_results(&self, expected_source: &str) {
+        let flag = if expected_source == "shards" { " --no-recompute" } else { "" };
+        for row in self.run_json::<Vec<ReportRow>>("batch report night").await {
+            let view: Value = self
+                .run_json(&format!("result get night {} --output result.bin{flag}", row.job_id))
+                .await;
+            let result = fs::read(self.get_file_path("result.bin")).unwrap();
+            assert!(!result.is_empty());
+            assert_eq!(Some(gerdt_vm::compute_result_root(&result)), row.result_root);
+            assert_eq!(view["source"], expected_source);
+        }
+    }
+
+    async fn assert_download_fails(&self, expected_message: &str) {
+        let arguments = "result get night job-0 --output absent.bin --no-recompute";
+        let message = run_failing_command(&self.get_file_path(""), arguments).await;
+        assert!(message.contains(expected_message), "{message}");
+        assert!(!self.get_file_path("absent.bin").exists());
+    }
+
+    async fn wait_for_component(&self, name: &str, component: &str, expected_prefix: &str) {
+        let url = self.devnet.get_node(name).unwrap().rpc_url.clone().unwrap() + api::STATUS_PATH;
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        wait_until(&format!("{name} reports {component}: {expected_prefix}"), async || {
+            let Ok(response) = http.get(&url).send().await else { return false };
+            let status: api::NodeStatus = response.json().await.unwrap();
+            status.components.get(component).is_some_and(|text| text.starts_with(expected_prefix))
+        })
+        .await;
+    }
+
+    fn list_stored_files(&self, name: &str, directory_name: &str) -> Vec<PathBuf> {
+        let directory = self.devnet.get_node(name).unwrap().data_dir.join(directory_name);
+        fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+
+    fn restart_without_files(&mut self, name: &str, directory_name: &str) {
+        self.devnet.kill_nodes(|node| node.name == name).unwrap();
+        self.list_stored_files(name, directory_name).iter().try_for_each(fs::remove_file).unwrap();
+        self.devnet.start_nodes(|node| node.name == name).unwrap();
+    }
+
+    /// Submits two jobs of the example model with a data file of three chunks.
+    async fn submit_model(&self) {
+        let jobs = "job_id,beneficiary,limit,step_limit,input\n\
+                    job-0,a,250000.00,100000000,3.2 250000 300\njob-1,b,250000.00,100000000,2.1 250000 300\n";
+        let elevations = (0..1_200_000u32).flat_map(|index| ((index % 499) as u16).to_le_bytes());
+        fs::write(self.get_file_path("model.csv"), jobs).unwrap();
+        fs::write(self.get_file_path("flood.elf"), FLOOD_MODEL).unwrap();
+        fs::write(self.get_file_path("terrain.bin"), Vec::from_iter(elevations)).unwrap();
+        self.run_command(&format!("batch submit {MODEL_ARGUMENTS} --batch-id night")).await;
+    }
+
+    async fn list_result_roots(&self, arguments: &str) -> Vec<Option<Hash>> {
+        self.run_json::<Vec<ReportRow>>(arguments).await.iter().map(|row| row.result_root).collect()
+    }
+}
+
+#[tokio::test]
+async fn results_of_every_size_survive_frozen_and_dead_validators() {
+    let mut network =
+        TestNetwork::start(DevnetOptions { validator_count: 7, ..create_options() }).await;
+    let rows = [1, 4096, 2_000_000, 4 << 20]
+        .map(|size| format!("job-{size},policy,10.00,{STEP_COUNT},{size}\n"));
+    let text = "job_id,beneficiary,limit,steps,result_bytes\n".to_owned() + &rows.concat();
+    fs::write(network.get_file_path("night.csv"), text).unwrap();
+    network.run_command("batch submit night.csv --batch-id night").await;
+    network.wait_until_stored().await;
+    assert!(network.run_command("job show night job-1").await.contains("stored at height"));
+    network
+        .devnet
+        .kill_nodes(|node| node.role != NodeRole::Validator || node.name == "validator-0")
+        .unwrap();
+    network.devnet.get_node("validator-1").unwrap().send_signal(Signal::STOP);
+    network.assert_results("shards").await;
+}
+
+#[tokio::test]
+async fn validators_that_serve_garbage_corrupt_no_result_and_no_data_file() {
+    let mut network =
+        TestNetwork::create(DevnetOptions { validator_count: 7, ..create_options() }).await;
+    // With 2f of them, almost every download meets one.
+    for name in ["validator-0", "validator-1", "validator-2", "validator-3"] {
+        network.devnet.set_behavior(name, &json!({ "corrupts_stored_bytes": true })).unwrap();
+    }
+    network.devnet.start_network().await.unwrap();
+    network.submit_model().await;
+    for name in ["validator-4", "validator-5", "validator-6"] {
+        network.wait_for_component(name, "results", "complete; 2 shards held").await;
+    }
+    network.wait_until_stored().await;
+    let roots = network.list_result_roots("batch report night").await;
+    assert_eq!(
+        roots,
+        network.list_result_roots(&format!("batch run-local {MODEL_ARGUMENTS}")).await
+    );
+    network.assert_results("shards").await;
+}
+
+#[tokio::test]
+async fn deleted_and_damaged_shards_are_repaired() {
+    let mut network = TestNetwork::start(create_options()).await;
+    network.submit_jobs("night", JOB_COUNT, STEP_COUNT).await;
+    let client = network.wait_until_stored().await;
+    let held_status = format!("complete; {JOB_COUNT} shards held, 0 missing");
+    network.wait_for_component("validator-1", "results", &held_status).await;
+    for path in network.list_stored_files("validator-1", "shards") {
+        fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|byte| !byte)))
+            .unwrap();
+    }
+    let url = network.devnet.get_node("validator-1").unwrap().rpc_url.clone().unwrap();
+    let numbers = encode(&Vec::from_iter(0..JOB_COUNT as u64));
+    let reply = client.post_bytes(&url, SHARD_DOWNLOAD_PATH, numbers.into(), 1 << 20).await;
+    assert_eq!(reply, Ok(encode(&vec![Vec::<Shard>::new(); JOB_COUNT])));
+    network.restart_without_files("validator-0", "shards");
+    for name in ["validator-0", "validator-1"] {
+        network
+            .wait_for_component(name, "results", &format!("{held_status}, {JOB_COUNT} repaired"))
+            .await;
+    }
+    // Only the repaired shards remain.
+    for name in ["validator-2", "validator-3"] {
+        network
+            .list_stored_files(name, "shards")
+            .iter()
+            .try_for_each(|path| fs::write(path, ""))
+            .unwrap();
+    }
+    network.assert_results("shards").await;
+}
+
+async fn assert_watcher_stores_results(result_policy: &str, expected_encoding_count: usize) {
+    let parameters = Parameters { base_lease_blocks: 30, ..Parameters::for_devnet() };
+    let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
+    network.devnet.set_behavior("executor-0", &json!({ "result_policy": result_policy })).unwrap();
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("night", JOB_COUNT, STEP_COUNT).await;
+    network.wait_until_stored().await;
+    let details: Value = network.run_json("job show night job-0").await;
+    assert_eq!(details["storage"]["encoding_count"], expected_encoding_count);
+    network.assert_results("shards").await;
+}
+
+#[tokio::test]
+async fn a_watcher_stores_a_withheld_result() {
+    assert_watcher_stores_results("withhold", 1).await;
+}
+
+#[tokio::test]
+async fn a_watcher_stores_a_badly_encoded_result_again() {
+    assert_watcher_stores_results("corrupt", 2).await;
+}
+
+#[tokio::test]
+async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest() {
+    let mut network = TestNetwork::create(create_options()).await;
+    for name in ["executor-0", "watcher-0"] {
+        network.devnet.set_behavior(name, &json!({ "result_policy": "withhold" })).unwrap();
+    }
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("night", 1, STEP_COUNT).await;
+    network.run_command("batch wait night").await;
+    network.assert_download_fails("served 0 valid shards, but 2 are required").await;
+    network.assert_results("recomputation").await;
+
+    let client = network.devnet.create_client().unwrap();
+    let encoding = client.get_row::<Encodings>(&0).await.unwrap().value.unwrap();
+    let (storage, min_height) = (client.create_storage_client(), client.get_height());
+    let result = fs::read(network.get_file_path("result.bin")).unwrap();
+    let shards = encode_result(&result, encoding.shards).unwrap();
+    let encode_shard = |shard| encode(&ShardUpload { min_height, shards: vec![(0, shard)] });
+    let encode_upload = |number, result| encode(&ResultUpload { min_height, number, result });
+    let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
+    for (path, body, expected_status) in [
+        (RESULT_UPLOAD_PATH, encode_upload(0, vec![0; result.len()]), 400),
+        (RESULT_UPLOAD_PATH, encode_upload(0, Vec::new()), 400),
+        (RESULT_UPLOAD_PATH, encode_upload(u64::MAX, result.clone()), 404),
+        (SHARD_UPLOAD_PATH, encode_shard(shards[1].clone()), 400),
+        (SHARD_UPLOAD_PATH, encode_shard(Shard { index: 0, ..shards[1].clone() }), 400),
+        (SHARD_DOWNLOAD_PATH, encode(&vec![0u64; MAX_DOWNLOAD_COUNT + 1]), 400),
+        (CHUNK_UPLOAD_PATH, encode(&ChunkUpload { min_height, id, bytes: vec![1] }), 400),
+    ] {
+        let error = storage.post_upload(0, path, body.into()).await.unwrap_err();
+        assert!(
+            matches!(error, ReplyError::Status { status, .. } if status == expected_status),
+            "{error}"
+        );
+    }
+    assert!(network.list_stored_files("validator-0", "shards").is_empty());
+
+    storage.upload_result(0, &result, 0).await.unwrap();
+    network.wait_until_stored().await;
+    assert_eq!(client.fetch_result(JobId { batch: 0, index: 0 }).await, Ok(result));
+}
+
+#[tokio::test]
+async fn a_validator_with_a_full_disk_says_so_and_keeps_voting() {
+    let mut network = TestNetwork::create(create_options()).await;
+    let config_path = network.devnet.get_node("validator-0").unwrap().get_config_path();
+    let mut config: ValidatorConfig = files::load_config(&config_path).unwrap();
+    config.storage.min_free_disk_mib = u32::MAX;
+    files::write_config(&config_path, &config).unwrap();
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("night", JOB_COUNT, STEP_COUNT).await;
+    network.wait_until_stored().await;
+    network.wait_for_component("validator-0", "results", "disk full: data_dir has").await;
+    assert!(network.list_stored_files("validator-0", "shards").is_empty());
+
+    // No result can be stored now, and finality does not wait for one (C8).
+    network.devnet.kill_nodes(|node| node.name == "validator-1").unwrap();
+    network.submit_jobs("second", 1, STEP_COUNT).await;
+    network.assert_settles_correctly("second").await;
+    assert!(network.run_command("job show second job-0").await.contains("upload pending"));
+    network.assert_results("shards").await;
+}
+
+#[tokio::test]
+async fn shards_are_deleted_after_the_retention_period() {
+    let parameters = Parameters { result_retention_blocks: 30, ..Parameters::for_devnet() };
+    let network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
+    network.submit_jobs("night", 1, STEP_COUNT).await;
+    for (description, expected) in [("a shard is written", false), ("the shard is deleted", true)] {
+        wait_until(description, async || {
+            network.list_stored_files("validator-0", "shards").is_empty() == expected
+        })
+        .await;
+    }
+    network.run_command("batch wait night").await;
+    network.assert_download_fails("none was uploaded, or it has expired").await;
+    network.assert_results("recomputation").await;
+}
+
+#[tokio::test]
+async fn a_data_file_reaches_workers_and_is_repaired_from_peers() {
+    let options = DevnetOptions { executor_count: 2, lying_executor_count: 1, ..create_options() };
+    let mut network = TestNetwork::start(options).await;
+    network.devnet.kill_nodes(|node| node.name == "validator-0").unwrap();
+    network.submit_model().await;
+    network.wait_until_stored().await;
+    let roots = network.list_result_roots("batch report night").await;
+    assert_eq!(
+        roots,
+        network.list_result_roots(&format!("batch run-local {MODEL_ARGUMENTS}")).await
+    );
+    assert_ne!(
+        roots,
+        network.list_result_roots("batch run-local model.csv --program flood.elf").await
+    );
+    network.assert_results("shards").await;
+    network.submit_model().await;
+
+    for name in ["validator-0", "validator-1"] {
+        network.restart_without_files(name, "data_files");
+        network.wait_for_component(name, "data files", "complete; 1 files").await;
+        wait_until("the chunks are on disk", async || {
+            network.list_stored_files(name, "data_files").len() == 3
+        })
+        .await;
+        network.wait_for_component(name, "results", "complete; 2 shards held").await;
+    }
+}

@@ -1,0 +1,111 @@
+//! Upload and download of shared data files (R7).
+
+use super::{StorageClient, TransferError, transfer::compute_chunk_seed};
+use crate::{Client, Signer};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use gerdt_types::storage::*;
+use gerdt_types::tables::{DataFiles, DataUploads};
+use gerdt_types::{Action, Refusal, encode};
+use gerdt_vm::{DataCommitment, SharedData};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const CONCURRENT_CHUNK_COUNT: usize = 8;
+/// With f validators discarding uploads, a chunk misses every honest one with probability 3^-12.
+const MAX_ROUND_COUNT: usize = 12;
+/// The time that validators get to copy chunks from each other before the next round.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// Returns once 2f+1 validators have synced `data`. It may be interrupted and repeated.
+    ///
+    /// A round sends each chunk to one validator, from which the others copy it.
+    pub async fn upload_data(
+        &self,
+        signer: &Signer,
+        data: &SharedData,
+    ) -> Result<(), TransferError> {
+        let key = hash_data_commitment(&data.get_commitment());
+        if self.get_row::<DataFiles>(&key).await?.value.is_some() {
+            return Ok(());
+        }
+        let manifest = DataManifest::new(data);
+        match self.submit_action(signer, Action::RegisterData(manifest.clone())).await {
+            Err(error) if error.get_refusal() != Some(&Refusal::Duplicate) => Err(error)?,
+            _ => {}
+        }
+        let (storage, min_height) = (self.create_storage_client(), self.get_height());
+        for round in 0..MAX_ROUND_COUNT {
+            let chunks =
+                manifest.list_chunks().into_iter().zip(data.get_bytes().chunks(DATA_CHUNK_BYTES));
+            let uploads = Vec::from_iter(
+                chunks.map(|((id, _), bytes)| storage.upload_chunk(id, bytes, min_height, round)),
+            );
+            let outcome = stream::iter(uploads)
+                .buffer_unordered(CONCURRENT_CHUNK_COUNT)
+                .try_collect::<()>()
+                .await;
+            let deadline = Instant::now() + ROUND_TIMEOUT;
+            while Instant::now() < deadline {
+                if self.get_row::<DataFiles>(&key).await?.value.is_some() {
+                    return Ok(());
+                }
+                // Checked second, because validators also refuse the chunks of a stored file.
+                outcome.clone()?;
+                sleep(self.get_block_interval()).await;
+            }
+        }
+        let upload = self.get_row::<DataUploads>(&manifest.compute_id()).await?.value;
+        Err(TransferError::DataNotReplicated {
+            acknowledged_count: upload.map_or(0, |upload| upload.acknowledgers.len()),
+            quorum_count: self.get_validators().get_quorum_count(),
+        })
+    }
+
+    /// Downloads the bytes of a stored data file. Each chunk is checked against the manifest,
+    /// which 2f+1 validators have checked against `commitment`.
+    pub async fn fetch_data(&self, commitment: &DataCommitment) -> Result<Vec<u8>, TransferError> {
+        let root = commitment.root;
+        let manifest = self.get_row::<DataFiles>(&hash_data_commitment(commitment)).await?.value;
+        let storage = &self.create_storage_client();
+        let mut chunks =
+            stream::iter(manifest.ok_or(TransferError::UnknownData(root))?.list_chunks())
+                .map(|(id, hash)| async move {
+                    let chunk = storage.download_chunk(id, hash, false).await;
+                    chunk.ok_or(TransferError::MissingChunk { root, index: id.index })
+                })
+                .buffered(CONCURRENT_CHUNK_COUNT);
+        // The spare capacity lets `SharedData` pad the file without copying it.
+        let mut bytes = Vec::with_capacity(
+            (commitment.length_bytes as usize).next_multiple_of(DATA_CHUNK_BYTES),
+        );
+        while let Some(chunk) = chunks.try_next().await? {
+            bytes.extend(chunk);
+        }
+        Ok(bytes)
+    }
+}
+
+impl StorageClient {
+    /// Offers a chunk to validators, from the one of rank `round` on, until one accepts it.
+    async fn upload_chunk(
+        &self,
+        id: ChunkId,
+        bytes: &[u8],
+        min_height: u64,
+        round: usize,
+    ) -> Result<(), TransferError> {
+        let body = Bytes::from(encode(&ChunkUpload { min_height, id, bytes: bytes.to_vec() }));
+        let order = self.rank_validators(compute_chunk_seed(id));
+        let mut outcome = Ok(());
+        for rank in round..round + order.len() {
+            outcome =
+                self.post_upload(order[rank % order.len()], CHUNK_UPLOAD_PATH, body.clone()).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome.map_err(|reason| TransferError::ChunkRefused { index: id.index, reason })
+    }
+}

@@ -1,0 +1,41 @@
+//! Results and data files: erasure coding, upload and verified download. See `docs/results.md`.
+
+mod coding;
+mod data;
+mod results;
+mod transfer;
+
+pub use coding::{
+    compute_max_encoded_bytes, compute_shard_commitment, encode_result, verify_shard,
+};
+pub use results::{ResultCounts, ResultState};
+pub use transfer::{DownloadError, StorageClient};
+
+use crate::{ClientError, WriteError};
+use gerdt_types::{Hash, JobId};
+
+/// An operation on a result or data file failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransferError {
+    #[error(transparent)]
+    Read(#[from] ClientError),
+    #[error(transparent)]
+    Write(#[from] WriteError),
+    #[error(transparent)]
+    Download(#[from] DownloadError),
+    #[error("job {0} is not final, so it has no result yet")]
+    NotFinal(JobId),
+    #[error("the validators hold no encoding of the result: none was uploaded, or it has expired")]
+    NoEncoding,
+    #[error("data file {0} is not stored on this chain")]
+    UnknownData(Hash),
+    #[error("no validator served chunk {index} of data file {root}")]
+    MissingChunk { root: Hash, index: u32 },
+    #[error("no validator accepted chunk {index} of the data file; the last one replied: {reason}")]
+    ChunkRefused { index: u32, reason: crate::ReplyError },
+    #[error(
+        "only {acknowledged_count} validators stored the data file, but {quorum_count} are required; \
+         check their status and submit again"
+    )]
+    DataNotReplicated { acknowledged_count: usize, quorum_count: usize },
+}

@@ -1,0 +1,211 @@
+//! Requests to the storage endpoints. Validators use them too, to disperse and to repair.
+
+use super::coding::{compute_max_encoded_bytes, decode_result, verify_shard};
+use crate::{Client, ReplyError};
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use gerdt_types::storage::*;
+use gerdt_types::{Hash, decode, encode, hash_value};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{Instant, interval_at, timeout};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// After each such interval a download asks further validators, in case some are frozen.
+const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// The size limit of a reply that carries at most an error message.
+const MAX_ERROR_BYTES: usize = 4096;
+/// Consecutive results share a disperser up to these limits, so that small shards share requests.
+const DISPERSER_RUN_BYTES: usize = 2 << 20;
+const MAX_DISPERSER_RUN_COUNT: usize = 256;
+
+/// Why an encoding did not yield its result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DownloadError {
+    #[error("the validators served {valid_count} valid shards, but {required_count} are required")]
+    TooFewShards { valid_count: usize, required_count: usize },
+    #[error("the stored shards do not decode to result_root")]
+    BadEncoding,
+}
+
+/// The storage endpoints of a list of validators.
+#[derive(Clone)]
+pub struct StorageClient {
+    client: Client,
+    urls: Arc<[String]>,
+}
+
+impl Client {
+    /// Returns the storage endpoints of the validators that this client uses.
+    pub fn create_storage_client(&self) -> StorageClient {
+        StorageClient::new(self.clone(), self.shared.transport.get_urls().to_vec())
+    }
+}
+
+impl StorageClient {
+    /// `urls` must not be empty.
+    pub fn new(client: Client, urls: Vec<String>) -> Self {
+        Self { client, urls: urls.into() }
+    }
+
+    /// Returns the validator indexes in a pseudorandom order that depends only on `seed`.
+    pub(super) fn rank_validators(&self, seed: Hash) -> Vec<usize> {
+        let mut order = Vec::from_iter(0..self.urls.len());
+        order.sort_by_cached_key(|&index| hash_value("storage rank", &(seed, index as u64)));
+        order
+    }
+
+    async fn post_request(
+        &self,
+        index: usize,
+        path: &str,
+        body: Bytes,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, ReplyError> {
+        let request =
+            self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
+        timeout(REQUEST_TIMEOUT, request).await.map_err(|_| ReplyError::Timeout)?
+    }
+
+    /// Posts `body` to the validator at `index`. Success is unproven: only the ledger says what
+    /// is stored.
+    pub async fn post_upload(
+        &self,
+        index: usize,
+        path: &str,
+        body: Bytes,
+    ) -> Result<(), ReplyError> {
+        self.post_request(index, path, body, 0).await.map(drop)
+    }
+
+    /// Sends `result` to one validator, which disperses it. Each `attempt` picks another one.
+    pub async fn upload_result(
+        &self,
+        number: EncodingNumber,
+        result: &[u8],
+        attempt: usize,
+    ) -> Result<(), ReplyError> {
+        let run_count = (DISPERSER_RUN_BYTES / result.len().next_power_of_two())
+            .clamp(1, MAX_DISPERSER_RUN_COUNT);
+        let order = self.rank_validators(hash_value("disperser", &(number / run_count as u64)));
+        let min_height = self.client.get_height();
+        let body = encode(&ResultUpload { min_height, number, result: result.to_vec() });
+        self.post_upload(order[attempt % order.len()], RESULT_UPLOAD_PATH, body.into()).await
+    }
+
+    /// Downloads, decodes and verifies the result of each of `encodings`, which must be within
+    /// [`MAX_DOWNLOAD_COUNT`] and [`MAX_DOWNLOAD_BYTES`].
+    pub async fn download_results(
+        &self,
+        encodings: &[(EncodingNumber, ResultEncoding)],
+    ) -> Vec<Result<Vec<u8>, DownloadError>> {
+        let (numbers, encodings): (Vec<_>, Vec<_>) =
+            encodings.iter().map(|row| (row.0, &row.1)).unzip();
+        // A validator that is the only holder serves all shards.
+        let get_max_bytes =
+            |encoding: &&ResultEncoding| compute_max_encoded_bytes(encoding.result_bytes as usize);
+        let request = Download {
+            path: SHARD_DOWNLOAD_PATH,
+            body: encode(&numbers).into(),
+            max_bytes: encodings.iter().map(get_max_bytes).sum(),
+            seed: Hash(rand::random()),
+            reply_count: encodings
+                .iter()
+                .map(|encoding| encoding.shards.get_required_count())
+                .max()
+                .unwrap_or(0),
+        };
+        let mut collected = vec![BTreeMap::new(); encodings.len()];
+        self.collect_replies(request, |reply| {
+            let mut lists = decode::<Vec<Vec<Shard>>>(reply).unwrap_or_default().into_iter();
+            let mut missing_count = 0;
+            for (encoding, shards) in encodings.iter().zip(&mut collected) {
+                let valid = lists
+                    .next()
+                    .into_iter()
+                    .flatten()
+                    .filter(|shard| verify_shard(encoding, shard));
+                shards.extend(valid.map(|shard| (usize::from(shard.index), shard.bytes)));
+                missing_count = missing_count
+                    .max(encoding.shards.get_required_count().saturating_sub(shards.len()));
+            }
+            missing_count
+        })
+        .await;
+        let decode_shards = |(encoding, shards): (&ResultEncoding, BTreeMap<_, _>)| {
+            let (valid_count, required_count) =
+                (shards.len(), encoding.shards.get_required_count());
+            if valid_count < required_count {
+                return Err(DownloadError::TooFewShards { valid_count, required_count });
+            }
+            decode_result(encoding, shards).ok_or(DownloadError::BadEncoding)
+        };
+        encodings.into_iter().zip(collected).map(decode_shards).collect()
+    }
+
+    /// Downloads the chunk whose hash is `hash`. While its file `is_pending`, the search follows
+    /// the uploader's order of validators; afterwards it is random, which spreads the load.
+    pub async fn download_chunk(
+        &self,
+        id: ChunkId,
+        hash: Hash,
+        is_pending: bool,
+    ) -> Option<Vec<u8>> {
+        let request = Download {
+            path: CHUNK_DOWNLOAD_PATH,
+            body: encode(&id).into(),
+            max_bytes: DATA_CHUNK_BYTES,
+            seed: if is_pending { compute_chunk_seed(id) } else { Hash(rand::random()) },
+            reply_count: 1,
+        };
+        let mut chunk = None;
+        self.collect_replies(request, |reply| {
+            chunk = decode::<Vec<u8>>(reply).ok().filter(|bytes| hash_stored_bytes(bytes) == hash);
+            chunk.is_none().into()
+        })
+        .await;
+        chunk
+    }
+
+    /// Asks validators until `consume_reply`, which returns the number of replies that it still
+    /// needs, returns 0, or until every validator has replied or timed out.
+    async fn collect_replies(
+        &self,
+        request: Download,
+        mut consume_reply: impl FnMut(&[u8]) -> usize,
+    ) {
+        let Download { path, body, max_bytes, seed, reply_count: mut missing_count } = request;
+        let mut order = self.rank_validators(seed).into_iter();
+        let mut hedge_timer = interval_at(Instant::now() + HEDGE_INTERVAL, HEDGE_INTERVAL);
+        let (mut requests, mut hedge_count) = (FuturesUnordered::new(), 0);
+        while missing_count > 0 {
+            let new_count = (missing_count + hedge_count).saturating_sub(requests.len());
+            for index in order.by_ref().take(new_count) {
+                requests.push(self.post_request(index, path, body.clone(), max_bytes));
+            }
+            tokio::select! {
+                reply = requests.next() => match reply {
+                    Some(Ok(reply)) => missing_count = consume_reply(&reply),
+                    Some(Err(error)) => tracing::debug!(path, %error, "a download request failed"),
+                    None => return,
+                },
+                _ = hedge_timer.tick() => hedge_count += 2 * missing_count - 1,
+            }
+        }
+    }
+}
+
+/// A request that several validators can answer.
+struct Download {
+    path: &'static str,
+    body: Bytes,
+    max_bytes: usize,
+    /// Orders the validators.
+    seed: Hash,
+    /// The replies that suffice if all are complete.
+    reply_count: usize,
+}
+
+/// Returns the seed of the order in which an uploader offers chunk `id` to validators.
+pub(super) fn compute_chunk_seed(id: ChunkId) -> Hash {
+    hash_value("chunk seed", &id)
+}

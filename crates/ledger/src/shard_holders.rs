@@ -1,0 +1,156 @@
+//! Which validator holds which shard (R6), and the tally of their acknowledgements (R2).
+//!
+//! An acknowledgement is one bit, in the transaction and in the state.
+
+use crate::ledger::*;
+use gerdt_types::storage::*;
+use gerdt_types::tables::{AcknowledgementGroups, ShardHolders};
+use gerdt_types::*;
+
+/// Orders `validators` so that as many as possible keep their index in `old_holders`. A validator
+/// whose index changes has to rebuild every shard.
+fn assign_holders(old_holders: &[ShardHolder], validators: &ValidatorSet) -> Vec<ShardHolder> {
+    let mut slots = vec![None; validators.0.len()];
+    let mut unassigned = Vec::new();
+    for ValidatorInfo { operator_key, rpc_url, .. } in validators.0.iter().rev() {
+        let holder = ShardHolder { operator_key: *operator_key, rpc_url: rpc_url.clone() };
+        let old_index = old_holders.iter().position(|old| old.operator_key == *operator_key);
+        match old_index.and_then(|index| slots.get_mut(index)) {
+            Some(slot) => *slot = Some(holder),
+            None => unassigned.push(holder),
+        }
+    }
+    slots.into_iter().filter_map(|slot| slot.or_else(|| unassigned.pop())).collect()
+}
+
+impl Ledger<'_> {
+    /// Follows the validator set. An index that changes its holder loses its acknowledgements.
+    pub fn update_shard_holders(&mut self) -> Result<()> {
+        let old_holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
+        let holders = assign_holders(&old_holders, self.validators);
+        if holders == old_holders {
+            return Ok(());
+        }
+        for (group_index, mut group) in
+            self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
+        {
+            for (index, bits) in group.holder_bits.iter_mut().enumerate() {
+                if holders.get(index) != old_holders.get(index) {
+                    *bits = 0;
+                }
+            }
+            // A smaller set has a smaller quorum, which the remaining bits may already reach.
+            self.tally_group(group_index, &group, group.pending_bits)?;
+        }
+        self.put_row::<ShardHolders>(&(), &holders);
+        Ok(())
+    }
+
+    /// The transaction is free, so it must add at least one acknowledgement.
+    pub fn plan_shard_acknowledgement<'t>(
+        &self,
+        signer: PublicKey,
+        groups: &'t [(u64, u64)],
+    ) -> PlanResult<'t> {
+        let max_count = MAX_ACKNOWLEDGED_GROUP_COUNT as u64;
+        validate_range("the number of groups", groups.len() as u64, 1..=max_count)?;
+        let holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
+        let holder_index = holders.iter().position(|holder| holder.operator_key == signer);
+        let holder_index = holder_index.ok_or(Refusal::NotValidator(signer))?;
+        for &(group_index, bits) in groups {
+            let group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
+            if bits & group.get_awaited_bits(holder_index) != 0 {
+                let plan = Plan::new(move |ledger| {
+                    groups
+                        .iter()
+                        .try_for_each(|&group| ledger.acknowledge_group(holder_index, group))
+                });
+                let conflict_key = Some(hash_value("shard slot", &(signer, group_index)));
+                return Ok(Plan { conflict_key, ..plan });
+            }
+        }
+        Err(Refusal::Duplicate)?
+    }
+
+    fn acknowledge_group(
+        &mut self,
+        holder_index: usize,
+        (group_index, bits): (u64, u64),
+    ) -> Result<()> {
+        let mut group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
+        let new_bits = bits & group.get_awaited_bits(holder_index);
+        if new_bits == 0 {
+            return Ok(());
+        }
+        group.holder_bits.resize(group.holder_bits.len().max(holder_index + 1), 0);
+        group.holder_bits[holder_index] |= new_bits;
+        self.tally_group(group_index, &group, new_bits)
+    }
+
+    /// Writes `group`, and marks those of `candidate_bits` as stored that have a quorum.
+    fn tally_group(
+        &mut self,
+        group_index: u64,
+        group: &AcknowledgementGroup,
+        candidate_bits: u64,
+    ) -> Result<()> {
+        self.put_row::<AcknowledgementGroups>(&group_index, group);
+        let stored_height = Some(self.height);
+        for number in list_group_members(group_index, candidate_bits) {
+            let acknowledgements =
+                group.holder_bits.iter().filter(|&bits| bits & get_group_bit(number) != 0);
+            if acknowledgements.count() >= self.validators.get_quorum_count() {
+                self.set_pending_bit(number, false)?;
+                self.update_encoding(number, |encoding| encoding.stored_height = stored_height)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts or ends the tally of encoding `number`. A group exists only while it has a tally.
+    pub fn set_pending_bit(&mut self, number: EncodingNumber, is_pending: bool) -> Result<()> {
+        let (group_index, bit) = (number / GROUP_SIZE, get_group_bit(number));
+        let mut group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
+        group.pending_bits =
+            if is_pending { group.pending_bits | bit } else { group.pending_bits & !bit };
+        self.set_row::<AcknowledgementGroups>(
+            &group_index,
+            (group.pending_bits != 0).then_some(&group),
+        );
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_validators(key_bytes: &[u8]) -> ValidatorSet {
+        let create_validator = |&byte: &u8| ValidatorInfo {
+            name: byte.to_string(),
+            operator_key: PublicKey([byte; 32]),
+            consensus_key: Vec::new(),
+            proof_of_possession: Vec::new(),
+            peer_address: String::new(),
+            rpc_url: String::new(),
+        };
+        ValidatorSet(key_bytes.iter().map(create_validator).collect())
+    }
+
+    #[test]
+    fn a_set_change_moves_at_most_one_holder_per_removal() {
+        let old_holders = assign_holders(&[], &create_validators(&[0, 1, 2, 3, 4]));
+        for (key_bytes, expected) in [
+            (&[0, 1, 2, 3, 4][..], &[0, 1, 2, 3, 4][..]),
+            (&[1, 2, 3, 4, 5], &[5, 1, 2, 3, 4]),
+            (&[0, 2, 3, 4], &[0, 4, 2, 3]),
+            (&[9, 4, 3, 2, 1, 0], &[0, 1, 2, 3, 4, 9]),
+        ] {
+            let holders = assign_holders(&old_holders, &create_validators(key_bytes));
+            assert_eq!(
+                Vec::from_iter(holders.iter().map(|holder| holder.operator_key.0[0])),
+                expected
+            );
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Workers that claim the right trace but do not store its result.
+
+use std::{future::pending, time::Duration};
+
+use gerdt_client::compute_shard_commitment;
+use gerdt_engine::{Execution, JobOutput};
+use gerdt_types::Task;
+use gerdt_worker::{TaskContext, TaskOutput, WorkerError, WorkerHooks, perform_task};
+use serde::{Deserialize, Serialize};
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// What a worker does with a result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ResultPolicy {
+    #[default]
+    Honest,
+    /// Commits to the right shards and never uploads them.
+    Withhold,
+    /// Commits to the shards of other bytes, and has validators store those.
+    Corrupt,
+}
+
+impl WorkerHooks for ResultPolicy {
+    async fn perform_task(&self, context: TaskContext) -> Result<TaskOutput, WorkerError> {
+        let client = &context.runtime.client;
+        match (self, &context.task) {
+            (Self::Withhold, Task::Store { .. }) => pending().await,
+            (Self::Corrupt, Task::Execute { .. }) => {
+                let JobOutput { trace, result, .. } = compute_corrupt_output(&context).await?;
+                let shards =
+                    compute_shard_commitment(&result, client.get_validators().0.len() as u16);
+                Ok(TaskOutput::Trace(trace.into(), Some(shards)))
+            }
+            (Self::Corrupt, &Task::Store { number }) => {
+                let result = compute_corrupt_output(&context).await?.result;
+                for attempt in 0..usize::MAX {
+                    let _ = client
+                        .create_storage_client()
+                        .upload_result(number, &result, attempt)
+                        .await;
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                pending().await
+            }
+            _ => perform_task(context).await,
+        }
+    }
+}
+
+async fn compute_corrupt_output(context: &TaskContext) -> Result<JobOutput, WorkerError> {
+    let mut output = context.run_engine(Execution::compute_trace).await?;
+    output.result.iter_mut().for_each(|byte| *byte = !*byte);
+    Ok(output)
+}

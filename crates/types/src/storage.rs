@@ -1,0 +1,243 @@
+//! Results and data files, whose bytes stay off the ledger (R1-R7 in `docs/results.md`).
+//!
+//! The ledger holds a commitment to every byte that a validator stores. Shards and chunks are
+//! checked against it, so the storage endpoints need no signature and accept any sender.
+
+use crate::{AccountId, Amount, Hash, Height, JobId, Parameters, PublicKey, WorkerId, hash_value};
+use gerdt_vm::{DataCommitment, SharedData};
+
+/// `POST` [`ResultUpload`]. The validator encodes the result and sends each holder its shards.
+pub const RESULT_UPLOAD_PATH: &str = "/v1/results/upload";
+/// `POST` [`ShardUpload`].
+pub const SHARD_UPLOAD_PATH: &str = "/v1/shards/upload";
+/// `POST` a list of [`EncodingNumber`], returns the validator's list of [`Shard`] for each.
+pub const SHARD_DOWNLOAD_PATH: &str = "/v1/shards/download";
+/// `POST` [`ChunkUpload`].
+pub const CHUNK_UPLOAD_PATH: &str = "/v1/data/upload";
+/// `POST` [`ChunkId`], returns the chunk as a byte list.
+pub const CHUNK_DOWNLOAD_PATH: &str = "/v1/data/download";
+
+/// Encodings in one shard download.
+pub const MAX_DOWNLOAD_COUNT: usize = 256;
+/// The sum of `result_bytes` over the encodings of one shard download.
+pub const MAX_DOWNLOAD_BYTES: u64 = 8 << 20;
+/// Consecutive encodings that share one [`AcknowledgementGroup`].
+pub const GROUP_SIZE: u64 = u64::BITS as u64;
+/// Groups in one [`crate::Action::AcknowledgeShards`].
+pub const MAX_ACKNOWLEDGED_GROUP_COUNT: usize = 64;
+/// The size of every chunk of a data file but the last.
+pub const DATA_CHUNK_BYTES: usize = 1 << 20;
+/// How long a registered data file may take to reach 2f+1 validators.
+pub const DATA_UPLOAD_BLOCKS: u64 = 16_384;
+/// A chunk of a data file costs as much as this many KiB of transactions.
+const CHUNK_FEE_KIB: u64 = 64;
+
+/// Encodings are numbered in order of creation.
+pub type EncodingNumber = u64;
+
+wire_types! {
+    /// The Merkle root of a result's Reed-Solomon shards (R1).
+    #[derive(Copy)]
+    pub struct ShardCommitment {
+        /// The number of validators when the result was encoded.
+        pub shard_count: u16,
+        pub root: Hash,
+    }
+
+    /// A lease holder or verifier whose claim committed to an encoding.
+    #[derive(Copy)]
+    pub struct Uploader {
+        pub account: AccountId,
+        pub worker: WorkerId,
+    }
+
+    /// Shards that validators store for a job. Only decoding shows that they match `result_root`.
+    pub struct ResultEncoding {
+        pub job: JobId,
+        pub result_root: Hash,
+        pub result_bytes: u64,
+        pub shards: ShardCommitment,
+        pub created_height: Height,
+        /// In order of their claims. All but the first upload only once `is_overdue` (R3).
+        pub uploaders: Vec<Uploader>,
+        pub is_overdue: bool,
+        /// The height at which 2f+1 validators had acknowledged their shards (R2).
+        pub stored_height: Option<Height>,
+    }
+
+    /// Bit i of each word refers to encoding number `group index * GROUP_SIZE + i`.
+    #[derive(Default)]
+    pub struct AcknowledgementGroup {
+        /// The encodings that are not stored yet.
+        pub pending_bits: u64,
+        /// The acknowledgements by holder index. Missing trailing words are zero.
+        pub holder_bits: Vec<u64>,
+    }
+
+    /// A validator, in the list that assigns shard indexes (R6).
+    pub struct ShardHolder {
+        pub operator_key: PublicKey,
+        pub rpc_url: String,
+    }
+
+    /// A shard with its Merkle path to [`ShardCommitment::root`].
+    pub struct Shard {
+        pub index: u16,
+        pub siblings: Vec<Hash>,
+        pub bytes: Vec<u8>,
+    }
+
+    /// A whole result.
+    pub struct ResultUpload {
+        /// A height at which the encoding exists.
+        pub min_height: Height,
+        pub number: EncodingNumber,
+        pub result: Vec<u8>,
+    }
+
+    /// Shards for the validator that holds them.
+    pub struct ShardUpload {
+        /// A height at which the encodings exist.
+        pub min_height: Height,
+        pub shards: Vec<(EncodingNumber, Shard)>,
+    }
+
+    /// Lets each chunk of a data file be checked alone (R7).
+    pub struct DataManifest {
+        pub commitment: DataCommitment,
+        pub chunk_hashes: Vec<Hash>,
+    }
+
+    /// A registered data file that fewer than 2f+1 validators have acknowledged.
+    pub struct DataUpload {
+        pub manifest: DataManifest,
+        pub deadline_height: Height,
+        pub acknowledgers: Vec<PublicKey>,
+    }
+
+    /// Names a chunk of a data file.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub struct ChunkId {
+        pub manifest_id: Hash,
+        pub index: u32,
+    }
+
+    /// A chunk of a registered data file.
+    pub struct ChunkUpload {
+        /// A height at which the file is registered.
+        pub min_height: Height,
+        pub id: ChunkId,
+        pub bytes: Vec<u8>,
+    }
+}
+
+impl ShardCommitment {
+    /// Returns how many of `shard_count` shards reconstruct a result: f+1 of 3f+1.
+    pub fn compute_required_count(shard_count: u16) -> usize {
+        usize::from(shard_count).div_ceil(3)
+    }
+
+    /// Returns the number of shards that reconstruct this result.
+    pub fn get_required_count(&self) -> usize {
+        Self::compute_required_count(self.shard_count)
+    }
+
+    /// Returns the shards of the holder at `holder_index`: exactly one, unless the validator set
+    /// has shrunk since the result was encoded (R6).
+    pub fn list_assigned_indexes(
+        &self,
+        holder_index: usize,
+        holder_count: usize,
+    ) -> impl Iterator<Item = u16> + use<> {
+        let modulus = holder_count.min(self.shard_count.into());
+        ((holder_index % modulus) as u16..self.shard_count).step_by(modulus)
+    }
+}
+
+impl AcknowledgementGroup {
+    /// Returns the pending encodings that the holder at `holder_index` has not acknowledged.
+    pub fn get_awaited_bits(&self, holder_index: usize) -> u64 {
+        self.pending_bits & !self.holder_bits.get(holder_index).unwrap_or(&0)
+    }
+}
+
+/// Returns the encodings that `bits` selects in the group at `group_index`.
+pub fn list_group_members(group_index: u64, bits: u64) -> impl Iterator<Item = EncodingNumber> {
+    let offsets = (0..GROUP_SIZE).filter(move |offset| bits >> offset & 1 == 1);
+    offsets.map(move |offset| group_index * GROUP_SIZE + offset)
+}
+
+/// Returns the bit of encoding `number` in its group.
+pub fn get_group_bit(number: EncodingNumber) -> u64 {
+    1 << (number % GROUP_SIZE)
+}
+
+/// Hashes a shard or a chunk without copying it.
+pub fn hash_stored_bytes(bytes: &[u8]) -> Hash {
+    Hash(*blake3::keyed_hash(b"gerdt storage 1 shard or chunk  ", bytes).as_bytes())
+}
+
+/// Returns the key of a data file in [`crate::tables::DataFiles`].
+pub fn hash_data_commitment(commitment: &DataCommitment) -> Hash {
+    hash_value("data commitment", commitment)
+}
+
+impl Parameters {
+    /// Returns the fee for registering a data file of `length_bytes` (R7).
+    pub fn compute_data_fee(&self, length_bytes: u64) -> Amount {
+        let chunk_count = length_bytes.div_ceil(DATA_CHUNK_BYTES as u64).max(1);
+        Amount(self.min_fee_per_kib.0.saturating_mul(chunk_count * CHUNK_FEE_KIB))
+    }
+}
+
+impl DataManifest {
+    pub fn new(data: &SharedData) -> Self {
+        let chunks = data.get_bytes().chunks(DATA_CHUNK_BYTES);
+        Self {
+            commitment: data.get_commitment(),
+            chunk_hashes: chunks.map(hash_stored_bytes).collect(),
+        }
+    }
+
+    pub fn compute_id(&self) -> Hash {
+        hash_value("data manifest", self)
+    }
+
+    /// Returns the identifier and hash of each chunk, in order.
+    pub fn list_chunks(&self) -> Vec<(ChunkId, Hash)> {
+        let manifest_id = self.compute_id();
+        let ids = (0..).map(|index| ChunkId { manifest_id, index });
+        ids.zip(self.chunk_hashes.iter().copied()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MAX_VALIDATOR_COUNT;
+
+    #[test]
+    fn any_f_holders_may_fail_after_any_change_of_the_validator_count() {
+        for shard_count in 1..=MAX_VALIDATOR_COUNT {
+            let shards = ShardCommitment { shard_count: shard_count as u16, root: Hash([0; 32]) };
+            for holder_count in 1..=MAX_VALIDATOR_COUNT {
+                let list_indexes =
+                    |holder| Vec::from_iter(shards.list_assigned_indexes(holder, holder_count));
+                let assignments = Vec::from_iter((0..holder_count).map(list_indexes));
+                // The worst failures hit the holders with the most shards and the fewest replicas.
+                let mut ranked = assignments.clone();
+                ranked.sort_by_cached_key(|indexes| {
+                    let replica_count =
+                        assignments.iter().filter(|other| *other == indexes).count();
+                    (std::cmp::Reverse(indexes.len()), replica_count, indexes[0])
+                });
+                let surviving = ranked[(holder_count - 1) / 3..].iter().flatten();
+                let distinct_count = std::collections::BTreeSet::from_iter(surviving).len();
+                assert!(
+                    distinct_count >= shards.get_required_count(),
+                    "{shard_count} shards, {holder_count} holders"
+                );
+            }
+        }
+    }
+}

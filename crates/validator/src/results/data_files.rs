@@ -1,0 +1,123 @@
+//! The chunks of data files on disk, one file each (R7). A chunk is durable once it has its name.
+
+use super::shard_log::read_file;
+use gerdt_store::Disk;
+use gerdt_types::Hash;
+use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes};
+use gerdt_vm::SharedData;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+use std::{io, sync::Arc};
+
+const TEMPORARY_NAME: &str = "incomplete";
+/// How long an unused data file stays in memory.
+const CACHE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The data files of one validator.
+pub(crate) struct DataFileStore {
+    disk: Arc<dyn Disk>,
+    /// The hash of each chunk on disk.
+    chunks: Mutex<BTreeMap<ChunkId, Hash>>,
+    /// Held while a file is written or deleted.
+    write_lock: Mutex<()>,
+    /// The most recently loaded file, and when it was last requested.
+    cache: Mutex<Option<(Arc<SharedData>, Instant)>>,
+}
+
+fn get_file_name(id: ChunkId, hash: Hash) -> String {
+    format!("v1-{}-{}-{hash}", id.manifest_id, id.index)
+}
+
+fn parse_file_name(name: &str) -> Option<(ChunkId, Hash)> {
+    let ["v1", manifest_id, index, hash] = Vec::from_iter(name.split('-'))[..] else { return None };
+    Some((
+        ChunkId { manifest_id: manifest_id.parse().ok()?, index: index.parse().ok()? },
+        hash.parse().ok()?,
+    ))
+}
+
+impl DataFileStore {
+    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        // A killed process may have left a rename that is not yet durable.
+        disk.sync()?;
+        let chunks = Mutex::new(
+            disk.list_files()?.iter().filter_map(|name| parse_file_name(name)).collect(),
+        );
+        Ok(Self { disk, chunks, write_lock: Mutex::default(), cache: Mutex::default() })
+    }
+
+    fn has_chunk(&self, id: ChunkId) -> bool {
+        self.chunks.lock().contains_key(&id)
+    }
+
+    /// Returns the identifier and hash of each chunk of `manifest` that is not on disk.
+    pub(super) fn list_missing_chunks(&self, manifest: &DataManifest) -> Vec<(ChunkId, Hash)> {
+        manifest.list_chunks().into_iter().filter(|(id, _)| !self.has_chunk(*id)).collect()
+    }
+
+    /// Durably stores `bytes`, whose hash is `hash`.
+    pub(super) fn write_chunk(&self, id: ChunkId, hash: Hash, bytes: &[u8]) -> io::Result<()> {
+        let _guard = self.write_lock.lock();
+        if !self.has_chunk(id) {
+            let file = self.disk.open_file(TEMPORARY_NAME)?;
+            file.truncate(0)?;
+            file.append(bytes)?;
+            file.sync()?;
+            self.disk.rename_file(TEMPORARY_NAME, &get_file_name(id, hash))?;
+            self.disk.sync()?;
+            self.chunks.lock().insert(id, hash);
+        }
+        Ok(())
+    }
+
+    /// Returns the chunk, unless it is absent. A damaged one is deleted, so that it gets repaired.
+    pub(super) fn read_chunk(&self, id: ChunkId) -> io::Result<Option<Vec<u8>>> {
+        let Some(hash) = self.chunks.lock().get(&id).copied() else { return Ok(None) };
+        let bytes = read_file(&*self.disk, &get_file_name(id, hash))?;
+        if hash_stored_bytes(&bytes) == hash {
+            return Ok(Some(bytes));
+        }
+        tracing::warn!(?id, "a chunk of a data file is damaged and will be repaired");
+        self.delete_chunks(|other| other == id).map(|()| None)
+    }
+
+    /// Returns the manifests of which a chunk is on disk.
+    pub(super) fn list_manifest_ids(&self) -> BTreeSet<Hash> {
+        self.chunks.lock().keys().map(|id| id.manifest_id).collect()
+    }
+
+    pub(super) fn evict_unused_data(&self) {
+        self.cache.lock().take_if(|(_, last_use)| last_use.elapsed() > CACHE_TIMEOUT);
+    }
+
+    pub(super) fn delete_chunks(&self, is_selected: impl Fn(ChunkId) -> bool) -> io::Result<()> {
+        let _guard = self.write_lock.lock();
+        let chunks = Vec::from_iter(self.chunks.lock().extract_if(.., |&id, _| is_selected(id)));
+        chunks
+            .into_iter()
+            .try_for_each(|(id, hash)| self.disk.remove_file(&get_file_name(id, hash)))
+    }
+
+    /// Reads and hashes the chunks of `manifest`, unless one is absent.
+    pub(super) fn read_data(&self, manifest: &DataManifest) -> io::Result<Option<SharedData>> {
+        let mut bytes = Vec::with_capacity(manifest.chunk_hashes.len() * DATA_CHUNK_BYTES);
+        for (id, _) in manifest.list_chunks() {
+            let Some(chunk) = self.read_chunk(id)? else { return Ok(None) };
+            bytes.extend(chunk);
+        }
+        SharedData::new(bytes).map(Some).map_err(io::Error::other)
+    }
+
+    /// Returns the stored file of `manifest`, unless a chunk is absent. Callers share one copy.
+    pub fn load_data(&self, manifest: &DataManifest) -> io::Result<Option<Arc<SharedData>>> {
+        let mut cache = self.cache.lock();
+        let data =
+            match cache.take().filter(|(data, _)| data.get_commitment() == manifest.commitment) {
+                Some((data, _)) => Some(data),
+                None => self.read_data(manifest)?.map(Arc::new),
+            };
+        *cache = data.clone().map(|data| (data, Instant::now()));
+        Ok(data)
+    }
+}

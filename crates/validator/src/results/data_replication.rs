@@ -1,0 +1,150 @@
+//! Copies missing chunks from other validators, and acknowledges complete data files (R7).
+
+use super::{Service, dispersal::Holders};
+use futures::{StreamExt, stream};
+use gerdt_types::storage::{DATA_CHUNK_BYTES, DataManifest};
+use gerdt_types::tables::{DataFiles, DataUploads};
+use gerdt_types::{Action, Hash, TableRead};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until};
+
+const STATUS_COMPONENT: &str = "data files";
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The retry delay of a file that makes no progress grows up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const CONCURRENT_CHUNK_COUNT: usize = 8;
+/// Pending files whose chunks are searched for at a time.
+const CONCURRENT_UPLOAD_COUNT: usize = 2;
+
+/// Bounds the work of all files together.
+struct Replication {
+    service: Arc<Service>,
+    upload_permits: Semaphore,
+    /// Stored files have their own permit, so that abandoned uploads cannot delay a repair.
+    repair_permit: Semaphore,
+    /// Held while a whole file is in memory.
+    verification_lock: Mutex<()>,
+}
+
+/// Keeps one task running for each file that is incomplete or unacknowledged.
+pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<Infallible> {
+    let replication = Arc::new(Replication {
+        service: service.clone(),
+        upload_permits: Semaphore::new(CONCURRENT_UPLOAD_COUNT),
+        repair_permit: Semaphore::new(1),
+        verification_lock: Mutex::new(()),
+    });
+    let (mut tasks, mut handles) = (JoinSet::new(), BTreeMap::<(Hash, bool), AbortHandle>::new());
+    loop {
+        sleep(POLL_INTERVAL).await;
+        // An old state would make every newer file look abandoned.
+        if !service.node.get_consensus().is_caught_up() {
+            continue;
+        }
+        let files = service.run_blocking(review_files).await?;
+        let (mut old_handles, mut missing_count) = (std::mem::take(&mut handles), 0);
+        for (&id, (manifest, is_pending)) in &files {
+            let chunk_count = service.data_files.list_missing_chunks(manifest).len();
+            missing_count += if *is_pending { 0 } else { chunk_count };
+            if *is_pending || chunk_count > 0 {
+                let handle = old_handles.remove(&(id, *is_pending)).unwrap_or_else(|| {
+                    tasks.spawn(replication.clone().replicate_file(manifest.clone(), *is_pending))
+                });
+                handles.insert((id, *is_pending), handle);
+            }
+        }
+        old_handles.values().for_each(AbortHandle::abort);
+        while let Some(outcome) = tasks.try_join_next() {
+            outcome.ok().transpose()?;
+        }
+        let summary = if missing_count == 0 { "complete" } else { "repairing" };
+        let description =
+            format!("{summary}; {} files, {missing_count} chunks missing", files.len());
+        service.node.set_component_status(STATUS_COMPONENT, description);
+    }
+}
+
+/// Deletes the chunks of abandoned uploads. Returns each live manifest, and whether it is pending.
+fn review_files(service: &Service) -> anyhow::Result<BTreeMap<Hash, (DataManifest, bool)>> {
+    // Listed before the state is read, so that a newly registered file is not among them.
+    let local_ids = service.data_files.list_manifest_ids();
+    let state = service.node.get_executed_state();
+    let uploads = state.scan_rows::<DataUploads>(&(), usize::MAX)?.into_iter();
+    let stored_files = state.scan_rows::<DataFiles>(&(), usize::MAX)?.into_iter();
+    let files: BTreeMap<_, _> = (uploads.map(|(id, upload)| (id, (upload.manifest, true))))
+        .chain(stored_files.map(|(_, manifest)| (manifest.compute_id(), (manifest, false))))
+        .collect();
+    let is_abandoned = |id: Hash| local_ids.contains(&id) && !files.contains_key(&id);
+    service.data_files.delete_chunks(|chunk| is_abandoned(chunk.manifest_id))?;
+    service.data_files.evict_unused_data();
+    Ok(files)
+}
+
+impl Replication {
+    /// Runs until it is aborted, or until the manifest proves false.
+    async fn replicate_file(
+        self: Arc<Self>,
+        manifest: DataManifest,
+        is_pending: bool,
+    ) -> anyhow::Result<()> {
+        let (service, mut delay, mut is_verified) = (&self.service, POLL_INTERVAL, false);
+        loop {
+            let has_progress = match service.load_holders(&service.node.get_executed_state())? {
+                Some(holders) => self.copy_chunks(&holders, &manifest, is_pending).await?,
+                None => false,
+            };
+            let is_complete = service.data_files.list_missing_chunks(&manifest).is_empty();
+            if is_pending && is_complete && !is_verified {
+                let (_guard, manifest) = (self.verification_lock.lock().await, manifest.clone());
+                let verify_file = move |service: &Service| {
+                    let data = service.data_files.read_data(&manifest);
+                    data.map(|data| data.map(|data| DataManifest::new(&data) == manifest))
+                };
+                match service.run_blocking(verify_file).await? {
+                    Some(false) => return Ok(()),
+                    verdict => is_verified = verdict.is_some(),
+                }
+            }
+            if is_complete && is_verified {
+                let action = Action::AcknowledgeData { manifest_id: manifest.compute_id() };
+                let admission =
+                    service.run_blocking(|service| service.node.submit_action(action)).await;
+                tracing::trace!(?admission, "acknowledged a data file");
+            }
+            delay = if has_progress { POLL_INTERVAL } else { MAX_RETRY_DELAY.min(delay * 3 / 2) };
+            sleep(delay).await;
+        }
+    }
+
+    /// Copies missing chunks until one is nowhere to be found. Returns whether it copied any.
+    async fn copy_chunks(
+        &self,
+        holders: &Holders,
+        manifest: &DataManifest,
+        is_pending: bool,
+    ) -> anyhow::Result<bool> {
+        let service = &self.service;
+        let _permit =
+            if is_pending { &self.upload_permits } else { &self.repair_permit }.acquire().await?;
+        let mut downloads = stream::iter(service.data_files.list_missing_chunks(manifest))
+            .map(|(id, hash)| async move {
+                (id, hash, holders.endpoints.download_chunk(id, hash, is_pending).await)
+            })
+            .buffered(CONCURRENT_CHUNK_COUNT);
+        let (start, mut copied_bytes) = (Instant::now(), 0);
+        while service.find_disk_shortage()?.is_none()
+            && let Some((id, hash, Some(bytes))) = downloads.next().await
+        {
+            service
+                .run_blocking(move |service| service.data_files.write_chunk(id, hash, &bytes))
+                .await?;
+            copied_bytes += DATA_CHUNK_BYTES as u64;
+            if !is_pending {
+                sleep_until(start + service.compute_repair_time(copied_bytes)).await;
+            }
+        }
+        Ok(copied_bytes > 0)
+    }
+}

@@ -1,0 +1,176 @@
+//! Sends the shards of uploaded results to their holders, in batches.
+//!
+//! Each holder has a bounded queue and one request in flight, so a frozen holder costs a fixed
+//! amount of memory. It rebuilds what its queue dropped by repair.
+
+use crate::Node;
+use bytes::Bytes;
+use gerdt_client::{Client, ReplyError, StorageClient, compute_max_encoded_bytes};
+use gerdt_types::storage::{
+    EncodingNumber, SHARD_UPLOAD_PATH, Shard, ShardCommitment, ShardHolder, ShardUpload,
+};
+use gerdt_types::{Height, encode, get_encoded_length};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
+use tokio::time::{sleep, timeout};
+
+/// The capacity of all queues together.
+const QUEUE_BYTES: usize = 128 << 20;
+/// The shards of the results that are dispersed at a time. They fit in the queues, so a holder that
+/// keeps up loses none.
+const DISPERSAL_BYTES: usize = QUEUE_BYTES / 2;
+/// A request takes no further shard once it has this size.
+pub const BATCH_BYTES: usize = 1 << 20;
+/// A smaller shard waits for [`BATCH_DELAY`], so that others can share its request.
+const MIN_UNDELAYED_BYTES: usize = 32 << 10;
+const BATCH_DELAY: Duration = Duration::from_millis(200);
+/// How long a dispersal waits for the last f holders. Without this back-pressure the fastest
+/// 2f+1 would set the pace, and the others would repair at f+1 times the cost.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_ATTEMPT_COUNT: usize = 4;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The validators that hold shards, with a queue to each (R6).
+pub struct Holders {
+    pub members: Vec<ShardHolder>,
+    pub own_index: usize,
+    pub endpoints: StorageClient,
+    queues: Vec<ShardQueue>,
+    dispersal_capacity: Semaphore,
+}
+
+struct ShardQueue {
+    sender: mpsc::UnboundedSender<QueuedShard>,
+    /// Bounds the channel in bytes.
+    capacity: Arc<Semaphore>,
+}
+
+struct QueuedShard {
+    number: EncodingNumber,
+    created_height: Height,
+    shard: Shard,
+    /// Receives a message once the holder has accepted the shard.
+    receipts: mpsc::UnboundedSender<()>,
+    permit: OwnedSemaphorePermit,
+}
+
+impl Holders {
+    /// Starts a sender for each of `members`, unless `node` is not among them. The senders end
+    /// when the value is dropped.
+    pub fn start(node: &Node, client: &Client, members: Vec<ShardHolder>) -> Option<Self> {
+        let operator_key = node.get_operator_key().get_public_key();
+        let own_index = members.iter().position(|member| member.operator_key == operator_key)?;
+        let urls = members.iter().map(|member| member.rpc_url.clone()).collect();
+        let endpoints = StorageClient::new(client.clone(), urls);
+        let start_queue = |index| {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            tokio::spawn(send_batches(endpoints.clone(), index, receiver));
+            ShardQueue { sender, capacity: Semaphore::new(QUEUE_BYTES / members.len()).into() }
+        };
+        let queues = (0..members.len()).map(start_queue).collect();
+        Some(Self {
+            members,
+            own_index,
+            endpoints,
+            queues,
+            dispersal_capacity: Semaphore::new(DISPERSAL_BYTES),
+        })
+    }
+
+    /// Returns the indexes of the shards that this validator must hold.
+    pub fn list_own_indexes(
+        &self,
+        commitment: ShardCommitment,
+    ) -> impl Iterator<Item = u16> + use<> {
+        commitment.list_assigned_indexes(self.own_index, self.members.len())
+    }
+
+    /// Waits until there is memory for the shards of a result of `result_bytes`.
+    pub async fn reserve_dispersal(&self, result_bytes: usize) -> SemaphorePermit<'_> {
+        let size_bytes = compute_max_encoded_bytes(result_bytes) as u32;
+        self.dispersal_capacity.acquire_many(size_bytes).await.expect("the semaphore stays open")
+    }
+
+    /// Sends each holder, this one included, its part of `shards`. Returns whether about 2f+1
+    /// accepted it.
+    pub async fn disperse_shards(
+        &self,
+        number: EncodingNumber,
+        created_height: Height,
+        mut shards: Vec<Shard>,
+    ) -> bool {
+        let (receipts, mut receiver) = mpsc::unbounded_channel();
+        let delivery_count = shards.len().max(self.queues.len());
+        for index in (0..delivery_count).rev() {
+            // A shard is copied only if the set has grown and several holders share it.
+            let shard = if index < shards.len() {
+                shards.swap_remove(index)
+            } else {
+                shards[index % shards.len()].clone()
+            };
+            let queue = &self.queues[index % self.queues.len()];
+            let size_bytes = get_encoded_length(&shard) as u32;
+            if let Ok(permit) = queue.capacity.clone().try_acquire_many_owned(size_bytes) {
+                let receipts = receipts.clone();
+                let _ = queue.sender.send(QueuedShard {
+                    number,
+                    created_height,
+                    shard,
+                    receipts,
+                    permit,
+                });
+            }
+        }
+        drop(receipts);
+        for _ in 0..delivery_count - (delivery_count - 1) / 3 {
+            if receiver.recv().await.is_none() {
+                return false;
+            }
+        }
+        let _ =
+            timeout(STRAGGLER_TIMEOUT, async { while receiver.recv().await.is_some() {} }).await;
+        true
+    }
+}
+
+async fn send_batches(
+    endpoints: StorageClient,
+    holder_index: usize,
+    mut queue: mpsc::UnboundedReceiver<QueuedShard>,
+) {
+    while let Some(first) = queue.recv().await {
+        if first.shard.bytes.len() < MIN_UNDELAYED_BYTES {
+            sleep(BATCH_DELAY).await;
+        }
+        let mut upload = ShardUpload { min_height: 0, shards: Vec::new() };
+        let (mut completions, mut size_bytes, mut next) = (Vec::new(), 0, Some(first));
+        while let Some(QueuedShard { number, created_height, shard, receipts, permit }) = next {
+            size_bytes += permit.num_permits();
+            upload.min_height = upload.min_height.max(created_height);
+            upload.shards.push((number, shard));
+            completions.push((receipts, permit));
+            next = (size_bytes < BATCH_BYTES).then(|| queue.try_recv().ok()).flatten();
+        }
+        let body = Bytes::from(encode(&upload));
+        drop(upload);
+        if send_batch(&endpoints, holder_index, body).await {
+            completions.iter().for_each(|(receipts, _)| _ = receipts.send(()));
+        }
+    }
+}
+
+/// Retries only while the holder says that it is busy or behind.
+async fn send_batch(endpoints: &StorageClient, holder_index: usize, body: Bytes) -> bool {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let Err(error) = endpoints.post_upload(holder_index, SHARD_UPLOAD_PATH, body.clone()).await
+        else {
+            return true;
+        };
+        tracing::debug!(holder_index, %error, "a shard upload failed");
+        if !matches!(error, ReplyError::Status { status: 503, .. }) {
+            break;
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    false
+}

@@ -1,0 +1,181 @@
+//! Storage of result shards and data files (R1-R7 in `docs/results.md`).
+//!
+//! ```text
+//! worker -> routes -> dispersal -> other validators' routes -> shard_log -> acknowledgement -> ledger
+//!                                             their shards -> repair -^
+//! ```
+//!
+//! The service has one thread and its own connections, so bulk data takes at most one core and
+//! never queues in front of a vote or a claim.
+
+mod acknowledgement;
+mod data_files;
+mod data_replication;
+mod dispersal;
+mod repair;
+mod routes;
+mod shard_log;
+
+pub(crate) use data_files::DataFileStore;
+
+use crate::Node;
+use anyhow::Context;
+use dispersal::Holders;
+use gerdt_client::{Client, ClientOptions};
+use gerdt_store::{Snapshot, SystemDisk};
+use gerdt_types::storage::{EncodingNumber, hash_data_commitment};
+use gerdt_types::tables::{DataFiles, ShardHolders};
+use gerdt_types::{Height, TableRead};
+use gerdt_vm::{DataCommitment, SharedData};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shard_log::ShardLog;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{io, num::NonZeroU32, sync::Arc, time::Duration};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+
+const CONCURRENT_READ_COUNT: usize = 2;
+
+/// The `[storage]` table of a validator's configuration file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// Below this much free space the validator refuses shards and chunks, and keeps voting.
+    pub min_free_disk_mib: u32,
+    /// The download rate at which missing shards and stored data files are repaired.
+    pub repair_mib_per_s: NonZeroU32,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        // About a quarter of a 1 Gbit/s link.
+        Self {
+            min_free_disk_mib: 1024,
+            repair_mib_per_s: NonZeroU32::new(32).expect("32 is not zero"),
+        }
+    }
+}
+
+/// What the routes and the background tasks share.
+struct Service {
+    node: Node,
+    config: StorageConfig,
+    data_dir: PathBuf,
+    client: Client,
+    shards: ShardLog,
+    data_files: Arc<DataFileStore>,
+    /// Bounds the downloads that are read from disk but not yet charged to a memory budget.
+    read_permits: Semaphore,
+    /// The holders as of a height.
+    holders: Mutex<(Height, Option<Arc<Holders>>)>,
+    /// Encodings of which a shard failed its check when it was read.
+    damaged_numbers: Mutex<BTreeSet<EncodingNumber>>,
+}
+
+/// Starts the service and returns its routes. It runs until `runtime` is dropped.
+pub(crate) fn start_storage(
+    runtime: &Runtime,
+    node: &Node,
+    data_dir: &Path,
+    config: StorageConfig,
+) -> anyhow::Result<axum::Router> {
+    let open_disk = |name| SystemDisk::open(&data_dir.join(name)).map(Arc::new);
+    let service = Arc::new(Service {
+        node: node.clone(),
+        config,
+        data_dir: data_dir.to_owned(),
+        client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
+        shards: ShardLog::open(open_disk("shards")?).context("cannot open the shard log")?,
+        data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
+        read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
+        holders: Mutex::default(),
+        damaged_numbers: Mutex::default(),
+    });
+    node.get_data_files().get_or_init(|| service.data_files.clone());
+    let routes = routes::create_routes(service.clone(), runtime.handle().clone());
+    runtime.spawn(async move {
+        let Err(error) = tokio::select! {
+            outcome = acknowledgement::run_acknowledgement(&service) => outcome,
+            outcome = repair::run_repair(&service) => outcome,
+            outcome = data_replication::run_replication(&service) => outcome,
+        };
+        service.node.report_fault(error.context("result storage failed"));
+    });
+    Ok(routes)
+}
+
+/// Creates the runtime for [`start_storage`]. Create and drop it outside any other runtime.
+pub(crate) fn create_storage_runtime() -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .worker_threads(1)
+        .max_blocking_threads(8)
+        .thread_name("storage")
+        .enable_all()
+        .build()
+}
+
+impl Node {
+    /// Returns the stored data file with `commitment`. It fails until this validator has copied
+    /// every chunk. Blocking.
+    pub fn load_shared_data(&self, commitment: &DataCommitment) -> anyhow::Result<Arc<SharedData>> {
+        let manifest =
+            self.get_executed_state().get_row::<DataFiles>(&hash_data_commitment(commitment))?;
+        let data = match manifest.zip(self.get_data_files().get()) {
+            Some((manifest, store)) => store.load_data(&manifest)?,
+            None => None,
+        };
+        data.with_context(|| format!("data file {} is not on this validator yet", commitment.root))
+    }
+}
+
+impl Service {
+    fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.node.get_genesis().parameters.block_interval_ms)
+    }
+
+    /// Returns the time that `repair_mib_per_s` allots to a download of `size_bytes`.
+    fn compute_repair_time(&self, size_bytes: u64) -> Duration {
+        Duration::from_secs(size_bytes) / (1 << 20) / self.config.repair_mib_per_s.get()
+    }
+
+    /// Returns the holders in `state`, unless this validator is not one of them.
+    fn load_holders(&self, state: &Snapshot) -> anyhow::Result<Option<Arc<Holders>>> {
+        let (checked_height, holders) = &mut *self.holders.lock();
+        if *checked_height < state.get_height() {
+            *checked_height = state.get_height();
+            let members = state.get_row::<ShardHolders>(&())?.unwrap_or_default();
+            if holders.as_ref().is_none_or(|holders| holders.members != members) {
+                *holders = Holders::start(&self.node, &self.client, members).map(Arc::new);
+            }
+        }
+        Ok(holders.clone())
+    }
+
+    /// Describes the shortage if the free space is below `min_free_disk_mib`. That reserve keeps
+    /// data that can be fetched again from filling the disk that holds votes and state.
+    fn find_disk_shortage(&self) -> io::Result<Option<String>> {
+        let statistics = rustix::fs::statvfs(&self.data_dir)?;
+        let free_mib = statistics.f_bavail.saturating_mul(statistics.f_frsize) >> 20;
+        let min_mib = self.config.min_free_disk_mib;
+        Ok((free_mib < u64::from(min_mib)).then(|| {
+            format!(
+                "disk full: data_dir has {free_mib} MiB free, below min_free_disk_mib = {min_mib}"
+            )
+        }))
+    }
+
+    /// Runs `work`, which waits for the disk, off the service's thread.
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let service = self.clone();
+        match tokio::task::spawn_blocking(move || work(&service)).await {
+            Ok(output) => output,
+            // The runtime is stopping, and drops the caller next.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
