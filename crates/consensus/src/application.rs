@@ -1,6 +1,8 @@
 //! What consensus asks of the replicated state machine.
 
-use gerdt_types::{Block, Height, StateCommitment, Transaction, certificate::FinalityProof};
+use gerdt_types::{
+    Block, Height, StateCommitment, Transaction, ValidatorSet, certificate::FinalityProof,
+};
 use std::sync::Arc;
 
 /// The part of a block that the application chooses.
@@ -25,6 +27,7 @@ pub struct Payload {
 /// only through a new block, so such a limit could halt the chain.
 pub trait Application: Send + Sync + 'static {
     /// Returns the height of the last block whose effects are durable; 0 for the genesis state.
+    /// When a state sync raises it, at start or later, delivery resumes above the new height.
     fn get_executed_height(&self) -> Height;
 
     /// Builds the payload of the child of `ancestors`. `None` passes the turn to the next leader
@@ -42,6 +45,17 @@ pub trait Application: Send + Sync + 'static {
         block: Arc<Block>,
         ancestors: Vec<Arc<Block>>,
     ) -> impl Future<Output = bool> + Send;
+
+    /// Returns the validator set that was last approved at or below `state_height`, or `None` if
+    /// there is none. It takes effect with the next epoch. Consensus asks for an epoch's last
+    /// block, after `propose` or a successful `verify`, with that block's `state.height`. All
+    /// honest validators must return the same value, however far they have executed since.
+    fn get_approved_validators(
+        &self,
+        _state_height: Height,
+    ) -> impl Future<Output = Option<ValidatorSet>> + Send {
+        async { None }
+    }
 
     /// Executes the final block at the executed height + 1, and returns once its effects are
     /// durable. Calls never overlap. An error stops the node.

@@ -1,23 +1,26 @@
 //! The archive of final blocks and certificates, which also fetches the missing ones from peers.
 
-use crate::committee::{Finalization, PeerKey, Scheme};
+mod stores;
+
 use crate::network::{Channel, MAILBOX_SIZE, Oracle};
 use crate::wire::{Digest, WireBlock};
-use crate::{ConsensusError, ConsensusHandle, Runtime, delivery::DeliveryQueue};
+use crate::{ConsensusError, Runtime, delivery::DeliveryQueue};
+use crate::{guard::scheme::Scheme, handle::SchemeProvider, handle::SharedState};
 use commonware_broadcast::buffered;
 use commonware_codec::CodecShared;
-use commonware_consensus::marshal::{self, standard::Standard, store::Certificates};
+use commonware_consensus::marshal::{self, standard::Standard};
 use commonware_consensus::types::{Height, ViewDelta};
-use commonware_cryptography::certificate::Verifier;
+use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
-use commonware_storage::archive::{self, Identifier, prunable};
+use commonware_storage::archive::prunable;
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZDuration, NZU64, NZUsize};
 use gerdt_types::Block;
 use std::num::{NonZeroU16, NonZeroUsize};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
+use stores::{CheckedBlocks, DurableCertificates};
 
 pub(crate) type Marshal = marshal::core::Mailbox<Scheme, Standard<WireBlock>>;
 type Archive<E, V> = prunable::Archive<EightCap, E, Digest, V>;
@@ -28,16 +31,16 @@ pub(crate) const PAGE_BYTES: NonZeroU16 = page_size(4096);
 pub(crate) const IO_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 /// Views below the last finalized one whose votes and proposals are kept for slower peers.
 pub(crate) const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
+pub(crate) const MAX_UNACKNOWLEDGED_BLOCK_COUNT: u64 = 8;
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
-pub(crate) const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const FETCH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) fn create_page_cache() -> CacheRef {
     CacheRef::new(PAGE_BYTES, NZUsize!(128))
 }
 
 pub(crate) struct ArchiveConfig<E: Runtime> {
-    pub handle: ConsensusHandle,
-    pub local_key: PeerKey,
+    pub shared: Arc<SharedState>,
     pub oracle: Oracle,
     pub block_channel: Channel<E>,
     pub request_channel: Channel<E>,
@@ -51,11 +54,12 @@ pub(crate) async fn start_archive<E: Runtime>(
 ) -> Result<(Marshal, Handle<()>), ConsensusError> {
     let codec_config = Scheme::certificate_codec_config_unbounded();
     let certificates = open_archive(context, "certificates", codec_config).await?;
-    let blocks = open_archive(context, "blocks", ()).await?;
-    let genesis_block = WireBlock::seal(Block::create_genesis(&config.handle.0.chain_id));
+    let blocks = CheckedBlocks(open_archive(context, "blocks", ()).await?);
+    let local_key = config.shared.local_key.clone();
+    let genesis_block = WireBlock::seal(Block::create_genesis(&config.shared.chain_id));
     let marshal_config = marshal::Config {
-        epocher: config.handle.0.create_epocher(),
-        provider: config.handle,
+        epocher: config.shared.create_epocher(),
+        provider: SchemeProvider(config.shared),
         start: marshal::Start::Genesis(genesis_block.expect("the genesis block is valid")),
         partition_prefix: "marshal".into(),
         mailbox_size: MAILBOX_SIZE,
@@ -67,7 +71,7 @@ pub(crate) async fn start_archive<E: Runtime>(
         value_write_buffer: IO_BUFFER_BYTES,
         block_codec_config: (),
         max_repair: NZUsize!(32),
-        max_pending_acks: NZUsize!(8),
+        max_pending_acks: NZUsize!(MAX_UNACKNOWLEDGED_BLOCK_COUNT as usize),
         strategy: Sequential,
     };
     let certificates = DurableCertificates(certificates);
@@ -76,7 +80,7 @@ pub(crate) async fn start_archive<E: Runtime>(
             .await;
 
     let broadcast_config = buffered::Config {
-        public_key: config.local_key.clone(),
+        public_key: local_key.clone(),
         mailbox_size: MAILBOX_SIZE,
         // Per sender. A leader's next block follows only after the votes on this one.
         deque_size: 1,
@@ -89,7 +93,7 @@ pub(crate) async fn start_archive<E: Runtime>(
     broadcast.start(config.block_channel);
 
     let resolver_config = marshal::resolver::p2p::Config {
-        public_key: config.local_key,
+        public_key: local_key,
         peer_provider: config.oracle.clone(),
         blocker: config.oracle,
         mailbox_size: MAILBOX_SIZE,
@@ -119,7 +123,7 @@ async fn open_archive<E: Runtime, V: CodecShared>(
         value_partition: format!("{name}-values"),
         compression: None,
         codec_config,
-        items_per_section: NZU64!(512),
+        items_per_section: NZU64!(256),
         key_write_buffer: IO_BUFFER_BYTES,
         value_write_buffer: IO_BUFFER_BYTES,
         replay_buffer: IO_BUFFER_BYTES,
@@ -127,46 +131,11 @@ async fn open_archive<E: Runtime, V: CodecShared>(
     Archive::init(context.child(name), config).await.map_err(ConsensusError::from_storage)
 }
 
-/// Syncs each certificate as it is stored. The library's archive returns buffered writes, so a
-/// proof could otherwise reach a client and then be lost in a crash.
-struct DurableCertificates<E: Runtime>(Archive<E, Finalization>);
-
-impl<E: Runtime> Certificates for DurableCertificates<E> {
-    type BlockDigest = Digest;
-    type Commitment = Digest;
-    type Scheme = Scheme;
-    type Error = archive::Error;
-
-    async fn put(
-        self,
-        height: Height,
-        digest: Digest,
-        finalization: &Finalization,
-    ) -> Result<Self, Self::Error> {
-        Self(self.0.put(height, digest, finalization).await?).sync().await
-    }
-
-    async fn sync(self) -> Result<Self, Self::Error> {
-        self.0.sync().await.map(Self)
-    }
-
-    async fn get(&self, id: Identifier<'_, Digest>) -> Result<Option<Finalization>, Self::Error> {
-        self.0.get(id).await
-    }
-
-    async fn has(&self, height: Height) -> Result<bool, Self::Error> {
-        self.0.has(height).await
-    }
-
-    async fn prune(self, min_height: Height) -> Result<Self, Self::Error> {
-        Certificates::prune(self.0, min_height).await.map(Self)
-    }
-
-    fn last_index(&self) -> Option<Height> {
-        self.0.last_index()
-    }
-
-    fn ranges_from(&self, height: Height) -> impl Iterator<Item = (Height, Height)> {
-        self.0.ranges_from(height)
-    }
+/// Fetches the block at `height` with its certificate, if it has one. Any single peer may be lying
+/// about its height or unwilling to serve, so all validators are asked.
+pub(crate) fn request_finalization(marshal: &Marshal, shared: &SharedState, height: u64) {
+    let committees = [shared.get_epoch(height), u64::MAX].map(|epoch| shared.get_committee(epoch));
+    let peers = committees.iter().flat_map(|committee| committee.verifier.participants());
+    let peers = Vec::from_iter(peers.cloned()).try_into().expect("a validator set is not empty");
+    marshal.hint_finalized(Height::new(height), peers);
 }

@@ -1,15 +1,16 @@
 //! Builds and verifies blocks: the header rules here, the payload in the [`Application`].
 
 use crate::archive::Marshal;
-use crate::committee::{Committee, PeerKey, Scheme, to_public_key};
+use crate::committee::{Committee, PeerKey, to_public_key};
+use crate::guard::{VotePermission, scheme::Scheme};
 use crate::handle::SharedState;
 use crate::wire::{Digest, WireBlock};
-use crate::{Application, Payload, Runtime, network::MAX_CLOCK_SKEW, pacer::Pacer};
+use crate::{Application, ConsensusHooks, Payload, Runtime, network::MAX_CLOCK_SKEW, pacer::Pacer};
 use commonware_consensus::{marshal::ancestry::Ancestry, simplex};
 use commonware_cryptography::Digested;
 use commonware_utils::SystemTimeExt;
 use futures::StreamExt;
-use gerdt_types::{Block, Hash, Header, compute_transactions_hash};
+use gerdt_types::{Block, Hash, Header, Height, ValidatorSet, compute_transactions_hash};
 use std::{future::pending, sync::Arc};
 use tracing::{error, warn};
 
@@ -21,6 +22,8 @@ pub(crate) struct BlockRules<A> {
     pub committee: Arc<Committee>,
     pub marshal: Marshal,
     pub pacer: Arc<Pacer>,
+    pub permission: VotePermission,
+    pub hooks: Arc<dyn ConsensusHooks>,
 }
 
 impl<A: Application> BlockRules<A> {
@@ -30,24 +33,27 @@ impl<A: Application> BlockRules<A> {
         view: ViewContext,
         ancestry: impl Ancestry<WireBlock>,
     ) -> Option<Digested<WireBlock>> {
-        if !self.shared.get_status().is_execution_current() {
+        // Declining sends a nullify vote, on which the peers skip the view without a timeout.
+        if !self.permission.is_new_view(view.round.view().get())
+            || !self.shared.get_status().is_execution_current()
+        {
             return None;
         }
         let has_peers = self.committee.validators.0.len() > 1;
         let delay =
             self.pacer.get_proposal_delay(view.parent.0.get(), context.current(), has_peers);
-        context.sleep(delay).await;
+        context.sleep(self.hooks.adjust_proposal_delay(delay)).await;
 
         let ancestors = self.collect_ancestors(ancestry).await?;
-        let parent_timestamp_ms = ancestors.last()?.header.timestamp_ms;
-        let Payload { state, drained, transactions } =
-            self.application.propose(ancestors.clone()).await?;
+        let parent = ancestors.last()?.header.clone();
+        let Payload { state, drained, transactions } = self.application.propose(ancestors).await?;
         let header = Header {
-            timestamp_ms: context.current().epoch_millis().max(parent_timestamp_ms),
+            timestamp_ms: context.current().epoch_millis().max(parent.timestamp_ms),
             state,
             drained,
             transactions_hash: compute_transactions_hash(&transactions),
-            ..self.derive_header(&view, &ancestors.last()?.header)
+            next_validators: self.get_next_validators(parent.height + 1, state.height).await,
+            ..self.derive_header(&view, &parent)
         };
         let block = WireBlock::seal(Block { header, transactions })
             .inspect_err(|error| error!(%error, "the application built an invalid payload"))
@@ -79,13 +85,17 @@ impl<A: Application> BlockRules<A> {
         if header.timestamp_ms > latest_ms.max(parent.header.timestamp_ms) {
             return None;
         }
-        self.shared.wait_for_execution(|| self.shared.get_status().is_execution_current()).await;
+        self.shared.wait_until(|| self.shared.get_status().is_execution_current()).await;
         let ancestors = self.collect_ancestors(ancestry).await?;
-        if !self.application.verify(block.inner().get_block(), ancestors).await {
+        if !self.application.verify(block.inner().get_block(), ancestors).await
+            || header.next_validators
+                != self.get_next_validators(header.height, header.state.height).await
+        {
             return Some(false);
         }
         self.store_block(&view, &block).await;
-        context.sleep(self.pacer.get_vote_delay(view.parent.0.get(), context.current())).await;
+        let delay = self.pacer.get_vote_delay(view.parent.0.get(), context.current());
+        context.sleep(self.hooks.adjust_vote_delay(delay)).await;
         self.pacer.record_block(header.view, context.current());
         Some(true)
     }
@@ -107,9 +117,36 @@ impl<A: Application> BlockRules<A> {
     fn is_valid_header(&self, view: &ViewContext, header: &Header, parent: &Header) -> bool {
         let &Header { timestamp_ms, state, drained, transactions_hash, .. } = header;
         let derived = self.derive_header(view, parent);
-        *header == Header { timestamp_ms, state, drained, transactions_hash, ..derived }
+        let next_validators = header.next_validators.clone();
+        *header
+            == Header {
+                timestamp_ms,
+                state,
+                drained,
+                transactions_hash,
+                next_validators,
+                ..derived
+            }
             && timestamp_ms >= parent.timestamp_ms
             && (parent.state.height..header.height).contains(&state.height)
+    }
+
+    /// Returns [`Header::next_validators`] for a block at `height` that commits to `state_height`.
+    async fn get_next_validators(
+        &self,
+        height: Height,
+        state_height: Height,
+    ) -> Option<ValidatorSet> {
+        if height != self.shared.get_last_height(self.shared.get_epoch(height)) {
+            return None;
+        }
+        let validators = self.application.get_approved_validators(state_height).await?;
+        if validators == *self.committee.validators {
+            return None;
+        }
+        let validity = validators.validate();
+        validity.inspect_err(|error| error!(%error, "ignoring the approved validator set")).ok()?;
+        Some(validators)
     }
 
     /// Returns the first block of `ancestry` and its unexecuted ancestors, oldest first.

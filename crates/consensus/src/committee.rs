@@ -3,22 +3,23 @@
 //! The library numbers participants by sorted operator key, while headers and certificates use
 //! the order of the [`ValidatorSet`].
 
-use crate::wire::Digest;
+use crate::guard::scheme::{Multisig, Scheme};
+use crate::{guard::VotePermission, wire::Digest};
 use bytes::Bytes;
-use commonware_codec::{DecodeExt, EncodeFixed, Read};
+use commonware_codec::{Decode, DecodeExt, EncodeFixed, Read};
+use commonware_consensus::simplex;
 use commonware_consensus::simplex::elector::{Config, Elector, RoundRobin};
-use commonware_consensus::simplex::{self, scheme::bls12381_multisig};
 use commonware_consensus::types::{Epoch, Participant, Round, View};
-use commonware_cryptography::bls12381::primitives::variant::MinSig;
 use commonware_cryptography::{certificate::Scheme as _, ed25519};
 use commonware_utils::ordered::BiMap;
-use gerdt_types::certificate::{Certificate, ConsensusKey, FinalityProof};
+use gerdt_types::certificate::{self, ConsensusKey, FinalityProof};
 use gerdt_types::certificate::{create_signer_bitmap, create_vote_namespace};
 use gerdt_types::{ChainId, Header, PublicKey, ValidatorIndex, ValidatorSet, hash_value};
 use std::sync::Arc;
 
 pub(crate) type PeerKey = ed25519::PublicKey;
-pub(crate) type Scheme = bls12381_multisig::Scheme<PeerKey, MinSig>;
+pub(crate) type Vote = simplex::types::Vote<Scheme, Digest>;
+pub(crate) type Certificate = simplex::types::Certificate<Scheme, Digest>;
 pub(crate) type Finalization = simplex::types::Finalization<Scheme, Digest>;
 
 /// Decodes a key that `gerdt_types` generated or validated.
@@ -42,7 +43,10 @@ pub(crate) struct Committee {
 
 impl Committee {
     pub fn new(chain_id: ChainId, index: u32, validators: &ValidatorSet) -> Self {
-        let verifier = Scheme::verifier(&create_vote_namespace(&chain_id), decode_keys(validators));
+        let multisig =
+            Multisig::verifier(&create_vote_namespace(&chain_id), decode_keys(validators));
+        let verifier =
+            Scheme { multisig: multisig.into(), permission: VotePermission::Unrestricted };
         Self { chain_id, index, validators: validators.clone().into(), verifier: verifier.into() }
     }
 
@@ -51,14 +55,14 @@ impl Committee {
         &self,
         operator_key: &PublicKey,
         consensus_key: &ConsensusKey,
-    ) -> Option<Scheme> {
+    ) -> Option<Multisig> {
         let validator = &self.validators.0[usize::from(self.validators.find_index(operator_key)?)];
         if validator.consensus_key != consensus_key.get_public_key() {
             return None;
         }
         let namespace = create_vote_namespace(&self.chain_id);
         let private_key = decode_key(&consensus_key.to_scalar());
-        Scheme::signer(&namespace, decode_keys(&self.validators), private_key)
+        Multisig::signer(&namespace, decode_keys(&self.validators), private_key)
     }
 
     /// Returns the leader order of `epoch`. Shuffling keeps adjacent faulty validators from
@@ -76,6 +80,16 @@ impl Committee {
         })
     }
 
+    /// Returns the library's index of `peer`, if it is a member.
+    pub fn find_participant(&self, peer: &PeerKey) -> Option<usize> {
+        self.verifier.participants().position(peer)
+    }
+
+    /// Decodes a certificate without verifying it.
+    pub fn decode_certificate(&self, encoding: Bytes) -> Option<Certificate> {
+        Certificate::decode_cfg(encoding, &self.validators.0.len()).ok()
+    }
+
     pub fn get_operator_key(&self, participant: Participant) -> PublicKey {
         to_public_key(&self.verifier.participants()[usize::from(participant)])
     }
@@ -84,19 +98,27 @@ impl Committee {
         self.validators.find_index(member).expect("every participant is in the validator set")
     }
 
-    /// Converts a verified `finalization` of `header` to the form that clients verify.
-    pub fn create_proof(&self, header: &Header, finalization: &Finalization) -> FinalityProof {
+    /// Converts a verified `finalization` of `header` to the form that clients verify, if this is
+    /// the set that `header` names.
+    pub fn create_proof(
+        &self,
+        header: &Header,
+        finalization: &Finalization,
+    ) -> Option<FinalityProof> {
+        if header.validator_set_index != self.index {
+            return None;
+        }
         let Finalization { proposal, certificate } = finalization;
         let signers = certificate.signers.iter();
         let signers = signers.map(|signer| self.get_index(&self.get_operator_key(signer)));
         let signature = certificate.signature.get().expect("a verified signature decodes");
-        let certificate = Certificate {
+        let certificate = certificate::Certificate {
             view: proposal.round.view().get(),
             parent_view: proposal.parent.get(),
             signer_bitmap: create_signer_bitmap(self.validators.0.len(), signers),
             signature: signature.encode_fixed(),
         };
-        FinalityProof { headers: vec![header.clone()], certificate }
+        Some(FinalityProof { headers: vec![header.clone()], certificate })
     }
 }
 

@@ -1,25 +1,25 @@
-//! The Simplex engine of one epoch: its timeouts and the observer of its certificates.
+//! Assembles the Simplex engine of one epoch.
 
 use crate::archive::{FETCH_RETRY_DELAY, FETCH_TIMEOUT, IO_BUFFER_BYTES, VIEW_RETENTION};
 use crate::archive::{Marshal, create_page_cache};
 use crate::automaton::{Automaton, BlockRules};
-use crate::committee::{PeerKey, Scheme};
+use crate::committee::{Certificate, Committee, PeerKey};
+use crate::guard::outbox::{CertificateInbox, VoteOutbox};
+use crate::hooks::{ConsensusHooks, broadcast_vote};
 use crate::network::{MAILBOX_SIZE, Oracle, Sender};
+use crate::observer::{ObservedReporter, Observer};
+use crate::timeouts::{TimeoutScale, ViewTimeouts};
 use crate::{Application, Runtime, handle::SharedState, pacer::Pacer, wire::Digest};
-use commonware_actor::Feedback;
+use crate::{guard::scheme::Scheme, wrapped_context::WrappedContext};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
-use commonware_consensus::{Reporter, Viewable, marshal::standard::Inline, types::Epoch};
+use commonware_consensus::{marshal::standard::Inline, types::Epoch};
 use commonware_p2p::utils::mux::{SubReceiver, SubSender};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NZDuration;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-type Activity = simplex::types::Activity<Scheme, Digest>;
 pub(crate) type EpochChannel<E> = (SubSender<Sender<E>>, SubReceiver<PeerKey>);
-
-/// The time beyond the block interval within which a leader's proposal must arrive.
-const PROPOSAL_MARGIN: Duration = Duration::from_millis(600);
 
 pub(crate) fn get_vote_partition(epoch: u64) -> String {
     format!("votes-{epoch}")
@@ -31,18 +31,26 @@ pub(crate) struct EngineFactory<A> {
     pub shared: Arc<SharedState>,
     pub marshal: Marshal,
     pub oracle: Oracle,
+    pub hooks: Arc<dyn ConsensusHooks>,
+    pub timeouts: ViewTimeouts,
+    pub timeout_scale: Arc<TimeoutScale>,
+}
+
+/// What is specific to the engine of one epoch.
+pub(crate) struct EngineConfig<E: Runtime> {
+    pub epoch: u64,
+    pub committee: Arc<Committee>,
+    pub scheme: Scheme,
+    pub floor: Floor<Scheme, Digest>,
+    pub highest_certificate: Option<Certificate>,
+    /// For votes, certificates and certificate requests.
+    pub channels: [EpochChannel<E>; 3],
 }
 
 impl<A: Application> EngineFactory<A> {
-    pub fn start_engine<E: Runtime>(
-        &self,
-        context: E,
-        epoch: u64,
-        scheme: Scheme,
-        floor: Floor<Scheme, Digest>,
-        [votes, certificates, requests]: [EpochChannel<E>; 3],
-    ) -> Handle<()> {
-        let committee = self.shared.get_committee(epoch);
+    pub fn start_engine<E: Runtime>(&self, context: E, config: EngineConfig<E>) -> Handle<()> {
+        let EngineConfig { epoch, committee, scheme, floor, highest_certificate, channels } =
+            config;
         let pacer = Arc::new(Pacer::new(self.shared.block_interval, context.current()));
         let rules = BlockRules {
             application: self.application.clone(),
@@ -50,6 +58,8 @@ impl<A: Application> EngineFactory<A> {
             committee: committee.clone(),
             marshal: self.marshal.clone(),
             pacer: pacer.clone(),
+            permission: scheme.permission,
+            hooks: self.hooks.clone(),
         };
         let automaton = Inline::new(
             context.child("automaton"),
@@ -57,21 +67,22 @@ impl<A: Application> EngineFactory<A> {
             self.marshal.clone(),
             self.shared.create_epocher(),
         );
-        let observer =
-            Observer { clock: context.child("observer"), shared: self.shared.clone(), pacer };
-
-        // A silent leader is skipped without waiting once `skip_timeout` has passed. Keeping that
-        // below two leader timeouts bounds the delay from any number of simultaneous crashes.
-        let leader_timeout = self.shared.block_interval + PROPOSAL_MARGIN;
-        let skip_timeout = leader_timeout * 19 / 10;
-        let config = simplex::Config {
-            scheme,
+        let observer = Observer {
+            context: context.child("observer"),
+            shared: self.shared.clone(),
+            committee: committee.clone(),
+            pacer,
+            timeout_scale: self.timeout_scale.clone(),
+        };
+        let simplex_config = simplex::Config {
+            scheme: scheme.clone(),
             elector: committee.create_leader_order(epoch),
             blocker: self.oracle.clone(),
             automaton: automaton.clone(),
             relay: automaton.clone(),
             reporter: ObservedReporter { observer: observer.into(), inner: automaton },
-            track_historical_votes: false,
+            // Detects a conflicting vote that arrives after the view's certificate.
+            track_historical_votes: true,
             strategy: Sequential,
             partition: get_vote_partition(epoch),
             mailbox_size: MAILBOX_SIZE,
@@ -80,56 +91,28 @@ impl<A: Application> EngineFactory<A> {
             replay_buffer: IO_BUFFER_BYTES,
             write_buffer: IO_BUFFER_BYTES,
             page_cache: create_page_cache(),
-            leader_timeout,
-            certification_timeout: leader_timeout * 18 / 10,
-            timeout_retry: leader_timeout / 2,
+            leader_timeout: self.timeouts.leader,
+            certification_timeout: self.timeouts.certification,
+            timeout_retry: self.timeouts.nullify_retry,
             view_retention: VIEW_RETENTION,
-            skip: SkipPolicy::Enabled { timeout: skip_timeout, budget: SkipBudget::Participants },
+            skip: SkipPolicy::Enabled {
+                timeout: self.timeouts.inactivity,
+                budget: SkipBudget::Participants,
+            },
             fetch_timeout: NZDuration!(FETCH_TIMEOUT),
             fetch_retry_delay: FETCH_RETRY_DELAY,
             forward: ForwardPolicy::Disabled,
         };
-        simplex::Engine::new(context, config).start(votes, certificates, requests)
-    }
-}
+        let context = WrappedContext { inner: context, interceptor: self.timeout_scale.clone() };
+        let engine = simplex::Engine::new(context, simplex_config);
 
-/// Updates the status and the pacer from the engine's certificates.
-struct Observer<E> {
-    clock: E,
-    shared: Arc<SharedState>,
-    pacer: Arc<Pacer>,
-}
-
-impl<E: Runtime> Observer<E> {
-    fn observe_activity(&self, activity: &Activity) {
-        let view = activity.view().get();
-        match activity {
-            Activity::Notarization(_) | Activity::Finalization(_) => {
-                self.pacer.record_block(view, self.clock.current());
-            }
-            Activity::Nullification(_) => {}
-            _ => return,
-        }
-        self.shared.update_status(|status| status.view = status.view.max(view + 1));
-    }
-}
-
-struct ObservedReporter<E, R> {
-    observer: Arc<Observer<E>>,
-    inner: R,
-}
-
-impl<E, R: Clone> Clone for ObservedReporter<E, R> {
-    fn clone(&self) -> Self {
-        Self { observer: self.observer.clone(), inner: self.inner.clone() }
-    }
-}
-
-impl<E: Runtime, R: Reporter<Activity = Activity>> Reporter for ObservedReporter<E, R> {
-    type Activity = Activity;
-
-    fn report(&mut self, activity: Activity) -> Feedback {
-        self.observer.observe_activity(&activity);
-        self.inner.report(activity)
+        let [(mut vote_sender, vote_receiver), (certificate_sender, receiver), requests] = channels;
+        let hooks = self.hooks.clone();
+        let outbox = VoteOutbox::new(committee, move |vote| {
+            broadcast_vote(&mut vote_sender, &scheme, &*hooks, &vote);
+        });
+        let first_message = highest_certificate.map(|value| (self.shared.local_key.clone(), value));
+        let inbox = CertificateInbox { receiver, outbox: outbox.clone(), first_message };
+        engine.start((outbox, vote_receiver), (certificate_sender, inbox), requests)
     }
 }

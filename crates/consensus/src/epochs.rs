@@ -1,113 +1,190 @@
 //! Runs one engine per epoch, always for the epoch of the next block to execute.
+//!
+//! No engine runs until the validator has caught up. It is silent until then, so its peers skip
+//! its turns as leader without a timeout.
 
-use crate::committee::PeerKey;
-use crate::engine::{EngineFactory, EpochChannel, get_vote_partition};
-use crate::network::{Channel, Sender};
+use crate::archive::request_finalization;
+use crate::engine::{EngineConfig, EngineFactory, get_vote_partition};
+use crate::epoch_router::{EpochRouter, UnroutedVotes};
+use crate::guard::{VotePermission, scheme::Scheme, survey::Surveyor, tip::Tip};
 use crate::{Application, ConsensusConfig, ConsensusError, Runtime, VotingState};
-use commonware_consensus::{simplex::Floor, types::Height};
-use commonware_cryptography::certificate::Scheme as _;
+use crate::{membership::Membership, observer::Activity, wire::Digest};
+use commonware_consensus::{Heightable, Reporter, Viewable};
+use commonware_consensus::{marshal::core::DigestFallback, simplex::Floor, types::Height};
 use commonware_macros::select;
-use commonware_p2p::Message;
-use commonware_p2p::utils::mux::{Builder, MuxHandle, Muxer};
-use std::time::Duration;
-use tokio::sync::mpsc;
+use std::{sync::Arc, time::Duration};
 use tracing::info;
 
-const HINT_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Splits the engine's channels by epoch: an engine disconnects a peer whose message belongs to
-/// another epoch.
-pub(crate) struct EpochRouter<E: Runtime>([MuxHandle<Sender<E>>; 3]);
-
-/// The votes of epochs that have no running engine, each with its epoch.
-pub(crate) type UnroutedVotes = mpsc::Receiver<(u64, Message<PeerKey>)>;
-
-impl<E: Runtime> EpochRouter<E> {
-    pub fn start(
-        context: &E,
-        [votes, certificates, requests]: [Channel<E>; 3],
-    ) -> (Self, UnroutedVotes) {
-        let (muxer, votes, unrouted_votes) =
-            Muxer::builder(context.child("router"), votes.0, votes.1).with_backup().build();
-        muxer.start();
-        let [certificates, requests] = [certificates, requests].map(|(sender, receiver)| {
-            let (muxer, handle) = Muxer::new(context.child("router"), sender, receiver);
-            muxer.start();
-            handle
-        });
-        (Self([votes, certificates, requests]), unrouted_votes)
-    }
-
-    async fn open_channels(&self, epoch: u64) -> Result<[EpochChannel<E>; 3], ConsensusError> {
-        let open_channel = async |index: usize| {
-            let channel = self.0[index].clone().register(epoch).await;
-            channel.map_err(|_| ConsensusError::TaskStopped("network"))
-        };
-        Ok([open_channel(0).await?, open_channel(1).await?, open_channel(2).await?])
-    }
-}
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// A tip that is not executed within this time is replaced by that of a new survey.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(crate) struct EpochRunner<E: Runtime, A> {
     pub context: E,
     pub config: ConsensusConfig,
     pub factory: EngineFactory<A>,
     pub router: EpochRouter<E>,
+    pub surveyor: Arc<Surveyor<E>>,
+    pub membership: Arc<Membership<E>>,
 }
 
 impl<E: Runtime, A: Application> EpochRunner<E, A> {
     pub async fn run(self, mut unrouted_votes: UnroutedVotes) -> Result<(), ConsensusError> {
-        let EngineFactory { application, shared, .. } = &self.factory;
-        let get_current_epoch = || shared.get_epoch(application.get_executed_height() + 1);
+        let shared = &self.factory.shared;
+        // A node that lost its record of changes learns the set of its epoch only from peers.
+        let get_position = || {
+            let epoch = shared.get_next_block_epoch();
+            (epoch, shared.get_committee(epoch).index)
+        };
+        let mut previous_epoch = get_position().0.checked_sub(1);
+        let mut permission = None;
         loop {
-            let epoch = get_current_epoch();
+            let position @ (epoch, _) = get_position();
             info!(epoch, "entering epoch");
             shared.update_status(|status| (status.epoch, status.view) = (epoch, 1));
+            self.membership.update_peers();
             select! {
-                _ = shared.wait_for_execution(|| get_current_epoch() > epoch) => {},
-                result = self.vote_in_epoch(epoch) => return result,
+                _ = shared.wait_until(|| get_position() > position) => {},
+                result = self.vote_in_epoch(epoch, &mut permission) => return result,
                 _ = self.fetch_epoch_end(epoch, &mut unrouted_votes) => return Ok(()),
             }
-            // The engine of `epoch` may still have a write in flight.
-            if let Some(previous_epoch) = epoch.checked_sub(1) {
-                self.remove_votes(previous_epoch).await?;
+            permission = self.get_next_permission(epoch, permission).await;
+            // The engine of `epoch` may still have a write in flight, so its votes go next time.
+            if get_position().0 > epoch
+                && let Some(finished_epoch) = previous_epoch.replace(epoch)
+            {
+                self.remove_votes(finished_epoch).await?;
             }
         }
     }
 
-    /// Runs the engine of `epoch` until the future is dropped.
-    async fn vote_in_epoch(&self, epoch: u64) -> Result<(), ConsensusError> {
-        let EngineFactory { shared, marshal, .. } = &self.factory;
+    /// Sets `permission` if it is absent, then runs the engine until the future is dropped.
+    async fn vote_in_epoch(
+        &self,
+        epoch: u64,
+        permission: &mut Option<VotePermission>,
+    ) -> Result<(), ConsensusError> {
         let ConsensusConfig { operator_key, consensus_key, .. } = &self.config;
-        let committee = shared.get_committee(epoch);
-        let Some(scheme) = committee.create_signer(&operator_key.get_public_key(), consensus_key)
+        let committee = self.factory.shared.get_committee(epoch);
+        let Some(multisig) = committee.create_signer(&operator_key.get_public_key(), consensus_key)
         else {
-            shared.update_status(|status| status.voting = VotingState::NotMember);
-            return std::future::pending().await;
+            self.set_voting_state(VotingState::NotMember);
+            loop {
+                self.fetch_final_height(&self.survey_peers(epoch).await).await;
+                self.context.sleep(REQUEST_INTERVAL).await;
+            }
         };
-        let height = epoch.checked_sub(1).map_or(0, |previous| shared.get_last_height(previous));
-        let (_, digest) = (marshal.get_info(Height::new(height)).await)
-            .ok_or_else(|| ConsensusError::Storage(format!("block {height} is missing")))?;
-        let channels = self.router.open_channels(epoch).await?;
+        let (granted, tip) = match *permission {
+            Some(granted) => (granted, Tip::default()),
+            None => self.catch_up(epoch).await,
+        };
+        *permission = Some(granted);
+        let config = EngineConfig {
+            epoch,
+            committee,
+            scheme: Scheme { multisig: multisig.into(), permission: granted },
+            floor: match tip.finalization {
+                Some(finalization) => Floor::Finalized(finalization),
+                None => Floor::Genesis(self.fetch_first_parent(epoch).await),
+            },
+            highest_certificate: tip.certificate,
+            channels: self.router.open_channels(epoch).await?,
+        };
         let context = self.context.child("engine").with_attribute("epoch", epoch);
-        let engine =
-            self.factory.start_engine(context, epoch, scheme, Floor::Genesis(digest), channels);
-        shared.update_status(|status| status.voting = VotingState::Voting);
+        let engine = self.factory.start_engine(context, config);
+        self.set_voting_state(VotingState::Voting);
         let _ = engine.abort_on_drop().join().await;
         Ok(())
     }
 
-    /// Fetches the last block of `epoch`, and so all before it, when peers vote in a later epoch.
+    /// Learns from a quorum which votes are safe, and executes the blocks that it had finalized.
+    async fn catch_up(&self, epoch: u64) -> (VotePermission, Tip) {
+        let shared = &self.factory.shared;
+        self.set_voting_state(VotingState::Starting);
+        let mut tip = self.survey_peers(epoch).await;
+        let certified_view = tip.certificate.as_ref().map_or(0, |value| value.view().get());
+        let permission = match self.factory.hooks.is_voting_guard_enabled() {
+            true => VotePermission::AfterSurvey { certified_view },
+            false => VotePermission::Unrestricted,
+        };
+        info!(epoch, certified_view, "learned the current view from a quorum");
+        self.set_voting_state(VotingState::CatchingUp);
+
+        let mut first_final_height = None;
+        loop {
+            if let Some(height) = self.fetch_final_height(&tip).await {
+                let required_height = *first_final_height.get_or_insert(height);
+                let is_caught_up = || {
+                    let status = shared.get_status();
+                    status.executed_height >= required_height && status.is_execution_current()
+                };
+                select! {
+                    _ = shared.wait_until(is_caught_up) => return (permission, tip),
+                    _ = self.context.sleep(SURVEY_INTERVAL) => {},
+                }
+            }
+            tip = self.survey_peers(epoch).await;
+        }
+    }
+
+    async fn survey_peers(&self, epoch: u64) -> Tip {
+        self.surveyor.survey_peers(self.context.child("survey"), epoch).await
+    }
+
+    /// Starts fetching all blocks up to the final one of `tip`, and returns its height if that
+    /// block arrives within [`SURVEY_INTERVAL`].
+    async fn fetch_final_height(&self, tip: &Tip) -> Option<u64> {
+        let Some(finalization) = &tip.finalization else { return Some(0) };
+        let mut marshal = self.factory.marshal.clone();
+        let _ = marshal.report(Activity::Finalization(finalization.clone()));
+        let block =
+            marshal.subscribe_by_digest(finalization.proposal.payload, DigestFallback::Wait);
+        Some(self.context.timeout(SURVEY_INTERVAL, block).await.ok()?.ok()?.height().get())
+    }
+
+    /// Returns the digest of the block on which `epoch` builds.
+    async fn fetch_first_parent(&self, epoch: u64) -> Digest {
+        let EngineFactory { shared, marshal, .. } = &self.factory;
+        let height = epoch.checked_sub(1).map_or(0, |previous| shared.get_last_height(previous));
+        loop {
+            if let Some((_, digest)) = marshal.get_info(Height::new(height)).await {
+                return digest;
+            }
+            request_finalization(marshal, shared, height);
+            self.context.sleep(REQUEST_INTERVAL).await;
+        }
+    }
+
+    /// Returns the permission for the epoch after `epoch`, if that needs no survey.
+    async fn get_next_permission(
+        &self,
+        epoch: u64,
+        permission: Option<VotePermission>,
+    ) -> Option<VotePermission> {
+        let EngineFactory { shared, marshal, .. } = &self.factory;
+        let last_block = marshal.get_block(Height::new(shared.get_last_height(epoch))).await?;
+        let last_view = last_block.inner().get_header().view;
+        // An engine that did not reach the last view was cut off, and may be epochs behind.
+        let is_current =
+            shared.get_status().view >= last_view && shared.get_next_block_epoch() == epoch + 1;
+        (is_current && permission?.is_new_view(last_view)).then_some(VotePermission::Unrestricted)
+    }
+
+    /// Fetches the last block of `epoch`, and so all before it, when a peer is in a later epoch.
     async fn fetch_epoch_end(&self, epoch: u64, unrouted_votes: &mut UnroutedVotes) {
         let EngineFactory { shared, marshal, .. } = &self.factory;
-        while let Some((vote_epoch, _)) = unrouted_votes.recv().await {
-            if vote_epoch > epoch {
-                // The sender may be lying or unwilling to serve, so every validator is asked.
-                let committee = shared.get_committee(vote_epoch);
-                let peers: Vec<_> = committee.verifier.participants().iter().cloned().collect();
-                let peers = peers.try_into().expect("a validator set is not empty");
-                marshal.hint_finalized(Height::new(shared.get_last_height(epoch)), peers);
-                self.context.sleep(HINT_INTERVAL).await;
+        loop {
+            select! {
+                _ = self.surveyor.epoch_end_claim.notified() => {},
+                vote = unrouted_votes.recv() => match vote {
+                    Some((vote_epoch, _)) if vote_epoch > epoch => {}
+                    Some(_) => continue,
+                    None => return,
+                },
             }
+            request_finalization(marshal, shared, shared.get_last_height(epoch));
+            self.surveyor.broadcast_request(epoch);
+            self.context.sleep(REQUEST_INTERVAL).await;
         }
     }
 
@@ -116,5 +193,9 @@ impl<E: Runtime, A: Application> EpochRunner<E, A> {
             Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => Ok(()),
             Err(error) => Err(ConsensusError::from_storage(error)),
         }
+    }
+
+    fn set_voting_state(&self, state: VotingState) {
+        self.factory.shared.update_status(|status| status.voting = state);
     }
 }

@@ -1,23 +1,32 @@
 //! Why consensus cannot start or continue.
 
-use gerdt_types::{Height, PROTOCOL_VERSION, ValidatorSetError};
+use crate::membership::STORAGE_VERSION;
+use gerdt_types::{ChainId, Height, PROTOCOL_VERSION, ValidatorSetError};
 use std::{fmt::Display, net::SocketAddr};
+
+pub(crate) const STORAGE_RECOVERY_ADVICE: &str = "If the disk is full, free space and restart. If \
+    data is damaged, delete the data directory; the node then recovers from its peers";
 
 /// A fatal error of the consensus layer.
 #[derive(Debug, thiserror::Error)]
 pub enum ConsensusError {
     #[error("the genesis has protocol_version {0}; this binary supports {PROTOCOL_VERSION}")]
     IncompatibleProtocolVersion(u32),
+    #[error("the data directory has storage version {0}; this binary supports {STORAGE_VERSION}")]
+    IncompatibleStorageVersion(u32),
+    #[error(
+        "the data directory holds chain {stored}, but the genesis is that of chain {configured}"
+    )]
+    OtherChain { stored: ChainId, configured: ChainId },
+    #[error("consensus hooks require a genesis with is_test_network = true")]
+    NotTestNetwork,
     #[error("the genesis has epoch_length_blocks = {0}; the minimum is 2")]
     EpochTooShort(u64),
     #[error(transparent)]
     InvalidValidatorSet(#[from] ValidatorSetError),
     #[error("cannot listen for peers on {0}: the address is in use or is not local")]
     Listen(SocketAddr),
-    #[error(
-        "consensus storage failed: {0}. If the disk is full, free space and restart. If data is \
-         damaged, delete the data directory; the node then recovers from its peers"
-    )]
+    #[error("consensus storage failed: {0}. {STORAGE_RECOVERY_ADVICE}")]
     Storage(String),
     #[error("cannot execute the block at height {height}: {error:#}")]
     Application { height: Height, error: anyhow::Error },

@@ -1,13 +1,14 @@
 //! The state that consensus tasks share, and the application's read access to it.
 
-use crate::committee::{Committee, Scheme};
+use crate::committee::{Committee, PeerKey};
+use crate::guard::{scheme::Scheme, tip::Tip};
 use crate::{ConsensusError, ConsensusStatus, VotingState};
 use commonware_consensus::types::{Epoch, FixedEpocher};
 use commonware_cryptography::certificate::{Provider, Scoped};
 use gerdt_types::certificate::FinalityVerifier;
 use gerdt_types::{ChainId, Genesis, Height, PROTOCOL_VERSION, PublicKey, ValidatorSet};
 use parking_lot::Mutex;
-use std::{num::NonZeroU64, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 
 /// Reads the state of a running [`crate::Consensus`]. Clones are cheap and no method blocks.
@@ -38,11 +39,15 @@ impl ConsensusHandle {
 
     /// Returns a verifier with every validator set change that this node knows.
     pub fn get_finality_verifier(&self) -> Arc<FinalityVerifier> {
-        self.0.verifier.clone()
+        self.0.get_verifier()
     }
 }
 
-impl Provider for ConsensusHandle {
+/// Gives the block archive the verifier of each epoch.
+#[derive(Clone)]
+pub(crate) struct SchemeProvider(pub Arc<SharedState>);
+
+impl Provider for SchemeProvider {
     type Scope = Epoch;
     type Scheme = Scheme;
 
@@ -55,15 +60,18 @@ pub(crate) struct SharedState {
     pub chain_id: ChainId,
     pub block_interval: Duration,
     epoch_length_blocks: NonZeroU64,
-    verifier: Arc<FinalityVerifier>,
-    committee: Arc<Committee>,
+    pub local_key: PeerKey,
+    verifier: Mutex<Arc<FinalityVerifier>>,
+    /// The decoded form of the validator sets in use, by index.
+    committees: Mutex<BTreeMap<u32, Arc<Committee>>>,
+    pub tip: Mutex<Tip>,
     status: Mutex<ConsensusStatus>,
-    /// Signals that the executed height has risen.
-    execution_progress: Notify,
+    /// Signals a change of the executed height or of the verifier.
+    progress: Notify,
 }
 
 impl SharedState {
-    pub fn new(genesis: &Genesis) -> Result<Self, ConsensusError> {
+    pub fn new(genesis: &Genesis, local_key: PeerKey) -> Result<Self, ConsensusError> {
         if genesis.protocol_version != PROTOCOL_VERSION {
             return Err(ConsensusError::IncompatibleProtocolVersion(genesis.protocol_version));
         }
@@ -75,15 +83,30 @@ impl SharedState {
             chain_id,
             block_interval: Duration::from_millis(genesis.parameters.block_interval_ms),
             epoch_length_blocks,
-            verifier: FinalityVerifier::new(genesis)?.into(),
-            committee: Committee::new(chain_id, 0, &genesis.validators).into(),
+            local_key,
+            verifier: Mutex::new(FinalityVerifier::new(genesis)?.into()),
+            committees: Mutex::default(),
+            tip: Mutex::default(),
             status: Mutex::default(),
-            execution_progress: Notify::new(),
+            progress: Notify::new(),
         })
     }
 
-    pub fn get_committee(&self, _epoch: u64) -> Arc<Committee> {
-        self.committee.clone()
+    pub fn get_verifier(&self) -> Arc<FinalityVerifier> {
+        self.verifier.lock().clone()
+    }
+
+    pub fn set_verifier(&self, verifier: FinalityVerifier) {
+        *self.verifier.lock() = verifier.into();
+        self.progress.notify_waiters();
+    }
+
+    /// Returns the latest known validator set that starts at or before `epoch`.
+    pub fn get_committee(&self, epoch: u64) -> Arc<Committee> {
+        let verifier = self.get_verifier();
+        let (index, validators) = verifier.get_epoch_validators(epoch);
+        let create_committee = || Arc::new(Committee::new(self.chain_id, index, validators));
+        self.committees.lock().entry(index).or_insert_with(create_committee).clone()
     }
 
     pub fn create_epocher(&self) -> FixedEpocher {
@@ -92,6 +115,11 @@ impl SharedState {
 
     pub fn get_epoch(&self, height: Height) -> u64 {
         height / self.epoch_length_blocks
+    }
+
+    /// Returns the epoch of the next block to execute.
+    pub fn get_next_block_epoch(&self) -> u64 {
+        self.get_epoch(self.status.lock().executed_height + 1)
     }
 
     pub fn get_last_height(&self, epoch: u64) -> Height {
@@ -104,17 +132,17 @@ impl SharedState {
 
     pub fn set_executed_height(&self, height: Height) {
         self.status.lock().executed_height = height;
-        self.execution_progress.notify_waiters();
+        self.progress.notify_waiters();
     }
 
     pub fn update_status(&self, update: impl FnOnce(&mut ConsensusStatus)) {
         update(&mut self.status.lock());
     }
 
-    /// Waits until `condition`, which depends on the executed height, holds.
-    pub async fn wait_for_execution(&self, condition: impl Fn() -> bool) {
+    /// Waits until `condition`, which depends on the executed height or the verifier, holds.
+    pub async fn wait_until(&self, condition: impl Fn() -> bool) {
         loop {
-            let progress = self.execution_progress.notified();
+            let progress = self.progress.notified();
             if condition() {
                 return;
             }

@@ -34,6 +34,7 @@ pub(crate) enum ChannelKind {
     CertificateRequests,
     Blocks,
     BlockRequests,
+    Survey,
     Application(u8),
 }
 
@@ -48,6 +49,7 @@ pub(crate) fn register_channel<E: Runtime>(
         ChannelKind::CertificateRequests => (2, 200, 8),
         ChannelKind::Blocks => (3, 200, 4),
         ChannelKind::BlockRequests => (4, 500, 16),
+        ChannelKind::Survey => (5, 50, 8),
         // An exceeded rate pauses the whole connection, votes included, so these channels are
         // limited by queued bytes instead.
         ChannelKind::Application(id) => (16 + u64::from(id), 1_000_000_000, 16),
@@ -97,12 +99,12 @@ pub(crate) fn create_network<E: Runtime>(
 /// Connects to `peers` and disconnects from all others. `version` must rise with each call.
 pub(crate) fn set_peers<'a>(
     oracle: &mut Oracle,
-    version: u32,
+    version: u64,
     peers: impl Iterator<Item = &'a ValidatorInfo>,
 ) {
     let addresses = (peers.take(MAX_PEER_COUNT))
         .map(|peer| (decode_key::<PeerKey>(&peer.operator_key.0), parse_address(peer)));
-    let _ = oracle.track(version.into(), Map::from_iter_dedup(addresses));
+    let _ = oracle.track(version, Map::from_iter_dedup(addresses));
 }
 
 fn parse_address(peer: &ValidatorInfo) -> Address {

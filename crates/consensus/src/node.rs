@@ -2,15 +2,22 @@
 
 use crate::archive::{ArchiveConfig, start_archive};
 use crate::delivery::{Delivery, DeliveryQueue};
-use crate::epochs::{EpochRouter, EpochRunner};
-use crate::network::{ChannelKind, Network, Oracle, create_network, register_channel, set_peers};
+use crate::guard::{survey::Surveyor, tip::Tip};
+use crate::hooks::{ConsensusHooks, HonestHooks};
+use crate::network::{ChannelKind, Network, Oracle, create_network, register_channel};
 use crate::peer_channel::{PeerReceiver, PeerSender, start_peer_channel};
+use crate::timeouts::{TimeoutScale, ViewTimeouts};
 use crate::{Application, ConsensusError, ConsensusHandle, Runtime};
 use crate::{committee::decode_key, engine::EngineFactory, handle::SharedState};
+use crate::{epoch_router::EpochRouter, epochs::EpochRunner, membership::Membership};
 use commonware_macros::select;
 use gerdt_types::{Genesis, SecretKey, certificate::ConsensusKey};
 use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 use tokio::sync::mpsc;
+
+/// Executed blocks that are kept for peers: 27 minutes at 400 ms, and at most 4 GiB. A peer that is
+/// further behind needs a state sync.
+pub const DEFAULT_RETAINED_BLOCK_COUNT: u64 = 4096;
 
 /// The chain and the identity of one validator.
 #[derive(Clone, Debug)]
@@ -31,14 +38,32 @@ pub struct Consensus<E: Runtime> {
     shared: Arc<SharedState>,
     network: Network<E>,
     oracle: Oracle,
+    hooks: Arc<dyn ConsensusHooks>,
+    retained_block_count: u64,
 }
 
 impl<E: Runtime> Consensus<E> {
     /// Validates `config`. Nothing touches the disk or the network before [`Self::run`].
     pub fn new(context: E, config: ConsensusConfig) -> Result<Self, ConsensusError> {
-        let shared = Arc::new(SharedState::new(&config.genesis)?);
+        let local_key = decode_key(&config.operator_key.get_public_key().0);
+        let shared = Arc::new(SharedState::new(&config.genesis, local_key)?);
         let (network, oracle) = create_network(context.child("network"), &shared.chain_id, &config);
-        Ok(Self { context, config, shared, network, oracle })
+        let (hooks, retained_block_count) = (Arc::new(HonestHooks), DEFAULT_RETAINED_BLOCK_COUNT);
+        Ok(Self { context, config, shared, network, oracle, hooks, retained_block_count })
+    }
+
+    /// Replaces [`DEFAULT_RETAINED_BLOCK_COUNT`].
+    pub fn set_retained_block_count(&mut self, block_count: u64) {
+        self.retained_block_count = block_count;
+    }
+
+    /// Makes this validator deviate from the protocol. Only a test network accepts hooks.
+    pub fn set_hooks(&mut self, hooks: Arc<dyn ConsensusHooks>) -> Result<(), ConsensusError> {
+        if !self.config.genesis.is_test_network {
+            return Err(ConsensusError::NotTestNetwork);
+        }
+        self.hooks = hooks;
+        Ok(())
     }
 
     pub fn get_handle(&self) -> ConsensusHandle {
@@ -67,45 +92,89 @@ impl<E: Runtime> Consensus<E> {
         self,
         application: Arc<impl Application>,
     ) -> Result<Infallible, ConsensusError> {
-        let Self { context, config, shared, mut network, mut oracle } = self;
-        // The library panics when it cannot bind.
-        let address = config.listen_address;
-        drop(context.bind(address).await.map_err(|_| ConsensusError::Listen(address))?);
-        set_peers(&mut oracle, 0, config.genesis.validators.0.iter());
+        let membership = Arc::new(self.recover_state(application.get_executed_height()).await?);
+        let Self { context, config, shared, mut network, oracle, hooks, retained_block_count } =
+            self;
+        let mut open_channel = |kind| register_channel(&mut network, kind);
 
         let (sender, receiver) = mpsc::unbounded_channel();
         let archive_config = ArchiveConfig {
-            handle: ConsensusHandle(shared.clone()),
-            local_key: decode_key(&config.operator_key.get_public_key().0),
+            shared: shared.clone(),
             oracle: oracle.clone(),
-            block_channel: register_channel(&mut network, ChannelKind::Blocks),
-            request_channel: register_channel(&mut network, ChannelKind::BlockRequests),
+            block_channel: open_channel(ChannelKind::Blocks),
+            request_channel: open_channel(ChannelKind::BlockRequests),
             delivery_queue: DeliveryQueue { shared: shared.clone(), sender },
         };
         let (marshal, archive_task) = start_archive(&context, archive_config).await?;
-        let engine_channels =
-            [ChannelKind::Votes, ChannelKind::Certificates, ChannelKind::CertificateRequests]
-                .map(|kind| register_channel(&mut network, kind));
-        let (router, unrouted_votes) = EpochRouter::start(&context, engine_channels);
-        let network_task = network.start();
-
         let delivery = Delivery {
+            context: context.child("delivery"),
             application: application.clone(),
             shared: shared.clone(),
             marshal: marshal.clone(),
+            membership: membership.clone(),
+            retained_block_count,
             receiver,
         };
-        let delivery_task = context.child("delivery").spawn(|_| delivery.run());
-        let factory = EngineFactory { application, shared, marshal, oracle };
-        let epoch_task = (context.child("epochs"))
-            .spawn(|context| EpochRunner { context, config, factory, router }.run(unrouted_votes));
+
+        let (survey_sender, survey_receiver) = open_channel(ChannelKind::Survey);
+        let surveyor = Arc::new(Surveyor::new(shared.clone(), survey_sender));
+        let kinds =
+            [ChannelKind::Votes, ChannelKind::Certificates, ChannelKind::CertificateRequests];
+        let (router, unrouted_votes) = EpochRouter::start(&context, kinds.map(open_channel));
+        let timeouts = ViewTimeouts::new(shared.block_interval);
+        let timeout_scale = TimeoutScale::new(&timeouts, context.current()).into();
+        let epochs = EpochRunner {
+            context: context.child("epochs"),
+            config,
+            factory: EngineFactory {
+                application,
+                shared,
+                marshal,
+                oracle,
+                hooks,
+                timeouts,
+                timeout_scale,
+            },
+            router,
+            surveyor: surveyor.clone(),
+            membership: membership.clone(),
+        };
+        let survey = async move { surveyor.serve_peers(survey_receiver, &membership).await };
 
         let (task_name, result) = select! {
-            result = delivery_task => ("delivery", result.unwrap_or(Ok(()))),
-            result = epoch_task => ("voting", result.unwrap_or(Ok(()))),
-            _ = archive_task => ("block archive", Ok(())),
-            _ = network_task => ("network", Ok(())),
+            _ = network.start() => ("network", Ok(Ok(()))),
+            result = context.child("delivery").spawn(|_| delivery.run()) => ("delivery", result),
+            result = context.child("survey").spawn(|_| survey) => ("survey", result),
+            result = context.child("epochs").spawn(|_| epochs.run(unrouted_votes)) => {
+                ("voting", result)
+            },
+            _ = archive_task => ("block archive", Ok(Ok(()))),
         };
-        result.and(Err(ConsensusError::TaskStopped(task_name)))
+        result.unwrap_or(Ok(()))?;
+        Err(ConsensusError::TaskStopped(task_name))
+    }
+
+    /// Checks the listen address and the data directory, and loads what peers may ask for.
+    async fn recover_state(&self, executed_height: u64) -> Result<Membership<E>, ConsensusError> {
+        let Self { context, shared, .. } = self;
+        // The library panics when it cannot bind.
+        let address = self.config.listen_address;
+        drop(context.bind(address).await.map_err(|_| ConsensusError::Listen(address))?);
+
+        shared.set_executed_height(executed_height);
+        let epoch = shared.get_next_block_epoch();
+        shared.update_status(|status| status.epoch = epoch);
+        let membership =
+            Membership::open(context.child("membership"), shared.clone(), self.oracle.clone())
+                .await?;
+        membership.update_peers();
+        // The application may have lost the last block of an epoch after voting in the next.
+        let mut tip = Tip::default();
+        for epoch in [epoch, epoch + 1] {
+            let result = tip.read_journal(context.child("vote_journal"), epoch).await;
+            result.map_err(ConsensusError::from_storage)?;
+        }
+        *shared.tip.lock() = tip;
+        Ok(membership)
     }
 }

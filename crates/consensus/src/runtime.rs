@@ -14,9 +14,10 @@
 
 pub use commonware_runtime::{Clock, Handle, Spawner, Supervisor, tokio::Context as TokioContext};
 
+use crate::error::STORAGE_RECOVERY_ADVICE;
 use commonware_runtime::{Metrics, Network, Resolver, Runner, Storage, tokio};
 use rand::CryptoRng;
-use std::{path::Path, time::Duration};
+use std::{panic, path::Path, sync::Once, time::Duration};
 
 /// Threads that run asynchronous tasks.
 const WORKER_THREAD_COUNT: usize = 2;
@@ -37,12 +38,25 @@ pub fn run_on_tokio<F: Future>(
     storage_directory: &Path,
     main: impl FnOnce(TokioContext) -> F,
 ) -> F::Output {
+    static PANIC_HOOK: Once = Once::new();
+    PANIC_HOOK.call_once(install_panic_hook);
     let config = tokio::Config::new()
         .with_storage_directory(storage_directory)
         .with_worker_threads(WORKER_THREAD_COUNT)
         .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .with_read_write_timeout(SOCKET_TIMEOUT);
     tokio::Runner::new(config).start(main)
+}
+
+/// The library reports a disk fault by panicking, which stops the node. This adds the remedy.
+fn install_panic_hook() {
+    let print_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        if panic.location().is_some_and(|location| location.file().contains("commonware")) {
+            eprintln!("consensus stopped on the error above. {STORAGE_RECOVERY_ADVICE}.");
+        }
+    }));
 }
 
 /// Runs `function`, which may block on the CPU or the disk, off the asynchronous threads. It must

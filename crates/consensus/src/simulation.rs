@@ -4,25 +4,28 @@
 //! Everything above the sockets and files is the production code, handshakes included. Time is
 //! virtual, and the seed fixes the task order, the latencies and the outcome of each power loss.
 
-mod context;
 mod disk;
 mod network;
+mod votes;
 
-pub use context::HostContext;
 pub use disk::DiskImage;
+pub use votes::VoteRecorder;
 
 use crate::ConsensusConfig;
+use crate::wrapped_context::{Interceptor, WrappedContext};
 use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor, deterministic};
 use gerdt_types::certificate::ConsensusKey;
 use gerdt_types::{Genesis, SecretKey, ValidatorInfo, hash_value};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::{net::SocketAddr, ops::Range, time::Duration};
+use std::{net::SocketAddr, ops::Range, task::Poll, time::Duration};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Below the network latency, so that a scenario can react to a message before it arrives.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Runs `scenario` in virtual time. Equal seeds give equal runs.
 pub fn run_simulation<F: Future>(seed: u64, scenario: impl FnOnce(Simulation) -> F) -> F::Output {
@@ -87,13 +90,31 @@ pub struct Host {
     process: Option<(Arc<Process>, Handle<()>)>,
 }
 
+/// The [`crate::Runtime`] of a process on a [`Host`].
+pub type HostContext = WrappedContext<deterministic::Context, Process>;
+
 /// One run of a program on a [`Host`].
-struct Process {
+pub struct Process {
     simulation: Simulation,
     partition_mask: Arc<AtomicU32>,
     disk: Arc<disk::Disk>,
     /// Once this is set, no task of the process is polled again.
     exit_message: OnceLock<String>,
+}
+
+impl Interceptor for Process {
+    fn poll_task<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        if self.exit_message.get().is_some() {
+            return Poll::Pending;
+        }
+        // As in a release build, a panic ends its own process and no other.
+        catch_unwind(AssertUnwindSafe(poll)).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref().copied()).unwrap_or_default();
+            let _ = self.exit_message.set(format!("panic: {text}"));
+            Poll::Pending
+        })
+    }
 }
 
 impl Host {
@@ -111,8 +132,8 @@ impl Host {
             exit_message: OnceLock::new(),
         });
         let inner = self.simulation.0.context.child("host");
-        let task = HostContext { inner, process: process.clone() }.spawn(|context| async {
-            let process = context.process.clone();
+        let task = HostContext { inner, interceptor: process.clone() }.spawn(|context| async {
+            let process = context.interceptor.clone();
             let _ = process.exit_message.set(main(context).await);
         });
         self.process = Some((process, task));

@@ -1,6 +1,6 @@
 //! What a validator reports about its part in consensus.
 
-use gerdt_types::Height;
+use gerdt_types::{Height, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -18,6 +18,22 @@ pub struct ConsensusStatus {
     pub finalized_height: Height,
     pub executed_height: Height,
     pub voting: VotingState,
+    /// Above 0 while the network is too slow for the normal view timeouts.
+    pub timeout_doubling_count: u32,
+    /// The latest equivocation of each validator that this process has seen.
+    pub equivocations: Vec<Equivocation>,
+}
+
+/// Two conflicting votes with valid signatures by one validator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Equivocation {
+    /// The signer's operator key.
+    pub validator: PublicKey,
+    pub epoch: u64,
+    pub view: u64,
+    /// Both votes, in the consensus library's encoding of an `Activity`.
+    #[serde(with = "hex")]
+    pub evidence: Vec<u8>,
 }
 
 impl ConsensusStatus {
@@ -34,6 +50,13 @@ pub enum VotingState {
     Starting,
     /// The node's keys are not in this epoch's validator set.
     NotMember,
+    /// The voting guard waits to learn the current view. `reply_count` includes this validator.
+    AwaitingQuorum {
+        reply_count: usize,
+        quorum_count: usize,
+    },
+    /// The validator fetches and executes final blocks, or waits for a state sync.
+    CatchingUp,
     Voting,
 }
 
@@ -42,6 +65,12 @@ impl fmt::Display for VotingState {
         match self {
             Self::Starting => write!(formatter, "starting"),
             Self::NotMember => write!(formatter, "not voting: keys are not in the validator set"),
+            Self::AwaitingQuorum { reply_count, quorum_count } => write!(
+                formatter,
+                "not voting: {reply_count} of {quorum_count} required validators have reported the \
+                 current view; the others are unreachable, in a later epoch or on another genesis"
+            ),
+            Self::CatchingUp => write!(formatter, "not voting: catching up"),
             Self::Voting => write!(formatter, "voting"),
         }
     }

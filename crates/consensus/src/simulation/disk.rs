@@ -93,24 +93,24 @@ impl Storage for HostContext {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(OpenFile, u64, BlobVersion), Error> {
-        let mut files = self.process.disk.files.lock();
+        let mut files = self.interceptor.disk.files.lock();
         let file = files.entry((partition.into(), name.into())).or_default();
         if Arc::strong_count(file) > 1 {
             return Err(Error::BlobAlreadyOpen(partition.into(), format!("{name:?}")));
         }
-        let file = OpenFile { file: file.clone(), process: self.process.clone() };
+        let file = OpenFile { file: file.clone(), process: self.interceptor.clone() };
         let length = file.file.lock().written.len();
         Ok((file, length as u64, *versions.end()))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        let mut files = self.process.disk.files.lock();
+        let mut files = self.interceptor.disk.files.lock();
         files.retain(|path, _| path.0 != partition || name.is_some_and(|name| name != path.1));
         Ok(())
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let files = self.process.disk.files.lock();
+        let files = self.interceptor.disk.files.lock();
         Ok(files.keys().filter(|path| path.0 == partition).map(|path| path.1.clone()).collect())
     }
 }

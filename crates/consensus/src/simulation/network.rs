@@ -2,10 +2,10 @@
 
 use super::{HostContext, Simulation};
 use bytes::BytesMut;
-use commonware_runtime::{Error, IoBuf, IoBufs, Listener, Network, Sink, Stream};
+use commonware_runtime::{Error, IoBuf, IoBufs, Listener, Network, Resolver, Sink, Stream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::{net::SocketAddr, ops::Range, time::Duration};
+use std::{net::IpAddr, net::SocketAddr, ops::Range, time::Duration};
 use tokio::sync::mpsc;
 
 const ONE_WAY_LATENCY_MS: Range<u64> = 5..50;
@@ -60,16 +60,16 @@ impl Network for HostContext {
 
     async fn bind(&self, address: SocketAddr) -> Result<SocketListener, Error> {
         let (sender, backlog) = mpsc::unbounded_channel();
-        let partition_mask = self.process.partition_mask.clone();
-        let mut listeners = self.process.simulation.0.listeners.lock();
+        let partition_mask = self.interceptor.partition_mask.clone();
+        let mut listeners = self.interceptor.simulation.0.listeners.lock();
         listeners.retain(|binding| !binding.backlog.is_closed());
         listeners.push(Binding { address, partition_mask, backlog: sender });
         Ok(SocketListener { address, backlog })
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SocketWriter, SocketReader), Error> {
-        let simulation = &self.process.simulation;
-        let local_mask = &self.process.partition_mask;
+        let simulation = &self.interceptor.simulation;
+        let local_mask = &self.interceptor.partition_mask;
         let listeners = simulation.0.listeners.lock();
         let (binding, link) = (listeners.iter().filter(|binding| binding.address == address))
             .map(|binding| (binding, Link([local_mask.clone(), binding.partition_mask.clone()])))
@@ -83,6 +83,12 @@ impl Network for HostContext {
             .send((remote_writer, remote_reader))
             .map_err(|_| Error::ConnectionFailed)?;
         Ok((local_writer, local_reader))
+    }
+}
+
+impl Resolver for HostContext {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        Err(Error::ResolveFailed(host.into()))
     }
 }
 

@@ -2,12 +2,13 @@
 
 use crate::test_application::TestApplication;
 use gerdt_consensus::simulation::{Host, SimulatedIdentity, Simulation, run_simulation};
-use gerdt_consensus::{Application, Consensus, ConsensusHandle};
+use gerdt_consensus::{Application, Consensus, ConsensusHandle, ConsensusHooks};
 use gerdt_types::{Genesis, Header, Height, PROTOCOL_VERSION, Parameters, ValidatorSet};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub const BLOCK_INTERVAL_MS: u64 = 250;
+const RETAINED_BLOCK_COUNT: u64 = 64;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn create_validator_set(identities: impl IntoIterator<Item = u8>) -> ValidatorSet {
@@ -61,6 +62,7 @@ pub struct Node {
     pub application: Arc<TestApplication>,
     pub genesis: Arc<Genesis>,
     identity: SimulatedIdentity,
+    hooks: Option<Arc<dyn ConsensusHooks>>,
     handle: Arc<Mutex<Option<ConsensusHandle>>>,
 }
 
@@ -68,14 +70,30 @@ impl Node {
     pub fn restart(&mut self) {
         let config = self.identity.create_config(self.genesis.clone());
         let (application, handle) = (self.application.clone(), self.handle.clone());
+        let hooks = self.hooks.clone();
         self.host.start_process(|context| async move {
-            let consensus = match Consensus::new(context, config) {
+            let consensus = Consensus::new(context, config).and_then(|mut consensus| {
+                consensus.set_retained_block_count(RETAINED_BLOCK_COUNT);
+                hooks.map_or(Ok(()), |hooks| consensus.set_hooks(hooks)).and(Ok(consensus))
+            });
+            let consensus = match consensus {
                 Ok(consensus) => consensus,
                 Err(error) => return error.to_string(),
             };
             *handle.lock() = Some(consensus.get_handle());
             consensus.run(application).await.to_string()
         });
+    }
+
+    pub fn restart_with_hooks(&mut self, hooks: Arc<dyn ConsensusHooks>) {
+        self.hooks = Some(hooks);
+        self.restart();
+    }
+
+    /// Kills the node and empties its disk and its state.
+    pub fn erase_data(&mut self) {
+        self.host.restore_disk(Default::default());
+        self.application.0.lock().executed.clear();
     }
 
     pub fn get_height(&self) -> Height {
@@ -94,10 +112,22 @@ impl Cluster {
             application: Arc::default(),
             genesis: self.genesis.clone(),
             identity,
+            hooks: None,
             handle: Arc::default(),
         };
         node.restart();
         self.nodes.push(node);
+    }
+
+    pub fn set_partition_masks(&self, masks: &[u32]) {
+        self.nodes.iter().zip(masks).for_each(|(node, mask)| node.host.set_partition_mask(*mask));
+    }
+
+    /// Gives one node the state that another had two blocks ago.
+    pub fn sync_state(&self, target_index: usize, source_index: usize) {
+        let source = self.nodes[source_index].application.0.lock();
+        let (height, entry) = source.executed.iter().nth_back(2).unwrap();
+        self.nodes[target_index].application.0.lock().executed.insert(*height, entry.clone());
     }
 
     pub fn get_max_height(&self) -> Height {

@@ -2,6 +2,10 @@
 
 mod certificates;
 mod cluster;
+mod faulty_validators;
 mod ordering;
+mod storage;
 mod test_application;
 mod tokio_runtime;
+mod validator_changes;
+mod voting_guard;

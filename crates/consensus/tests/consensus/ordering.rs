@@ -72,15 +72,13 @@ fn a_killed_validator_catches_up_across_epochs_and_votes() {
 fn nothing_finalizes_without_a_quorum() {
     run_cluster(5, create_genesis(4, 1000), async |cluster| {
         cluster.wait_for_blocks(3).await;
-        for (node, mask) in cluster.nodes.iter().zip([1, 1, 2, 2]) {
-            node.host.set_partition_mask(mask);
-        }
+        cluster.set_partition_masks(&[1, 1, 2, 2]);
         cluster.sleep_ms(1000).await;
         let height = cluster.get_max_height();
         cluster.sleep_ms(20_000).await;
         assert_eq!(cluster.get_max_height(), height);
 
-        cluster.nodes.iter().for_each(|node| node.host.set_partition_mask(1));
+        cluster.set_partition_masks(&[1; 4]);
         cluster.wait_for_blocks(3).await;
     });
 }

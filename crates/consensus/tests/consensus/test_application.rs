@@ -1,9 +1,9 @@
 //! An application whose durable state is the list of blocks that it executed.
 
-use gerdt_consensus::{Application, Payload};
-use gerdt_types::{Block, Header, Height, certificate::FinalityProof};
+use gerdt_consensus::{Application, Payload, simulation::Simulation};
+use gerdt_types::{Block, Header, Height, ValidatorSet, certificate::FinalityProof};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 #[derive(Clone, Default)]
 pub struct ApplicationState {
@@ -11,6 +11,10 @@ pub struct ApplicationState {
     /// Sets the `drained` bits, which every [`TestApplication`] rejects.
     pub proposes_invalid_blocks: bool,
     pub fails_to_execute: bool,
+    /// Discards final blocks.
+    pub is_syncing: bool,
+    pub verification_delay: Option<(Simulation, Duration)>,
+    pub approved_validators: Option<ValidatorSet>,
 }
 
 #[derive(Default)]
@@ -32,7 +36,15 @@ impl Application for TestApplication {
         for [parent, child] in ancestors.array_windows() {
             assert_eq!(child.header.parent, parent.header.compute_hash());
         }
+        let verification_delay = self.0.lock().verification_delay.clone();
+        if let Some((simulation, delay)) = verification_delay {
+            simulation.sleep(delay).await;
+        }
         block.header.drained == [false; 4]
+    }
+
+    async fn get_approved_validators(&self, _: Height) -> Option<ValidatorSet> {
+        self.0.lock().approved_validators.clone()
     }
 
     async fn finalize(
@@ -43,7 +55,9 @@ impl Application for TestApplication {
         assert_eq!(block.header.height, self.get_executed_height() + 1);
         let mut state = self.0.lock();
         anyhow::ensure!(!state.fails_to_execute, "the state disk is full");
-        state.executed.insert(block.header.height, (block.header.clone(), proof));
+        if !state.is_syncing {
+            state.executed.insert(block.header.height, (block.header.clone(), proof));
+        }
         Ok(())
     }
 }

@@ -1,0 +1,97 @@
+//! Validators join and leave at epoch boundaries, and clients follow from the genesis.
+
+use crate::cluster::{Cluster, create_genesis, create_validator_set, run_cluster};
+use gerdt_consensus::{VotingState, simulation::SimulatedIdentity};
+use gerdt_types::certificate::{FinalityError, FinalityProof, FinalityVerifier};
+use gerdt_types::{Header, ValidatorSet};
+
+fn approve_validators(cluster: &Cluster, validators: &ValidatorSet) {
+    for node in &cluster.nodes {
+        node.application.0.lock().approved_validators = Some(validators.clone());
+    }
+}
+
+async fn change_validators(cluster: &Cluster, identities: &[u8]) {
+    let validators = create_validator_set(identities.iter().copied());
+    approve_validators(cluster, &validators);
+    let is_voting = |index: &u8| {
+        let handle = cluster.nodes[usize::from(*index)].get_handle();
+        *handle.get_validators() == validators && handle.is_caught_up()
+    };
+    cluster.wait_until(|| identities.iter().all(is_voting)).await;
+}
+
+fn get_latest_proof(cluster: &Cluster, index: usize) -> FinalityProof {
+    let state = cluster.nodes[index].application.0.lock();
+    state.executed.values().rev().find_map(|(_, proof)| proof.clone()).unwrap()
+}
+
+#[test]
+fn new_validators_replace_old_ones_and_survive_restarts() {
+    run_cluster(1, create_genesis(4, 8), async |cluster| {
+        (4..6).for_each(|index| cluster.add_node(SimulatedIdentity(index)));
+        cluster.sleep_ms(1000).await;
+        change_validators(cluster, &[4, 1, 2, 3]).await;
+        change_validators(cluster, &[4, 5, 2, 3]).await;
+        for index in [0, 1] {
+            let handle = cluster.nodes[index].get_handle();
+            cluster.wait_until(|| handle.get_status().voting == VotingState::NotMember).await;
+            cluster.nodes[index].host.kill_process();
+        }
+
+        cluster.nodes[4].erase_data();
+        cluster.nodes[4].restart();
+        cluster.wait_for_blocks(2).await;
+        cluster.nodes.iter_mut().for_each(|node| node.host.cut_power());
+        cluster.nodes[3..].iter_mut().for_each(|node| node.restart());
+        cluster.wait_for_blocks(10).await;
+
+        cluster.nodes[5].erase_data();
+        cluster.sync_state(5, 3);
+        cluster.nodes[5].restart();
+        cluster.wait_for_blocks(3).await;
+    });
+}
+
+#[test]
+fn a_client_follows_changes_in_order_and_rejects_former_validators() {
+    run_cluster(2, create_genesis(5, 6), async |cluster| {
+        cluster.wait_for_blocks(1).await;
+        let early_proof = get_latest_proof(cluster, 2);
+        change_validators(cluster, &[1, 2, 3, 4]).await;
+        change_validators(cluster, &[4, 3, 2]).await;
+        cluster.sleep_ms(3000).await;
+        let proof = get_latest_proof(cluster, 2);
+        let changes = cluster.nodes[2].get_handle().get_finality_verifier().get_changes().to_vec();
+
+        let mut verifier = FinalityVerifier::new(&cluster.genesis).unwrap();
+        let unknown_set = |index| FinalityError::UnknownValidatorSet { index, latest_index: 0 };
+        assert_eq!(verifier.verify(&proof), Err(unknown_set(2)));
+        assert_eq!(verifier.add_change(changes[1].clone()), Err(unknown_set(1)));
+        changes.iter().for_each(|change| verifier.add_change(change.clone()).unwrap());
+        assert!(verifier.verify(&proof).is_ok() && verifier.verify(&early_proof).is_ok());
+        for stale_change in [changes[0].clone(), early_proof] {
+            let result = verifier.add_change(stale_change);
+            assert!(matches!(result, Err(FinalityError::NotNextChange { .. })));
+        }
+
+        let header = Header { validator_set_index: 0, ..proof.headers[0].clone() };
+        let keys =
+            Vec::from_iter((0..5).map(|index| SimulatedIdentity(index).create_consensus_key()));
+        let forgery = FinalityProof::sign(&cluster.genesis, vec![header], &keys);
+        assert!(matches!(verifier.verify(&forgery), Err(FinalityError::WrongValidatorSet { .. })));
+    });
+}
+
+#[test]
+fn an_unapproved_or_invalid_set_never_takes_effect() {
+    run_cluster(3, create_genesis(4, 2), async |cluster| {
+        cluster.nodes[0].application.0.lock().approved_validators = Some(create_validator_set([0]));
+        cluster.wait_for_blocks(20).await;
+        let mut validators = create_validator_set(0..3);
+        validators.0[0].proof_of_possession.clear();
+        approve_validators(cluster, &validators);
+        cluster.wait_for_blocks(6).await;
+        assert!(cluster.get_chain().iter().all(|header| header.next_validators.is_none()));
+    });
+}
