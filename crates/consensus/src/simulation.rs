@@ -5,24 +5,23 @@
 //! virtual, and the seed fixes the task order, the latencies and the outcome of each power loss.
 
 mod disk;
+mod genesis;
 mod network;
 mod votes;
 
 pub use disk::DiskImage;
+pub use genesis::{BLOCK_INTERVAL_MS, SimulatedIdentity, create_genesis, create_validator_set};
 pub use votes::VoteRecorder;
 
-use crate::ConsensusConfig;
 use crate::wrapped_context::{Interceptor, WrappedContext};
 use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor, deterministic};
-use gerdt_types::certificate::ConsensusKey;
-use gerdt_types::{Genesis, SecretKey, ValidatorInfo, hash_value};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::{net::SocketAddr, ops::Range, task::Poll, time::Duration};
+use std::{ops::Range, task::Poll, time::Duration};
 
 /// Below the network latency, so that a scenario can react to a message before it arrives.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -183,45 +182,5 @@ impl Host {
     /// Returns why the process ended, if it ended by itself.
     pub fn get_exit_message(&self) -> Option<&str> {
         self.process.as_ref()?.0.exit_message.get().map(String::as_str)
-    }
-}
-
-/// The well-known keys and the address of one simulated validator.
-#[derive(Clone, Copy, Debug)]
-pub struct SimulatedIdentity(pub u8);
-
-impl SimulatedIdentity {
-    pub fn create_operator_key(self) -> SecretKey {
-        SecretKey::from_seed(hash_value("simulated-operator-key", &self.0).0)
-    }
-
-    pub fn create_consensus_key(self) -> ConsensusKey {
-        ConsensusKey::from_seed(hash_value("simulated-consensus-key", &self.0).0)
-    }
-
-    pub fn create_info(self) -> ValidatorInfo {
-        let operator_key = self.create_operator_key().get_public_key();
-        let consensus_key = self.create_consensus_key();
-        ValidatorInfo {
-            name: format!("validator-{}", self.0),
-            operator_key,
-            consensus_key: consensus_key.get_public_key(),
-            proof_of_possession: consensus_key.create_proof_of_possession(&operator_key),
-            peer_address: self.get_address().to_string(),
-            rpc_url: String::new(),
-        }
-    }
-
-    pub fn create_config(self, genesis: Arc<Genesis>) -> ConsensusConfig {
-        ConsensusConfig {
-            genesis,
-            operator_key: self.create_operator_key(),
-            consensus_key: self.create_consensus_key(),
-            listen_address: self.get_address(),
-        }
-    }
-
-    fn get_address(self) -> SocketAddr {
-        ([127, 0, 1, self.0], 9000).into()
     }
 }

@@ -4,3 +4,4 @@ pub mod adversary;
 pub mod bench;
 pub mod devnet;
 pub mod reference;
+pub mod simulation;

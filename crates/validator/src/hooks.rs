@@ -1,7 +1,7 @@
 //! The points at which a test network's validator may deviate from the protocol.
 
 use crate::{CertifiedState, SyncReply};
-use gerdt_consensus::Payload;
+use gerdt_consensus::{ConsensusHooks, Payload};
 use gerdt_types::api::QueryReply;
 use gerdt_types::{Action, Height, Lane, Transaction};
 use std::{sync::Arc, time::Duration};
@@ -12,6 +12,11 @@ pub trait ValidatorHooks: Send + Sync {
     /// Returns whether to answer a valid transaction with `Pending` and discard it.
     fn is_censored(&self, _transaction: &Transaction, _lane: Lane) -> bool {
         false
+    }
+
+    /// Returns the hooks of the consensus layer.
+    fn get_consensus_hooks(self: Arc<Self>) -> Option<Arc<dyn ConsensusHooks>> {
+        None
     }
 
     /// Returns the extra time to wait before building a block.

@@ -44,6 +44,9 @@ impl RunningNode {
 /// Starts every task of a validator except its HTTP server.
 pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<RunningNode> {
     let mut consensus = Consensus::new(context.child("consensus"), config.consensus.clone())?;
+    if let Some(hooks) = config.hooks.clone().and_then(ValidatorHooks::get_consensus_hooks) {
+        consensus.set_hooks(hooks)?;
+    }
     let (fault_sender, faults) = mpsc::channel(1);
     let thread_count = config.thread_count;
     let node = Node::new(config, consensus.get_handle(), fault_sender)?;

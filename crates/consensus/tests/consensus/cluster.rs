@@ -3,33 +3,14 @@
 use crate::test_application::TestApplication;
 use gerdt_consensus::simulation::{Host, SimulatedIdentity, Simulation, run_simulation};
 use gerdt_consensus::{Application, Consensus, ConsensusHandle, ConsensusHooks};
-use gerdt_types::{Genesis, Header, Height, PROTOCOL_VERSION, Parameters, ValidatorSet};
+use gerdt_types::{Genesis, Header, Height};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub const BLOCK_INTERVAL_MS: u64 = 250;
+pub use gerdt_consensus::simulation::{BLOCK_INTERVAL_MS, create_genesis, create_validator_set};
+
 const RETAINED_BLOCK_COUNT: u64 = 64;
 const TIMEOUT: Duration = Duration::from_secs(120);
-
-pub fn create_validator_set(identities: impl IntoIterator<Item = u8>) -> ValidatorSet {
-    ValidatorSet(identities.into_iter().map(|id| SimulatedIdentity(id).create_info()).collect())
-}
-
-pub fn create_genesis(validator_count: u8, epoch_length_blocks: u64) -> Genesis {
-    Genesis {
-        protocol_version: PROTOCOL_VERSION,
-        chain_name: "consensus-test".into(),
-        is_test_network: true,
-        currency: "EUR".into(),
-        validators: create_validator_set(0..validator_count),
-        balances: BTreeMap::new(),
-        parameters: Parameters {
-            block_interval_ms: BLOCK_INTERVAL_MS,
-            epoch_length_blocks,
-            ..Parameters::default()
-        },
-    }
-}
 
 /// Runs `scenario` on the running validators of `genesis`, then checks that they agree.
 pub fn run_cluster<T>(

@@ -1,0 +1,116 @@
+//! One validator process with its two disks: that of consensus and that of the store.
+
+use super::planted_bugs::{PlantedBug, SimulationHooks};
+use gerdt_consensus::ConsensusConfig;
+use gerdt_consensus::simulation::{DiskImage, Host};
+use gerdt_store::{MemoryDisk, Store, StoreConfig};
+use gerdt_types::Height;
+use gerdt_validator::{Node, NodeConfig, start_node};
+use std::num::NonZeroUsize;
+use std::sync::{Arc, OnceLock};
+
+/// Small enough that faults also hit checkpoints and compactions.
+const STORE_LOG_BYTES: u64 = 8 << 10;
+const STORE_SEGMENT_BYTES: u32 = 32 << 10;
+
+/// A copy of a data directory. The default is an empty one.
+#[derive(Default)]
+pub(super) struct Backup {
+    pub consensus: DiskImage,
+    store: MemoryDisk,
+}
+
+pub(super) struct Machine {
+    pub host: Host,
+    pub hooks: Arc<SimulationHooks>,
+    pub is_disk_full: bool,
+    pub is_disk_damaged: bool,
+    /// The highest height of a reply from this machine.
+    pub served_height: Height,
+    /// The height that the running process must reach before it answers.
+    pub required_height: Height,
+    config: ConsensusConfig,
+    store_disk: MemoryDisk,
+    startup_backup: Backup,
+    node: Arc<OnceLock<Node>>,
+}
+
+impl Machine {
+    pub fn new(host: Host, config: ConsensusConfig, hooks: Arc<SimulationHooks>) -> Self {
+        Self {
+            host,
+            hooks,
+            is_disk_full: false,
+            is_disk_damaged: false,
+            served_height: 0,
+            required_height: 0,
+            config,
+            store_disk: MemoryDisk::default(),
+            startup_backup: Backup::default(),
+            node: Arc::default(),
+        }
+    }
+
+    /// Returns the validator while its process runs.
+    pub fn get_node(&self) -> Option<&Node> {
+        self.node.get().filter(|_| self.host.is_running())
+    }
+
+    /// Frees disk space and starts or restarts the validator.
+    pub fn start_process(&mut self) {
+        self.is_disk_full = false;
+        self.store_disk.set_write_limit(None);
+        self.startup_backup = self.create_backup();
+        self.node = Arc::default();
+        let (consensus, hooks) = (self.config.clone(), self.hooks.clone());
+        let (disk, node) = (self.store_disk.clone(), self.node.clone());
+        self.host.start_process(|context| async move {
+            let start_validator = || {
+                let store_config = StoreConfig {
+                    log_bytes: STORE_LOG_BYTES,
+                    segment_bytes: STORE_SEGMENT_BYTES,
+                    ..StoreConfig::default()
+                };
+                let config = NodeConfig {
+                    consensus,
+                    store: Store::open_on_disk(disk, store_config)?.into(),
+                    thread_count: NonZeroUsize::MIN,
+                    hooks: Some(hooks),
+                };
+                start_node(&context, config)
+            };
+            let error = match start_validator() {
+                Ok(validator) => {
+                    let _ = node.set(validator.node.clone());
+                    validator.wait_for_fault().await
+                }
+                Err(error) => error,
+            };
+            format!("{error:#}")
+        });
+    }
+
+    pub fn cut_power(&mut self, seed: u64) {
+        self.host.cut_power();
+        self.store_disk = self.store_disk.simulate_power_loss(seed);
+        if self.hooks.bug == Some(PlantedBug::IgnoredSyncs) {
+            let backup = std::mem::take(&mut self.startup_backup);
+            self.restore_backup(backup);
+        }
+    }
+
+    /// Fails every write of the store after `write_count` more.
+    pub fn fill_store_disk(&self, write_count: u64) {
+        self.store_disk.set_write_limit(Some(write_count));
+    }
+
+    pub fn create_backup(&self) -> Backup {
+        Backup { consensus: self.host.copy_disk(), store: self.store_disk.simulate_power_loss(0) }
+    }
+
+    /// Kills the process and replaces its data directory.
+    pub fn restore_backup(&mut self, backup: Backup) {
+        self.host.restore_disk(backup.consensus);
+        self.store_disk = backup.store;
+    }
+}

@@ -1,0 +1,100 @@
+//! Set `GERDT_SEEDS=FIRST..END` to run other seeds than the default ones.
+
+use super::{Fault, Fault::*, PlantedBug, Scenario, Violation, run_scenario};
+
+const ALL_FAULTS: &[Fault] =
+    &[Crash, PowerLoss, TotalPowerLoss, Partition, FullDisk, DamagedDisk, OldDisk, EmptyDisk];
+
+fn create_scenario(faults: &'static [Fault], fault_count: usize) -> Scenario {
+    Scenario { seed: 0, validator_count: 4, twin_count: 0, faults, fault_count, planted_bug: None }
+}
+
+/// Returns how often a pair of twins equivocated.
+fn assert_no_violation(scenario: Scenario) -> usize {
+    let seeds = std::env::var("GERDT_SEEDS").unwrap_or("0..2".into());
+    let (first, end) = seeds.split_once("..").expect("GERDT_SEEDS must be FIRST..END");
+    let mut equivocation_count = 0;
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let report = run_scenario(&Scenario { seed, ..scenario });
+        assert!(
+            report.violations.is_empty() && report.receipt_count >= scenario.fault_count,
+            "{} receipts, {:#?} after {:?}\nreplay: GERDT_SEEDS={seed}..{} cargo test -p gerdt-testkit --lib {}",
+            report.receipt_count,
+            report.violations,
+            report.injected_faults,
+            seed + 1,
+            std::thread::current().name().unwrap_or_default(),
+        );
+        equivocation_count += report.equivocating_twin_count;
+    }
+    equivocation_count
+}
+
+fn assert_violation(scenario: Scenario, expected: Violation) {
+    let is_detected =
+        |seed| run_scenario(&Scenario { seed, ..scenario }).violations.contains_key(&expected);
+    assert!((0..8).any(is_detected), "no seed shows {expected:?} in {scenario:?}");
+}
+
+#[test]
+fn power_loss_on_all_validators_just_after_a_receipt_loses_nothing() {
+    assert_no_violation(create_scenario(&[TotalPowerLoss], 12));
+}
+
+#[test]
+fn torn_writes_heal_and_full_or_damaged_disks_stop_only_their_node() {
+    assert_no_violation(create_scenario(&[PowerLoss, FullDisk, DamagedDisk], 12));
+}
+
+#[test]
+fn an_old_or_empty_data_directory_mid_view_causes_no_second_vote() {
+    assert_no_violation(create_scenario(&[OldDisk, EmptyDisk], 10));
+}
+
+#[test]
+fn twins_across_partitions_cannot_fork_the_state() {
+    let scenario =
+        Scenario { twin_count: 1, ..create_scenario(&[Partition, Partition, PowerLoss], 12) };
+    assert!(assert_no_violation(scenario) > 0, "the twins never equivocated");
+}
+
+#[test]
+fn all_faults_together_break_no_promise() {
+    assert_no_violation(Scenario {
+        validator_count: 7,
+        twin_count: 1,
+        ..create_scenario(ALL_FAULTS, 16)
+    });
+}
+
+#[test]
+fn a_seed_determines_the_run() {
+    let scenario = create_scenario(ALL_FAULTS, 5);
+    let report = run_scenario(&scenario);
+    assert_eq!(run_scenario(&scenario), report);
+    assert_ne!(run_scenario(&Scenario { seed: 1, ..scenario }), report);
+}
+
+#[test]
+fn more_than_f_twins_fork_the_state() {
+    let scenario = Scenario { twin_count: 2, ..create_scenario(&[Partition], 8) };
+    assert_violation(scenario, Violation::ConflictingStates);
+}
+
+#[test]
+fn each_planted_bug_fails_its_check() {
+    let cases: [(_, &[_], _, _); 6] = [
+        (PlantedBug::DisabledVotingGuard, &[OldDisk, EmptyDisk], 10, Violation::ConflictingVotes),
+        (PlantedBug::IgnoredSyncs, &[TotalPowerLoss], 3, Violation::LostReceipt),
+        (PlantedBug::RegressingState, &[Crash], 3, Violation::StaleReply),
+        (PlantedBug::ForgedReplies, &[], 0, Violation::InvalidReply),
+        (PlantedBug::DroppedTransactions, &[], 0, Violation::NoProgress),
+        (PlantedBug::PanickingProposer, &[], 0, Violation::UnexpectedExit),
+    ];
+    for (bug, faults, fault_count, expected) in cases {
+        assert_violation(
+            Scenario { planted_bug: Some(bug), ..create_scenario(faults, fault_count) },
+            expected,
+        );
+    }
+}
