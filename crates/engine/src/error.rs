@@ -23,6 +23,12 @@ pub enum EngineError {
         "determinism self-test computed digest {actual}, expected {expected}; this host would lose its bonds"
     )]
     SelfTestFailed { expected: Hash, actual: Hash },
+    #[error("the translator needs Linux on an x86-64 processor with BMI2; use the interpreter")]
+    UnsupportedHost,
+    #[error(
+        "cannot map memory (a running job reserves 4 GiB of address space; check ulimit -v): {0}"
+    )]
+    Mapping(#[from] std::io::Error),
 }
 
 impl EngineError {

@@ -8,13 +8,14 @@ use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, com
 use parking_lot::Mutex;
 
 use crate::instance::Instance;
+use crate::snapshot::CHUNK_BYTES;
 use crate::snapshot_cache::CachePartition;
 use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache};
 
 /// Steps between snapshots, per byte of snapshot, in a job's first run. Most jobs are never disputed.
-const TRACE_STEPS_PER_BYTE: u64 = 4;
+const TRACE_STEPS_PER_BYTE: u64 = 256;
 /// The same when a state is requested, which predicts requests for nearby states.
-const DISPUTE_STEPS_PER_BYTE: u64 = 1;
+const DISPUTE_STEPS_PER_BYTE: u64 = 16;
 
 /// Everything that determines a job's trace (C1).
 #[derive(Clone, Debug)]
@@ -101,17 +102,21 @@ impl Execution {
             Some(alteration) => Some((alteration, self.run.ensure_trace(cancellation)?.0)),
             None => None,
         };
-        let mut instance = Instance::new(&self.run.job)?;
+        let mut instance = None;
         let compute_hash = |&step: &u64| {
             if let Some((alteration, trace)) = &lie
                 && let Some(hash) = alteration.fabricate_hash(step, &trace.terminal_state)
             {
                 return Ok(hash);
             }
-            self.run.seek_step(&mut instance, step, cancellation)?;
-            Ok(instance.compute_hash())
+            let next_instance = self.run.seek_step(instance.take(), step, cancellation)?;
+            Ok(instance.insert(next_instance).compute_hash())
         };
-        steps.iter().map(compute_hash).collect()
+        let hashes = steps.iter().map(compute_hash).collect();
+        if let Some(instance) = instance {
+            self.run.snapshots.insert_instance(instance);
+        }
+        hashes
     }
 
     /// Creates the witness that leads from the state at `step` to the next one (D3).
@@ -152,7 +157,7 @@ impl Run {
         let mut instance = Instance::new(&self.job)?;
         let mut checkpoints = Vec::new();
         let terminal_state = loop {
-            instance.run_steps(self.job.stride, cancellation)?;
+            self.run_steps(&mut instance, self.job.stride, cancellation)?;
             if let Some(state) = instance.create_terminal_state() {
                 break state;
             }
@@ -168,39 +173,64 @@ impl Run {
         cancellation: &Cancellation,
         inspect: impl FnOnce(&mut Instance) -> T,
     ) -> Result<T, EngineError> {
-        let mut instance = Instance::new(&self.job)?;
-        self.seek_step(&mut instance, step, cancellation)?;
-        Ok(inspect(&mut instance))
+        let mut instance = self.seek_step(None, step, cancellation)?;
+        let value = inspect(&mut instance);
+        self.snapshots.insert_instance(instance);
+        Ok(value)
     }
 
-    /// Brings `instance` to the state at `step`.
+    /// Returns a machine in the state at `step`, reusing `instance` if possible.
     fn seek_step(
         &self,
-        instance: &mut Instance,
+        instance: Option<Instance>,
         step: u64,
         cancellation: &Cancellation,
-    ) -> Result<(), EngineError> {
-        if instance.get_cpu().step_count > step {
-            *instance = Instance::new(&self.job)?;
-        }
-        if let Some((snapshot_step, snapshot)) = self.snapshots.find_snapshot(step)
-            && snapshot_step > instance.get_cpu().step_count
+    ) -> Result<Instance, EngineError> {
+        let instance = instance.filter(|instance| instance.get_cpu().step_count <= step);
+        let mut instance =
+            self.restore_instance(instance.or_else(|| self.snapshots.take_instance(step)), step)?;
+        let step_count = step - instance.get_cpu().step_count;
+        self.run_steps(&mut instance, step_count, cancellation)?;
+        self.offer_snapshot(&mut instance, DISPUTE_STEPS_PER_BYTE);
+        Ok(instance)
+    }
+
+    /// Advances `instance`, or a new machine, to the latest snapshot at or before `step`.
+    fn restore_instance(
+        &self,
+        instance: Option<Instance>,
+        step: u64,
+    ) -> Result<Instance, EngineError> {
+        let mut instance = instance.map_or_else(|| Instance::new(&self.job), Ok)?;
+        if let Some(snapshot) = self.snapshots.find_snapshot(step)
+            && snapshot.cpu.step_count > instance.get_cpu().step_count
         {
             instance.restore_snapshot(&snapshot);
         }
-        instance.run_steps(step - instance.get_cpu().step_count, cancellation)?;
-        self.offer_snapshot(instance, DISPUTE_STEPS_PER_BYTE);
-        Ok(())
+        Ok(instance)
     }
 
-    /// Takes a snapshot if it saves at least `steps_per_byte` steps for each of its bytes.
+    fn run_steps(
+        &self,
+        instance: &mut Instance,
+        step_count: u64,
+        cancellation: &Cancellation,
+    ) -> Result<(), EngineError> {
+        let start_step = instance.get_cpu().step_count;
+        instance.run_steps(step_count, cancellation, || self.restore_instance(None, start_step))
+    }
+
+    /// Takes a snapshot if it saves more than `steps_per_byte` steps for each byte that it copies.
     fn offer_snapshot(&self, instance: &mut Instance, steps_per_byte: u64) {
-        let (step, size_bytes) = (instance.get_cpu().step_count, instance.get_snapshot_bytes());
-        let previous_step = self.snapshots.find_snapshot(step).map_or(0, |(step, _)| step);
-        if step - previous_step >= size_bytes * steps_per_byte
-            && self.snapshots.can_hold(size_bytes)
+        let step = instance.get_cpu().step_count;
+        let previous = self.snapshots.find_snapshot(step);
+        let max_bytes = (step - previous.as_ref().map_or(0, |snapshot| snapshot.cpu.step_count))
+            / steps_per_byte;
+        if max_bytes > CHUNK_BYTES
+            && max_bytes > instance.compute_snapshot_bytes(previous.as_deref())
+            && self.snapshots.can_hold(instance.compute_snapshot_bytes(None))
         {
-            self.snapshots.insert_snapshot(step, instance.create_snapshot().into());
+            self.snapshots.insert_snapshot(instance.create_snapshot(previous.as_deref()));
         }
     }
 }
@@ -215,12 +245,11 @@ pub fn replay_segment(
     step_count: u64,
     cancellation: &Cancellation,
 ) -> Result<Hash, EngineError> {
-    let mut instance = Instance::new(job)?;
-    instance.import_state(state)?;
+    let mut instance = Instance::from_state(job, state)?;
     let actual = instance.compute_hash();
     if actual != start_hash {
         return Err(EngineError::WrongStartHash { expected: start_hash, actual });
     }
-    instance.run_steps(step_count, cancellation)?;
+    instance.run_steps(step_count, cancellation, || Instance::from_state(job, state))?;
     Ok(instance.compute_hash())
 }

@@ -1,82 +1,155 @@
 //! One live machine of a job.
 
-use gerdt_vm::{Cpu, Hash, MAX_RESULT_BYTES, Machine, Status, TerminalState, Witness};
+use std::sync::Arc;
 
-use crate::{Cancellation, EngineError, JobDefinition};
+use gerdt_vm::layout::PAGE_BYTES;
+use gerdt_vm::merkle::ZERO_PAGE;
+use gerdt_vm::{Cpu, Hash, InitialMemory, Status, TerminalState, Witness};
+
+use crate::memory::GuestMemory;
+use crate::snapshot::Snapshot;
+use crate::{Cancellation, EngineError, JobDefinition, LoadedProgram};
 
 /// Steps between two checks of the cancellation flag.
-const SLICE_STEPS: u64 = 1 << 22;
+pub(crate) const SLICE_STEPS: u64 = 1 << 22;
+/// Shorter runs are interpreted. The interpreter tracks writes by page and the translator by 2 MiB,
+/// so the hash that follows would cost more than translated code saves.
+const MIN_TRANSLATED_STEPS: u64 = 1 << 17;
 
-/// A state from which a run can resume.
-pub(crate) struct Snapshot {
-    machine: Machine,
-    pub size_bytes: u64,
+/// How a run of translated code ended.
+#[must_use]
+pub(crate) enum RunEnd {
+    Completed,
+    /// The guest traps on a memory access shortly after `safe_step`, and its state is lost.
+    MemoryFault {
+        safe_step: u64,
+    },
 }
 
+/// After any error the state is undefined, and the instance must be dropped.
 pub(crate) struct Instance {
-    machine: Machine,
+    program: Arc<LoadedProgram>,
+    cpu: Cpu,
+    memory: GuestMemory,
 }
 
 impl Instance {
+    /// Creates the state before the first step.
     pub fn new(job: &JobDefinition) -> Result<Self, EngineError> {
-        Ok(Self {
-            machine: Machine::new(job.program.image.clone(), &job.config, job.data.clone())?,
-        })
+        let program = job.program.clone();
+        let initial = InitialMemory::new(program.image.clone(), &job.config, job.data.clone())?;
+        let data_file = job.data.as_ref().map(|data| program.open_data_file(data)).transpose()?;
+        let cpu = initial.get_cpu().clone();
+        let memory = GuestMemory::new(initial, &program.image, data_file.as_deref())?;
+        Ok(Self { program, cpu, memory })
+    }
+
+    /// Decodes the untrusted, exported `state`.
+    pub fn from_state(job: &JobDefinition, state: &[u8]) -> Result<Self, EngineError> {
+        let mut instance = Self::new(job)?;
+        let state = gerdt_vm::import_state(state, &instance.cpu)?;
+        // An omitted leaf is zero, even where the program has static data.
+        let image_addresses = job.program.image.get_pages().map(|(index, _)| index * PAGE_BYTES);
+        for address in image_addresses.filter(|address| *address >= state.cpu.code_end) {
+            instance.memory.write_bytes(address, &ZERO_PAGE);
+        }
+        for (address, leaf) in state.leaves {
+            instance.memory.write_bytes(address, leaf);
+        }
+        instance.cpu = state.cpu;
+        Ok(instance)
     }
 
     pub fn get_cpu(&self) -> &Cpu {
-        self.machine.get_cpu()
+        &self.cpu
     }
 
     /// Applies the step function `step_count` times.
+    ///
+    /// `recreate_instance` returns a state of the same run that is no later than the current one.
+    /// It is called after a memory fault in translated code, to reach the trap in the interpreter.
     pub fn run_steps(
+        &mut self,
+        step_count: u64,
+        cancellation: &Cancellation,
+        recreate_instance: impl Fn() -> Result<Self, EngineError>,
+    ) -> Result<(), EngineError> {
+        let start_step = self.cpu.step_count;
+        let mut translated_end = start_step.saturating_add(step_count).min(self.cpu.step_limit);
+        while let RunEnd::MemoryFault { safe_step } =
+            self.run_translated(translated_end, cancellation)?
+        {
+            *self = recreate_instance()?;
+            translated_end = safe_step;
+        }
+        self.interpret_steps(start_step.saturating_sub(self.cpu.step_count), cancellation)?;
+        self.interpret_steps(step_count - (self.cpu.step_count - start_step), cancellation)
+    }
+
+    fn run_translated(
+        &mut self,
+        end_step: u64,
+        cancellation: &Cancellation,
+    ) -> Result<RunEnd, EngineError> {
+        let is_long = end_step.saturating_sub(self.cpu.step_count) >= MIN_TRANSLATED_STEPS;
+        match &self.program.translator {
+            Some(translator) if is_long && self.cpu.status == Status::Running => translator
+                .run_until(
+                    &self.program.interpreter,
+                    &mut self.cpu,
+                    &mut self.memory,
+                    end_step,
+                    cancellation,
+                ),
+            _ => Ok(RunEnd::Completed),
+        }
+    }
+
+    fn interpret_steps(
         &mut self,
         mut step_count: u64,
         cancellation: &Cancellation,
     ) -> Result<(), EngineError> {
-        while step_count > 0 && self.get_cpu().status == Status::Running {
+        while step_count > 0 && self.cpu.status == Status::Running {
             cancellation.ensure_active()?;
             let slice_steps = step_count.min(SLICE_STEPS);
-            self.machine.run_steps(slice_steps);
+            self.program.interpreter.run_steps(&mut self.cpu, &mut self.memory, slice_steps);
             step_count -= slice_steps;
         }
         Ok(())
     }
 
     pub fn compute_hash(&mut self) -> Hash {
-        self.machine.compute_hash()
+        gerdt_vm::compute_state_hash(&self.cpu, self.memory.update_tree())
     }
 
     pub fn create_terminal_state(&mut self) -> Option<TerminalState> {
-        self.machine.get_terminal_state()
+        gerdt_vm::create_terminal_state(&self.cpu, self.memory.update_tree())
     }
 
     pub fn create_witness(&mut self) -> Witness {
-        self.machine.create_witness()
+        gerdt_vm::create_witness(&self.cpu, self.memory.update_tree())
     }
 
     pub fn read_result(&mut self) -> Vec<u8> {
-        self.machine.read_result()
+        gerdt_vm::read_result(&self.cpu, self.memory.update_tree())
     }
 
     pub fn export_state(&mut self) -> Vec<u8> {
-        self.machine.export_state()
+        gerdt_vm::export_state(&self.cpu, self.memory.update_tree())
     }
 
-    pub fn import_state(&mut self, state: &[u8]) -> Result<(), EngineError> {
-        Ok(self.machine.import_state(state)?)
+    /// Returns the memory that a snapshot needs in addition to `previous`.
+    pub fn compute_snapshot_bytes(&mut self, previous: Option<&Snapshot>) -> u64 {
+        Snapshot::compute_copy_bytes(self.memory.update_tree(), previous)
     }
 
-    /// Returns an upper bound on the size of a snapshot.
-    pub fn get_snapshot_bytes(&self) -> u64 {
-        self.get_cpu().ram_end - self.get_cpu().code_end + MAX_RESULT_BYTES
-    }
-
-    pub fn create_snapshot(&mut self) -> Snapshot {
-        Snapshot { machine: self.machine.clone(), size_bytes: self.get_snapshot_bytes() }
+    pub fn create_snapshot(&mut self, previous: Option<&Snapshot>) -> Snapshot {
+        Snapshot::new(&self.cpu, self.memory.update_tree(), previous)
     }
 
     pub fn restore_snapshot(&mut self, snapshot: &Snapshot) {
-        self.machine = snapshot.machine.clone();
+        snapshot.restore_memory(&mut self.memory);
+        self.cpu = snapshot.cpu.clone();
     }
 }

@@ -22,15 +22,27 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+#[allow(unsafe_code)]
+mod address_space;
 mod alteration;
 mod cancellation;
 mod error;
 mod execution;
 mod instance;
+mod interpreter;
+#[allow(unsafe_code)]
+mod mapping;
+mod memory;
 mod pool;
 mod program;
 mod self_test;
+mod snapshot;
 mod snapshot_cache;
+#[cfg_attr(
+    not(all(target_arch = "x86_64", target_os = "linux")),
+    path = "translator/unsupported.rs"
+)]
+mod translator;
 pub mod workloads;
 
 pub use alteration::Alteration;

@@ -1,36 +1,67 @@
 //! A program prepared for one engine.
 
 use std::sync::Arc;
+use std::{fmt, io};
 
 use gerdt_vm::layout::{MAX_MEMORY_BYTES, PAGE_BYTES};
-use gerdt_vm::{Program, ProgramCommitment};
+use gerdt_vm::{Program, ProgramCommitment, SharedData};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::EngineError;
+use crate::address_space::DataFile;
+use crate::interpreter::Interpreter;
+use crate::translator::Translator;
 
-/// How instructions are executed. Every engine computes the same states; the default is the fastest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// How instructions are executed. Every engine computes the same states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Engine {
-    /// Runs on every processor.
-    #[default]
+    /// Compiles the program to x86-64. It needs Linux and BMI2.
+    Translator,
+    /// Runs on every 64-bit processor.
     Interpreter,
 }
 
 serde_plain::derive_display_from_serialize!(Engine);
 serde_plain::derive_fromstr_from_deserialize!(Engine);
 
-/// A validated program, shared by all of its jobs.
-#[derive(Debug)]
+/// The fastest engine that this host supports.
+impl Default for Engine {
+    fn default() -> Self {
+        if Translator::is_supported() { Self::Translator } else { Self::Interpreter }
+    }
+}
+
+/// A validated and compiled program, shared by all of its jobs.
 pub struct LoadedProgram {
     pub(crate) image: Arc<Program>,
+    pub(crate) interpreter: Interpreter,
+    pub(crate) translator: Option<Translator>,
+    /// The file of the latest job that had one. All jobs of a batch share it.
+    data_file: Mutex<Option<Arc<DataFile>>>,
+}
+
+impl fmt::Debug for LoadedProgram {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.image.fmt(formatter)
+    }
 }
 
 impl LoadedProgram {
-    /// Validates the untrusted file `elf` and prepares it for `engine`.
+    /// Validates the untrusted file `elf` and prepares it for `engine`, in time linear in its size.
     pub fn load(elf: &[u8], engine: Engine) -> Result<Arc<Self>, EngineError> {
-        match engine {
-            Engine::Interpreter => Ok(Arc::new(Self { image: Program::from_elf(elf)?.into() })),
+        let image = Arc::new(Program::from_elf(elf)?);
+        let interpreter = Interpreter::new(image.get_code());
+        let translator =
+            (engine == Engine::Translator).then(|| Translator::new(&image)).transpose()?;
+        Ok(Arc::new(Self { image, interpreter, translator, data_file: Mutex::default() }))
+    }
+
+    pub(crate) fn open_data_file(&self, data: &SharedData) -> io::Result<Arc<DataFile>> {
+        match &mut *self.data_file.lock() {
+            Some(file) if file.commitment == data.get_commitment() => Ok(file.clone()),
+            slot => Ok(slot.insert(DataFile::new(data)?.into()).clone()),
         }
     }
 

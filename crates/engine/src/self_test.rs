@@ -9,20 +9,21 @@ use crate::{
     Cancellation, Engine, EngineError, Execution, JobDefinition, LoadedProgram, SnapshotCache,
 };
 
-/// The digest of the reference interpreter's traces.
-const EXPECTED_DIGEST: &str = "5b1019066afdf2e3622adc14b8f489c883e4ff0634a4733ea4e968aa0725c979";
+/// The digest of the correct traces.
+const EXPECTED_DIGEST: &str = "1ffcff9ec689882a8bf284aba85302530a26c4a8c60c6903ff4ee73b91aa2061";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///
-/// It detects a miscompiled binary, a faulty processor and a different machine version.
+/// It detects a miscompiled binary, a faulty processor and a different machine version. The jobs are just
+/// long enough to run translated code.
 pub fn run_self_test(engine: Engine) -> Result<(), EngineError> {
     let cache = Arc::new(SnapshotCache::new(0));
     let mut traces = Vec::new();
     for kernel in Kernel::ALL {
-        let config = Workload { kernel, steps: 10_000, seed: 1, result_bytes: 5_000 }
+        let config = Workload { kernel, steps: 160_000, seed: 1, result_bytes: 5_000 }
             .create_machine_config();
         let program = LoadedProgram::load(kernel.get_elf(), engine)?;
-        let job = JobDefinition { program, config, data: None, stride: 7_001 };
+        let job = JobDefinition { program, config, data: None, stride: 140_001 };
         traces.push(
             Execution::new(job, cache.clone())?.compute_trace(&Cancellation::default())?.trace,
         );

@@ -3,14 +3,20 @@
 //! Eviction is GreedyDual-Size: a snapshot's priority is the number of steps that it saves per byte,
 //! plus the priority of the last victim at the time of its last use. The first term thins a long job's
 //! snapshots evenly, where LRU would keep only the end of the run. The second ages out idle jobs.
+//!
+//! The cache also keeps the machines of the latest requests, so that ascending requests need no restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::instance::Snapshot;
+use crate::instance::Instance;
+use crate::snapshot::{CHUNK_BYTES, Snapshot};
+
+/// Each idle machine reserves 4 GiB of address space, however little memory it uses.
+const MAX_IDLE_INSTANCE_COUNT: usize = 8;
 
 /// Snapshots of any number of executions, within one memory limit.
 pub struct SnapshotCache {
@@ -24,14 +30,26 @@ type Key = (u64, u64);
 #[derive(Default)]
 struct CacheState {
     entries: BTreeMap<Key, Entry>,
-    size_bytes: u64,
+    /// The number of entries that share each chunk, by the chunk's address.
+    chunk_use_counts: HashMap<usize, u32>,
+    /// Oldest first.
+    idle_instances: Vec<IdleInstance>,
+    metadata_bytes: u64,
     partition_count: u64,
     victim_priority: f64,
 }
 
 struct Entry {
     snapshot: Arc<Snapshot>,
+    /// The bytes that inserting the snapshot added.
+    size_bytes: u64,
     base_priority: f64,
+}
+
+struct IdleInstance {
+    partition_number: u64,
+    instance: Instance,
+    size_bytes: u64,
 }
 
 impl SnapshotCache {
@@ -42,7 +60,7 @@ impl SnapshotCache {
 
     /// Returns the memory that the snapshots occupy.
     pub fn get_size_bytes(&self) -> u64 {
-        self.state.lock().size_bytes
+        self.state.lock().get_size_bytes()
     }
 }
 
@@ -58,9 +76,46 @@ impl fmt::Debug for SnapshotCache {
 }
 
 impl CacheState {
+    fn get_idle_bytes(&self) -> u64 {
+        self.idle_instances.iter().map(|idle| idle.size_bytes).sum()
+    }
+
+    fn get_size_bytes(&self) -> u64 {
+        self.metadata_bytes
+            + self.chunk_use_counts.len() as u64 * CHUNK_BYTES
+            + self.get_idle_bytes()
+    }
+
+    fn insert_entry(&mut self, key: Key, snapshot: Snapshot) {
+        self.remove_entry(key);
+        let previous_bytes = self.get_size_bytes();
+        self.metadata_bytes += snapshot.get_metadata_bytes();
+        for chunk in snapshot.chunks.values() {
+            *self.chunk_use_counts.entry(Arc::as_ptr(chunk).addr()).or_default() += 1;
+        }
+        let (size_bytes, base_priority) =
+            (self.get_size_bytes() - previous_bytes, self.victim_priority);
+        self.entries.insert(key, Entry { snapshot: snapshot.into(), size_bytes, base_priority });
+    }
+
     fn remove_entry(&mut self, key: Key) {
-        if let Some(entry) = self.entries.remove(&key) {
-            self.size_bytes -= entry.snapshot.size_bytes;
+        let Some(entry) = self.entries.remove(&key) else { return };
+        self.metadata_bytes -= entry.snapshot.get_metadata_bytes();
+        for address in entry.snapshot.chunks.values().map(|chunk| Arc::as_ptr(chunk).addr()) {
+            if let Some(use_count @ 2..) = self.chunk_use_counts.remove(&address) {
+                self.chunk_use_counts.insert(address, use_count - 1);
+            }
+        }
+    }
+
+    fn evict_excess(&mut self, capacity_bytes: u64) {
+        while self.idle_instances.len() > MAX_IDLE_INSTANCE_COUNT
+            || self.get_idle_bytes() > capacity_bytes / 2
+        {
+            self.idle_instances.remove(0);
+        }
+        while self.get_size_bytes() > capacity_bytes {
+            self.evict_entry();
         }
     }
 
@@ -69,7 +124,7 @@ impl CacheState {
         let priorities = self.entries.iter().map(|(&key, entry)| {
             let (partition, step) = std::mem::replace(&mut previous_key, key);
             let saved_steps = if partition == key.0 { key.1 - step } else { key.1 };
-            (entry.base_priority + saved_steps as f64 / entry.snapshot.size_bytes as f64, key)
+            (entry.base_priority + saved_steps as f64 / entry.size_bytes as f64, key)
         });
         if let Some((priority, key)) = priorities.min_by(|left, right| left.0.total_cmp(&right.0)) {
             self.victim_priority = self.victim_priority.max(priority);
@@ -93,13 +148,13 @@ impl CachePartition {
         Self { cache, number }
     }
 
-    /// Returns the latest snapshot at or before `step`, with its step count.
-    pub fn find_snapshot(&self, step: u64) -> Option<(u64, Arc<Snapshot>)> {
+    /// Returns the latest snapshot at or before `step`.
+    pub fn find_snapshot(&self, step: u64) -> Option<Arc<Snapshot>> {
         let state = &mut *self.cache.state.lock();
-        let (key, entry) =
+        let (_, entry) =
             state.entries.range_mut((self.number, 0)..=(self.number, step)).next_back()?;
         entry.base_priority = state.victim_priority;
-        Some((key.1, entry.snapshot.clone()))
+        Some(entry.snapshot.clone())
     }
 
     /// Whether a snapshot of `size_bytes` fits the cache.
@@ -107,22 +162,39 @@ impl CachePartition {
         size_bytes <= self.cache.capacity_bytes
     }
 
-    pub fn insert_snapshot(&self, step: u64, snapshot: Arc<Snapshot>) {
-        let state = &mut *self.cache.state.lock();
-        state.remove_entry((self.number, step));
-        state.size_bytes += snapshot.size_bytes;
-        state
-            .entries
-            .insert((self.number, step), Entry { snapshot, base_priority: state.victim_priority });
-        while state.size_bytes > self.cache.capacity_bytes {
-            state.evict_entry();
-        }
+    pub fn insert_snapshot(&self, snapshot: Snapshot) {
+        let mut state = self.cache.state.lock();
+        state.insert_entry((self.number, snapshot.cpu.step_count), snapshot);
+        state.evict_excess(self.cache.capacity_bytes);
+    }
+
+    /// Removes and returns the latest idle machine at or before `step`.
+    pub fn take_instance(&self, step: u64) -> Option<Instance> {
+        let idle_instances = &mut self.cache.state.lock().idle_instances;
+        let (_, index) = (idle_instances.iter().enumerate())
+            .filter(|(_, idle)| idle.partition_number == self.number)
+            .map(|(index, idle)| (idle.instance.get_cpu().step_count, index))
+            .filter(|(step_count, _)| *step_count <= step)
+            .max()?;
+        Some(idle_instances.remove(index).instance)
+    }
+
+    pub fn insert_instance(&self, mut instance: Instance) {
+        let size_bytes = instance.compute_snapshot_bytes(None);
+        let mut state = self.cache.state.lock();
+        state.idle_instances.push(IdleInstance {
+            partition_number: self.number,
+            instance,
+            size_bytes,
+        });
+        state.evict_excess(self.cache.capacity_bytes);
     }
 }
 
 impl Drop for CachePartition {
     fn drop(&mut self) {
         let mut state = self.cache.state.lock();
+        state.idle_instances.retain(|idle| idle.partition_number != self.number);
         while let Some((&key, _)) =
             state.entries.range((self.number, 0)..=(self.number, u64::MAX)).next()
         {

@@ -110,7 +110,17 @@ pub fn hash_pages(pages: &[&Page]) -> Vec<Hash> {
         }
         hashes
     };
-    pages.chunks(BATCH_PAGE_COUNT).flat_map(hash_page_batch).map(Hash).collect()
+    let mut hashes = vec![get_zero_hash(PAGE_LEVEL); pages.len()];
+    let mut nonzero_pages =
+        hashes.iter_mut().zip(pages).filter(|(_, page)| ***page != ZERO_PAGE).peekable();
+    while nonzero_pages.peek().is_some() {
+        let (outputs, batch): (Vec<&mut Hash>, Vec<&Page>) =
+            nonzero_pages.by_ref().take(BATCH_PAGE_COUNT).unzip();
+        for (output, hash) in outputs.into_iter().zip(hash_page_batch(&batch)) {
+            *output = Hash(hash);
+        }
+    }
+    hashes
 }
 
 /// Appends zeros to `bytes` up to a whole number of pages.
@@ -143,8 +153,12 @@ impl MemoryTree for ZeroMemory {
 /// The nodes in which a memory differs from a base memory.
 #[derive(Clone, Debug, Default)]
 pub struct NodeCache {
-    nodes: BTreeMap<(u32, u64), Hash>,
+    /// Keyed by level and `index / GROUP_NODE_COUNT`: a map lookup per node would cost more than its hash.
+    groups: BTreeMap<(u32, u64), Box<NodeGroup>>,
 }
+
+const GROUP_NODE_COUNT: u64 = 16;
+type NodeGroup = [Option<Hash>; GROUP_NODE_COUNT as usize];
 
 impl NodeCache {
     /// Hashes a memory that is zero except for `bytes`, a whole number of pages, at `address`.
@@ -160,7 +174,12 @@ impl NodeCache {
     }
 
     pub(crate) fn find_node(&self, level: u32, index: u64) -> Option<Hash> {
-        self.nodes.get(&(level, index)).copied()
+        self.groups.get(&(level, index / GROUP_NODE_COUNT))?[(index % GROUP_NODE_COUNT) as usize]
+    }
+
+    /// Returns the memory that the nodes occupy.
+    pub fn get_size_bytes(&self) -> u64 {
+        (self.groups.len() * size_of::<NodeGroup>()) as u64
     }
 
     /// Returns the root of the aligned region of `byte_count` bytes at `address`, over a zero base.
@@ -186,16 +205,43 @@ impl NodeCache {
         base: &impl MemoryTree,
     ) {
         nodes.sort_unstable_by_key(|(index, _)| *index);
+        let mut child_pairs = Vec::new();
         for level in level..=ROOT_LEVEL {
-            self.nodes.extend(nodes.iter().map(|&(index, hash)| ((level, index), hash)));
-            if level < ROOT_LEVEL {
-                nodes.dedup_by_key(|(index, _)| *index / 2);
-                for (index, hash) in &mut nodes {
-                    *hash =
-                        hash_with_sibling(*index, hash, &self.get_node(level, *index ^ 1, base));
-                    *index /= 2;
-                }
+            child_pairs.clear();
+            for members in nodes.chunk_by(|left, right| left.0 ^ right.0 < GROUP_NODE_COUNT) {
+                self.update_group(level, members, base, &mut child_pairs);
             }
+            let mut parents = vec![[0; 32]; child_pairs.len()];
+            let inputs: Vec<_> =
+                child_pairs.as_flattened().as_flattened().as_chunks().0.iter().collect();
+            hash_nodes(&inputs, &mut parents);
+            nodes.dedup_by_key(|(index, _)| *index / 2);
+            for (node, parent) in nodes.iter_mut().zip(parents) {
+                *node = (node.0 / 2, Hash(parent));
+            }
+        }
+    }
+
+    /// Stores the sorted `members` of one group, and appends the children of their parents to `child_pairs`.
+    fn update_group(
+        &mut self,
+        level: u32,
+        members: &[(u64, Hash)],
+        base: &impl MemoryTree,
+        child_pairs: &mut Vec<[[u8; 32]; 2]>,
+    ) {
+        let group = self.groups.entry((level, members[0].0 / GROUP_NODE_COUNT)).or_default();
+        for &(index, hash) in members {
+            group[(index % GROUP_NODE_COUNT) as usize] = Some(hash);
+        }
+        if level < ROOT_LEVEL {
+            let get_child = |index: u64| {
+                group[(index % GROUP_NODE_COUNT) as usize]
+                    .unwrap_or_else(|| base.get_node(level, index))
+                    .0
+            };
+            let siblings = members.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
+            child_pairs.extend(siblings.map(|pair| [pair[0].0 & !1, pair[0].0 | 1].map(get_child)));
         }
     }
 }

@@ -9,10 +9,9 @@ use gerdt_engine::workloads::{Kernel, Workload};
 use gerdt_engine::*;
 use gerdt_vm::{MachineConfig, SharedData, Status, Trap};
 
-use crate::support::{create_execution, run_workload};
+use crate::support::{FLOOD_ELF, create_execution, run_workload};
 
 const GUESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
-const FLOOD_ELF: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
 
 /// Returns the payout and the result of a native build of `source`.
 fn run_native(source: &str, input: &[u8], data: &[u8]) -> (u64, Vec<u8>) {

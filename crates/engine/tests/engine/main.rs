@@ -1,6 +1,8 @@
 //! Tests of the engine's public API, with the reference interpreter as the oracle.
 
+mod differential;
 mod execution;
+mod generator;
 mod guests;
 mod support;
 mod workloads;

@@ -1,0 +1,94 @@
+//! A guest's address space as one host mapping, so that a guest address is an offset.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::ops::Range;
+
+use gerdt_vm::layout::{ADDRESS_SPACE_BYTES, DATA_BASE, PROGRAM_BASE};
+use gerdt_vm::{DataCommitment, SharedData};
+use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
+
+use crate::mapping::{HUGE_PAGE_BYTES, Mapping};
+
+/// The addresses that a guest can load from.
+pub(crate) const READABLE_ADDRESSES: Range<u64> = PROGRAM_BASE..ADDRESS_SPACE_BYTES;
+/// Covers an 8-byte access at any 32-bit address.
+pub(crate) const RESERVED_BYTES: u64 = (1 << 32) + HUGE_PAGE_BYTES;
+
+/// A copy of a data file that any number of address spaces can map.
+#[derive(Debug)]
+pub(crate) struct DataFile {
+    file: File,
+    pub commitment: DataCommitment,
+}
+
+impl DataFile {
+    pub fn new(data: &SharedData) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        let mut file =
+            File::from(rustix::fs::memfd_create("gerdt-data", rustix::fs::MemfdFlags::CLOEXEC)?);
+        #[cfg(not(target_os = "linux"))]
+        let mut file = tempfile::tempfile()?;
+        file.write_all(data.get_bytes())?;
+        Ok(Self { file, commitment: data.get_commitment() })
+    }
+}
+
+/// [`READABLE_ADDRESSES`] are accessible, and the rest of the reservation faults.
+pub(crate) struct AddressSpace {
+    pub mapping: Mapping,
+}
+
+impl AddressSpace {
+    /// Creates a space that is zero except for `data`. `dense_ranges` get huge pages if the host has them.
+    pub fn new(dense_ranges: &[Range<u64>], data: Option<&DataFile>) -> io::Result<Self> {
+        let mapping = Mapping::new(RESERVED_BYTES)?;
+        // SAFETY: Nothing refers to the new mapping, and each range lies inside it.
+        unsafe {
+            mapping
+                .protect_range(READABLE_ADDRESSES, MprotectFlags::READ | MprotectFlags::WRITE)?;
+            if let Some(data) = data.filter(|data| data.commitment.length_bytes > 0) {
+                let (start, length) =
+                    (mapping.get_pointer(DATA_BASE), data.commitment.length_bytes as usize);
+                mm::mmap(
+                    start.cast(),
+                    length,
+                    ProtFlags::READ,
+                    MapFlags::SHARED | MapFlags::FIXED,
+                    &data.file,
+                    0,
+                )?;
+            }
+            #[cfg(target_os = "linux")]
+            for range in dense_ranges {
+                let (start, length) =
+                    (mapping.get_pointer(range.start), (range.end - range.start) as usize);
+                // A kernel without huge pages refuses the advice, which only costs speed.
+                let _ = mm::madvise(start.cast(), length, mm::Advice::LinuxHugepage);
+            }
+        }
+        Ok(Self { mapping })
+    }
+
+    /// Returns the `N` bytes at `address`, if all are readable.
+    #[inline(always)]
+    pub fn get_bytes<const N: usize>(&self, address: u64) -> Option<&[u8; N]> {
+        // SAFETY: The range is mapped and initialized, and writes need `&mut self`.
+        is_readable(address, N).then(|| unsafe { &*self.mapping.get_pointer(address).cast() })
+    }
+
+    /// Writes `bytes` at `address`. The caller checks the guest's permissions.
+    #[inline(always)]
+    pub fn write_bytes(&mut self, address: u64, bytes: &[u8]) {
+        assert!(is_readable(address, bytes.len()));
+        // SAFETY: The range is mapped, and `&mut self` excludes references into it.
+        unsafe {
+            self.mapping.get_pointer(address).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
+        }
+    }
+}
+
+#[inline(always)]
+fn is_readable(address: u64, byte_count: usize) -> bool {
+    READABLE_ADDRESSES.contains(&address) && address + byte_count as u64 <= READABLE_ADDRESSES.end
+}

@@ -1,0 +1,176 @@
+//! The portable engine: instructions decoded once per program, and one dispatch per step.
+//!
+//! It executes only steps that leave the machine running. Exits, traps and the step limit go to
+//! [`execute_step`], so they are defined once.
+
+use gerdt_vm::instruction::{Condition, Operation, Register};
+use gerdt_vm::layout::PROGRAM_BASE;
+use gerdt_vm::{Cpu, Instruction, Status, decode_instruction, execute_step};
+
+use crate::memory::GuestMemory;
+
+/// Receives writes to `x0`.
+const DISCARD_REGISTER: Register = 32;
+
+#[derive(Clone, Copy)]
+struct DecodedInstruction {
+    opcode: Opcode,
+    rd: Register,
+    rs1: Register,
+    rs2: Register,
+    /// For a direct jump or a branch, the target's instruction index.
+    immediate: i32,
+}
+
+/// A program's decoded code.
+pub(crate) struct Interpreter {
+    instructions: Vec<DecodedInstruction>,
+}
+
+/// Defines one flat opcode per operation, so that a step takes a single indirect jump.
+macro_rules! define_opcodes {
+    (operations: $($operation:ident)*; immediates: $($immediate:ident = $base:ident)*; conditions: $($condition:ident)*;
+     loads: $($load:ident = $load_type:ty),*; stores: $($store:ident = $store_type:ty),*) => {
+        #[derive(Clone, Copy)]
+        enum Opcode { $($operation,)* $($immediate,)* $($condition,)* $($load,)* $($store,)* Auipc, Jal, Jalr, Fallback }
+
+        impl Opcode {
+            fn from_instruction(instruction: Instruction) -> Self {
+                match instruction {
+                    $(Instruction::Op { operation: Operation::$operation, .. } => Self::$operation,)*
+                    $(Instruction::OpImm { operation: Operation::$base, .. } => Self::$immediate,)*
+                    $(Instruction::Branch { condition: Condition::$condition, offset, .. }
+                        if offset % 4 == 0 => Self::$condition,)*
+                    $(Instruction::Load { byte_count, is_signed, .. }
+                        if (byte_count.into(), is_signed) == (size_of::<$load_type>(), <$load_type>::MIN != 0) => Self::$load,)*
+                    $(Instruction::Store { byte_count, .. }
+                        if usize::from(byte_count) == size_of::<$store_type>() => Self::$store,)*
+                    Instruction::Lui { .. } | Instruction::Fence => Self::Addi,
+                    Instruction::Auipc { .. } => Self::Auipc,
+                    Instruction::Jal { offset, .. } if offset % 4 == 0 => Self::Jal,
+                    Instruction::Jalr { .. } => Self::Jalr,
+                    _ => Self::Fallback,
+                }
+            }
+        }
+
+        /// Executes the `instruction` at `index` and returns the next index, or `None` with nothing changed.
+        #[inline(always)]
+        fn execute_instruction(
+            instruction: &DecodedInstruction,
+            index: usize,
+            registers: &mut [u64; 256],
+            cpu: &Cpu,
+            memory: &mut GuestMemory,
+        ) -> Option<usize> {
+            let (left, immediate) = (registers[instruction.rs1 as usize], instruction.immediate as u64);
+            let get_right = || registers[instruction.rs2 as usize];
+            let address = u64::from(left.wrapping_add(immediate) as u32);
+            let mut next_index = index + 1;
+            registers[instruction.rd as usize] = match instruction.opcode {
+                $(Opcode::$operation => Operation::$operation.compute_value(left, get_right()),)*
+                $(Opcode::$immediate => Operation::$base.compute_value(left, immediate),)*
+                $(Opcode::$condition => {
+                    if Condition::$condition.is_met(left, get_right()) {
+                        // Prevents a conditional move, which would make the next fetch wait for the operands.
+                        std::hint::cold_path();
+                        return Some(immediate as usize);
+                    }
+                    return Some(next_index);
+                })*
+                $(Opcode::$load => <$load_type>::from_le_bytes(*memory.space.get_bytes(address)?) as u64,)*
+                $(Opcode::$store => {
+                    let bytes = (get_right() as $store_type).to_le_bytes();
+                    cpu.can_store(address, bytes.len() as u64).then(|| memory.write_bytes(address, &bytes))?;
+                    return Some(next_index);
+                })*
+                Opcode::Auipc => get_pc(index).wrapping_add(immediate),
+                Opcode::Jal => get_pc(std::mem::replace(&mut next_index, immediate as usize)),
+                Opcode::Jalr => {
+                    let target_index = get_instruction_index(left.wrapping_add(immediate) & !1)?;
+                    get_pc(std::mem::replace(&mut next_index, target_index))
+                }
+                Opcode::Fallback => return None,
+            };
+            Some(next_index)
+        }
+    };
+}
+
+define_opcodes! {
+    operations: Add Sub Sll Slt Sltu Xor Srl Sra Or And Mul Mulh Mulhsu Mulhu Div Divu Rem Remu
+        Addw Subw Sllw Srlw Sraw Mulw Divw Divuw Remw Remuw;
+    immediates: Addi = Add Slli = Sll Slti = Slt Sltiu = Sltu Xori = Xor Srli = Srl Srai = Sra
+        Ori = Or Andi = And Addiw = Addw Slliw = Sllw Srliw = Srlw Sraiw = Sraw;
+    conditions: Eq Ne Lt Ge Ltu Geu;
+    loads: Lb = i8, Lh = i16, Lw = i32, Ld = i64, Lbu = u8, Lhu = u16, Lwu = u32;
+    stores: Sb = u8, Sh = u16, Sw = u32, Sd = u64
+}
+
+/// Returns the address of the instruction at `index`, modulo 2^64.
+#[inline(always)]
+pub(crate) fn get_pc(index: usize) -> u64 {
+    PROGRAM_BASE.wrapping_add((index as u64) << 2)
+}
+
+/// Inverts [`get_pc`] for an aligned `pc`. The index may lie outside the code.
+#[inline(always)]
+pub(crate) fn get_instruction_index(pc: u64) -> Option<usize> {
+    pc.is_multiple_of(4).then_some((pc.wrapping_sub(PROGRAM_BASE) / 4) as usize)
+}
+
+fn decode_word(index: i32, word: u32) -> DecodedInstruction {
+    use Instruction::*;
+    let instruction = decode_instruction(word);
+    let (rd, rs1, rs2, immediate) = match instruction {
+        Lui { rd, immediate } | Auipc { rd, immediate } => (rd, 0, 0, immediate),
+        Jal { rd, offset } => (rd, 0, 0, index + offset / 4),
+        Branch { rs1, rs2, offset, .. } => (0, rs1, rs2, index + offset / 4),
+        Jalr { rd, rs1, offset } | Load { rd, rs1, offset, .. } => (rd, rs1, 0, offset),
+        Store { rs1, rs2, offset, .. } => (0, rs1, rs2, offset),
+        OpImm { rd, rs1, immediate, .. } => (rd, rs1, 0, immediate),
+        Op { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
+        Fence | Ecall | Ebreak | Illegal => (0, 0, 0, 0),
+    };
+    let rd = if rd == 0 { DISCARD_REGISTER } else { rd };
+    DecodedInstruction { opcode: Opcode::from_instruction(instruction), rd, rs1, rs2, immediate }
+}
+
+impl Interpreter {
+    pub fn new(code: &[u32]) -> Self {
+        Self {
+            instructions: (0..).zip(code).map(|(index, &word)| decode_word(index, word)).collect(),
+        }
+    }
+
+    /// Applies the step function `step_count` times.
+    pub fn run_steps(&self, cpu: &mut Cpu, memory: &mut GuestMemory, mut step_count: u64) {
+        while step_count > 0 && cpu.status == Status::Running {
+            let available_steps = step_count.min(cpu.step_limit.saturating_sub(cpu.step_count));
+            step_count -=
+                self.run_ordinary_steps(cpu, memory, available_steps.saturating_sub(1)) + 1;
+            execute_step(cpu, memory);
+        }
+    }
+
+    /// Runs up to `max_steps`, stops before a step that needs [`execute_step`], and returns the count.
+    #[inline(never)]
+    fn run_ordinary_steps(&self, cpu: &mut Cpu, memory: &mut GuestMemory, max_steps: u64) -> u64 {
+        let Some(mut index) = get_instruction_index(cpu.pc) else { return 0 };
+        // With 256 elements, a `u8` index needs no bounds check.
+        let mut registers = [0; 256];
+        registers[1..32].copy_from_slice(&cpu.registers[1..]);
+        let (instructions, mut remaining_steps) = (self.instructions.as_slice(), max_steps);
+        while remaining_steps > 0
+            && let Some(instruction) = instructions.get(index)
+            && let Some(next_index) =
+                execute_instruction(instruction, index, &mut registers, cpu, memory)
+        {
+            (index, remaining_steps) = (next_index, remaining_steps - 1);
+        }
+        cpu.registers[1..].copy_from_slice(&registers[1..32]);
+        cpu.pc = get_pc(index);
+        cpu.step_count += max_steps - remaining_steps;
+        max_steps - remaining_steps
+    }
+}

@@ -1,0 +1,167 @@
+//! Bounds checks and write tracking by page protection, which cost translated code no instructions.
+//!
+//! While a [`Sandbox`] exists, the guest's whole address space is read-only. The first store to each
+//! writable 2 MiB region raises `SIGSEGV`, and the handler records the region and unprotects it.
+//! Any other fault in translated code is a guest trap, and the handler redirects it to the fault exit.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
+use std::{io, mem, ptr};
+
+use gerdt_vm::layout::OUTPUT_END;
+use rustix::mm::{self, MprotectFlags};
+
+use crate::address_space::{READABLE_ADDRESSES, RESERVED_BYTES};
+use crate::mapping::HUGE_PAGE_BYTES;
+use crate::memory::GuestMemory;
+
+/// A smaller region would split the huge page that backs it.
+const REGION_BYTES: u64 = HUGE_PAGE_BYTES;
+const REGION_COUNT: usize = OUTPUT_END.div_ceil(REGION_BYTES) as usize;
+const READ_WRITE: MprotectFlags = MprotectFlags::READ.union(MprotectFlags::WRITE);
+const ARCH_SET_GS: c_int = 0x1001;
+
+static PREVIOUS_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
+
+thread_local! {
+    static ACTIVE_STATE: Cell<*const HandlerState> = const { Cell::new(ptr::null()) };
+}
+
+/// What a thread shares with its signal handler.
+struct HandlerState {
+    base: *mut u8,
+    writable_ranges: [Range<u64>; 2],
+    is_region_written: [AtomicBool; REGION_COUNT],
+    code_start: AtomicUsize,
+    code_end: AtomicUsize,
+    fault_exit_address: AtomicUsize,
+}
+
+/// Proof that this thread can run translated code on `memory`.
+pub struct Sandbox<'a> {
+    pub memory: &'a mut GuestMemory,
+    state: &'a HandlerState,
+}
+
+/// Calls `run_guest` with a sandbox, and then marks what it wrote as dirty. It is not reentrant.
+pub fn run_sandboxed<T>(
+    memory: &mut GuestMemory,
+    run_guest: impl FnOnce(&mut Sandbox) -> T,
+) -> io::Result<T> {
+    PREVIOUS_ACTION.get_or_init(install_handler);
+    let state = HandlerState {
+        base: memory.space.mapping.get_pointer(0),
+        writable_ranges: memory.initial.get_cpu().get_writable_ranges(),
+        is_region_written: [const { AtomicBool::new(false) }; _],
+        code_start: AtomicUsize::default(),
+        code_end: AtomicUsize::default(),
+        fault_exit_address: AtomicUsize::default(),
+    };
+    // SAFETY: Neither Rust nor libc uses GS on x86-64 Linux. `memory` is borrowed exclusively, and
+    // the handler completes the host's own stores to its writable ranges.
+    unsafe {
+        if libc::syscall(libc::SYS_arch_prctl, ARCH_SET_GS, state.base) != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        memory.space.mapping.protect_range(READABLE_ADDRESSES, MprotectFlags::READ)?;
+    }
+    ACTIVE_STATE.set(&state);
+    compiler_fence(SeqCst);
+    let result = run_guest(&mut Sandbox { memory, state: &state });
+    for range in state.writable_ranges {
+        // SAFETY: This only adds rights.
+        unsafe { memory.space.mapping.protect_range(range.clone(), READ_WRITE) }?;
+        for index in (0..REGION_COUNT).filter(|&index| state.is_region_written[index].load(Relaxed))
+        {
+            memory.mark_range_dirty(intersect_region(&range, index as u64));
+        }
+    }
+    Ok(result)
+}
+
+impl Sandbox<'_> {
+    /// Makes guest faults within `code_addresses` continue at `fault_exit_address`.
+    pub(super) fn register_code(
+        &mut self,
+        code_addresses: Range<usize>,
+        fault_exit_address: usize,
+    ) {
+        self.state.code_start.store(code_addresses.start, Relaxed);
+        self.state.code_end.store(code_addresses.end, Relaxed);
+        self.state.fault_exit_address.store(fault_exit_address, Relaxed);
+    }
+}
+
+impl Drop for Sandbox<'_> {
+    fn drop(&mut self) {
+        compiler_fence(SeqCst);
+        ACTIVE_STATE.set(ptr::null());
+    }
+}
+
+fn intersect_region(range: &Range<u64>, region_index: u64) -> Range<u64> {
+    let [start, end] = [region_index, region_index + 1]
+        .map(|index| (index * REGION_BYTES).clamp(range.start, range.end));
+    start..end
+}
+
+impl HandlerState {
+    /// Returns whether execution can continue after a fault at `host_address`.
+    fn resolve_fault(&self, host_address: usize, instruction_pointer: &mut i64) -> bool {
+        let address = host_address.wrapping_sub(self.base.addr()) as u64;
+        if let Some(range) = self.writable_ranges.iter().find(|range| range.contains(&address))
+            && !self.is_region_written[(address / REGION_BYTES) as usize].swap(true, Relaxed)
+        {
+            let region = intersect_region(range, address / REGION_BYTES);
+            let (start, length) = (
+                self.base.wrapping_add(region.start as usize),
+                (region.end - region.start) as usize,
+            );
+            // SAFETY: The region lies in the guest's reservation, and this only adds rights.
+            return unsafe { mm::mprotect(start.cast(), length, READ_WRITE) }.is_ok();
+        }
+        let code_addresses = self.code_start.load(Relaxed)..self.code_end.load(Relaxed);
+        let is_guest_trap =
+            address < RESERVED_BYTES && code_addresses.contains(&(*instruction_pointer as usize));
+        if is_guest_trap {
+            *instruction_pointer = self.fault_exit_address.load(Relaxed) as i64;
+        }
+        is_guest_trap
+    }
+}
+
+/// Returns the previous action.
+fn install_handler() -> libc::sigaction {
+    // SAFETY: All-zero bytes are a valid `sigaction`, and `handle_fault` is async-signal-safe.
+    unsafe {
+        let (mut action, mut previous): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        action.sa_sigaction = handle_fault as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        assert_eq!(
+            libc::sigaction(libc::SIGSEGV, &action, &mut previous),
+            0,
+            "SIGSEGV can be caught"
+        );
+        previous
+    }
+}
+
+unsafe extern "C" fn handle_fault(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: The kernel passes valid pointers, and a non-null state outlives its sandbox.
+    unsafe {
+        let instruction_pointer =
+            &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs[libc::REG_RIP as usize];
+        let state = ACTIVE_STATE.get().as_ref();
+        if !state
+            .is_some_and(|state| state.resolve_fault((*info).si_addr().addr(), instruction_pointer))
+            && let Some(previous) = PREVIOUS_ACTION.get()
+        {
+            // The host has crashed. The instruction faults again, and the previous action reports it.
+            libc::sigaction(signal, previous, ptr::null_mut());
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Replaces the translator on hosts other than x86-64 Linux.
+
+use std::sync::Arc;
+
+use gerdt_vm::{Cpu, Program};
+
+use crate::instance::RunEnd;
+use crate::interpreter::Interpreter;
+use crate::memory::GuestMemory;
+use crate::{Cancellation, EngineError};
+
+pub(crate) enum Translator {}
+
+impl Translator {
+    pub fn is_supported() -> bool {
+        false
+    }
+
+    pub fn new(_: &Arc<Program>) -> Result<Self, EngineError> {
+        Err(EngineError::UnsupportedHost)
+    }
+
+    pub fn run_until(
+        &self,
+        _: &Interpreter,
+        _: &mut Cpu,
+        _: &mut GuestMemory,
+        _: u64,
+        _: &Cancellation,
+    ) -> Result<RunEnd, EngineError> {
+        match *self {}
+    }
+}

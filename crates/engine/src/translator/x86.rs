@@ -1,0 +1,410 @@
+//! Encodes the few x86-64 instructions that the translator emits. A `width` is in bytes.
+
+/// A general-purpose register by its encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostRegister(pub u8);
+
+pub const RAX: HostRegister = HostRegister(0);
+pub const RDX: HostRegister = HostRegister(2);
+pub const RSP: HostRegister = HostRegister(4);
+pub const RDI: HostRegister = HostRegister(7);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MemoryOperand {
+    pub base: Option<HostRegister>,
+    pub index: Option<HostRegister>,
+    pub shift: u8,
+    pub offset: i32,
+    /// The address is computed modulo 2^32 and added to the GS base, so it cannot leave the guest's reservation.
+    pub is_guest: bool,
+}
+
+/// The operand that a ModRM byte addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Location {
+    Register(HostRegister),
+    Memory(MemoryOperand),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Location(Location),
+    Immediate(i32),
+}
+
+impl Location {
+    pub const fn from_offset(base: HostRegister, offset: i32) -> Self {
+        Self::Memory(MemoryOperand {
+            base: Some(base),
+            index: None,
+            shift: 0,
+            offset,
+            is_guest: false,
+        })
+    }
+}
+
+impl From<HostRegister> for Location {
+    fn from(register: HostRegister) -> Self {
+        Self::Register(register)
+    }
+}
+
+impl<T: Into<Location>> From<T> for Source {
+    fn from(location: T) -> Self {
+        Self::Location(location.into())
+    }
+}
+
+/// Two-operand instructions by opcode extension.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Arithmetic {
+    Add = 0,
+    Or = 1,
+    And = 4,
+    Sub = 5,
+    Xor = 6,
+    Cmp = 7,
+}
+
+/// Shifts by opcode extension.
+#[derive(Clone, Copy)]
+pub enum Shift {
+    Shl = 4,
+    Shr = 5,
+    Sar = 7,
+}
+
+/// One-operand instructions by opcode and extension.
+#[derive(Clone, Copy)]
+pub enum Unary {
+    Pop = 0x8f0,
+    Not = 0xf72,
+    Mul = 0xf74,
+    Imul = 0xf75,
+    Div = 0xf76,
+    Idiv = 0xf77,
+    Call = 0xff2,
+    Jmp = 0xff4,
+    Push = 0xff6,
+}
+
+#[derive(Clone, Copy)]
+pub enum ConditionCode {
+    Below = 2,
+    AboveOrEqual = 3,
+    Equal = 4,
+    NotEqual = 5,
+    BelowOrEqual = 6,
+    Above = 7,
+    Sign = 8,
+    Less = 12,
+    GreaterOrEqual = 13,
+    LessOrEqual = 14,
+    Greater = 15,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Label(u32);
+
+#[derive(Default)]
+pub struct Assembler {
+    bytes: Vec<u8>,
+    label_offsets: Vec<Option<u32>>,
+    /// The end of each 32-bit displacement, and its target.
+    relocations: Vec<(u32, Label)>,
+}
+
+impl Assembler {
+    pub fn create_label(&mut self) -> Label {
+        self.label_offsets.push(None);
+        Label(self.label_offsets.len() as u32 - 1)
+    }
+
+    pub fn bind_label(&mut self, label: Label) {
+        self.label_offsets[label.0 as usize] = Some(self.bytes.len() as u32);
+    }
+
+    /// Returns a new label for the next instruction.
+    pub fn bind_new_label(&mut self) -> Label {
+        let label = self.create_label();
+        self.bind_label(label);
+        label
+    }
+
+    pub fn get_label_offset(&self, label: Label) -> u32 {
+        self.label_offsets[label.0 as usize].expect("every label in use is bound")
+    }
+
+    /// Resolves all jumps and returns the code.
+    pub fn link_code(&mut self) -> &[u8] {
+        for (end, label) in std::mem::take(&mut self.relocations) {
+            let displacement = self.get_label_offset(label).wrapping_sub(end);
+            self.bytes[end as usize - 4..end as usize].copy_from_slice(&displacement.to_le_bytes());
+        }
+        &self.bytes
+    }
+
+    /// Emits prefixes, `opcode` and the operands. `field` is a register or an opcode extension.
+    fn emit_instruction(&mut self, width: u8, opcode: &[u8], field: u8, location: Location) {
+        if matches!(location, Location::Memory(MemoryOperand { is_guest: true, .. })) {
+            self.bytes.extend([0x65, 0x67]);
+        }
+        if width == 2 {
+            self.bytes.push(0x66);
+        }
+        let rex = u8::from(width == 8) << 3 | get_extension_bits(field, location);
+        // Without REX, byte registers 4 to 7 would be AH to BH.
+        if rex != 0 || width == 1 {
+            self.bytes.push(0x40 | rex);
+        }
+        self.bytes.extend(opcode);
+        self.emit_operands(field, location);
+    }
+
+    /// Emits a BMI2 instruction. `opcode` is the opcode map, the implied prefix and the opcode byte.
+    fn emit_vex_instruction(
+        &mut self,
+        width: u8,
+        opcode: [u8; 3],
+        field: u8,
+        location: Location,
+        third_operand: u8,
+    ) {
+        let [map, prefix, opcode] = opcode;
+        let width_and_operand = u8::from(width == 8) << 7 | (!third_operand & 15) << 3;
+        self.bytes.extend([
+            0xc4,
+            !get_extension_bits(field, location) << 5 | map,
+            width_and_operand | prefix,
+            opcode,
+        ]);
+        self.emit_operands(field, location);
+    }
+
+    fn emit_operands(&mut self, field: u8, location: Location) {
+        const SIB: u8 = 4;
+        const NO_INDEX: u8 = 4;
+        const NO_BASE: u8 = 5;
+        let pack_fields = |high: u8, middle: u8, low: u8| high << 6 | (middle & 7) << 3 | low & 7;
+        let memory = match location {
+            Location::Register(register) => {
+                return self.bytes.push(pack_fields(3, field, register.0));
+            }
+            Location::Memory(memory) => memory,
+        };
+        let base = memory.base.map_or(NO_BASE, |register| register.0 & 7);
+        let (mode, offset_width) = match memory.offset {
+            _ if memory.base.is_none() => (0, 4),
+            0 if base != NO_BASE => (0, 0),
+            -128..128 => (1, 1),
+            _ => (2, 4),
+        };
+        if memory.index.is_some() || memory.base.is_none() || base == SIB {
+            let index = memory.index.map_or(NO_INDEX, |register| register.0);
+            self.bytes
+                .extend([pack_fields(mode, field, SIB), pack_fields(memory.shift, index, base)]);
+        } else {
+            self.bytes.push(pack_fields(mode, field, base));
+        }
+        self.emit_immediate(offset_width, memory.offset);
+    }
+
+    fn emit_immediate(&mut self, width: u8, value: i32) {
+        self.bytes.extend(&value.to_le_bytes()[..width.min(4).into()]);
+    }
+
+    /// Emits `mov`, which leaves the flags unchanged. At most one operand is in memory.
+    pub fn emit_move(
+        &mut self,
+        width: u8,
+        destination: impl Into<Location>,
+        source: impl Into<Source>,
+    ) {
+        let size_bit = u8::from(width > 1);
+        match (destination.into(), source.into()) {
+            (destination, Source::Immediate(value)) => {
+                self.emit_instruction(width, &[0xc6 | size_bit], 0, destination);
+                self.emit_immediate(width, value);
+            }
+            (destination, Source::Location(source)) => {
+                self.emit_two_operands(width, 0x88 | size_bit, destination, source)
+            }
+        }
+    }
+
+    fn emit_two_operands(
+        &mut self,
+        width: u8,
+        opcode: u8,
+        destination: Location,
+        source: Location,
+    ) {
+        match (destination, source) {
+            (Location::Register(register), _) => {
+                self.emit_instruction(width, &[opcode | 2], register.0, source)
+            }
+            (_, Location::Register(register)) => {
+                self.emit_instruction(width, &[opcode], register.0, destination)
+            }
+            _ => unreachable!("x86 has no instruction with two memory operands"),
+        }
+    }
+
+    /// Emits the shortest `mov` of `value`.
+    pub fn emit_constant(&mut self, destination: HostRegister, value: u64) {
+        let is_wide = u32::try_from(value).is_err();
+        if is_wide && let Ok(value) = i32::try_from(value as i64) {
+            return self.emit_move(8, destination, Source::Immediate(value));
+        }
+        self.bytes
+            .extend([0x40 | u8::from(is_wide) << 3 | destination.0 >> 3, 0xb8 | destination.0 & 7]);
+        self.bytes.extend(&value.to_le_bytes()[..if is_wide { 8 } else { 4 }]);
+    }
+
+    /// Extends `width` bytes of `source` to 64 bits.
+    pub fn emit_extension(
+        &mut self,
+        width: u8,
+        is_signed: bool,
+        destination: HostRegister,
+        source: impl Into<Location>,
+    ) {
+        let (prefix_width, opcode): (u8, &[u8]) = match (width, is_signed) {
+            (1, false) => (1, &[0x0f, 0xb6]),
+            (1, true) => (8, &[0x0f, 0xbe]),
+            (2, false) => (4, &[0x0f, 0xb7]),
+            (2, true) => (8, &[0x0f, 0xbf]),
+            (4, true) => (8, &[0x63]),
+            _ => (width, &[0x8b]),
+        };
+        self.emit_instruction(prefix_width, opcode, destination.0, source.into());
+    }
+
+    pub fn emit_lea(&mut self, width: u8, destination: HostRegister, address: MemoryOperand) {
+        self.emit_instruction(width, &[0x8d], destination.0, Location::Memory(address));
+    }
+
+    /// At most one operand is in memory.
+    pub fn emit_arithmetic(
+        &mut self,
+        kind: Arithmetic,
+        width: u8,
+        destination: impl Into<Location>,
+        source: impl Into<Source>,
+    ) {
+        match source.into() {
+            Source::Immediate(value) => {
+                let (opcode, immediate_width) =
+                    if i8::try_from(value).is_ok() { (0x83, 1) } else { (0x81, 4) };
+                self.emit_instruction(width, &[opcode], kind as u8, destination.into());
+                self.emit_immediate(immediate_width, value);
+            }
+            Source::Location(source) => {
+                self.emit_two_operands(width, (kind as u8) << 3 | 1, destination.into(), source)
+            }
+        }
+    }
+
+    pub fn emit_multiplication(&mut self, width: u8, destination: HostRegister, source: Source) {
+        match source {
+            Source::Immediate(value) => {
+                self.emit_instruction(width, &[0x69], destination.0, destination.into());
+                self.emit_immediate(4, value);
+            }
+            Source::Location(source) => {
+                self.emit_instruction(width, &[0x0f, 0xaf], destination.0, source)
+            }
+        }
+    }
+
+    pub fn emit_shift(&mut self, kind: Shift, width: u8, destination: HostRegister, amount: u8) {
+        self.emit_instruction(width, &[0xc1], kind as u8, destination.into());
+        self.bytes.push(amount);
+    }
+
+    pub fn emit_variable_shift(
+        &mut self,
+        kind: Shift,
+        width: u8,
+        destination: HostRegister,
+        source: Location,
+        amount: HostRegister,
+    ) {
+        let prefix = match kind {
+            Shift::Shl => 1,
+            Shift::Sar => 2,
+            Shift::Shr => 3,
+        };
+        self.emit_vex_instruction(width, [2, prefix, 0xf7], destination.0, source, amount.0);
+    }
+
+    pub fn emit_right_rotation(
+        &mut self,
+        width: u8,
+        destination: HostRegister,
+        source: Location,
+        amount: u8,
+    ) {
+        self.emit_vex_instruction(width, [3, 3, 0xf0], destination.0, source, 0);
+        self.bytes.push(amount);
+    }
+
+    pub fn emit_unary(&mut self, kind: Unary, width: u8, operand: impl Into<Location>) {
+        self.emit_instruction(width, &[(kind as u16 >> 4) as u8], kind as u8 & 7, operand.into());
+    }
+
+    /// Sets `destination` to 1 if `condition` holds, and otherwise to 0.
+    pub fn emit_condition_value(&mut self, condition: ConditionCode, destination: HostRegister) {
+        self.emit_constant(destination, 0);
+        self.emit_instruction(1, &[0x0f, 0x90 | condition as u8], 0, destination.into());
+    }
+
+    /// Emits `cdq` or `cqo`.
+    pub fn emit_dividend_extension(&mut self, width: u8) {
+        self.bytes.extend([0x40 | width & 8, 0x99]);
+    }
+
+    pub fn emit_return(&mut self) {
+        self.bytes.push(0xc3);
+    }
+
+    pub fn emit_call(&mut self, target: Label) {
+        self.emit_near_jump(&[0xe8], target);
+    }
+
+    pub fn emit_jump(&mut self, target: Label) {
+        self.emit_shortest_jump(0xeb, &[0xe9], target);
+    }
+
+    pub fn emit_branch(&mut self, condition: ConditionCode, target: Label) {
+        self.emit_shortest_jump(0x70 | condition as u8, &[0x0f, 0x80 | condition as u8], target);
+    }
+
+    fn emit_shortest_jump(&mut self, short_opcode: u8, near_opcode: &[u8], target: Label) {
+        let end = self.bytes.len() as i64 + 2;
+        match self.label_offsets[target.0 as usize]
+            .map(|offset| i8::try_from(i64::from(offset) - end))
+        {
+            Some(Ok(displacement)) => self.bytes.extend([short_opcode, displacement as u8]),
+            _ => self.emit_near_jump(near_opcode, target),
+        }
+    }
+
+    fn emit_near_jump(&mut self, opcode: &[u8], target: Label) {
+        self.bytes.extend(opcode);
+        self.emit_immediate(4, 0);
+        self.relocations.push((self.bytes.len() as u32, target));
+    }
+}
+
+/// Returns the R, X and B bits of a REX prefix.
+fn get_extension_bits(field: u8, location: Location) -> u8 {
+    let (index, base) = match location {
+        Location::Register(register) => (None, Some(register)),
+        Location::Memory(memory) => (memory.index, memory.base),
+    };
+    let get_high_bit =
+        |register: Option<HostRegister>| register.map_or(0, |register| register.0 >> 3);
+    field >> 3 << 2 | get_high_bit(index) << 1 | get_high_bit(base)
+}

@@ -1,0 +1,180 @@
+//! Both engines against the reference interpreter. A state hash covers every register and byte.
+//!
+//! `GERDT_SEEDS=START..END` replaces each test's seeds, to replay a failure or to fuzz for longer.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use gerdt_engine::*;
+use gerdt_vm::assembler::*;
+use gerdt_vm::layout::{PROGRAM_BASE, RESULT_BASE};
+use gerdt_vm::{Instruction, MachineConfig, SharedData, Status, Trap, decode_instruction};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::generator::{MEMORY_BYTES, RAM_BASE, generate_code};
+use crate::support::{FLOOD_ELF, create_execution, create_reference};
+
+/// Runs of this length use translated code.
+const LONG_RUN_STEPS: Range<u64> = 140_000..200_000;
+
+fn for_each_seed(default_count: u64, run_case: impl Fn(&mut ChaCha8Rng)) {
+    let range = std::env::var("GERDT_SEEDS").unwrap_or(format!("0..{default_count}"));
+    let (start, end) = range.split_once("..").expect("GERDT_SEEDS is START..END");
+    for seed in start.parse::<u64>().unwrap()..end.parse().unwrap() {
+        let case = std::panic::AssertUnwindSafe(|| run_case(&mut ChaCha8Rng::seed_from_u64(seed)));
+        assert!(
+            std::panic::catch_unwind(case).is_ok(),
+            "replay with GERDT_SEEDS={seed}..{}",
+            seed + 1
+        );
+    }
+}
+
+fn create_jobs(elf: &[u8], step_limit: u64) -> [JobDefinition; 2] {
+    let data = Arc::new(SharedData::new((0..1001).map(|index| index as u8).collect()).unwrap());
+    let input = b"3.2 250000 100000".to_vec();
+    let config = MachineConfig {
+        step_limit,
+        memory_bytes: MEMORY_BYTES,
+        input,
+        data: Some(data.get_commitment()),
+    };
+    [Engine::default(), Engine::Interpreter].map(|engine| JobDefinition {
+        program: LoadedProgram::load(elf, engine).unwrap(),
+        config: config.clone(),
+        data: Some(data.clone()),
+        stride: step_limit,
+    })
+}
+
+fn compare_at_random_steps(elf: &[u8], rng: &mut ChaCha8Rng) {
+    let jobs = create_jobs(elf, rng.random_range(450_000..600_000));
+    let mut reference = create_reference(elf, &jobs[0]);
+    let executions = jobs.each_ref().map(create_execution);
+    let mut step = 0;
+    for lengths in [LONG_RUN_STEPS, 1..100, LONG_RUN_STEPS, LONG_RUN_STEPS] {
+        step += rng.random_range(lengths);
+        reference.run_until(step);
+        let actual = executions.each_ref().map(|execution| {
+            execution.compute_hashes(&[step], &Cancellation::default()).unwrap()[0]
+        });
+        assert_eq!(actual, [reference.compute_hash(); 2], "expected {:?}", reference.get_cpu());
+    }
+}
+
+#[test]
+fn random_programs_agree() {
+    for_each_seed(400, |rng| {
+        compare_at_random_steps(&build_elf(&generate_code(rng, false), &[7; 20_000]), rng)
+    });
+}
+
+#[test]
+fn trapping_programs_agree() {
+    for_each_seed(400, |rng| {
+        compare_at_random_steps(&build_elf(&generate_code(rng, true), &[]), rng)
+    });
+}
+
+#[test]
+fn random_instruction_words_agree() {
+    for_each_seed(300, |rng| {
+        let is_rare = |word: u32| {
+            !matches!(decode_instruction(word), Instruction::Op { .. } | Instruction::OpImm { .. })
+        };
+        let is_legal = |word: &u32| decode_instruction(*word) != Instruction::Illegal;
+        let word_count = rng.random_range(1..=1023);
+        let words = rng
+            .random_iter::<u32>()
+            .filter(is_legal)
+            .filter(|&word| !is_rare(word) || word % 97 == 0);
+        let mut code: Vec<u32> = words.take(word_count).collect();
+        code.push(jal(RA, -4 * word_count as i32));
+        code.resize(1024, jal(RA, -4));
+        compare_at_random_steps(&build_elf(&code, &[]), rng);
+    });
+}
+
+#[test]
+fn mutated_compiler_output_agrees() {
+    const CODE_OFFSETS: Range<usize> = 0x1000..0x9000;
+    for_each_seed(100, |rng| {
+        let mut elf = FLOOD_ELF.to_vec();
+        for _ in 0..rng.random_range(0..20) {
+            elf[rng.random_range(CODE_OFFSETS)] ^= 1 << rng.random_range(0..8);
+        }
+        compare_at_random_steps(&elf, rng);
+    });
+}
+
+#[test]
+fn fabricated_states_agree() {
+    for_each_seed(300, |rng| {
+        let elf = build_elf(&generate_code(rng, true), &[7; 20_000]);
+        let jobs = create_jobs(&elf, 1_000_000);
+        let mut reference = create_reference(&elf, &jobs[0]);
+        let mut cpu = reference.get_cpu().clone();
+        cpu.registers = [(); 32]
+            .map(|()| rng.random::<u64>() << 32 | (RAM_BASE + rng.random_range(0..MEMORY_BYTES)));
+        cpu.pc = if rng.random_ratio(1, 20) {
+            rng.random()
+        } else {
+            PROGRAM_BASE + 4 * rng.random_range(0..60)
+        };
+        cpu.step_count =
+            if rng.random_ratio(1, 20) { u64::MAX } else { rng.random_range(0..1_050_000) };
+        cpu.status = if rng.random_ratio(1, 20) { Status::Halted } else { Status::Running };
+        let leaves =
+            [RAM_BASE, RESULT_BASE].map(|address| ((address / 256) as u32 + 64, [9u8; 256]));
+        let state = borsh::to_vec(&(1u32, cpu, leaves.as_slice())).unwrap();
+
+        reference.import_state(&state).unwrap();
+        let (start_hash, step_count) = (reference.compute_hash(), rng.random_range(LONG_RUN_STEPS));
+        reference.run_steps(step_count);
+        let actual = jobs.map(|job| {
+            replay_segment(&job, &state, start_hash, step_count, &Cancellation::default()).unwrap()
+        });
+        assert_eq!(actual, [reference.compute_hash(); 2]);
+    });
+}
+
+#[test]
+fn endless_loops_stop_at_the_exact_step() {
+    let loops = [
+        vec![jal(ZERO, 0)],
+        vec![jal(RA, 0)],
+        vec![beq(ZERO, ZERO, 0)],
+        vec![auipc(RA, 0), jalr(ZERO, RA, 0)],
+        vec![auipc(A0, 0), jalr(RA, A0, 4)],
+        [vec![addi(A0, A0, 1); 250_000], vec![jal(ZERO, -1_000_000)]].concat(),
+    ];
+    for code in loops {
+        for_each_seed(2, |rng| compare_at_random_steps(&build_elf(&code, &[]), rng));
+    }
+}
+
+#[test]
+fn late_memory_fault_resumes_from_a_snapshot() {
+    let store_loop =
+        vec![sb(A0, A0, 0), addi(A1, A0, 5), addi(A0, A0, 1), addi(A1, ZERO, 0), jal(ZERO, -16)];
+    let delay_loop = vec![addi(A0, A0, -1), bne(A0, ZERO, -4)];
+    let code =
+        [load_immediate(A0, 20_000_000), delay_loop, load_immediate(A0, RAM_BASE), store_loop]
+            .concat();
+    let elf = build_elf(&code, &[]);
+    let [job, _] = create_jobs(&elf, 1 << 30);
+    let job = JobDefinition { stride: 1 << 22, ..job };
+    let mut reference = create_reference(&elf, &job);
+    reference.run_steps(u64::MAX);
+    let output = create_execution(&job).compute_trace(&Cancellation::default()).unwrap();
+    assert_eq!(output.cpu.status, Status::Trapped(Trap::StoreFault));
+    assert_eq!(Some(output.trace.terminal_state), reference.get_terminal_state());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_mapping_is_writable_and_executable() {
+    let _jobs = create_jobs(FLOOD_ELF, 1);
+    assert!(!std::fs::read_to_string("/proc/self/maps").unwrap().contains(" rwx"));
+}
