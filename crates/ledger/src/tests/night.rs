@@ -42,7 +42,9 @@ impl SimulatedWorker {
     ) -> Vec<Action> {
         let mut actions = Vec::new();
         let mut tasks = chain.list_rows::<Tasks>(&id);
-        tasks.sort_by_key(|((_, job, _), _)| u64::MAX - durations[job.index as usize]);
+        tasks.sort_by_cached_key(|((_, job, _), _)| {
+            u64::MAX - chain.get_row::<JobSpecs>(job).step_limit
+        });
         for ((_, job, _), task) in tasks {
             let Task::Execute { assigned_height, is_claimable, .. } = task else { continue };
             let finish_height = *self.finish_heights.entry(job).or_insert_with(|| {
@@ -150,6 +152,11 @@ const SYNTHETIC_NIGHT: Night = Night {
 #[test]
 fn night_of_synthetic_jobs_meets_its_targets() {
     SYNTHETIC_NIGHT.assert_targets();
+}
+
+#[test]
+fn night_with_few_jobs_per_worker_meets_its_targets() {
+    Night { jobs_per_executor: 6, ..SYNTHETIC_NIGHT }.assert_targets();
 }
 
 #[test]

@@ -177,26 +177,24 @@ impl Model for LedgerModel {
     }
 }
 
-fn check_model(model: LedgerModel, stop_condition: HasDiscoveries) -> impl Checker<LedgerModel> {
-    let thread_count = read_setting("GERDT_MODEL_THREAD_COUNT", 2) as usize;
-    let checker =
-        model.checker().threads(thread_count).finish_when(stop_condition).spawn_bfs().join();
-    println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
-    checker
-}
-
 fn assert_properties_hold(role: HonestRole) {
     let size =
         [read_setting("GERDT_MODEL_SYBIL_COUNT", 2), read_setting("GERDT_MODEL_LIE_COUNT", 1)];
     for [sybil_count, lie_count] in [[1, 5], size] {
         let model = LedgerModel::new(role, None, sybil_count as usize, lie_count as usize);
-        check_model(model, HasDiscoveries::AnyFailures).assert_properties();
+        let builder = model.checker().threads(read_setting("GERDT_MODEL_THREAD_COUNT", 2) as usize);
+        // A breadth-first frontier of whole ledger states takes gigabytes.
+        let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+        println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
+        checker.assert_properties();
     }
 }
 
 fn assert_fault_violates(fault: Fault, property: &'static str) {
     let model = LedgerModel::new(HonestRole::Watcher, Some(fault), 2, 1);
-    check_model(model, HasDiscoveries::AnyOf([property].into())).assert_any_discovery(property);
+    let builder = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+    let counterexample = builder.spawn_bfs().join().assert_any_discovery(property);
+    println!("{fault:?} violates {property} in {} actions", counterexample.into_actions().len());
 }
 
 #[test]
