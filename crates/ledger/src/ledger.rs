@@ -1,11 +1,11 @@
 //! The state during one block, with typed reads and writes. The other modules add the rules.
 
 use crate::Overlay;
-use crate::scheduler::{Pool, PoolState};
+use crate::scheduler::Pool;
 use crate::schema::{ChainState, ChainStates};
 use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::*;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -61,9 +61,8 @@ pub struct Ledger<'a> {
     pub validators: &'a ValidatorSet,
     pub height: Height,
     pub chain: ChainState,
-    /// The pools that this block has changed. Every lease and claim changes one several times, so
-    /// they are written once, by [`Ledger::save_pools`].
-    pub pools: BTreeMap<Pool, PoolState>,
+    /// The pools that gained a job or a free slot in this block.
+    pub changed_pools: BTreeSet<Pool>,
     pub state: Overlay<&'a dyn StateRead>,
 }
 
@@ -75,13 +74,12 @@ impl<'a> Ledger<'a> {
             validators: &genesis.validators,
             height,
             chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
-            pools: BTreeMap::new(),
+            changed_pools: BTreeSet::new(),
             state: Overlay::new(state, Changes::new()),
         })
     }
 
     pub fn into_changes(mut self) -> Changes {
-        self.save_pools();
         self.put_row::<ChainStates>(&(), &self.chain.clone());
         self.state.changes
     }

@@ -6,20 +6,20 @@
 
 use crate::job::JobEntry;
 use crate::ledger::*;
-use crate::schema::{AvailableWorkers, ChangedPools, Pools, QueuedJobs};
+use crate::schema::{AvailableWorkers, PoolOrder, QueuedJobs, QueuedPools};
 use crate::workers::{WorkerRank, compute_rank};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{AccountClaims, KeyPart, Workers};
 use gerdt_types::*;
-use std::collections::{BTreeSet, btree_map::Entry};
+use std::collections::BTreeSet;
 
 /// Jobs and workers that are matched in memory at a time.
 const ROUND_SIZE: usize = 256;
-/// Rounds of one pool in one block.
-const POOL_ROUND_BUDGET: usize = 16;
+/// Leases of one pool in one block.
+const POOL_LEASE_BUDGET: usize = 16 * ROUND_SIZE;
 /// Leases after which no further pool is scheduled in a block.
-const LEASE_BUDGET: usize = 2 * POOL_ROUND_BUDGET * ROUND_SIZE;
+const LEASE_BUDGET: usize = 2 * POOL_LEASE_BUDGET;
 /// More than the transactions of one block can change, so that they cannot build a backlog.
 const POOL_BUDGET: usize = 1 << 16;
 /// Workers that are tried for a job before it goes to one that has already failed it.
@@ -32,17 +32,6 @@ const MAX_LEASE_DOUBLING_COUNT: u8 = 6;
 pub enum Pool {
     Executors,
     Watchers(AccountId),
-}
-
-/// The totals of a pool.
-#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct PoolState {
-    /// The cores of the workers that accept leases.
-    pub core_count: u64,
-    /// The steps of the jobs that are queued or occupy a slot.
-    remaining_steps: u128,
-    /// The pool's position in [`ChangedPools`].
-    changed_height: Option<Height>,
 }
 
 /// One pool's execution of one job.
@@ -93,10 +82,6 @@ impl RunStage {
             Self::Assigned(Assignment { worker, occupies_slot: true, .. }) => Some(worker),
             _ => None,
         }
-    }
-
-    fn has_remaining_steps(self) -> bool {
-        self == Self::Queued || self.get_slot_owner().is_some()
     }
 }
 
@@ -180,7 +165,7 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Updates the worker and pool totals for a run of `run_steps` that has left `old_stage`.
+    /// Updates the workers and the pool of a run of `run_steps` that has left `old_stage`.
     pub fn move_load(&mut self, run: &Run, old_stage: RunStage, run_steps: u64) -> Result<()> {
         if run.stage == old_stage {
             return Ok(());
@@ -199,61 +184,52 @@ impl Ledger<'_> {
                 worker.backlog_steps -= run_steps;
             })?;
         }
-        let get_steps =
-            |stage: RunStage| u128::from(stage.has_remaining_steps()) * u128::from(run_steps);
-        self.update_pool(run.pool, |pool| {
-            pool.remaining_steps =
-                pool.remaining_steps - get_steps(old_stage) + get_steps(run.stage);
-        })
-    }
-
-    /// Changes the totals of `pool`, and has it scheduled at the end of the block.
-    pub fn update_pool(&mut self, pool: Pool, update: impl FnOnce(&mut PoolState)) -> Result<()> {
-        let state = match self.pools.entry(pool) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(self.state.get_row::<Pools>(&pool)?.unwrap_or_default())
-            }
-        };
-        update(state);
+        if run.stage == RunStage::Queued {
+            self.changed_pools.insert(run.pool);
+        }
         Ok(())
     }
 
-    pub fn save_pools(&mut self) {
-        for (pool, mut state) in std::mem::take(&mut self.pools) {
-            let changed_height = *state.changed_height.get_or_insert(self.height);
-            self.put_row::<ChangedPools>(&(changed_height, pool), &());
-            self.put_row::<Pools>(&pool, &state);
+    /// Queues the pools that gained a job or a free slot, unless they are queued already.
+    pub fn queue_changed_pools(&mut self) -> Result<()> {
+        for pool in std::mem::take(&mut self.changed_pools) {
+            if !self.has_row::<QueuedPools>(&pool)? {
+                self.put_row::<QueuedPools>(&pool, &());
+                self.put_row::<PoolOrder>(&(self.height, pool), &());
+            }
         }
+        Ok(())
     }
 
     pub fn schedule_pools(&mut self) -> Result<()> {
-        self.save_pools();
+        self.queue_changed_pools()?;
         let mut lease_count = 0;
-        for ((changed_height, pool), ()) in
-            self.state.scan_rows::<ChangedPools>(&(), POOL_BUDGET)?
-        {
+        for ((queued_height, pool), ()) in self.state.scan_rows::<PoolOrder>(&(), POOL_BUDGET)? {
             if lease_count >= LEASE_BUDGET {
                 break;
             }
-            let mut next_height = Some(self.height + 1);
-            for _ in 0..POOL_ROUND_BUDGET {
-                let round_lease_count = self.schedule_round(pool)?;
-                lease_count += round_lease_count;
-                if round_lease_count < ROUND_SIZE {
-                    next_height = None;
-                    break;
-                }
+            let pool_lease_count = self.schedule_pool(pool)?;
+            lease_count += pool_lease_count;
+            self.changed_pools.remove(&pool);
+            self.delete_row::<PoolOrder>(&(queued_height, pool));
+            if pool_lease_count == POOL_LEASE_BUDGET {
+                self.put_row::<PoolOrder>(&(self.height + 1, pool), &());
+            } else {
+                self.delete_row::<QueuedPools>(&pool);
             }
-            self.delete_row::<ChangedPools>(&(changed_height, pool));
-            if let Some(height) = next_height {
-                self.put_row::<ChangedPools>(&(height, pool), &());
-            }
-            let state =
-                PoolState { changed_height: next_height, ..self.get_existing_row::<Pools>(&pool)? };
-            self.set_row::<Pools>(&pool, (state != PoolState::default()).then_some(&state));
         }
         Ok(())
+    }
+
+    /// Returns the number of new leases.
+    fn schedule_pool(&mut self, pool: Pool) -> Result<usize> {
+        for lease_count in (0..POOL_LEASE_BUDGET).step_by(ROUND_SIZE) {
+            let round_lease_count = self.schedule_round(pool)?;
+            if round_lease_count < ROUND_SIZE {
+                return Ok(lease_count + round_lease_count);
+            }
+        }
+        Ok(POOL_LEASE_BUDGET)
     }
 
     /// Leases the first queued jobs to the least loaded workers, and returns their number (S1, S2).
@@ -264,11 +240,7 @@ impl Ledger<'_> {
         if workers.is_empty() {
             return Ok(0);
         }
-        // A job that waits for longer than the pool's mean remaining time would end the batch late.
-        let totals = self.get_existing_row::<Pools>(&pool)?;
-        let mean_steps = totals.remaining_steps / u128::from(totals.core_count);
-        let max_wait_steps = mean_steps.min(self.rules.prefetch_steps.into()) as u64;
-
+        let max_wait_steps = self.rules.prefetch_steps;
         let mut lease_count = 0;
         for ((_, _, job_id), ()) in self.state.scan_rows::<QueuedJobs>(&pool, ROUND_SIZE)? {
             if workers.first().is_none_or(|((wait_steps, ..), _)| *wait_steps > max_wait_steps) {
@@ -283,7 +255,6 @@ impl Ledger<'_> {
             );
             lease_count += 1;
         }
-        self.save_pools();
         Ok(lease_count)
     }
 

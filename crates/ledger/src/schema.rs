@@ -5,7 +5,7 @@ use crate::job::JobState;
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
-use crate::scheduler::{Pool, PoolState};
+use crate::scheduler::Pool;
 use crate::timers::Timer;
 use crate::traces::RivalTrace;
 use crate::workers::WorkerRank;
@@ -34,9 +34,10 @@ define_tables! {
     /// The escrow of an incomplete batch that no job's limit has taken yet.
     UnallocatedLimits = 132: BatchNumber => Amount;
     JobStates = 133: JobId => JobState;
-    Pools = 134: Pool => PoolState;
-    /// The pools whose jobs or workers changed since they were last scheduled, oldest first.
-    ChangedPools = 135: (Height, Pool) => ();
+    /// The pools that await scheduling.
+    QueuedPools = 134: Pool => ();
+    /// The same pools, oldest first.
+    PoolOrder = 135: (Height, Pool) => ();
     /// The jobs that await a worker, lowest priority number first.
     QueuedJobs = 136: (Pool, u64, JobId) => ();
     /// The workers with a free slot, least loaded first.

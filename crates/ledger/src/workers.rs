@@ -31,11 +31,6 @@ fn get_pool(worker: &Worker) -> Pool {
     }
 }
 
-fn count_active_cores(worker: Option<&Worker>) -> u64 {
-    let active = worker.filter(|worker| !worker.is_suspended && worker.slot_count > 0);
-    active.map_or(0, |worker| worker.core_count.into())
-}
-
 fn derive_worker_rows(id: WorkerId, worker: Option<&Worker>) -> Vec<Row> {
     let Some(worker) = worker else { return Vec::new() };
     let mut rows = vec![encode_row::<AccountWorkers>(&(worker.account, worker.role, id), &())];
@@ -143,8 +138,7 @@ impl Ledger<'_> {
         let new = (worker.slot_count > 0 || worker.used_slot_count > 0).then_some(&worker);
         self.set_row::<Workers>(&id, new);
         self.replace_rows(derive_worker_rows(id, old), derive_worker_rows(id, new));
-        self.update_pool(get_pool(&worker), |pool| {
-            pool.core_count = pool.core_count - count_active_cores(old) + count_active_cores(new);
-        })
+        self.changed_pools.extend(compute_rank(&worker).map(|_| get_pool(&worker)));
+        Ok(())
     }
 }

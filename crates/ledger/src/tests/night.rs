@@ -64,8 +64,9 @@ impl SimulatedWorker {
 }
 
 impl Night {
-    /// Returns the blocks until the last settlement, the compute floor and the longest window.
-    fn simulate_night(&self) -> [u64; 3] {
+    /// Returns the blocks until the last settlement, the compute floor, the longest window, and
+    /// the longest run time plus window of any one job.
+    fn simulate_night(&self) -> [u64; 4] {
         let mut random = ChaCha8Rng::seed_from_u64(read_setting("GERDT_SEED", 0));
         let executor_count = self.executor_count * read_setting("GERDT_NIGHT_SCALE", 1) as usize;
         let genesis =
@@ -129,13 +130,16 @@ impl Night {
             "floor {floor_blocks}, window {window_blocks}, last check {checked_height}, last settlement {}",
             chain.height - 1
         );
-        [chain.height - 1, floor_blocks, window_blocks]
+        let job_blocks = jobs.iter().zip(durations).map(|(job, duration)| {
+            duration.div_ceil(STEPS_PER_BLOCK) + chain.genesis.compute_job_terms(job).window_blocks
+        });
+        [chain.height - 1, floor_blocks, window_blocks, job_blocks.max().unwrap()]
     }
 
     fn assert_targets(self) {
-        let [elapsed_blocks, floor_blocks, window_blocks] = self.simulate_night();
+        let [elapsed_blocks, floor_blocks, window_blocks, _] = self.simulate_night();
         assert!(elapsed_blocks <= floor_blocks * 110 / 100 + window_blocks);
-        let [elapsed_blocks, floor_blocks, window_blocks] =
+        let [elapsed_blocks, floor_blocks, window_blocks, _] =
             Self { hoarder_percent: 10, ..self }.simulate_night();
         assert!(elapsed_blocks <= floor_blocks * 125 / 100 + 2 * window_blocks);
     }
@@ -154,9 +158,13 @@ fn night_of_synthetic_jobs_meets_its_targets() {
     SYNTHETIC_NIGHT.assert_targets();
 }
 
+/// One job takes as long as the compute floor, so that job bounds the night from below.
 #[test]
-fn night_with_few_jobs_per_worker_meets_its_targets() {
-    Night { jobs_per_executor: 6, ..SYNTHETIC_NIGHT }.assert_targets();
+fn night_with_few_jobs_per_worker_ends_with_its_longest_job() {
+    let [elapsed_blocks, _, _, job_blocks] =
+        Night { jobs_per_executor: 6, ..SYNTHETIC_NIGHT }.simulate_night();
+    // One block each for the lease and the claim, and two for the deadline to expire (T4).
+    assert_eq!(elapsed_blocks, job_blocks + READ_DELAY_BLOCKS + 4);
 }
 
 #[test]

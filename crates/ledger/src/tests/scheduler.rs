@@ -4,7 +4,9 @@ use super::support::*;
 
 /// Creates a chain with one batch of jobs of `step_limits`, which [`WATCHER`] verifies.
 fn create_chain(step_limits: &[u64]) -> (TestChain, Trace) {
-    let (mut chain, elf) = (TestChain::new(create_genesis(4)), create_program(10));
+    let mut genesis = create_genesis(4);
+    genesis.parameters.prefetch_steps = 10_000;
+    let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
     let jobs = step_limits.iter().enumerate();
     let jobs: Vec<_> =
         jobs.map(|(index, &steps)| create_job_spec(index, hash_program(&elf), steps)).collect();
@@ -34,7 +36,7 @@ fn both_pools_get_the_longest_jobs_first() {
 }
 
 #[test]
-fn nothing_is_prefetched_behind_a_job_that_ends_the_batch() {
+fn nothing_is_prefetched_behind_a_long_job() {
     let (mut chain, _) = create_chain(&[20_000, 2000, 2000, 2000, 2000, 2000]);
     chain.apply_action(get_sybil(0), create_registration(Role::Executor, 3, 1));
     chain.apply_action(get_sybil(1), create_registration(Role::Executor, 3, 1));

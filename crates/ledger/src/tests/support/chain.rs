@@ -124,6 +124,7 @@ impl TestChain {
         let id = transaction.body.compute_id(&self.chain_id);
         let mut executor = BlockExecutor::new(&self.genesis, &self.state, self.height).unwrap();
         let result = executor.apply_transaction(transaction, &id).unwrap();
+        executor.ledger.queue_changed_pools().unwrap();
         let changes = executor.ledger.into_changes();
         commit_changes(&mut self.state, changes);
         result
