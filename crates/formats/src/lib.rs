@@ -3,9 +3,13 @@
 //! Input is CSV as spreadsheets save it. A value with two plausible readings is an error, never a
 //! guess. See `docs/batches.md`.
 
+mod bank;
 mod jobs;
 mod number;
+mod payments;
 mod table;
 
+pub use bank::{BankAccount, BankDetails, MissingAccount};
 pub use jobs::{JobList, ProgramOptions, read_jobs};
+pub use payments::PaymentFile;
 pub use table::{TableError, write_csv};

@@ -145,6 +145,12 @@ impl Ledger<'_> {
             Action::AddJobs { batch, first_index, ref jobs } => {
                 self.plan_jobs(account, batch, first_index, jobs)
             }
+            Action::RecordPaymentRun { batch, ref name, timestamp_s } => {
+                self.plan_payment_run(account, batch, name, timestamp_s)
+            }
+            Action::ControlPayments { batch, ref job_indexes, decision, observed_height } => {
+                self.plan_payment_control(account, batch, job_indexes, decision, observed_height)
+            }
             Action::ReleaseSlots { ref jobs } => self.plan_slot_release(body.signer, jobs),
             Action::Claim { job, ref trace, shards } => {
                 self.plan_claim(account, body.signer, job, trace, shards)

@@ -25,6 +25,7 @@ mod job;
 mod lanes;
 mod ledger;
 mod overlay;
+mod payments;
 mod programs;
 mod pruning;
 mod replays;

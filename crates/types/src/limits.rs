@@ -24,6 +24,9 @@ pub const MAX_STEP_LIMIT: u64 = 1 << 46;
 pub const MAX_PROGRAM_CHUNK_COUNT: u32 = 256;
 /// Verifier accounts of one batch.
 pub const MAX_VERIFIER_COUNT: usize = 8;
+/// Jobs that one transaction holds or releases. Each costs a row but only 4 bytes, so this bounds
+/// the rows that a block can write.
+pub const MAX_PAYMENT_CONTROL_COUNT: usize = 16;
 /// Leases that one worker holds at a time.
 pub const MAX_SLOT_COUNT: u32 = 1024;
 /// Size of a state key.

@@ -77,6 +77,10 @@ wire_types! {
         NotValidator(PublicKey),
         #[error("no pending replay matches the attestation")]
         UnknownReplay,
+        #[error("a payment run already covers job {0}")]
+        PaymentExported(JobId),
+        #[error("job {0} was held after this release was signed")]
+        NewerHold(JobId),
         #[error("the transaction was refused at height {height}; see its receipt")]
         AlreadyRefused { height: Height },
         #[error("job {0} exists, but the transaction's jobs differ from those on the ledger")]

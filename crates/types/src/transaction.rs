@@ -54,6 +54,16 @@ wire_types! {
         AcknowledgeData { manifest_id: Hash },
         /// Grants or revokes the right of `submitter` to name the account as a verifier.
         AuthorizeSubmitter { submitter: AccountId, is_authorized: bool },
+        /// Records a run over the payable jobs of the account's batch that no run covers.
+        RecordPaymentRun { batch: BatchNumber, name: String, timestamp_s: u64 },
+        /// Holds or releases payments that no run covers. A release that arrives late cannot lift
+        /// a hold from above `observed_height`.
+        ControlPayments {
+            batch: BatchNumber,
+            job_indexes: Vec<u32>,
+            decision: PaymentDecision,
+            observed_height: Height,
+        },
     }
 
     /// The signed part of a transaction.

@@ -4,8 +4,10 @@ mod batch;
 mod bench;
 mod demo;
 mod devnet;
+mod help_markdown;
 mod job;
 mod result;
+mod payment;
 mod status;
 mod validator;
 mod vm;
@@ -36,6 +38,12 @@ pub enum Command {
     /// Download the bytes of a job's result
     #[command(subcommand)]
     Result(result::Command),
+    /// Export, hold and release payments
+    #[command(subcommand)]
+    Payment(payment::Command),
+    /// Print docs/cli.md
+    #[command(hide = true)]
+    HelpMarkdown,
     /// Run guest programs without a network
     #[command(subcommand)]
     Vm(vm::Command),
@@ -63,6 +71,8 @@ impl Command {
             Self::Executor(command) => block_on(command.run(context, Role::Executor)),
             Self::Watcher(command) => block_on(command.run(context, Role::Watcher)),
             Self::Result(command) => block_on(command.run(context)),
+            Self::Payment(command) => block_on(command.run(context)),
+            Self::HelpMarkdown => help_markdown::print_reference(),
             Self::Job(command) => block_on(command.run(context)),
         }
     }

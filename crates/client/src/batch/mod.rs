@@ -41,6 +41,8 @@ pub enum BatchError {
     NoWatcher(AccountId),
     #[error("the batch's limits, fees and bond need {required}, but the balance is {available}")]
     InsufficientFunds { required: Amount, available: Amount },
+    #[error("a payment run already covers job {0:?}, so it cannot be held or released")]
+    PaymentExported(String),
     #[error("only {added_count} of {job_count} jobs are submitted; submit the batch again")]
     Incomplete { added_count: u32, job_count: u32 },
 }

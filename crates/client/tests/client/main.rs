@@ -3,5 +3,6 @@
 mod batches;
 mod heights;
 mod mock;
+mod payments;
 mod proofs;
 mod writes;

@@ -1,3 +1,4 @@
 //! Files as users save them, and as banks read them.
 
 mod jobs;
+mod payments;

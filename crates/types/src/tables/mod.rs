@@ -97,6 +97,12 @@ define_tables! {
     SubmitterAuthorizations = 19: (AccountId, AccountId) => ();
     /// Total final payouts by batch owner and [`hash_name`] of the beneficiary.
     BeneficiaryPayouts = 20: (AccountId, Hash) => Amount;
+    /// Payment runs by batch and [`hash_name`].
+    PaymentRuns = 40: (BatchNumber, Hash) => PaymentRun;
+    /// The `end_height` of each batch's latest payment run.
+    PaymentCutoffs = 41: BatchNumber => Height;
+    /// Holds and releases.
+    PaymentControls = 42: JobId => PaymentControl;
 }
 
 define_tables! {

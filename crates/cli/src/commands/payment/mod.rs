@@ -1,0 +1,41 @@
+//! `gerdt payment`
+
+mod control;
+mod export;
+
+use super::batch::BatchArgument;
+use crate::{context::Context, output::warn_without_quorum};
+use anyhow::Result;
+use gerdt_client::Payment;
+use gerdt_formats::write_csv;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Record a payment run on the ledger and write its file; safe to interrupt and repeat
+    Export(export::Arguments),
+    /// Print each job's payment state and run as CSV
+    List(BatchArgument),
+    /// Keep payments out of future runs, without affecting their finality
+    Hold(control::HoldArguments),
+    /// Let the next run cover held or unverified payments
+    Release(control::ReleaseArguments),
+}
+
+impl Command {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Export(arguments) => arguments.run(context).await,
+            Self::List(batch) => list_payments(&batch, context).await,
+            Self::Hold(arguments) => arguments.run(context).await,
+            Self::Release(arguments) => arguments.run(context).await,
+        }
+    }
+}
+
+async fn list_payments(batch: &BatchArgument, context: &Context) -> Result<()> {
+    let (client, number) = batch.open_batch(context).await?;
+    let payments = client.fetch_payments(number).await?;
+    context.print_data(&payments, |stdout| write_csv(stdout, &Payment::COLUMNS, &payments))?;
+    warn_without_quorum(&client).await;
+    Ok(())
+}

@@ -1,0 +1,170 @@
+//! Payment runs, holds and releases. `docs/payments.md` explains why each payment is in one run.
+
+use crate::{BatchError, Client, Signer};
+use gerdt_types::{
+    Action, Amount, BatchNumber, Height, JobId, PaymentDecision, PaymentExclusion, PaymentRun,
+    Refusal, hash_name, hash_value,
+    limits::MAX_PAYMENT_CONTROL_COUNT,
+    tables::{JobSpecs, PaymentControls, PaymentRuns},
+};
+use serde::Serialize;
+use std::{collections::HashMap, time::SystemTime};
+
+/// ISO 20022 identifiers have at most 35 characters, so they hold this much of a hash.
+const IDENTIFIER_BYTES: usize = 16;
+
+/// Where a job's payment stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentState {
+    Unsettled,
+    NoPayout,
+    Held,
+    Unverified,
+    /// The next run will cover it.
+    Payable,
+    Exported,
+}
+
+/// The payment of one job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Payment {
+    pub job_id: String,
+    pub beneficiary: String,
+    /// Zero while the job is unsettled.
+    pub payout: Amount,
+    pub state: PaymentState,
+    pub run_id: Option<String>,
+    /// Depends only on the chain and the job, so that a bank can detect a duplicate.
+    pub payment_id: String,
+}
+
+/// A recorded run with its payments, which never change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct PaymentExport {
+    pub run: PaymentRun,
+    /// Depends only on the chain, the batch and the run's name.
+    pub message_id: String,
+    pub currency: String,
+    pub payments: Vec<Payment>,
+    /// The batch's other jobs, as they stand now.
+    pub other_payments: Vec<Payment>,
+}
+
+impl Payment {
+    /// The names of the fields, in order.
+    pub const COLUMNS: [&str; 6] =
+        ["job_id", "beneficiary", "payout", "state", "run_id", "payment_id"];
+}
+
+impl PaymentExport {
+    pub fn compute_total(&self) -> Amount {
+        self.payments.iter().map(|payment| payment.payout).sum()
+    }
+}
+
+impl Client {
+    /// Returns the payment of every job of a batch, by job index.
+    pub async fn fetch_payments(&self, batch: BatchNumber) -> Result<Vec<Payment>, BatchError> {
+        // Runs are read first: every later state agrees on what those runs cover.
+        let runs = self.scan_rows::<PaymentRuns>(&batch).await?.value;
+        let controls = self.scan_rows::<PaymentControls>(&batch).await?.value;
+        let controls: HashMap<_, _> = controls.into_iter().collect();
+        let jobs = (0..).zip(self.fetch_jobs(batch).await?.value);
+        let payments = jobs.map(|(index, (spec, job))| {
+            let id = JobId { batch, index };
+            let payable_height = job.get_payable_height(controls.get(&id).copied());
+            let run = (runs.iter().map(|(_, run)| run))
+                .find(|run| payable_height.is_ok_and(|height| run.covers_height(height)));
+            let state = match payable_height {
+                Ok(_) if run.is_some() => PaymentState::Exported,
+                Ok(_) => PaymentState::Payable,
+                Err(PaymentExclusion::Unsettled) => PaymentState::Unsettled,
+                Err(PaymentExclusion::NoPayout) => PaymentState::NoPayout,
+                Err(PaymentExclusion::Held) => PaymentState::Held,
+                Err(PaymentExclusion::Unverified) => PaymentState::Unverified,
+            };
+            Payment {
+                job_id: spec.name,
+                beneficiary: spec.beneficiary,
+                payout: job.settlement.map_or(Amount::ZERO, |settlement| settlement.payout),
+                state,
+                run_id: run.map(|run| run.name.clone()),
+                payment_id: self.derive_identifier("payment", id),
+            }
+        });
+        Ok(payments.collect())
+    }
+
+    /// Returns the run named `run_id`, if it is recorded.
+    pub async fn fetch_payment_run(
+        &self,
+        batch: BatchNumber,
+        run_id: &str,
+    ) -> Result<Option<PaymentRun>, BatchError> {
+        Ok(self.get_row::<PaymentRuns>(&(batch, hash_name(run_id))).await?.value)
+    }
+
+    /// Records a run that covers every payable job, and returns it. If `run_id` is taken, even by
+    /// a concurrent call, it returns that run.
+    pub async fn record_payment_run(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        run_id: &str,
+    ) -> Result<PaymentRun, BatchError> {
+        let timestamp_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let action = Action::RecordPaymentRun { batch, name: run_id.to_owned(), timestamp_s };
+        match self.submit_action(signer, action).await {
+            Ok(_) => Ok(self.get_required_row::<PaymentRuns>(&(batch, hash_name(run_id))).await?),
+            Err(error) => {
+                let run = self.fetch_payment_run(batch, run_id).await;
+                run.ok().flatten().ok_or(error.into())
+            }
+        }
+    }
+
+    /// Returns the payments of `run`, which this client has fetched or recorded.
+    pub async fn fetch_payment_export(
+        &self,
+        batch: BatchNumber,
+        run: PaymentRun,
+    ) -> Result<PaymentExport, BatchError> {
+        let (payments, other_payments) = (self.fetch_payments(batch).await?.into_iter())
+            .partition(|payment| payment.run_id.as_ref() == Some(&run.name));
+        let message_id = self.derive_identifier("payment run", (batch, &run.name));
+        let currency = self.get_genesis().currency.clone();
+        Ok(PaymentExport { run, message_id, currency, payments, other_payments })
+    }
+
+    /// Holds or releases payments, atomically for each [`MAX_PAYMENT_CONTROL_COUNT`] of them.
+    /// `observed_height` is the height of the state on which the decision was made.
+    pub async fn control_payments(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        job_indexes: &[u32],
+        decision: PaymentDecision,
+        observed_height: Height,
+    ) -> Result<(), BatchError> {
+        let actions =
+            (job_indexes.chunks(MAX_PAYMENT_CONTROL_COUNT)).map(|chunk| Action::ControlPayments {
+                batch,
+                job_indexes: chunk.to_vec(),
+                decision,
+                observed_height,
+            });
+        let outcomes = self.submit_actions(signer, actions.collect()).await;
+        let Some(error) = outcomes.into_iter().find_map(Result::err) else { return Ok(()) };
+        Err(match error.get_refusal() {
+            Some(Refusal::PaymentExported(id)) => {
+                BatchError::PaymentExported(self.get_required_row::<JobSpecs>(id).await?.name)
+            }
+            _ => error.into(),
+        })
+    }
+
+    fn derive_identifier(&self, purpose: &str, value: impl borsh::BorshSerialize) -> String {
+        hex::encode(&hash_value(purpose, &(self.get_chain_id(), value)).0[..IDENTIFIER_BYTES])
+    }
+}

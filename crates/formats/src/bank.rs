@@ -1,0 +1,72 @@
+//! Bank details. They stay in a local file and never reach the ledger.
+
+use crate::{
+    jobs::parse_name,
+    table::{Schema, TableError, read_table},
+};
+use iban::Iban;
+use std::{collections::HashMap, io::Read};
+
+const SCHEMA: Schema = Schema { required: &["beneficiary", "name", "iban"], optional: &["bic"] };
+
+/// A validated bank account.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BankAccount {
+    pub name: String,
+    pub iban: Iban,
+    pub bic: Option<String>,
+}
+
+/// Bank accounts by beneficiary reference.
+#[derive(Clone, Debug)]
+pub struct BankDetails(HashMap<String, BankAccount>);
+
+/// The bank details lack a reference.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bank details have no row for {0:?}")]
+pub struct MissingAccount(pub String);
+
+impl BankDetails {
+    /// Reads the columns `beneficiary,name,iban` and optionally `bic`.
+    pub fn from_csv(input: impl Read) -> Result<Self, TableError> {
+        let mut accounts = HashMap::new();
+        read_table(input, &SCHEMA, |row| {
+            let reference = row.parse_required("beneficiary", parse_name)?;
+            let account = BankAccount {
+                name: row.parse_required("name", parse_name)?,
+                iban: row.parse_required("iban", parse_iban)?,
+                bic: row.parse_optional("bic", parse_bic)?,
+            };
+            match accounts.insert(reference.clone(), account) {
+                Some(_) => {
+                    Err(row.create_cell_error("beneficiary", format!("{reference:?} occurs twice")))
+                }
+                None => Ok(()),
+            }
+        })?;
+        Ok(Self(accounts))
+    }
+
+    pub fn get_account(&self, reference: &str) -> Result<&BankAccount, MissingAccount> {
+        self.0.get(reference).ok_or_else(|| MissingAccount(reference.to_owned()))
+    }
+}
+
+impl From<MissingAccount> for std::io::Error {
+    fn from(error: MissingAccount) -> Self {
+        Self::other(error)
+    }
+}
+
+fn parse_iban(text: &str) -> Result<Iban, iban::ParseIbanError> {
+    text.split_whitespace().collect::<String>().to_ascii_uppercase().parse()
+}
+
+fn parse_bic(text: &str) -> Result<String, &'static str> {
+    let bytes = text.as_bytes();
+    let is_valid = matches!(bytes.len(), 8 | 11)
+        && bytes.iter().all(u8::is_ascii_alphanumeric)
+        && bytes[4..6].iter().all(u8::is_ascii_alphabetic);
+    let reason = "expected 8 or 11 letters and digits, with a country code as the 5th and 6th";
+    is_valid.then(|| text.to_ascii_uppercase()).ok_or(reason)
+}

@@ -1,0 +1,107 @@
+//! Bank details and payment files.
+
+use gerdt_client::{Payment, PaymentExport, PaymentState};
+use gerdt_formats::{BankDetails, PaymentFile};
+use gerdt_types::{Amount, MAX_RUN_TIMESTAMP_S, PaymentRun, limits::MAX_NAME_BYTES};
+
+const BANK_DETAILS: &str = "Beneficiary;Name;IBAN;BIC
+a;Müller & <Söhne>, KG;de89 3704 0044 0532 0130 00;cobadeffxxx
+b;Acme;GB82WEST12345698765432;
+";
+
+fn create_export(timestamp_s: u64) -> PaymentExport {
+    let rows = [("j1".to_owned(), "a", 123_450), ("j".repeat(MAX_NAME_BYTES), "b", 7)];
+    let payments = rows.map(|(job_id, beneficiary, payout)| Payment {
+        job_id,
+        beneficiary: beneficiary.into(),
+        payout: Amount(payout),
+        state: PaymentState::Exported,
+        run_id: Some("am".into()),
+        payment_id: beneficiary.repeat(32),
+    });
+    PaymentExport {
+        run: PaymentRun { name: "am".into(), start_height: 0, end_height: 9, timestamp_s },
+        message_id: "c".repeat(32),
+        currency: "EUR".into(),
+        payments: payments.into(),
+        other_payments: vec![],
+    }
+}
+
+/// Returns the CSV and XML files. Without a `debtor` they have no bank details.
+fn write_files(export: &PaymentExport, debtor: Option<&str>) -> std::io::Result<[String; 2]> {
+    let details = BankDetails::from_csv(BANK_DETAILS.as_bytes()).unwrap();
+    let debtor = debtor.map(|reference| details.get_account(reference).unwrap());
+    let file = PaymentFile {
+        export,
+        bank_details: debtor.and(Some(&details)),
+        debtor,
+        execution_date: None,
+    };
+    let (mut csv, mut xml) = (Vec::new(), Vec::new());
+    file.write_csv(&mut csv)?;
+    file.write_pain001(&mut xml)?;
+    Ok([csv, xml].map(|bytes| String::from_utf8(bytes).unwrap()))
+}
+
+#[test]
+fn files_have_exact_totals_and_escaped_names() {
+    let [csv, xml] = write_files(&create_export(1_800_000_000), Some("b")).unwrap();
+    let expected = format!(
+        "j1,a,1234.50,EUR,am,{},\"Müller & <Söhne>, KG\",DE89370400440532013000,COBADEFFXXX",
+        "a".repeat(32)
+    );
+    assert_eq!(csv.lines().nth(1), Some(&*expected));
+    for (text, expected_count) in [
+        ("<NbOfTxs>2<", 2),
+        ("<CtrlSum>1234.57<", 2),
+        ("<InstdAmt Ccy=\"EUR\">0.07<", 1),
+        ("<CreDtTm>2027-01-15T08:00:00Z<", 1),
+        ("<Dt>2027-01-15<", 1),
+        ("<Nm>Müller &amp; &lt;Söhne&gt;, KG<", 1),
+    ] {
+        assert_eq!(xml.matches(text).count(), expected_count, "{text}");
+    }
+}
+
+#[test]
+fn runs_that_the_schema_cannot_express_are_errors() {
+    let mut export = create_export(0);
+    export.payments[0].payout = Amount(10u64.pow(18));
+    assert!(write_files(&export, None).unwrap_err().to_string().contains("18 digits"));
+    export.payments.clear();
+    assert!(write_files(&export, None).unwrap_err().to_string().contains("no payment"));
+}
+
+#[test]
+fn invalid_bank_details_are_named_by_line_and_column() {
+    for (row, expected) in [
+        ("c;C;DE88370400440532013000;", "line 4, column 3 (iban)"),
+        ("c;C;DE89370400440532013000;COBA12FF", "line 4, column 4 (bic)"),
+        ("c;=cmd();DE89370400440532013000;", "line 4, column 2 (name)"),
+        ("a;C;DE89370400440532013000;", "line 4, column 1 (beneficiary)"),
+    ] {
+        let error = BankDetails::from_csv(format!("{BANK_DETAILS}{row}").as_bytes()).unwrap_err();
+        assert!(error.to_string().starts_with(expected), "{error}");
+    }
+}
+
+#[test]
+#[ignore = "needs python3 with sepaxml, which ships the ISO 20022 schema"]
+fn pain001_conforms_to_the_schema() {
+    let is_valid = |xml: &str| {
+        let script = "import os, sys; from sepaxml.validation import try_valid_xml; \
+                      try_valid_xml(os.fsencode(sys.argv[1]), 'pain.001.001.09')";
+        let output =
+            std::process::Command::new("python3").args(["-c", script, xml]).output().unwrap();
+        println!("{}", String::from_utf8_lossy(&output.stderr));
+        output.status.success()
+    };
+    for (debtor, timestamp_s) in
+        [(None, 0), (Some("a"), 1_800_000_000), (Some("b"), MAX_RUN_TIMESTAMP_S)]
+    {
+        let [_, xml] = write_files(&create_export(timestamp_s), debtor).unwrap();
+        assert!(is_valid(&xml));
+        assert!(!is_valid(&xml.replace("<MsgId>", "<MsgId>1234")), "36 characters must fail");
+    }
+}
