@@ -2,7 +2,10 @@
 
 use crate::{Client, ClientError, ReplyError};
 use bytes::Bytes;
-use gerdt_types::api::BINARY_CONTENT_TYPE;
+use gerdt_types::{
+    DecodeError,
+    api::{BINARY_CONTENT_TYPE, NodeStatus, STATUS_PATH},
+};
 use rand::seq::SliceRandom;
 use std::{
     sync::atomic::{AtomicUsize, Ordering},
@@ -11,6 +14,8 @@ use std::{
 
 /// Closes the connections left by a fan-out, so that an idle client holds only one.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_STATUS_BYTES: usize = 64 << 10;
 const MAX_ERROR_MESSAGE_CHARS: usize = 300;
 
 pub(crate) struct Transport {
@@ -85,6 +90,13 @@ impl Client {
         transport.urls[transport.get_home_index()].clone()
     }
 
+    /// Returns the home validator's unverified report about itself, without retry or failover.
+    pub async fn fetch_node_status(&self) -> Result<NodeStatus, ReplyError> {
+        let request = self.shared.transport.http.get(join_url(&self.get_home_url(), STATUS_PATH));
+        let body = read_reply(request.timeout(STATUS_TIMEOUT), MAX_STATUS_BYTES).await?;
+        serde_json::from_slice(&body).map_err(|error| DecodeError(error.to_string()).into())
+    }
+
     /// Posts binary `body` to the validator at `rpc_url`, and returns its unverified reply of at
     /// most `max_bytes`. The caller sets the timeout.
     pub async fn post_bytes(
@@ -94,11 +106,14 @@ impl Client {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
-        let request =
-            self.shared.transport.http.post(format!("{}{path}", rpc_url.trim_end_matches('/')));
+        let request = self.shared.transport.http.post(join_url(rpc_url, path));
         let request = request.header(reqwest::header::CONTENT_TYPE, BINARY_CONTENT_TYPE);
         read_reply(request.body(body), max_bytes).await
     }
+}
+
+fn join_url(rpc_url: &str, path: &str) -> String {
+    format!("{}{path}", rpc_url.trim_end_matches('/'))
 }
 
 async fn read_reply(

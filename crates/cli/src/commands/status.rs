@@ -1,33 +1,74 @@
 //! `gerdt status`
 
 use crate::context::Context;
-use anyhow::Result;
+use anyhow::{Context as _, Result, anyhow};
+use gerdt_client::NetworkStatus;
+use gerdt_types::api::NodeStatus;
+use serde::Serialize;
+use std::io::{self, Write};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Ask only this validator
+    /// Ask only this validator, and add its own report, such as its sync progress
     #[arg(long, value_name = "URL")]
     validator: Option<String>,
+}
+
+#[derive(Serialize)]
+struct StatusView<'a> {
+    #[serde(flatten)]
+    network: Option<&'a NetworkStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    node: Option<NodeStatus>,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let mut config = context.load_client_config()?;
-        if let Some(url) = self.validator {
-            config.validator_urls = vec![url];
-        }
-        let status = config.create_client()?.fetch_status().await?;
-        context.print_data(&status, |stdout| {
-            let state = if status.has_quorum { "finalizing blocks" } else { "no quorum" };
-            writeln!(stdout, "chain       {} ({})", status.chain_name, status.chain_id)?;
-            writeln!(stdout, "height      {} ({:.1} s old)", status.height, status.block_age_s)?;
-            writeln!(stdout, "state       {state}")?;
-            writeln!(
-                stdout,
-                "validators  {} (quorum {})",
-                status.validator_count, status.quorum_count
-            )?;
-            writeln!(stdout, "served by   {}", status.validator_url)
+        let Some(url) = self.validator else {
+            let network = config.create_client()?.fetch_status().await?;
+            return StatusView { network: Some(&network), node: None }.print_status(context);
+        };
+        config.validator_urls = vec![url.clone()];
+        let client = config.create_client()?;
+        let node = client.fetch_node_status().await.with_context(|| url.clone())?;
+        let network = match node.certified_height {
+            Some(_) => client.fetch_status().await.map_err(Into::into),
+            None => Err(anyhow!("{url} is catching up and serves no verified height yet")),
+        };
+        // The node's report matters most when it cannot prove a height.
+        StatusView { network: network.as_ref().ok(), node: Some(node) }.print_status(context)?;
+        network.map(drop)
+    }
+}
+
+impl StatusView<'_> {
+    fn print_status(&self, context: &Context) -> Result<()> {
+        context.print_data(self, |stdout| {
+            self.network.iter().try_for_each(|network| write_network(stdout, network))?;
+            self.node.iter().try_for_each(|node| write_node(stdout, node))
         })
     }
+}
+
+fn write_network(output: &mut dyn Write, status: &NetworkStatus) -> io::Result<()> {
+    let state = if status.has_quorum { "finalizing blocks" } else { "no quorum" };
+    writeln!(output, "chain       {} ({})", status.chain_name, status.chain_id)?;
+    writeln!(output, "height      {} ({:.1} s old)", status.height, status.block_age_s)?;
+    writeln!(output, "state       {state}")?;
+    writeln!(output, "validators  {} (quorum {})", status.validator_count, status.quorum_count)?;
+    writeln!(output, "served by   {}", status.validator_url)
+}
+
+fn write_node(output: &mut dyn Write, node: &NodeStatus) -> io::Result<()> {
+    writeln!(output, "\nreported by the validator (unverified)")?;
+    writeln!(
+        output,
+        "executed    {} of {} final blocks",
+        node.executed_height, node.finalized_height
+    )?;
+    writeln!(output, "voting      {} (epoch {}, view {})", node.is_voting, node.epoch, node.view)?;
+    node.components.iter().try_for_each(|(name, state)| {
+        writeln!(output, "{}", format!("{name:<11} {state}").replace(char::is_control, " "))
+    })
 }

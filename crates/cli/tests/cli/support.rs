@@ -65,6 +65,11 @@ impl TestNetwork {
         run_command(self.directory.path(), arguments).await
     }
 
+    /// Runs a command that must fail, and returns its stderr.
+    pub async fn run_failing_command(&self, arguments: &str) -> String {
+        run_failing_command(self.directory.path(), arguments).await
+    }
+
     /// Runs a command that must succeed with `--json`, and parses its stdout.
     pub async fn run_json<T: DeserializeOwned>(&self, arguments: &str) -> T {
         run_json(self.directory.path(), arguments).await

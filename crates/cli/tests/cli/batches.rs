@@ -1,0 +1,92 @@
+//! `gerdt batch` and `gerdt status`, and conventions that all commands share.
+
+use crate::support::*;
+use gerdt_client::ReportRow;
+use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_types::{Amount, JobStatus};
+use gerdt_vm::assembler::*;
+use serde_json::Value;
+use std::fs;
+
+#[tokio::test]
+async fn a_users_program_settles_with_capped_and_failed_jobs() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    let code = [vec![addi(A1, ZERO, 1234)], store_payout(A1), exit_program(0)].concat();
+    fs::write(network.get_file_path("model.elf"), build_elf(&code, &[1; 200_000])).unwrap();
+    let text = "job_id,beneficiary,limit,step_limit,input\nfull,a,50,100,x\ncapped,a,5,100,\nshort,a,50,2,\n";
+    fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+    let command = "batch submit jobs.csv --batch-id night --program model.elf";
+    tokio::join!(network.run_command(command), network.run_command(command));
+    network.run_command("batch wait night").await;
+    for report in ["batch report night", "batch run-local jobs.csv --program model.elf"] {
+        let rows: Vec<ReportRow> = network.run_json(report).await;
+        let actual: Vec<_> = rows.iter().map(|row| (row.status, row.payout.unwrap())).collect();
+        let expected = [
+            (JobStatus::Final, Amount(1234)),
+            (JobStatus::Final, Amount(500)),
+            (JobStatus::Failed, Amount(0)),
+        ];
+        assert_eq!(actual, expected);
+    }
+    fs::write(network.get_file_path("jobs.csv"), text.replace(",x", ",y")).unwrap();
+    assert!(
+        network.run_failing_command(command).await.contains("already exists with different jobs")
+    );
+}
+
+#[tokio::test]
+async fn commands_report_a_lost_quorum_and_a_retry_succeeds() {
+    let mut network =
+        TestNetwork::start(DevnetOptions { executor_count: 0, ..Default::default() }).await;
+    network.submit_jobs("night", 3, 1_000_000).await;
+    network
+        .devnet
+        .kill_nodes(|node| ["validator-0", "validator-1"].contains(&&*node.name))
+        .unwrap();
+    wait_until("status reports no quorum", async || {
+        let output = network.create_command("status").output().await.unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("no quorum")
+    })
+    .await;
+    let submission = "batch submit night.csv --batch-id second";
+    let errors = tokio::join!(
+        network.run_failing_command(submission),
+        network.run_failing_command("batch wait night --timeout 1"),
+        network.run_failing_command("payment export night --run-id a --output a.csv"),
+    );
+    for error in <[String; 3]>::from(errors) {
+        assert!(error.contains("no quorum"), "{error}");
+    }
+    assert!(!network.get_file_path("a.csv").exists());
+
+    network.devnet.start_network().await.unwrap();
+    assert_eq!(network.run_json::<Value>(submission).await["number"], 1);
+    let url = network.devnet.get_node("validator-2").unwrap().rpc_url.clone().unwrap();
+    let status: Value = network.run_json(&format!("status --validator {url}")).await;
+    assert!(status["height"].as_u64() > Some(0) && status["node"]["is_voting"] == true, "{status}");
+}
+
+#[tokio::test]
+async fn a_closed_pipe_is_not_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let rows: String = (0..200).map(|index| format!("job-{index},a,1,9,montecarlo,0\n")).collect();
+    let text = format!("job_id,beneficiary,limit,steps,kernel,result_bytes\n{rows}");
+    fs::write(directory.path().join("jobs.csv"), text).unwrap();
+    for arguments in ["batch run-local jobs.csv", "batch run-local jobs.csv --json"] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut command = create_command(directory.path(), arguments);
+        let output = command.as_std_mut().stdout(writer).output().unwrap();
+        assert!(
+            output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("error"),
+            "{output:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_command_reference_is_current() {
+    let repository = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let is_current = run_command(&repository, "help-markdown").await
+        == fs::read_to_string(repository.join("docs/cli.md")).unwrap();
+    assert!(is_current, "run `cargo run -q -- help-markdown > docs/cli.md`");
+}

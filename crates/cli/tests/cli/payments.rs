@@ -1,0 +1,127 @@
+//! `gerdt payment`: every payment is exported exactly once.
+
+use crate::support::*;
+use gerdt_client::ReportRow;
+use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_types::Amount;
+use serde_json::Value;
+use std::{fs, time::Duration};
+
+/// Returns the `job_id,beneficiary,payout` of each row of a payment CSV file.
+fn read_payments(network: &TestNetwork, file_name: &str) -> Vec<String> {
+    let text = fs::read_to_string(network.get_file_path(file_name)).unwrap();
+    text.lines().skip(1).map(|line| Vec::from_iter(line.split(',').take(3)).join(",")).collect()
+}
+
+async fn export_run(network: &TestNetwork, run_id: &str, file_name: &str) -> Vec<String> {
+    network
+        .run_command(&format!(
+            "payment export night --run-id {run_id} --format csv --output {file_name}"
+        ))
+        .await;
+    read_payments(network, file_name)
+}
+
+fn list_expected_payments(rows: &[ReportRow]) -> Vec<String> {
+    let rows = rows.iter().filter(|row| row.payout > Some(Amount::ZERO));
+    let mut lines: Vec<_> = rows
+        .map(|row| format!("{},{},{}", row.job_id, row.beneficiary, row.payout.unwrap()))
+        .collect();
+    assert!(lines.len() > 2, "{lines:?}");
+    lines.sort();
+    lines
+}
+
+#[tokio::test]
+async fn killed_and_concurrent_exports_cover_each_payment_once() {
+    let mut network = TestNetwork::start(DevnetOptions::default()).await;
+    network.submit_jobs("night", 10, 1_000_000).await;
+    let expected = list_expected_payments(&network.assert_settles_correctly("night").await);
+    let held_ids: Vec<_> =
+        expected[..2].iter().map(|line| line.split(',').next().unwrap()).collect();
+    network.run_command(&format!("payment hold night {}", held_ids.join(" "))).await;
+
+    let (first, copy, rival) = tokio::join!(
+        export_run(&network, "a", "a.csv"),
+        export_run(&network, "a", "copy.csv"),
+        export_run(&network, "b", "b.csv"),
+    );
+    assert_eq!(first, copy);
+    assert_eq!([first, rival].concat(), expected[2..]);
+
+    network.run_command(&format!("payment release night {}", held_ids[0])).await;
+    for delay_ms in [0, 50, 200, 600] {
+        let command = "payment export night --run-id c --output c.csv";
+        let mut child = network.create_command(command).spawn().unwrap();
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        child.kill().await.unwrap();
+        if network.get_file_path("c.csv").exists() {
+            assert_eq!(read_payments(&network, "c.csv"), expected[..1]);
+        }
+    }
+    assert_eq!(export_run(&network, "c", "c.csv").await, expected[..1]);
+
+    let client = network.devnet.create_client().unwrap();
+    let old_height = client.fetch_height().await.unwrap();
+    network.devnet.kill_nodes(|node| node.role == NodeRole::Validator).unwrap();
+    network.devnet.start_nodes(|_| true).unwrap();
+    let has_resumed =
+        async || client.fetch_height().await.is_ok_and(|height| height > old_height + 8);
+    wait_until("blocks flow again", has_resumed).await;
+    export_run(&network, "a", "copy.csv").await;
+    let [original, repeated] =
+        ["a.csv", "copy.csv"].map(|name| fs::read(network.get_file_path(name)).unwrap());
+    assert_eq!(original, repeated);
+    let error = network.run_failing_command(&format!("payment hold night {}", held_ids[0])).await;
+    assert!(error.contains("already covers"), "{error}");
+    network.run_command(&format!("payment release night {}", held_ids[1])).await;
+    assert_eq!(export_run(&network, "d", "d.csv").await, expected[1..2]);
+    assert_eq!(export_run(&network, "e", "e.csv").await, expected[..0]);
+}
+
+#[tokio::test]
+async fn unverified_payments_need_a_release_and_a_late_job_holds_back_no_other() {
+    let network =
+        TestNetwork::start(DevnetOptions { watcher_count: 0, ..Default::default() }).await;
+    let rows: String =
+        (0..6).map(|index| format!("job-{index},payee,1e6,1e6,{index},64\n")).collect();
+    let text = format!("job_id,beneficiary,limit,steps,seed,result_bytes\n{rows}");
+    fs::write(network.get_file_path("short.csv"), &text).unwrap();
+    fs::write(network.get_file_path("night.csv"), text + "late,payee,1,1e13,0,64\n").unwrap();
+    let error = network.run_failing_command("batch submit night.csv --batch-id night").await;
+    assert!(error.contains("--no-verifier"), "{error}");
+    network.run_command("batch submit night.csv --batch-id night --no-verifier").await;
+    wait_until("the short jobs are final", async || {
+        network.run_command("batch report night").await.matches(",final,").count() == 6
+    })
+    .await;
+    let expected =
+        list_expected_payments(&network.run_json::<Vec<_>>("batch run-local short.csv").await);
+    assert_eq!(export_run(&network, "early", "early.csv").await, expected[..0]);
+    network.run_command("payment release night --all-unverified").await;
+
+    let command = "payment export night --run-id bank --format pain001 --bank-details bank.csv --debtor us --output";
+    let details = "beneficiary,name,iban\nus,Exchange,DE89370400440532013000\n";
+    fs::write(network.get_file_path("bank.csv"), details).unwrap();
+    for (path, reason) in
+        [("bank.xml", "no row for \"payee\""), ("absent/bank.xml", "absent/bank.xml")]
+    {
+        let error = network.run_failing_command(&format!("{command} {path}")).await;
+        assert!(error.contains(reason), "{error}");
+    }
+    assert_eq!(
+        network.run_command("payment list night").await.matches(",payable,").count(),
+        expected.len()
+    );
+
+    fs::write(
+        network.get_file_path("bank.csv"),
+        format!("{details}payee,A & B,GB82WEST12345698765432"),
+    )
+    .unwrap();
+    let summary: Value = network.run_json(&format!("{command} bank.xml")).await;
+    assert_eq!(summary["unsettled_count"], 1);
+    let xml = fs::read_to_string(network.get_file_path("bank.xml")).unwrap();
+    assert_eq!(xml.matches("GB82WEST12345698765432").count(), expected.len());
+    assert_eq!(export_run(&network, "bank", "bank-run.csv").await, expected);
+}
