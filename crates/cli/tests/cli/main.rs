@@ -3,7 +3,7 @@
 mod batches;
 mod demo;
 mod devnet;
-mod results;
 mod payments;
+mod results;
 mod settlement;
 mod support;

@@ -15,7 +15,11 @@ async fn create_batch(client: &Client) -> Vec<Transaction> {
     client.submit_batch(&create_signer(0), &request, |_| {}).await.unwrap();
     let trace = TraceReference::Full(compute_trace(&request).into());
     (0..JOB_COUNT)
-        .map(|index| Action::Claim { job: JobId { batch: 0, index }, trace: trace.clone() })
+        .map(|index| Action::Claim {
+            job: JobId { batch: 0, index },
+            trace: trace.clone(),
+            shards: None,
+        })
         .map(|action| client.sign_action(&executor, action))
         .collect()
 }

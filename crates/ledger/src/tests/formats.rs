@@ -118,6 +118,13 @@ pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
     ];
     assert_eq!(recorder.chain.list_eliminations()[2..], evidence.map(Some));
     recorder.record_storage(trace);
+    let decision = PaymentDecision::Release;
+    for action in [
+        Action::ControlPayments { batch: 0, job_indexes: vec![0], decision, observed_height: 1 },
+        Action::RecordPaymentRun { batch: 0, name: "morning".into(), timestamp_s: 1 },
+    ] {
+        recorder.record_action(SUBMITTER, SUBMITTER, action);
+    }
     (initial_chain, recorder.blocks)
 }
 
