@@ -17,6 +17,7 @@ mod program;
 mod query;
 mod read;
 mod send;
+mod start_state;
 mod status;
 mod storage;
 mod transport;

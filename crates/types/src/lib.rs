@@ -19,6 +19,7 @@ pub mod limits;
 mod payment;
 pub mod proof;
 mod refusal;
+pub mod start_state;
 mod state;
 pub mod storage;
 pub mod tables;

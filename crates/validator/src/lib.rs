@@ -20,6 +20,7 @@ mod hooks;
 mod mempool;
 mod node;
 mod process;
+mod replay;
 mod results;
 mod rpc;
 mod signatures;

@@ -1,5 +1,6 @@
 //! A validator as an operating system process: files, sockets and threads.
 
+use crate::replay::ReplayService;
 use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
 use crate::{NodeConfig, ValidatorConfig, ValidatorHooks, start_node};
@@ -45,12 +46,14 @@ pub fn run_validator_until(
         let running = start_node(&context, node_config)?;
         let storage_routes =
             start_storage(&storage_runtime, &running.node, &data_dir, config.storage)?;
-        server
-            .serve_node(running.node.clone(), running.service_routes.clone().merge(storage_routes));
+        let replays = ReplayService::new(running.node.clone(), thread_count)?;
+        let routes = storage_routes.merge(replays.create_routes());
+        server.serve_node(running.node.clone(), running.service_routes.clone().merge(routes));
         let height = running.node.get_executed_state().get_height();
         tracing::info!(height, %peer_address, %rpc_address, "the validator started");
         tokio::select! {
             error = running.wait_for_fault() => Err(error),
+            result = replays.serve_replays() => result,
             () = shutdown => Ok(()),
         }
     })

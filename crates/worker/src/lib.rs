@@ -13,6 +13,7 @@ mod plan;
 mod requests;
 mod results;
 mod runtime;
+mod supply;
 mod task;
 mod view;
 
@@ -20,6 +21,7 @@ pub use config::WorkerConfig;
 pub use daemon::run_daemon;
 pub use error::WorkerError;
 pub use runtime::WorkerRuntime;
+pub use supply::supply_state;
 pub use task::{HonestHooks, TaskContext, TaskOutput, WorkerHooks, perform_task};
 pub use view::Capacity;
 

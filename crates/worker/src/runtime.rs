@@ -12,7 +12,7 @@ use gerdt_types::{Hash, JobId, JobSpec};
 use gerdt_vm::{DataCommitment, SharedData};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::{WorkerError, results::ResultBuffer};
 
@@ -20,11 +20,14 @@ const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CACHED_DATA_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// An execution outlives its claim, so that a later challenge finds its snapshots.
 const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+/// Exported start states in memory at a time.
+const MAX_SUPPLIED_STATE_COUNT: usize = 2;
 
 /// The resources of one worker process.
 pub struct WorkerRuntime {
     pub client: Client,
     pub pool: ComputePool,
+    pub(crate) supply_permits: Semaphore,
     engine: Engine,
     snapshots: Arc<SnapshotCache>,
     programs: Mutex<LruCache<Hash, Arc<OnceCell<Arc<LoadedProgram>>>>>,
@@ -43,6 +46,7 @@ impl WorkerRuntime {
         Arc::new(Self {
             client,
             pool: ComputePool::new(thread_count),
+            supply_permits: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),
             engine,
             snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
             programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
-use gerdt_types::{Action, Game, Hash, JobId, JobSpec, Task, Trace, hash_dissection};
+use gerdt_types::{Action, Game, Hash, JobId, JobSpec, ReplayTarget, Task, Trace, hash_dissection};
 
 use crate::results::{execute_job, store_result};
-use crate::{WorkerError, WorkerRuntime};
+use crate::{WorkerError, WorkerRuntime, supply_state};
 
 /// Everything that one task needs.
 #[derive(Clone)]
@@ -75,8 +75,14 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
             });
             Action::Prove { job, game, witness: witness.await?.into() }
         }
-        // Validators recompute a start state that nobody supplies.
-        Task::SupplyState { .. } => std::future::pending().await,
+        Task::SupplyState { segment_index, start_hash, .. } => {
+            let step = u64::from(segment_index) * context.execution.get_job().stride;
+            let target = ReplayTarget::Segment { segment_index, start_hash };
+            let supply = supply_state(&context, target, move |execution, cancellation| {
+                execution.export_state(step, cancellation)
+            });
+            return supply.await;
+        }
     };
     Ok(TaskOutput::Action(action))
 }

@@ -5,7 +5,7 @@ mod error;
 mod listener;
 mod routes;
 
-pub(crate) use body::{Encoding, MemoryBudget, decode_limited_request};
+pub(crate) use body::{Encoding, MemoryBudget, decode_limited_request, decode_request};
 pub(crate) use error::ApiError;
 
 use crate::Node;

@@ -1,0 +1,127 @@
+//! The replay service: it executes disputed segments and jobs, and attests what it saw (D5-D7).
+//!
+//! The service mirrors the `Replays` table. Each row on whose committee this validator sits gets
+//! one task, which is cancelled when the row disappears. Nothing is stored, so a restart resumes
+//! from the table. See `docs/replays.md`.
+
+mod assignment;
+mod inbox;
+mod jobs;
+mod routes;
+mod task;
+
+use crate::{CertifiedState, Node};
+use assignment::Assignment;
+use gerdt_client::{Client, ClientOptions};
+use gerdt_engine::ComputePool;
+use gerdt_types::tables::{Replays, Table};
+use gerdt_types::{StateRead, StorageError};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{num::NonZeroUsize, sync::Arc};
+use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Memory for start states that are being received or wait for a core.
+const INBOX_CAPACITY_BYTES: u32 = 128 << 20;
+/// Memory for verified start states that are kept for other committee members.
+const RELAY_CAPACITY_BYTES: usize = 64 << 20;
+const SCAN_PAGE_ROW_COUNT: usize = 1024;
+
+/// What the tasks and the HTTP handler of one validator share.
+pub(crate) struct ReplayService {
+    node: Node,
+    client: Client,
+    pool: ComputePool,
+    jobs: jobs::JobCache,
+    inbox: Arc<inbox::Inbox>,
+    relay_budget: Semaphore,
+    counters: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+/// The running tasks by state key, and the height of the state that they mirror.
+#[derive(Default)]
+struct TaskSet {
+    tasks: BTreeMap<Vec<u8>, AbortOnDropHandle<()>>,
+    height: Option<u64>,
+}
+
+impl ReplayService {
+    pub fn new(node: Node, thread_count: NonZeroUsize) -> anyhow::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
+            pool: ComputePool::new(thread_count),
+            jobs: jobs::JobCache::new(node.clone()),
+            inbox: inbox::Inbox::new(INBOX_CAPACITY_BYTES),
+            relay_budget: Semaphore::new(RELAY_CAPACITY_BYTES),
+            counters: Mutex::default(),
+            node,
+        }))
+    }
+
+    /// Serves replays until a storage fault. Dropping the future cancels them.
+    pub async fn serve_replays(self: Arc<Self>) -> anyhow::Result<()> {
+        let (mut states, mut set) = (self.node.subscribe_certified_state(), TaskSet::default());
+        loop {
+            let is_new = |state: &Option<Arc<CertifiedState>>| {
+                state.as_ref().map(|state| state.get_height()) > set.height
+            };
+            let state = states.wait_for(is_new).await?.clone().expect("a new state is present");
+            let service = self.clone();
+            set = spawn_blocking(move || service.update_tasks(set, &state)).await??;
+            self.publish_status(set.tasks.len());
+        }
+    }
+
+    fn update_tasks(
+        self: &Arc<Self>,
+        mut set: TaskSet,
+        state: &CertifiedState,
+    ) -> Result<TaskSet, StorageError> {
+        for key in list_changed_keys(&set, state)? {
+            let Some(value) = state.snapshot.get_bytes(&key)? else {
+                set.tasks.remove(&key);
+                continue;
+            };
+            let row = (key, value);
+            if !set.tasks.contains_key(&row.0)
+                && let Some(assignment) =
+                    Assignment::derive(&self.node, &state.snapshot, Replays::decode_row(&row)?)?
+            {
+                set.tasks.insert(row.0, task::spawn_task(self.clone(), assignment));
+            }
+        }
+        self.inbox.advance_to(state.get_height());
+        set.height = Some(state.get_height());
+        Ok(set)
+    }
+
+    fn add_to_counter(&self, name: &'static str, amount: u64) {
+        *self.counters.lock().entry(name).or_default() += amount;
+    }
+
+    fn publish_status(&self, pending_count: usize) {
+        let mut counters = self.counters.lock();
+        counters.insert("pending_replays", pending_count as u64);
+        let pairs = Vec::from_iter(counters.iter().map(|(name, value)| format!("{name}={value}")));
+        self.node.set_component_status("replay", pairs.join(" "));
+    }
+}
+
+/// Returns every key of the table that may differ between `state` and what `set` mirrors.
+fn list_changed_keys(
+    set: &TaskSet,
+    state: &CertifiedState,
+) -> Result<BTreeSet<Vec<u8>>, StorageError> {
+    let mut range = Replays::get_prefix_range(&());
+    if let Some(keys) = set.height.and_then(|height| state.list_changed_keys(&range, height)) {
+        return Ok(keys.map(<[u8]>::to_vec).collect());
+    }
+    let mut keys = BTreeSet::from_iter(set.tasks.keys().cloned());
+    loop {
+        let rows = state.snapshot.scan_bytes(&range, SCAN_PAGE_ROW_COUNT)?;
+        let Some((last_key, _)) = rows.last() else { return Ok(keys) };
+        range.start = [last_key.as_slice(), &[0]].concat();
+        keys.extend(rows.into_iter().map(|(key, _)| key));
+    }
+}

@@ -1,0 +1,67 @@
+//! The endpoint through which suppliers upload start states.
+
+use super::ReplayService;
+use crate::rpc::{ApiError, MemoryBudget, decode_request};
+use axum::extract::{Request, State};
+use axum::{Router, response::Response, routing::post};
+use gerdt_types::start_state::*;
+use gerdt_types::tables::{Replays, Tasks};
+use gerdt_types::{Height, Refusal, ReplayTarget, StorageError, TableRead, Task, TaskKey};
+use std::sync::Arc;
+
+const REQUEST_BUDGET_BYTES: usize = 32 << 20;
+
+impl ReplayService {
+    pub fn create_routes(self: &Arc<Self>) -> Router {
+        let budget = Arc::new(MemoryBudget::new(REQUEST_BUDGET_BYTES));
+        Router::new().route(START_STATE_PATH, post(handle_chunk)).with_state((self.clone(), budget))
+    }
+
+    /// Blocking.
+    fn accept_chunk(&self, chunk: &StateChunk) -> Result<StateChunkReply, ApiError> {
+        let operator = self.node.get_operator_key().get_public_key();
+        let digest = compute_supply_digest(self.node.get_chain_id(), &chunk.replay, &operator);
+        if !chunk.supplier.verify_digest(&digest, &chunk.signature) {
+            return Err(ApiError::from_bad_request(Refusal::InvalidSignature));
+        }
+        let result = self.authorize_supplier(chunk);
+        let result = result.inspect_err(|error| self.node.report_fault(error.clone()));
+        match result.map_err(ApiError::from_unavailable)? {
+            Some(height) => {
+                self.inbox.receive_chunk(chunk, height).map_err(ApiError::from_bad_request)
+            }
+            None => Ok(StateChunkReply::Done),
+        }
+    }
+
+    /// Returns the height at which the replay was requested, if the supplier may upload its state.
+    fn authorize_supplier(&self, chunk: &StateChunk) -> Result<Option<Height>, StorageError> {
+        let (job, ReplayTarget::Segment { segment_index, start_hash: expected }) = chunk.replay
+        else {
+            return Ok(None);
+        };
+        // The executed state is ahead of the certified one from which the supplier has its task.
+        let state = self.node.get_executed_state();
+        let task = state.get_row::<Tasks>(&(
+            chunk.supplier,
+            job,
+            TaskKey::SupplyState { segment_index },
+        ))?;
+        let mut validators = self.node.get_genesis().validators.0.iter();
+        let is_authorized = validators.any(|validator| validator.operator_key == chunk.supplier)
+            || matches!(task, Some(Task::SupplyState { start_hash, .. }) if start_hash == expected);
+        let replay = state.get_row::<Replays>(&chunk.replay)?;
+        Ok(replay.filter(|_| is_authorized).map(|replay| replay.requested_height))
+    }
+}
+
+async fn handle_chunk(
+    State((service, budget)): State<(Arc<ReplayService>, Arc<MemoryBudget>)>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let mut reservation = budget.create_reservation();
+    let (chunk, encoding) = decode_request(request, &mut reservation).await?;
+    let create_response =
+        move || Ok(encoding.create_response(&service.accept_chunk(&chunk)?, reservation));
+    tokio::task::spawn_blocking(create_response).await.map_err(ApiError::from_unavailable)?
+}
