@@ -1,17 +1,24 @@
 //! Runs CPU-bound work on a bounded number of cores, urgent work first.
 //!
 //! A job can run for twenty minutes, and a dispute move must not wait for it. When every core is
-//! busy, urgent work therefore pauses a background run, which resumes where it stopped. A thread
-//! exists only while its work runs or is paused, so an idle pool has none.
+//! busy, urgent work therefore pauses a background run, which resumes where it stopped.
+//! Background work still gets a quarter of the time, so that a flood of challenges does not make a
+//! defender's leases expire. Each piece of work has its own thread, so an idle pool has none.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
+use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::channel::oneshot;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::Cancellation;
+
+/// After urgent work, its core serves background work for that duration over this ratio.
+const URGENT_TO_BACKGROUND_RATIO: u32 = 3;
+const FIRST_BACKGROUND_KEY: WorkKey = (Priority::Background(0), 0);
 
 /// The scheduling class of some work, with its rank in the class. Lower ranks start first, and
 /// equal ranks start in order of submission.
@@ -30,11 +37,14 @@ type WorkKey = (Priority, u64);
 pub struct ComputePool {
     thread_count: usize,
     queues: Arc<Mutex<Queues>>,
+    background_finished: Arc<Condvar>,
 }
 
 #[derive(Default)]
 struct Queues {
     submission_count: u64,
+    /// Cores that urgent work has yielded to background work for the moment.
+    yielding_count: usize,
     waiting: BTreeMap<WorkKey, Work>,
     started: BTreeMap<WorkKey, Cancellation>,
 }
@@ -49,7 +59,11 @@ struct WorkGuard<'a> {
 
 impl ComputePool {
     pub fn new(thread_count: NonZeroUsize) -> Self {
-        Self { thread_count: thread_count.get(), queues: Arc::default() }
+        Self {
+            thread_count: thread_count.get(),
+            queues: Arc::default(),
+            background_finished: Arc::default(),
+        }
     }
 
     /// Runs `work` on a pool thread and returns its result. Dropping the future cancels it.
@@ -75,34 +89,42 @@ impl ComputePool {
 
     /// Starts the waiting work that has a core, and pauses the background work that has none.
     fn schedule_work(&self, queues: &mut Queues) {
-        while let Some(entry) = queues.waiting.first_entry() {
-            let competitor_count = match entry.key().0 {
-                Priority::Urgent(_) => queues.started.range(..(Priority::Background(0), 0)).count(),
-                Priority::Background(_) => queues.started.len(),
-            };
-            if competitor_count >= self.thread_count {
-                break;
-            }
-            let (key, work) = entry.remove_entry();
-            queues.started.insert(key, self.spawn_thread(key, work));
-        }
+        let urgent_count = queues.started.range(..FIRST_BACKGROUND_KEY).count();
+        self.start_work(queues, ..FIRST_BACKGROUND_KEY, urgent_count + queues.yielding_count);
+        self.start_work(queues, FIRST_BACKGROUND_KEY.., queues.started.len());
         for (index, cancellation) in queues.started.values().enumerate() {
             if index < self.thread_count { cancellation.resume() } else { cancellation.pause() }
         }
     }
 
-    fn spawn_thread(&self, key: WorkKey, work: Work) -> Cancellation {
-        let cancellation = Cancellation::default();
-        let (pool, thread_cancellation) = (self.clone(), cancellation.clone());
-        let run_thread = move || {
-            work(&thread_cancellation);
-            let mut queues = pool.queues.lock();
-            queues.started.remove(&key);
-            pool.schedule_work(&mut queues);
-        };
-        let builder = std::thread::Builder::new().name("compute".into());
-        builder.spawn(run_thread).expect("the operating system refused a pool thread");
-        cancellation
+    fn start_work(&self, queues: &mut Queues, class: impl RangeBounds<WorkKey>, busy_count: usize) {
+        let free_count = self.thread_count.saturating_sub(busy_count);
+        for (key, work) in queues.waiting.extract_if(class, |_, _| true).take(free_count) {
+            let (pool, cancellation) = (self.clone(), Cancellation::default());
+            queues.started.insert(key, cancellation.clone());
+            let builder = std::thread::Builder::new().name("compute".into());
+            let result = builder.spawn(move || pool.run_thread(key, work, &cancellation));
+            result.expect("the operating system refused a pool thread");
+        }
+    }
+
+    fn run_thread(&self, key: WorkKey, work: Work, cancellation: &Cancellation) {
+        let start_time = Instant::now();
+        work(cancellation);
+        let mut queues = self.queues.lock();
+        queues.started.remove(&key);
+        if key < FIRST_BACKGROUND_KEY {
+            queues.yielding_count += 1;
+            self.schedule_work(&mut queues);
+            let duration = start_time.elapsed() / URGENT_TO_BACKGROUND_RATIO;
+            let has_background_work =
+                |queues: &mut Queues| queues.started.range(FIRST_BACKGROUND_KEY..).next().is_some();
+            self.background_finished.wait_while_for(&mut queues, has_background_work, duration);
+            queues.yielding_count -= 1;
+        } else {
+            self.background_finished.notify_all();
+        }
+        self.schedule_work(&mut queues);
     }
 }
 
@@ -123,6 +145,21 @@ mod tests {
     use futures::{FutureExt, executor::block_on, future::join_all};
 
     use super::*;
+
+    #[test]
+    fn urgent_backlog_does_not_starve_background_work() {
+        let pool = ComputePool::new(NonZeroUsize::MIN);
+        let (gate_sender, gate_receiver) = mpsc::channel::<()>();
+        let (sender, receiver) = mpsc::channel();
+        let timeout = std::time::Duration::from_secs(60);
+        let (_, result, ..) = block_on(futures::future::join4(
+            pool.run_work(Priority::Urgent(0), move |_| gate_receiver.recv()),
+            pool.run_work(Priority::Urgent(0), move |_| receiver.recv_timeout(timeout)),
+            pool.run_work(Priority::Background(0), move |_| sender.send(())),
+            async { drop(gate_sender) },
+        ));
+        assert_eq!(result, Ok(()));
+    }
 
     #[test]
     fn urgent_work_preempts_and_background_work_keeps_its_order() {
