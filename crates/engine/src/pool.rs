@@ -18,15 +18,15 @@ use crate::Cancellation;
 
 /// After urgent work, its core serves background work for that duration over this ratio.
 const URGENT_TO_BACKGROUND_RATIO: u32 = 3;
-const FIRST_BACKGROUND_KEY: WorkKey = (Priority::Background(0), 0);
+const FIRST_BACKGROUND_KEY: WorkKey = (Priority::Background([0, 0, 0]), 0);
 
-/// The scheduling class of some work, with its rank in the class. Lower ranks start first, and
-/// equal ranks start in order of submission.
+/// The scheduling class of some work, with its rank in the class. Ranks start in lexicographic
+/// order, and equal ranks in order of submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     /// Preempts background work.
-    Urgent(u64),
-    Background(u64),
+    Urgent([u64; 3]),
+    Background([u64; 3]),
 }
 
 /// A priority and a submission number.
@@ -153,9 +153,9 @@ mod tests {
         let (sender, receiver) = mpsc::channel();
         let timeout = std::time::Duration::from_secs(60);
         let (_, result, ..) = block_on(futures::future::join4(
-            pool.run_work(Priority::Urgent(0), move |_| gate_receiver.recv()),
-            pool.run_work(Priority::Urgent(0), move |_| receiver.recv_timeout(timeout)),
-            pool.run_work(Priority::Background(0), move |_| sender.send(())),
+            pool.run_work(Priority::Urgent([0, 0, 0]), move |_| gate_receiver.recv()),
+            pool.run_work(Priority::Urgent([0, 0, 0]), move |_| receiver.recv_timeout(timeout)),
+            pool.run_work(Priority::Background([0, 0, 0]), move |_| sender.send(())),
             async { drop(gate_sender) },
         ));
         assert_eq!(result, Ok(()));
@@ -165,17 +165,18 @@ mod tests {
     fn urgent_work_preempts_and_background_work_keeps_its_order() {
         let pool = ComputePool::new(NonZeroUsize::MIN);
         let (sender, receiver) = mpsc::channel();
-        let mut endless_run = Box::pin(pool.run_work(Priority::Background(5), |cancellation| {
-            while cancellation.ensure_active().is_ok() {}
-        }));
+        let mut endless_run =
+            Box::pin(pool.run_work(Priority::Background([5, 0, 0]), |cancellation| {
+                while cancellation.ensure_active().is_ok() {}
+            }));
         assert_eq!((&mut endless_run).now_or_never(), None);
         let mut queued_runs = join_all([2, 1].map(|rank| {
             let sender = sender.clone();
-            pool.run_work(Priority::Background(rank), move |_| sender.send(rank).unwrap())
+            pool.run_work(Priority::Background([rank, 0, 0]), move |_| sender.send(rank).unwrap())
         }));
         assert_eq!((&mut queued_runs).now_or_never(), None);
 
-        block_on(pool.run_work(Priority::Urgent(9), move |_| sender.send(9).unwrap()));
+        block_on(pool.run_work(Priority::Urgent([9, 0, 0]), move |_| sender.send(9).unwrap()));
         drop(endless_run);
         block_on(queued_runs);
         assert_eq!(Vec::from_iter(receiver.try_iter()), [9, 1, 2]);

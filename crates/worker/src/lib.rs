@@ -14,6 +14,7 @@ mod requests;
 mod results;
 mod runtime;
 mod supply;
+mod sweep;
 mod task;
 mod view;
 

@@ -85,8 +85,7 @@ fn plan_spec_fetch(view: &View) -> Option<Effect> {
     (!jobs.is_empty()).then_some(Effect::FetchSpecs(jobs))
 }
 
-/// Starts moves by job and ascending step, so that each resumes from the snapshot of the one
-/// before. Executions follow in the order from which the ledger computed their lease deadlines.
+/// Starts moves, then executions in the order from which the ledger computed their deadlines.
 fn plan_task_starts(view: &View) -> impl Iterator<Item = Effect> {
     let new_tasks = view.tasks.iter().filter(|(_, state)| state.progress == Progress::New);
     let mut starts = Vec::from_iter(new_tasks.filter_map(|(&id, state)| {

@@ -14,7 +14,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
-use crate::{WorkerError, results::ResultBuffer};
+use crate::{WorkerError, results::ResultBuffer, sweep::Sweep};
 
 const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CACHED_DATA_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
@@ -28,6 +28,7 @@ pub struct WorkerRuntime {
     pub client: Client,
     pub pool: ComputePool,
     pub(crate) supply_permits: Semaphore,
+    pub(crate) sweep: Sweep,
     engine: Engine,
     snapshots: Arc<SnapshotCache>,
     programs: Mutex<LruCache<Hash, Arc<OnceCell<Arc<LoadedProgram>>>>>,
@@ -47,6 +48,7 @@ impl WorkerRuntime {
             client,
             pool: ComputePool::new(thread_count),
             supply_permits: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),
+            sweep: Sweep::default(),
             engine,
             snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
             programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),
@@ -79,7 +81,7 @@ impl WorkerRuntime {
         let cell = self.data_files.lock().get_or_insert(commitment, Arc::default).clone();
         let initialize_cell = || async {
             let bytes = self.client.fetch_data(&commitment).await?;
-            let load = self.pool.run_work(Priority::Urgent(0), move |_| {
+            let load = self.pool.run_work(Priority::Urgent([0; 3]), move |_| {
                 SharedData::new(bytes).map_err(EngineError::from)
             });
             Ok(Arc::new(load.await?))
@@ -92,8 +94,9 @@ impl WorkerRuntime {
         let cell = self.programs.lock().get_or_insert(program, Arc::default).clone();
         let initialize_cell = || async {
             let (elf, engine) = (self.client.fetch_program(&program).await?, self.engine);
-            let load =
-                self.pool.run_work(Priority::Urgent(0), move |_| LoadedProgram::load(&elf, engine));
+            let load = self
+                .pool
+                .run_work(Priority::Urgent([0; 3]), move |_| LoadedProgram::load(&elf, engine));
             Ok(load.await?)
         };
         cell.get_or_try_init(initialize_cell).await.cloned()

@@ -76,7 +76,7 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
             Action::Prove { job, game, witness: witness.await?.into() }
         }
         Task::SupplyState { segment_index, start_hash, .. } => {
-            let step = u64::from(segment_index) * context.execution.get_job().stride;
+            let step = context.get_start_step(segment_index);
             let target = ReplayTarget::Segment { segment_index, start_hash };
             let supply = supply_state(&context, target, move |execution, cancellation| {
                 execution.export_state(step, cancellation)
@@ -98,14 +98,29 @@ impl TaskContext {
         &self,
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
+        let rank_step = |step| Priority::Urgent(self.runtime.sweep.compute_rank(self.job, step));
         let priority = match self.task {
-            Task::Execute { assigned_height, .. } => Priority::Background(assigned_height),
-            Task::Store { .. } => Priority::Background(self.runtime.client.get_height()),
-            _ => Priority::Urgent(0),
+            Task::Execute { assigned_height, .. } => Priority::Background([assigned_height, 0, 0]),
+            Task::Store { .. } => Priority::Background([self.runtime.client.get_height(), 0, 0]),
+            Task::Dissect { game } | Task::Select { game, .. } | Task::Prove { game } => {
+                rank_step(game.interval.start)
+            }
+            Task::SupplyState { segment_index, .. } => {
+                rank_step(self.get_start_step(segment_index))
+            }
         };
-        let execution = self.execution.clone();
-        let work = move |cancellation: &Cancellation| work(&execution, cancellation);
+        let (runtime, execution) = (self.runtime.clone(), self.execution.clone());
+        let work = move |cancellation: &Cancellation| {
+            if let Priority::Urgent(rank) = priority {
+                runtime.sweep.advance_to(rank);
+            }
+            work(&execution, cancellation)
+        };
         self.runtime.pool.run_work(priority, work).await
+    }
+
+    fn get_start_step(&self, segment_index: u32) -> u64 {
+        u64::from(segment_index) * self.execution.get_job().stride
     }
 
     async fn compute_dissection(&self, game: Game) -> Result<Vec<Hash>, EngineError> {

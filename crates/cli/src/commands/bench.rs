@@ -2,7 +2,7 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::Result;
-use gerdt_testkit::bench::{BenchReport, ledger, night};
+use gerdt_testkit::bench::{BenchReport, disputes, ledger, night};
 use serde::Serialize;
 use serde_json::Value;
 use std::io::{self, Write};
@@ -13,6 +13,10 @@ pub enum Command {
     Night(night::NightOptions),
     /// Offer signed transfers at a fixed rate and measure their finality
     Ledger(ledger::LedgerOptions),
+    /// Defend one long job against many sybils, with ordinary jobs beside it
+    Flood(disputes::FloodOptions),
+    /// Resolve many simultaneous disputes, with ordinary jobs beside them
+    Storm(disputes::StormOptions),
 }
 
 impl Command {
@@ -20,6 +24,8 @@ impl Command {
         match self {
             Self::Night(options) => run_benchmark(context, night::run_night(options)),
             Self::Ledger(options) => run_benchmark(context, ledger::run_ledger(options)),
+            Self::Flood(options) => run_benchmark(context, disputes::run_flood(options)),
+            Self::Storm(options) => run_benchmark(context, disputes::run_storm(options)),
         }
     }
 }

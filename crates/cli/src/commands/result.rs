@@ -97,7 +97,7 @@ async fn recompute_result(client: &Client, spec: JobSpec) -> Result<Vec<u8>> {
         None => None,
     };
     let pool = ComputePool::new(NonZeroUsize::MIN);
-    let run = pool.run_work(Priority::Urgent(0), move |cancellation| {
+    let run = pool.run_work(Priority::Urgent([0; 3]), move |cancellation| {
         compute_output(&spec, program, data, cancellation)
     });
     Ok(run.await?.result)

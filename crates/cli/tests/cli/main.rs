@@ -3,7 +3,9 @@
 mod batches;
 mod demo;
 mod devnet;
+mod disputes;
 mod payments;
+mod replays;
 mod results;
 mod settlement;
 mod support;

@@ -1,9 +1,12 @@
 //! Misbehaving nodes, built from the honest code and its hooks. They run only on a test network.
 
 mod results;
+mod sybil;
 mod validator;
 mod worker;
 
 pub use results::ResultPolicy;
+pub use sybil::Sybil;
 pub use validator::{ReplyPolicy, ValidatorBehavior};
+pub(crate) use worker::ensure_test_network;
 pub use worker::{ClaimPolicy, LiePosition, Strategy, WorkerBehavior, run_adversarial_worker};

@@ -5,8 +5,10 @@ use std::{future::pending, time::Duration};
 use anyhow::ensure;
 use gerdt_client::files::load_genesis;
 use gerdt_engine::Alteration;
-use gerdt_types::{Genesis, JobId, Role, Task, Trace, hash_value, tables::Traces};
-use gerdt_worker::{TaskContext, TaskOutput, WorkerConfig, WorkerError, WorkerHooks, run_worker};
+use gerdt_types::{Genesis, JobId, ReplayTarget, Role, Task, Trace, hash_value, tables::Traces};
+use gerdt_worker::{
+    TaskContext, TaskOutput, WorkerConfig, WorkerError, WorkerHooks, run_worker, supply_state,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -57,7 +59,7 @@ pub enum Strategy {
     /// Moves promptly and correctly for its own trace.
     #[default]
     Play,
-    /// Moves so slowly that its games are escalated.
+    /// Moves so slowly that its games are escalated, and supplies wrong start states.
     Stall,
     /// Never moves, and supplies no start state.
     Silent,
@@ -78,7 +80,7 @@ pub async fn run_adversarial_worker(
     Ok(run_worker(config, role, behavior).await?)
 }
 
-pub(super) fn ensure_test_network(genesis: &Genesis) -> anyhow::Result<()> {
+pub(crate) fn ensure_test_network(genesis: &Genesis) -> anyhow::Result<()> {
     let name = &genesis.chain_name;
     ensure!(
         genesis.is_test_network,
@@ -127,6 +129,17 @@ impl WorkerBehavior {
 
 impl WorkerHooks for WorkerBehavior {
     async fn perform_task(&self, mut context: TaskContext) -> Result<TaskOutput, WorkerError> {
+        if let (Strategy::Stall, Task::SupplyState { segment_index, start_hash, .. }) =
+            (self.strategy, &context.task)
+        {
+            // The initial state is well-formed, so only the check of its hash can reject it.
+            let target =
+                ReplayTarget::Segment { segment_index: *segment_index, start_hash: *start_hash };
+            let supply = supply_state(&context, target, |execution, cancellation| {
+                execution.export_state(0, cancellation)
+            });
+            return supply.await;
+        }
         let is_lease = matches!(context.task, Task::Execute { .. });
         if is_lease {
             sleep(Duration::from_millis(self.execution_delay_ms)).await;

@@ -3,6 +3,7 @@
 
 mod check;
 mod clock;
+pub mod disputes;
 mod jobs;
 pub mod ledger;
 mod network;

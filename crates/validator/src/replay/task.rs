@@ -14,11 +14,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Against a busy consensus thread, a replay gets a tenth of a core (D7).
 const REPLAY_NICENESS: i32 = 10;
-/// Puts whole jobs behind every segment (D7).
-const JOB_RANK_OFFSET: u64 = 1 << 62;
 const RETRY_DELAY_BLOCKS: u64 = 8;
-/// In units of `base_widening_blocks`. The owner's second round comes first.
-const RELAY_DELAY_FACTOR: u64 = 2;
+/// The delay before a round of offers doubles each time.
+const RELAY_ROUND_COUNT: u32 = 6;
 /// What a small state is charged, which bounds the number of relays and so their connections.
 const MIN_RELAY_BYTES: u32 = 8 << 20;
 
@@ -51,13 +49,13 @@ impl ReplayService {
         let recompute_segment =
             |priority| self.recompute_segment(job, segment_index, start_hash, priority);
         let (end_hash, state) = match request {
-            None => (recompute_segment(Priority::Urgent(rank)).await?, None),
+            None => (recompute_segment(Priority::Urgent([rank, 0, 0])).await?, None),
             // Nobody may be left to supply the state, so an idle core races the suppliers.
             Some(request) => tokio::select! {
                 result = self.replay_supplied_state(job, start_hash, request) => result.map(|(hash, state)| (hash, Some(state)))?,
                 result = async {
                     self.sleep_blocks(self.get_widening_blocks() / 2).await;
-                    recompute_segment(Priority::Background(rank)).await
+                    recompute_segment(Priority::Background([rank, 0, 0])).await
                 } => (result?, None),
             },
         };
@@ -67,7 +65,8 @@ impl ReplayService {
 
     /// D6.
     async fn replay_job(self: &Arc<Self>, job: JobId, rank: u64) -> Result<ReplayStatement> {
-        let priority = Priority::Background(JOB_RANK_OFFSET + rank);
+        // Behind every segment (D7).
+        let priority = Priority::Background([u64::MAX, rank, 0]);
         let trace = self.run_engine(job, priority, Execution::compute_trace).await?.trace;
         self.add_to_counter("replayed_jobs", 1);
         let trace_digest = trace.compute_digest();
@@ -106,13 +105,17 @@ impl ReplayService {
             self.add_to_counter("received_state_bytes", state.bytes.len() as u64);
             let bytes = state.bytes.clone();
             // A received state occupies memory, so it goes to the front of the queue.
-            let run = self.run_engine(job, Priority::Urgent(0), move |execution, cancellation| {
-                let job = execution.get_job();
-                match replay_segment(job, &bytes, start_hash, job.stride, cancellation) {
-                    Err(error) if error.is_invalid_state() => Ok(None),
-                    result => result.map(Some),
-                }
-            });
+            let run = self.run_engine(
+                job,
+                Priority::Urgent([0, 0, 0]),
+                move |execution, cancellation| {
+                    let job = execution.get_job();
+                    match replay_segment(job, &bytes, start_hash, job.stride, cancellation) {
+                        Err(error) if error.is_invalid_state() => Ok(None),
+                        result => result.map(Some),
+                    }
+                },
+            );
             if let Some(end_hash) = run.await? {
                 self.add_to_counter("supplied_segments", 1);
                 return Ok((end_hash, state.bytes));
@@ -166,15 +169,22 @@ impl ReplayService {
         else {
             return Ok(());
         };
-        loop {
-            self.sleep_blocks(RELAY_DELAY_FACTOR * self.get_widening_blocks()).await;
+        for round_index in 0..RELAY_ROUND_COUNT {
+            let delay_blocks = RETRY_DELAY_BLOCKS << round_index;
+            self.sleep_blocks(delay_blocks).await;
+            let includes_backups = delay_blocks > self.get_widening_blocks();
             let load_state = std::future::ready(Some(state.clone()));
-            let offer =
-                self.client.offer_start_state(self.node.get_operator_key(), key, true, load_state);
+            let offer = self.client.offer_start_state(
+                self.node.get_operator_key(),
+                key,
+                includes_backups,
+                load_state,
+            );
             if let Err(error) = offer.await {
                 tracing::debug!(job = %key.0, %error, "cannot relay a start state");
             }
         }
+        Ok(())
     }
 
     fn get_widening_blocks(&self) -> u64 {

@@ -1,0 +1,170 @@
+//! The attacked batch and its sybils.
+//!
+//! The batch's verifier is an account of the benchmark that claims only after the last challenge
+//! has landed. Every window therefore stays open (C6), and all disputes start together.
+
+use super::AttackOptions;
+use crate::{adversary::Sybil, bench::BenchNetwork};
+use anyhow::{Context, Result};
+use gerdt_client::{BatchRequest, Signer, WriteOutcome};
+use gerdt_engine::Engine;
+use gerdt_formats::JobList;
+use gerdt_types::{tables::Traces, *};
+use gerdt_worker::WorkerRuntime;
+use std::{num::NonZeroUsize, time::Duration};
+use tokio::{task::JoinSet, time::timeout};
+use tracing::info;
+
+/// An account can challenge each job once, so a storm needs few. These spread its requests.
+const MIN_ACCOUNT_COUNT: usize = 100;
+const ACCOUNT_BALANCE: Amount = Amount::from_units(10_000_000_000);
+/// Sybils share a client, and with it a home validator, in this many groups.
+const CLIENT_COUNT: usize = 8;
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A batch in which every job has one claim, and funded sybils that have not challenged it yet.
+pub struct Attack<'a> {
+    pub batch: BatchNumber,
+    network: &'a BenchNetwork,
+    verifier: Signer,
+    sybils: Vec<Sybil>,
+    challenge_count: usize,
+    specs: Vec<JobSpec>,
+    traces: Vec<TableRow<Traces>>,
+}
+
+impl<'a> Attack<'a> {
+    /// Funds the sybils, submits `list`, and waits until executors have claimed all of it.
+    pub async fn prepare(
+        network: &'a BenchNetwork,
+        options: &AttackOptions,
+        list: JobList,
+        challenge_count: u32,
+    ) -> Result<Self> {
+        crate::adversary::ensure_test_network(network.client.get_genesis())?;
+        let (challenge_count, specs) = (challenge_count as usize, list.jobs.clone());
+        let account_count =
+            challenge_count.div_ceil(specs.len()).max(challenge_count.min(MIN_ACCOUNT_COUNT));
+        let generate_sybil =
+            |index| Sybil::generate(options.network.seed.rotate_left(32) ^ index, options.strategy);
+        let sybils = Vec::from_iter((0..account_count as u64).map(generate_sybil));
+        let verifier = Signer::from(SecretKey::generate());
+        let signers = sybils.iter().map(|sybil| &sybil.signer).chain([&verifier]);
+        let transfers = signers.map(|signer| Action::Transfer {
+            recipient: signer.get_account(),
+            amount: ACCOUNT_BALANCE,
+        });
+        submit_actions(network, &network.submitter, transfers.collect()).await?;
+
+        let batch = submit_batch(network, &verifier, list).await?;
+        let duration = Duration::from_secs(options.network.timeout.into());
+        let traces = timeout(duration, wait_for_traces(network, batch, specs.len())).await;
+        let traces = traces.context("the executors did not claim every job within --timeout")??;
+        Ok(Self { batch, network, verifier, sybils, challenge_count, specs, traces })
+    }
+
+    /// Sends every challenge, and plays the games until the batch is settled or timed out.
+    pub async fn play_until_settled(&self) -> Result<()> {
+        let mut players = JoinSet::new();
+        for group in self.sybils.chunks(self.sybils.len().div_ceil(CLIENT_COUNT)) {
+            let client = self.network.devnet.create_client()?;
+            let runtime = WorkerRuntime::new(client, Engine::default(), NonZeroUsize::MIN, 0);
+            for sybil in group {
+                players.spawn(sybil.clone().play_games(runtime.clone()));
+            }
+        }
+        for outcome in self
+            .submit_claims((0..self.challenge_count).map(|index| self.create_challenge(index)))
+            .await
+        {
+            outcome.context("a sybil's challenge was not included")?;
+        }
+        info!("all challenges are on the ledger");
+        let verifications = self.traces.iter().map(|&((job, digest), _)| {
+            (
+                &self.verifier,
+                Action::Claim { job, trace: TraceReference::Digest(digest), shards: None },
+            )
+        });
+        // A job that a replay has settled meanwhile refuses the claim (D6). After any other
+        // failure the job is reported as stuck.
+        self.submit_claims(verifications).await;
+        tokio::select! {
+            result = self.network.wait_for_batch(self.batch) => result,
+            Some(result) = players.join_next() => result?,
+        }
+    }
+
+    /// Takes the jobs in turn, and gives each challenge of one job to another sybil.
+    fn create_challenge(&self, index: usize) -> (&Signer, Action) {
+        let (round_index, job_index) = (index / self.specs.len(), index % self.specs.len());
+        let sybil = &self.sybils[(round_index + job_index) % self.sybils.len()];
+        let ((job, _), trace) = &self.traces[job_index];
+        let genesis = self.network.client.get_genesis();
+        (&sybil.signer, sybil.create_challenge(genesis, *job, &self.specs[job_index], trace))
+    }
+
+    async fn submit_claims(
+        &self,
+        claims: impl Iterator<Item = (&Signer, Action)>,
+    ) -> Vec<WriteOutcome> {
+        let client = &self.network.client;
+        let transactions = claims.map(|(signer, action)| {
+            Transaction::sign(&client.get_chain_id(), &signer.key, None, None, action)
+        });
+        client.submit_transactions(&Vec::from_iter(transactions)).await
+    }
+}
+
+async fn submit_actions(
+    network: &BenchNetwork,
+    signer: &Signer,
+    actions: Vec<Action>,
+) -> Result<()> {
+    let outcomes = network.client.submit_actions(signer, actions).await;
+    Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?)
+}
+
+async fn submit_batch(
+    network: &BenchNetwork,
+    verifier: &Signer,
+    list: JobList,
+) -> Result<BatchNumber> {
+    let machine_version = gerdt_vm::MACHINE_VERSION;
+    let actions = vec![
+        Action::AuthorizeSubmitter {
+            submitter: network.submitter.get_account(),
+            is_authorized: true,
+        },
+        Action::RegisterWorker {
+            role: Role::Watcher,
+            slot_count: 1,
+            core_count: 1,
+            machine_version,
+        },
+    ];
+    submit_actions(network, verifier, actions).await?;
+    let request = BatchRequest {
+        name: format!("attack-{}", verifier.get_account()),
+        jobs: list.jobs,
+        programs: list.programs,
+        verifiers: vec![verifier.get_account()],
+    };
+    Ok(network.client.submit_batch(&network.submitter, &request, drop).await?.number)
+}
+
+async fn wait_for_traces(
+    network: &BenchNetwork,
+    batch: BatchNumber,
+    job_count: usize,
+) -> Result<Vec<TableRow<Traces>>> {
+    loop {
+        let mut traces = network.client.scan_rows::<Traces>(&batch).await?.value;
+        traces.dedup_by_key(|((job, _), _)| *job);
+        if traces.len() == job_count {
+            return Ok(traces);
+        }
+        info!("{} of {job_count} jobs are claimed", traces.len());
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
