@@ -1,6 +1,7 @@
 //! Tests of the `gerdt` executable on networks of real processes.
 
 mod batches;
+mod byzantine;
 mod demo;
 mod devnet;
 mod disputes;
