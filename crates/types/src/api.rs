@@ -15,6 +15,9 @@ pub const QUERY_PATH: &str = "/v1/query";
 pub const TRANSACTIONS_PATH: &str = "/v1/transactions";
 /// `GET`, returns [`NodeStatus`] as JSON.
 pub const STATUS_PATH: &str = "/v1/status";
+/// `POST` the number of validator set changes already known, as a `u32`. Returns the
+/// [`FinalityProof`]s of the next few changes, oldest first; none if there are no more.
+pub const VALIDATOR_CHANGES_PATH: &str = "/v1/validator-changes";
 /// The size limit of the body of a [`Query`] or [`Submission`].
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// A sender repeats a claim or move to all validators at least this often until it is included.
@@ -83,6 +86,10 @@ wire_types! {
         pub epoch: u64,
         pub view: u64,
         pub is_voting: bool,
+        /// Above 0 while the network is too slow for the normal view timeouts.
+        pub timeout_doubling_count: u32,
+        /// The operator keys of validators that this process has seen sign conflicting votes.
+        pub equivocators: Vec<PublicKey>,
         pub lanes: Vec<LaneStatus>,
         /// Queries that are waiting for a height or a change.
         pub subscriber_count: u64,

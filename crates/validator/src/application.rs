@@ -27,7 +27,6 @@ impl<E: Runtime> Application for LedgerApplication<E> {
     }
 
     async fn propose(&self, mut ancestors: Vec<Arc<Block>>) -> Option<Payload> {
-        self.context.sleep(self.node.get_hooks().get_proposal_delay()).await;
         let parent = ancestors.last()?.header.clone();
         // A header that commits to its parent's state makes that state provable a block sooner.
         let interval = Duration::from_millis(self.node.get_genesis().parameters.block_interval_ms);

@@ -4,7 +4,7 @@ use crate::{CertifiedState, SyncReply};
 use gerdt_consensus::{ConsensusHooks, Payload};
 use gerdt_types::api::QueryReply;
 use gerdt_types::{Action, Height, Lane, Transaction};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 /// Alters an honest validator. Each default is the honest behaviour. A node accepts hooks only if
 /// its genesis sets `is_test_network`.
@@ -17,11 +17,6 @@ pub trait ValidatorHooks: Send + Sync {
     /// Returns the hooks of the consensus layer.
     fn get_consensus_hooks(self: Arc<Self>) -> Option<Arc<dyn ConsensusHooks>> {
         None
-    }
-
-    /// Returns the extra time to wait before building a block.
-    fn get_proposal_delay(&self) -> Duration {
-        Duration::ZERO
     }
 
     /// Alters the payload that this validator proposes at `height`.

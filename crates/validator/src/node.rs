@@ -172,6 +172,8 @@ impl Node {
             epoch: consensus.epoch,
             view: consensus.view,
             is_voting: consensus.voting == VotingState::Voting,
+            timeout_doubling_count: consensus.timeout_doubling_count,
+            equivocators: consensus.equivocations.iter().map(|record| record.validator).collect(),
             lanes: self.get_mempool().get_lane_statuses(),
             subscriber_count: self.0.executor.publisher.count_subscribers() as u64,
             components,

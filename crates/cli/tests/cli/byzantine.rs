@@ -3,6 +3,7 @@
 use crate::support::{TestNetwork, wait_until};
 use gerdt_testkit::adversary::{ReplyPolicy, Strategy, ValidatorBehavior, WorkerBehavior};
 use gerdt_testkit::devnet::{Devnet, DevnetOptions, Node, Signal};
+use gerdt_types::api::{NodeStatus, STATUS_PATH};
 use serde_json::Value;
 use std::time::{Duration, Instant};
 
@@ -20,15 +21,21 @@ async fn wait_for_blocks(devnet: &Devnet, name: &str, block_count: u64) {
 }
 
 /// Settles jobs whose only executor lies and then follows `strategy`.
-async fn settle_disputed_jobs(strategy: Strategy, create_behavior: impl FnOnce(&Devnet) -> ValidatorBehavior) {
+async fn settle_disputed_jobs(
+    strategy: Strategy,
+    create_behavior: impl FnOnce(&Devnet) -> ValidatorBehavior,
+) {
     let mut options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
     if strategy == Strategy::Silent {
         options.parameters.base_game_blocks = 10;
     }
     let mut network = TestNetwork::create(options.clone()).await;
     let devnet = &mut network.devnet;
-    devnet.set_behavior(FAULTY_VALIDATOR, &create_behavior(devnet)).unwrap();
-    devnet.set_behavior("executor-0", &WorkerBehavior { strategy, ..WorkerBehavior::create_liar(1) }).unwrap();
+    let behavior = create_behavior(devnet);
+    devnet.set_behavior(FAULTY_VALIDATOR, &behavior).unwrap();
+    devnet
+        .set_behavior("executor-0", &WorkerBehavior { strategy, ..WorkerBehavior::create_liar(1) })
+        .unwrap();
     let start = Instant::now();
     devnet.start_network().await.unwrap();
 
@@ -37,10 +44,18 @@ async fn settle_disputed_jobs(strategy: Strategy, create_behavior: impl FnOnce(&
     assert_eq!(network.run_json::<Value>(arguments).await["disputed_job_count"], 2);
     let devnet = &network.devnet;
     assert!(devnet.get_manifest().nodes.iter().all(Node::is_running));
+    let status_url = devnet.get_node("validator-1").unwrap().rpc_url.clone().unwrap() + STATUS_PATH;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let status: NodeStatus = http.get(status_url).send().await.unwrap().json().await.unwrap();
+    let equivocator =
+        behavior.equivocates.then_some(devnet.get_node(FAULTY_VALIDATOR).unwrap().account);
+    assert_eq!(status.equivocators, equivocator.as_slice());
 
     // T1: no behaviour makes heights, and so windows, pass faster than the block interval.
     let height = devnet.create_client().unwrap().fetch_height().await.unwrap();
-    assert!(Duration::from_millis(height * options.parameters.block_interval_ms) <= start.elapsed());
+    assert!(
+        Duration::from_millis(height * options.parameters.block_interval_ms) <= start.elapsed()
+    );
 }
 
 #[tokio::test]

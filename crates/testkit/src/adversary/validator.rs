@@ -1,5 +1,6 @@
 //! Byzantine validators: the honest node with hooks that censor, delay, equivocate or lie.
 
+use gerdt_consensus::ConsensusHooks;
 use gerdt_types::api::QueryReply;
 use gerdt_types::limits::MAX_BLOCK_BYTES;
 use gerdt_types::proof::ProofNode;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 /// Further moves are discarded instead of held.
 const MAX_HELD_MOVE_COUNT: usize = 4096;
@@ -28,6 +30,10 @@ pub struct ValidatorBehavior {
     pub drained_bit: Option<bool>,
     /// Holds each move back, and proposes it this many blocks later, even if it is obsolete.
     pub move_delay_blocks: Option<u64>,
+    /// Replaces the wait before a proposal. The validator then also votes without waiting (T1).
+    pub proposal_delay_ms: Option<u64>,
+    /// Signs two block hashes in every view.
+    pub equivocates: bool,
     /// Attests a wrong result of every replay. All such validators attest the same one.
     pub falsifies_replays: bool,
     /// Flips a bit of every shard and data file chunk that it serves.
@@ -91,6 +97,10 @@ impl ByzantineValidator {
 }
 
 impl ValidatorHooks for ByzantineValidator {
+    fn get_consensus_hooks(self: Arc<Self>) -> Option<Arc<dyn ConsensusHooks>> {
+        Some(self)
+    }
+
     fn is_censored(&self, transaction: &Transaction, lane: Lane) -> bool {
         let is_move = matches!(
             transaction.body.action,
@@ -163,5 +173,19 @@ impl ValidatorHooks for ByzantineValidator {
                 _ => {}
             }
         }
+    }
+}
+
+impl ConsensusHooks for ByzantineValidator {
+    fn adjust_proposal_delay(&self, honest_delay: Duration) -> Duration {
+        self.behavior.proposal_delay_ms.map_or(honest_delay, Duration::from_millis)
+    }
+
+    fn adjust_vote_delay(&self, honest_delay: Duration) -> Duration {
+        self.behavior.proposal_delay_ms.map_or(honest_delay, |_| Duration::ZERO)
+    }
+
+    fn should_equivocate(&self, _view: u64) -> bool {
+        self.behavior.equivocates
     }
 }

@@ -102,6 +102,10 @@ impl Forwarder {
     fn request_inventories(&self, pool: &mut Pool, validators: &ValidatorSet) {
         let resend_ticks = self.node.get_mempool().get_resend_ticks();
         for (lane, sync) in Lane::ALL.into_iter().zip(&mut pool.lane_syncs) {
+            if let LaneSync::Comparing { confirmed_peers, .. } = sync {
+                // A validator that has left the set stays connected for a while.
+                confirmed_peers.retain(|peer| validators.find_index(peer).is_some());
+            }
             sync.advance_tick(pool.tick, resend_ticks, validators.get_quorum_count());
             let LaneSync::Comparing { start_tick, confirmed_peers } = sync else { continue };
             let elapsed_ticks = pool.tick - *start_tick;

@@ -7,7 +7,11 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use gerdt_types::api::{NodeStatus, QUERY_PATH, Query, STATUS_PATH, Submission, TRANSACTIONS_PATH};
+use gerdt_client::split_by_size;
+use gerdt_types::api::{
+    NodeStatus, QUERY_PATH, Query, STATUS_PATH, Submission, TRANSACTIONS_PATH,
+    VALIDATOR_CHANGES_PATH,
+};
 use gerdt_types::limits::{
     MAX_KEY_BYTES, MAX_QUERY_BYTES, MAX_QUERY_RANGE_COUNT, MAX_QUERY_WAIT_MS,
     MAX_SUBMISSION_TRANSACTION_COUNT,
@@ -66,6 +70,7 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
     Router::new()
         .route(QUERY_PATH, post(handle_query))
         .route(TRANSACTIONS_PATH, post(handle_submission))
+        .route(VALIDATOR_CHANGES_PATH, post(handle_validator_changes))
         .route(STATUS_PATH, get(handle_status))
         .with_state(Arc::new(state))
 }
@@ -73,6 +78,19 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
 async fn handle_status(State(api): State<Arc<ApiState>>) -> Result<Json<NodeStatus>, ApiError> {
     let node = api.node.clone();
     api.proof_queue.run_task(move || Ok(Json(node.get_status()))).await
+}
+
+/// Proofs of changes verify themselves, so a validator that is catching up serves them too.
+async fn handle_validator_changes(
+    State(api): State<Arc<ApiState>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let mut reservation = api.request_budget.create_reservation();
+    let (known_count, encoding) = decode_request::<u32>(request, &mut reservation).await?;
+    let verifier = api.node.get_consensus().get_finality_verifier();
+    let changes = verifier.get_changes().get(known_count as usize..).unwrap_or_default();
+    let page = split_by_size(changes, usize::MAX, UNMETERED_BYTES).next().unwrap_or_default();
+    Ok(encoding.create_response(&page, reservation))
 }
 
 async fn handle_query(

@@ -57,6 +57,15 @@ async fn json_carries_submissions_and_proofs() {
 }
 
 #[tokio::test]
+async fn a_chain_with_its_genesis_validators_lists_no_changes() {
+    let cluster = Cluster::start(&[None]).await;
+    for known_count in [0, u32::MAX] {
+        let request = cluster.http.post(cluster.get_url(0, VALIDATOR_CHANGES_PATH));
+        assert_eq!(request.json(&known_count).send().await.unwrap().text().await.unwrap(), "[]");
+    }
+}
+
+#[tokio::test]
 async fn errors_name_the_value_and_the_limit() {
     let cluster = Cluster::start(&[None]).await;
     let encode_ranges = |ranges| encode(&Query { ranges, ..create_query(None) });
