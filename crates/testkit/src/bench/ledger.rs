@@ -180,26 +180,26 @@ async fn offer_load(
     requests.join_all().await
 }
 
+/// A transfer without a receipt may have been applied or not, so it only raises the upper bound.
 async fn count_wrong_balances(client: &Client, records: &[RequestRecord]) -> Result<usize> {
-    let (mut balances, mut last_height) = (BTreeMap::<AccountId, Amount>::new(), 0);
-    for (transaction, outcome) in
-        records.iter().flat_map(|record| record.transactions.iter().zip(&record.outcomes))
-    {
-        if let (Action::Transfer { recipient, amount }, Ok(height)) =
-            (&transaction.body.action, outcome)
-        {
-            *balances.entry(*recipient).or_default() += *amount;
-            last_height = last_height.max(*height);
+    let (mut bounds, mut last_height) = (BTreeMap::<AccountId, (Amount, Amount)>::new(), 0);
+    for RequestRecord { transactions, outcomes, .. } in records {
+        for (index, transaction) in transactions.iter().enumerate() {
+            let Action::Transfer { recipient, amount } = transaction.body.action else { continue };
+            let (min_balance, max_balance) = bounds.entry(recipient).or_default();
+            *max_balance += amount;
+            if let Some(Ok(height)) = outcomes.get(index) {
+                *min_balance += amount;
+                last_height = last_height.max(*height);
+            }
         }
     }
     while client.fetch_height().await? < last_height {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    let recipients: Vec<_> = balances.keys().copied().collect();
+    let recipients: Vec<_> = bounds.keys().copied().collect();
     let accounts = client.get_rows::<Accounts>(&recipients).await?.value;
-    let actual_balances = accounts.into_iter().map(|account| account.unwrap_or_default().balance);
-    Ok(actual_balances
-        .zip(balances.into_values())
-        .filter(|(actual, expected)| actual != expected)
-        .count())
+    let balances = accounts.into_iter().map(|account| account.unwrap_or_default().balance);
+    let checks = balances.zip(bounds.into_values());
+    Ok(checks.filter(|(balance, (min, max))| !(min..=max).contains(&balance)).count())
 }
