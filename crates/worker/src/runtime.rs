@@ -45,6 +45,7 @@ impl WorkerRuntime {
         snapshot_cache_bytes: u64,
     ) -> Arc<Self> {
         Arc::new(Self {
+            results: ResultBuffer::new(client.create_storage_client(), thread_count.get()),
             client,
             pool: ComputePool::new(thread_count),
             supply_permits: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),
@@ -54,7 +55,6 @@ impl WorkerRuntime {
             programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),
             executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             data_files: LruCache::new(MAX_CACHED_DATA_FILE_COUNT).into(),
-            results: ResultBuffer::new(thread_count.get()),
         })
     }
 

@@ -106,7 +106,7 @@ pub fn verify_shard(encoding: &ResultEncoding, shard: &Shard) -> bool {
 
 /// Decodes at least f+1 verified `shards`, by index. Returns `None` unless the bytes match
 /// `result_root`.
-pub(super) fn decode_result(
+pub fn decode_result(
     encoding: &ResultEncoding,
     mut shards: BTreeMap<usize, Vec<u8>>,
 ) -> Option<Vec<u8>> {

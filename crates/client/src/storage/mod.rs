@@ -6,7 +6,7 @@ mod results;
 mod transfer;
 
 pub use coding::{
-    compute_max_encoded_bytes, compute_shard_commitment, encode_result, verify_shard,
+    compute_max_encoded_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
 };
 pub use results::{ResultCounts, ResultState};
 pub use transfer::{DownloadError, StorageClient};

@@ -6,12 +6,18 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_types::storage::*;
 use gerdt_types::{Hash, decode, encode, hash_value};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, interval_at, timeout};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// After each such interval a download asks further validators, in case some are frozen.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// A disperser must answer an empty request within this time before it is sent a result.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a validator ranks last after a timeout.
+const DEMOTION_PERIOD: Duration = Duration::from_secs(60);
 /// The size limit of a reply that carries at most an error message.
 const MAX_ERROR_BYTES: usize = 4096;
 /// Consecutive results share a disperser up to these limits, so that small shards share requests.
@@ -32,6 +38,8 @@ pub enum DownloadError {
 pub struct StorageClient {
     client: Client,
     urls: Arc<[String]>,
+    /// When each validator last let a request time out.
+    timeout_times: Arc<Mutex<BTreeMap<usize, Instant>>>,
 }
 
 impl Client {
@@ -44,14 +52,25 @@ impl Client {
 impl StorageClient {
     /// `urls` must not be empty.
     pub fn new(client: Client, urls: Vec<String>) -> Self {
-        Self { client, urls: urls.into() }
+        Self { client, urls: urls.into(), timeout_times: Arc::default() }
     }
 
-    /// Returns the validator indexes in a pseudorandom order that depends only on `seed`.
+    /// Returns the validator indexes in a pseudorandom order that depends only on `seed`, except
+    /// that those with a recent timeout come last.
     pub(super) fn rank_validators(&self, seed: Hash) -> Vec<usize> {
         let mut order = Vec::from_iter(0..self.urls.len());
-        order.sort_by_cached_key(|&index| hash_value("storage rank", &(seed, index as u64)));
+        let timeout_times = self.timeout_times.lock();
+        order.sort_by_cached_key(|&index| {
+            let is_demoted =
+                timeout_times.get(&index).is_some_and(|time| time.elapsed() < DEMOTION_PERIOD);
+            (is_demoted, hash_value("storage rank", &(seed, index as u64)))
+        });
         order
+    }
+
+    fn record_timeout(&self, index: usize) -> ReplyError {
+        self.timeout_times.lock().insert(index, Instant::now());
+        ReplyError::Timeout
     }
 
     async fn post_request(
@@ -63,7 +82,7 @@ impl StorageClient {
     ) -> Result<Vec<u8>, ReplyError> {
         let request =
             self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
-        timeout(REQUEST_TIMEOUT, request).await.map_err(|_| ReplyError::Timeout)?
+        timeout(REQUEST_TIMEOUT, request).await.map_err(|_| self.record_timeout(index))?
     }
 
     /// Posts `body` to the validator at `index`. Success is unproven: only the ledger says what
@@ -87,9 +106,18 @@ impl StorageClient {
         let run_count = (DISPERSER_RUN_BYTES / result.len().next_power_of_two())
             .clamp(1, MAX_DISPERSER_RUN_COUNT);
         let order = self.rank_validators(hash_value("disperser", &(number / run_count as u64)));
+        let index = order[attempt % order.len()];
+        // A frozen validator would otherwise hold the upload for the whole request timeout.
+        let probe = self.post_request(
+            index,
+            SHARD_DOWNLOAD_PATH,
+            encode(&Vec::<EncodingNumber>::new()).into(),
+            0,
+        );
+        timeout(PROBE_TIMEOUT, probe).await.map_err(|_| self.record_timeout(index))??;
         let min_height = self.client.get_height();
         let body = encode(&ResultUpload { min_height, number, result: result.to_vec() });
-        self.post_upload(order[attempt % order.len()], RESULT_UPLOAD_PATH, body.into()).await
+        self.post_upload(index, RESULT_UPLOAD_PATH, body.into()).await
     }
 
     /// Downloads, decodes and verifies the result of each of `encodings`, which must be within
@@ -177,18 +205,27 @@ impl StorageClient {
         let mut order = self.rank_validators(seed).into_iter();
         let mut hedge_timer = interval_at(Instant::now() + HEDGE_INTERVAL, HEDGE_INTERVAL);
         let (mut requests, mut hedge_count) = (FuturesUnordered::new(), 0);
+        let mut unanswered_indexes = BTreeSet::new();
         while missing_count > 0 {
             let new_count = (missing_count + hedge_count).saturating_sub(requests.len());
             for index in order.by_ref().take(new_count) {
-                requests.push(self.post_request(index, path, body.clone(), max_bytes));
+                unanswered_indexes.insert(index);
+                let request = self.post_request(index, path, body.clone(), max_bytes);
+                requests.push(async move { (index, request.await) });
             }
-            tokio::select! {
-                reply = requests.next() => match reply {
-                    Some(Ok(reply)) => missing_count = consume_reply(&reply),
-                    Some(Err(error)) => tracing::debug!(path, %error, "a download request failed"),
-                    None => return,
-                },
-                _ = hedge_timer.tick() => hedge_count += 2 * missing_count - 1,
+            let completion = tokio::select! {
+                completion = requests.next() => completion,
+                _ = hedge_timer.tick() => {
+                    unanswered_indexes.iter().for_each(|&index| _ = self.record_timeout(index));
+                    hedge_count += 2 * missing_count - 1;
+                    continue;
+                }
+            };
+            let Some((index, reply)) = completion else { return };
+            unanswered_indexes.remove(&index);
+            match reply {
+                Ok(reply) => missing_count = consume_reply(&reply),
+                Err(error) => tracing::debug!(path, %error, "a download request failed"),
             }
         }
     }

@@ -8,6 +8,7 @@ mod jobs;
 pub mod ledger;
 mod network;
 pub mod night;
+mod results;
 mod statistics;
 
 pub use check::Violations;

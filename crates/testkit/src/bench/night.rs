@@ -1,5 +1,6 @@
 //! The main job: settle a batch, and compare the time with the compute floor.
 
+use super::results::{StorageFigures, measure_storage};
 use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, JobOptions, NetworkOptions, RoleUsage,
     Violations,
@@ -49,6 +50,7 @@ pub struct NightFigures {
     pub max_block_gap_s: f64,
     /// The time that jobs spent in each phase.
     pub phases_s: BTreeMap<&'static str, Distribution>,
+    pub storage: StorageFigures,
     pub usage: BTreeMap<NodeRole, RoleUsage>,
 }
 
@@ -80,6 +82,11 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<NightFigures
 
     let mut violations = Violations::default();
     violations.check_batch(&network, number, &reference.rows).await?;
+    // Stuck jobs have used up the timeout already.
+    let timeout_s = if violations.stuck_jobs == 0 { options.network.timeout } else { 0 };
+    let storage =
+        measure_storage(&network, number, &clock, std::time::Duration::from_secs(timeout_s.into()))
+            .await?;
     let (specs, jobs): (Vec<_>, Vec<_>) =
         network.client.fetch_jobs(number).await?.value.into_iter().unzip();
     let genesis = network.client.get_genesis();
@@ -100,6 +107,7 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<NightFigures
         block_interval_s: clock.get_block_interval_s(),
         max_block_gap_s: clock.get_max_gap_s(),
         phases_s: measure_phases(&jobs, &clock),
+        storage,
         usage,
     };
     Ok(BenchReport { violations, elapsed_s, figures })
