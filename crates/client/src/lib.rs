@@ -67,6 +67,8 @@ struct SharedState {
     transport: transport::Transport,
     certificates: finality::CertificateCache,
     floor: height::HeightFloor,
+    /// When a storage request to each URL last timed out.
+    storage_timeouts: Mutex<std::collections::BTreeMap<String, tokio::time::Instant>>,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
 }
 
@@ -83,6 +85,7 @@ impl Client {
             certificates: finality::CertificateCache::new(&genesis)?,
             floor: height::HeightFloor::open(chain_id, height_file)?,
             last_cross_check: Mutex::default(),
+            storage_timeouts: Mutex::default(),
             genesis,
             chain_id,
             timeout,

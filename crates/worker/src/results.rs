@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-use gerdt_client::{StorageClient, compute_shard_commitment};
+use gerdt_client::compute_shard_commitment;
 use gerdt_engine::{Execution, JobOutput};
 use gerdt_types::{JobId, limits::MAX_RESULT_BYTES, storage::EncodingNumber};
 use lru::LruCache;
@@ -26,7 +26,6 @@ const MAX_BACKOFF_FACTOR: usize = 32;
 
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
-    storage: StorageClient,
     capacity_bytes: usize,
     results: Mutex<LruCache<JobId, Arc<Vec<u8>>>>,
     upload_permits: Semaphore,
@@ -34,9 +33,8 @@ pub(crate) struct ResultBuffer {
 }
 
 impl ResultBuffer {
-    pub fn new(storage: StorageClient, thread_count: usize) -> Self {
+    pub fn new(thread_count: usize) -> Self {
         Self {
-            storage,
             capacity_bytes: thread_count * CACHE_BYTES_PER_THREAD,
             results: LruCache::sparse(MAX_CACHED_RESULT_COUNT).into(),
             upload_permits: Semaphore::new(UPLOAD_BYTES),
@@ -94,7 +92,7 @@ pub(crate) async fn store_result(
     let mut attempt = 0;
     loop {
         let (result, permit) = acquire_result(context).await?;
-        let outcome = buffer.storage.upload_result(number, &result, attempt).await;
+        let outcome = client.create_storage_client().upload_result(number, &result, attempt).await;
         drop((result, permit));
         tracing::debug!(job = %context.job, attempt, ?outcome, "uploaded the result");
         attempt += 1;

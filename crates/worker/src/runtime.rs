@@ -45,7 +45,7 @@ impl WorkerRuntime {
         snapshot_cache_bytes: u64,
     ) -> Arc<Self> {
         Arc::new(Self {
-            results: ResultBuffer::new(client.create_storage_client(), thread_count.get()),
+            results: ResultBuffer::new(thread_count.get()),
             client,
             pool: ComputePool::new(thread_count),
             supply_permits: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),

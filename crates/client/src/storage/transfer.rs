@@ -6,7 +6,6 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_types::storage::*;
 use gerdt_types::{Hash, decode, encode, hash_value};
-use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, interval_at, timeout};
@@ -38,8 +37,6 @@ pub enum DownloadError {
 pub struct StorageClient {
     client: Client,
     urls: Arc<[String]>,
-    /// When each validator last let a request time out.
-    timeout_times: Arc<Mutex<BTreeMap<usize, Instant>>>,
 }
 
 impl Client {
@@ -52,24 +49,25 @@ impl Client {
 impl StorageClient {
     /// `urls` must not be empty.
     pub fn new(client: Client, urls: Vec<String>) -> Self {
-        Self { client, urls: urls.into(), timeout_times: Arc::default() }
+        Self { client, urls: urls.into() }
     }
 
     /// Returns the validator indexes in a pseudorandom order that depends only on `seed`, except
     /// that those with a recent timeout come last.
     pub(super) fn rank_validators(&self, seed: Hash) -> Vec<usize> {
         let mut order = Vec::from_iter(0..self.urls.len());
-        let timeout_times = self.timeout_times.lock();
+        let timeout_times = self.client.shared.storage_timeouts.lock();
         order.sort_by_cached_key(|&index| {
-            let is_demoted =
-                timeout_times.get(&index).is_some_and(|time| time.elapsed() < DEMOTION_PERIOD);
+            let is_demoted = timeout_times
+                .get(&self.urls[index])
+                .is_some_and(|time| time.elapsed() < DEMOTION_PERIOD);
             (is_demoted, hash_value("storage rank", &(seed, index as u64)))
         });
         order
     }
 
     fn record_timeout(&self, index: usize) -> ReplyError {
-        self.timeout_times.lock().insert(index, Instant::now());
+        self.client.shared.storage_timeouts.lock().insert(self.urls[index].clone(), Instant::now());
         ReplyError::Timeout
     }
 
