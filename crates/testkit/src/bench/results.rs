@@ -23,8 +23,8 @@ pub struct StorageFigures {
     pub download_s: Option<Distribution>,
 }
 
-/// Waits up to `timeout` for pending uploads. Fails if all results are stored but a sampled one
-/// cannot be downloaded.
+/// Waits up to `timeout` for pending uploads. Fails if all results are final and stored but a
+/// sampled one cannot be downloaded.
 pub async fn measure_storage(
     network: &BenchNetwork,
     batch: BatchNumber,
@@ -35,7 +35,8 @@ pub async fn measure_storage(
     tokio::time::timeout(timeout, client.wait_for_results(batch)).await.ok().transpose()?;
     let counts = client.count_stored_results(batch).await?;
     let mut download_times = Vec::new();
-    if counts.pending_count + counts.missing_count == 0 {
+    let record = client.fetch_batch(batch).await?;
+    if [record.settled_count, counts.stored_count] == [record.spec.job_count; 2] {
         for index in (0..counts.stored_count)
             .step_by(counts.stored_count.div_ceil(SAMPLED_RESULT_COUNT) as usize)
         {
@@ -52,7 +53,7 @@ pub async fn measure_storage(
     let spans = encodings
         .clone()
         .filter_map(|encoding| Some((encoding.created_height, encoding.stored_height?)));
-    let start_height = client.fetch_batch(batch).await?.created_height;
+    let start_height = record.created_height;
     Ok(StorageFigures {
         counts,
         all_stored_s: spans

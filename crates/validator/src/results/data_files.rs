@@ -1,4 +1,4 @@
-//! The chunks of data files on disk, one file each (R7). A chunk is durable once it has its name.
+//! The chunks of data files on disk, one file each (R7). A chunk gets its name after its sync.
 
 use super::shard_log::read_file;
 use gerdt_store::Disk;
@@ -39,8 +39,6 @@ fn parse_file_name(name: &str) -> Option<(ChunkId, Hash)> {
 
 impl DataFileStore {
     pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        // A killed process may have left a rename that is not yet durable.
-        disk.sync()?;
         let chunks = Mutex::new(
             disk.list_files()?.iter().filter_map(|name| parse_file_name(name)).collect(),
         );
@@ -56,7 +54,7 @@ impl DataFileStore {
         manifest.list_chunks().into_iter().filter(|(id, _)| !self.has_chunk(*id)).collect()
     }
 
-    /// Durably stores `bytes`, whose hash is `hash`.
+    /// Stores `bytes`, whose hash is `hash`. [`Self::sync_chunks`] makes that durable.
     pub(super) fn write_chunk(&self, id: ChunkId, hash: Hash, bytes: &[u8]) -> io::Result<()> {
         let _guard = self.write_lock.lock();
         if !self.has_chunk(id) {
@@ -65,10 +63,14 @@ impl DataFileStore {
             file.append(bytes)?;
             file.sync()?;
             self.disk.rename_file(TEMPORARY_NAME, &get_file_name(id, hash))?;
-            self.disk.sync()?;
             self.chunks.lock().insert(id, hash);
         }
         Ok(())
+    }
+
+    /// Makes every written chunk durable.
+    pub(super) fn sync_chunks(&self) -> io::Result<()> {
+        self.disk.sync()
     }
 
     /// Returns the chunk, unless it is absent. A damaged one is deleted, so that it gets repaired.

@@ -99,6 +99,7 @@ impl Replication {
             if is_pending && is_complete && !is_verified {
                 let (_guard, manifest) = (self.verification_lock.lock().await, manifest.clone());
                 let verify_file = move |service: &Service| {
+                    service.data_files.sync_chunks()?;
                     let data = service.data_files.read_data(&manifest);
                     data.map(|data| data.map(|data| DataManifest::new(&data) == manifest))
                 };
