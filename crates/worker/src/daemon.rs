@@ -8,16 +8,17 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{Table, Tasks, Workers};
-use gerdt_types::{Action, Height, JobId, JobSpec, Row, Task};
+use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task};
 
 use crate::plan::{Effect, Plan, plan_actions};
 use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
-use crate::view::{Progress, SendRecord, TaskId, View};
+use crate::view::{Progress, SendRecord, TICK_INTERVAL, TaskId, View};
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
 
 /// The completion of one of the daemon's futures.
 enum Event {
     Polled(RangeWatch, Result<Verified<Vec<Vec<Row>>>, ClientError>),
+    Refreshed(Result<Verified<Vec<Vec<Row>>>, ClientError>),
     Registered(Result<Option<Height>, WorkerError>),
     FetchedSpecs(Result<Vec<(JobId, Arc<JobSpec>)>, ClientError>),
     FinishedTask(TaskId, TaskOutput),
@@ -28,6 +29,8 @@ struct Daemon<'a, H> {
     runtime: &'a Arc<WorkerRuntime>,
     signer: &'a Arc<Signer>,
     hooks: &'a H,
+    /// The worker's registration and its tasks.
+    ranges: Vec<KeyRange>,
     view: View,
     futures: FuturesUnordered<BoxFuture<'a, Option<Event>>>,
     running_tasks: BTreeMap<TaskId, AbortHandle>,
@@ -48,12 +51,12 @@ pub async fn run_daemon(
         runtime: &runtime,
         signer: &signer,
         hooks: &hooks,
+        ranges: vec![Workers::get_prefix_range(&worker), Tasks::get_prefix_range(&worker)],
         view: View::new(capacity, &runtime.client.get_genesis().parameters),
         futures: FuturesUnordered::new(),
         running_tasks: BTreeMap::new(),
     };
-    let ranges = vec![Workers::get_prefix_range(&worker), Tasks::get_prefix_range(&worker)];
-    daemon.start_poll(runtime.client.watch_ranges(ranges));
+    daemon.start_poll(runtime.client.watch_ranges(daemon.ranges.clone()));
     daemon.push_future(drain_request.map(|()| Event::DrainRequested));
     daemon.run_loop().await
 }
@@ -62,6 +65,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
     async fn run_loop(&mut self) -> Result<(), WorkerError> {
         let mut last_reason = None;
         loop {
+            self.view.now = Instant::now();
             match plan_actions(&self.view) {
                 Plan::Act(effects) => self.apply_effects(effects),
                 Plan::Finished => return Ok(()),
@@ -69,8 +73,12 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     if last_reason.replace(reason) != Some(reason) {
                         tracing::debug!(?reason, task_count = self.view.tasks.len(), "waiting");
                     }
+                    let has_sent = self.view.tasks.values().any(|state| state.last_send.is_some());
+                    let mut next_event = tokio::select! {
+                        event = self.futures.next() => event,
+                        () = tokio::time::sleep(TICK_INTERVAL), if has_sent => None,
+                    };
                     // Planning is linear in the tasks, so it runs once for all ready events.
-                    let mut next_event = self.futures.next().await;
                     while let Some(event) = next_event {
                         event.map(|event| self.handle_event(event)).transpose()?;
                         next_event = self.futures.next().now_or_never().flatten();
@@ -97,6 +105,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 self.start_poll(watch);
                 skip_outage(result)?.map(|update| self.apply_update(update)).transpose()?;
             }
+            Event::Refreshed(result) => {
+                self.view.is_refreshing = false;
+                skip_outage(result)?.map(|update| self.apply_update(update)).transpose()?;
+            }
             Event::Registered(result) => {
                 self.view.is_registering = false;
                 self.view.registration_height = result?.or(self.view.registration_height);
@@ -118,6 +130,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
     }
 
     fn apply_update(&mut self, update: Verified<Vec<Vec<Row>>>) -> Result<(), ClientError> {
+        // A refresh and the long poll can overtake one another.
+        if update.height < self.view.height {
+            return Ok(());
+        }
         (self.view.height, self.view.read_time) = (update.height, Instant::now());
         self.view.worker = decode_rows::<Workers>(&update.value[0])?.pop().map(|row| row.1);
         let rows = decode_rows::<Tasks>(&update.value[1])?;
@@ -138,6 +154,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     self.push_future(
                         register_worker(client, signer, capacity).map(Event::Registered),
                     );
+                }
+                Effect::Refresh => {
+                    (self.view.is_refreshing, self.view.refresh_time) = (true, self.view.now);
+                    self.push_future(client.read_ranges(self.ranges.clone()).map(Event::Refreshed));
                 }
                 Effect::FetchSpecs(jobs) => {
                     self.view.is_fetching_specs = true;

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 
 use gerdt_types::{Action, JobId, Task, TraceReference, limits::MAX_SLOT_COUNT};
 
-use crate::view::{Progress, TaskId, TaskState, View};
+use crate::view::{CHALLENGE_ATTEMPT, Progress, TaskId, TaskState, View};
 use crate::{Capacity, TaskOutput};
 
 #[derive(Debug, PartialEq, Eq)]
@@ -22,9 +22,15 @@ pub(crate) enum Plan {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Effect {
     Register(Capacity),
+    /// Read the worker's rows without waiting for a change.
+    Refresh,
     FetchSpecs(Vec<JobId>),
     StartTask(TaskId),
-    Send { tasks: Vec<TaskId>, action: Action, attempt: u32 },
+    Send {
+        tasks: Vec<TaskId>,
+        action: Action,
+        attempt: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +52,11 @@ pub(crate) fn plan_actions(view: &View) -> Plan {
     effects.extend(plan_task_starts(view));
     effects.extend(view.tasks.iter().filter_map(|(&id, state)| {
         let attempt = view.get_due_attempt(state)?;
-        Some(Effect::Send { action: create_action(view, id.0, state)?, tasks: vec![id], attempt })
+        let action = create_action(view, id.0, state)?;
+        let attempt = if is_challenge(&state.task, &action) { CHALLENGE_ATTEMPT } else { attempt };
+        Some(Effect::Send { action, tasks: vec![id], attempt })
     }));
+    effects.extend(view.needs_refresh().then_some(Effect::Refresh));
     effects.extend(plan_slot_release(view));
     if !effects.is_empty() {
         return Plan::Act(effects);
@@ -119,6 +128,12 @@ fn create_action(view: &View, job: JobId, state: &TaskState) -> Option<Action> {
         }
         _ => None,
     }
+}
+
+/// A claim is sent in full only if its trace is not the leading one.
+fn is_challenge(task: &Task, action: &Action) -> bool {
+    matches!(task, Task::Execute { leading_trace: Some(_), .. })
+        && matches!(action, Action::Claim { trace: TraceReference::Full(_), .. })
 }
 
 /// Frees the slots of executed jobs that may not be claimed yet, so that a slow lease holder does

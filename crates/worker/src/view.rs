@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
 use gerdt_types::{Height, JobId, JobSpec, Parameters, Role, Task, TaskKey, Worker};
 
 use crate::TaskOutput;
 
-/// Blocks after which a transaction without effect is sent again. The usual delay until a
-/// certified state shows the effect is half of this.
-const RESEND_INTERVAL_BLOCKS: u32 = 8;
-/// The interval grows by its own length with each attempt up to this one.
-const MAX_BACKOFF_ATTEMPT: u32 = 4;
+/// Blocks after which a transaction without effect is sent again. A certified state usually shows
+/// the effect after three.
+const RESEND_INTERVAL_BLOCKS: u32 = 6;
+/// The attempt number of every send of a challenge. Its fan-out is all validators.
+pub(crate) const CHALLENGE_ATTEMPT: u32 = u32::MAX;
+/// The period of planning while a transaction awaits its effect.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A task among those of one worker.
 pub(crate) type TaskId = (JobId, TaskKey);
@@ -31,6 +34,7 @@ pub(crate) struct View {
     pub capacity: Option<Capacity>,
     pub block_interval: Duration,
     pub base_lease_blocks: u64,
+    pub now: Instant,
     pub is_draining: bool,
     /// The height of the state that `worker` and `tasks` mirror, and the time of its arrival.
     pub height: Height,
@@ -38,6 +42,9 @@ pub(crate) struct View {
     pub worker: Option<Worker>,
     pub tasks: BTreeMap<TaskId, TaskState>,
     pub specs: BTreeMap<JobId, Arc<JobSpec>>,
+    pub is_refreshing: bool,
+    /// When the latest refresh started.
+    pub refresh_time: Instant,
     pub is_fetching_specs: bool,
     pub is_registering: bool,
     /// The height of this process's latest accepted registration.
@@ -71,12 +78,15 @@ impl View {
             capacity,
             block_interval: Duration::from_millis(parameters.block_interval_ms),
             base_lease_blocks: parameters.base_lease_blocks,
+            now: Instant::now(),
             is_draining: false,
             height: 0,
             read_time: Instant::now(),
             worker: None,
             tasks: BTreeMap::new(),
             specs: BTreeMap::new(),
+            is_refreshing: false,
+            refresh_time: Instant::now(),
             is_fetching_specs: false,
             is_registering: false,
             registration_height: None,
@@ -104,14 +114,28 @@ impl View {
 
     /// Returns the attempt number if the transaction of `state` is due (T3).
     ///
-    /// A resend needs both blocks and time to have passed. Time alone would make every worker
-    /// widen its fan-out just when the ledger is slow. Blocks alone would resend at once, because
-    /// the height known at a send can be a whole long poll old.
+    /// A lost challenge could let a window close on a lie, so it is repeated by the clock. Any
+    /// other loss costs only time, so that resend needs both blocks and time to have passed. Time
+    /// alone would make every worker widen its fan-out just when the ledger is slow. Blocks alone
+    /// would resend at once, because the height known at a send can be a whole long poll old.
     pub fn get_due_attempt(&self, state: &TaskState) -> Option<u32> {
         let Some(SendRecord { attempt, height, time }) = state.last_send else { return Some(0) };
-        let interval_blocks = RESEND_INTERVAL_BLOCKS * attempt.clamp(1, MAX_BACKOFF_ATTEMPT);
-        let is_due = self.height >= height + Height::from(interval_blocks)
-            && self.read_time >= time + self.block_interval * interval_blocks;
-        is_due.then_some(attempt + 1)
+        let is_due = if attempt == CHALLENGE_ATTEMPT {
+            self.now + 2 * TICK_INTERVAL >= time + Duration::from_millis(MAX_RESEND_INTERVAL_MS)
+        } else {
+            self.height >= height + Height::from(RESEND_INTERVAL_BLOCKS)
+                && self.read_time >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
+        };
+        is_due.then_some(attempt.saturating_add(1))
+    }
+
+    /// Whether a resend may be due before the long poll, which waits for a change, shows it.
+    pub fn needs_refresh(&self) -> bool {
+        let mut records = self.tasks.values().filter_map(|state| state.last_send);
+        !self.is_refreshing
+            && self.now >= self.refresh_time.max(self.read_time) + 2 * self.block_interval
+            && records.any(|record| {
+                self.now >= record.time + self.block_interval * RESEND_INTERVAL_BLOCKS
+            })
     }
 }

@@ -3,7 +3,7 @@ use gerdt_types::*;
 use gerdt_vm::{Status, TerminalState};
 
 use super::*;
-use crate::view::SendRecord;
+use crate::view::{SendRecord, TICK_INTERVAL};
 
 const CAPACITY: Capacity = Capacity { role: Role::Watcher, slot_count: 16, core_count: 1 };
 const GAME: Game = Game { defender: 0, interval: Interval { start: 0, end: 100 } };
@@ -106,14 +106,14 @@ fn task_waits_for_its_spec() {
 #[test]
 fn claim_names_the_leading_trace_only_if_it_is_equal() {
     let digest = create_trace().compute_digest();
-    for (leading_trace, expected) in [
-        (Some(digest), TraceReference::Digest(digest)),
-        (Some(Hash([9; 32])), TraceReference::Full(create_trace())),
-        (None, TraceReference::Full(create_trace())),
+    for (leading_trace, expected, attempt) in [
+        (Some(digest), TraceReference::Digest(digest), 0),
+        (Some(Hash([9; 32])), TraceReference::Full(create_trace()), CHALLENGE_ATTEMPT),
+        (None, TraceReference::Full(create_trace()), 0),
     ] {
         let mut view = create_view([create_lease(1, true, leading_trace)]);
         finish_execution(&mut view, 0);
-        assert_eq!(plan_actions(&view), create_claim_plan(expected, 0));
+        assert_eq!(plan_actions(&view), create_claim_plan(expected, attempt));
     }
 }
 
@@ -121,9 +121,9 @@ fn claim_names_the_leading_trace_only_if_it_is_equal() {
 fn resend_needs_both_blocks_and_time() {
     let resend = || create_claim_plan(TraceReference::Full(create_trace()), 1);
     for (block_count, interval_count, expected) in [
-        (7, 100, Plan::Wait(WaitReason::Inclusion)),
-        (100, 7, Plan::Wait(WaitReason::Inclusion)),
-        (8, 8, resend()),
+        (5, 100, Plan::Wait(WaitReason::Inclusion)),
+        (100, 5, Plan::Wait(WaitReason::Inclusion)),
+        (6, 6, resend()),
     ] {
         let mut view = create_view([create_lease(1, true, None)]);
         finish_execution(&mut view, 0);
@@ -131,6 +131,24 @@ fn resend_needs_both_blocks_and_time() {
         get_task_mut(&mut view, 0).last_send = Some(record);
         view.height += block_count;
         view.read_time += view.block_interval * interval_count;
+        assert_eq!(plan_actions(&view), expected);
+    }
+}
+
+#[test]
+fn without_new_blocks_only_a_challenge_is_repeated() {
+    for (leading_trace, attempt) in [(None, 0), (Some(Hash([9; 32])), CHALLENGE_ATTEMPT)] {
+        let mut view = create_view([create_lease(1, true, leading_trace)]);
+        finish_execution(&mut view, 0);
+        let record = SendRecord { attempt, height: view.height, time: view.now };
+        get_task_mut(&mut view, 0).last_send = Some(record);
+        assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Inclusion));
+        view.now += std::time::Duration::from_millis(api::MAX_RESEND_INTERVAL_MS) - TICK_INTERVAL;
+        view.is_refreshing = leading_trace.is_some();
+        let expected = match leading_trace {
+            Some(_) => create_claim_plan(TraceReference::Full(create_trace()), attempt),
+            None => Plan::Act(vec![Effect::Refresh]),
+        };
         assert_eq!(plan_actions(&view), expected);
     }
 }
