@@ -1,7 +1,7 @@
 //! Errors of reads.
 
 use crate::files::FileError;
-use gerdt_types::{DecodeError, Height, proof::ProofError};
+use gerdt_types::{DecodeError, Height, certificate::FinalityError, proof::ProofError};
 
 /// A read failed. No unverified data is ever returned in its place.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,7 +37,7 @@ pub enum ReplyError {
     #[error("the reply has {actual} items, expected {expected}")]
     WrongItemCount { expected: usize, actual: usize },
     #[error("the finality proof is invalid for this genesis: {0}")]
-    InvalidCertificate(String),
+    InvalidCertificate(FinalityError),
     #[error(transparent)]
     InvalidProof(#[from] ProofError),
     #[error("the reply has height {height}, below the already verified height {min_height}")]

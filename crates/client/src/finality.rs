@@ -1,43 +1,83 @@
-//! Certificate checks, cached because one costs more than a millisecond.
+//! Certificate checks, which follow validator set changes from the genesis.
 
-use crate::{ClientError, ReplyError};
+use crate::{Client, ClientError, ReplyError};
 use gerdt_types::{
     Genesis, Header, ValidatorSet,
-    certificate::{FinalityProof, FinalityVerifier},
+    api::VALIDATOR_CHANGES_PATH,
+    certificate::{FinalityError, FinalityProof, FinalityVerifier},
+    decode, encode,
+    limits::MAX_QUERY_BYTES,
 };
-use parking_lot::Mutex;
 use std::collections::VecDeque;
 
 const CACHED_HEADER_COUNT: usize = 16;
 
+/// Verifies each header once, because a check costs more than a millisecond.
 pub(crate) struct CertificateCache {
     verifier: FinalityVerifier,
     /// Headers that are proven final, newest first.
-    final_headers: Mutex<VecDeque<Header>>,
+    final_headers: VecDeque<Header>,
 }
 
 impl CertificateCache {
     pub fn new(genesis: &Genesis) -> Result<Self, ClientError> {
         let verifier = FinalityVerifier::new(genesis)
             .map_err(|error| ClientError::InvalidConfig(format!("genesis: {error}")))?;
-        Ok(Self { verifier, final_headers: Mutex::default() })
+        Ok(Self { verifier, final_headers: VecDeque::new() })
     }
 
-    pub fn get_validators(&self) -> ValidatorSet {
-        self.verifier.get_validators().clone()
-    }
-
-    /// Returns the last header of `proof` if it is final.
-    pub fn verify_finality<'a>(&self, proof: &'a FinalityProof) -> Result<&'a Header, ReplyError> {
-        // Held during verification, so that concurrent replies with one header verify it once.
-        let mut final_headers = self.final_headers.lock();
-        if let Some(header) = proof.headers.last().filter(|header| final_headers.contains(header)) {
+    fn verify_proof<'a>(&mut self, proof: &'a FinalityProof) -> Result<&'a Header, FinalityError> {
+        if let Some(header) = proof.headers.last().filter(|last| self.final_headers.contains(last))
+        {
             return Ok(header);
         }
-        let header = (self.verifier.verify(proof))
-            .map_err(|error| ReplyError::InvalidCertificate(error.to_string()))?;
-        final_headers.truncate(CACHED_HEADER_COUNT - 1);
-        final_headers.push_front(header.clone());
+        let header = self.verifier.verify(proof)?;
+        self.final_headers.truncate(CACHED_HEADER_COUNT - 1);
+        self.final_headers.push_front(header.clone());
         Ok(header)
+    }
+}
+
+impl Client {
+    /// Returns the latest validator set that this client has verified.
+    pub fn get_validators(&self) -> ValidatorSet {
+        self.shared.certificates.lock().verifier.get_validators().clone()
+    }
+
+    /// Returns the last header of `proof` if it is final. The validator at `url`, which sent the
+    /// proof, must supply the set changes that lead to it.
+    pub(crate) async fn verify_finality<'a>(
+        &self,
+        url: &str,
+        proof: &'a FinalityProof,
+    ) -> Result<&'a Header, ReplyError> {
+        // Each iteration adopts a certified change, so the chain's history bounds the loop.
+        loop {
+            let result = self.shared.certificates.lock().verify_proof(proof);
+            if let Err(FinalityError::UnknownValidatorSet { latest_index, .. }) = result
+                && self.fetch_validator_changes(url, latest_index).await?
+            {
+                continue;
+            }
+            return result.map_err(ReplyError::InvalidCertificate);
+        }
+    }
+
+    /// Adopts the changes after the first `known_count`, and returns whether `url` had any.
+    async fn fetch_validator_changes(
+        &self,
+        url: &str,
+        known_count: usize,
+    ) -> Result<bool, ReplyError> {
+        let body = encode(&(known_count as u32)).into();
+        let reply = self.post_bytes(url, VALIDATOR_CHANGES_PATH, body, 2 * MAX_QUERY_BYTES).await?;
+        let changes: Vec<FinalityProof> = decode(&reply)?;
+        let verifier = &mut self.shared.certificates.lock().verifier;
+        // A concurrent request may have adopted some of them.
+        for change in changes.into_iter().skip(verifier.get_changes().len() - known_count) {
+            verifier.add_change(change).map_err(ReplyError::InvalidCertificate)?;
+            self.shared.transport.adopt_validators(verifier.get_validators());
+        }
+        Ok(verifier.get_changes().len() > known_count)
     }
 }

@@ -33,7 +33,7 @@ pub use status::NetworkStatus;
 pub use storage::*;
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
 
-use gerdt_types::{ChainId, Genesis, Height, ValidatorSet};
+use gerdt_types::{ChainId, Genesis, Height};
 use parking_lot::Mutex;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
@@ -65,7 +65,7 @@ struct SharedState {
     chain_id: ChainId,
     timeout: Duration,
     transport: transport::Transport,
-    certificates: finality::CertificateCache,
+    certificates: Mutex<finality::CertificateCache>,
     floor: height::HeightFloor,
     /// When a storage request to each URL last timed out.
     storage_timeouts: Mutex<std::collections::BTreeMap<String, tokio::time::Instant>>,
@@ -75,14 +75,12 @@ struct SharedState {
 impl Client {
     /// Creates a client for the chain of `genesis`. This sends no request.
     pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ClientError> {
-        let ClientOptions { mut validator_urls, height_file, timeout } = options;
-        if validator_urls.is_empty() {
-            validator_urls.extend(genesis.validators.0.iter().map(|info| info.rpc_url.clone()));
-        }
+        let ClientOptions { validator_urls, height_file, timeout } = options;
+        let certificates = finality::CertificateCache::new(&genesis)?;
         let chain_id = genesis.compute_chain_id();
         let shared = SharedState {
-            transport: transport::Transport::new(&validator_urls)?,
-            certificates: finality::CertificateCache::new(&genesis)?,
+            transport: transport::Transport::new(&validator_urls, &genesis.validators)?,
+            certificates: certificates.into(),
             floor: height::HeightFloor::open(chain_id, height_file)?,
             last_cross_check: Mutex::default(),
             storage_timeouts: Mutex::default(),
@@ -99,11 +97,6 @@ impl Client {
 
     pub fn get_chain_id(&self) -> ChainId {
         self.shared.chain_id
-    }
-
-    /// Returns the latest validator set that this client has verified.
-    pub fn get_validators(&self) -> ValidatorSet {
-        self.shared.certificates.get_validators()
     }
 
     /// Returns the highest height that this client has verified, without sending a request.

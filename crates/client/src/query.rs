@@ -95,12 +95,12 @@ impl Client {
         let order = self.shared.transport.choose_order();
         let deadline = Instant::now() + HEDGE_DELAY;
         let mut probes: FuturesUnordered<_> = (order[1..].iter().take(probe_count))
-            .map(|&index| self.attempt_query(index, &[], WaitCondition::None, Duration::ZERO))
+            .map(|url| self.attempt_query(url, &[], WaitCondition::None, Duration::ZERO))
             .collect();
-        while let Ok(Some((index, result))) = timeout_at(deadline, probes.next()).await {
+        while let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await {
             if let Some(page) = result.ok().filter(|page| page.height > threshold) {
                 self.shared.floor.raise_to(page.height)?;
-                self.shared.transport.replace_home(order[0], index);
+                self.shared.transport.replace_home(&order[0], url);
                 return Ok(true);
             }
         }
@@ -123,44 +123,43 @@ impl Client {
         };
         let mut attempts = FuturesUnordered::new();
         let mut attempt_count = 0;
-        let mut failure = (order[0], ReplyError::Timeout);
+        let mut failure = (&*order[0], ReplyError::Timeout);
         while attempt_count < order.len() || !attempts.is_empty() {
             tokio::select! {
                 biased;
-                Some((index, result)) = attempts.next() => match result {
+                Some((url, result)) = attempts.next() => match result {
                     Ok(page @ Page { height, .. }) => {
                         self.shared.floor.raise_to(height)?;
-                        transport.replace_home(order[0], index);
+                        transport.replace_home(&order[0], url);
                         return Ok(page);
                     }
                     Err(reason) => {
-                        tracing::debug!(url = transport.get_urls()[index], %reason, "query failed");
-                        failure = (index, reason);
+                        tracing::debug!(%url, %reason, "query failed");
+                        failure = (url, reason);
                         next_start = Instant::now() + BACKOFF_STEP * attempt_count as u32;
                     }
                 },
                 () = sleep_until(next_start), if attempt_count < order.len() => {
                     let wait = poll_end.saturating_duration_since(Instant::now());
-                    attempts.push(self.attempt_query(order[attempt_count], ranges, condition, wait));
+                    attempts.push(self.attempt_query(&order[attempt_count], ranges, condition, wait));
                     attempt_count += 1;
                     next_start = Instant::now() + wait + HEDGE_DELAY;
                 }
                 () = sleep_until(poll_end + self.shared.timeout) => break,
             }
         }
-        let (index, reason) = failure;
-        let url = transport.get_urls()[index].clone();
-        Err(ClientError::Unavailable { attempt_count, url, reason })
+        let (url, reason) = failure;
+        Err(ClientError::Unavailable { attempt_count, url: url.to_string(), reason })
     }
 
     /// Queries one validator, which waits for `condition` for at most `wait`.
-    async fn attempt_query(
+    async fn attempt_query<'a>(
         &self,
-        validator_index: usize,
+        url: &'a str,
         ranges: &[KeyRange],
         condition: WaitCondition,
         wait: Duration,
-    ) -> (usize, Result<Page, ReplyError>) {
+    ) -> (&'a str, Result<Page, ReplyError>) {
         let floor = self.get_height();
         let (min_height, changed_after, wait) = match condition {
             WaitCondition::BlockAfter(height) if !wait.is_zero() => (height + 1, None, wait),
@@ -177,21 +176,20 @@ impl Client {
             changed_after,
             wait_ms: wait.as_millis() as u32,
         };
-        let body = encode(&query).into();
-        let url = &self.shared.transport.get_urls()[validator_index];
-        let reply = self.post_bytes(url, QUERY_PATH, body, MAX_REPLY_BYTES).await;
-        (validator_index, reply.and_then(|bytes| self.verify_reply(&bytes, ranges, floor)))
+        (url, self.fetch_page(url, &query, floor).await)
     }
 
-    fn verify_reply(
+    /// Sends `query` to `url` and verifies the reply.
+    async fn fetch_page(
         &self,
-        bytes: &[u8],
-        ranges: &[KeyRange],
+        url: &str,
+        query: &Query,
         min_height: Height,
     ) -> Result<Page, ReplyError> {
-        let QueryReply { finality, proofs } = decode(bytes)?;
-        let header = self.shared.certificates.verify_finality(&finality)?;
-        let height = header.state.height;
+        let reply = self.post_bytes(url, QUERY_PATH, encode(query).into(), MAX_REPLY_BYTES).await;
+        let QueryReply { finality, proofs } = decode(&reply?)?;
+        let header = self.verify_finality(url, &finality).await?;
+        let (height, ranges) = (header.state.height, &query.ranges);
         if height < min_height {
             return Err(ReplyError::Behind { height, min_height });
         }

@@ -11,8 +11,8 @@ use gerdt_types::{
 };
 use std::{collections::VecDeque, marker::PhantomData};
 
-/// An honest validator truncates a reply only at its size limits, which are far above this.
-const MIN_TRUNCATED_PAGE_BYTES: usize = 64 << 10;
+/// An honest validator truncates a reply only at its size limits, which are normally above this.
+const MIN_TRUNCATED_PAGE_BYTES: usize = 1 << 20;
 
 /// A value proven against a finalization certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,16 +1,16 @@
 //! Delivery of transactions to mempools. Nothing in this module is proven.
 
-use crate::{Client, ReplyError, query::HEDGE_DELAY};
+use crate::{Client, ReplyError, query::HEDGE_DELAY, transport::RpcUrl};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_types::{
     Refusal, Transaction,
-    api::{Admission, Submission, TRANSACTIONS_PATH},
+    api::{Admission, MAX_RESEND_INTERVAL_MS, Submission, TRANSACTIONS_PATH},
     decode, encode, get_encoded_length,
     limits::{MAX_BLOCK_BYTES, MAX_SUBMISSION_TRANSACTION_COUNT},
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Each attempt reaches this many times as many validators as the one before.
@@ -61,8 +61,11 @@ impl Client {
         transactions: &[Transaction],
         attempt: u32,
     ) -> Vec<Delivery> {
-        if attempt == 1 {
-            // The first attempt was not included, so the home may be censoring.
+        // The home of attempt 0 may be censoring. A younger home did not receive that attempt, and
+        // replacing it too would keep concurrent senders from ever settling on an honest one.
+        if attempt == 1
+            && self.shared.transport.get_home_age() > Duration::from_millis(MAX_RESEND_INTERVAL_MS)
+        {
             self.shared.transport.rotate_home();
         }
         let requests = self.encode_requests(transactions);
@@ -73,8 +76,8 @@ impl Client {
         let mut has_reply = false;
         while !has_reply && (targets.len() > 0 || !tasks.is_empty()) {
             // Spawned, so that a slow validator still receives its copy after this call returns.
-            tasks.extend(targets.by_ref().take(target_count).map(|validator_index| {
-                let future = self.clone().post_requests(validator_index, requests.clone());
+            tasks.extend(targets.by_ref().take(target_count).map(|url| {
+                let future = self.clone().post_requests(url, requests.clone());
                 tokio::spawn(timeout(self.shared.timeout, future))
             }));
             let deadline = Instant::now() + HEDGE_DELAY;
@@ -83,6 +86,9 @@ impl Client {
                     record_admissions(&mut deliveries, admissions);
                     has_reply = true;
                 }
+            }
+            if !has_reply && target_count == 1 {
+                self.shared.transport.rotate_home();
             }
             target_count = target_count.saturating_mul(2);
         }
@@ -101,14 +107,13 @@ impl Client {
 
     async fn post_requests(
         self,
-        validator_index: usize,
+        url: RpcUrl,
         requests: Arc<[Request]>,
     ) -> Result<Vec<Admission>, ReplyError> {
-        let url = &self.shared.transport.get_urls()[validator_index];
         let mut admissions = Vec::new();
         for Request { body, transaction_count } in requests.iter() {
             let reply =
-                self.post_bytes(url, TRANSACTIONS_PATH, body.clone(), MAX_REPLY_BYTES).await?;
+                self.post_bytes(&url, TRANSACTIONS_PATH, body.clone(), MAX_REPLY_BYTES).await?;
             let reply: Vec<Admission> = decode(&reply)?;
             let (expected, actual) = (*transaction_count, reply.len());
             if actual != expected {

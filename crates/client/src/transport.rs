@@ -3,13 +3,14 @@
 use crate::{Client, ClientError, ReplyError};
 use bytes::Bytes;
 use gerdt_types::{
-    DecodeError,
+    DecodeError, ValidatorSet,
     api::{BINARY_CONTENT_TYPE, NodeStatus, STATUS_PATH},
 };
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use std::{
-    sync::atomic::{AtomicUsize, Ordering},
-    time::Duration,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 /// Closes the connections left by a fan-out, so that an idle client holds only one.
@@ -18,22 +19,41 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 64 << 10;
 const MAX_ERROR_MESSAGE_CHARS: usize = 300;
 
+/// The base URL of a validator's API.
+pub(crate) type RpcUrl = Arc<str>;
+
 pub(crate) struct Transport {
     http: reqwest::Client,
-    urls: Vec<String>,
+    has_configured_urls: bool,
+    endpoints: Mutex<Endpoints>,
+}
+
+struct Endpoints {
+    /// Never empty.
+    urls: Vec<RpcUrl>,
     /// The validator that receives every request first. It is random, which spreads the load.
-    home_index: AtomicUsize,
+    home_index: usize,
+    home_start: Instant,
+}
+
+impl Endpoints {
+    fn new<'a>(urls: impl IntoIterator<Item = &'a String>) -> Self {
+        let urls: Vec<RpcUrl> = urls.into_iter().map(|url| url.as_str().into()).collect();
+        Self { home_index: rand::random_range(0..urls.len()), home_start: Instant::now(), urls }
+    }
+
+    fn from_validators(validators: &ValidatorSet) -> Self {
+        Self::new(validators.0.iter().map(|validator| &validator.rpc_url))
+    }
 }
 
 impl Transport {
-    pub fn new(urls: &[String]) -> Result<Self, ClientError> {
+    /// Uses `configured_urls`, or if there are none the URLs of the valid set `validators`.
+    pub fn new(configured_urls: &[String], validators: &ValidatorSet) -> Result<Self, ClientError> {
         let is_valid = |url: &str| reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http");
-        if let Some(url) = urls.iter().find(|url| !is_valid(url)) {
+        if let Some(url) = configured_urls.iter().find(|url| !is_valid(url)) {
             let reason = format!("validator URL {url:?} does not have the form http://host:port");
             return Err(ClientError::InvalidConfig(reason));
-        }
-        if urls.is_empty() {
-            return Err(ClientError::InvalidConfig("there is no validator URL".into()));
         }
         let http = reqwest::Client::builder()
             .no_proxy()
@@ -42,43 +62,55 @@ impl Transport {
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .build()
             .map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
-        Ok(Self {
-            http,
-            urls: urls.to_vec(),
-            home_index: AtomicUsize::new(rand::random_range(0..urls.len())),
-        })
+        let has_configured_urls = !configured_urls.is_empty();
+        let endpoints = match has_configured_urls {
+            true => Endpoints::new(configured_urls),
+            false => Endpoints::from_validators(validators),
+        };
+        Ok(Self { http, has_configured_urls, endpoints: endpoints.into() })
     }
 
-    pub fn get_urls(&self) -> &[String] {
-        &self.urls
+    /// Switches to the URLs of a new validator set, unless the URLs are configured.
+    pub fn adopt_validators(&self, validators: &ValidatorSet) {
+        if !self.has_configured_urls {
+            *self.endpoints.lock() = Endpoints::from_validators(validators);
+        }
     }
 
-    fn get_home_index(&self) -> usize {
-        self.home_index.load(Ordering::Relaxed)
+    pub fn get_urls(&self) -> Vec<String> {
+        self.endpoints.lock().urls.iter().map(RpcUrl::to_string).collect()
     }
 
-    /// Returns every validator index: the home first, the others in random order.
-    pub fn choose_order(&self) -> Vec<usize> {
-        let mut order: Vec<usize> = (0..self.urls.len()).collect();
-        order.swap(0, self.get_home_index());
+    /// Returns every URL: the home first, the others in random order.
+    pub fn choose_order(&self) -> Vec<RpcUrl> {
+        let endpoints = self.endpoints.lock();
+        let mut order = endpoints.urls.clone();
+        order.swap(0, endpoints.home_index);
         order[1..].shuffle(&mut rand::rng());
         order
     }
 
-    /// Moves the home, unless a concurrent request has already moved it from `old_index`.
-    pub fn replace_home(&self, old_index: usize, new_index: usize) {
-        let ordering = Ordering::Relaxed;
-        if old_index != new_index
-            && self.home_index.compare_exchange(old_index, new_index, ordering, ordering).is_ok()
+    /// Moves the home, unless a concurrent request has already moved it from `old_url`.
+    pub fn replace_home(&self, old_url: &str, new_url: &str) {
+        let Endpoints { urls, home_index, home_start } = &mut *self.endpoints.lock();
+        if old_url != new_url
+            && *urls[*home_index] == *old_url
+            && let Some(index) = urls.iter().position(|url| **url == *new_url)
         {
-            tracing::debug!(from = self.urls[old_index], to = self.urls[new_index], "failover");
+            tracing::debug!(old_url, new_url, "failover");
+            (*home_index, *home_start) = (index, Instant::now());
         }
+    }
+
+    /// Returns how long the current home has been the home.
+    pub fn get_home_age(&self) -> Duration {
+        self.endpoints.lock().home_start.elapsed()
     }
 
     /// Moves the home to a random other validator.
     pub fn rotate_home(&self) {
-        if let [old_index, new_index, ..] = self.choose_order()[..] {
-            self.replace_home(old_index, new_index);
+        if let [old_url, new_url, ..] = &self.choose_order()[..] {
+            self.replace_home(old_url, new_url);
         }
     }
 }
@@ -86,8 +118,8 @@ impl Transport {
 impl Client {
     /// Returns the URL of the validator that currently receives every request first.
     pub fn get_home_url(&self) -> String {
-        let transport = &self.shared.transport;
-        transport.urls[transport.get_home_index()].clone()
+        let endpoints = self.shared.transport.endpoints.lock();
+        endpoints.urls[endpoints.home_index].to_string()
     }
 
     /// Returns the home validator's unverified report about itself, without retry or failover.
@@ -133,4 +165,30 @@ async fn read_reply(
     }
     let message = String::from_utf8_lossy(&body).chars().take(MAX_ERROR_MESSAGE_CHARS).collect();
     Err(ReplyError::Status { status: response.status().as_u16(), message })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::{PublicKey, ValidatorInfo};
+
+    #[test]
+    fn urls_follow_the_validator_set_unless_configured() {
+        let create_set = |rpc_url: &str| {
+            ValidatorSet(vec![ValidatorInfo {
+                name: String::new(),
+                operator_key: PublicKey([0; 32]),
+                consensus_key: Vec::new(),
+                proof_of_possession: Vec::new(),
+                peer_address: String::new(),
+                rpc_url: rpc_url.into(),
+            }])
+        };
+        for (urls, expected) in [(vec![], "http://new"), (vec!["http://own".into()], "http://own")]
+        {
+            let transport = Transport::new(&urls, &create_set("http://old")).unwrap();
+            transport.adopt_validators(&create_set("http://new"));
+            assert_eq!(transport.get_urls(), [expected]);
+        }
+    }
 }

@@ -5,6 +5,7 @@ use gerdt_types::{
     AccountId, Action, Expiry, Height, KeyRange, Refusal, Row, SecretKey, TraceReference,
     Transaction,
     api::MAX_RESEND_INTERVAL_MS,
+    get_encoded_length,
     limits::RECEIPT_RETENTION_BLOCKS,
     tables::{AccountClaims, Claims, Receipts, Table},
 };
@@ -12,8 +13,10 @@ use std::mem::discriminant;
 
 /// Bounds how late an abandoned transaction can take effect.
 const TRANSACTION_LIFETIME_BLOCKS: u64 = 600;
-/// Blocks before the first resend in the general lane. Inclusion normally takes half as many.
-const RESEND_INTERVAL_BLOCKS: u64 = 12;
+/// Blocks before the first resend. Inclusion is normally provable after half as many.
+const RESEND_INTERVAL_BLOCKS: u64 = 5;
+const BULK_RESEND_INTERVAL_BLOCKS: u64 = 12;
+const MIN_BULK_BYTES: usize = 48 << 10;
 /// Blocks within which a state that one validator has executed is normally certified.
 const CERTIFICATION_BLOCKS: u64 = 8;
 
@@ -163,14 +166,22 @@ impl Client {
         Ok(())
     }
 
-    /// Claims and moves keep the pace that T3 relies on. Other transactions may be large and have
-    /// no deadline, so they back off.
+    /// Backs off with each attempt, and waits longer for bulk data, which queues for block space
+    /// and is costly to repeat. Claims and moves keep the pace that T3 relies on.
     fn get_resend_interval(&self, pending: &[PendingWrite], attempt: u32) -> u64 {
-        if pending.iter().any(|write| write.transaction.body.action.get_job().is_some()) {
-            MAX_RESEND_INTERVAL_MS / self.get_genesis().parameters.block_interval_ms.max(1)
+        let byte_count: usize =
+            pending.iter().map(|write| get_encoded_length(write.transaction)).sum();
+        let base_blocks = if byte_count < MIN_BULK_BYTES {
+            RESEND_INTERVAL_BLOCKS
         } else {
-            RESEND_INTERVAL_BLOCKS * (u64::from(attempt) + 1)
+            BULK_RESEND_INTERVAL_BLOCKS
+        };
+        let interval_blocks = base_blocks * (u64::from(attempt) + 1);
+        if pending.iter().all(|write| write.transaction.body.action.get_job().is_none()) {
+            return interval_blocks;
         }
+        let block_interval_ms = self.get_genesis().parameters.block_interval_ms.max(1);
+        interval_blocks.min(MAX_RESEND_INTERVAL_MS / block_interval_ms)
     }
 
     /// Reads the next state, stores the outcomes that it decides, and returns its height.

@@ -42,7 +42,7 @@ pub struct StorageClient {
 impl Client {
     /// Returns the storage endpoints of the validators that this client uses.
     pub fn create_storage_client(&self) -> StorageClient {
-        StorageClient::new(self.clone(), self.shared.transport.get_urls().to_vec())
+        StorageClient::new(self.clone(), self.shared.transport.get_urls())
     }
 }
 

@@ -5,4 +5,5 @@ mod heights;
 mod mock;
 mod payments;
 mod proofs;
+mod validator_changes;
 mod writes;

@@ -41,6 +41,8 @@ pub struct Chain {
     /// By height.
     pub states: Vec<(Header, Snapshot)>,
     pub mempool: Vec<Transaction>,
+    /// The certified validator set changes.
+    pub changes: Vec<FinalityProof>,
     store: Store,
 }
 
@@ -90,6 +92,7 @@ impl Chain {
             clock_offset_ms: 0,
             states: Vec::new(),
             mempool: Vec::new(),
+            changes: Vec::new(),
             store: Store::open_on_disk(MemoryDisk::default(), Default::default()).unwrap(),
         };
         chain.commit_state(&create_genesis_changes(&chain.genesis));
@@ -111,6 +114,8 @@ impl Chain {
             view: height,
             proposer: (height % VALIDATOR_COUNT as u64) as ValidatorIndex,
             timestamp_ms: now_ms + self.clock_offset_ms,
+            epoch: self.changes.len() as u64,
+            validator_set_index: self.changes.len() as u32,
             drained: [true; 4],
             ..Block::create_genesis(&self.genesis.compute_chain_id()).header
         }
@@ -127,6 +132,19 @@ impl Chain {
         let header = self.create_header(self.get_height() + 1);
         let block = Block { header, transactions: std::mem::take(&mut self.mempool) };
         self.commit_state(&apply_block(&self.genesis, self.get_state(), &block).unwrap());
+    }
+
+    /// Certifies with `signer_count` keys a set with the same keys at `urls`, and starts its epoch.
+    pub fn change_validators(&mut self, urls: &[String], signer_count: usize) {
+        let mut validators = self.genesis.validators.clone();
+        validators.0.iter_mut().zip(urls).for_each(|(info, url)| info.rpc_url = url.clone());
+        let header = Header {
+            next_validators: Some(validators),
+            ..self.create_header(self.get_height() + 1)
+        };
+        let keys = create_consensus_keys(signer_count);
+        self.changes.push(FinalityProof::sign(&self.genesis, vec![header], &keys));
+        self.produce_block();
     }
 
     /// Returns the honest reply from the state at `height`.
@@ -197,6 +215,11 @@ async fn handle_submission(
     Ok(encode(&admissions.collect::<Vec<_>>()))
 }
 
+/// Serves one change per request.
+async fn handle_changes(State((chain, _)): State<Server>, body: Bytes) -> Vec<u8> {
+    encode(&Vec::from_iter(chain.lock().changes.get(decode::<u32>(&body).unwrap() as usize)))
+}
+
 impl Network {
     pub async fn start() -> Self {
         let chain = Arc::new(Mutex::new(Chain::new()));
@@ -207,6 +230,7 @@ impl Network {
             let router = Router::new()
                 .route(QUERY_PATH, post(handle_query))
                 .route(TRANSACTIONS_PATH, post(handle_submission))
+                .route(VALIDATOR_CHANGES_PATH, post(handle_changes))
                 .with_state((chain.clone(), index));
             tokio::spawn(axum::serve(listener, router).into_future());
         }
