@@ -106,6 +106,14 @@ impl Publisher {
         });
     }
 
+    /// Withdraws the latest state if the header that certifies it is below `min_height`.
+    pub fn withdraw_state(&self, min_height: Height) {
+        let is_old = |state: &mut Arc<CertifiedState>| {
+            state.finality.headers.iter().all(|header| header.height < min_height)
+        };
+        self.latest.send_if_modified(|latest| latest.take_if(is_old).is_some());
+    }
+
     /// Waits until the latest state meets the `min_height` and `changed_after` of `query`.
     pub async fn wait_for_query(&self, query: Arc<Query>) {
         let (signal, receiver) = oneshot::channel();

@@ -18,6 +18,8 @@ use tokio::sync::watch;
 const CHAIN_ID_KEY: &[u8] = b"chain_id";
 /// A subscriber that is further behind than this gets a reply even if nothing changed for it.
 const CHANGE_RETENTION_BLOCKS: u64 = 16;
+/// A certified state is not served once this many blocks have executed after its certificate.
+const MAX_CERTIFICATE_AGE_BLOCKS: u64 = 16;
 
 /// The only writer of the state.
 pub(crate) struct Executor {
@@ -112,7 +114,7 @@ impl Executor {
             history.remove_older(block.header.state.height)
         };
         self.mempool.record_execution(block, state.clone())?;
-        self.executed_state.send_replace(state);
+        self.set_executed_state(state);
         tracing::debug!(height, transaction_count = block.transactions.len(), "executed a block");
         Ok(())
     }
@@ -127,8 +129,16 @@ impl Executor {
         let state = self.store.get_snapshot();
         *self.history.lock() = History::new(state.clone());
         self.mempool.replace_state(state.clone())?;
-        self.executed_state.send_replace(state);
+        self.set_executed_state(state);
         Ok(())
+    }
+
+    /// A state sync, or a catch-up over blocks without their own certificates, publishes nothing.
+    /// The node must not then count as caught up while it still serves the state from before.
+    fn set_executed_state(&self, state: Snapshot) {
+        self.publisher
+            .withdraw_state(state.get_height().saturating_sub(MAX_CERTIFICATE_AGE_BLOCKS));
+        self.executed_state.send_replace(state);
     }
 
     fn certify_state(

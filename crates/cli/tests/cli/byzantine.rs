@@ -82,8 +82,8 @@ async fn a_slow_leader_that_holds_moves_clears_bits_and_forges_replies_changes_n
 }
 
 #[tokio::test]
-async fn an_equivocator_with_stale_replies_changes_no_outcome() {
-    settle_disputed_jobs(Strategy::Play, |_| ValidatorBehavior {
+async fn an_equivocator_with_false_replays_and_stale_replies_changes_no_outcome() {
+    settle_disputed_jobs(Strategy::Silent, |_| ValidatorBehavior {
         equivocates: true,
         falsifies_replays: true,
         reply_policy: ReplyPolicy::Stale,
