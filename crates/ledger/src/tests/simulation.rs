@@ -108,13 +108,13 @@ impl Simulation {
                 for index in
                     replay.get_replay_committee(&self.chain.genesis.validators, self.chain.height)
                 {
-                    // Validators 0 and 1 attest a lie.
-                    let history = &self.histories[id.index as usize][usize::from(index < 2)];
-                    let statement = history.replay_target(
-                        id,
-                        target,
-                        self.chain.genesis.parameters.min_stride_steps,
-                    );
+                    // Validators 0 and 1 attest a lie. The others take a fabricated state's
+                    // successor from the first history that contains it.
+                    let stride = self.chain.genesis.parameters.min_stride_steps;
+                    let histories = &self.histories[id.index as usize][usize::from(index < 2)..];
+                    let statement = histories
+                        .iter()
+                        .find_map(|history| history.replay_target(id, target, stride));
                     let statement =
                         statement.filter(|_| self.random.random_ratio(probability, 100));
                     actions.extend(
