@@ -30,6 +30,9 @@ pub struct ValidatorConfig {
     /// Threads for each of: HTTP connections, proofs, admission, and a block's signatures.
     #[serde(default = "ValidatorConfig::get_default_thread_count")]
     pub thread_count: NonZeroUsize,
+    /// Executed blocks that are kept for peers that are slightly behind. At least 128.
+    #[serde(default = "get_default_retained_block_count")]
+    pub retained_block_count: u64,
     /// Limits on result shards and data files.
     #[serde(default)]
     pub storage: crate::StorageConfig,
@@ -37,6 +40,10 @@ pub struct ValidatorConfig {
 
 fn get_loopback_address<const PORT: u16>() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, PORT).into()
+}
+
+fn get_default_retained_block_count() -> u64 {
+    gerdt_consensus::DEFAULT_RETAINED_BLOCK_COUNT
 }
 
 impl ValidatorConfig {

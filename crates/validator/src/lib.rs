@@ -35,4 +35,4 @@ pub use node::{Node, Unavailable};
 pub use process::{run_validator, run_validator_until};
 pub use results::StorageConfig;
 pub use start::{NodeConfig, RunningNode, start_node};
-pub use sync::{Offer, PartId, SyncReply};
+pub use sync::{MIN_RETAINED_BLOCK_COUNT, Offer, PartId, SyncReply};

@@ -38,7 +38,13 @@ pub fn run_validator_until(
     // The store's lock also keeps a second process away from the votes.
     let store = Store::open(data_dir.join("state"))
         .with_context(|| format!("cannot open data_dir {}", data_dir.display()))?;
-    let node_config = NodeConfig { consensus, store: Arc::new(store), thread_count, hooks };
+    let node_config = NodeConfig {
+        consensus,
+        store: Arc::new(store),
+        thread_count,
+        retained_block_count: config.retained_block_count,
+        hooks,
+    };
     let mut server = RpcServer::bind(rpc_address, thread_count)?;
     let storage_runtime = create_storage_runtime()?;
 

@@ -2,7 +2,7 @@
 
 use crate::application::LedgerApplication;
 use crate::mempool::start_dissemination;
-use crate::sync::start_sync;
+use crate::sync::{MIN_RETAINED_BLOCK_COUNT, start_sync};
 use crate::{Node, ValidatorHooks};
 use gerdt_consensus::{Consensus, ConsensusConfig, Runtime};
 use gerdt_store::Store;
@@ -22,6 +22,8 @@ pub struct NodeConfig {
     pub store: Arc<Store>,
     /// Threads that verify a block's signatures.
     pub thread_count: NonZeroUsize,
+    /// Executed blocks that are kept for peers.
+    pub retained_block_count: u64,
     /// Absent on an honest validator.
     pub hooks: Option<Arc<dyn ValidatorHooks>>,
 }
@@ -43,10 +45,16 @@ impl RunningNode {
 
 /// Starts every task of a validator except its HTTP server.
 pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<RunningNode> {
+    let block_count = config.retained_block_count;
+    anyhow::ensure!(
+        block_count >= MIN_RETAINED_BLOCK_COUNT,
+        "retained_block_count is {block_count}, expected at least {MIN_RETAINED_BLOCK_COUNT}"
+    );
     let mut consensus = Consensus::new(context.child("consensus"), config.consensus.clone())?;
     if let Some(hooks) = config.hooks.clone().and_then(ValidatorHooks::get_consensus_hooks) {
         consensus.set_hooks(hooks)?;
     }
+    consensus.set_retained_block_count(block_count);
     let (fault_sender, faults) = mpsc::channel(1);
     let thread_count = config.thread_count;
     let node = Node::new(config, consensus.get_handle(), fault_sender)?;

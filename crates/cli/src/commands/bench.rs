@@ -2,7 +2,7 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::Result;
-use gerdt_testkit::bench::{BenchReport, disputes, ledger, night};
+use gerdt_testkit::bench::{BenchReport, disputes, ledger, night, rejoin};
 use serde::Serialize;
 use serde_json::Value;
 use std::io::{self, Write};
@@ -11,6 +11,8 @@ use std::io::{self, Write};
 pub enum Command {
     /// Settle a batch and compare the time with the compute floor
     Night(night::NightOptions),
+    /// Time the return of a validator that missed a period of full blocks
+    Rejoin(rejoin::RejoinOptions),
     /// Offer signed transfers at a fixed rate and measure their finality
     Ledger(ledger::LedgerOptions),
     /// Defend one long job against many sybils, with ordinary jobs beside it
@@ -23,6 +25,7 @@ impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Night(options) => run_benchmark(context, night::run_night(options)),
+            Self::Rejoin(options) => run_benchmark(context, rejoin::run_rejoin(options)),
             Self::Ledger(options) => run_benchmark(context, ledger::run_ledger(options)),
             Self::Flood(options) => run_benchmark(context, disputes::run_flood(options)),
             Self::Storm(options) => run_benchmark(context, disputes::run_storm(options)),

@@ -6,6 +6,7 @@ mod demo;
 mod devnet;
 mod disputes;
 mod payments;
+mod rejoin;
 mod replays;
 mod results;
 mod settlement;

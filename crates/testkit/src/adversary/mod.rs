@@ -2,11 +2,13 @@
 
 mod results;
 mod sybil;
+mod sync;
 mod validator;
 mod worker;
 
 pub use results::ResultPolicy;
 pub use sybil::Sybil;
+pub use sync::SyncPolicy;
 pub use validator::{ReplyPolicy, ValidatorBehavior};
 pub(crate) use worker::ensure_test_network;
 pub use worker::{ClaimPolicy, LiePosition, Strategy, WorkerBehavior, run_adversarial_worker};

@@ -1,5 +1,6 @@
 //! Byzantine validators: the honest node with hooks that censor, delay, equivocate or lie.
 
+use super::SyncPolicy;
 use gerdt_consensus::ConsensusHooks;
 use gerdt_types::api::QueryReply;
 use gerdt_types::limits::MAX_BLOCK_BYTES;
@@ -7,7 +8,7 @@ use gerdt_types::proof::ProofNode;
 use gerdt_types::{
     AccountId, Action, Height, Lane, ReplayStatement, Transaction, get_encoded_length, hash_value,
 };
-use gerdt_validator::{CertifiedState, Payload, ValidatorHooks};
+use gerdt_validator::{CertifiedState, Payload, SyncReply, ValidatorHooks};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -39,6 +40,7 @@ pub struct ValidatorBehavior {
     /// Flips a bit of every shard and data file chunk that it serves.
     pub corrupts_stored_bytes: bool,
     pub reply_policy: ReplyPolicy,
+    pub sync_policy: SyncPolicy,
 }
 
 /// How a validator answers queries.
@@ -150,6 +152,10 @@ impl ValidatorHooks for ByzantineValidator {
         if let Some(byte) = bytes.first_mut() {
             *byte ^= u8::from(self.behavior.corrupts_stored_bytes);
         }
+    }
+
+    fn alter_sync_reply(&self, reply: SyncReply) -> Option<SyncReply> {
+        self.behavior.sync_policy.alter_reply(reply)
     }
 
     fn alter_reply(&self, reply: &mut QueryReply) {

@@ -8,6 +8,7 @@ mod jobs;
 pub mod ledger;
 mod network;
 pub mod night;
+pub mod rejoin;
 mod results;
 mod statistics;
 

@@ -36,6 +36,7 @@ pub struct DevnetOptions {
     /// Further accounts that the genesis funds.
     pub funded_accounts: Vec<AccountId>,
     pub validator_thread_count: NonZeroUsize,
+    pub retained_block_count: u64,
     pub snapshot_cache_mib: u32,
     /// The machines over which validators are distributed in turn.
     pub validator_hosts: Vec<String>,
@@ -53,6 +54,7 @@ impl Default for DevnetOptions {
             parameters: Parameters::for_devnet(),
             funded_accounts: Vec::new(),
             validator_thread_count: ValidatorConfig::get_default_thread_count(),
+            retained_block_count: gerdt_consensus::DEFAULT_RETAINED_BLOCK_COUNT,
             snapshot_cache_mib: 256,
             validator_hosts: vec![LOCAL_HOST.into()],
             worker_hosts: vec![LOCAL_HOST.into()],
@@ -169,6 +171,7 @@ impl Generator<'_> {
             peer_address: (listen_ip, peer_port).into(),
             rpc_address: (listen_ip, rpc_port).into(),
             thread_count: self.options.validator_thread_count,
+            retained_block_count: self.options.retained_block_count,
             storage: Default::default(),
         };
         files::write_config(&node.get_config_path(), &config)?;

@@ -108,6 +108,14 @@ impl Devnet {
         Ok(ClientConfig { height_file: None, ..config }.create_client()?)
     }
 
+    /// Creates a client that talks only to the validator `name`.
+    pub fn create_validator_client(&self, name: &str) -> Result<Client> {
+        let url = self.get_node(name)?.rpc_url.clone();
+        let validator_urls = vec![url.with_context(|| format!("{name} is not a validator"))?];
+        let config = ClientConfig::load(&self.get_client_config_path())?;
+        Ok(ClientConfig { validator_urls, height_file: None, ..config }.create_client()?)
+    }
+
     /// Loads the key of the account that submits batches and for which the watchers act.
     pub fn load_submitter(&self) -> Result<Signer> {
         Ok(ClientConfig::load(&self.get_client_config_path())?.load_signer()?)

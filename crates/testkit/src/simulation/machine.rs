@@ -72,6 +72,7 @@ impl Machine {
                     ..StoreConfig::default()
                 };
                 let config = NodeConfig {
+                    retained_block_count: gerdt_validator::MIN_RETAINED_BLOCK_COUNT,
                     consensus,
                     store: Store::open_on_disk(disk, store_config)?.into(),
                     thread_count: NonZeroUsize::MIN,

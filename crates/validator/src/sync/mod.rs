@@ -26,6 +26,8 @@ use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 const SNAPSHOT_INTERVAL_BLOCKS: u64 = 32;
 /// A validator that is less far behind a retained state executes the missing blocks instead.
 const MIN_LAG_BLOCKS: u64 = 64;
+/// With this many blocks retained, every peer is either served blocks or far enough behind to sync.
+pub const MIN_RETAINED_BLOCK_COUNT: u64 = MIN_LAG_BLOCKS + 2 * SNAPSHOT_INTERVAL_BLOCKS;
 
 /// Starts to serve peers, and to sync whenever this validator is behind. Replies have their own
 /// channel, so that they never queue behind rate-limited requests.

@@ -70,6 +70,7 @@ impl Cluster {
                 peer_address,
                 rpc_address,
                 thread_count: ValidatorConfig::get_default_thread_count(),
+                retained_block_count: gerdt_consensus::DEFAULT_RETAINED_BLOCK_COUNT,
                 storage: Default::default(),
             }
         });

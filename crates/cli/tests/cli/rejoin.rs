@@ -1,0 +1,172 @@
+//! Validators that return with an empty, old or damaged data directory.
+
+use crate::support::*;
+use gerdt_testkit::adversary::{SyncPolicy, ValidatorBehavior};
+use gerdt_testkit::devnet::{DevnetOptions, Node, NodeRole};
+use gerdt_types::{Parameters, PublicKey, api::NodeStatus, hash_value};
+use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
+use std::{fs, process::Command};
+
+const REJOINING: &str = "validator-0";
+const FAULTY: &str = "validator-1";
+const HONEST: &str = "validator-2";
+
+fn is_rejoining(node: &Node) -> bool {
+    node.name == REJOINING
+}
+
+/// Starts four validators with fast blocks, a short retention and a state of many chunks.
+async fn start_network() -> TestNetwork {
+    let accounts = (0..100_000u32).map(|index| PublicKey(hash_value("test account", &index).0));
+    let parameters = Parameters {
+        block_interval_ms: 25,
+        epoch_length_blocks: 100,
+        base_lease_blocks: 4000,
+        ..Parameters::for_devnet()
+    };
+    TestNetwork::start(DevnetOptions {
+        executor_count: 1,
+        watcher_count: 1,
+        parameters,
+        funded_accounts: accounts.collect(),
+        retained_block_count: MIN_RETAINED_BLOCK_COUNT,
+        ..DevnetOptions::default()
+    })
+    .await
+}
+
+async fn wait_for_status(
+    network: &TestNetwork,
+    name: &str,
+    condition: impl Fn(&NodeStatus) -> bool,
+) -> NodeStatus {
+    let (client, mut status) = (network.devnet.create_validator_client(name).unwrap(), None);
+    wait_until(&format!("{name} has the expected status"), async || {
+        assert!(network.devnet.get_node(name).unwrap().is_running(), "{name} has exited");
+        status = client.fetch_node_status().await.ok();
+        status.as_ref().is_some_and(&condition)
+    })
+    .await;
+    status.unwrap()
+}
+
+/// Waits until the running validators have pruned every block that exists now.
+async fn wait_for_pruning(network: &TestNetwork) {
+    let height = wait_for_status(network, HONEST, |_| true).await.executed_height;
+    wait_for_status(network, HONEST, |status| {
+        status.executed_height > height + 3 * MIN_RETAINED_BLOCK_COUNT
+    })
+    .await;
+}
+
+/// Starts the rejoining validator, waits until it answers, and returns its account of the sync.
+async fn rejoin_by_sync(network: &mut TestNetwork) -> String {
+    network.devnet.start_nodes(is_rejoining).unwrap();
+    let is_synced = |status: &NodeStatus| {
+        status.certified_height.is_some() && !status.components["state_sync"].starts_with("syncing")
+    };
+    let description =
+        wait_for_status(network, REJOINING, is_synced).await.components["state_sync"].clone();
+    assert!(description.starts_with("synced to height"), "{description}");
+    description
+}
+
+/// Settles a batch with a quorum that needs the rejoined validator's votes.
+async fn assert_rejoined_validator_votes(network: &mut TestNetwork) {
+    network.devnet.kill_nodes(|node| node.name == FAULTY).unwrap();
+    network.submit_jobs("after", 3, 1_000_000).await;
+    assert_eq!(network.assert_settles_correctly("after").await.len(), 3);
+}
+
+#[tokio::test]
+async fn wiped_validator_syncs_despite_each_kind_of_lying_peer_and_a_kill() {
+    let mut network = start_network().await;
+    for sync_policy in SyncPolicy::DISHONEST {
+        network.devnet.kill_nodes(|node| node.name == FAULTY).unwrap();
+        network
+            .devnet
+            .set_behavior(FAULTY, &ValidatorBehavior { sync_policy, ..Default::default() })
+            .unwrap();
+        network.devnet.start_nodes(|_| true).unwrap();
+        wait_for_pruning(&network).await;
+        network.devnet.kill_nodes(is_rejoining).unwrap();
+        fs::remove_dir_all(&network.devnet.get_node(REJOINING).unwrap().data_dir).unwrap();
+
+        if sync_policy == SyncPolicy::Stall {
+            network.devnet.start_nodes(is_rejoining).unwrap();
+            let has_started = |status: &NodeStatus| {
+                status.components.get("state_sync").is_some_and(|text| text.starts_with("sync"))
+            };
+            wait_for_status(&network, REJOINING, has_started).await;
+            network.devnet.kill_nodes(is_rejoining).unwrap();
+            wait_for_pruning(&network).await;
+        }
+        rejoin_by_sync(&mut network).await;
+    }
+    assert_rejoined_validator_votes(&mut network).await;
+}
+
+#[tokio::test]
+async fn validator_with_an_old_data_directory_reuses_its_rows() {
+    let mut network = start_network().await;
+    let data_directory = network.devnet.get_node(REJOINING).unwrap().data_dir.clone();
+    let backup_directory = network.get_file_path("backup");
+    wait_for_status(&network, REJOINING, |status| status.is_voting).await;
+    network.devnet.kill_nodes(is_rejoining).unwrap();
+    assert!(
+        Command::new("cp")
+            .arg("-R")
+            .args([&data_directory, &backup_directory])
+            .status()
+            .unwrap()
+            .success()
+    );
+    network.devnet.start_nodes(is_rejoining).unwrap();
+    network.submit_jobs("missed", 3, 1_000_000).await;
+    let expected_rows = network.assert_settles_correctly("missed").await;
+    wait_for_pruning(&network).await;
+
+    network.devnet.kill_nodes(is_rejoining).unwrap();
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(&backup_directory, &data_directory).unwrap();
+    let description = rejoin_by_sync(&mut network).await;
+    assert!(!description.contains(" 0 MB already held"), "{description}");
+
+    let client = network.devnet.create_validator_client(REJOINING).unwrap();
+    let submitter = network.devnet.load_submitter().unwrap().get_account();
+    let number = client.find_batch(submitter, "missed").await.unwrap();
+    assert_eq!(client.fetch_report(number).await.unwrap().value, expected_rows);
+    assert_rejoined_validator_votes(&mut network).await;
+}
+
+/// After the restart no validator holds a state that a certificate covers.
+#[tokio::test]
+async fn halted_and_restarted_chain_resumes_when_a_lagging_validator_returns() {
+    let mut network = start_network().await;
+    wait_for_status(&network, REJOINING, |status| status.is_voting).await;
+    network.devnet.kill_nodes(is_rejoining).unwrap();
+    wait_for_pruning(&network).await;
+    network.devnet.kill_nodes(|node| node.role == NodeRole::Validator).unwrap();
+    network.devnet.start_nodes(|node| node.name != FAULTY).unwrap();
+    rejoin_by_sync(&mut network).await;
+    assert_rejoined_validator_votes(&mut network).await;
+}
+
+#[tokio::test]
+async fn damaged_state_stops_the_validator_and_is_restored_from_peers() {
+    let mut network = start_network().await;
+    wait_for_pruning(&network).await;
+    network.devnet.kill_nodes(is_rejoining).unwrap();
+    let data_directory = network.devnet.get_node(REJOINING).unwrap().data_dir.clone();
+    let mut bytes = fs::read(data_directory.join("state/log")).unwrap();
+    bytes[20] ^= 1;
+    fs::write(data_directory.join("state/log"), bytes).unwrap();
+
+    network.devnet.start_nodes(is_rejoining).unwrap();
+    let node = network.devnet.get_node(REJOINING).unwrap();
+    wait_until("the damaged validator exits", async || !node.is_running()).await;
+    let log = node.read_log_tail();
+    assert!(log.contains("is corrupt") && log.contains("delete the data directory"), "{log}");
+    fs::remove_dir_all(&data_directory).unwrap();
+    rejoin_by_sync(&mut network).await;
+}
