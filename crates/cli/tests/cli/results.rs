@@ -259,6 +259,17 @@ async fn shards_are_deleted_after_the_retention_period() {
         .await;
     }
     network.run_command("batch wait night").await;
+    // A validator deletes on its executed state, which is ahead of the state that clients read.
+    wait_until("the expiry is certified", async || {
+        network.run_command("job show night job-0").await.contains("not stored")
+    })
+    .await;
+    let client = network.devnet.create_client().unwrap();
+    let height = client.fetch_height().await.unwrap();
+    wait_until("lagging validators have seen it", async || {
+        client.fetch_height().await.unwrap() > height + 8
+    })
+    .await;
     network.assert_download_fails("none was uploaded, or it has expired").await;
     network.assert_results("recomputation").await;
 }
@@ -291,4 +302,24 @@ async fn a_data_file_reaches_workers_and_is_repaired_from_peers() {
         .await;
         network.wait_for_component(name, "results", "complete; 2 shards held").await;
     }
+}
+
+#[tokio::test]
+async fn validators_replay_a_job_that_reads_a_data_file() {
+    let parameters = Parameters { base_game_blocks: 4, ..Parameters::for_devnet() };
+    let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
+    // A silent liar can be eliminated only by a replay (D5, D6).
+    let behavior = json!({ "claim_policy": { "lie": "terminal_state" }, "strategy": "silent" });
+    network.devnet.set_behavior("executor-0", &behavior).unwrap();
+    network.devnet.start_network().await.unwrap();
+    network.submit_model().await;
+    network.wait_until_stored().await;
+    let rows: Vec<ReportRow> = network.run_json("batch report night").await;
+    let expected_rows: Vec<ReportRow> =
+        network.run_json(&format!("batch run-local {MODEL_ARGUMENTS}")).await;
+    assert_eq!(rows.len(), 2);
+    for (row, expected) in rows.iter().zip(expected_rows) {
+        assert_eq!((row.payout, row.eliminated_claims), (expected.payout, 1));
+    }
+    network.assert_results("shards").await;
 }
