@@ -2,7 +2,7 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::Result;
-use gerdt_testkit::bench::{BenchReport, disputes, ledger, night, rejoin};
+use gerdt_testkit::bench::{BenchReport, JobOptions, disputes, ledger, night, rejoin};
 use serde::Serialize;
 use serde_json::Value;
 use std::io::{self, Write};
@@ -13,6 +13,14 @@ pub enum Command {
     Night(night::NightOptions),
     /// Time the return of a validator that missed a period of full blocks
     Rejoin(rejoin::RejoinOptions),
+    /// Print the jobs file that `bench night` generates
+    Jobs {
+        #[command(flatten)]
+        options: JobOptions,
+        /// Determines the jobs
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// Offer signed transfers at a fixed rate and measure their finality
     Ledger(ledger::LedgerOptions),
     /// Defend one long job against many sybils, with ordinary jobs beside it
@@ -24,6 +32,10 @@ pub enum Command {
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
+            Self::Jobs { options, seed } => {
+                let text = options.generate_csv(seed)?;
+                context.print_data(&text, |stdout| stdout.write_all(text.as_bytes()))
+            }
             Self::Night(options) => run_benchmark(context, night::run_night(options)),
             Self::Rejoin(options) => run_benchmark(context, rejoin::run_rejoin(options)),
             Self::Ledger(options) => run_benchmark(context, ledger::run_ledger(options)),

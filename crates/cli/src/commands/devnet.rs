@@ -2,7 +2,7 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::{Result, ensure};
-use gerdt_testkit::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole};
+use gerdt_testkit::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, Scenario};
 use std::{env::current_exe, path::PathBuf};
 
 #[derive(clap::Subcommand)]
@@ -52,12 +52,11 @@ pub struct Shape {
     /// One-core executor processes
     #[arg(long, value_name = "N", default_value_t = 4)]
     executors: usize,
-    /// Executors, among --executors, that lie on every job
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    lying_executors: usize,
     /// One-core watcher processes, which check the batches submitted with client.toml
     #[arg(long, value_name = "N", default_value_t = 2)]
     watchers: usize,
+    #[command(flatten)]
+    scenario: Scenario,
 }
 
 impl Shape {
@@ -65,11 +64,13 @@ impl Shape {
         let options = DevnetOptions {
             validator_count: self.validators,
             executor_count: self.executors,
-            lying_executor_count: self.lying_executors,
             watcher_count: self.watchers,
             ..base_options
         };
-        Ok(Devnet::create(&current_exe()?, &self.location.dir, &options)?.detach())
+        let options = self.scenario.configure_options(options)?;
+        let mut devnet = Devnet::create(&current_exe()?, &self.location.dir, &options)?;
+        self.scenario.configure_nodes(&mut devnet)?;
+        Ok(devnet.detach())
     }
 }
 

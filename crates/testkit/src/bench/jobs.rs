@@ -2,13 +2,14 @@
 //! beneficiaries.
 
 use anyhow::{Context, Result, ensure};
-use gerdt_engine::workloads::{DEFAULT_RESULT_BYTES, Kernel, Workload};
+use gerdt_engine::workloads::{DEFAULT_RESULT_BYTES, Kernel};
 use gerdt_formats::{JobList, read_jobs};
-use gerdt_types::{Amount, JobSpec, limits::MAX_BATCH_JOB_COUNT};
+use gerdt_types::{Amount, limits::MAX_BATCH_JOB_COUNT};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{fs::File, path::PathBuf};
 
+const CSV_HEADER: &str = "job_id,beneficiary,limit,steps,seed,kernel,result_bytes\n";
 const BENEFICIARY_COUNT: f64 = 10_000.0;
 
 /// Selects the jobs of a benchmark.
@@ -50,6 +51,12 @@ impl JobOptions {
             let read_file = || anyhow::Ok(read_jobs(File::open(path)?, None)?);
             return read_file().with_context(|| path.display().to_string());
         }
+        Ok(read_jobs(self.generate_csv(seed)?.as_bytes(), None)?)
+    }
+
+    /// Returns the jobs that `seed` determines, as a jobs file.
+    pub fn generate_csv(&self, seed: u64) -> Result<String> {
+        ensure!(self.jobs.is_none(), "--jobs names a file, so there is nothing to generate");
         let Self { job_count, min_steps, max_steps, .. } = *self;
         ensure!(
             (1..=MAX_BATCH_JOB_COUNT).contains(&job_count),
@@ -60,29 +67,22 @@ impl JobOptions {
             "--min-steps is {min_steps}, expected 1 to --max-steps ({max_steps})"
         );
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        Ok(JobList {
-            jobs: (0..job_count).map(|index| self.generate_job(index, &mut rng)).collect(),
-            programs: Kernel::ALL.map(|kernel| kernel.get_elf().to_vec()).into(),
-        })
+        let rows = (0..job_count).map(|index| self.generate_row(index, &mut rng));
+        Ok(std::iter::once(CSV_HEADER.to_owned()).chain(rows).collect())
     }
 
-    fn generate_job(&self, index: u32, rng: &mut ChaCha8Rng) -> JobSpec {
+    fn generate_row(&self, index: u32, rng: &mut ChaCha8Rng) -> String {
         // The reciprocal of a bounded Pareto variate of index 1 is uniform.
         let reciprocal_steps =
             rng.random_range((self.max_steps as f64).recip()..=(self.min_steps as f64).recip());
-        let workload = Workload {
-            kernel: Kernel::ALL[rng.random_range(0..Kernel::ALL.len())],
-            steps: reciprocal_steps.recip().round() as u64,
-            seed: rng.random(),
-            result_bytes: self.result_bytes,
-        };
+        let kernel = Kernel::ALL[rng.random_range(0..Kernel::ALL.len())];
+        let (steps, seed) = (reciprocal_steps.recip().round() as u64, rng.random::<u64>());
         // A log-uniform rank approximates Zipf's law.
         let beneficiary_rank = BENEFICIARY_COUNT.powf(rng.random()) as u32;
         let limit = Amount::from_units(rng.random_range(1..=100) * 10_000);
-        workload.create_job_spec(
-            format!("job-{index}"),
-            format!("policy-{beneficiary_rank}"),
-            limit,
+        let result_bytes = self.result_bytes;
+        format!(
+            "job-{index},policy-{beneficiary_rank},{limit},{steps},{seed},{kernel},{result_bytes}\n"
         )
     }
 }

@@ -5,16 +5,20 @@ use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, JobOptions, NetworkOptions, RoleUsage,
     Violations,
 };
-use crate::devnet::{DevnetOptions, NodeRole};
-use crate::reference::execute_jobs;
-use anyhow::Result;
+use crate::devnet::{DevnetOptions, NodeRole, Scenario, Signal};
+use crate::reference::{ReferenceRun, execute_jobs};
+use anyhow::{Context, Result};
 use gerdt_engine::Engine;
-use gerdt_types::{Height, Job};
-use std::collections::BTreeMap;
+use gerdt_formats::JobList;
+use gerdt_types::{Batch, BatchNumber, Height, Job, tables::Batches};
+use std::{collections::BTreeMap, path::PathBuf};
 use tracing::info;
+
+const FLOOR_SAMPLE_COUNT: usize = 500;
 
 /// The options of `bench night`.
 #[derive(Clone, Debug, clap::Args)]
+#[command(mut_group("Scenario", |group| group.conflicts_with("network")))]
 pub struct NightOptions {
     #[command(flatten)]
     pub network: NetworkOptions,
@@ -23,12 +27,18 @@ pub struct NightOptions {
     /// One-core executor processes to start
     #[arg(long, value_name = "N", default_value_t = 4, conflicts_with = "network")]
     pub executors: usize,
-    /// Executors, among --executors, that lie on every job
-    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "network")]
-    pub lying_executors: usize,
     /// One-core watcher processes to start [default: as many as executors]
     #[arg(long, value_name = "N", conflicts_with = "network")]
     pub watchers: Option<usize>,
+    #[command(flatten)]
+    pub scenario: Scenario,
+    /// Kill this many validators once a quarter of the jobs are settled
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "network")]
+    pub killed_validators: usize,
+    /// Take the right outcomes from this output of `batch run-local --json`, and estimate the
+    /// floor from a sample of the jobs
+    #[arg(long, value_name = "FILE")]
+    pub expected: Option<PathBuf>,
 }
 
 /// What `bench night` measures.
@@ -57,26 +67,29 @@ pub struct NightFigures {
 /// Settles the jobs of `options` and checks every outcome against local execution.
 pub async fn run_night(options: NightOptions) -> Result<BenchReport<NightFigures>> {
     let list = options.jobs.load_jobs(options.network.seed)?;
-    info!("executing {} jobs locally", list.jobs.len());
-    let local_list = list.clone();
+    let (local_list, expected_path) = (list.clone(), options.expected.clone());
     let reference =
-        tokio::task::spawn_blocking(move || execute_jobs(&local_list, Engine::default(), || ()))
-            .await??;
-    let shape = DevnetOptions {
+        tokio::task::spawn_blocking(move || create_reference(local_list, expected_path)).await??;
+    let shape = options.scenario.configure_options(DevnetOptions {
+        validator_count: options.network.validators,
         executor_count: options.executors,
-        lying_executor_count: options.lying_executors,
         watcher_count: options.watchers.unwrap_or(options.executors),
         ..DevnetOptions::default()
-    };
-    let network = BenchNetwork::start(&options.network, shape, |_| Ok(())).await?;
+    })?;
+    let network = BenchNetwork::start(&options.network, shape, |devnet| {
+        options.scenario.configure_nodes(devnet)
+    })
+    .await?;
     let worker_core_count = network.count_worker_cores().await?;
 
     let clock = HeightClock::start(network.devnet.create_client()?);
     let number = network.submit_jobs(list).await?;
     let submission_s = clock.get_elapsed_s();
+    let expects_exit = options.network.network.is_some() || options.killed_validators > 0;
     tokio::select! {
         result = network.wait_for_batch(number) => result?,
-        error = network.devnet.wait_for_node_exit(), if options.network.network.is_none() => return Err(error),
+        Err(error) = kill_validators_at_peak(&network, number, options.killed_validators) => return Err(error),
+        error = network.devnet.wait_for_node_exit(), if !expects_exit => return Err(error),
     }
     let (elapsed_s, usage) = (clock.get_elapsed_s(), network.read_resource_usage());
 
@@ -111,6 +124,39 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<NightFigures
         usage,
     };
     Ok(BenchReport { violations, elapsed_s, figures })
+}
+
+/// Executes every job, or with `expected_path` only a sample that is stratified by length.
+fn create_reference(mut list: JobList, expected_path: Option<PathBuf>) -> Result<ReferenceRun> {
+    let Some(path) = expected_path else {
+        info!("executing {} jobs locally", list.jobs.len());
+        return execute_jobs(&list, Engine::default(), || ());
+    };
+    let read_rows = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+    let rows = read_rows().with_context(|| path.display().to_string())?;
+    let sum_steps =
+        |list: &JobList| list.jobs.iter().map(|job| job.expected_steps as f64).sum::<f64>();
+    let (total_steps, stride) = (sum_steps(&list), list.jobs.len().div_ceil(FLOOR_SAMPLE_COUNT));
+    list.jobs.sort_by_key(|job| (job.program, job.expected_steps));
+    list.jobs = list.jobs.into_iter().skip(stride / 2).step_by(stride).collect();
+    let sample_time = execute_jobs(&list, Engine::default(), || ())?.cpu_time;
+    Ok(ReferenceRun { rows, cpu_time: sample_time.mul_f64(total_steps / sum_steps(&list)) })
+}
+
+/// Kills the last `count` validators, which are not the scenario's censors.
+async fn kill_validators_at_peak(
+    network: &BenchNetwork,
+    number: BatchNumber,
+    count: usize,
+) -> Result<()> {
+    let validators: Vec<_> = network.devnet.list_nodes(NodeRole::Validator).collect();
+    let mut watch = network.client.watch_rows::<Batches>(&number);
+    let is_at_peak = |(_, batch): &(_, Batch)| batch.settled_count >= batch.spec.job_count / 4;
+    while count > 0 && !watch.wait_for_update().await?.value.iter().any(is_at_peak) {}
+    for node in validators.iter().rev().take(count) {
+        node.send_signal(Signal::KILL);
+    }
+    Ok(())
 }
 
 /// Returns the distribution of each phase over the jobs that went through it.

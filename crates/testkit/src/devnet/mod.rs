@@ -5,11 +5,13 @@ mod manifest;
 mod ports;
 mod process;
 mod readiness;
+mod scenario;
 
 pub use generate::{DevnetOptions, LOCAL_HOST};
 pub use manifest::{Manifest, Node, NodeRole};
 pub use process::ResourceUsage;
 pub use rustix::process::Signal;
+pub use scenario::Scenario;
 
 use anyhow::{Context, Result, ensure};
 use gerdt_client::{Client, ClientConfig, Signer};

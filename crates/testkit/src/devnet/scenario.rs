@@ -1,0 +1,73 @@
+//! The adversaries and rules that `devnet` and `bench night` take on the command line.
+
+use super::{Devnet, DevnetOptions, NodeRole};
+use crate::adversary::{ClaimPolicy, ValidatorBehavior, WorkerBehavior};
+use anyhow::{Result, ensure};
+use gerdt_types::Parameters;
+
+/// Deviations from an honest network with short windows.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Scenario {
+    /// Executors, among --executors, that lie on every job
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub lying_executors: u16,
+    /// Executors, among --executors, that take leases and never claim
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub hoarding_executors: u16,
+    /// Executors, among --executors, that delay each job by half of the shortest lease
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub slow_executors: u16,
+    /// Validators that propose empty blocks and report every lane as drained
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub censors: u16,
+    /// Use the production block interval, leases and windows
+    #[arg(long)]
+    pub production_rules: bool,
+}
+
+impl Scenario {
+    /// Checks that `options` has the nodes that the scenario needs, and sets its rules and liars.
+    pub fn configure_options(&self, mut options: DevnetOptions) -> Result<DevnetOptions> {
+        let DevnetOptions { executor_count, validator_count, .. } = options;
+        let adversary_count: usize =
+            [self.lying_executors, self.hoarding_executors, self.slow_executors]
+                .map(usize::from)
+                .iter()
+                .sum();
+        ensure!(
+            adversary_count <= executor_count,
+            "{adversary_count} executors are to lie, hoard or be slow, but --executors, which includes them, is {executor_count}"
+        );
+        let max_faulty_count = validator_count.saturating_sub(1) / 3;
+        ensure!(
+            usize::from(self.censors) <= max_faulty_count,
+            "--censors is {}, but {validator_count} validators tolerate {max_faulty_count}",
+            self.censors
+        );
+        options.lying_executor_count = self.lying_executors.into();
+        if self.production_rules {
+            options.parameters = Parameters::default();
+        }
+        Ok(options)
+    }
+
+    /// Sets the behaviours of a devnet created from [`Self::configure_options`].
+    pub fn configure_nodes(&self, devnet: &mut Devnet) -> Result<()> {
+        let rules = devnet.create_client()?.get_genesis().parameters.clone();
+        let execution_delay_ms = rules.base_lease_blocks * rules.block_interval_ms / 2;
+        let hoarder = WorkerBehavior { claim_policy: ClaimPolicy::Hoard, ..Default::default() };
+        let slow_worker = WorkerBehavior { execution_delay_ms, ..Default::default() };
+        let behaviors = std::iter::repeat_n(hoarder, self.hoarding_executors.into())
+            .chain(std::iter::repeat_n(slow_worker, self.slow_executors.into()));
+        for (index, behavior) in (usize::from(self.lying_executors)..).zip(behaviors) {
+            devnet.set_behavior(&format!("{}-{index}", NodeRole::Executor), &behavior)?;
+        }
+        for index in 0..self.censors {
+            devnet.set_behavior(
+                &format!("{}-{index}", NodeRole::Validator),
+                &ValidatorBehavior::create_censor(),
+            )?;
+        }
+        devnet.save_manifest()
+    }
+}
