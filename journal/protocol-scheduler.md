@@ -38,6 +38,13 @@ and at 455 with 10% hoarders.
 - With six jobs per executor, 1.10 x floor + W is out of reach: 238 blocks allowed, 243 taken. One job is as long as the floor, and the
   night ends exactly when that job's run, window and 7 blocks of delay do. The test asserts that lower bound.
 
+## A hoarder's backlog
+
+On real processes, 200 jobs with one hoarder among six executors took 173 s against a floor of 16 s, and the last 15 jobs settled
+one every 5 s. We first suspected that honest executors were blocked on result uploads. The cause was S3: each of the hoarder's 16
+prefetched leases has a deadline that covers the leases ahead of it, so hoarding cost a whole backlog and not one lease. The
+simulation above had hidden this in a window of 214 blocks. Now the first expiry ends all of a worker's leases.
+
 ## Not solved
 
 Hoarding costs one lease because a verifier has run the job meanwhile and claims when the lease expires. Without a verifier the job

@@ -152,17 +152,35 @@ impl Ledger<'_> {
         }
     }
 
-    /// S4.
-    pub fn expire_lease(&mut self, job: &mut JobEntry, run_index: usize) -> Result<()> {
+    /// Penalizes the holder of an expired lease and ends its other leases too. Each of those has a
+    /// later deadline, so a hoarder would otherwise cost the time of its whole backlog (S4).
+    /// Returns the number of rows visited.
+    pub fn expire_lease(&mut self, job: &mut JobEntry, run_index: usize) -> Result<usize> {
+        let RunStage::Assigned(Assignment { worker, .. }) = job.state.runs[run_index].stage else {
+            return Ok(1);
+        };
+        self.end_lease(job, run_index);
+        self.penalize_worker(worker)?;
+        let tasks = self.state.scan_rows::<tables::Tasks>(&worker, MAX_SLOT_COUNT as usize)?;
+        for &((_, id, _), ref task) in &tasks {
+            if id != job.id && matches!(task, Task::Execute { occupies_slot: true, .. }) {
+                let mut other_job = self.load_job(id)?;
+                let mut runs = other_job.state.runs.iter();
+                let index = runs.position(|run| run.stage.get_slot_owner() == Some(worker));
+                self.end_lease(&mut other_job, index.expect("a task is derived from a run"));
+                self.save_job(other_job)?;
+            }
+        }
+        Ok(tasks.len().max(1))
+    }
+
+    fn end_lease(&self, job: &mut JobEntry, run_index: usize) {
         let run = &mut job.state.runs[run_index];
         run.expiry_count = (run.expiry_count + 1).min(MAX_LEASE_DOUBLING_COUNT);
-        if let RunStage::Assigned(assignment) = std::mem::replace(&mut run.stage, RunStage::Idle) {
-            self.penalize_worker(assignment.worker)?;
-        }
+        run.stage = RunStage::Idle;
         if run.pool == Pool::Executors {
             self.open_claims(job);
         }
-        Ok(())
     }
 
     /// Updates the workers and the pool of a run of `run_steps` that has left `old_stage`.

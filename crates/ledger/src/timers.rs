@@ -111,7 +111,9 @@ impl Ledger<'_> {
         match timer.event {
             TimerEvent::Window => job.state.is_window_expired = true,
             TimerEvent::Verification => job.state.is_verification_expired = true,
-            TimerEvent::Lease(run_index) => self.expire_lease(&mut job, run_index.into())?,
+            TimerEvent::Lease(run_index) => {
+                work_count = self.expire_lease(&mut job, run_index.into())?
+            }
             TimerEvent::Challenge(index) => self.fire_challenge_timer(&mut job, index)?,
             TimerEvent::JobReplay => self.request_job_replay(&mut job),
             TimerEvent::Review => {

@@ -105,7 +105,7 @@ impl Parameters {
     pub fn for_devnet() -> Self {
         Self {
             block_interval_ms: 250,
-            steps_per_block: 25_000_000,
+            steps_per_block: 125_000_000,
             base_lease_blocks: 80,
             base_window_blocks: 12,
             base_game_blocks: 160,

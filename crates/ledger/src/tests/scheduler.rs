@@ -174,3 +174,19 @@ fn hoarder_that_registers_again_does_not_get_the_same_job() {
     chain.advance_blocks(1);
     assert_eq!(chain.get_job().lease.unwrap().account, get_sybil(0));
 }
+
+#[test]
+fn first_expiry_ends_the_whole_backlog_for_one_penalty() {
+    let (mut chain, _) = create_chain(&[3000, 3000, 3000]);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 3, 1));
+    chain.advance_blocks(1);
+    assert_eq!(list_job_indexes(&chain, EXECUTOR), [0, 1, 2]);
+    while chain.get_account(EXECUTOR).penalties == Amount::ZERO {
+        chain.advance_blocks(1);
+    }
+    assert_eq!(chain.list_tasks(EXECUTOR), []);
+    chain.apply_action(get_sybil(0), create_registration(Role::Executor, 3, 1));
+    chain.advance_blocks(10);
+    assert_eq!(list_job_indexes(&chain, get_sybil(0)), [0, 1, 2]);
+    assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::from_units(1));
+}
