@@ -78,6 +78,7 @@ fn runtime_supports_the_c_library() {
         #include <errno.h>
         #include <stdio.h>
         #include <stdlib.h>
+        #include <string.h>
         STORAGE volatile long initialized = 5;
         _Thread_local volatile long zeroed[40];
         volatile long global[4];
@@ -87,6 +88,19 @@ fn runtime_supports_the_c_library() {
             strtol("99999999999999999999999", NULL, 10);
             assert(errno == ERANGE && printf("%d", 42) == 2 && !gerdt_get_input_length());
             assert(!malloc(1 << 29) && malloc(1 << 20));
+            char *block = memset(malloc(100), 1, 100);
+            free(block);
+            assert(calloc(10, 10) == block && block[0] == 0 && block[99] == 0);
+            for (int length = 0; length < 80; length++)
+                for (int shift = -9; shift <= 9; shift++) {
+                    for (int index = 0; index < 100; index++) block[index] = index;
+                    memmove(block + 10, block + 10 + shift, length);
+                    memset(block + 10, 200, length / 2);
+                    for (int index = -10; index < 90; index++) {
+                        int expected = index < length / 2 ? 200 : index + 10 + shift;
+                        assert(block[index + 10] == (index < 0 || index >= length ? index + 10 : expected));
+                    }
+                }
             gerdt_set_payout(initialized + global[0] + global[1] + zeroed[39]);
             exit(0);
         }"#;
