@@ -2,7 +2,9 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
+use cpu_time::ThreadTime;
 use gerdt_types::Trace;
 use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
 use parking_lot::Mutex;
@@ -53,6 +55,7 @@ struct Run {
     snapshots: CachePartition,
     /// Locked during the first run, so that concurrent callers share it.
     trace: Mutex<Option<Trace>>,
+    commitment_time: Mutex<Duration>,
 }
 
 impl Execution {
@@ -63,13 +66,23 @@ impl Execution {
         if compute_stride(step_limit, stride) != stride {
             return Err(EngineError::InvalidStride { stride, step_limit });
         }
-        let run = Run { job, snapshots: CachePartition::new(cache), trace: Mutex::default() };
+        let run = Run {
+            job,
+            snapshots: CachePartition::new(cache),
+            trace: Mutex::default(),
+            commitment_time: Mutex::default(),
+        };
         Ok(Self { run: Arc::new(run), alteration: None })
     }
 
     /// Returns the job that this execution runs.
     pub fn get_job(&self) -> &JobDefinition {
         &self.run.job
+    }
+
+    /// Returns the CPU time that computing the trace has spent on hashes and snapshots.
+    pub fn get_commitment_time(&self) -> Duration {
+        *self.run.commitment_time.lock()
     }
 
     /// Returns a liar's view of the same run. Its witnesses, states and result remain the honest ones.
@@ -158,11 +171,16 @@ impl Run {
         let mut checkpoints = Vec::new();
         let terminal_state = loop {
             self.run_steps(&mut instance, self.job.stride, cancellation)?;
-            if let Some(state) = instance.create_terminal_state() {
+            let start_time = ThreadTime::now();
+            let terminal_state = instance.create_terminal_state();
+            if terminal_state.is_none() {
+                checkpoints.push(instance.compute_hash());
+                self.offer_snapshot(&mut instance, TRACE_STEPS_PER_BYTE);
+            }
+            *self.commitment_time.lock() += start_time.elapsed();
+            if let Some(state) = terminal_state {
                 break state;
             }
-            checkpoints.push(instance.compute_hash());
-            self.offer_snapshot(&mut instance, TRACE_STEPS_PER_BYTE);
         };
         Ok((known_trace.insert(Trace { checkpoints, terminal_state }).clone(), Some(instance)))
     }

@@ -8,7 +8,6 @@ use std::cmp::Reverse;
 use gerdt_vm::instruction::Register;
 
 use super::ir::{Block, list_registers};
-use super::liveness::{LiveSet, compute_statement_outputs};
 use super::loops::{Loop, find_loops};
 
 pub const MAPPED_REGISTER_COUNT: usize = 13;
@@ -34,17 +33,34 @@ pub fn allocate_registers(blocks: &[Block]) -> Allocation {
     for &index in loops.iter().flat_map(|members| &members.block_indices) {
         weights[index] *= ITERATION_COUNT;
     }
+    for (weight, block) in weights.iter_mut().zip(blocks) {
+        *weight += get_sampled_weight(block);
+    }
+    let choose_maps = |scores: &Scores| {
+        let default_map = select_registers(scores);
+        let mut allocation =
+            Allocation { default_map, block_maps: vec![default_map; blocks.len()] };
+        for members in &loops {
+            let map = choose_loop_map(members, blocks, &weights, &allocation);
+            members.block_indices.iter().for_each(|&index| allocation.block_maps[index] = map);
+        }
+        allocation
+    };
     let mut scores = [0; 32];
-    for block in blocks {
-        add_block_scores(&mut scores, block, 1);
+    blocks.iter().for_each(|block| add_block_scores(&mut scores, block, 1));
+    // A first pass shows which hot blocks have no map of their own. The default map serves those.
+    let draft = choose_maps(&scores);
+    for (block, _) in
+        blocks.iter().zip(draft.block_maps).filter(|(_, map)| *map == draft.default_map)
+    {
+        add_block_scores(&mut scores, block, get_sampled_weight(block));
     }
-    let default_map = select_registers(&scores);
-    let mut allocation = Allocation { default_map, block_maps: vec![default_map; blocks.len()] };
-    for members in &loops {
-        let map = choose_loop_map(members, blocks, &weights, &allocation);
-        members.block_indices.iter().for_each(|&index| allocation.block_maps[index] = map);
-    }
-    allocation
+    choose_maps(&scores)
+}
+
+/// One sample outweighs any static estimate.
+fn get_sampled_weight(block: &Block) -> u64 {
+    u64::from(block.execution_count) << 20
 }
 
 fn add_scores(scores: &mut Scores, registers: impl IntoIterator<Item = Register>, score: u64) {
@@ -98,43 +114,4 @@ fn choose_loop_map(
         true => register,
         false => added.next().expect("as many registers are added as removed"),
     })
-}
-
-/// Moves values that start and end inside `block` from unmapped registers to mapped ones that are dead meanwhile.
-pub fn rename_temporaries(block: &mut Block, map: &RegisterMap, live_output: LiveSet) {
-    let mapped_mask = map.iter().fold(0, |mask, register| mask | 1 << register);
-    let mut live_masks: Vec<u32> =
-        compute_statement_outputs(block, live_output).iter().map(|live| live.lower).collect();
-    let statements = &mut block.statements;
-    for start in 0..statements.len() {
-        let register = statements[start].destination;
-        if (mapped_mask | !live_masks[start]) >> register & 1 != 0 {
-            continue;
-        }
-        let is_last_use = |&index: &usize| {
-            statements[index].destination == register || live_masks[index] >> register & 1 == 0
-        };
-        let end = (start + 1..statements.len()).find(is_last_use).unwrap_or(statements.len());
-        if end == statements.len() && live_output.contains_register(register) {
-            continue;
-        }
-        let free_mask = (start..end).fold(mapped_mask, |mask, index| {
-            mask & !live_masks[index] & !(1 << statements[index].destination)
-        });
-        // Reusing a source saves the copy that a two-operand instruction needs.
-        let preferred_mask = free_mask & statements[start].expression.get_source_mask();
-        let Some(replacement) =
-            list_registers(preferred_mask).chain(list_registers(free_mask)).next()
-        else {
-            continue;
-        };
-        statements[start].destination = replacement;
-        live_masks[start..end].iter_mut().for_each(|mask| *mask |= 1 << replacement);
-        let terminator = (end == statements.len()).then_some(&mut block.terminator);
-        let users = statements.iter_mut().take(end + 1).skip(start + 1);
-        (users.flat_map(|statement| statement.expression.list_sources_mut()))
-            .chain(terminator.into_iter().flat_map(|terminator| terminator.list_sources_mut()))
-            .filter(|source| **source == register)
-            .for_each(|source| *source = replacement);
-    }
 }

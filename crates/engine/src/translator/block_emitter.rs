@@ -12,6 +12,7 @@ use super::allocation::{Allocation, RegisterMap};
 use super::frame::{
     BUDGET, Exits, HOST_REGISTERS, JUMP_TABLE, emit_trampoline, locate_register, locate_slot,
 };
+use super::if_conversion::Conversion;
 use super::ir::{Block, Sum, Terminator};
 use super::liveness::LiveSet;
 use super::metering::Metering;
@@ -29,6 +30,7 @@ pub struct Plan {
     pub blocks: Vec<Block>,
     pub live_inputs: Vec<LiveSet>,
     pub allocation: Allocation,
+    pub conversions: Vec<Option<Conversion>>,
     pub metering: Vec<Metering>,
 }
 
@@ -36,6 +38,11 @@ pub struct Plan {
 type Convention<'a> = (&'a RegisterMap, i32);
 
 impl Plan {
+    /// Whether the block at `index` is the arm of the converted branch before it, and so is rarely entered.
+    fn is_out_of_line(&self, index: usize) -> bool {
+        index > 0 && self.conversions[index - 1].is_some_and(|conversion| conversion.arm == index)
+    }
+
     fn get_input_convention(&self, index: usize) -> Convention<'_> {
         (&self.allocation.block_maps[index], self.metering[index].pending_input)
     }
@@ -51,6 +58,7 @@ impl Plan {
 
 /// Code that is placed after all blocks.
 enum Stub<'a> {
+    Arm { block_index: usize },
     Exit { block_index: usize },
     Edge { source: Convention<'a>, target: usize },
 }
@@ -83,11 +91,18 @@ impl<'a> BlockEmitter<'a> {
         for index in 0..plan.blocks.len() {
             let label = emitter.emit_indirect_entry(index);
             emitter.indirect_labels.push(label);
-            emitter.emit_block(index);
+            match plan.is_out_of_line(index) {
+                true => _ = emitter.defer_stub(Stub::Arm { block_index: index }),
+                false => emitter.emit_block(index),
+            }
         }
-        for (label, stub) in std::mem::take(&mut emitter.stubs) {
+        while let Some((label, stub)) = emitter.stubs.pop() {
             emitter.assembler.bind_label(label);
             match stub {
+                Stub::Arm { block_index } => {
+                    emitter.emit_block(block_index);
+                    emitter.assembler.emit_jump(emitter.block_labels[block_index + 1]);
+                }
                 Stub::Exit { block_index } => emitter.emit_exit(block_index),
                 Stub::Edge { source, target } => {
                     emitter.emit_edge(source, target);
@@ -146,7 +161,7 @@ impl<'a> BlockEmitter<'a> {
         }
         if is_checked {
             let exit = self.defer_stub(Stub::Exit { block_index: index });
-            self.assembler.emit_branch(ConditionCode::Sign, exit);
+            self.assembler.emit_branch(ConditionCode::SIGN, exit);
         }
         for statement in &self.plan.blocks[index].statements {
             self.create_statement_emitter(index).emit_statement(statement);
@@ -158,6 +173,22 @@ impl<'a> BlockEmitter<'a> {
         let convention = self.plan.get_output_convention(index);
         match self.plan.blocks[index].terminator {
             Terminator::FallThrough => self.emit_edge(convention, index + 1),
+            Terminator::Branch { condition, left, right, target }
+                if let Some(Conversion { arm, join }) = self.plan.conversions[index] =>
+            {
+                let statements = &self.plan.blocks[arm].statements;
+                let code = self.create_statement_emitter(index).emit_conditional_statements(
+                    statements,
+                    (condition, left, right),
+                    arm == target,
+                );
+                self.emit_conditional_charge(code, self.plan.blocks[arm].step_count);
+                self.emit_edge(convention, join);
+                let next_index = index + 1 + usize::from(self.plan.is_out_of_line(index + 1));
+                if join != next_index {
+                    self.assembler.emit_jump(self.block_labels[join]);
+                }
+            }
             Terminator::Branch { condition, left, right, target } => {
                 let mut emitter = self.create_statement_emitter(index);
                 let code = emitter.emit_comparison(
@@ -183,6 +214,13 @@ impl<'a> BlockEmitter<'a> {
                 self.emit_indirect_jump(index, link, base, offset)
             }
             Terminator::Interpret => self.emit_exit(index),
+        }
+    }
+
+    fn emit_conditional_charge(&mut self, code: ConditionCode, step_count: u32) {
+        self.assembler.emit_condition_value(code, RAX);
+        for _ in 0..step_count {
+            self.assembler.emit_arithmetic(Arithmetic::Sub, 8, BUDGET, RAX);
         }
     }
 
@@ -213,7 +251,7 @@ impl<'a> BlockEmitter<'a> {
             RAX,
             Immediate(self.plan.instruction_count as i32),
         );
-        assembler.emit_branch(ConditionCode::AboveOrEqual, self.exits.indirect_jump);
+        assembler.emit_branch(!ConditionCode::BELOW, self.exits.indirect_jump);
         assembler.emit_arithmetic(Arithmetic::Add, 8, RAX, JUMP_TABLE);
         let entry = Location::Memory(MemoryOperand {
             index: Some(RAX),

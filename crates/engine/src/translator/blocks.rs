@@ -7,15 +7,16 @@ use gerdt_vm::instruction::Operation;
 use gerdt_vm::{Instruction, Program, decode_instruction};
 
 use super::ir::{Block, Expression, Operand, Statement, Sum, Terminator};
+use super::profile::Profile;
 use crate::interpreter::{get_instruction_index, get_pc};
 
 /// Bounds the optimizer's quadratic passes and the steps between budget checks.
 pub const MAX_BLOCK_STEPS: u32 = 128;
 
 /// Returns the blocks in address order. The last one has no successor.
-pub fn build_blocks(program: &Program) -> Vec<Block> {
+pub fn build_blocks(program: &Program, profile: &Profile) -> Vec<Block> {
     let instructions = decode_code(program.get_code());
-    let is_indirect_target = find_indirect_targets(program, &instructions);
+    let is_indirect_target = find_indirect_targets(program, profile, &instructions);
     let start_indices = find_block_starts(&instructions, &is_indirect_target);
     let end_indices = start_indices[1..].iter().copied().chain([instructions.len()]);
     let build_block = |(&start_index, end_index): (&usize, usize)| {
@@ -31,6 +32,7 @@ pub fn build_blocks(program: &Program) -> Vec<Block> {
                 .collect(),
             terminator,
             is_indirect_target: is_indirect_target[start_index],
+            execution_count: profile.execution_counts[start_index],
         }
     };
     start_indices.iter().zip(end_indices).map(build_block).collect()
@@ -62,9 +64,13 @@ fn get_relative_index(index: usize, offset: i32) -> Option<usize> {
     get_instruction_index(get_pc(index).wrapping_add_signed(offset.into()))
 }
 
-/// Marks return addresses and the entries of absolute and relative jump tables.
-fn find_indirect_targets(program: &Program, instructions: &[Instruction]) -> Vec<bool> {
-    let mut is_target = vec![false; instructions.len()];
+/// Marks sampled targets, return addresses and the entries of absolute and relative jump tables.
+fn find_indirect_targets(
+    program: &Program,
+    profile: &Profile,
+    instructions: &[Instruction],
+) -> Vec<bool> {
+    let mut is_target = profile.is_indirect_target.clone();
     let mut mark_target = |index: Option<usize>| {
         let index = index.filter(|&index| {
             instructions.get(index).is_some_and(|target| *target != Instruction::Illegal)

@@ -71,8 +71,10 @@ pub struct Block {
     pub step_count: u32,
     pub statements: Vec<Statement>,
     pub terminator: Terminator,
-    /// Whether the block is a return address or its address occurs in the program's data.
+    /// Whether an indirect jump probably leads here.
     pub is_indirect_target: bool,
+    /// How often the profile has seen the block.
+    pub execution_count: u32,
 }
 
 impl Operand {
@@ -80,38 +82,30 @@ impl Operand {
         if register == 0 { Self::Immediate(0) } else { Self::Register(register) }
     }
 
-    fn get_register_mut(&mut self) -> Option<&mut Register> {
+    fn get_mask(self) -> u32 {
         match self {
-            Self::Register(register) => Some(register),
-            Self::Immediate(_) => None,
+            Self::Register(register) => 1 << register,
+            Self::Immediate(_) => 0,
         }
     }
 }
 
-impl Expression {
-    /// Yields the fields that name a register to read.
-    pub fn list_sources_mut(&mut self) -> impl Iterator<Item = &mut Register> {
-        let sources = match self {
-            Self::Constant(_) => [None, None, None],
-            Self::Sum { sum, .. } | Self::Load { address: sum, .. } => {
-                [Some(&mut sum.base), Some(&mut sum.index), None]
-            }
-            Self::Binary { left, right, .. } => {
-                [left.get_register_mut(), right.get_register_mut(), None]
-            }
-            Self::Extend { source, .. } | Self::RotateRight { source, .. } => {
-                [Some(source), None, None]
-            }
-            Self::Store { address, value, .. } => {
-                [Some(&mut address.base), Some(&mut address.index), value.get_register_mut()]
-            }
-        };
-        sources.into_iter().flatten().filter(|register| **register != 0)
+impl Sum {
+    fn get_mask(self) -> u32 {
+        (1 << self.base | 1 << self.index) & !1
     }
+}
 
+impl Expression {
     /// Returns the set of registers read, as a bit mask.
-    pub fn get_source_mask(mut self) -> u32 {
-        self.list_sources_mut().fold(0, |mask, register| mask | 1 << *register)
+    pub fn get_source_mask(self) -> u32 {
+        match self {
+            Self::Constant(_) => 0,
+            Self::Sum { sum, .. } | Self::Load { address: sum, .. } => sum.get_mask(),
+            Self::Binary { left, right, .. } => left.get_mask() | right.get_mask(),
+            Self::Extend { source, .. } | Self::RotateRight { source, .. } => 1 << source,
+            Self::Store { address, value, .. } => address.get_mask() | value.get_mask(),
+        }
     }
 
     /// Whether the expression can fault, and so must run even if its value is unused.
@@ -134,19 +128,13 @@ impl Statement {
 }
 
 impl Terminator {
-    /// Yields the fields that name a register to read.
-    pub fn list_sources_mut(&mut self) -> impl Iterator<Item = &mut Register> {
-        let sources = match self {
-            Self::Branch { left, right, .. } => [left.get_register_mut(), right.get_register_mut()],
-            Self::IndirectJump { base: base @ 1.., .. } => [Some(base), None],
-            _ => [None, None],
-        };
-        sources.into_iter().flatten()
-    }
-
     /// Returns the set of registers read, as a bit mask.
-    pub fn get_source_mask(mut self) -> u32 {
-        self.list_sources_mut().fold(0, |mask, register| mask | 1 << *register)
+    pub fn get_source_mask(self) -> u32 {
+        match self {
+            Self::Branch { left, right, .. } => left.get_mask() | right.get_mask(),
+            Self::IndirectJump { base, .. } => Operand::from_register(base).get_mask(),
+            _ => 0,
+        }
     }
 
     /// Returns the link register, which is 0 unless this is a call.

@@ -84,14 +84,17 @@ fn get_upper_source_mask(expression: Expression, needs_upper_half: bool) -> u32 
 /// Returns the live set at the start of each block.
 pub fn compute_live_inputs(blocks: &[Block]) -> Vec<LiveSet> {
     let mut live_inputs = vec![LiveSet::ALL; blocks.len()];
+    let mut live_outputs = vec![None; blocks.len()];
     // Each round reads only the previous round's sets, so that it extends the horizon by one block.
     for _ in 0..ROUND_COUNT {
-        let compute_input = |(index, block): (usize, &Block)| {
-            let live =
-                get_live_output(block, index, &live_inputs).undo_terminator(block.terminator);
-            block.statements.iter().rfold(live, LiveSet::undo_statement)
-        };
-        live_inputs = blocks.iter().enumerate().map(compute_input).collect();
+        let previous_inputs = live_inputs.clone();
+        for (index, block) in blocks.iter().enumerate() {
+            let live = get_live_output(block, index, &previous_inputs);
+            if live_outputs[index].replace(live) != Some(live) {
+                let live = live.undo_terminator(block.terminator);
+                live_inputs[index] = block.statements.iter().rfold(live, LiveSet::undo_statement);
+            }
+        }
     }
     live_inputs
 }

@@ -6,13 +6,14 @@
 //! otherwise continue for long: at backward and indirect jumps, and along long forward paths.
 
 use super::blocks::MAX_BLOCK_STEPS;
+use super::if_conversion::{Conversion, MAX_ARM_STEPS};
 use super::ir::{Block, Terminator};
 
 const MAX_PENDING_STEPS: u32 = 127;
 const MAX_UNCHECKED_STEPS: u32 = 1024;
 /// Bounds both the steps that run beyond the budget and the error of the budget register inside a block.
 pub const MAX_OVERRUN_STEPS: u64 =
-    (MAX_PENDING_STEPS + MAX_UNCHECKED_STEPS + MAX_BLOCK_STEPS) as u64;
+    (MAX_PENDING_STEPS + MAX_UNCHECKED_STEPS + MAX_BLOCK_STEPS + MAX_ARM_STEPS) as u64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Metering {
@@ -27,7 +28,7 @@ pub struct Metering {
 }
 
 /// Plans each block. Its `pending_output` equals its jump target's `pending_input`.
-pub fn plan_metering(blocks: &[Block]) -> Vec<Metering> {
+pub fn plan_metering(blocks: &[Block], conversions: &[Option<Conversion>]) -> Vec<Metering> {
     let mut pending_inputs: Vec<Option<i32>> =
         blocks.iter().map(|block| block.is_indirect_target.then_some(0)).collect();
     // A function can also be called through a pointer.
@@ -48,7 +49,9 @@ pub fn plan_metering(blocks: &[Block]) -> Vec<Metering> {
             .clone()
             .find_map(|successor| pending_inputs[successor])
             .unwrap_or(default_output);
-        let unchecked_steps = unchecked_inputs[index] + block.step_count;
+        let arm_steps =
+            conversions[index].map_or(0, |conversion| blocks[conversion.arm].step_count);
+        let unchecked_steps = unchecked_inputs[index] + block.step_count + arm_steps;
         let is_checked = is_indirect
             || unchecked_steps > MAX_UNCHECKED_STEPS
             || successors.clone().any(|successor| successor <= index);

@@ -20,13 +20,35 @@ pub struct StatementEmitter<'a> {
 impl StatementEmitter<'_> {
     pub fn emit_statement(&mut self, statement: &Statement) {
         let destination = self.locate_term(statement.destination).unwrap_or(RAX.into());
+        if let Some(increment) = self.find_increment(statement) {
+            return self.assembler.emit_arithmetic(Arithmetic::Add, 8, destination, increment);
+        }
         let target = if let Location::Register(register) = destination { register } else { RAX };
+
         let value = self.emit_value(statement, target);
         self.emit_copy(destination, value.into());
     }
 
+    /// Returns what `statement` adds to its destination, if a single `add` to memory could do that.
+    fn find_increment(&self, statement: &Statement) -> Option<Source> {
+        let Expression::Sum { sum: Sum { base, index, shift: 0, offset }, is_word } =
+            statement.expression
+        else {
+            return None;
+        };
+        if is_word && statement.needs_upper_half || ![base, index].contains(&statement.destination)
+        {
+            return None;
+        }
+        match (self.locate_term(if base == statement.destination { index } else { base }), offset) {
+            (None, _) => Some(Immediate(offset)),
+            (Some(Location::Register(register)), 0) => Some(register.into()),
+            _ => None,
+        }
+    }
+
     /// Returns the register that holds the value of `statement`. Only `target` and `rax` change.
-    pub fn emit_value(&mut self, statement: &Statement, target: HostRegister) -> HostRegister {
+    fn emit_value(&mut self, statement: &Statement, target: HostRegister) -> HostRegister {
         let is_word = match statement.expression {
             Expression::Sum { is_word, .. } | Expression::RotateRight { is_word, .. } => is_word,
             Expression::Binary { operation, .. } => is_word_operation(operation),
@@ -84,27 +106,63 @@ impl StatementEmitter<'_> {
     }
 
     /// Sets the flags, and returns the code that then holds if `condition` is met.
+    /// It changes `rax` only for two different memory operands.
     pub fn emit_comparison(
         &mut self,
         condition: Condition,
         left: Source,
         right: Source,
     ) -> ConditionCode {
-        use ConditionCode::*;
         let (code, swapped_code) = match condition {
-            Condition::Eq => (Equal, Equal),
-            Condition::Ne => (NotEqual, NotEqual),
-            Condition::Lt => (Less, Greater),
-            Condition::Ge => (GreaterOrEqual, LessOrEqual),
-            Condition::Ltu => (Below, Above),
-            Condition::Geu => (AboveOrEqual, BelowOrEqual),
+            Condition::Eq | Condition::Ne => (ConditionCode::EQUAL, ConditionCode::EQUAL),
+            Condition::Lt | Condition::Ge => (ConditionCode::LESS, ConditionCode::GREATER),
+            Condition::Ltu | Condition::Geu => (ConditionCode::BELOW, ConditionCode::ABOVE),
         };
         let (code, left, right) = match (left, right) {
+            _ if left == right => (code, RAX.into(), RAX.into()),
+            _ if is_in_memory(left) && is_in_memory(right) => {
+                (code, self.load_source(left).into(), right)
+            }
+            (Source::Location(left), _) => (code, left, right),
             (Immediate(_), Source::Location(right)) => (swapped_code, right, left),
-            (Source::Location(left), _) if !is_in_memory(right) => (code, left, right),
-            _ => (code, self.load_source(left).into(), right),
+            (Immediate(_), Immediate(_)) => {
+                self.assembler.emit_move(8, SAVED_OPERAND, left);
+                (code, SAVED_OPERAND, right)
+            }
         };
         self.assembler.emit_arithmetic(Arithmetic::Cmp, 8, left, right);
+        if matches!(condition, Condition::Ne | Condition::Ge | Condition::Geu) {
+            !code
+        } else {
+            code
+        }
+    }
+
+    /// Executes the convertible `statements` only if `condition` evaluates to `expected`.
+    /// Returns the code that then holds.
+    pub fn emit_conditional_statements(
+        &mut self,
+        statements: &[Statement],
+        (condition, left, right): (Condition, Operand, Operand),
+        expected: bool,
+    ) -> ConditionCode {
+        let mut first_value = statements.first().map(|statement| self.emit_value(statement, RAX));
+        let code =
+            self.emit_comparison(condition, self.locate_operand(left), self.locate_operand(right));
+        let code = if expected { code } else { !code };
+        for statement in statements {
+            let value = first_value.take().unwrap_or_else(|| self.emit_value(statement, RAX));
+            match locate_register(self.map, statement.destination) {
+                Location::Register(destination) => {
+                    self.assembler.emit_conditional_move(code, destination, value)
+                }
+                slot => {
+                    self.emit_copy(RAX.into(), value.into());
+                    self.assembler.emit_conditional_move(!code, RAX, slot);
+                    self.emit_copy(slot, RAX.into());
+                }
+            }
+        }
         code
     }
 
@@ -120,7 +178,7 @@ impl StatementEmitter<'_> {
     }
 
     /// Copies 64 bits, through `rax` if both operands are in memory.
-    pub fn emit_copy(&mut self, destination: Location, source: Source) {
+    fn emit_copy(&mut self, destination: Location, source: Source) {
         match destination {
             _ if source == destination.into() => {}
             Location::Memory(_) if is_in_memory(source) => {
@@ -184,9 +242,11 @@ impl StatementEmitter<'_> {
     }
 
     /// Returns the register that holds `sum`: `target`, `rax`, or the source of a plain copy.
+    /// If `target` is `rax` and at most one term is unmapped, the flags stay unchanged.
     pub fn emit_sum(&mut self, target: HostRegister, sum: Sum) -> HostRegister {
         // `add` is shorter than `lea` and can read memory.
-        let prefers_add = |term: Location| term == target.into() || is_in_memory(term.into());
+        let prefers_add =
+            |term: Location| target != RAX && (term == target.into() || is_in_memory(term.into()));
         match (self.locate_term(sum.base), self.locate_term(sum.index), sum.offset) {
             (Some(Location::Register(base)), None, 0) => return base,
             (Some(base), None, 0) => self.emit_copy(target.into(), base.into()),
@@ -198,7 +258,7 @@ impl StatementEmitter<'_> {
             {
                 return self.emit_binary(Operation::Add, 8, target, base.into(), index.into());
             }
-            (None, Some(index), 0) => {
+            (None, Some(index), 0) if target != RAX => {
                 return self.emit_shift(
                     Shift::Shl,
                     8,
@@ -342,7 +402,7 @@ impl StatementEmitter<'_> {
         // x86 raises an exception for a divisor of 0, and for -1 with the smallest signed dividend.
         for special_divisor in -i32::from(is_signed)..=0 {
             assembler.emit_arithmetic(Arithmetic::Cmp, width, divisor, Immediate(special_divisor));
-            assembler.emit_branch(ConditionCode::Equal, special_case);
+            assembler.emit_branch(ConditionCode::EQUAL, special_case);
         }
         match is_signed {
             true => assembler.emit_dividend_extension(width),
@@ -371,6 +431,6 @@ impl StatementEmitter<'_> {
     }
 }
 
-pub fn is_in_memory(source: Source) -> bool {
+fn is_in_memory(source: Source) -> bool {
     matches!(source, Source::Location(Location::Memory(_)))
 }

@@ -3,8 +3,8 @@
 use std::io;
 use std::ops::Range;
 
-use gerdt_vm::Cpu;
 use gerdt_vm::layout::{PAGE_BYTES, PROGRAM_BASE};
+use gerdt_vm::{Cpu, Status, execute_step};
 use rustix::mm::MprotectFlags;
 
 use super::allocation::RegisterMap;
@@ -64,15 +64,31 @@ impl Translation {
         })
     }
 
+    /// Runs `step_count` to `step_count + MAX_OVERRUN_STEPS + 1` steps, unless the state becomes terminal.
+    pub fn run_slice(&self, sandbox: &mut Sandbox, cpu: &mut Cpu, step_count: u64) -> RunEnd {
+        let end_step = cpu.step_count + step_count;
+        while cpu.status == Status::Running && cpu.step_count < end_step {
+            let budget = (end_step - cpu.step_count) as u32;
+            if let Some(block_index) = self.find_block(cpu.pc)
+                && let fault @ RunEnd::MemoryFault { .. } =
+                    self.run_blocks(sandbox, cpu, block_index, budget)
+            {
+                return fault;
+            }
+            execute_step(cpu, sandbox.memory);
+        }
+        RunEnd::Completed
+    }
+
     /// Returns the index of the block that starts at `pc`.
-    pub fn find_block(&self, pc: u64) -> Option<usize> {
+    fn find_block(&self, pc: u64) -> Option<usize> {
         let index = get_instruction_index(pc)?;
         self.entry_points.binary_search_by_key(&index, |entry| entry.start_index as usize).ok()
     }
 
     /// Runs from the block at `block_index` for at most `budget + MAX_OVERRUN_STEPS` steps, possibly none.
     /// Afterwards dead registers may be wrong.
-    pub fn run_blocks(
+    fn run_blocks(
         &self,
         sandbox: &mut Sandbox,
         cpu: &mut Cpu,
@@ -110,6 +126,7 @@ impl Translation {
             }
         };
         frame.load_registers(&mut cpu.registers, map);
+
         (cpu.pc, cpu.step_count) = (pc, cpu.step_count + step_count as u64);
         RunEnd::Completed
     }

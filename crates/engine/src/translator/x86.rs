@@ -90,18 +90,23 @@ pub enum Unary {
 }
 
 #[derive(Clone, Copy)]
-pub enum ConditionCode {
-    Below = 2,
-    AboveOrEqual = 3,
-    Equal = 4,
-    NotEqual = 5,
-    BelowOrEqual = 6,
-    Above = 7,
-    Sign = 8,
-    Less = 12,
-    GreaterOrEqual = 13,
-    LessOrEqual = 14,
-    Greater = 15,
+pub struct ConditionCode(u8);
+
+impl ConditionCode {
+    pub const BELOW: Self = Self(2);
+    pub const EQUAL: Self = Self(4);
+    pub const ABOVE: Self = Self(7);
+    pub const SIGN: Self = Self(8);
+    pub const LESS: Self = Self(12);
+    pub const GREATER: Self = Self(15);
+}
+
+impl std::ops::Not for ConditionCode {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self(self.0 ^ 1)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -110,6 +115,7 @@ pub struct Label(u32);
 #[derive(Default)]
 pub struct Assembler {
     bytes: Vec<u8>,
+
     label_offsets: Vec<Option<u32>>,
     /// The end of each 32-bit displacement, and its target.
     relocations: Vec<(u32, Label)>,
@@ -357,7 +363,16 @@ impl Assembler {
     /// Sets `destination` to 1 if `condition` holds, and otherwise to 0.
     pub fn emit_condition_value(&mut self, condition: ConditionCode, destination: HostRegister) {
         self.emit_constant(destination, 0);
-        self.emit_instruction(1, &[0x0f, 0x90 | condition as u8], 0, destination.into());
+        self.emit_instruction(1, &[0x0f, 0x90 | condition.0], 0, destination.into());
+    }
+
+    pub fn emit_conditional_move(
+        &mut self,
+        condition: ConditionCode,
+        destination: HostRegister,
+        source: impl Into<Location>,
+    ) {
+        self.emit_instruction(8, &[0x0f, 0x40 | condition.0], destination.0, source.into());
     }
 
     /// Emits `cdq` or `cqo`.
@@ -378,7 +393,7 @@ impl Assembler {
     }
 
     pub fn emit_branch(&mut self, condition: ConditionCode, target: Label) {
-        self.emit_shortest_jump(0x70 | condition as u8, &[0x0f, 0x80 | condition as u8], target);
+        self.emit_shortest_jump(0x70 | condition.0, &[0x0f, 0x80 | condition.0], target);
     }
 
     fn emit_shortest_jump(&mut self, short_opcode: u8, near_opcode: &[u8], target: Label) {

@@ -108,6 +108,20 @@ fn mutated_compiler_output_agrees() {
     });
 }
 
+/// The reference is too slow for runs this long, so the interpreter is the oracle.
+#[test]
+fn profile_guided_translations_agree() {
+    for_each_seed(40, |rng| {
+        let jobs = create_jobs(
+            &build_elf(&generate_code(rng, false), &[]),
+            rng.random_range(35_000_000..36_000_000),
+        );
+        let [actual, expected] =
+            jobs.map(|job| create_execution(&job).compute_trace(&Cancellation::default()).unwrap());
+        assert_eq!(actual, expected);
+    });
+}
+
 #[test]
 fn fabricated_states_agree() {
     for_each_seed(300, |rng| {

@@ -156,8 +156,13 @@ impl Generator<'_> {
             ],
             _ => vec![
                 self.choose_item(&BRANCHES)(first, second, 12),
-                fence(),
-                addi(rd, source, error),
+                self.choose_item(&[fence(), addiw(first, source, amount), combination]),
+                self.choose_item(&[
+                    addi(rd, source, error),
+                    slli(rd, first, 2),
+                    andi(rd, first, 255),
+                    combination,
+                ]),
             ],
         };
         if self.rng.random_ratio(1, 3) {
