@@ -2,7 +2,7 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::Result;
-use gerdt_testkit::bench::{BenchReport, JobOptions, disputes, ledger, night, rejoin};
+use gerdt_testkit::bench::{BenchReport, JobOptions, disputes, ledger, night, rejoin, vm};
 use serde::Serialize;
 use serde_json::Value;
 use std::io::{self, Write};
@@ -27,6 +27,8 @@ pub enum Command {
     Flood(disputes::FloodOptions),
     /// Resolve many simultaneous disputes, with ordinary jobs beside them
     Storm(disputes::StormOptions),
+    /// Compare the engine with native code, and time a defender's hashing
+    Vm(vm::VmOptions),
 }
 
 impl Command {
@@ -41,6 +43,11 @@ impl Command {
             Self::Ledger(options) => run_benchmark(context, ledger::run_ledger(options)),
             Self::Flood(options) => run_benchmark(context, disputes::run_flood(options)),
             Self::Storm(options) => run_benchmark(context, disputes::run_storm(options)),
+            Self::Vm(options) => {
+                let report = run_until_interrupted(vm::run_vm(options))?;
+                context.print_data(&report, |stdout| write_vm_figures(stdout, &report.figures))?;
+                report.violations.ensure_none()
+            }
         }
     }
 }
@@ -54,6 +61,26 @@ fn run_benchmark<F: Serialize>(
     context
         .print_data(&report, |stdout| write_figures(stdout, "", &serde_json::to_value(&report)?))?;
     report.violations.ensure_none()
+}
+
+fn write_vm_figures(output: &mut dyn Write, figures: &vm::VmFigures) -> io::Result<()> {
+    writeln!(
+        output,
+        "program            M steps/s  engine_s  native_s  x native  worst  commitments"
+    )?;
+    for program in &figures.programs {
+        let vm::ProgramFigures { name, engine_s, native_s, native_ratio, .. } = program;
+        let speed = program.step_count as f64 / engine_s / 1e6;
+        write!(output, "{name:<18} {speed:9.0} {engine_s:9.3} {native_s:9.3} {native_ratio:9.2} ")?;
+        writeln!(
+            output,
+            "{:6.2} {:11.1}%",
+            program.worst_native_ratio, program.commitment_percent
+        )?;
+    }
+    let mut summary = serde_json::to_value(figures)?;
+    summary["programs"] = Value::Array(Vec::new());
+    write_figures(output, "", &summary)
 }
 
 /// Writes one line per figure, named by its path in the JSON form.

@@ -11,6 +11,7 @@ pub mod night;
 pub mod rejoin;
 mod results;
 mod statistics;
+pub mod vm;
 
 pub use check::Violations;
 pub use clock::HeightClock;
