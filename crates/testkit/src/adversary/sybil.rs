@@ -57,7 +57,7 @@ impl WorkerHooks for Sybil {
         let (job, genesis) = (context.job, context.runtime.client.get_genesis());
         match (self.behavior.strategy, &context.task) {
             (strategy, &Task::Select { game, ref interior_hashes }) => {
-                self.behavior.delay_move(genesis).await;
+                self.behavior.delay_move(&context).await;
                 let first_wrong_step = match strategy {
                     Strategy::Lose => 0,
                     _ => self.derive_alteration(job, &context.spec).first_wrong_step,

@@ -114,12 +114,13 @@ impl WorkerBehavior {
     }
 
     /// Waits until the strategy makes its next move.
-    pub(super) async fn delay_move(&self, genesis: &Genesis) {
+    pub(super) async fn delay_move(&self, context: &TaskContext) {
         match self.strategy {
             Strategy::Play | Strategy::Lose => {}
             Strategy::Stall => {
-                let game_ms =
-                    genesis.parameters.base_game_blocks * genesis.parameters.block_interval_ms;
+                let genesis = context.runtime.client.get_genesis();
+                let game_blocks = genesis.compute_job_terms(&context.spec).game_blocks;
+                let game_ms = game_blocks * genesis.parameters.block_interval_ms;
                 sleep(Duration::from_millis(game_ms) / STALLER_MOVES_PER_GAME).await;
             }
             Strategy::Silent => pending().await,
@@ -144,7 +145,7 @@ impl WorkerHooks for WorkerBehavior {
         if is_lease {
             sleep(Duration::from_millis(self.execution_delay_ms)).await;
         } else {
-            self.delay_move(context.runtime.client.get_genesis()).await;
+            self.delay_move(&context).await;
         }
         match self.claim_policy {
             ClaimPolicy::Hoard if is_lease => return pending().await,

@@ -14,16 +14,15 @@ use crate::devnet::{Devnet, DevnetOptions, NodeRole};
 use crate::reference::execute_jobs;
 use anyhow::{Result, ensure};
 use attack::Attack;
+use gerdt_client::{Client, ClientOptions};
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
-use gerdt_types::api::{NodeStatus, STATUS_PATH};
 use gerdt_types::{BatchNumber, Evidence, Job, Parameters, tables::Claims};
 use ordinary::OrdinaryJobs;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 use tracing::info;
 
 const CALM_BATCH_COUNT: usize = 3;
-const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What `bench flood` and `bench storm` measure.
 #[derive(Debug, serde::Serialize)]
@@ -168,10 +167,13 @@ fn count_peak_disputes(jobs: &[Job]) -> i64 {
 /// Sums the `name=value` counters in the status of the replay service over the validators that
 /// answer. They are unproven, so they only explain a result.
 pub async fn fetch_replay_counters(devnet: &Devnet) -> Result<BTreeMap<String, u64>> {
-    let http = reqwest::Client::builder().no_proxy().timeout(STATUS_TIMEOUT).build()?;
-    let urls = devnet.list_nodes(NodeRole::Validator).filter_map(|node| node.rpc_url.as_ref());
-    let requests = urls.map(async |url| {
-        http.get(format!("{url}{STATUS_PATH}")).send().await?.json::<NodeStatus>().await
+    let genesis = devnet.create_client()?.get_genesis().clone();
+    let requests = genesis.validators.0.iter().map(async |validator| {
+        let options = ClientOptions {
+            validator_urls: vec![validator.rpc_url.clone()],
+            ..ClientOptions::default()
+        };
+        anyhow::Ok(Client::new(genesis.clone(), options)?.fetch_node_status().await?)
     });
     let statuses = futures::future::join_all(requests).await;
     let texts = statuses.iter().flatten().filter_map(|status| status.components.get("replay"));
