@@ -10,7 +10,6 @@ use gerdt_testkit::devnet::NodeRole;
 use gerdt_types::{Evidence, Parameters, tables::Claims};
 
 const STRIDE: u64 = 1 << 20;
-/// Far enough from the start that validators ask for the state.
 const FALSE_SEGMENT_INDEX: u32 = 9;
 const SEGMENT_EVIDENCE: Evidence = Evidence::SegmentReplay { segment_index: FALSE_SEGMENT_INDEX };
 

@@ -6,9 +6,6 @@ use gerdt_types::start_state::ReplayKey;
 use gerdt_types::tables::{JobSpecs, Replays, Table};
 use gerdt_types::*;
 
-/// A start state is recomputed, and not received, up to this many steps for each of its bytes.
-/// `journal/silent-storm.md` has the measurements.
-const MAX_RECOMPUTED_STEPS_PER_BYTE: u64 = 32;
 /// A backup's replay yields to the replays of its own committees that were requested up to this
 /// many blocks later. In a backlog most backup work is then cancelled before it starts, and yet a
 /// steady stream of requests cannot starve a replay whose first committee has a faulty member.
@@ -25,7 +22,7 @@ pub struct Assignment {
     pub start_height: Height,
     /// The position in the queue for a core.
     pub rank: u64,
-    /// The size limit of the start state, if receiving it is cheaper than recomputing it.
+    /// The size limit of the start state, unless the replay starts at c_0.
     pub max_state_bytes: Option<u64>,
 }
 
@@ -57,13 +54,7 @@ impl Assignment {
             + round_index * ROUND_ROBIN_BLOCKS
             + u64::from(is_backup) * BACKUP_DELAY_BLOCKS;
 
-        let start_step = match key.1 {
-            ReplayTarget::Segment { segment_index, .. } => {
-                u64::from(segment_index) * genesis.compute_job_terms(&spec).stride
-            }
-            ReplayTarget::Job => 0,
-        };
-        let max_state_bytes = (start_step > spec.memory_bytes * MAX_RECOMPUTED_STEPS_PER_BYTE)
+        let max_state_bytes = matches!(key.1, ReplayTarget::Segment { segment_index: 1.., .. })
             .then(|| gerdt_vm::compute_max_state_bytes(spec.memory_bytes));
         Ok(Some(Self { key, start_height, rank, max_state_bytes }))
     }
