@@ -63,8 +63,15 @@ impl AddressSpace {
             for range in dense_ranges {
                 let (start, length) =
                     (mapping.get_pointer(range.start), (range.end - range.start) as usize);
-                // A kernel without huge pages refuses the advice, which only costs speed.
+                // A kernel may refuse either advice, which only costs speed.
                 let _ = mm::madvise(start.cast(), length, mm::Advice::LinuxHugepage);
+                // Small pages precede the first huge one. Committing them at once saves their faults.
+                let head_bytes = range.start.next_multiple_of(HUGE_PAGE_BYTES) - range.start;
+                let _ = mm::madvise(
+                    start.cast(),
+                    length.min(head_bytes as usize),
+                    mm::Advice::LinuxPopulateWrite,
+                );
             }
         }
         Ok(Self { mapping })

@@ -12,7 +12,7 @@ use crate::{Cancellation, EngineError, JobDefinition, LoadedProgram};
 
 /// Steps between two checks of the cancellation flag.
 pub(crate) const SLICE_STEPS: u64 = 1 << 22;
-/// Shorter runs are interpreted. The interpreter tracks writes by page and the translator by 2 MiB,
+/// Shorter runs are interpreted. The interpreter tracks writes by page and the translator by region,
 /// so the hash that follows would cost more than translated code saves.
 const MIN_TRANSLATED_STEPS: u64 = 1 << 17;
 
@@ -75,7 +75,7 @@ impl Instance {
         recreate_instance: impl Fn() -> Result<Self, EngineError>,
     ) -> Result<(), EngineError> {
         let start_step = self.cpu.step_count;
-        let mut translated_end = start_step.saturating_add(step_count).min(self.cpu.step_limit);
+        let mut translated_end = start_step.saturating_add(step_count);
         while let RunEnd::MemoryFault { safe_step } =
             self.run_translated(translated_end, cancellation)?
         {

@@ -112,7 +112,7 @@ impl Translator {
         Ok(Self { program: program.clone(), state: state.into() })
     }
 
-    /// Runs until `cpu.step_count` is `end_step`, which is at most the step limit, or the state is terminal.
+    /// Runs until `cpu.step_count` is `end_step` or the step limit, or the state is terminal.
     pub fn run_until(
         &self,
         interpreter: &Interpreter,
@@ -121,8 +121,11 @@ impl Translator {
         end_step: u64,
         cancellation: &Cancellation,
     ) -> Result<RunEnd, EngineError> {
+        let requested_steps = end_step - cpu.step_count;
+        // A fabricated step count can exceed the limit.
+        let end_step = end_step.min(cpu.step_limit).max(cpu.step_count);
         let translated_end = end_step.saturating_sub(MAX_OVERRUN_STEPS + CONVERGENCE_STEPS);
-        sandbox::run_sandboxed(memory, |sandbox| {
+        sandbox::run_sandboxed(memory, requested_steps, |sandbox| {
             let mut exit_step = cpu.step_count;
             while cpu.status == Status::Running && cpu.step_count < translated_end {
                 cancellation.ensure_active()?;

@@ -1,7 +1,7 @@
 //! Bounds checks and write tracking by page protection, which cost translated code no instructions.
 //!
 //! While a [`Sandbox`] exists, the guest's whole address space is read-only. The first store to each
-//! writable 2 MiB region raises `SIGSEGV`, and the handler records the region and unprotects it.
+//! writable region raises `SIGSEGV`, and the handler records the region and unprotects it.
 //! Any other fault in translated code is a guest trap, and the handler redirects it to the fault exit.
 
 use std::cell::Cell;
@@ -19,9 +19,12 @@ use crate::address_space::{READABLE_ADDRESSES, RESERVED_BYTES};
 use crate::mapping::HUGE_PAGE_BYTES;
 use crate::memory::GuestMemory;
 
-/// A smaller region would split the huge page that backs it.
-const REGION_BYTES: u64 = HUGE_PAGE_BYTES;
-const REGION_COUNT: usize = OUTPUT_END.div_ceil(REGION_BYTES) as usize;
+/// Shorter runs use small regions. That splits huge pages, but hashing dominates such runs.
+const MIN_LONG_RUN_STEPS: u64 = 1 << 22;
+const MIN_REGION_BYTES: u64 = 128 << 10;
+/// Each region can become a kernel mapping, and a process may have only 65,530 by default.
+const MAX_SMALL_REGION_COUNT: u64 = 256;
+const REGION_COUNT: usize = OUTPUT_END.div_ceil(MIN_REGION_BYTES) as usize;
 const READ_WRITE: MprotectFlags = MprotectFlags::READ.union(MprotectFlags::WRITE);
 const ARCH_SET_GS: c_int = 0x1001;
 
@@ -35,6 +38,7 @@ thread_local! {
 struct HandlerState {
     base: *mut u8,
     writable_ranges: [Range<u64>; 2],
+    region_bytes: u64,
     is_region_written: [AtomicBool; REGION_COUNT],
     code_start: AtomicUsize,
     code_end: AtomicUsize,
@@ -48,14 +52,17 @@ pub struct Sandbox<'a> {
 }
 
 /// Calls `run_guest` with a sandbox, and then marks what it wrote as dirty. It is not reentrant.
+/// `step_count` is the length of the run.
 pub fn run_sandboxed<T>(
     memory: &mut GuestMemory,
+    step_count: u64,
     run_guest: impl FnOnce(&mut Sandbox) -> T,
 ) -> io::Result<T> {
     PREVIOUS_ACTION.get_or_init(install_handler);
     let state = HandlerState {
         base: memory.space.mapping.get_pointer(0),
         writable_ranges: memory.initial.get_cpu().get_writable_ranges(),
+        region_bytes: choose_region_bytes(memory.initial.get_cpu().ram_end, step_count),
         is_region_written: [const { AtomicBool::new(false) }; _],
         code_start: AtomicUsize::default(),
         code_end: AtomicUsize::default(),
@@ -72,12 +79,12 @@ pub fn run_sandboxed<T>(
     ACTIVE_STATE.set(&state);
     compiler_fence(SeqCst);
     let result = run_guest(&mut Sandbox { memory, state: &state });
-    for range in state.writable_ranges {
+    for range in &state.writable_ranges {
         // SAFETY: This only adds rights.
         unsafe { memory.space.mapping.protect_range(range.clone(), READ_WRITE) }?;
         for index in (0..REGION_COUNT).filter(|&index| state.is_region_written[index].load(Relaxed))
         {
-            memory.mark_range_dirty(intersect_region(&range, index as u64));
+            memory.mark_range_dirty(state.intersect_region(range, index as u64));
         }
     }
     Ok(result)
@@ -103,20 +110,26 @@ impl Drop for Sandbox<'_> {
     }
 }
 
-fn intersect_region(range: &Range<u64>, region_index: u64) -> Range<u64> {
-    let [start, end] = [region_index, region_index + 1]
-        .map(|index| (index * REGION_BYTES).clamp(range.start, range.end));
-    start..end
+fn choose_region_bytes(ram_end: u64, step_count: u64) -> u64 {
+    let min_bytes =
+        if step_count < MIN_LONG_RUN_STEPS { MIN_REGION_BYTES } else { HUGE_PAGE_BYTES };
+    (ram_end / MAX_SMALL_REGION_COUNT).next_power_of_two().clamp(min_bytes, HUGE_PAGE_BYTES)
 }
 
 impl HandlerState {
+    fn intersect_region(&self, range: &Range<u64>, region_index: u64) -> Range<u64> {
+        let [start, end] = [region_index, region_index + 1]
+            .map(|index| (index * self.region_bytes).clamp(range.start, range.end));
+        start..end
+    }
+
     /// Returns whether execution can continue after a fault at `host_address`.
     fn resolve_fault(&self, host_address: usize, instruction_pointer: &mut i64) -> bool {
         let address = host_address.wrapping_sub(self.base.addr()) as u64;
         if let Some(range) = self.writable_ranges.iter().find(|range| range.contains(&address))
-            && !self.is_region_written[(address / REGION_BYTES) as usize].swap(true, Relaxed)
+            && !self.is_region_written[(address / self.region_bytes) as usize].swap(true, Relaxed)
         {
-            let region = intersect_region(range, address / REGION_BYTES);
+            let region = self.intersect_region(range, address / self.region_bytes);
             let (start, length) = (
                 self.base.wrapping_add(region.start as usize),
                 (region.end - region.start) as usize,

@@ -9,6 +9,7 @@ use gerdt_engine::*;
 use gerdt_vm::assembler::*;
 use gerdt_vm::layout::{PROGRAM_BASE, RESULT_BASE};
 use gerdt_vm::{Instruction, MachineConfig, SharedData, Status, Trap, decode_instruction};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -191,4 +192,42 @@ fn late_memory_fault_resumes_from_a_snapshot() {
 fn no_mapping_is_writable_and_executable() {
     let _jobs = create_jobs(FLOOD_ELF, 1);
     assert!(!std::fs::read_to_string("/proc/self/maps").unwrap().contains(" rwx"));
+}
+
+#[test]
+fn snapshots_restore_every_state_in_any_order() {
+    // Each pass inverts one word per 64 KiB, so that chunks change and return to their initial content.
+    let body = [
+        vec![srli(A1, A0, 21), andi(A1, A1, 3), slli(A1, A1, 16), add(A1, A1, S0), ld(A2, A1, 0)],
+        vec![xori(A2, A2, -1), sd(A2, A1, 0), addi(A0, A0, 1), slli(A3, A0, 43), bne(A3, ZERO, -8)],
+    ];
+    let code = [load_immediate(S0, get_data_address(1)), body.concat(), vec![jal(ZERO, -40)]].concat();
+    let [job, _] = create_jobs(&build_elf(&code, &[7; 256 << 10]), 1 << 27);
+    let cancellation = Cancellation::default();
+    for_each_seed(3, |rng| {
+        let mut steps: Vec<u64> = (0..100).map(|_| rng.random_range(0..1 << 27)).collect();
+        steps.sort();
+        let uncached = Execution::new(job.clone(), SnapshotCache::new(0).into()).unwrap();
+        let mut states: Vec<_> = steps.iter().zip(uncached.compute_hashes(&steps, &cancellation).unwrap()).collect();
+        states.shuffle(rng);
+        let execution = create_execution(&job);
+        for (&step, expected) in states {
+            assert_eq!(execution.compute_hashes(&[step], &cancellation).unwrap(), [expected]);
+        }
+    });
+}
+
+#[test]
+fn trap_in_the_last_steps_of_a_run_shows_dead_registers() {
+    // The loop's write to a1 is dead unless the load after the loop traps.
+    let body = vec![addi(A1, A0, 5), addi(A0, A0, -1), bne(A0, ZERO, -8), ld(A1, ZERO, 0), jal(ZERO, 0)];
+    let elf = build_elf(&[load_immediate(A0, 50_000), body].concat(), &[]);
+    let [job, _] = create_jobs(&elf, 1 << 20);
+    let job = JobDefinition { config: MachineConfig { memory_bytes: 0, ..job.config }, ..job };
+    let mut reference = create_reference(&elf, &job);
+    reference.run_steps(u64::MAX);
+    for step in 150_003..154_000 {
+        let hashes = create_execution(&job).compute_hashes(&[step], &Cancellation::default());
+        assert_eq!(hashes.unwrap(), [reference.compute_hash()], "step {step}");
+    }
 }

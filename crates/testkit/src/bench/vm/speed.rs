@@ -6,6 +6,7 @@ use anyhow::{Context as _, Result, ensure};
 use cpu_time::ThreadTime;
 use gerdt_engine::{JobOutput, LoadedProgram, workloads::DEFAULT_RESULT_BYTES};
 use gerdt_vm::{DEFAULT_STRIDE, MAX_SEGMENT_COUNT, MachineConfig, Status};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use std::{
     io::{Seek, Write},
     path::Path,
@@ -46,6 +47,10 @@ impl VmBench {
         &self,
         violations: &mut Violations,
     ) -> Result<Vec<ProgramFigures>> {
+        // Native processes inherit the affinity, so both sides meet the same contention.
+        let mut cpu_set = CpuSet::new();
+        cpu_set.set(sched_getcpu());
+        sched_setaffinity(None, &cpu_set)?;
         let directory = tempfile::tempdir()?;
         let mut pairs = build_bundled_programs(directory.path())?;
         if let Some(directory) = &self.options.programs {
