@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cpu_time::ThreadTime;
-use gerdt_types::Trace;
+use gerdt_types::{Interval, Trace};
 use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
 use parking_lot::Mutex;
 
 use crate::instance::Instance;
+use crate::partial_snapshot::PartialSnapshot;
 use crate::snapshot::CHUNK_BYTES;
 use crate::snapshot_cache::CachePartition;
 use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache};
@@ -18,6 +19,8 @@ use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache}
 const TRACE_STEPS_PER_BYTE: u64 = 256;
 /// The same when a state is requested, which predicts requests for nearby states.
 const DISPUTE_STEPS_PER_BYTE: u64 = 16;
+/// A dissection whose steps span at most this many leaves a partial snapshot.
+const MAX_PARTIAL_SNAPSHOT_STEPS: u64 = 8192;
 
 /// Everything that determines a job's trace (C1).
 #[derive(Clone, Debug)]
@@ -111,25 +114,18 @@ impl Execution {
         steps: &[u64],
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
-        let lie = match self.alteration {
-            Some(alteration) => Some((alteration, self.run.ensure_trace(cancellation)?.0)),
-            None => None,
+        let Some(alteration) = self.alteration else {
+            return self.run.compute_hashes(steps, cancellation);
         };
-        let mut instance = None;
-        let compute_hash = |&step: &u64| {
-            if let Some((alteration, trace)) = &lie
-                && let Some(hash) = alteration.fabricate_hash(step, &trace.terminal_state)
-            {
-                return Ok(hash);
-            }
-            let next_instance = self.run.seek_step(instance.take(), step, cancellation)?;
-            Ok(instance.insert(next_instance).compute_hash())
-        };
-        let hashes = steps.iter().map(compute_hash).collect();
-        if let Some(instance) = instance {
-            self.run.snapshots.insert_instance(instance);
-        }
-        hashes
+        let honest_state = self.run.ensure_trace(cancellation)?.0.terminal_state;
+        let fabricate_hash = |&step: &u64| alteration.fabricate_hash(step, &honest_state);
+        let honest_steps: Vec<u64> =
+            steps.iter().copied().filter(|step| fabricate_hash(step).is_none()).collect();
+        let mut honest_hashes = self.run.compute_hashes(&honest_steps, cancellation)?.into_iter();
+        Ok(steps
+            .iter()
+            .filter_map(|step| fabricate_hash(step).or_else(|| honest_hashes.next()))
+            .collect())
     }
 
     /// Creates the witness that leads from the state at `step` to the next one (D3).
@@ -138,7 +134,10 @@ impl Execution {
         step: u64,
         cancellation: &Cancellation,
     ) -> Result<Witness, EngineError> {
-        self.run.inspect_state(step, cancellation, Instance::create_witness)
+        match self.run.snapshots.find_partial_snapshot(&[step]) {
+            Some(snapshot) => Ok(snapshot.create_witness(step)),
+            None => self.run.inspect_state(step, cancellation, Instance::create_witness),
+        }
     }
 
     /// Encodes the state at `step` for [`replay_segment`] (D5).
@@ -183,6 +182,35 @@ impl Run {
             }
         };
         Ok((known_trace.insert(Trace { checkpoints, terminal_state }).clone(), Some(instance)))
+    }
+
+    fn compute_hashes(
+        &self,
+        steps: &[u64],
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
+        if let Some(snapshot) = self.snapshots.find_partial_snapshot(steps) {
+            return Ok(snapshot.compute_hashes(steps));
+        }
+        let (mut instance, mut hashes) = (None, Vec::new());
+        if let Some(interval) = infer_short_interval(steps) {
+            let instance = instance.insert(self.seek_step(None, interval.start, cancellation)?);
+            let snapshot: Arc<PartialSnapshot> =
+                instance.record_partial_snapshot(interval.get_step_count()).into();
+            let covered_count = steps.partition_point(|&step| snapshot.covers_steps(&[step]));
+            hashes = snapshot.compute_hashes(&steps[..covered_count]);
+            if covered_count == steps.len() {
+                self.snapshots.insert_partial_snapshot(snapshot);
+            }
+        }
+        for &step in &steps[hashes.len()..] {
+            let next_instance = self.seek_step(instance.take(), step, cancellation)?;
+            hashes.push(instance.insert(next_instance).compute_hash());
+        }
+        if let Some(instance) = instance {
+            self.snapshots.insert_instance(instance);
+        }
+        Ok(hashes)
     }
 
     fn inspect_state<T>(
@@ -251,6 +279,15 @@ impl Run {
             self.snapshots.insert_snapshot(instance.create_snapshot(previous.as_deref()));
         }
     }
+}
+
+/// Returns an interval around the one that the interior `steps` dissect (D2), if it is short.
+fn infer_short_interval(steps: &[u64]) -> Option<Interval> {
+    let &[first, .., last] = steps else { return None };
+    (steps.is_sorted() && last - first <= MAX_PARTIAL_SNAPSHOT_STEPS).then(|| {
+        let part_steps = steps[1] - first + 1;
+        Interval { start: first.saturating_sub(part_steps), end: last.saturating_add(part_steps) }
+    })
 }
 
 /// Checks the untrusted `state` against `start_hash`, applies `step_count` steps and returns the hash (D5).

@@ -7,6 +7,7 @@ use gerdt_vm::merkle::ZERO_PAGE;
 use gerdt_vm::{Cpu, Hash, InitialMemory, Status, TerminalState, Witness};
 
 use crate::memory::GuestMemory;
+use crate::partial_snapshot::PartialSnapshot;
 use crate::snapshot::Snapshot;
 use crate::{Cancellation, EngineError, JobDefinition, LoadedProgram};
 
@@ -146,6 +147,11 @@ impl Instance {
 
     pub fn create_snapshot(&mut self, previous: Option<&Snapshot>) -> Snapshot {
         Snapshot::new(&self.cpu, self.memory.update_tree(), previous)
+    }
+
+    /// Saves the current state as far as `step_count` steps need it, and runs at most that many.
+    pub fn record_partial_snapshot(&mut self, step_count: u64) -> PartialSnapshot {
+        PartialSnapshot::record_steps(&mut self.cpu, &mut self.memory, step_count)
     }
 
     pub fn restore_snapshot(&mut self, snapshot: &Snapshot) {

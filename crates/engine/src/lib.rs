@@ -33,6 +33,7 @@ mod interpreter;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory;
+mod partial_snapshot;
 mod pool;
 mod program;
 mod self_test;

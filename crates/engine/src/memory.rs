@@ -86,7 +86,7 @@ fn read_page(space: &AddressSpace, page_index: u64) -> &Page {
     space.get_bytes(page_index * PAGE_BYTES).unwrap_or(&ZERO_PAGE)
 }
 
-/// Valid only after [`GuestMemory::update_tree`].
+/// The nodes are current only after [`GuestMemory::update_tree`].
 impl MemoryTree for GuestMemory {
     fn get_page(&self, page_index: u64) -> &Page {
         read_page(&self.space, page_index)
@@ -97,12 +97,19 @@ impl MemoryTree for GuestMemory {
     }
 }
 
+/// Implements [`Memory::load`] on the pages of `tree`.
+pub(crate) fn load_value(tree: &impl MemoryTree, address: u64, byte_count: usize) -> u64 {
+    let (page_index, offset) = (address / PAGE_BYTES, (address % PAGE_BYTES) as usize);
+    let bytes = &tree.get_page(page_index)[offset..];
+    let next_bytes: &[u8] =
+        if bytes.len() < byte_count { tree.get_page(page_index + 1) } else { &[] };
+    (bytes.iter().chain(next_bytes).zip(0..byte_count))
+        .fold(0, |value, (&byte, index)| value | u64::from(byte) << (8 * index))
+}
+
 impl Memory for GuestMemory {
     fn load(&mut self, address: u64, byte_count: usize) -> u64 {
-        (address..address + byte_count as u64).rev().fold(0, |value, address| {
-            let [byte] = self.space.get_bytes(address).expect("execute_step checks the address");
-            value << 8 | u64::from(*byte)
-        })
+        load_value(self, address, byte_count)
     }
 
     fn store(&mut self, address: u64, byte_count: usize, value: u64) {

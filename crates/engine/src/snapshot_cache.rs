@@ -5,14 +5,16 @@
 //! snapshots evenly, where LRU would keep only the end of the run. The second ages out idle jobs.
 //!
 //! The cache also keeps the machines of the latest requests, so that ascending requests need no restore.
+//! They may fill half of the capacity, and partial snapshots a quarter.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 use crate::instance::Instance;
+use crate::partial_snapshot::PartialSnapshot;
 use crate::snapshot::{CHUNK_BYTES, Snapshot};
 
 /// Each idle machine reserves 4 GiB of address space, however little memory it uses.
@@ -34,6 +36,9 @@ struct CacheState {
     chunk_use_counts: HashMap<usize, u32>,
     /// Oldest first.
     idle_instances: Vec<IdleInstance>,
+    /// Oldest first, each with its partition's number.
+    partial_snapshots: VecDeque<(u64, Arc<PartialSnapshot>)>,
+    partial_bytes: u64,
     metadata_bytes: u64,
     partition_count: u64,
     victim_priority: f64,
@@ -84,6 +89,7 @@ impl CacheState {
         self.metadata_bytes
             + self.chunk_use_counts.len() as u64 * CHUNK_BYTES
             + self.get_idle_bytes()
+            + self.partial_bytes
     }
 
     fn insert_entry(&mut self, key: Key, snapshot: Snapshot) {
@@ -113,6 +119,11 @@ impl CacheState {
             || self.get_idle_bytes() > capacity_bytes / 2
         {
             self.idle_instances.remove(0);
+        }
+        while self.partial_bytes > capacity_bytes / 4
+            && let Some((_, snapshot)) = self.partial_snapshots.pop_front()
+        {
+            self.partial_bytes -= snapshot.get_size_bytes();
         }
         while self.get_size_bytes() > capacity_bytes {
             self.evict_entry();
@@ -168,6 +179,21 @@ impl CachePartition {
         state.evict_excess(self.cache.capacity_bytes);
     }
 
+    /// Returns a partial snapshot that covers `steps`.
+    pub fn find_partial_snapshot(&self, steps: &[u64]) -> Option<Arc<PartialSnapshot>> {
+        let state = self.cache.state.lock();
+        let mut snapshots =
+            state.partial_snapshots.iter().filter(|(number, _)| *number == self.number);
+        snapshots.find_map(|(_, snapshot)| snapshot.covers_steps(steps).then(|| snapshot.clone()))
+    }
+
+    pub fn insert_partial_snapshot(&self, snapshot: Arc<PartialSnapshot>) {
+        let mut state = self.cache.state.lock();
+        state.partial_bytes += snapshot.get_size_bytes();
+        state.partial_snapshots.push_back((self.number, snapshot));
+        state.evict_excess(self.cache.capacity_bytes);
+    }
+
     /// Removes and returns the latest idle machine at or before `step`.
     pub fn take_instance(&self, step: u64) -> Option<Instance> {
         let idle_instances = &mut self.cache.state.lock().idle_instances;
@@ -195,6 +221,9 @@ impl Drop for CachePartition {
     fn drop(&mut self) {
         let mut state = self.cache.state.lock();
         state.idle_instances.retain(|idle| idle.partition_number != self.number);
+        state.partial_snapshots.retain(|(number, _)| *number != self.number);
+        state.partial_bytes =
+            state.partial_snapshots.iter().map(|(_, snapshot)| snapshot.get_size_bytes()).sum();
         while let Some((&key, _)) =
             state.entries.range((self.number, 0)..=(self.number, u64::MAX)).next()
         {

@@ -5,7 +5,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use gerdt_engine::workloads::{Kernel, Workload};
 use gerdt_engine::*;
+use gerdt_types::Interval;
 use gerdt_vm::assembler::*;
 use gerdt_vm::layout::{PROGRAM_BASE, RESULT_BASE};
 use gerdt_vm::{Instruction, MachineConfig, SharedData, Status, Trap, decode_instruction};
@@ -14,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::generator::{MEMORY_BYTES, RAM_BASE, generate_code};
-use crate::support::{FLOOD_ELF, create_execution, create_reference};
+use crate::support::{FLOOD_ELF, create_execution, create_job, create_reference};
 
 /// Runs of this length use translated code.
 const LONG_RUN_STEPS: Range<u64> = 140_000..200_000;
@@ -124,6 +126,41 @@ fn profile_guided_translations_agree() {
 }
 
 #[test]
+fn bisections_agree() {
+    for_each_seed(150, |rng| {
+        let elf = build_elf(&generate_code(rng, true), &[]);
+        let [job, _] = create_jobs(&elf, 30_000);
+        compare_bisection(&elf, &job, rng);
+    });
+    // It accesses more pages than a partial snapshot holds.
+    let workload = Workload { kernel: Kernel::Scatter, steps: 30_000, seed: 1, result_bytes: 9 };
+    for_each_seed(20, |rng| {
+        compare_bisection(workload.kernel.get_elf(), &create_job(workload, 1 << 20), rng)
+    });
+}
+
+fn compare_bisection(elf: &[u8], job: &JobDefinition, rng: &mut ChaCha8Rng) {
+    let (execution, cancellation) = (create_execution(job), Cancellation::default());
+    let mut interval = Interval { start: 0, end: rng.random_range(2..35_000) };
+    let (arity, mut reference) = (rng.random_range(2..=16), create_reference(elf, job));
+    while interval.get_step_count() > 1 {
+        let (steps, mut machine) = (interval.get_interior_steps(arity), reference.clone());
+        let compute_hash = |&step: &u64| {
+            machine.run_until(step);
+            machine.compute_hash()
+        };
+        let expected: Vec<_> = steps.iter().map(compute_hash).collect();
+        assert_eq!(execution.compute_hashes(&steps, &cancellation).unwrap(), expected);
+        interval = interval.split_parts(arity)[rng.random_range(0..=steps.len())];
+        reference.run_until(interval.start);
+    }
+    assert_eq!(
+        execution.create_witness(interval.start, &cancellation).unwrap(),
+        reference.create_witness()
+    );
+}
+
+#[test]
 fn fabricated_states_agree() {
     for_each_seed(300, |rng| {
         let elf = build_elf(&generate_code(rng, true), &[7; 20_000]);
@@ -201,14 +238,16 @@ fn snapshots_restore_every_state_in_any_order() {
         vec![srli(A1, A0, 21), andi(A1, A1, 3), slli(A1, A1, 16), add(A1, A1, S0), ld(A2, A1, 0)],
         vec![xori(A2, A2, -1), sd(A2, A1, 0), addi(A0, A0, 1), slli(A3, A0, 43), bne(A3, ZERO, -8)],
     ];
-    let code = [load_immediate(S0, get_data_address(1)), body.concat(), vec![jal(ZERO, -40)]].concat();
+    let code =
+        [load_immediate(S0, get_data_address(1)), body.concat(), vec![jal(ZERO, -40)]].concat();
     let [job, _] = create_jobs(&build_elf(&code, &[7; 256 << 10]), 1 << 27);
     let cancellation = Cancellation::default();
     for_each_seed(3, |rng| {
         let mut steps: Vec<u64> = (0..100).map(|_| rng.random_range(0..1 << 27)).collect();
         steps.sort();
         let uncached = Execution::new(job.clone(), SnapshotCache::new(0).into()).unwrap();
-        let mut states: Vec<_> = steps.iter().zip(uncached.compute_hashes(&steps, &cancellation).unwrap()).collect();
+        let mut states: Vec<_> =
+            steps.iter().zip(uncached.compute_hashes(&steps, &cancellation).unwrap()).collect();
         states.shuffle(rng);
         let execution = create_execution(&job);
         for (&step, expected) in states {
@@ -220,7 +259,8 @@ fn snapshots_restore_every_state_in_any_order() {
 #[test]
 fn trap_in_the_last_steps_of_a_run_shows_dead_registers() {
     // The loop's write to a1 is dead unless the load after the loop traps.
-    let body = vec![addi(A1, A0, 5), addi(A0, A0, -1), bne(A0, ZERO, -8), ld(A1, ZERO, 0), jal(ZERO, 0)];
+    let body =
+        vec![addi(A1, A0, 5), addi(A0, A0, -1), bne(A0, ZERO, -8), ld(A1, ZERO, 0), jal(ZERO, -4)];
     let elf = build_elf(&[load_immediate(A0, 50_000), body].concat(), &[]);
     let [job, _] = create_jobs(&elf, 1 << 20);
     let job = JobDefinition { config: MachineConfig { memory_bytes: 0, ..job.config }, ..job };

@@ -106,6 +106,10 @@ impl Generator<'_> {
     fn generate_arithmetic(&mut self) -> u32 {
         let [rd, rs1, rs2] = self.choose_registers();
         let rs1 = self.choose_item(&[rs1, rs1, self.checksum]);
+        self.generate_operation([rd, rs1, rs2])
+    }
+
+    fn generate_operation(&mut self, [rd, rs1, rs2]: [Register; 3]) -> u32 {
         match self.rng.random_range(0..8) {
             0 => self.choose_item(&[lui, auipc])(rd, self.rng.random_range(0..1 << 20)),
             1 => self.choose_item(&[slli, srli, srai])(rd, rs1, self.rng.random_range(0..64)),
@@ -130,7 +134,12 @@ impl Generator<'_> {
         let (amount, error) = (self.rng.random_range(1..32), self.choose_item(&[0, 0, 0, 1]));
         let combination = self.choose_item(&[or, xor, add, addw])(rd, first, second);
         let width = self.choose_item(&[32, 32, 40, 48, 56]);
-        let mut code = match self.rng.random_range(0..7) {
+        let mut code = match self.rng.random_range(0..10) {
+            // Liveness decides whether the second instruction needs the first one's sign extension.
+            7.. => vec![
+                addw(first, source, self.checksum),
+                self.generate_operation([rd, first, second]),
+            ],
             0 => vec![
                 slli(first, source, amount),
                 srli(second, source, 64 - amount - error),
