@@ -146,7 +146,7 @@ impl<'a> OverlayMemory<'a> {
 
 impl MemoryTree for OverlayMemory<'_> {
     fn get_page(&self, page_index: u64) -> &Page {
-        self.pages.get(&page_index).map_or_else(|| self.snapshot.get_page(page_index), |page| page)
+        self.pages.get(&page_index).map_or_else(|| self.snapshot.get_page(page_index), Box::as_ref)
     }
 
     fn get_node(&self, level: u32, index: u64) -> Hash {

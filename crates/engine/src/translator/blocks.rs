@@ -12,9 +12,11 @@ use crate::interpreter::{get_instruction_index, get_pc};
 
 /// Bounds the optimizer's quadratic passes and the steps between budget checks.
 pub const MAX_BLOCK_STEPS: u32 = 128;
+/// Bounds the time and memory of a translation. It allows a block every three instructions in the largest program.
+const MAX_BLOCK_COUNT: usize = 350_000;
 
-/// Returns the blocks in address order. The last one has no successor.
-pub fn build_blocks(program: &Program, profile: &Profile) -> Vec<Block> {
+/// Returns the blocks in address order, unless there are too many. The last one has no successor.
+pub fn build_blocks(program: &Program, profile: &Profile) -> Option<Vec<Block>> {
     let instructions = decode_code(program.get_code());
     let is_indirect_target = find_indirect_targets(program, profile, &instructions);
     let start_indices = find_block_starts(&instructions, &is_indirect_target);
@@ -35,7 +37,8 @@ pub fn build_blocks(program: &Program, profile: &Profile) -> Vec<Block> {
             execution_count: profile.execution_counts[start_index],
         }
     };
-    start_indices.iter().zip(end_indices).map(build_block).collect()
+    (start_indices.len() <= MAX_BLOCK_COUNT)
+        .then(|| start_indices.iter().zip(end_indices).map(build_block).collect())
 }
 
 /// Decodes `code` and one word past it. Straight-line code that leads to an exit, an illegal word or

@@ -17,7 +17,7 @@ pub const CONVERGENCE_STEPS: u64 = (ROUND_COUNT * MAX_BLOCK_STEPS) as u64;
 /// Bit masks of registers. `upper` is a subset of `lower`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LiveSet {
-    pub lower: u32,
+    lower: u32,
     upper: u32,
 }
 

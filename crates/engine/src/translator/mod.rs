@@ -65,8 +65,8 @@ struct TranslatorState {
     steps_until_sample: u64,
 }
 
-fn plan_translation(program: &Program, profile: &Profile) -> Plan {
-    let mut blocks = blocks::build_blocks(program, profile);
+fn plan_translation(program: &Program, profile: &Profile) -> Option<Plan> {
+    let mut blocks = blocks::build_blocks(program, profile)?;
     let live_inputs = liveness::compute_live_inputs(&blocks);
     for (index, block) in blocks.iter_mut().enumerate() {
         optimizer::optimize_block(block, get_live_output(block, index, &live_inputs));
@@ -76,14 +76,8 @@ fn plan_translation(program: &Program, profile: &Profile) -> Plan {
         .map(|(index, map)| if_conversion::find_conversion(&blocks, index, map))
         .collect();
     let metering = metering::plan_metering(&blocks, &conversions);
-    Plan {
-        instruction_count: program.get_code().len(),
-        blocks,
-        live_inputs,
-        allocation,
-        conversions,
-        metering,
-    }
+    let instruction_count = program.get_code().len();
+    Some(Plan { instruction_count, blocks, live_inputs, allocation, conversions, metering })
 }
 
 impl Translator {
@@ -91,12 +85,13 @@ impl Translator {
         is_x86_feature_detected!("bmi2")
     }
 
-    pub fn new(program: &Arc<Program>) -> Result<Self, EngineError> {
+    /// Returns `None` if `program` has too many blocks, and so must be interpreted.
+    pub fn new(program: &Arc<Program>) -> Result<Option<Self>, EngineError> {
         if !Self::is_supported() {
             return Err(EngineError::UnsupportedHost);
         }
         let profile = Profile::new(program.get_code());
-        let plan = plan_translation(program, &profile);
+        let Some(plan) = plan_translation(program, &profile) else { return Ok(None) };
         let translated_count: u64 =
             plan.blocks.iter().map(|block| u64::from(block.step_count)).sum();
         let sample_interval =
@@ -109,7 +104,7 @@ impl Translator {
             sample_interval,
             steps_until_sample: sample_interval,
         };
-        Ok(Self { program: program.clone(), state: state.into() })
+        Ok(Some(Self { program: program.clone(), state: state.into() }))
     }
 
     /// Runs until `cpu.step_count` is `end_step` or the step limit, or the state is terminal.
@@ -166,8 +161,10 @@ impl Translator {
             state.sample_interval = state.sample_interval.saturating_mul(ROUND_GROWTH);
             let profile = state.profile.clone();
             drop(state);
-            let translation = Translation::new(&plan_translation(&self.program, &profile))?;
-            self.state.lock().translation = translation.into();
+            if let Some(plan) = plan_translation(&self.program, &profile) {
+                let translation = Translation::new(&plan)?;
+                self.state.lock().translation = translation.into();
+            }
         }
         Ok(())
     }

@@ -179,7 +179,7 @@ fn fuse_rotation(statements: &mut [Statement], live: LiveSet) -> Option<()> {
     };
     let [first, second] =
         registers.map(|register| find_exclusive_definition(statements, register, live));
-    let indices = [first?.min(second?), first?.max(second?)];
+    let indices = [first?, second?];
     let mut shifts = [
         get_shift(statements[indices[0]].expression)?,
         get_shift(statements[indices[1]].expression)?,
@@ -190,7 +190,7 @@ fn fuse_rotation(statements: &mut [Statement], live: LiveSet) -> Option<()> {
         (left_operation, right_operation, left_amount + amount),
         (Sll, Srl, 64) | (Sllw, Srlw, 32)
     );
-    if !is_rotation || source != right_source || statements[indices[0]].destination == source {
+    if !is_rotation || source != right_source {
         return None;
     }
     apply_fusion(

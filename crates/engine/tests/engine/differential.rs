@@ -196,6 +196,8 @@ fn endless_loops_stop_at_the_exact_step() {
     let loops = [
         vec![jal(ZERO, 0)],
         vec![jal(RA, 0)],
+        // More blocks than the translator accepts.
+        vec![beq(ZERO, ZERO, 4); 700_000],
         vec![beq(ZERO, ZERO, 0)],
         vec![auipc(RA, 0), jalr(ZERO, RA, 0)],
         vec![auipc(A0, 0), jalr(RA, A0, 4)],
@@ -233,10 +235,10 @@ fn no_mapping_is_writable_and_executable() {
 
 #[test]
 fn snapshots_restore_every_state_in_any_order() {
-    // Each pass inverts one word per 64 KiB, so that chunks change and return to their initial content.
+    // Each pass adds 64 to a byte of one 64 KiB chunk, which so cycles through four contents.
     let body = [
         vec![srli(A1, A0, 21), andi(A1, A1, 3), slli(A1, A1, 16), add(A1, A1, S0), ld(A2, A1, 0)],
-        vec![xori(A2, A2, -1), sd(A2, A1, 0), addi(A0, A0, 1), slli(A3, A0, 43), bne(A3, ZERO, -8)],
+        vec![addi(A2, A2, 64), sb(A2, A1, 0), addi(A0, A0, 1), slli(A3, A0, 43), bne(A3, ZERO, -8)],
     ];
     let code =
         [load_immediate(S0, get_data_address(1)), body.concat(), vec![jal(ZERO, -40)]].concat();
