@@ -5,6 +5,7 @@
 
 use crate::certified::{CertifiedState, Publisher};
 use crate::mempool::Mempool;
+use crate::sync::RetainedStates;
 use anyhow::ensure;
 use gerdt_ledger::{apply_block, create_genesis_changes};
 use gerdt_store::{Snapshot, Store};
@@ -26,6 +27,7 @@ pub(crate) struct Executor {
     pub store: Arc<Store>,
     pub mempool: Mempool,
     pub publisher: Publisher,
+    pub retained_states: Mutex<RetainedStates>,
     /// The latest durable state. The mempool has already moved to it.
     pub executed_state: watch::Sender<Snapshot>,
     genesis: Arc<Genesis>,
@@ -80,6 +82,7 @@ impl Executor {
             store,
             mempool,
             publisher: Publisher::default(),
+            retained_states: Mutex::default(),
             executed_state: watch::Sender::new(state.clone()),
             genesis,
             write_lock: Mutex::new(()),
@@ -138,6 +141,7 @@ impl Executor {
     fn set_executed_state(&self, state: Snapshot) {
         self.publisher
             .withdraw_state(state.get_height().saturating_sub(MAX_CERTIFICATE_AGE_BLOCKS));
+        self.retained_states.lock().record_execution(&state);
         self.executed_state.send_replace(state);
     }
 

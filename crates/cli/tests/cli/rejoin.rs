@@ -17,7 +17,7 @@ fn is_rejoining(node: &Node) -> bool {
 
 /// Starts four validators with fast blocks, a short retention and a state of many chunks.
 async fn start_network() -> TestNetwork {
-    let accounts = (0..100_000u32).map(|index| PublicKey(hash_value("test account", &index).0));
+    let accounts = (0..200_000u32).map(|index| PublicKey(hash_value("test account", &index).0));
     let parameters = Parameters {
         block_interval_ms: 25,
         epoch_length_blocks: 100,
@@ -130,7 +130,10 @@ async fn validator_with_an_old_data_directory_reuses_its_rows() {
     fs::remove_dir_all(&data_directory).unwrap();
     fs::rename(&backup_directory, &data_directory).unwrap();
     let description = rejoin_by_sync(&mut network).await;
-    assert!(!description.contains(" 0 MB already held"), "{description}");
+    let parse_number_after = |label| -> u64 {
+        description.split(' ').skip_while(|word| *word != label).nth(1).unwrap().parse().unwrap()
+    };
+    assert!(parse_number_after("with") < parse_number_after("of"), "{description}");
 
     let client = network.devnet.create_validator_client(REJOINING).unwrap();
     let submitter = network.devnet.load_submitter().unwrap().get_account();

@@ -1,6 +1,6 @@
 //! Detects that this validator is behind, downloads a state and installs it.
 
-use super::download::Download;
+use super::download::{BYTES_PER_MEGABYTE, Download};
 use super::import::import_part;
 use super::message::{Offer, SyncReply, SyncRequest};
 use super::offers::OfferTable;
@@ -14,7 +14,12 @@ use std::time::{Duration, SystemTime};
 use std::{convert::Infallible, pin::pin};
 
 const STATUS_COMPONENT: &str = "state_sync";
-/// How often offers are requested and compared.
+/// The lag that justifies another round after a sync. Under full blocks, execution is barely faster
+/// than the chain, so only short further rounds make up for the time that a long one took.
+const MIN_FOLLOW_UP_LAG_BLOCKS: u64 = 16;
+/// How often the received offers are compared.
+const SELECTION_INTERVAL: Duration = Duration::from_millis(100);
+/// How often offers are requested.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A validator that considers itself caught up asks this often, in case it is mistaken.
 const CAUGHT_UP_POLL_INTERVAL: Duration = Duration::from_secs(10);
@@ -35,11 +40,22 @@ pub(super) struct SyncClient {
     offers: OfferTable,
     /// The status while there is nothing to sync.
     idle_status: Option<String>,
+    /// The bytes that the last two rounds fetched, latest first. Cleared on catching up.
+    round_bytes: [Option<u64>; 2],
+    total_fetched_bytes: u64,
 }
 
 impl SyncClient {
     pub fn new(node: Node, requests: PeerSender, replies: PeerReceiver) -> Self {
-        Self { node, requests, replies, offers: OfferTable::default(), idle_status: None }
+        Self {
+            node,
+            requests,
+            replies,
+            offers: OfferTable::default(),
+            idle_status: None,
+            round_bytes: [None; 2],
+            total_fetched_bytes: 0,
+        }
     }
 
     /// Runs until a storage fault.
@@ -49,6 +65,7 @@ impl SyncClient {
             let Offer { state, size_bytes, .. } = download.offer;
             tracing::info!(state.height, size_bytes, "started a state sync");
             self.fetch_parts(context, &mut download).await?;
+            self.total_fetched_bytes += download.fetched_bytes;
             if download.is_complete() {
                 self.install_state(context, &download).await?;
             }
@@ -56,15 +73,19 @@ impl SyncClient {
     }
 
     async fn wait_for_offer(&mut self, context: &impl Runtime) -> anyhow::Result<Offer> {
-        let mut time_since_poll = Duration::ZERO;
+        let mut time_since_poll = POLL_INTERVAL;
         loop {
             let required_count = self.refresh_offers(context.current());
-            let min_height = self.get_executed_height() + MIN_LAG_BLOCKS;
+            let is_caught_up = self.node.get_consensus().is_caught_up();
+            if is_caught_up {
+                self.round_bytes = [None; 2];
+            }
+            let min_height = self.get_executed_height() + self.get_min_lag_blocks();
             if let Some(offer) = self.offers.select_offer(min_height, required_count) {
                 return Ok(offer.clone());
             }
-            let is_caught_up = self.node.get_consensus().is_caught_up();
-            if !is_caught_up || time_since_poll >= CAUGHT_UP_POLL_INTERVAL {
+            let interval = if is_caught_up { CAUGHT_UP_POLL_INTERVAL } else { POLL_INTERVAL };
+            if time_since_poll >= interval {
                 time_since_poll = Duration::ZERO;
                 self.requests.broadcast(encode(&SyncRequest::Offers { min_height }));
                 if is_caught_up {
@@ -81,13 +102,23 @@ impl SyncClient {
             };
             self.node.set_component_status(STATUS_COMPONENT, status);
             self.collect_offers(context).await;
-            time_since_poll += POLL_INTERVAL;
+            time_since_poll += SELECTION_INTERVAL;
         }
     }
 
-    /// Receives replies for one poll interval.
+    /// Follow-up rounds continue only while each halves the download, so they always end.
+    fn get_min_lag_blocks(&self) -> u64 {
+        match self.round_bytes {
+            [Some(latest), previous] if previous.is_none_or(|previous| latest < previous / 2) => {
+                MIN_FOLLOW_UP_LAG_BLOCKS
+            }
+            _ => MIN_LAG_BLOCKS,
+        }
+    }
+
+    /// Receives replies for one selection interval.
     async fn collect_offers(&mut self, context: &impl Runtime) {
-        let mut poll_timer = pin!(context.sleep(POLL_INTERVAL));
+        let mut poll_timer = pin!(context.sleep(SELECTION_INTERVAL));
         loop {
             let message = tokio::select! {
                 biased;
@@ -163,8 +194,13 @@ impl SyncClient {
         run_blocking(context, move || node.replace_state(install)).await?;
         let Download { fetched_bytes, reused_bytes, .. } = download;
         tracing::info!(state.height, fetched_bytes, reused_bytes, "finished a state sync");
-        self.idle_status =
-            Some(format!("synced to height {}: {}", state.height, download.describe_progress()));
+        self.round_bytes = [Some(*fetched_bytes), self.round_bytes[0]];
+        self.idle_status = Some(format!(
+            "synced to height {} with {} MB in all; last round: {}",
+            state.height,
+            self.total_fetched_bytes / BYTES_PER_MEGABYTE,
+            download.describe_progress()
+        ));
         Ok(())
     }
 

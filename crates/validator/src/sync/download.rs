@@ -17,7 +17,7 @@ const MAX_SLOTS_PER_PEER: usize = 7;
 const DUPLICATE_REQUEST_DELAY: Duration = Duration::from_secs(1);
 /// After this time a request is considered lost and frees its slot. A later reply still counts.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const BYTES_PER_MEGABYTE: u64 = 1_000_000;
+pub(super) const BYTES_PER_MEGABYTE: u64 = 1_000_000;
 
 /// What the bytes of a part must match.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,6 +1,6 @@
 //! State sync: a validator that is far behind fetches a recent state instead of the blocks.
 //!
-//! 1. Every validator retains its state at a few recent heights, the same ones as its peers.
+//! 1. While a peer is behind, all validators retain their states at the same few recent heights.
 //! 2. A validator asks all peers for *offers* of states far above its own. An offer holds a height,
 //!    a root and the hashes of a *manifest*, which lists the state's chunks with their roots.
 //! 3. An offer made by f+1 validators is the true state, because one of them is honest.
@@ -15,19 +15,21 @@ mod download;
 mod import;
 mod message;
 mod offers;
+mod retention;
 mod server;
 
 pub use message::{Offer, PartId, SyncReply};
+pub(crate) use retention::RetainedStates;
 
 use crate::Node;
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 
 /// States are retained at the multiples of this height.
-const SNAPSHOT_INTERVAL_BLOCKS: u64 = 32;
+const SNAPSHOT_INTERVAL_BLOCKS: u64 = 8;
 /// A validator that is less far behind a retained state executes the missing blocks instead.
 const MIN_LAG_BLOCKS: u64 = 64;
 /// With this many blocks retained, every peer is either served blocks or far enough behind to sync.
-pub const MIN_RETAINED_BLOCK_COUNT: u64 = MIN_LAG_BLOCKS + 2 * SNAPSHOT_INTERVAL_BLOCKS;
+pub const MIN_RETAINED_BLOCK_COUNT: u64 = 2 * MIN_LAG_BLOCKS;
 
 /// Starts to serve peers, and to sync whenever this validator is behind. Replies have their own
 /// channel, so that they never queue behind rate-limited requests.
@@ -37,7 +39,10 @@ pub(crate) fn start_sync(
     (request_sender, requests): (PeerSender, PeerReceiver),
     (reply_sender, replies): (PeerSender, PeerReceiver),
 ) {
-    server::start_server(context, node.clone(), requests, reply_sender);
+    let server_node = node.clone();
+    context
+        .child("sync_server")
+        .spawn(|context| server::serve_requests(context, server_node, requests, reply_sender));
     let node = node.clone();
     context.child("sync_client").spawn(|context| async move {
         let mut client = client::SyncClient::new(node.clone(), request_sender, replies);

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds what one peer can make this node store and compare. It suffices for 200 GB of state.
 const MAX_OFFER_BYTES: usize = 32 << 10;
-const MAX_OFFERS_PER_PEER: usize = 4;
+const MAX_OFFERS_PER_PEER: usize = 8;
 
 /// Each peer's latest offers, with their expiry time.
 #[derive(Default)]
