@@ -1,11 +1,11 @@
-//! Reading once per block, and detection of a ledger that has stopped.
+//! Reading successive states, and detection of a ledger that has stopped.
 
 use crate::{
     Client, ClientError, Verified,
     query::{RETRY_DELAY, WaitCondition},
 };
 use gerdt_types::{Height, KeyRange, Row};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Duration, Instant, sleep_until};
 
 /// Reads from successive states. It retries until no block has been final for the client's timeout.
 pub(crate) struct BlockPoller<'a> {
@@ -18,12 +18,16 @@ impl<'a> BlockPoller<'a> {
         Self { client, last_height: None }
     }
 
-    /// Reads `ranges` from a state above that of the previous call.
+    /// Reads `ranges` from a state above that of the previous call, once they have changed or
+    /// `max_wait` has passed. Proving them at every block would make the load grow with the backlog.
     pub async fn read_next_state(
         &mut self,
         ranges: &[KeyRange],
+        max_wait: Duration,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
-        let condition = self.last_height.map_or(WaitCondition::None, WaitCondition::BlockAfter);
+        let condition = self
+            .last_height
+            .map_or(WaitCondition::None, |height| WaitCondition::ChangeAfter(height, max_wait));
         let start = Instant::now();
         loop {
             let retry_time = Instant::now() + RETRY_DELAY;

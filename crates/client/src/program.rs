@@ -9,8 +9,9 @@ use gerdt_types::{
 
 /// The payload of one transaction of an upload.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
-/// Enough chunks to fill the blocks between a send and its receipt.
-const MAX_PENDING_CHUNK_COUNT: usize = 48;
+/// One block of chunks. More fill every block with jobs, and views then time out on their
+/// execution (`journal/client.md`).
+const MAX_PENDING_CHUNK_COUNT: usize = 16;
 
 impl Client {
     /// Stores the ELF file on the ledger unless it is there, and returns its hash.

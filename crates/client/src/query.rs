@@ -36,8 +36,8 @@ pub(crate) enum WaitCondition {
     None,
     /// For a state above this height.
     BlockAfter(Height),
-    /// For a change in the queried ranges above this height.
-    ChangeAfter(Height),
+    /// For a change in the queried ranges above this height, for at most this long.
+    ChangeAfter(Height, Duration),
 }
 
 /// A verified reply.
@@ -119,7 +119,8 @@ impl Client {
         let mut next_start = Instant::now();
         let poll_end = match condition {
             WaitCondition::None => next_start,
-            _ => next_start + POLL_DURATION,
+            WaitCondition::BlockAfter(_) => next_start + POLL_DURATION,
+            WaitCondition::ChangeAfter(_, max_wait) => next_start + max_wait.min(POLL_DURATION),
         };
         let mut attempts = FuturesUnordered::new();
         let mut attempt_count = 0;
@@ -163,7 +164,7 @@ impl Client {
         let floor = self.get_height();
         let (min_height, changed_after, wait) = match condition {
             WaitCondition::BlockAfter(height) if !wait.is_zero() => (height + 1, None, wait),
-            WaitCondition::ChangeAfter(height) if !wait.is_zero() => {
+            WaitCondition::ChangeAfter(height, _) if !wait.is_zero() => {
                 (height + 1, Some(height), wait)
             }
             // An honest validator may be a block behind the one that raised the floor.

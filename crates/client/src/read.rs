@@ -9,7 +9,7 @@ use gerdt_types::{
     limits::MAX_QUERY_RANGE_COUNT,
     tables::{KeyPart, Table},
 };
-use std::{collections::VecDeque, marker::PhantomData};
+use std::{collections::VecDeque, marker::PhantomData, time::Duration};
 
 /// An honest validator truncates a reply only at its size limits, which are normally above this.
 const MIN_TRUNCATED_PAGE_BYTES: usize = 1 << 20;
@@ -152,7 +152,9 @@ impl RangeWatch {
     /// It is cancellation safe.
     pub async fn wait_for_update(&mut self) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
         let start = tokio::time::Instant::now();
-        let condition = self.last_height.map_or(WaitCondition::None, WaitCondition::ChangeAfter);
+        let condition = self.last_height.map_or(WaitCondition::None, |height| {
+            WaitCondition::ChangeAfter(height, Duration::MAX)
+        });
         let result = self.client.poll_ranges(self.ranges.clone(), condition).await;
         match result.as_ref().map(|update| Some(update.height)) {
             Ok(height) if height > self.last_height => self.last_height = height,

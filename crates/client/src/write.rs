@@ -147,12 +147,10 @@ impl Client {
             })
             .collect();
         let mut poller = BlockPoller::new(self);
-        let start_height = self.remove_decided(&mut pending, &mut poller).await?;
+        let start_height = self.remove_decided(&mut pending, &mut poller, 0).await?;
         let (mut height, mut sent_height, mut attempt) = (start_height, start_height, 0);
         while !pending.is_empty() && height <= start_height + RECEIPT_RETENTION_BLOCKS {
-            let is_refused = pending.iter().all(PendingWrite::needs_more_answers);
-            let interval_blocks = self.get_resend_interval(&pending, attempt);
-            if is_refused || height >= sent_height + interval_blocks {
+            if height >= sent_height + self.get_resend_interval(&pending, attempt) {
                 (sent_height, attempt) = (height, attempt + 1);
                 let copies: Vec<_> =
                     pending.iter().map(|write| write.transaction.clone()).collect();
@@ -161,7 +159,9 @@ impl Client {
                     write.delivery = delivery;
                 }
             }
-            height = self.remove_decided(&mut pending, &mut poller).await?;
+            let resend_height = sent_height + self.get_resend_interval(&pending, attempt);
+            let wait_blocks = resend_height.saturating_sub(height).max(1) as u32;
+            height = self.remove_decided(&mut pending, &mut poller, wait_blocks).await?;
         }
         Ok(())
     }
@@ -169,6 +169,9 @@ impl Client {
     /// Backs off with each attempt, and waits longer for bulk data, which queues for block space
     /// and is costly to repeat. Claims and moves keep the pace that T3 relies on.
     fn get_resend_interval(&self, pending: &[PendingWrite], attempt: u32) -> u64 {
+        if pending.iter().all(PendingWrite::needs_more_answers) {
+            return 0;
+        }
         let byte_count: usize =
             pending.iter().map(|write| get_encoded_length(write.transaction)).sum();
         let base_blocks = if byte_count < MIN_BULK_BYTES {
@@ -184,14 +187,16 @@ impl Client {
         interval_blocks.min(MAX_RESEND_INTERVAL_MS / block_interval_ms)
     }
 
-    /// Reads the next state, stores the outcomes that it decides, and returns its height.
+    /// Waits up to `wait_blocks` for a record, stores the decided outcomes, and returns the height.
     async fn remove_decided(
         &self,
         pending: &mut Vec<PendingWrite<'_>>,
         poller: &mut BlockPoller<'_>,
+        wait_blocks: u32,
     ) -> Result<Height, ClientError> {
         let ranges: Vec<_> = pending.iter().map(|write| write.record_range.clone()).collect();
-        let records = poller.read_next_state(&ranges).await?;
+        let records =
+            poller.read_next_state(&ranges, self.get_block_interval() * wait_blocks).await?;
         let min_count = self.get_validators().get_max_faulty_count() + 1;
         let min_count = min_count.min(self.shared.transport.get_urls().len());
         for (write, rows) in pending.iter_mut().zip(&records.value) {

@@ -15,6 +15,7 @@ use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, Hash, hash_name,
     tables::{BatchNames, Batches, Table},
 };
+use std::time::Duration;
 
 /// An operation on a batch or program failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,15 +66,15 @@ impl Client {
 
     /// Waits, through any outage, until every job is final or failed.
     ///
-    /// `on_progress` receives the batch after each block, or the reason why there is no new block.
+    /// `on_progress` receives the batch when it changes, or the reason why there is no new block.
     pub async fn wait_for_batch(
         &self,
         number: BatchNumber,
         mut on_progress: impl FnMut(Result<&Batch, &ClientError>),
     ) -> Result<Batch, ClientError> {
-        let mut poller = BlockPoller::new(self);
+        let (mut poller, ranges) = (BlockPoller::new(self), [Batches::get_prefix_range(&number)]);
         loop {
-            let rows = match poller.read_next_state(&[Batches::get_prefix_range(&number)]).await {
+            let rows = match poller.read_next_state(&ranges, Duration::MAX).await {
                 Ok(reply) => decode_rows::<Batches>(&reply.value[0])?,
                 Err(error @ (ClientError::NoQuorum { .. } | ClientError::Unavailable { .. })) => {
                     on_progress(Err(&error));

@@ -194,6 +194,6 @@ fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError>
     if batch.spec == *spec {
         return Ok(());
     }
-    let field = if batch.spec.jobs_digest == spec.jobs_digest { "verifiers" } else { "jobs" };
+    let field = if batch.spec.verifiers == spec.verifiers { "jobs" } else { "verifiers" };
     Err(BatchError::Conflict { name: spec.name.clone(), field })
 }
