@@ -1,7 +1,7 @@
 //! Balances, transfers and fees.
 
 use crate::ledger::*;
-use gerdt_types::tables::Accounts;
+use gerdt_types::tables::{Accounts, Penalties, Transfers};
 use gerdt_types::*;
 
 /// Adds to a lifetime total. The same money can be counted repeatedly, so the supply is no bound.
@@ -21,6 +21,47 @@ impl Ledger<'_> {
             ledger.update_account(&recipient, |account| account.balance += amount)
         });
         Ok(Plan { debit: amount, ..plan })
+    }
+
+    pub fn plan_named_transfer(
+        &self,
+        sender: AccountId,
+        name: &str,
+        recipient: AccountId,
+        amount: Amount,
+    ) -> PlanResult<'static> {
+        validate_name("transfer id", name)?;
+        let (name_hash, name) = (hash_name(name), name.to_owned());
+        if let Some(old) = self.get_row::<Transfers>(&(sender, sender, name_hash))? {
+            let is_retry = (old.recipient, old.amount) == (recipient, amount);
+            Err(if is_retry { Refusal::Duplicate } else { Refusal::TransferConflict(old.name) })?;
+        }
+        let transfer = Self::plan_transfer(sender, recipient, amount)?;
+        let record = TransferRecord { name, sender, recipient, amount, height: self.height };
+        let plan = Plan::new(move |ledger| {
+            for party in [sender, recipient] {
+                ledger.put_row::<Transfers>(&(party, sender, name_hash), &record);
+            }
+            (transfer.effect)(ledger)
+        });
+        let conflict_key = Some(hash_value("transfer slot", &(sender, name_hash)));
+        Ok(Plan { debit: amount, conflict_key, ..plan })
+    }
+
+    /// Itemizes a loss for the statement of `account`.
+    pub fn record_penalty(
+        &mut self,
+        account: AccountId,
+        job: JobId,
+        update: impl FnOnce(&mut Penalty),
+    ) -> Result<()> {
+        let key = (account, self.height, job);
+        let mut penalty = self.get_row::<Penalties>(&key)?.unwrap_or_default();
+        update(&mut penalty);
+        if penalty != Penalty::default() {
+            self.put_row::<Penalties>(&key, &penalty);
+        }
+        Ok(())
     }
 
     /// Returns `debit + fee` if the balance of `id` covers it.

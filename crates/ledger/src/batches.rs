@@ -95,8 +95,7 @@ impl Ledger<'_> {
         first_index: u32,
         specs: &'t [JobSpec],
     ) -> PlanResult<'t> {
-        let mut batch = self.get_row::<Batches>(&number)?.ok_or(Refusal::UnknownBatch(number))?;
-        require_condition(batch.owner == owner, Refusal::NotOwner { owner: batch.owner })?;
+        let mut batch = self.get_owned_batch(owner, number)?;
         let first_id = JobId { batch: number, index: first_index };
         self.validate_job_indexes(&batch, first_id, specs)?;
         let unallocated_limit = self.validate_job_specs(number, specs)?;
@@ -125,6 +124,37 @@ impl Ledger<'_> {
         Ok(Plan { debit: fees, conflict_key: Some(hash_value("job slot", &first_id)), ..plan })
     }
 
+    pub fn get_owned_batch(
+        &self,
+        owner: AccountId,
+        number: BatchNumber,
+    ) -> Result<Batch, PlanError> {
+        let batch = self.get_row::<Batches>(&number)?.ok_or(Refusal::UnknownBatch(number))?;
+        require_condition(batch.owner == owner, Refusal::NotOwner { owner: batch.owner })?;
+        Ok(batch)
+    }
+
+    /// B5. The jobs that the batch has still settle, so that an owner cannot evade a payout. Their
+    /// indexes must be consecutive, because reports and payment identifiers rely on that.
+    pub fn plan_cancellation(&self, owner: AccountId, number: BatchNumber) -> PlanResult<'static> {
+        let mut batch = self.get_owned_batch(owner, number)?;
+        let refund =
+            self.get_row::<UnallocatedLimits>(&number)?.ok_or(Refusal::BatchComplete(number))?;
+        let end_id = JobId { batch: number, index: batch.added_count };
+        let later_jobs =
+            self.state.scan_bytes(&get_key_range::<Jobs>(&end_id, &(number + 1)), 1)?;
+        require_condition(later_jobs.is_empty(), Refusal::BatchHasGap(number))?;
+        let plan = Plan::new(move |ledger| {
+            batch.spec.job_count = batch.added_count;
+            batch.spec.jobs_digest = hash_value("cancelled jobs", &batch.spec.jobs_digest);
+            batch.escrow -= refund;
+            ledger.put_row::<Batches>(&number, &batch);
+            ledger.delete_row::<UnallocatedLimits>(&number);
+            ledger.update_account(&owner, |account| account.balance += refund)
+        });
+        Ok(Plan { conflict_key: Some(hash_value("cancellation slot", &number)), ..plan })
+    }
+
     fn validate_job_indexes(
         &self,
         batch: &Batch,
@@ -132,7 +162,7 @@ impl Ledger<'_> {
         specs: &[JobSpec],
     ) -> Result<(), PlanError> {
         let (job_count, first_index) = (u64::from(batch.spec.job_count), first_id.index.into());
-        validate_range("first_index", first_index, 0..=job_count - 1)?;
+        validate_range("first_index", first_index, 0..=job_count.saturating_sub(1))?;
         validate_range("the number of jobs", specs.len() as u64, 1..=job_count - first_index)?;
         let end_id = JobId { index: first_id.index + specs.len() as u32, ..first_id };
         let range = get_key_range::<JobSpecs>(&first_id, &end_id);

@@ -151,6 +151,9 @@ impl Ledger<'_> {
         self.chain.burned += burned;
         job.state.signer_reward += replay_share - refund;
         job.state.claimant_reward += claim.bond - burned - replay_share;
+        self.record_penalty(claim.account, job.id, |penalty| {
+            penalty.slashed_bond += claim.bond - refund
+        })?;
         self.update_account(&claim.account, |account| {
             account.bonded -= claim.bond;
             account.balance += refund;

@@ -86,9 +86,13 @@ impl<'a> BlockExecutor<'a> {
         let inclusion_heights = ledger.record_drained_bits(header)?;
         ledger.fire_timers(inclusion_heights)?;
         ledger.schedule_pools()?;
+        if let Some(validators) = &header.next_validators {
+            ledger.adopt_validators(validators)?;
+        }
         ledger.update_shard_holders()?;
         ledger.fire_encoding_timers()?;
         ledger.expire_data_uploads()?;
+        ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;
         Ok(ledger.into_changes())
     }
@@ -169,6 +173,13 @@ impl Ledger<'_> {
             Action::AcknowledgeData { manifest_id } => {
                 self.plan_data_acknowledgement(body.signer, manifest_id)
             }
+            Action::ApproveValidators { set_index, ref validators } => {
+                self.plan_validator_approval(body, *id, set_index, validators)
+            }
+            Action::NamedTransfer { ref name, recipient, amount } => {
+                self.plan_named_transfer(account, name, recipient, amount)
+            }
+            Action::CancelBatch { batch } => self.plan_cancellation(account, batch),
             Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
         }
     }

@@ -8,6 +8,7 @@ use gerdt_types::*;
 /// With these maxima no sum of heights and no product of prices overflows.
 const MAX_DURATION_BLOCKS: u64 = 1 << 32;
 const MAX_PRICE: u64 = (1 << 50) / MAX_SLOT_COUNT as u64;
+const MAX_PRICE_MULTIPLIER: u64 = 1000;
 /// A dissection of this arity is as large as the largest trace.
 const MAX_DISSECTION_ARITY: u64 = 1024;
 
@@ -45,7 +46,7 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
 fn validate_parameters(rules: &Parameters) -> Result<(), Refusal> {
     [
         ("block_interval_ms", rules.block_interval_ms, 1..=60_000),
-        ("epoch_length_blocks", rules.epoch_length_blocks, 1..=MAX_DURATION_BLOCKS),
+        ("epoch_length_blocks", rules.epoch_length_blocks, 2..=MAX_DURATION_BLOCKS),
         ("steps_per_block", rules.steps_per_block, 1..=MAX_STEP_LIMIT),
         ("min_stride_steps", rules.min_stride_steps, 1..=MAX_STEP_LIMIT),
         ("dissection_arity", rules.dissection_arity.into(), 2..=MAX_DISSECTION_ARITY),
@@ -61,6 +62,7 @@ fn validate_parameters(rules: &Parameters) -> Result<(), Refusal> {
         ("min_bond", rules.min_bond.0, 1..=MAX_PRICE),
         ("limit_to_bond_ratio", rules.limit_to_bond_ratio, 1..=u64::MAX),
         ("steps_per_minor_unit", rules.steps_per_minor_unit, 1..=u64::MAX),
+        ("replay_price_multiplier", rules.replay_price_multiplier, 1..=MAX_PRICE_MULTIPLIER),
         ("min_fee_per_kib", rules.min_fee_per_kib.0, 1..=MAX_PRICE),
         ("slot_deposit", rules.slot_deposit.0, 1..=MAX_PRICE),
         ("lease_penalty", rules.lease_penalty.0, 1..=rules.slot_deposit.0),

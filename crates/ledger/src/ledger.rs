@@ -5,7 +5,7 @@ use crate::scheduler::Pool;
 use crate::schema::{ChainState, ChainStates};
 use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::*;
-use std::collections::BTreeSet;
+use std::{borrow::Cow, collections::BTreeSet};
 
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -58,7 +58,9 @@ impl<'t> Plan<'t> {
 pub struct Ledger<'a> {
     pub genesis: &'a Genesis,
     pub rules: &'a Parameters,
-    pub validators: &'a ValidatorSet,
+    pub validators: Cow<'a, ValidatorSet>,
+    /// The number of validator set changes so far.
+    pub set_index: u32,
     pub height: Height,
     pub chain: ChainState,
     /// The pools that gained a job or a free slot in this block.
@@ -68,10 +70,12 @@ pub struct Ledger<'a> {
 
 impl<'a> Ledger<'a> {
     pub fn new(genesis: &'a Genesis, state: &'a dyn StateRead, height: Height) -> Result<Self> {
+        let (set_index, validators) = genesis.load_validators(state)?;
         Ok(Self {
             genesis,
             rules: &genesis.parameters,
-            validators: &genesis.validators,
+            validators,
+            set_index,
             height,
             chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
             changed_pools: BTreeSet::new(),

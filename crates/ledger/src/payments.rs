@@ -66,8 +66,7 @@ impl Ledger<'_> {
         account: AccountId,
         batch: BatchNumber,
     ) -> Result<Height, PlanError> {
-        let owner = self.get_row::<Batches>(&batch)?.ok_or(Refusal::UnknownBatch(batch))?.owner;
-        require_condition(owner == account, Refusal::NotOwner { owner })?;
+        self.get_owned_batch(account, batch)?;
         Ok(self.get_row::<PaymentCutoffs>(&batch)?.unwrap_or_default())
     }
 }

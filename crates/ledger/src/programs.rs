@@ -1,14 +1,24 @@
 //! Program upload. A program cannot be recomputed, so the ledger holds all of it (C1).
 
 use crate::ledger::*;
-use crate::schema::Uploads;
+use crate::schema::{UploadTimers, Uploads};
+use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
-use gerdt_types::tables::{ProgramChunks, Programs};
+use gerdt_types::tables::{ProgramChunks, Programs, Table};
 use gerdt_types::*;
 use std::collections::BTreeMap;
 
-/// The byte length of each chunk received so far, by chunk index.
-pub type Upload = BTreeMap<u32, u64>;
+/// Abandoned uploads, of up to 4 MiB each, that are deleted in one block.
+const EXPIRY_BUDGET: usize = 16;
+
+/// An incomplete program.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Upload {
+    /// The byte length of each chunk received so far, by chunk index.
+    chunk_lengths: BTreeMap<u32, u64>,
+    /// One retention after the latest chunk (T7).
+    deadline_height: Height,
+}
 
 impl Ledger<'_> {
     pub fn plan_upload<'t>(
@@ -25,13 +35,22 @@ impl Ledger<'_> {
         require_condition(!self.has_row::<Programs>(&program)?, Refusal::Duplicate)?;
         let uploader = body.get_account();
         let mut upload = self.get_row::<Uploads>(&(program, uploader))?.unwrap_or_default();
-        upload.insert(chunk_index, bytes.len() as u64);
-        validate_range("the program's byte length", upload.values().sum(), 1..=MAX_ELF_BYTES)?;
+        upload.chunk_lengths.insert(chunk_index, bytes.len() as u64);
+        validate_range(
+            "the program's byte length",
+            upload.chunk_lengths.values().sum(),
+            1..=MAX_ELF_BYTES,
+        )?;
 
         let chunk_key = (program, uploader, chunk_index);
         let plan = Plan::new(move |ledger| {
             ledger.put_row::<ProgramChunks>(&chunk_key, bytes);
-            let is_complete = upload.range(..chunk_count).count() == chunk_count as usize;
+            let is_complete =
+                upload.chunk_lengths.range(..chunk_count).count() == chunk_count as usize;
+            ledger.delete_row::<UploadTimers>(&(upload.deadline_height, program, uploader));
+            upload.deadline_height = ledger.height + ledger.rules.retention_blocks;
+            let timer = (upload.deadline_height, program, uploader);
+            ledger.set_row::<UploadTimers>(&timer, (!is_complete).then_some(&()));
             ledger.set_row::<Uploads>(&(program, uploader), (!is_complete).then_some(&upload));
             // Parsing belongs to the effect: as a validation, a small transaction could repeat
             // megabytes of hashing for free.
@@ -41,6 +60,19 @@ impl Ledger<'_> {
             Ok(())
         });
         Ok(Plan { conflict_key: Some(hash_value("chunk slot", &chunk_key)), ..plan })
+    }
+
+    /// Deletes the chunks of programs that their uploader has abandoned (T7).
+    pub fn expire_program_uploads(&mut self) -> Result<()> {
+        let range = get_key_range::<UploadTimers>(&(), &self.height);
+        for row in self.state.scan_bytes(&range, EXPIRY_BUDGET)? {
+            let (timer @ (_, program, uploader), ()) = UploadTimers::decode_row(&row)?;
+            let chunks = ProgramChunks::get_prefix_range(&(program, uploader));
+            self.delete_rows(self.state.scan_bytes(&chunks, usize::MAX)?);
+            self.delete_row::<Uploads>(&(program, uploader));
+            self.delete_row::<UploadTimers>(&timer);
+        }
+        Ok(())
     }
 
     /// Publishes the uploaded program, or deletes its chunks and returns the reason.

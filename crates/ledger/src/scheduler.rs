@@ -160,7 +160,7 @@ impl Ledger<'_> {
             return Ok(1);
         };
         self.end_lease(job, run_index);
-        self.penalize_worker(worker)?;
+        self.penalize_worker(worker, job.id)?;
         let tasks = self.state.scan_rows::<tables::Tasks>(&worker, MAX_SLOT_COUNT as usize)?;
         for &((_, id, _), ref task) in &tasks {
             if id != job.id && matches!(task, Task::Execute { occupies_slot: true, .. }) {

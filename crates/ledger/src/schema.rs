@@ -52,6 +52,8 @@ define_tables! {
     Challenges = 141: (JobId, ClaimIndex) => Challenge;
     Games = 142: (JobId, Game) => GameState;
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
+    /// The height at which each incomplete program is deleted.
+    UploadTimers = 160: (Height, Hash, AccountId) => ();
 }
 
 define_tables! {

@@ -27,7 +27,7 @@ impl Ledger<'_> {
     /// Follows the validator set. An index that changes its holder loses its acknowledgements.
     pub fn update_shard_holders(&mut self) -> Result<()> {
         let old_holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
-        let holders = assign_holders(&old_holders, self.validators);
+        let holders = assign_holders(&old_holders, &self.validators);
         if holders == old_holders {
             return Ok(());
         }

@@ -116,10 +116,11 @@ impl Ledger<'_> {
     }
 
     /// Burns the penalty for an expired lease from the deposit, and suspends the worker (B3, S4).
-    pub fn penalize_worker(&mut self, id: WorkerId) -> Result<()> {
+    pub fn penalize_worker(&mut self, id: WorkerId, job: JobId) -> Result<()> {
         let Some(old) = self.get_row::<Workers>(&id)? else { return Ok(()) };
         let penalty = self.rules.lease_penalty.min(old.deposit);
         self.chain.burned += penalty;
+        self.record_penalty(old.account, job, |record| record.expired_lease += penalty)?;
         self.update_account(&old.account, |account| {
             account.bonded -= penalty;
             account.penalties += penalty;

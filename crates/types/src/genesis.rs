@@ -54,8 +54,10 @@ wire_types! {
         pub min_bond: Amount,
         /// A bond grows by the job's payout limit over this number (B2).
         pub limit_to_bond_ratio: u64,
-        /// The steps of execution or replay that one minor unit buys (B2, B4).
+        /// The steps of execution that one minor unit buys (B2, B4).
         pub steps_per_minor_unit: u64,
+        /// A step costs this many times as much on a validator, whose cores are scarce (B2).
+        pub replay_price_multiplier: u64,
         /// The fee for 1,024 transaction bytes in a lane that has room (B3).
         pub min_fee_per_kib: Amount,
         /// What an executor locks for each slot.
@@ -93,6 +95,7 @@ impl Default for Parameters {
             min_bond: Amount::from_units(100),
             limit_to_bond_ratio: 100,
             steps_per_minor_unit: 10_000_000_000,
+            replay_price_multiplier: 10,
             min_fee_per_kib: Amount(1),
             slot_deposit: Amount::from_units(10),
             lease_penalty: Amount::from_units(1),

@@ -22,6 +22,7 @@ wire_types! {
         /// The sum of the jobs' payout limits.
         pub total_limit: Amount,
         /// The submitter's fingerprint of all jobs, by which a retry recognizes its own batch.
+        /// The ledger does not check it, and a cancellation changes it.
         pub jobs_digest: Hash,
         /// The accounts whose watchers check every job (C6).
         pub verifiers: Vec<AccountId>,

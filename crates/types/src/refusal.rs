@@ -85,6 +85,16 @@ wire_types! {
         AlreadyRefused { height: Height },
         #[error("job {0} exists, but the transaction's jobs differ from those on the ledger")]
         JobConflict(JobId),
+        #[error("validator set {set_index} is not current, or already has an approved successor")]
+        ApprovalsClosed { set_index: u32 },
+        #[error("the validator set was discarded: {reason}")]
+        InvalidValidators { reason: String },
+        #[error("transfer id {0:?} is taken by a transfer with another recipient or amount")]
+        TransferConflict(String),
+        #[error("batch {0} is completely submitted, so it cannot be cancelled")]
+        BatchComplete(BatchNumber),
+        #[error("the job indexes of batch {0} have a gap, which must be filled first")]
+        BatchHasGap(BatchNumber),
     }
 }
 
@@ -108,6 +118,7 @@ impl Refusal {
                 | Self::UnknownTrace(_)
                 | Self::UnknownTurn
                 | Self::UnknownReplay
+                | Self::BatchHasGap(_)
         )
     }
 }

@@ -41,7 +41,8 @@ impl Genesis {
         let min_steps = spec.step_limit.div_ceil(MAX_OVERRUN_FACTOR);
         let run_steps = spec.expected_steps.clamp(min_steps, spec.step_limit);
         let run_blocks = rules.compute_run_blocks(run_steps);
-        let replay_price = spec.step_limit.div_ceil(rules.steps_per_minor_unit);
+        let replay_price = (spec.step_limit.div_ceil(rules.steps_per_minor_unit))
+            .saturating_mul(rules.replay_price_multiplier);
         let replay_share = replay_price.saturating_mul(self.validators.get_quorum_count() as u64);
         let bond = rules.min_bond.0.saturating_add(spec.limit.0 / rules.limit_to_bond_ratio);
         JobTerms {

@@ -64,6 +64,14 @@ wire_types! {
             decision: PaymentDecision,
             observed_height: Height,
         },
+        /// A validator's approval of the successor of the set at `set_index`. It replaces the
+        /// signer's earlier approval; naming the current set withdraws that (V1).
+        ApproveValidators { set_index: u32, validators: ValidatorSet },
+        /// A transfer that the ledger applies once per sender and `name`.
+        NamedTransfer { name: String, recipient: AccountId, amount: Amount },
+        /// Truncates an incomplete batch to the jobs that it has, and returns the rest of its
+        /// escrow (B5).
+        CancelBatch { batch: BatchNumber },
     }
 
     /// The signed part of a transaction.

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
 use gerdt_types::certificate::FinalityProof;
-use gerdt_types::{Block, Height, StateCommitment, verify_signatures};
+use gerdt_types::{Block, Height, StateCommitment, ValidatorSet, verify_signatures};
 use std::{future::pending, num::NonZeroUsize, sync::Arc, time::Duration};
 
 /// With more unexecuted ancestors than this, a leader proposes an empty block with its bits clear,
@@ -65,6 +65,16 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         let is_parent_state = ancestors.last().is_some_and(|parent| parent.header.state == state);
         self.verify_block_signatures(block).await
             && (is_parent_state || self.verify_state(state).await)
+    }
+
+    async fn get_approved_validators(&self, state_height: Height) -> Option<ValidatorSet> {
+        self.node.wait_for_execution(state_height).await;
+        match gerdt_ledger::find_approved_validators(&self.node.get_executed_state(), state_height)
+        {
+            Ok(validators) => return validators,
+            Err(error) => self.node.report_fault(error),
+        }
+        pending().await
     }
 
     async fn finalize(

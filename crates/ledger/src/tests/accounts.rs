@@ -178,3 +178,17 @@ fn fee_rises_to_its_cap_while_the_lane_is_full_and_then_falls() {
     chain.advance_blocks(60);
     assert_eq!(get_fee(&mut chain), Amount(98));
 }
+
+#[test]
+fn named_transfer_applies_once_per_sender_and_name() {
+    let (mut chain, recipient) = (TestChain::new(create_genesis(0)), get_worker(0));
+    let create_transfer =
+        |amount| Action::NamedTransfer { name: "rent".into(), recipient, amount: Amount(amount) };
+    chain.apply_action(SUBMITTER, create_transfer(5));
+    chain.assert_refused(SUBMITTER, create_transfer(5), Refusal::Duplicate);
+    chain.assert_refused(SUBMITTER, create_transfer(6), Refusal::TransferConflict("rent".into()));
+    chain.apply_action(WATCHER, create_transfer(6));
+    chain.advance_blocks(1);
+    assert_eq!(chain.get_account(recipient).balance, Amount(11));
+    assert_eq!(chain.list_rows::<Transfers>(&recipient).len(), 2);
+}

@@ -189,8 +189,8 @@ fn understated_expected_steps_buy_at_most_a_quarter_of_the_run_time() {
         window_blocks: 5150,
         game_blocks: 10_300,
         replay_blocks: 6500,
-        bond: Amount::from_units(2 * 67 * 4),
-        replay_share: Amount::from_units(67 * 4),
+        bond: Amount::from_units(2 * 67 * 40),
+        replay_share: Amount::from_units(67 * 40),
         execution_fee: Amount::from_units(1),
     };
     assert_eq!(genesis.compute_job_terms(&spec), expected);
@@ -208,4 +208,48 @@ fn another_machine_version_gets_neither_a_batch_nor_a_lease() {
             Action::RegisterWorker { role, slot_count: 1, core_count: 1, machine_version };
         chain.assert_refused(EXECUTOR, registration, refusal.clone());
     }
+}
+
+#[test]
+fn cancellation_returns_only_the_escrow_of_jobs_that_were_never_added() {
+    let (mut chain, jobs) = create_chain(5);
+    let cancellation = Action::CancelBatch { batch: 0 };
+    chain.apply_action(SUBMITTER, create_addition(1, &jobs[1..2]));
+    chain.assert_refused(SUBMITTER, cancellation.clone(), Refusal::BatchHasGap(0));
+    chain.apply_action(SUBMITTER, create_addition(0, &jobs[..1]));
+    chain.assert_refused(WATCHER, cancellation.clone(), Refusal::NotOwner { owner: SUBMITTER });
+    let old_balance = chain.get_account(SUBMITTER).balance;
+    let fee = chain.apply_action(SUBMITTER, cancellation.clone()).reserved_funds;
+    assert_eq!(chain.get_account(SUBMITTER).balance + fee - old_balance, Amount::from_units(3000));
+    chain.assert_refused(SUBMITTER, cancellation, Refusal::BatchComplete(0));
+    let late_result = chain.submit_action(SUBMITTER, create_addition(2, &jobs[2..]));
+    assert!(matches!(late_result, Err(Refusal::OutOfRange { .. })));
+    chain.advance_blocks(1);
+}
+
+#[test]
+fn cancelled_empty_batch_admits_no_job() {
+    let (mut chain, jobs) = create_chain(1);
+    chain.apply_action(SUBMITTER, Action::CancelBatch { batch: 0 });
+    let late_result = chain.submit_action(SUBMITTER, create_addition(0, &jobs));
+    assert!(matches!(late_result, Err(Refusal::OutOfRange { .. })));
+    assert_eq!(chain.get_row::<Batches>(&0).escrow, Amount::ZERO);
+}
+
+#[test]
+fn abandoned_upload_is_deleted_and_a_complete_one_is_kept() {
+    let (mut chain, elf) = (TestChain::new(create_genesis(0)), create_program(10));
+    let (program, (head, tail)) = (hash_program(&elf), elf.split_at(10));
+    for (account, chunk_index, bytes) in
+        [(WATCHER, 0, head), (SUBMITTER, 0, head), (SUBMITTER, 1, tail)]
+    {
+        let bytes = bytes.to_vec();
+        let upload = Action::UploadProgram { program, chunk_index, chunk_count: 2, bytes };
+        chain.apply_action(account, upload);
+        chain.advance_blocks(1);
+    }
+    chain.advance_blocks(chain.genesis.parameters.retention_blocks + 1);
+    let keys = Vec::from_iter(chain.list_rows::<ProgramChunks>(&()).into_iter().map(|row| row.0));
+    assert_eq!(keys, [(program, SUBMITTER, 0), (program, SUBMITTER, 1)]);
+    assert!(chain.list_rows::<crate::schema::Uploads>(&()).is_empty());
 }

@@ -138,7 +138,7 @@ fn claims_are_classified_by_sender_and_job_state() {
 }
 
 #[test]
-fn pruning_keeps_only_the_specification_and_settlement() {
+fn pruning_keeps_only_the_specification_settlement_and_penalties() {
     let (mut chain, truth) = TestChain::with_job(create_genesis(400), &create_program(300), &[]);
     let list_tables = |chain: &TestChain| BTreeSet::from_iter(chain.state.keys().map(|key| key[0]));
     let initial_tables = list_tables(&chain);
@@ -160,7 +160,10 @@ fn pruning_keeps_only_the_specification_and_settlement() {
     chain.assert_invariants();
 
     let tables = list_tables(&chain);
-    assert_eq!(&tables - &initial_tables, [BeneficiaryPayouts::ID, AvailableWorkers::ID].into());
+    assert_eq!(
+        &tables - &initial_tables,
+        [BeneficiaryPayouts::ID, Penalties::ID, AvailableWorkers::ID].into()
+    );
     assert_eq!(&initial_tables - &tables, [Tasks::ID, Timers::ID, JobStates::ID].into());
     assert_eq!(chain.get_job(), job);
     chain.assert_refused(

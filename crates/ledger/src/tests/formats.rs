@@ -122,6 +122,7 @@ pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
     for action in [
         Action::ControlPayments { batch: 0, job_indexes: vec![0], decision, observed_height: 1 },
         Action::RecordPaymentRun { batch: 0, name: "morning".into(), timestamp_s: 1 },
+        Action::NamedTransfer { name: "rent".into(), recipient: WATCHER, amount: Amount(1) },
     ] {
         recorder.record_action(SUBMITTER, SUBMITTER, action);
     }

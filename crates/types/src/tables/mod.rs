@@ -122,6 +122,19 @@ define_tables! {
     DataFiles = 56: Hash => storage::DataManifest;
 }
 
+define_tables! {
+    /// The number of validator set changes and the current set. Absent while that is the genesis's.
+    ActiveValidators = 70: () => (u32, ValidatorSet);
+    /// By operator key, the digest of the successor that it approves for the current set.
+    ValidatorApprovals = 71: PublicKey => Hash;
+    /// The approved successor of each set, by that set's index.
+    ValidatorChanges = 72: u32 => ApprovedValidators;
+    /// Named transfers by party (sender or recipient), sender and [`hash_name`].
+    Transfers = 73: (AccountId, AccountId, Hash) => TransferRecord;
+    /// Slashed bonds and lease penalties.
+    Penalties = 74: (AccountId, Height, JobId) => Penalty;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -34,7 +34,7 @@ impl Assignment {
         (key, replay): TableRow<Replays>,
     ) -> Result<Option<Self>, StorageError> {
         let (genesis, operator) = (node.get_genesis(), node.get_operator_key().get_public_key());
-        let validators = &genesis.validators;
+        let validators = &genesis.load_validators(state)?.1;
         let is_member_at = |height: &Height| {
             let mut members = replay.get_replay_committee(validators, *height).into_iter();
             members.any(|index| validators.0[usize::from(index)].operator_key == operator)

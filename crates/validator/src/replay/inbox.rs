@@ -51,6 +51,7 @@ pub struct ReceivedState {
 pub struct StateRequest {
     inbox: Arc<Inbox>,
     key: ReplayKey,
+    start_height: Height,
 }
 
 impl Inbox {
@@ -69,7 +70,7 @@ impl Inbox {
         let request =
             Request { start_height, max_bytes, sender: None, used_suppliers: BTreeSet::new() };
         self.state.lock().requests.insert(key, request);
-        StateRequest { inbox: self.clone(), key }
+        StateRequest { inbox: self.clone(), key, start_height }
     }
 
     /// Records that all requests up to `height` are open, and discards the expired uploads.
@@ -163,6 +164,11 @@ impl StateRequest {
 impl Drop for StateRequest {
     fn drop(&mut self) {
         let mut state = self.inbox.state.lock();
+        // A request with an earlier start may have replaced this one (V4).
+        if state.requests.get(&self.key).is_some_and(|open| open.start_height != self.start_height)
+        {
+            return;
+        }
         state.requests.remove(&self.key);
         state.uploads.retain(|_, upload| upload.source.0 != self.key);
     }

@@ -14,7 +14,7 @@ use crate::{CertifiedState, Node};
 use assignment::Assignment;
 use gerdt_client::{Client, ClientOptions};
 use gerdt_engine::ComputePool;
-use gerdt_types::tables::{Replays, Table};
+use gerdt_types::tables::{ActiveValidators, Replays, Table};
 use gerdt_types::{StateRead, StorageError};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,7 +42,8 @@ pub(crate) struct ReplayService {
 /// The running tasks by state key, and the height of the state that they mirror.
 #[derive(Default)]
 struct TaskSet {
-    tasks: BTreeMap<Vec<u8>, AbortOnDropHandle<()>>,
+    /// Each task with its start height.
+    tasks: BTreeMap<Vec<u8>, (u64, AbortOnDropHandle<()>)>,
     height: Option<u64>,
 }
 
@@ -84,11 +85,15 @@ impl ReplayService {
                 continue;
             };
             let row = (key, value);
-            if !set.tasks.contains_key(&row.0)
+            // A change of the validator set can promote a backup that is still waiting (V4).
+            let old_start_height = set.tasks.get(&row.0).map_or(u64::MAX, |task| task.0);
+            if old_start_height > state.get_height()
                 && let Some(assignment) =
                     Assignment::derive(&self.node, &state.snapshot, Replays::decode_row(&row)?)?
+                && assignment.start_height < old_start_height
             {
-                set.tasks.insert(row.0, task::spawn_task(self.clone(), assignment));
+                let task = task::spawn_task(self.clone(), assignment);
+                set.tasks.insert(row.0, (assignment.start_height, task));
             }
         }
         self.inbox.advance_to(state.get_height());
@@ -114,7 +119,12 @@ fn list_changed_keys(
     state: &CertifiedState,
 ) -> Result<BTreeSet<Vec<u8>>, StorageError> {
     let mut range = Replays::get_prefix_range(&());
-    if let Some(keys) = set.height.and_then(|height| state.list_changed_keys(&range, height)) {
+    // A new validator set changes the committee of every replay (V4).
+    let set_range = ActiveValidators::get_prefix_range(&());
+    let height = set.height.filter(|&height| {
+        state.list_changed_keys(&set_range, height).is_some_and(|mut keys| keys.next().is_none())
+    });
+    if let Some(keys) = height.and_then(|height| state.list_changed_keys(&range, height)) {
         return Ok(keys.map(<[u8]>::to_vec).collect());
     }
     let mut keys = BTreeSet::from_iter(set.tasks.keys().cloned());

@@ -47,8 +47,8 @@ impl ReplayService {
             job,
             TaskKey::SupplyState { segment_index },
         ))?;
-        let mut validators = self.node.get_genesis().validators.0.iter();
-        let is_authorized = validators.any(|validator| validator.operator_key == chunk.supplier)
+        let (_, validators) = self.node.get_genesis().load_validators(&state)?;
+        let is_authorized = validators.find_index(&chunk.supplier).is_some()
             || matches!(task, Some(Task::SupplyState { start_hash, .. }) if start_hash == expected);
         let replay = state.get_row::<Replays>(&chunk.replay)?;
         Ok(replay.filter(|_| is_authorized).map(|replay| replay.requested_height))

@@ -139,7 +139,8 @@ impl ReplayService {
         run.await
     }
 
-    /// Submits `statement` until the state holds this validator's attestation.
+    /// Submits `statement` whenever the replay lacks this validator's attestation, which a change of
+    /// the validator set can drop again (V4).
     async fn attest_statement(&self, statement: ReplayStatement) -> Result<()> {
         loop {
             let (node, statement) = (self.node.clone(), statement.clone());
@@ -147,12 +148,11 @@ impl ReplayService {
                 let replay =
                     node.get_executed_state().get_row::<Replays>(&statement.get_replay_key())?;
                 let operator = node.get_operator_key().get_public_key();
-                let is_missing = replay.is_some_and(|replay| !has_attested(&replay, &operator));
-                if is_missing {
+                if replay.as_ref().is_some_and(|replay| !has_attested(replay, &operator)) {
                     let admission = node.submit_action(Action::Attest(statement));
                     tracing::debug!(?admission, "submitted an attestation");
                 }
-                Ok(is_missing)
+                Ok(replay.is_some())
             };
             if !spawn_blocking(submit_if_missing).await?? {
                 return Ok(());

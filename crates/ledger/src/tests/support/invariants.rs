@@ -58,6 +58,9 @@ impl TestChain {
         }
         for (id, account) in self.list_rows::<Accounts>(&()) {
             assert_eq!(account.bonded, expected.remove(&id).unwrap_or_default());
+            let penalties = self.list_rows::<Penalties>(&id).into_iter();
+            let losses = penalties.map(|(_, penalty)| penalty.slashed_bond + penalty.expired_lease);
+            assert_eq!(account.slashed + account.penalties, losses.sum());
         }
     }
 

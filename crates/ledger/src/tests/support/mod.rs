@@ -72,6 +72,7 @@ pub fn create_genesis(sybil_count: usize) -> Genesis {
             verification_blocks: 200,
             retention_blocks: 300,
             steps_per_minor_unit: 10,
+            replay_price_multiplier: 1,
             ..Parameters::default()
         },
     }

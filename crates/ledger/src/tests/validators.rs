@@ -1,0 +1,127 @@
+//! Changes of the validator set (V1-V4).
+
+use super::support::*;
+use crate::{apply_block, find_approved_validators, schema::DrainedHeights};
+use gerdt_types::certificate::ConsensusKey;
+
+fn get_operator(seed: u8) -> PublicKey {
+    SecretKey::from_seed([seed; 32]).get_public_key()
+}
+
+fn create_set(seeds: &[u8]) -> ValidatorSet {
+    ValidatorSet(Vec::from_iter(seeds.iter().map(|&seed| {
+        let (operator_key, key) = (get_operator(seed), ConsensusKey::from_seed([seed; 32]));
+        ValidatorInfo {
+            name: seed.to_string(),
+            operator_key,
+            consensus_key: key.get_public_key(),
+            proof_of_possession: key.create_proof_of_possession(&operator_key),
+            peer_address: "127.0.0.1:1".into(),
+            rpc_url: String::new(),
+        }
+    })))
+}
+
+fn create_chain(seeds: &[u8]) -> (TestChain, History) {
+    let mut genesis = Genesis { validators: create_set(seeds), ..create_genesis(0) };
+    genesis.balances.extend((0..10).map(|seed| (get_operator(seed), INITIAL_BALANCE)));
+    TestChain::with_job(genesis, &create_program(300), &[WATCHER])
+}
+
+fn create_approval(set_index: u32, seeds: &[u8]) -> Action {
+    Action::ApproveValidators { set_index, validators: create_set(seeds) }
+}
+
+impl TestChain {
+    fn find_approved(&self, height: Height) -> Option<ValidatorSet> {
+        find_approved_validators(&self.state, height).unwrap()
+    }
+
+    fn end_epoch(&mut self, seeds: &[u8]) {
+        let mut block = self.create_block(0, [false; 4], Vec::new());
+        block.header.next_validators = Some(create_set(seeds));
+        self.commit_block(apply_block(&self.genesis, &self.state, &block).unwrap());
+    }
+}
+
+#[test]
+fn change_needs_a_quorum_of_standing_approvals_and_cannot_be_replayed() {
+    let (mut chain, _) = create_chain(&[0, 1, 2, 3]);
+    let approval = create_approval(0, &[4, 1, 2, 3]);
+    chain.assert_refused(get_operator(4), approval.clone(), Refusal::NotValidator(get_operator(4)));
+    for (seed, seeds) in [
+        (0, &[4, 1, 2, 3][..]),
+        (1, &[4, 1, 2, 3]),
+        (1, &[4, 1, 2, 3]),
+        (2, &[1, 2, 3]),
+        (0, &[0, 1, 2, 3]),
+        (3, &[4, 1, 2, 3]),
+    ] {
+        chain.apply_action(get_operator(seed), create_approval(0, seeds));
+        assert_eq!(chain.find_approved(Height::MAX), None);
+    }
+    chain.apply_action(get_operator(2), approval.clone());
+    let (height, closed) = (chain.height, Refusal::ApprovalsClosed { set_index: 0 });
+    chain.assert_refused(get_operator(0), create_approval(0, &[1, 2, 3]), closed.clone());
+
+    chain.end_epoch(&[4, 1, 2, 3]);
+    chain.assert_refused(get_operator(1), approval, closed);
+    let second = create_approval(1, &[4, 1, 2]);
+    chain.assert_refused(get_operator(0), second.clone(), Refusal::NotValidator(get_operator(0)));
+    for seed in [4, 1, 2] {
+        chain.apply_action(get_operator(seed), second.clone());
+    }
+    assert_eq!(
+        [height - 1, height, height + 1].map(|height| chain.find_approved(height)),
+        [None, Some(create_set(&[4, 1, 2, 3])), Some(create_set(&[4, 1, 2]))]
+    );
+}
+
+#[test]
+fn set_that_could_halt_the_chain_is_never_approved() {
+    let (mut chain, _) = create_chain(&[0, 1, 2, 3]);
+    for seeds in [&[][..], &[0, 1, 4, 5], &[0, 1, 2, 3, 4, 5], &[0, 0, 0, 0]] {
+        let result = chain.submit_action(get_operator(0), create_approval(0, seeds));
+        assert!(matches!(result, Err(Refusal::OutOfRange { .. })), "{seeds:?}: {result:?}");
+    }
+    let mut validators = create_set(&[0, 1, 2, 3, 4]);
+    validators.0[4].operator_key = get_operator(5);
+    let forged = Action::ApproveValidators { set_index: 0, validators };
+    for (action, expected) in
+        [(forged, None), (create_approval(0, &[0, 1, 2]), Some(create_set(&[0, 1, 2])))]
+    {
+        for seed in 0..3 {
+            chain.apply_action(get_operator(seed), action.clone());
+        }
+        assert_eq!(chain.find_approved(Height::MAX), expected);
+    }
+}
+
+#[test]
+fn drained_heights_follow_their_validators() {
+    let (mut chain, _) = create_chain(&[0, 1, 2, 3]);
+    chain.advance_to_height(8);
+    chain.end_epoch(&[3, 4, 1, 2]);
+    assert_eq!(chain.get_row::<DrainedHeights>(&())[0], [7, 0, 5, 6]);
+}
+
+#[test]
+fn attestations_count_only_for_current_members_and_survive_a_lower_threshold() {
+    for (seeds, retained_count) in [(&[1, 2, 3, 4][..], 1), (&[0, 1, 2, 3], 0)] {
+        let (mut chain, truth) = create_chain(&[0, 1, 2, 3, 4, 5, 6]);
+        chain.claim_history(EXECUTOR, &truth.forge_run(100, 300, 0));
+        chain.claim_history(WATCHER, &truth);
+        chain.advance_blocks(chain.get_terms().game_blocks + 1);
+        let target = chain.list_replay_targets()[0];
+        let attestation = Action::Attest(chain.create_statement(&truth, target).unwrap());
+        for seed in [0, 1] {
+            chain.apply_action(get_operator(seed), attestation.clone());
+        }
+        chain.end_epoch(seeds);
+        assert_eq!(chain.get_row::<Replays>(&(JOB, target)).attestations.len(), retained_count);
+        for &seed in &seeds[retained_count..2] {
+            chain.apply_action(get_operator(seed), attestation.clone());
+        }
+        assert_eq!(chain.list_replay_targets(), []);
+    }
+}

@@ -1,0 +1,43 @@
+//! Changes of the validator set (V1-V4).
+
+use crate::tables::ActiveValidators;
+use crate::*;
+use std::borrow::Cow;
+
+wire_types! {
+    /// A set that a quorum of its predecessor has approved.
+    pub struct ApprovedValidators {
+        pub height: Height,
+        pub validators: ValidatorSet,
+    }
+}
+
+impl ValidatorSet {
+    /// Returns the digest by which operators compare a proposed set.
+    pub fn compute_digest(&self) -> Hash {
+        hash_value("validator set", self)
+    }
+
+    /// Checks that the members that `next` takes over unchanged are a quorum of `next` (V2). Any
+    /// other member is down until it has synced or restarted.
+    pub fn validate_successor(&self, next: &Self) -> Result<(), Refusal> {
+        let count = next.0.len() as u64;
+        validate_range("the validator count", count, 1..=MAX_VALIDATOR_COUNT as u64)?;
+        let unchanged_count = self.0.iter().filter(|member| next.0.contains(member)).count();
+        let range = next.get_quorum_count() as u64..=count;
+        validate_range("the number of unchanged validators", unchanged_count as u64, range)
+    }
+}
+
+impl Genesis {
+    /// Returns the validators of the block after `state`, with the number of changes so far.
+    pub fn load_validators(
+        &self,
+        state: &dyn StateRead,
+    ) -> Result<(u32, Cow<'_, ValidatorSet>), StorageError> {
+        Ok(match state.get_row::<ActiveValidators>(&())? {
+            Some((set_index, validators)) => (set_index, Cow::Owned(validators)),
+            None => (0, Cow::Borrowed(&self.validators)),
+        })
+    }
+}

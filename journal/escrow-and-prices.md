@@ -1,0 +1,32 @@
+# Cancellation, transfers and the price of a replay
+
+## Cancelling a partial batch
+
+A batch escrows its total limit before its jobs arrive, and chunks arrive in any order.
+
+| Option | Verdict |
+|---|---|
+| Delete its jobs | An owner could evade a payout by holding back the last job |
+| A `cancelled` flag, with gaps in the indexes | Reports and payment identifiers equate a row's position with its index. One reader that forgot the gaps would hold or identify the wrong payment |
+| Truncate `job_count`, after the client fills gaps with jobs of limit 0 | Chosen. A cancelled batch is an ordinary complete batch, so no reader changed |
+
+## Transfers that are safe to repeat
+
+Saving the signed transaction in a local file fails from a second machine, and its receipt is pruned 4,096 blocks after its
+expiry. The ledger instead keeps each transfer under a name that its sender chooses. The same rows make the statement.
+
+## The price of a whole replay
+
+35 self-disputed jobs of 40 minutes take a night's whole-replay capacity. The figures are computed for 100 validators.
+
+| Option | Cost of that attack | Bond of a 20-minute job | Its fee | Bond of a 5-second job |
+|---|--:|--:|--:|--:|
+| Before | 9,380 | 268 | 1 | 110 |
+| `min_bond` x 100 | about 180,000 | 10,010 | 1 | 10,010 |
+| `steps_per_minor_unit` / 10 | 93,800 | 2,680 | 10 | 110 |
+| A separate replay price, x 10 (chosen) | 93,800 | 2,680 | 1 | 110 |
+| The same, x 100 | 938,000 | 26,800 | 1 | 268 |
+
+A higher floor is half wasted, because an attacker on both sides collects the winner's share. The replay price burdens only long
+jobs, and at x 10 changes nothing above a limit of 258,000. At x 100 a verifier would need 1.07 billion to fund a night. The
+attack delays only jobs whose honest workers have all died, which does not justify that.

@@ -1,0 +1,35 @@
+# Changing the validator set
+
+Consensus and clients could follow a change, but the ledger read its validators from the genesis. After a change it would
+have credited `drained` bits to the wrong validator and accepted attestations from removed keys.
+
+## What an approval names
+
+| Option | Verdict |
+|---|---|
+| A difference (add X) | Two differences approved in one epoch compose into a set that nobody reviewed |
+| One transaction with 2f+1 collected signatures | Needs a coordinator, and nobody can withdraw or see progress |
+| The whole next set and the index of the set that it replaces | Chosen. The state keeps one digest per validator, and the index prevents replay |
+
+Consensus asks which set was approved at a header's state height, and validators have executed different amounts beyond it.
+A single "pending" row would give them different answers, so approved sets are append-only rows with their height.
+
+Consensus ignores an invalid set. With one approved change per index, a bad proof of possession would thus have blocked all
+further changes. The ledger validates the set, but only at the quorum, so that one validator cannot make it compute pairings.
+
+## Tallies that span a change
+
+The first design filtered attestations by membership when the next one arrived. That stalls when the set shrinks: the remaining
+honest validators may all have attested already, below the old threshold and above the new one, and no further attestation
+triggers the tally. The ledger holds only statement hashes, so it cannot certify at the switch. It drops such attestations, and
+validators send theirs again for as long as the replay exists. Data file acknowledgements had the same fault.
+
+The replay service derived its tasks only from changed rows, so it did not see that it had joined the committee of an unchanged
+replay. It now rescans at a change. The real-process test fixes a committee that contains a dead validator, so that the
+dispute can end only through this path. It hung on the first run: a backup that the change had promoted already had a task, which
+kept waiting for the widening height. An earlier start now replaces a waiting task.
+
+## Not solved
+
+A fresh node or client knows only the genesis addresses. The commands refuse a set without one of them; configurable bootstrap
+peers would lift that.
