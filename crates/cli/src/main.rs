@@ -2,6 +2,7 @@
 
 mod commands;
 mod context;
+mod json_file;
 mod output;
 mod progress;
 

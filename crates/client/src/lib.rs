@@ -20,6 +20,7 @@ mod send;
 mod start_state;
 mod status;
 mod storage;
+mod transfer;
 mod transport;
 mod write;
 

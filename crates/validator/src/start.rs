@@ -58,7 +58,7 @@ pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<
     let (fault_sender, faults) = mpsc::channel(1);
     let thread_count = config.thread_count;
     let node = Node::new(config, consensus.get_handle(), fault_sender)?;
-    let service_routes = axum::Router::new();
+    let service_routes = crate::metrics::create_metrics_route(node.clone());
 
     start_dissemination(context, &node, consensus.open_channel(PeerChannel::Mempool as u8));
     let sync_requests = consensus.open_channel(PeerChannel::SyncRequests as u8);

@@ -9,6 +9,7 @@
 mod config;
 mod daemon;
 mod error;
+mod independent;
 mod plan;
 mod requests;
 mod results;
@@ -21,6 +22,7 @@ mod view;
 pub use config::WorkerConfig;
 pub use daemon::run_daemon;
 pub use error::WorkerError;
+pub use independent::{Coverage, JobSelection, run_independent_watcher};
 pub use runtime::WorkerRuntime;
 pub use supply::supply_state;
 pub use task::{HonestHooks, TaskContext, TaskOutput, WorkerHooks, perform_task};

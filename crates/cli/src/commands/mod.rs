@@ -1,16 +1,22 @@
 //! One module per command. Doc comments on variants and arguments are the help text.
 
-mod batch;
+mod account;
+pub mod batch;
 mod bench;
 mod demo;
 mod devnet;
+mod genesis;
 mod help_markdown;
 mod job;
+mod key;
+mod monitor;
 mod payment;
 mod result;
 mod status;
 mod validator;
+mod validator_set;
 mod vm;
+mod watch;
 mod worker;
 
 use crate::context::{Context, block_on, run_until_interrupted};
@@ -56,6 +62,25 @@ pub enum Command {
     /// Check the executors' claims and challenge wrong ones
     #[command(subcommand)]
     Watcher(worker::Command),
+    /// Check chosen batches or beneficiaries without being their verifier; takes a worker's --config
+    Watch(watch::Arguments),
+    /// Generate keys and configurations
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Create and verify the genesis of a chain
+    #[command(subcommand)]
+    Genesis(genesis::Command),
+    /// Add and remove validators and rotate their keys
+    #[command(subcommand)]
+    ValidatorSet(validator_set::Command),
+    /// Manage an account's funds and workers
+    #[command(subcommand)]
+    Account(account::Command),
+    /// Fund a separate account for bonds, which limits what workers can lose
+    #[command(subcommand)]
+    Bond(account::BondCommand),
+    /// Serve verified Prometheus metrics of the chain and of the configured owner's batches
+    Monitor(monitor::Arguments),
 }
 
 impl Command {
@@ -70,6 +95,13 @@ impl Command {
             Self::Validator(command) => command.run(context),
             Self::Executor(command) => block_on(command.run(context, Role::Executor)),
             Self::Watcher(command) => block_on(command.run(context, Role::Watcher)),
+            Self::Watch(arguments) => block_on(arguments.run(context)),
+            Self::Key(command) => command.run(context),
+            Self::Genesis(command) => command.run(context),
+            Self::ValidatorSet(command) => block_on(command.run(context)),
+            Self::Account(command) => block_on(command.run(context)),
+            Self::Bond(command) => block_on(command.run(context)),
+            Self::Monitor(arguments) => block_on(arguments.run(context)),
             Self::Result(command) => block_on(command.run(context)),
             Self::Payment(command) => block_on(command.run(context)),
             Self::HelpMarkdown => help_markdown::print_reference(),

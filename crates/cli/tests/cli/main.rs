@@ -1,13 +1,16 @@
 //! Tests of the `gerdt` executable on networks of real processes.
 
+mod accounts;
 mod batches;
 mod byzantine;
 mod demo;
 mod devnet;
 mod disputes;
+mod monitoring;
 mod payments;
 mod rejoin;
 mod replays;
 mod results;
 mod settlement;
 mod support;
+mod validator_set;

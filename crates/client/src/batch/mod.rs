@@ -1,5 +1,6 @@
 //! Batches: submission, progress, reports and job details.
 
+mod cancel;
 mod job;
 mod report;
 mod submit;

@@ -1,5 +1,6 @@
 //! `gerdt batch`, and the arguments that name a batch or a jobs file.
 
+mod cancel;
 mod report;
 mod run_local;
 mod submit;
@@ -22,6 +23,8 @@ use std::{
 pub enum Command {
     /// Put a CSV file of jobs on the ledger; safe to interrupt and repeat
     Submit(submit::Arguments),
+    /// Release the escrow of a partly submitted batch; its submitted jobs still settle
+    Cancel(BatchArgument),
     /// Wait until every job of a batch is final or failed
     Wait(wait::Arguments),
     /// Print every job's status and payout as CSV, verified and complete
@@ -34,6 +37,7 @@ impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Submit(arguments) => block_on(arguments.run(context)),
+            Self::Cancel(batch) => block_on(cancel::cancel_batch(batch, context)),
             Self::Wait(arguments) => block_on(arguments.run(context)),
             Self::Report(arguments) => block_on(arguments.run(context)),
             Self::RunLocal(arguments) => arguments.run(context),

@@ -1,0 +1,145 @@
+//! `gerdt account`
+
+mod statement;
+mod transfer;
+mod workers;
+
+pub use transfer::BondCommand;
+
+use crate::context::Context;
+use anyhow::{Result, ensure};
+use gerdt_client::Client;
+use gerdt_types::tables::{Authorizations, SubmitterAuthorizations, Table, Tasks};
+use gerdt_types::{AccountId, Action, PublicKey, WorkerId};
+use serde_json::json;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print the balance, the bonds, and lifetime earnings, fees and penalties
+    Show(AccountArgument),
+    /// Print every transfer, slashed bond and lease penalty as CSV
+    Statement(AccountArgument),
+    /// Move funds to another account; safe to interrupt and repeat
+    Transfer(transfer::TransferArguments),
+    /// Print each worker's state, capacity and backlog as CSV
+    Workers(AccountArgument),
+    /// Let worker keys register, claim and move for this account
+    AuthorizeWorker(KeyArguments),
+    /// Withdraw that right
+    RevokeWorker {
+        #[command(flatten)]
+        workers: KeyArguments,
+        /// Revoke a key that still has tasks; each of its leases then costs the lease penalty
+        #[arg(long)]
+        force: bool,
+    },
+    /// Let other accounts name this one as the verifier of their batches
+    AuthorizeSubmitter(KeyArguments),
+    /// Withdraw that right, for future batches
+    RevokeSubmitter(KeyArguments),
+}
+
+#[derive(clap::Args)]
+pub struct AccountArgument {
+    /// The account [default: that of the configured key]
+    account: Option<AccountId>,
+}
+
+#[derive(clap::Args)]
+pub struct KeyArguments {
+    /// The keys, as `gerdt key` prints them
+    #[arg(value_name = "PUBLIC_KEY", required = true)]
+    keys: Vec<PublicKey>,
+}
+
+impl Command {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = &context.load_client_config()?.create_client()?;
+        let is_authorized = matches!(self, Self::AuthorizeWorker(_) | Self::AuthorizeSubmitter(_));
+        if let Self::RevokeWorker { workers, force: false } = &self {
+            validate_drained(client, &workers.keys).await?;
+        }
+        match self {
+            Self::Show(argument) => {
+                statement::print_account(context, client, argument.resolve_account(context)?).await
+            }
+            Self::Statement(argument) => {
+                statement::print_statement(context, client, argument.resolve_account(context)?)
+                    .await
+            }
+            Self::Workers(argument) => {
+                workers::print_workers(context, client, argument.resolve_account(context)?).await
+            }
+            Self::Transfer(arguments) => arguments.run(context, client).await,
+            Self::AuthorizeWorker(workers) | Self::RevokeWorker { workers, .. } => {
+                let create_action = |worker| Action::AuthorizeWorker { worker, is_authorized };
+                workers
+                    .update_rights::<Authorizations>(context, client, is_authorized, create_action)
+                    .await
+            }
+            Self::AuthorizeSubmitter(keys) | Self::RevokeSubmitter(keys) => {
+                let create_action =
+                    |submitter| Action::AuthorizeSubmitter { submitter, is_authorized };
+                keys.update_rights::<SubmitterAuthorizations>(
+                    context,
+                    client,
+                    is_authorized,
+                    create_action,
+                )
+                .await
+            }
+        }
+    }
+}
+
+impl AccountArgument {
+    fn resolve_account(&self, context: &Context) -> Result<AccountId> {
+        match self.account {
+            Some(account) => Ok(account),
+            None => Ok(context.load_client_config()?.load_signer()?.get_account()),
+        }
+    }
+}
+
+impl KeyArguments {
+    /// Reports how many rows of `T` changed, so that revoking a mistyped key does not look done.
+    async fn update_rights<T: Table<Key = (AccountId, PublicKey)>>(
+        self,
+        context: &Context,
+        client: &Client,
+        is_authorized: bool,
+        create_action: impl Fn(PublicKey) -> Action,
+    ) -> Result<()> {
+        let signer = context.load_client_config()?.load_signer()?;
+        let row_keys = Vec::from_iter(self.keys.iter().map(|&key| (signer.get_account(), key)));
+        let rows = self.keys.into_iter().zip(client.get_rows::<T>(&row_keys).await?.value);
+        let changes = rows.filter(|(_, row)| row.is_some() != is_authorized);
+        let outcomes = client
+            .submit_actions(&signer, changes.map(|(key, _)| create_action(key)).collect())
+            .await;
+        let changed_count = outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.len();
+        let (unchanged_count, height) = (row_keys.len() - changed_count, client.get_height());
+        let summary = json!({ "changed_count": changed_count, "unchanged_count": unchanged_count, "height": height });
+        let (verb, state) =
+            if is_authorized { ("authorized", "already") } else { ("revoked", "not") };
+        context.print_data(&summary, |stdout| {
+            writeln!(stdout, "{verb} {changed_count} key(s) at height {height}")?;
+            if unchanged_count > 0 {
+                writeln!(stdout, "{unchanged_count} key(s) were {state} authorized")?;
+            }
+            Ok(())
+        })
+    }
+}
+
+async fn validate_drained(client: &Client, workers: &[WorkerId]) -> Result<()> {
+    let tasks = client.read_ranges(workers.iter().map(Tasks::get_prefix_range).collect()).await?;
+    for (worker, rows) in workers.iter().zip(tasks.value) {
+        ensure!(
+            rows.is_empty(),
+            "worker {worker} has {} task(s): drain it with SIGTERM first, or pass --force",
+            rows.len()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,184 @@
+//! `gerdt genesis`: a ceremony that needs only public files.
+
+use super::validator_set::{validate_members, write_members};
+use crate::json_file::{create_json, read_json};
+use crate::{context::Context, output::print_message};
+use anyhow::{Context as _, Result, ensure};
+use gerdt_client::files::load_genesis;
+use gerdt_types::*;
+use serde_json::{Map, Value, json};
+use std::{collections::BTreeMap, path::PathBuf};
+
+/// A smaller set tolerates no fault.
+const MIN_PRODUCTION_VALIDATOR_COUNT: usize = 4;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Assemble a genesis; equal inputs, in any order, give the same file
+    Create(CreateArguments),
+    /// Check every proof of possession and parameter, and print what the genesis fixes
+    Verify(VerifyArguments),
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    /// Each party's validator.json
+    #[arg(value_name = "VALIDATOR_JSON", required = true)]
+    validators: Vec<PathBuf>,
+    /// The chain's name
+    #[arg(long, value_name = "NAME")]
+    chain_name: String,
+    /// The ISO 4217 code of all amounts
+    #[arg(long, value_name = "CODE")]
+    currency: String,
+    /// An initial balance; repeatable. No money is created later
+    #[arg(long = "balance", value_name = "ACCOUNT=AMOUNT", required = true)]
+    balances: Vec<String>,
+    /// A deviation from the production parameters; repeatable
+    #[arg(long = "parameter", value_name = "NAME=VALUE")]
+    parameters: Vec<String>,
+    /// Allow adversarial nodes and fewer than 4 validators
+    #[arg(long)]
+    test_network: bool,
+    /// The file to create
+    #[arg(long, value_name = "FILE", default_value = "genesis.json")]
+    output: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    /// The genesis
+    #[arg(value_name = "FILE")]
+    genesis: PathBuf,
+    /// Require this validator.json to be included unaltered; repeatable
+    #[arg(long = "validator", value_name = "FILE")]
+    validators: Vec<PathBuf>,
+    /// Require the chain id that the other parties have
+    #[arg(long, value_name = "HASH")]
+    chain_id: Option<ChainId>,
+    /// Accept a test network
+    #[arg(long)]
+    test_network: bool,
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let genesis = match self {
+            Self::Create(arguments) => arguments.create_genesis()?,
+            Self::Verify(arguments) => arguments.verify_genesis()?,
+        };
+        print_summary(context, &genesis)
+    }
+}
+
+impl CreateArguments {
+    fn create_genesis(self) -> Result<Genesis> {
+        let mut validators: Vec<ValidatorInfo> =
+            self.validators.iter().map(|path| read_json(path)).collect::<Result<_>>()?;
+        validators.sort_by(|left, right| left.name.cmp(&right.name));
+        let (mut balances, mut parameters) = (BTreeMap::new(), Parameters::default());
+        for text in &self.balances {
+            add_balance(&mut balances, text).with_context(|| format!("--balance {text:?}"))?;
+        }
+        for text in &self.parameters {
+            set_parameter(&mut parameters, text)
+                .with_context(|| format!("--parameter {text:?}"))?;
+        }
+        let genesis = Genesis {
+            protocol_version: PROTOCOL_VERSION,
+            chain_name: self.chain_name,
+            is_test_network: self.test_network,
+            currency: self.currency,
+            validators: ValidatorSet(validators),
+            balances,
+            parameters,
+        };
+        validate_genesis(&genesis)?;
+        create_json(&self.output, &genesis)?;
+        Ok(genesis)
+    }
+}
+
+impl VerifyArguments {
+    fn verify_genesis(self) -> Result<Genesis> {
+        let genesis = load_genesis(&self.genesis)?;
+        validate_genesis(&genesis)?;
+        ensure!(
+            self.test_network || !genesis.is_test_network,
+            "is_test_network is true; pass --test-network to accept that"
+        );
+        for path in &self.validators {
+            let is_included = genesis.validators.0.contains(&read_json(path)?);
+            ensure!(is_included, "the genesis omits or alters {}", path.display());
+        }
+        let actual = genesis.compute_chain_id();
+        let expected = self.chain_id.unwrap_or(actual);
+        ensure!(actual == expected, "the chain id is {actual}, expected {expected}");
+        Ok(genesis)
+    }
+}
+
+fn add_balance(balances: &mut BTreeMap<AccountId, Amount>, text: &str) -> Result<()> {
+    let (account, amount) = text.split_once('=').context("expected ACCOUNT=AMOUNT")?;
+    let account = account.parse().context("expected an account of 64 hexadecimal digits")?;
+    ensure!(balances.insert(account, amount.parse()?).is_none(), "the account occurs twice");
+    Ok(())
+}
+
+fn list_parameters(parameters: &Parameters) -> Result<Map<String, Value>> {
+    Ok(serde_json::from_value(serde_json::to_value(parameters)?)?)
+}
+
+fn set_parameter(parameters: &mut Parameters, text: &str) -> Result<()> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    let mut fields = list_parameters(parameters)?;
+    let is_integer = fields.get(name).is_some_and(Value::is_number);
+    fields
+        .insert(name.into(), if is_integer { value.parse::<u64>()?.into() } else { value.into() });
+    *parameters = serde_json::from_value(fields.into())?;
+    Ok(())
+}
+
+fn validate_genesis(genesis: &Genesis) -> Result<()> {
+    gerdt_ledger::validate_genesis(genesis)?;
+    validate_members(&genesis.validators)?;
+    validate_fault_tolerance(genesis, &genesis.validators)
+}
+
+/// Refuses a production set that one faulty validator could stop.
+pub fn validate_fault_tolerance(genesis: &Genesis, validators: &ValidatorSet) -> Result<()> {
+    let count = validators.0.len();
+    ensure!(
+        genesis.is_test_network || count >= MIN_PRODUCTION_VALIDATOR_COUNT,
+        "the validator count is {count}; only a test network may have fewer than {MIN_PRODUCTION_VALIDATOR_COUNT}"
+    );
+    Ok(())
+}
+
+fn print_summary(context: &Context, genesis: &Genesis) -> Result<()> {
+    let Genesis { chain_name, currency, validators, balances, is_test_network, .. } = genesis;
+    let (chain_id, defaults) =
+        (genesis.compute_chain_id(), list_parameters(&Parameters::default())?);
+    let mut deviations = list_parameters(&genesis.parameters)?;
+    deviations.retain(|name, value| defaults[name] != *value);
+    let unfunded =
+        validators.0.iter().filter(|member| !balances.contains_key(&member.operator_key));
+    if let count @ 1.. = unfunded.count() {
+        print_message(format_args!(
+            "warning: {count} operator key(s) have no balance, which approving a validator change needs"
+        ));
+    }
+    let summary =
+        json!({ "chain_id": chain_id, "changed_parameters": deviations, "genesis": genesis });
+    context.print_data(&summary, |stdout| {
+        let kind = if *is_test_network { "test network" } else { "production" };
+        writeln!(stdout, "chain       {chain_name} ({kind})\nchain id    {chain_id}")?;
+        write_members(stdout, "validator", &validators.0)?;
+        for (account, amount) in balances {
+            writeln!(stdout, "balance     {account}  {amount} {currency}")?;
+        }
+        deviations.iter().try_for_each(|(name, value)| {
+            writeln!(stdout, "parameter   {name} = {value} (default {})", defaults[name])
+        })
+    })
+}

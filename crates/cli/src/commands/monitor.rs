@@ -1,0 +1,157 @@
+//! `gerdt monitor`: Prometheus metrics from verified replies, so that no validator can fake them.
+
+use crate::context::Context;
+use anyhow::{Context as _, Result};
+use axum::{Router, routing::get};
+use gerdt_client::{Client, ClientError};
+use gerdt_types::tables::{BatchNames, Batches, Jobs};
+use gerdt_types::{AccountId, Batch, BatchNumber, Height, Job, JobStatus};
+use gerdt_validator::{METRICS_PATH, Metrics};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use tokio::{net::TcpListener, sync::watch};
+
+/// The name and description of a gauge, and the jobs that it counts.
+type JobGauge = (&'static str, &'static str, fn(&Job) -> bool);
+
+const JOB_GAUGES: [JobGauge; 6] = [
+    ("queued_jobs", "Jobs that await a lease", |job| job.status == JobStatus::Queued),
+    ("disputed_jobs", "Jobs with rival traces", |job| job.status == JobStatus::Disputed),
+    ("failed_jobs", "Jobs that trapped or hit their step limit", |job| {
+        job.status == JobStatus::Failed
+    }),
+    ("fraud_jobs", "Jobs with an eliminated claim", |job| job.eliminated_claim_count > 0),
+    ("unchecked_jobs", "Claimed jobs that await a verifier", |job| {
+        job.status == JobStatus::Claimed && job.checked_height.is_none()
+    }),
+    ("unverified_jobs", "Jobs that settled without verification", |job| {
+        job.settlement.as_ref().is_some_and(|settlement| !settlement.is_verified)
+    }),
+];
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Where to serve /metrics
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7610")]
+    listen: SocketAddr,
+    /// The delay between reads of the ledger
+    #[arg(long, value_name = "SECONDS", default_value_t = 15, value_parser = clap::value_parser!(u64).range(1..=3600))]
+    interval: u64,
+}
+
+struct BatchGauges {
+    batch_id: String,
+    /// The name, description and value of each gauge, in the same order for every batch.
+    gauges: Vec<(&'static str, &'static str, u32)>,
+    /// The height of the last settlement, once no gauge can change any more.
+    finished_height: Option<Height>,
+}
+
+struct Monitor {
+    client: Client,
+    owner: AccountId,
+    batches: BTreeMap<BatchNumber, BatchGauges>,
+}
+
+impl Arguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let config = context.load_client_config()?;
+        let (client, owner) = (config.create_client()?, config.resolve_batch_owner()?);
+        let mut monitor = Monitor { client, owner, batches: BTreeMap::new() };
+        let listener = TcpListener::bind(self.listen).await;
+        let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+        let (sender, receiver) = watch::channel(monitor.collect_metrics().await);
+        let url = format!("http://{}{METRICS_PATH}", listener.local_addr()?);
+        context
+            .print_data(&serde_json::json!({ "url": url }), |stdout| writeln!(stdout, "{url}"))?;
+        let router = Router::new()
+            .route(METRICS_PATH, get(async move || receiver.borrow().create_response()));
+        let refresh = async {
+            loop {
+                tokio::time::sleep(Duration::from_secs(self.interval)).await;
+                sender.send_replace(monitor.collect_metrics().await);
+            }
+        };
+        tokio::select! {
+            result = axum::serve(listener, router).into_future() => Ok(result?),
+            result = refresh => result,
+        }
+    }
+}
+
+impl Monitor {
+    async fn collect_metrics(&mut self) -> Metrics {
+        let result = self.refresh_batches().await;
+        let result = result.inspect_err(|error| tracing::warn!(%error, "cannot read the ledger"));
+        let mut metrics = Metrics::default();
+        metrics.add_gauge(
+            "gerdt_quorum",
+            "1 while blocks are proven to become final",
+            (result == Ok(true)).into(),
+        );
+        metrics.add_gauge("gerdt_height", "The highest verified height", self.client.get_height());
+        let template = self.batches.values().take(1).flat_map(|batch| &batch.gauges);
+        for (index, (name, help, _)) in template.enumerate() {
+            let samples = self
+                .batches
+                .values()
+                .map(|batch| (batch.batch_id.clone(), batch.gauges[index].2.into()));
+            metrics.add_labelled_gauge(&format!("gerdt_batch_{name}"), help, "batch", samples);
+        }
+        metrics
+    }
+
+    /// Reads the owner's unsettled and recent batches, and returns whether there is a quorum.
+    async fn refresh_batches(&mut self) -> Result<bool, ClientError> {
+        let status = self.client.fetch_status().await?;
+        let rules = &self.client.get_genesis().parameters;
+        let min_height =
+            status.height.saturating_sub(rules.retention_blocks.min(rules.result_retention_blocks));
+        let names = self.client.scan_rows::<BatchNames>(&self.owner).await?.value;
+        let numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
+        let batches = self.client.get_rows::<Batches>(&numbers).await?.value;
+        for (number, batch) in numbers.into_iter().zip(batches) {
+            let is_due = |batch: &Batch| match self.batches.get(&number) {
+                Some(gauges) => gauges.finished_height.is_none(),
+                None => {
+                    batch.settled_count < batch.spec.job_count || batch.created_height >= min_height
+                }
+            };
+            if let Some(batch) = batch.filter(is_due) {
+                self.batches.insert(number, fetch_gauges(&self.client, number, batch).await?);
+            }
+        }
+        self.batches
+            .retain(|_, batch| batch.finished_height.is_none_or(|height| height >= min_height));
+        Ok(status.has_quorum)
+    }
+}
+
+async fn fetch_gauges(
+    client: &Client,
+    number: BatchNumber,
+    batch: Batch,
+) -> Result<BatchGauges, ClientError> {
+    let jobs = client.scan_rows::<Jobs>(&number).await?.value;
+    let unsettled_count = batch.spec.job_count - batch.settled_count;
+    // Before settlement, every job that is still running would count as a missing result.
+    let results = match unsettled_count {
+        0 => client.count_stored_results(number).await?,
+        _ => Default::default(),
+    };
+    let mut gauges = vec![
+        ("jobs", "All jobs of the batch", batch.spec.job_count),
+        ("unsettled_jobs", "Jobs that are neither final nor failed", unsettled_count),
+        (
+            "missing_results",
+            "Results of a settled batch that are not stored",
+            results.pending_count + results.missing_count,
+        ),
+    ];
+    gauges.extend(JOB_GAUGES.map(|(name, help, is_counted)| {
+        (name, help, jobs.iter().filter(|(_, job)| is_counted(job)).count() as u32)
+    }));
+    let heights = jobs.iter().filter_map(|(_, job)| Some(job.settlement.as_ref()?.height));
+    let finished_height = (unsettled_count + results.pending_count == 0)
+        .then(|| heights.fold(batch.created_height, Height::max));
+    Ok(BatchGauges { batch_id: batch.spec.name, gauges, finished_height })
+}

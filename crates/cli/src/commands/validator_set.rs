@@ -1,0 +1,250 @@
+//! `gerdt validator-set` (V1-V3)
+
+use super::genesis::validate_fault_tolerance;
+use crate::json_file::{create_json, read_json};
+use crate::{context::Context, output::warn_without_quorum};
+use anyhow::{Context as _, Result, ensure};
+use gerdt_client::{Client, Signer, decode_rows, files::read_key};
+use gerdt_types::tables::{ActiveValidators, Table, ValidatorApprovals, ValidatorChanges};
+use gerdt_types::*;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::io::{self, Write};
+use std::{collections::BTreeMap, path::PathBuf};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print the current validators, their approvals and any approved change
+    Show,
+    /// Write a proposal for the validators to approve; this changes nothing on the ledger
+    Propose(ProposeArguments),
+    /// Check a proposal, and print what it changes and its digest
+    Review {
+        /// The proposal
+        #[arg(value_name = "FILE")]
+        proposal: PathBuf,
+    },
+    /// Approve a proposal as a validator, in place of any earlier approval
+    Approve {
+        /// The proposal
+        #[arg(value_name = "FILE")]
+        proposal: PathBuf,
+        #[command(flatten)]
+        operator: OperatorArgument,
+    },
+    /// Withdraw this validator's approval, unless a quorum has been reached
+    Withdraw(OperatorArgument),
+}
+
+#[derive(clap::Args)]
+pub struct OperatorArgument {
+    /// The validator's operator key. Its account pays the fee
+    #[arg(long, value_name = "FILE")]
+    operator_key_file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct ProposeArguments {
+    /// A validator to remove; repeatable. To rotate keys, remove and add the same name
+    #[arg(long, value_name = "NAME")]
+    remove: Vec<String>,
+    /// A validator.json to add; repeatable
+    #[arg(long, value_name = "FILE")]
+    add: Vec<PathBuf>,
+    /// The file to create
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+/// The file that operators exchange. `chain_id` covers the protocol version.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Proposal {
+    chain_id: ChainId,
+    /// The index of the set that `validators` replaces.
+    set_index: u32,
+    validators: ValidatorSet,
+}
+
+#[derive(Serialize)]
+struct Membership {
+    height: Height,
+    set_index: u32,
+    validators: ValidatorSet,
+    /// The names of the approving validators, by the digest of the proposed set.
+    approvals: BTreeMap<Hash, Vec<String>>,
+    approved: Option<ApprovedValidators>,
+}
+
+impl Command {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let client = context.load_client_config()?.create_client()?;
+        let current = Membership::fetch(&client).await?;
+        let (operator, validators) = match self {
+            Self::Show => {
+                warn_without_quorum(&client).await;
+                return current.print_status(context, &client);
+            }
+            Self::Propose(arguments) => {
+                let proposal = arguments.create_proposal(&client, &current)?;
+                return current.print_difference(context, &proposal.validators);
+            }
+            Self::Review { proposal } => {
+                let proposal = current.validate_proposal(&client, read_json(&proposal)?)?;
+                return current.print_difference(context, &proposal.validators);
+            }
+            Self::Approve { proposal, operator } => {
+                (operator, current.validate_proposal(&client, read_json(&proposal)?)?.validators)
+            }
+            Self::Withdraw(operator) => (operator, current.validators),
+        };
+        let signer = Signer::from(read_key(&operator.operator_key_file)?);
+        if current.approved.is_none_or(|approved| approved.validators != validators) {
+            let action = Action::ApproveValidators { set_index: current.set_index, validators };
+            let outcome = client.submit_action(&signer, action).await;
+            outcome.with_context(|| format!("operator {}", signer.get_account()))?;
+        }
+        Membership::fetch(&client).await?.print_status(context, &client)
+    }
+}
+
+impl ProposeArguments {
+    fn create_proposal(&self, client: &Client, current: &Membership) -> Result<Proposal> {
+        let mut validators = current.validators.clone();
+        for name in &self.remove {
+            let index = validators.0.iter().position(|member| member.name == *name);
+            validators.0.remove(index.with_context(|| format!("no validator is named {name:?}"))?);
+        }
+        for path in &self.add {
+            validators.0.push(read_json(path)?);
+        }
+        let proposal =
+            Proposal { chain_id: client.get_chain_id(), set_index: current.set_index, validators };
+        let proposal = current.validate_proposal(client, proposal)?;
+        create_json(&self.output, &proposal)?;
+        Ok(proposal)
+    }
+}
+
+impl Membership {
+    async fn fetch(client: &Client) -> Result<Self> {
+        let ranges = vec![
+            ActiveValidators::get_prefix_range(&()),
+            ValidatorApprovals::get_prefix_range(&()),
+        ];
+        let reply = client.read_ranges(ranges).await?;
+        let (set_index, validators) = (decode_rows::<ActiveValidators>(&reply.value[0])?.pop())
+            .map_or_else(|| (0, client.get_genesis().validators.clone()), |row| row.1);
+        let digests = BTreeMap::from_iter(decode_rows::<ValidatorApprovals>(&reply.value[1])?);
+        let mut approvals = BTreeMap::<_, Vec<_>>::new();
+        for member in &validators.0 {
+            if let Some(&digest) = digests.get(&member.operator_key) {
+                approvals.entry(digest).or_default().push(member.name.clone());
+            }
+        }
+        let approved = client.get_row::<ValidatorChanges>(&set_index).await?.value;
+        Ok(Self { height: reply.height, set_index, validators, approvals, approved })
+    }
+
+    fn validate_proposal(&self, client: &Client, proposal: Proposal) -> Result<Proposal> {
+        let (Proposal { chain_id, set_index, validators }, genesis) =
+            (&proposal, client.get_genesis());
+        ensure!(
+            *chain_id == client.get_chain_id(),
+            "the proposal is for another chain, {chain_id}"
+        );
+        ensure!(
+            *set_index == self.set_index,
+            "the proposal replaces validator set {set_index}, but the current set is {}",
+            self.set_index
+        );
+        ensure!(*validators != self.validators, "the proposal changes nothing");
+        validate_members(validators)?;
+        validate_fault_tolerance(genesis, validators)?;
+        self.validators
+            .validate_successor(validators)
+            .context("split the change over several epochs")?;
+        let has_genesis_identity = |member: &ValidatorInfo| {
+            genesis.validators.0.iter().any(|original| {
+                (original.operator_key, &original.peer_address, &original.rpc_url)
+                    == (member.operator_key, &member.peer_address, &member.rpc_url)
+            })
+        };
+        ensure!(
+            validators.0.iter().any(has_genesis_identity),
+            "no validator would keep its operator key and addresses from the genesis, \
+             through which new nodes and clients find the chain"
+        );
+        Ok(proposal)
+    }
+
+    fn print_difference(&self, context: &Context, next: &ValidatorSet) -> Result<()> {
+        let (removed, added) =
+            (subtract_sets(&self.validators, next), subtract_sets(next, &self.validators));
+        let summary =
+            json!({ "digest": next.compute_digest(), "removed": removed, "added": added });
+        context.print_data(&summary, |stdout| self.write_difference(stdout, next))
+    }
+
+    fn write_difference(&self, output: &mut dyn Write, next: &ValidatorSet) -> io::Result<()> {
+        writeln!(output, "digest      {}", next.compute_digest())?;
+        write_members(output, "remove", &subtract_sets(&self.validators, next))?;
+        write_members(output, "add", &subtract_sets(next, &self.validators))
+    }
+
+    fn print_status(&self, context: &Context, client: &Client) -> Result<()> {
+        let Self { height, set_index, validators, .. } = self;
+        context.print_data(self, |stdout| {
+            writeln!(stdout, "set         {set_index} at height {height}")?;
+            write_members(stdout, "validator", &validators.0)?;
+            for (digest, names) in &self.approvals {
+                let (count, quorum_count) = (names.len(), validators.get_quorum_count());
+                writeln!(
+                    stdout,
+                    "approvals   {count} of {quorum_count} for {digest}: {}",
+                    names.join(", ")
+                )?;
+            }
+            let Some(approved) = &self.approved else { return Ok(()) };
+            // An epoch's last header commits to its parent's state at the latest.
+            let epoch_length = client.get_genesis().parameters.epoch_length_blocks;
+            let start_height = (height.max(&approved.height) + 2).next_multiple_of(epoch_length);
+            writeln!(stdout, "approved    expected to take effect at height {start_height}")?;
+            self.write_difference(stdout, &approved.validators)
+        })
+    }
+}
+
+fn subtract_sets(left: &ValidatorSet, right: &ValidatorSet) -> Vec<ValidatorInfo> {
+    left.0.iter().filter(|member| !right.0.contains(member)).cloned().collect()
+}
+
+/// Checks what consensus requires of `validators`, and that their names and addresses are usable.
+pub fn validate_members(validators: &ValidatorSet) -> Result<()> {
+    validators.validate()?;
+    let mut addresses = std::collections::BTreeSet::new();
+    for ValidatorInfo { name, peer_address, rpc_url, .. } in &validators.0 {
+        validate_name("validator name", name)?;
+        let uri = rpc_url.parse::<axum::http::Uri>();
+        ensure!(
+            uri.is_ok_and(|uri| uri.scheme_str() == Some("http")),
+            "validator {name:?}: rpc_url {rpc_url:?} is not of the form http://host:port"
+        );
+        for address in [peer_address, rpc_url] {
+            ensure!(addresses.insert(address), "validator {name:?} shares {address} with another");
+        }
+    }
+    Ok(())
+}
+
+pub fn write_members(
+    output: &mut dyn Write,
+    label: &str,
+    members: &[ValidatorInfo],
+) -> io::Result<()> {
+    members.iter().try_for_each(
+        |ValidatorInfo { name, operator_key, peer_address, rpc_url, .. }| {
+            writeln!(output, "{label:<11} {operator_key}  {name}  {peer_address}  {rpc_url}")
+        },
+    )
+}

@@ -1,0 +1,90 @@
+//! `gerdt watch`
+
+use crate::{context::Context, output::write_stdout};
+use anyhow::{Result, ensure};
+use gerdt_client::{ClientConfig, files};
+use gerdt_types::tables::{Accounts, Authorizations};
+use gerdt_types::{AccountId, Refusal};
+use gerdt_worker::{Coverage, JobSelection, WorkerConfig, run_independent_watcher};
+use std::io::{self, Write};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The account that submits the batches
+    #[arg(long, value_name = "ACCOUNT")]
+    owner: AccountId,
+    /// Check only this batch, which need not exist yet, and exit when it is settled; repeatable
+    #[arg(long = "batch-id", value_name = "ID")]
+    batch_ids: Vec<String>,
+    /// Check only this beneficiary's jobs; repeatable
+    #[arg(long = "beneficiary", value_name = "REFERENCE")]
+    beneficiaries: Vec<String>,
+}
+
+impl Arguments {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let config = files::load_config(context.get_config_path()?)?;
+        self.validate_accounts(&config).await?;
+        let selection = JobSelection {
+            owner: self.owner,
+            batch_ids: self.batch_ids.into_iter().collect(),
+            beneficiaries: self.beneficiaries.into_iter().collect(),
+        };
+        // A failure of stdout must not stop the challenges.
+        let print_coverage = |coverage: &Coverage| {
+            drop(write_stdout(|stdout| write_coverage(stdout, coverage, context.json)));
+        };
+        let Coverage { confirmed_count, missed_count, contradicted_count, .. } =
+            run_independent_watcher(config, selection, print_coverage).await?;
+        ensure!(
+            missed_count + contradicted_count == 0,
+            "{missed_count} job(s) settled before this watcher executed them, and {contradicted_count} on another trace"
+        );
+        ensure!(confirmed_count > 0, "the batches have no job that matches the selection");
+        Ok(())
+    }
+
+    /// Fails now if a challenge would be refused later.
+    async fn validate_accounts(&self, config: &WorkerConfig) -> Result<()> {
+        let (genesis, validator_urls) = (config.genesis.clone(), config.validator_urls.clone());
+        let client =
+            ClientConfig { genesis, validator_urls, ..ClientConfig::default() }.create_client()?;
+        let signer = files::read_key(&config.key_file)?.get_public_key();
+        let (account, owner) = (config.account.unwrap_or(signer), self.owner);
+        ensure!(
+            client.get_row::<Accounts>(&owner).await?.value.is_some(),
+            "--owner {owner} is not on the ledger"
+        );
+        ensure!(
+            account == signer
+                || client.get_row::<Authorizations>(&(account, signer)).await?.value.is_some(),
+            Refusal::UnauthorizedWorker { account, signer }
+        );
+        // Bonded funds count, so that a restart resumes the games of earlier claims.
+        let record = client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
+        let (funds, min_bond) =
+            (record.balance + record.bonded, client.get_genesis().parameters.min_bond);
+        ensure!(
+            funds >= min_bond,
+            "account {account} has {funds}, but a challenge needs at least {min_bond}"
+        );
+        Ok(())
+    }
+}
+
+fn write_coverage(output: &mut dyn Write, coverage: &Coverage, is_json: bool) -> io::Result<()> {
+    if is_json {
+        return writeln!(output, "{}", serde_json::to_string(coverage)?);
+    }
+    writeln!(
+        output,
+        "queued {}, backlog {}, checked {}, challenged {}; settled: confirmed {}, missed {}, contradicted {}",
+        coverage.queued_count,
+        coverage.backlog_count,
+        coverage.checked_count,
+        coverage.challenged_count,
+        coverage.confirmed_count,
+        coverage.missed_count,
+        coverage.contradicted_count
+    )
+}

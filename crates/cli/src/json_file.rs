@@ -1,0 +1,24 @@
+//! The public JSON files that operators exchange.
+
+use crate::commands::batch::add_path_context;
+use anyhow::{Result, ensure};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{fs, io::Write, path::Path};
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    add_path_context(path, || Ok(serde_json::from_slice(&fs::read(path)?)?))
+}
+
+/// Creates `path`. It accepts an existing file only if that has the same content.
+pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    add_path_context(path, || {
+        let text = serde_json::to_string_pretty(value)? + "\n";
+        if path.is_file() {
+            ensure!(fs::read(path)? == text.as_bytes(), "the file exists with other content");
+            return Ok(());
+        }
+        let mut file = fs::File::create_new(path)?;
+        file.write_all(text.as_bytes())?;
+        Ok(file.sync_all()?)
+    })
+}

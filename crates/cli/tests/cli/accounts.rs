@@ -1,0 +1,153 @@
+//! Funds, worker keys, the independent watcher and batch cancellation.
+
+use crate::support::{TIMEOUT, TestNetwork, wait_until};
+use gerdt_client::ReportRow;
+use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_types::{Action, Amount, BatchSpec, JobSpec, tables::JobSpecs};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::process::Stdio;
+use tokio::time::timeout;
+
+const BOND_CONFIG: &str = "--config bond/client.toml";
+const BOND_KEY: &str = "--bond-key-file bond/account.key";
+
+impl TestNetwork {
+    /// Creates a bond account with 50,000.00 and an authorized worker key. Returns both public keys.
+    async fn create_worker_keys(&self) -> [String; 2] {
+        let account =
+            self.run_command("key generate account --dir bond --genesis genesis.json").await;
+        let arguments = "key generate worker --dir worker --genesis genesis.json --account";
+        let worker = self.run_command(&format!("{arguments} {}", account.trim())).await;
+        let deposit = format!("bond deposit 50000 {BOND_KEY} --transfer-id first");
+        let (first, second) = tokio::join!(self.run_command(&deposit), self.run_command(&deposit));
+        assert_eq!([&first, &second], [&self.run_command(&deposit).await; 2]);
+        assert_eq!(self.show_bond_account().await["balance"], "50000.00");
+        self.run_command(&format!("account authorize-worker {} {BOND_CONFIG}", worker.trim()))
+            .await;
+        [account, worker].map(|key| key.trim().to_owned())
+    }
+
+    async fn show_bond_account(&self) -> Value {
+        self.run_json(&format!("account show {BOND_CONFIG}")).await
+    }
+}
+
+#[tokio::test]
+async fn executor_deposits_earns_drains_and_withdraws() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let [account, worker] = network.create_worker_keys().await;
+    for (arguments, expected) in [
+        (
+            format!("account transfer {account} 1 --transfer-id first"),
+            "another recipient or amount",
+        ),
+        (format!("account transfer {worker} 1 --transfer-id typo"), "--new-account"),
+        (format!("bond withdraw 60000 {BOND_KEY} --transfer-id excess"), "the balance is"),
+    ] {
+        let message = network.run_failing_command(&arguments).await;
+        assert!(message.contains(expected), "{message}");
+    }
+
+    let mut command = network.create_command("executor run --config worker/worker.toml");
+    let mut executor = command.stderr(Stdio::null()).spawn().unwrap();
+    network.submit_jobs("night", 2, 2_000_000).await;
+    network.assert_settles_correctly("night").await;
+    let listing = format!("account workers {account}");
+    assert!(network.run_command(&listing).await.contains(&format!("{worker},executor,active")));
+    kill_process(Pid::from_raw(executor.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert!(timeout(TIMEOUT, executor.wait()).await.unwrap().unwrap().success());
+    wait_until("the deposit is released", async || {
+        let funds = network.show_bond_account().await;
+        funds["bonded"] == "0.00" && funds["earnings"] == "0.02"
+    })
+    .await;
+    network.run_command(&format!("account revoke-worker {worker} {BOND_CONFIG}")).await;
+    assert!(!network.run_command(&listing).await.contains(&worker));
+
+    let withdrawal = format!("bond withdraw {BOND_KEY} --transfer-id last");
+    assert_eq!(network.run_command(&withdrawal).await, network.run_command(&withdrawal).await);
+    assert_eq!(network.show_bond_account().await["balance"], "0.00");
+    let rows: Vec<Value> = network.run_json(&format!("account statement {account}")).await;
+    assert_eq!(
+        Vec::from_iter(rows.iter().map(|row| &row["kind"])),
+        ["transfer_in", "transfer_out"]
+    );
+}
+
+#[tokio::test]
+async fn independent_watcher_defends_only_its_beneficiary() {
+    let parameters =
+        gerdt_types::Parameters { base_window_blocks: 60, ..gerdt_types::Parameters::for_devnet() };
+    let options = DevnetOptions {
+        executor_count: 2,
+        lying_executor_count: 1,
+        watcher_count: 0,
+        parameters,
+        ..Default::default()
+    };
+    let network = TestNetwork::start(options).await;
+    let [account, _] = network.create_worker_keys().await;
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let selection = String::from_iter((0..4).map(|index| format!(" --beneficiary policy-{index}")));
+    let watch =
+        format!("watch --config worker/worker.toml --owner {owner} --batch-id night{selection}");
+    let rows = (0..10)
+        .map(|index| format!("job-{index},policy-{},250000,2000000,{index},64\n", index % 5));
+    let text =
+        "job_id,beneficiary,limit,steps,seed,result_bytes\n".to_owned() + &String::from_iter(rows);
+    std::fs::write(network.get_file_path("night.csv"), text).unwrap();
+    let submission = "batch submit night.csv --batch-id night --no-verifier";
+    let (coverage, _) = tokio::join!(network.run_command(&watch), network.run_command(submission));
+    assert!(coverage.ends_with("confirmed 8, missed 0, contradicted 0\n"), "{coverage}");
+
+    let rows: Vec<ReportRow> = network.run_json("batch report night").await;
+    let expected_rows: Vec<ReportRow> = network.run_json("batch run-local night.csv").await;
+    for (row, expected) in rows.iter().zip(expected_rows) {
+        match &*row.beneficiary {
+            "policy-4" => assert_eq!(row.eliminated_claims, 0),
+            _ => assert_eq!((row.payout, row.result_root), (expected.payout, expected.result_root)),
+        }
+    }
+    let lie_count = rows.iter().filter(|row| row.eliminated_claims > 0).count();
+    let claims = crate::disputes::scan_table::<gerdt_types::tables::Claims>(&network).await;
+    let own_claims = claims.iter().filter(|(_, claim)| claim.account.to_string() == account);
+    assert_eq!(own_claims.count(), lie_count);
+    assert!((1..8).contains(&lie_count));
+    let liar = network.devnet.get_node("executor-0").unwrap().account;
+    let statement = network.run_command(&format!("account statement {liar}")).await;
+    assert_eq!(statement.matches("slashed_bond").count(), lie_count);
+}
+
+#[tokio::test]
+async fn cancelled_batch_with_a_gap_releases_all_escrow() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.submit_jobs("complete", 5, 2_000_000).await;
+    let (client, signer) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    let expected_rows = network.assert_settles_correctly("complete").await;
+    assert!(
+        network.run_failing_command("batch cancel complete").await.contains("cannot be withdrawn")
+    );
+    let spec = BatchSpec { name: "partial".into(), ..client.fetch_batch(0).await.unwrap().spec };
+    let jobs: Vec<JobSpec> =
+        vec![client.scan_rows::<JobSpecs>(&()).await.unwrap().value.remove(2).1];
+    for action in [Action::CreateBatch(spec), Action::AddJobs { batch: 1, first_index: 2, jobs }] {
+        client.submit_action(&signer, action).await.unwrap();
+    }
+    wait_until("the command's client has the same height", async || {
+        network.run_json::<Value>("status").await["height"].as_u64() >= Some(client.get_height())
+    })
+    .await;
+
+    let summary: Value = network.run_json("batch cancel partial").await;
+    assert_eq!([&summary["cancelled_count"], &summary["placeholder_count"]], [4, 2]);
+    let batch = timeout(TIMEOUT, client.wait_for_batch(1, |_| {})).await.unwrap().unwrap();
+    assert_eq!((batch.escrow, Some(batch.total_payout)), (Amount::ZERO, expected_rows[2].payout));
+    let rows: Vec<ReportRow> = network.run_json("batch report partial").await;
+    assert_eq!((rows.len(), &*rows[2].job_id), (3, "job-2"));
+    let message = network.run_failing_command("batch submit complete.csv --batch-id partial").await;
+    assert!(message.contains("choose another batch id"), "{message}");
+}

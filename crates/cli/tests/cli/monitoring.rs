@@ -1,0 +1,63 @@
+//! Metrics and the alert rules that read them.
+
+use crate::support::{TestNetwork, wait_until};
+use gerdt_testkit::devnet::DevnetOptions;
+use std::process::{Command, Stdio};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+const RULE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus");
+
+async fn scrape_metrics(url: &str) -> String {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.get(url).send().await.unwrap().text().await.unwrap()
+}
+
+#[tokio::test]
+async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
+    let options = DevnetOptions {
+        executor_count: 1,
+        lying_executor_count: 1,
+        watcher_count: 1,
+        ..Default::default()
+    };
+    let mut network = TestNetwork::start(options).await;
+    let mut command = network.create_command("monitor --listen 127.0.0.1:0 --interval 1");
+    let mut monitor = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let url =
+        BufReader::new(monitor.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    network.submit_jobs("a\"b", 1, 2_000_000).await;
+    let expected =
+        [("fraud_jobs", 1), ("unsettled_jobs", 0), ("unverified_jobs", 0), ("missing_results", 0)]
+            .map(|(name, value)| format!("gerdt_batch_{name}{{batch=\"a\\\"b\"}} {value}"));
+    wait_until("the metrics show the settled batch", async || {
+        let text = scrape_metrics(&url).await;
+        text.contains("\ngerdt_quorum 1") && expected.iter().all(|line| text.contains(line))
+    })
+    .await;
+
+    let validator_url = network.devnet.get_node("validator-0").unwrap().rpc_url.clone().unwrap();
+    let text = scrape_metrics(&url).await + &scrape_metrics(&(validator_url + "/metrics")).await;
+    assert!(text.contains("\ngerdt_validator_voting 1"), "{text}");
+    let rules = std::fs::read_to_string(format!("{RULE_DIRECTORY}/alerts.yml")).unwrap();
+    let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
+    for name in words.filter(|word| word.starts_with("gerdt_")) {
+        assert!(text.contains(&format!("# TYPE {name} gauge")), "{name} is not exported");
+    }
+
+    network
+        .devnet
+        .kill_nodes(|node| ["validator-0", "validator-1"].contains(&&*node.name))
+        .unwrap();
+    wait_until("the quorum is lost", async || {
+        scrape_metrics(&url).await.contains("\ngerdt_quorum 0")
+    })
+    .await;
+}
+
+#[test]
+#[ignore = "needs promtool"]
+fn alert_rules_fire_on_their_conditions() {
+    let mut command = Command::new("promtool");
+    command.args(["test", "rules", "alerts.test.yml"]).current_dir(RULE_DIRECTORY);
+    assert!(command.status().unwrap().success());
+}

@@ -1,0 +1,190 @@
+//! The genesis ceremony and changes of the validator set.
+
+use crate::disputes::{UNREACHED_BLOCKS, create_network, list_eliminations, scan_table};
+use crate::support::{self, TestNetwork, wait_until};
+use gerdt_client::ReportRow;
+use gerdt_testkit::adversary::{Strategy, WorkerBehavior};
+use gerdt_testkit::devnet::NodeRole;
+use gerdt_types::tables::{ActiveValidators, Replays};
+use gerdt_types::{Genesis, Parameters, api};
+use serde_json::{Value, json};
+use std::{fs, process::Stdio};
+
+#[tokio::test]
+async fn ceremony_is_reproducible_and_detects_tampering() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let assert_fails = async |arguments: &str, expected: &str| {
+        let message = support::run_failing_command(directory, arguments).await;
+        assert!(message.contains(expected), "`{arguments}`: {message}");
+    };
+    for name in ["a", "b", "c", "d"] {
+        let addresses =
+            format!("--peer-address {name}.invalid:1 --rpc-url http://{name}.invalid:2");
+        let arguments = format!("key generate validator --dir {name} --name {name} {addresses}");
+        support::run_command(directory, &arguments).await;
+        assert_fails(&arguments, "not empty").await;
+    }
+    let account = support::run_command(directory, "key generate account --dir treasury").await;
+    let create_arguments = |names: &str, options: &str| {
+        let files = String::from_iter(names.chars().map(|name| format!(" {name}/validator.json")));
+        format!(
+            "genesis create{files} --chain-name x --currency EUR --balance {}=5{options}",
+            account.trim()
+        )
+    };
+    let summary = support::run_command(directory, &create_arguments("abcd", "")).await;
+    assert_eq!(support::run_command(directory, &create_arguments("dcab", "")).await, summary);
+    let verification = "genesis verify genesis.json --validator a/validator.json";
+    assert_eq!(support::run_command(directory, verification).await, summary);
+    for (names, options, expected) in [
+        ("abc", "", "fewer than 4"),
+        ("abca", "", "same name"),
+        ("abcd", " --parameter min_bond=7.50", "exists with other content"),
+        ("abcd", " --parameter min_bnod=7", "unknown field"),
+        ("abcd", " --parameter dissection_arity=1", "expected 2 to 1024"),
+    ] {
+        assert_fails(&create_arguments(names, options), expected).await;
+    }
+
+    let path = directory.join("genesis.json");
+    let original = gerdt_client::files::load_genesis(&path).unwrap();
+    assert_eq!((original.is_test_network, &original.parameters), (false, &Parameters::default()));
+    let assert_detected = async |alter: fn(&mut Genesis), expected| {
+        let mut genesis = original.clone();
+        alter(&mut genesis);
+        gerdt_client::files::write_genesis(&path, &genesis).unwrap();
+        assert_fails(
+            &format!("{verification} --chain-id {}", original.compute_chain_id()),
+            expected,
+        )
+        .await;
+    };
+    assert_detected(|genesis| genesis.is_test_network = true, "--test-network").await;
+    assert_detected(|genesis| genesis.validators.0[0].rpc_url.push('0'), "omits or alters").await;
+    assert_detected(
+        |genesis| genesis.validators.0[1].proof_of_possession[9] ^= 1,
+        "proof_of_possession",
+    )
+    .await;
+    assert_detected(|genesis| genesis.balances.clear(), "the chain id is").await;
+}
+
+async fn wait_until_complete(rpc_url: &str, shard_count: usize) {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let expected = format!("complete; {shard_count} shards held");
+    wait_until(&format!("{rpc_url} votes and reports {expected}"), async || {
+        let Ok(response) = http.get(format!("{rpc_url}{}", api::STATUS_PATH)).send().await else {
+            return false;
+        };
+        let status: api::NodeStatus = response.json().await.unwrap();
+        status.is_voting
+            && status.components.get("results").is_some_and(|text| text.starts_with(&expected))
+    })
+    .await;
+}
+
+impl TestNetwork {
+    /// Has validators 1 to 3 approve `change`, and waits until it is set number `set_index`.
+    async fn change_validators(&self, set_index: u32, change: &str) {
+        self.run_command(&format!("validator-set propose {change} --output {set_index}.json"))
+            .await;
+        for index in 1..=3 {
+            let key = format!("--operator-key-file nodes/validator-{index}/node.key");
+            self.run_command(&format!("validator-set approve {set_index}.json {key}")).await;
+        }
+        wait_until("the set is active", async || {
+            scan_table::<ActiveValidators>(self).await.iter().any(|(_, row)| row.0 == set_index)
+        })
+        .await;
+    }
+}
+
+/// The replay's committee is the first two validators, and it never widens. Validator 0 is dead,
+/// so the dispute can end only if the committee follows the change that replaces it.
+#[tokio::test]
+async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation() {
+    let parameters = Parameters {
+        epoch_length_blocks: 40,
+        base_game_blocks: 8,
+        base_replay_blocks: UNREACHED_BLOCKS,
+        base_widening_blocks: UNREACHED_BLOCKS,
+        ..Parameters::for_devnet()
+    };
+    let mut network = create_network(parameters, &[WorkerBehavior::default()]).await;
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("before", 3, 2_000_000).await;
+    network.assert_settles_correctly("before").await;
+    let client = network.devnet.create_client().unwrap();
+    let members = client.get_genesis().validators.0.clone();
+    for member in &members {
+        wait_until_complete(&member.rpc_url, 3).await;
+    }
+
+    network.devnet.kill_nodes(|node| ["validator-0", "executor-0"].contains(&&*node.name)).unwrap();
+    let liar = WorkerBehavior { strategy: Strategy::Silent, ..WorkerBehavior::create_liar(0) };
+    network.devnet.set_behavior("executor-0", &liar).unwrap();
+    network.devnet.start_nodes(|node| node.role == NodeRole::Executor).unwrap();
+    network.submit_jobs("disputed", 1, 2_000_000).await;
+    wait_until("the replay has one attestation", async || {
+        scan_table::<Replays>(&network)
+            .await
+            .iter()
+            .any(|(_, replay)| replay.attestations.len() == 1)
+    })
+    .await;
+
+    // The newcomer swaps the dead validator's two reserved ports, so both of its addresses are new.
+    let (peer_address, rpc_address) =
+        (members[0].rpc_url.replace("http://", ""), &members[0].peer_address);
+    let addresses = format!("--peer-address {peer_address} --rpc-url http://{rpc_address}");
+    network
+        .run_command(&format!(
+            "key generate validator --dir new --genesis genesis.json --name new {addresses}"
+        ))
+        .await;
+    let config_path = network.get_file_path("new/validator.toml");
+    let listeners = format!("peer_address = '{peer_address}'\nrpc_address = '{rpc_address}'\n");
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap() + &listeners).unwrap();
+    let mut command = network.create_command("validator run --config new/validator.toml");
+    let _newcomer = command.stderr(Stdio::null()).spawn().unwrap();
+    network.change_validators(1, "--remove validator-0 --add new/validator.json").await;
+    network.assert_settles_correctly("disputed").await;
+    assert_eq!(list_eliminations(&network).await.len(), 1);
+    let replay = "validator-set approve 1.json --operator-key-file new/operator.key";
+    assert!(network.run_failing_command(replay).await.contains("the current set is 1"));
+
+    let (peer_address, rpc_url) = (&members[1].peer_address, &members[1].rpc_url);
+    network
+        .run_command(&format!(
+            "key generate validator --dir rotated --name validator-1 --peer-address {peer_address} \
+         --rpc-url {rpc_url} --operator-key-file nodes/validator-1/node.key"
+        ))
+        .await;
+    network.change_validators(2, "--remove validator-1 --add rotated/validator.json").await;
+    network.devnet.kill_nodes(|node| node.name == "validator-1").unwrap();
+    let node = network.devnet.get_node("validator-1").unwrap();
+    fs::rename(network.get_file_path("rotated/consensus.key"), node.get_file_path("consensus.key"))
+        .unwrap();
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    network.devnet.start_nodes(|node| node.name == "validator-1").unwrap();
+    wait_until_complete(rpc_url, 4).await;
+
+    // From here on every quorum needs both the newcomer and the rotated key.
+    network.devnet.kill_nodes(|node| ["validator-2", "executor-0"].contains(&&*node.name)).unwrap();
+    network.devnet.set_behavior("executor-0", &WorkerBehavior::default()).unwrap();
+    network.devnet.start_nodes(|node| node.role == NodeRole::Executor).unwrap();
+    network.submit_jobs("after", 2, 2_000_000).await;
+    network.assert_settles_correctly("after").await;
+    wait_until_complete(rpc_url, 6).await;
+    for batch_id in ["before", "disputed", "after"] {
+        let rows: Vec<ReportRow> = network.run_json(&format!("batch report {batch_id}")).await;
+        network
+            .run_command(&format!("result get {batch_id} job-0 --output result.bin --no-recompute"))
+            .await;
+        let result = fs::read(network.get_file_path("result.bin")).unwrap();
+        assert_eq!(Some(gerdt_vm::compute_result_root(&result)), rows[0].result_root);
+    }
+    let status: Value = network.run_json("validator-set show").await;
+    assert_eq!((&status["set_index"], &status["approvals"]), (&json!(2), &json!({})));
+}

@@ -1,0 +1,303 @@
+//! A watcher that is not a batch's verifier (P5).
+//!
+//! The ledger assigns it nothing, so it polls the jobs that it has selected, executes them in
+//! lease order, and claims only when a standing trace differs from its own. The ordinary daemon
+//! runs beside it and plays the games of those claims.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+
+use gerdt_client::{ClientError, Signer, decode_rows};
+use gerdt_engine::Priority;
+use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
+use gerdt_types::tables::{BatchNames, Batches, Claims, JobSpecs, Jobs, Table};
+use gerdt_types::*;
+use serde::Serialize;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::requests::{RETRY_DELAY, send_actions, skip_outage};
+use crate::view::CHALLENGE_ATTEMPT;
+use crate::{HonestHooks, WorkerConfig, WorkerError, WorkerRuntime, run_daemon};
+
+/// Polls within the shortest window, so that most of it remains for the challenge.
+const POLLS_PER_WINDOW: u64 = 6;
+const RESEND_INTERVAL: Duration = Duration::from_millis(MAX_RESEND_INTERVAL_MS * 5 / 6);
+
+/// The jobs that an independent watcher checks.
+pub struct JobSelection {
+    /// The account that submits the batches.
+    pub owner: AccountId,
+    /// If empty: every batch that is unsettled at the start or created later.
+    pub batch_ids: BTreeSet<String>,
+    /// If empty: every beneficiary.
+    pub beneficiaries: BTreeSet<String>,
+}
+
+/// The selected jobs by progress. Each is counted once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Coverage {
+    /// No executor has leased them yet.
+    pub queued_count: usize,
+    /// Leased, but not yet executed here.
+    pub backlog_count: usize,
+    /// Executed here and unsettled, with no standing trace that differs.
+    pub checked_count: usize,
+    /// Unsettled, and this watcher has sent its own claim.
+    pub challenged_count: usize,
+    /// Settled on this watcher's trace.
+    pub confirmed_count: usize,
+    /// Settled before this watcher had executed them.
+    pub missed_count: usize,
+    /// Settled on another trace than this watcher's.
+    pub contradicted_count: usize,
+}
+
+struct WatchedJob {
+    spec: Arc<JobSpec>,
+    /// The height of the first lease that this watcher saw.
+    lease_height: Option<Height>,
+    execution: Option<tokio::task::AbortHandle>,
+    trace: Option<Trace>,
+    /// The claims that have been compared with `trace`.
+    compared_count: u32,
+    /// Repeats this watcher's claim until the ledger has it.
+    claim_sender: Option<AbortOnDropHandle<()>>,
+}
+
+struct Watcher {
+    runtime: Arc<WorkerRuntime>,
+    signer: Arc<Signer>,
+    selection: JobSelection,
+    start_height: Option<Height>,
+    /// The jobs of each selected batch that have been read.
+    known_indexes: BTreeMap<BatchNumber, BTreeSet<u32>>,
+    /// The selected jobs that are not settled.
+    jobs: BTreeMap<JobId, WatchedJob>,
+    executions: JoinSet<(JobId, Trace)>,
+    settled: Coverage,
+}
+
+/// Checks the jobs of `selection`, and passes each change of the coverage to `on_change`. It
+/// returns once every selected job of the named batches is settled; with none named, it never does.
+pub async fn run_independent_watcher(
+    config: WorkerConfig,
+    selection: JobSelection,
+    on_change: impl FnMut(&Coverage),
+) -> Result<Coverage, WorkerError> {
+    let core_count = config.resolve_capacity(Role::Watcher)?.core_count as usize;
+    let (signer, runtime) = (config.load_signer()?, config.create_runtime()?);
+    gerdt_engine::run_self_test(config.engine)?;
+    let watcher = Watcher {
+        runtime: runtime.clone(),
+        signer: signer.clone().into(),
+        selection,
+        start_height: None,
+        known_indexes: BTreeMap::new(),
+        jobs: BTreeMap::new(),
+        executions: JoinSet::new(),
+        settled: Coverage::default(),
+    };
+    tokio::select! {
+        Err(error) = run_daemon(runtime, signer, None, HonestHooks, std::future::pending()) => Err(error),
+        result = watcher.watch_jobs(core_count, on_change) => Ok(result?),
+    }
+}
+
+impl Watcher {
+    async fn watch_jobs(
+        mut self,
+        core_count: usize,
+        mut on_change: impl FnMut(&Coverage),
+    ) -> Result<Coverage, ClientError> {
+        let rules = &self.runtime.client.get_genesis().parameters;
+        let poll_blocks = rules.base_window_blocks.div_ceil(POLLS_PER_WINDOW);
+        let mut polls =
+            interval(Duration::from_millis((poll_blocks * rules.block_interval_ms).max(1)));
+        polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut last_coverage = None;
+        loop {
+            self.start_executions(core_count);
+            tokio::select! {
+                biased;
+                Some(result) = self.executions.join_next() => {
+                    if let Ok((id, trace)) = result {
+                        self.jobs.entry(id).and_modify(|job| job.trace = Some(trace));
+                    }
+                    continue;
+                }
+                _ = polls.tick() => {}
+            }
+            let is_complete = skip_outage(self.discover_jobs().await)? == Some(true);
+            skip_outage(self.refresh_jobs().await)?;
+            let coverage = self.compute_coverage();
+            if last_coverage.replace(coverage) != Some(coverage) {
+                on_change(&coverage);
+            }
+            if is_complete && self.jobs.is_empty() {
+                return Ok(coverage);
+            }
+        }
+    }
+
+    /// Adds new selected jobs. Returns whether every named batch is completely submitted.
+    async fn discover_jobs(&mut self) -> Result<bool, ClientError> {
+        let (client, JobSelection { owner, batch_ids, beneficiaries }) =
+            (&self.runtime.client, &self.selection);
+        let names = client.scan_rows::<BatchNames>(owner).await?;
+        let start_height = *self.start_height.get_or_insert(names.height);
+        let numbers = Vec::from_iter(names.value.into_iter().map(|(_, number)| number));
+        let is_selected = |batch: &Batch| match batch_ids.is_empty() {
+            true => {
+                batch.settled_count < batch.spec.job_count || batch.created_height > start_height
+            }
+            false => batch_ids.contains(&batch.spec.name),
+        };
+        let mut complete_count = 0;
+        for (batch, number) in
+            client.get_rows::<Batches>(&numbers).await?.value.into_iter().zip(numbers)
+        {
+            let Some(batch) = batch.filter(is_selected) else { continue };
+            complete_count += usize::from(batch.added_count == batch.spec.job_count);
+            let indexes = self.known_indexes.entry(number).or_default();
+            if indexes.len() >= batch.added_count as usize {
+                continue;
+            }
+            for (id, spec) in client.scan_rows::<JobSpecs>(&number).await?.value {
+                if indexes.insert(id.index)
+                    && (beneficiaries.is_empty() || beneficiaries.contains(&spec.beneficiary))
+                {
+                    self.jobs.insert(id, WatchedJob::new(spec));
+                }
+            }
+        }
+        Ok(complete_count == batch_ids.len() && !batch_ids.is_empty())
+    }
+
+    async fn refresh_jobs(&mut self) -> Result<(), ClientError> {
+        let ids = Vec::from_iter(self.jobs.keys().copied());
+        // A run of consecutive jobs needs only one proof.
+        let runs =
+            ids.chunk_by(|left, right| (left.batch, left.index + 1) == (right.batch, right.index));
+        let ranges = runs.map(|run| KeyRange {
+            start: Jobs::encode_key(&run[0]),
+            ..Jobs::get_prefix_range(&run[run.len() - 1])
+        });
+        let rows = self.runtime.client.read_ranges(ranges.collect()).await?.value.concat();
+        let mut changed_ids = Vec::new();
+        for (id, record) in decode_rows::<Jobs>(&rows)? {
+            let Some(job) = self.jobs.get_mut(&id) else { continue };
+            job.lease_height = job.lease_height.or(record.lease.map(|lease| lease.start_height));
+            if let Some(settlement) = record.settlement {
+                self.record_settlement(id, settlement.trace_digest);
+            } else if job.trace.is_some() && job.compared_count < record.claim_count {
+                changed_ids.push(id);
+            }
+        }
+        self.compare_claims(changed_ids).await
+    }
+
+    /// A right leading trace is no reason to abstain, because its owner can lose on purpose (D3).
+    async fn compare_claims(&mut self, ids: Vec<JobId>) -> Result<(), ClientError> {
+        let ranges = ids.iter().map(Claims::get_prefix_range).collect();
+        for (rows, id) in self.runtime.client.read_ranges(ranges).await?.value.iter().zip(ids) {
+            let job = self.jobs.get_mut(&id).expect("the caller found the job");
+            let trace = job.trace.as_ref().expect("the caller found the trace");
+            let (claims, digest) = (decode_rows::<Claims>(rows)?, trace.compute_digest());
+            job.compared_count = claims.len() as u32;
+            let is_wrong =
+                |claim: &Claim| claim.eliminated_by.is_none() && claim.trace_digest != digest;
+            if claims.iter().any(|(_, claim)| claim.account == self.signer.get_account()) {
+                job.claim_sender.iter().for_each(AbortOnDropHandle::abort);
+            } else if job.claim_sender.is_none() && claims.iter().any(|(_, claim)| is_wrong(claim))
+            {
+                tracing::warn!(job = %id, name = job.spec.name, "a standing trace differs; claiming");
+                let trace = TraceReference::Full(trace.clone().into());
+                let action = Action::Claim { job: id, trace, shards: None };
+                let sender = repeat_claim(self.runtime.clone(), self.signer.clone(), action);
+                job.claim_sender = Some(AbortOnDropHandle::new(tokio::spawn(sender)));
+            }
+        }
+        Ok(())
+    }
+
+    fn record_settlement(&mut self, id: JobId, final_digest: Hash) {
+        let Some(WatchedJob { spec, trace, execution, .. }) = self.jobs.remove(&id) else { return };
+        execution.inspect(|handle| handle.abort());
+        match trace.map(|trace| trace.compute_digest()) {
+            Some(digest) if digest == final_digest => self.settled.confirmed_count += 1,
+            Some(_) => {
+                tracing::error!(job = %id, name = spec.name, "the job settled on another trace");
+                self.settled.contradicted_count += 1;
+            }
+            None => self.settled.missed_count += 1,
+        }
+    }
+
+    fn start_executions(&mut self, core_count: usize) {
+        while self.executions.len() < core_count {
+            let due = self
+                .jobs
+                .iter_mut()
+                .filter(|(_, job)| job.lease_height.is_some() && job.execution.is_none());
+            let Some((&id, job)) = due.min_by_key(|(_, job)| job.lease_height) else { return };
+            job.execution = Some(self.executions.spawn(execute_job(
+                self.runtime.clone(),
+                id,
+                job.spec.clone(),
+            )));
+        }
+    }
+
+    fn compute_coverage(&self) -> Coverage {
+        let mut coverage = self.settled;
+        for job in self.jobs.values() {
+            *match job {
+                WatchedJob { claim_sender: Some(_), .. } => &mut coverage.challenged_count,
+                WatchedJob { trace: Some(_), .. } => &mut coverage.checked_count,
+                WatchedJob { lease_height: Some(_), .. } => &mut coverage.backlog_count,
+                _ => &mut coverage.queued_count,
+            } += 1;
+        }
+        coverage
+    }
+}
+
+impl WatchedJob {
+    fn new(spec: JobSpec) -> Self {
+        Self {
+            spec: spec.into(),
+            lease_height: None,
+            execution: None,
+            trace: None,
+            compared_count: 0,
+            claim_sender: None,
+        }
+    }
+}
+
+async fn execute_job(runtime: Arc<WorkerRuntime>, id: JobId, spec: Arc<JobSpec>) -> (JobId, Trace) {
+    loop {
+        let attempt = async {
+            let execution = runtime.load_execution(id, &spec).await?;
+            let run = runtime.pool.run_work(Priority::Background([0; 3]), move |cancellation| {
+                execution.compute_trace(cancellation)
+            });
+            Ok::<_, WorkerError>(run.await?.trace)
+        };
+        match attempt.await {
+            Ok(trace) => return (id, trace),
+            Err(error) => tracing::warn!(job = %id, %error, "execution failed; retrying"),
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Sends `action` to every validator at the pace that T3 requires, until the task is aborted.
+async fn repeat_claim(runtime: Arc<WorkerRuntime>, signer: Arc<Signer>, action: Action) {
+    loop {
+        let send = send_actions(&runtime.client, &signer, vec![action.clone()], CHALLENGE_ATTEMPT);
+        let _ = tokio::join!(timeout(RESEND_INTERVAL, send), sleep(RESEND_INTERVAL));
+    }
+}

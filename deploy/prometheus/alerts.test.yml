@@ -1,0 +1,30 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy night raises no alert
+    interval: 1m
+    input_series:
+      - {series: gerdt_quorum, values: 1x400}
+      - {series: 'gerdt_batch_jobs{batch="a"}', values: 2800x400}
+      - {series: 'gerdt_batch_unsettled_jobs{batch="a"}', values: 2800x54 2800-10x280 0x60}
+      - {series: 'gerdt_batch_unchecked_jobs{batch="a"}', values: 0x20 5x300 0x80}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[7h])', eval_time: 390m}
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: gerdt_quorum, values: 1x100 0x20}
+      - {series: 'gerdt_batch_jobs{batch="a"}', values: 2800x120}
+      - {series: 'gerdt_batch_unsettled_jobs{batch="a"}', values: 2800-7x120}
+      - {series: 'gerdt_batch_unsettled_jobs{batch="b"}', values: 1x120}
+      - {series: 'gerdt_batch_unchecked_jobs{batch="b"}', values: 1x120}
+      - {series: gerdt_batch_unverified_jobs, values: 1x120}
+      - {series: gerdt_batch_fraud_jobs, values: 1x120}
+      - {series: gerdt_batch_missing_results, values: 1x120}
+      - {series: gerdt_validator_voting, values: 0x120}
+      - {series: gerdt_validator_equivocators, values: 1x120}
+      - {series: 'up{job="gerdt-monitor"}', values: 0x120}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 2h
+        exp_samples: [{value: 9}]

@@ -1,0 +1,65 @@
+# Expects the scrape jobs gerdt-monitor and gerdt-validator. See docs/monitoring.md.
+groups:
+  - name: gerdt
+    rules:
+      # Replace 6 with the hour (UTC) of your daily payment cut-off.
+      - record: gerdt:seconds_until_cutoff
+        expr: vector(86400 - (time() + 86400 - 6 * 3600) % 86400)
+
+      - alert: GerdtNoQuorum
+        expr: gerdt_quorum == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: No block is proven to become final}
+
+      # Extrapolates the last 30 minutes. A batch of 20-minute jobs settles none in its first hour,
+      # so a batch younger than 90 minutes is judged only within 90 minutes of the cut-off.
+      - alert: GerdtCutoffAtRisk
+        expr: |
+          gerdt_batch_unsettled_jobs > 0
+          and gerdt_batch_unsettled_jobs
+            + deriv(gerdt_batch_unsettled_jobs[30m]) * scalar(gerdt:seconds_until_cutoff) > 0
+          and (gerdt_batch_jobs offset 90m
+            or (gerdt_batch_jobs and on () gerdt:seconds_until_cutoff < 90 * 60))
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: The batch is projected to settle after the cut-off}
+
+      - alert: GerdtUnverifiedJob
+        expr: gerdt_batch_unverified_jobs > 0
+        labels: {severity: critical}
+        annotations: {summary: A job settled without the confirmation of its verifiers}
+
+      - alert: GerdtVerifierBehind
+        expr: gerdt_batch_unchecked_jobs > 0 and changes(gerdt_batch_unsettled_jobs[30m]) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: Claims await a verifier and no job settles}
+
+      - alert: GerdtProvenFraud
+        expr: gerdt_batch_fraud_jobs > 0
+        labels: {severity: warning}
+        annotations: {summary: Evidence eliminated a claim}
+
+      - alert: GerdtMissingResult
+        expr: gerdt_batch_missing_results > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: A final result is not stored by a quorum}
+
+      - alert: GerdtValidatorNotVoting
+        expr: gerdt_validator_voting == 0 or gerdt_validator_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The validator does not vote or does not answer queries}
+
+      - alert: GerdtEquivocation
+        expr: gerdt_validator_equivocators > 0
+        labels: {severity: critical}
+        annotations: {summary: A validator signed conflicting votes}
+
+      - alert: GerdtTargetDown
+        expr: up{job=~"gerdt-.+"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: A validator or monitor cannot be scraped}
