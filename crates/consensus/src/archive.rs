@@ -2,6 +2,7 @@
 
 mod stores;
 
+use crate::block_relay::create_block_relay;
 use crate::network::{Channel, MAILBOX_SIZE, Oracle};
 use crate::wire::{Digest, WireBlock};
 use crate::{ConsensusError, Runtime, delivery::DeliveryQueue};
@@ -59,7 +60,7 @@ pub(crate) async fn start_archive<E: Runtime>(
     let genesis_block = WireBlock::seal(Block::create_genesis(&config.shared.chain_id));
     let marshal_config = marshal::Config {
         epocher: config.shared.create_epocher(),
-        provider: SchemeProvider(config.shared),
+        provider: SchemeProvider(config.shared.clone()),
         start: marshal::Start::Genesis(genesis_block.expect("the genesis block is valid")),
         partition_prefix: "marshal".into(),
         mailbox_size: MAILBOX_SIZE,
@@ -90,7 +91,7 @@ pub(crate) async fn start_archive<E: Runtime>(
         strategy: Sequential,
     };
     let (broadcast, buffer) = buffered::Engine::new(context.child("broadcast"), broadcast_config);
-    broadcast.start(config.block_channel);
+    broadcast.start(create_block_relay(config.shared, config.block_channel));
 
     let resolver_config = marshal::resolver::p2p::Config {
         public_key: local_key,

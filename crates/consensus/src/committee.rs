@@ -75,7 +75,7 @@ impl Committee {
     pub fn get_leaders(&self, epoch: u64, first_view: u64) -> impl Iterator<Item = PublicKey> {
         let elector =
             Config::<Scheme>::build(self.create_leader_order(epoch), self.verifier.participants());
-        (first_view..).map(move |view| {
+        (first_view..u64::MAX).map(move |view| {
             self.get_operator_key(elector.elect(Round::new(Epoch::new(epoch), View::new(view)), ()))
         })
     }

@@ -113,6 +113,6 @@ impl<A: Application> EngineFactory<A> {
         });
         let first_message = highest_certificate.map(|value| (self.shared.local_key.clone(), value));
         let inbox = CertificateInbox { receiver, outbox: outbox.clone(), first_message };
-        engine.start((outbox, vote_receiver), (certificate_sender, inbox), requests)
+        engine.start((outbox.into_sender(), vote_receiver), (certificate_sender, inbox), requests)
     }
 }

@@ -16,6 +16,8 @@
 mod application;
 mod archive;
 mod automaton;
+mod block_relay;
+mod broadcast_sender;
 mod committee;
 mod delivery;
 mod engine;

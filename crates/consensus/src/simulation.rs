@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::{ops::Range, task::Poll, time::Duration};
 
@@ -49,7 +49,7 @@ impl Simulation {
     pub fn create_host(&self) -> Host {
         Host {
             simulation: self.clone(),
-            partition_mask: Arc::new(u32::MAX.into()),
+            interface: Arc::default(),
             disk: Arc::default(),
             process: None,
         }
@@ -84,7 +84,7 @@ impl Simulation {
 /// A simulated machine that runs at most one process.
 pub struct Host {
     simulation: Simulation,
-    partition_mask: Arc<AtomicU32>,
+    interface: Arc<Mutex<network::Interface>>,
     disk: Arc<disk::Disk>,
     process: Option<(Arc<Process>, Handle<()>)>,
 }
@@ -95,7 +95,7 @@ pub type HostContext = WrappedContext<deterministic::Context, Process>;
 /// One run of a program on a [`Host`].
 pub struct Process {
     simulation: Simulation,
-    partition_mask: Arc<AtomicU32>,
+    interface: Arc<Mutex<network::Interface>>,
     disk: Arc<disk::Disk>,
     /// Once this is set, no task of the process is polled again.
     exit_message: OnceLock<String>,
@@ -126,7 +126,7 @@ impl Host {
         self.kill_process();
         let process = Arc::new(Process {
             simulation: self.simulation.clone(),
-            partition_mask: self.partition_mask.clone(),
+            interface: self.interface.clone(),
             disk: self.disk.clone(),
             exit_message: OnceLock::new(),
         });
@@ -172,7 +172,12 @@ impl Host {
     /// Two hosts can communicate while their masks share a bit. Otherwise their connections
     /// break and the bytes in flight are lost.
     pub fn set_partition_mask(&self, mask: u32) {
-        self.partition_mask.store(mask, Ordering::Relaxed);
+        self.interface.lock().partition_mask = mask;
+    }
+
+    /// Limits the rate at which the host sends, over all its connections.
+    pub fn set_upload_rate(&self, bits_per_s: u64) {
+        self.interface.lock().upload_bits_per_s = bits_per_s;
     }
 
     pub fn is_running(&self) -> bool {

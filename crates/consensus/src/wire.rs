@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, EncodeSize, Error, Read, Write};
-use commonware_consensus::{BoundedBlock, Heightable, types::Height};
+use commonware_consensus::{Heightable, types::Height};
 use commonware_cryptography::{Digested, Digestible};
 use gerdt_types::{Block, Header, compute_transactions_hash, limits::MAX_BLOCK_BYTES};
 use gerdt_types::{decode, encode, get_encoded_length};
@@ -14,6 +14,8 @@ pub(crate) use commonware_cryptography::blake3::Digest;
 pub(crate) const MAX_HEADER_BYTES: usize = 128 << 10;
 const LENGTH_PREFIX_BYTES: usize = size_of::<u32>();
 const MAX_ENCODED_BLOCK_BYTES: usize = MAX_HEADER_BYTES + LENGTH_PREFIX_BYTES + MAX_BLOCK_BYTES;
+/// Includes the variable-length prefix that [`WireBlock`] adds.
+pub(crate) const MAX_WIRE_BLOCK_BYTES: usize = LENGTH_PREFIX_BYTES + MAX_ENCODED_BLOCK_BYTES;
 
 /// A block within the size limit whose transactions match its header, so that the header's hash
 /// identifies all of it.
@@ -91,11 +93,5 @@ impl Heightable for WireBlock {
 impl commonware_consensus::Block for WireBlock {
     fn parent(&self) -> Digest {
         Digest(self.block.header.parent.0)
-    }
-}
-
-impl BoundedBlock for WireBlock {
-    fn max_encode_size((): &()) -> usize {
-        MAX_ENCODED_BLOCK_BYTES.encode_size() + MAX_ENCODED_BLOCK_BYTES
     }
 }

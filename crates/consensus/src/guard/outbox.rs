@@ -4,21 +4,19 @@
 //! that the peer will report at least that view to any later survey. The wait adds one network hop
 //! to finality and nothing to the block interval.
 
+use crate::broadcast_sender::BroadcastSender;
 use crate::committee::{Certificate, Committee, PeerKey, Vote};
 use bytes::Bytes;
-use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::Viewable;
-use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
-use commonware_runtime::IoBufs;
+use commonware_p2p::{Message, Receiver};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::{fmt, num::NonZeroUsize, sync::Arc, time::SystemTime};
+use std::{fmt, num::NonZeroUsize, sync::Arc};
 
 /// Beyond this the oldest held vote is dropped; a later block finalizes its block.
 const MAX_HELD_VOTE_COUNT: usize = 16;
 
-/// The engine's vote sender. The engine addresses every vote to all peers.
 #[derive(Clone)]
 pub(crate) struct VoteOutbox(Arc<Mutex<OutboxState>>);
 
@@ -41,6 +39,13 @@ impl VoteOutbox {
             held_votes: BTreeMap::new(),
             broadcast_vote: Box::new(broadcast_vote),
         })))
+    }
+
+    /// Returns the engine's vote sender.
+    pub fn into_sender(self) -> BroadcastSender {
+        BroadcastSender::new(move |encoding| {
+            self.0.lock().add_vote(Vote::decode(encoding).expect("the engine sends valid votes"));
+        })
     }
 }
 
@@ -76,29 +81,6 @@ impl OutboxState {
             }
             (self.broadcast_vote)(entry.remove());
         }
-    }
-}
-
-impl LimitedSender for VoteOutbox {
-    type PublicKey = PeerKey;
-    type Checked<'a> = &'a Self;
-
-    fn check(&mut self, _: Recipients<PeerKey>) -> Result<&Self, SystemTime> {
-        Ok(self)
-    }
-}
-
-impl CheckedSender for &VoteOutbox {
-    type PublicKey = PeerKey;
-
-    fn recipients(&self) -> Vec<PeerKey> {
-        Vec::new()
-    }
-
-    fn send(self, message: impl Into<IoBufs> + Send, _is_priority: bool) -> Unreliable<Feedback> {
-        let vote = Vote::decode(message.into().coalesce()).expect("the engine sends valid votes");
-        self.0.lock().add_vote(vote);
-        Unreliable::new(Feedback::Ok)
     }
 }
 

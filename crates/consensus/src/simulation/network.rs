@@ -3,20 +3,34 @@
 use super::{HostContext, Simulation};
 use bytes::BytesMut;
 use commonware_runtime::{Error, IoBuf, IoBufs, Listener, Network, Resolver, Sink, Stream};
+use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::{net::IpAddr, net::SocketAddr, ops::Range, time::Duration};
 use tokio::sync::mpsc;
 
 const ONE_WAY_LATENCY_MS: Range<u64> = 5..50;
 
-/// The partition masks of the two ends of a connection.
-#[derive(Clone)]
-struct Link([Arc<AtomicU32>; 2]);
+/// A host's connection to the network.
+pub(super) struct Interface {
+    pub partition_mask: u32,
+    pub upload_bits_per_s: u64,
+    /// When the last queued byte leaves.
+    idle_time: Duration,
+}
+
+impl Default for Interface {
+    fn default() -> Self {
+        Self { partition_mask: u32::MAX, upload_bits_per_s: u64::MAX, idle_time: Duration::ZERO }
+    }
+}
+
+/// The sending and the receiving end of one direction of a connection.
+struct Link([Arc<Mutex<Interface>>; 2]);
 
 impl Link {
     fn is_up(&self) -> bool {
-        self.0[0].load(Ordering::Relaxed) & self.0[1].load(Ordering::Relaxed) != 0
+        let [sender_mask, receiver_mask] = self.0.each_ref().map(|end| end.lock().partition_mask);
+        sender_mask & receiver_mask != 0
     }
 }
 
@@ -24,7 +38,7 @@ impl Link {
 /// a random one that the dialer can reach.
 pub(super) struct Binding {
     address: SocketAddr,
-    partition_mask: Arc<AtomicU32>,
+    interface: Arc<Mutex<Interface>>,
     backlog: mpsc::UnboundedSender<(SocketWriter, SocketReader)>,
 }
 
@@ -38,6 +52,7 @@ type Segment = (Duration, IoBuf);
 
 pub struct SocketWriter {
     simulation: Simulation,
+    interface: Arc<Mutex<Interface>>,
     segments: mpsc::UnboundedSender<Segment>,
 }
 
@@ -48,10 +63,10 @@ pub struct SocketReader {
     buffer: BytesMut,
 }
 
-fn create_pipe(simulation: &Simulation, link: &Link) -> (SocketWriter, SocketReader) {
+fn create_pipe(simulation: &Simulation, link: Link) -> (SocketWriter, SocketReader) {
     let (sender, segments) = mpsc::unbounded_channel();
-    let (simulation, link) = (simulation.clone(), link.clone());
-    let writer = SocketWriter { simulation: simulation.clone(), segments: sender };
+    let (simulation, interface) = (simulation.clone(), link.0[0].clone());
+    let writer = SocketWriter { simulation: simulation.clone(), interface, segments: sender };
     (writer, SocketReader { simulation, link, segments, buffer: BytesMut::new() })
 }
 
@@ -60,24 +75,25 @@ impl Network for HostContext {
 
     async fn bind(&self, address: SocketAddr) -> Result<SocketListener, Error> {
         let (sender, backlog) = mpsc::unbounded_channel();
-        let partition_mask = self.interceptor.partition_mask.clone();
+        let interface = self.interceptor.interface.clone();
         let mut listeners = self.interceptor.simulation.0.listeners.lock();
         listeners.retain(|binding| !binding.backlog.is_closed());
-        listeners.push(Binding { address, partition_mask, backlog: sender });
+        listeners.push(Binding { address, interface, backlog: sender });
         Ok(SocketListener { address, backlog })
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SocketWriter, SocketReader), Error> {
         let simulation = &self.interceptor.simulation;
-        let local_mask = &self.interceptor.partition_mask;
+        let interface = &self.interceptor.interface;
         let listeners = simulation.0.listeners.lock();
         let (binding, link) = (listeners.iter().filter(|binding| binding.address == address))
-            .map(|binding| (binding, Link([local_mask.clone(), binding.partition_mask.clone()])))
+            .map(|binding| (binding, Link([interface.clone(), binding.interface.clone()])))
             .filter(|(_, link)| link.is_up())
             .min_by_key(|_| simulation.sample_range(0..u64::MAX))
             .ok_or(Error::ConnectionFailed)?;
-        let (local_writer, remote_reader) = create_pipe(simulation, &link);
-        let (remote_writer, local_reader) = create_pipe(simulation, &link);
+        let (local_writer, remote_reader) = create_pipe(simulation, link);
+        let (remote_writer, local_reader) =
+            create_pipe(simulation, Link([binding.interface.clone(), interface.clone()]));
         binding
             .backlog
             .send((remote_writer, remote_reader))
@@ -109,7 +125,11 @@ impl Listener for SocketListener {
 impl Sink for SocketWriter {
     async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let latency = Duration::from_millis(self.simulation.sample_range(ONE_WAY_LATENCY_MS));
-        let segment = (self.simulation.get_elapsed_time() + latency, buffers.into().coalesce());
+        let (bytes, mut interface) = (buffers.into().coalesce(), self.interface.lock());
+        let upload_ns = bytes.len() as u64 * 8_000_000_000 / interface.upload_bits_per_s;
+        let start_time = interface.idle_time.max(self.simulation.get_elapsed_time());
+        interface.idle_time = start_time + Duration::from_nanos(upload_ns);
+        let segment = (interface.idle_time + latency, bytes);
         self.segments.send(segment).map_err(|_| Error::SendFailed)
     }
 }

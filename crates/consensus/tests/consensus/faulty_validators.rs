@@ -2,7 +2,7 @@
 
 use crate::cluster::{BLOCK_INTERVAL_MS, Cluster, create_genesis, run_cluster};
 use gerdt_consensus::{ConsensusHooks, VotingState};
-use gerdt_types::Genesis;
+use gerdt_types::{Genesis, limits::MAX_BLOCK_BYTES};
 use std::{sync::Arc, time::Duration};
 
 /// Proposes after this delay and votes at once.
@@ -139,5 +139,21 @@ fn timeouts_grow_until_a_slow_network_finalizes_and_then_recover() {
         assert_eq!(handle.get_status().timeout_doubling_count, 2);
         set_delay(0);
         cluster.wait_until(|| handle.get_status().timeout_doubling_count == 0).await;
+    });
+}
+
+#[test]
+fn full_blocks_need_no_timeout_on_slow_links_with_f_validators_down() {
+    run_cluster(8, create_genesis(13, 1000), async |cluster| {
+        // Whole blocks would take 0.84 s to reach the eight running peers.
+        for node in &cluster.nodes {
+            node.application.0.lock().block_bytes = MAX_BLOCK_BYTES;
+            node.host.set_upload_rate(80_000_000);
+        }
+        cluster.nodes[..4].iter_mut().for_each(|node| node.host.kill_process());
+        cluster.wait_for_blocks(10).await;
+        let chain = cluster.get_chain();
+        assert_eq!(chain[9].view - chain[0].view, 13);
+        assert_eq!(cluster.nodes[4].get_handle().get_status().timeout_doubling_count, 0);
     });
 }

@@ -1,6 +1,7 @@
 //! An application whose durable state is the list of blocks that it executed.
 
 use gerdt_consensus::{Application, Payload, simulation::Simulation};
+use gerdt_types::{Action, Hash, SecretKey, Transaction, get_encoded_length};
 use gerdt_types::{Block, Header, Height, ValidatorSet, certificate::FinalityProof};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -10,6 +11,8 @@ pub struct ApplicationState {
     pub executed: BTreeMap<Height, (Header, Option<FinalityProof>)>,
     /// Sets the `drained` bits, which every [`TestApplication`] rejects.
     pub proposes_invalid_blocks: bool,
+    /// The encoded size of the transactions of each proposal.
+    pub block_bytes: usize,
     pub fails_to_execute: bool,
     /// Discards final blocks.
     pub is_syncing: bool,
@@ -20,6 +23,16 @@ pub struct ApplicationState {
 #[derive(Default)]
 pub struct TestApplication(pub Mutex<ApplicationState>);
 
+fn create_transaction(size_bytes: usize) -> Option<Transaction> {
+    let sign_upload = |bytes| {
+        let action =
+            Action::UploadProgram { program: Hash([1; 32]), chunk_index: 0, chunk_count: 1, bytes };
+        Transaction::sign(&Hash([1; 32]), &SecretKey::from_seed([1; 32]), None, None, action)
+    };
+    let padding_bytes = size_bytes.checked_sub(get_encoded_length(&sign_upload(Vec::new())))?;
+    Some(sign_upload(vec![7; padding_bytes]))
+}
+
 impl Application for TestApplication {
     fn get_executed_height(&self) -> Height {
         self.0.lock().executed.last_key_value().map_or(0, |(height, _)| *height)
@@ -27,7 +40,8 @@ impl Application for TestApplication {
 
     async fn propose(&self, ancestors: Vec<Arc<Block>>) -> Option<Payload> {
         let drained = [self.0.lock().proposes_invalid_blocks; 4];
-        Some(Payload { state: ancestors.last()?.header.state, drained, transactions: Vec::new() })
+        let transactions = create_transaction(self.0.lock().block_bytes).into_iter().collect();
+        Some(Payload { state: ancestors.last()?.header.state, drained, transactions })
     }
 
     async fn verify(&self, block: Arc<Block>, mut ancestors: Vec<Arc<Block>>) -> bool {
