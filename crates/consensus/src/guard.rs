@@ -45,3 +45,16 @@ impl VotePermission {
         self.allows_vote(VoteKind::Notarize, view)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_views_above_the_certified_one_allow_only_nullify_votes() {
+        let permission = VotePermission::AfterSurvey { certified_view: 10 };
+        let first_views = [VoteKind::Nullify, VoteKind::Notarize, VoteKind::Finalize]
+            .map(|kind| (0..).find(|view| permission.allows_vote(kind, *view)));
+        assert_eq!(first_views, [Some(11), Some(13), Some(13)]);
+    }
+}

@@ -140,9 +140,7 @@ impl Host {
 
     /// Ends the process at once. The disk keeps all its writes.
     pub fn kill_process(&mut self) {
-        if self.process.is_some() {
-            self.restore_disk(self.copy_disk());
-        }
+        self.restore_disk(self.copy_disk());
     }
 
     /// Ends the process at once. Each unsynced write is kept, lost or torn.

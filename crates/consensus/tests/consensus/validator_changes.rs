@@ -3,7 +3,7 @@
 use crate::cluster::{Cluster, create_genesis, create_validator_set, run_cluster};
 use gerdt_consensus::{VotingState, simulation::SimulatedIdentity};
 use gerdt_types::certificate::{FinalityError, FinalityProof, FinalityVerifier};
-use gerdt_types::{Header, ValidatorSet};
+use gerdt_types::{Header, StateCommitment, ValidatorSet};
 
 fn approve_validators(cluster: &Cluster, validators: &ValidatorSet) {
     for node in &cluster.nodes {
@@ -80,6 +80,15 @@ fn a_client_follows_changes_in_order_and_rejects_former_validators() {
             Vec::from_iter((0..5).map(|index| SimulatedIdentity(index).create_consensus_key()));
         let forgery = FinalityProof::sign(&cluster.genesis, vec![header], &keys);
         assert!(matches!(verifier.verify(&forgery), Err(FinalityError::WrongValidatorSet { .. })));
+        let (old, Header { height, state, .. }) = (&cluster.get_chain()[0], &proof.headers[0]);
+        for header in [
+            Header { height: *height, ..old.clone() },
+            Header { state: StateCommitment { height: *height, ..*state }, ..old.clone() },
+        ] {
+            let forgery = FinalityProof::sign(&cluster.genesis, vec![header], &keys);
+            let result = verifier.verify(&forgery);
+            assert!(matches!(result, Err(FinalityError::RetiredValidatorSet { .. })));
+        }
     });
 }
 

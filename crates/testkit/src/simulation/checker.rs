@@ -12,6 +12,9 @@ use std::collections::BTreeMap;
 /// Receives one minor unit with each transfer.
 pub(super) const RECIPIENT: AccountId = PublicKey([0xee; 32]);
 
+/// How far a reply may be behind the executed state of its own validator.
+const MAX_REPLY_LAG_BLOCKS: u64 = 32;
+
 /// A broken promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Violation {
@@ -92,6 +95,8 @@ impl Checker {
         };
         self.last_replies.insert(index, (reply, height));
         let Some(height) = height else { return };
+        let min_height = state.get_height().saturating_sub(MAX_REPLY_LAG_BLOCKS);
+        machine.required_height = machine.required_height.max(min_height);
         if height < machine.required_height {
             let description =
                 format!("machine {index}: height {height} < {}", machine.required_height);

@@ -6,6 +6,7 @@ use std::time::Duration;
 const MAX_FAULT_DURATION_MS: u64 = 4000;
 /// Enough for a machine to connect, catch up and vote.
 const REJOIN_DURATION: Duration = Duration::from_secs(3);
+const LONG_ISOLATION_DURATION: Duration = Duration::from_secs(35);
 
 /// A kind of fault. Those that lose synced data need a faulty validator that is not a twin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +19,8 @@ pub enum Fault {
     TotalPowerLoss,
     /// Splits the network in two, with twins on opposite sides. Some machines reach both sides.
     Partition,
+    /// Cuts one machine off for so long that it returns through a state sync.
+    LongIsolation,
     /// One machine runs out of space for its votes and blocks, or for its state.
     FullDisk,
     /// Flips bits in one of a machine's consensus files.
@@ -47,6 +50,11 @@ pub(super) async fn inject_fault(cluster: &mut Cluster, fault: Fault) {
             cluster.machines.iter_mut().for_each(|machine| machine.cut_power(seed));
         }
         Fault::Partition => partition_network(cluster).await,
+        Fault::LongIsolation => {
+            cluster.repair_machines(0..machine_count);
+            cluster.machines[index].host.set_partition_mask(0);
+            cluster.run_until(LONG_ISOLATION_DURATION, |_| false).await;
+        }
         Fault::FullDisk => {
             let machine = &mut cluster.machines[index];
             machine.is_disk_full = true;
@@ -81,9 +89,12 @@ async fn partition_network(cluster: &mut Cluster) {
     cluster.run_until(REJOIN_DURATION, |_| false).await;
 
     let (validators, twins) = cluster.machines.split_at(validator_count);
+    // With this bit the other validators stay connected, and each sees one twin. Both twins then
+    // follow the chain and propose different blocks in the same view.
+    let shared_bit = if !twins.is_empty() && cluster.sample_index(0..2) == 0 { 4 } else { 0 };
     for (index, machine) in validators.iter().enumerate() {
-        let masks: &[u32] = if index < twins.len() { &[1] } else { &[1, 1, 2, 2, 3] };
-        machine.host.set_partition_mask(masks[cluster.sample_index(0..masks.len())]);
+        let mask = [1, 1, 2, 2, 3][cluster.sample_index(0..5)] | shared_bit;
+        machine.host.set_partition_mask(if index < twins.len() { 1 } else { mask });
     }
     twins.iter().for_each(|machine| machine.host.set_partition_mask(2));
     cluster.run_until(REJOIN_DURATION, |_| false).await;

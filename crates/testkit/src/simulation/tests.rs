@@ -59,6 +59,11 @@ fn twins_across_partitions_cannot_fork_the_state() {
 }
 
 #[test]
+fn a_validator_that_synced_its_state_answers_only_from_the_new_state() {
+    assert_no_violation(create_scenario(&[LongIsolation], 2));
+}
+
+#[test]
 fn all_faults_together_break_no_promise() {
     assert_no_violation(Scenario {
         validator_count: 7,

@@ -17,6 +17,10 @@ pub enum FinalityError {
     UnknownValidatorSet { index: u32, latest_index: usize },
     #[error("the header names validator set {index}, but epoch {epoch} has set {expected_index}")]
     WrongValidatorSet { index: u32, epoch: u64, expected_index: u32 },
+    #[error(
+        "validator set {index} cannot certify height {height}; its last block is {last_height}"
+    )]
+    RetiredValidatorSet { index: u32, height: Height, last_height: Height },
     #[error("the signer bitmap does not match a set of {validator_count} validators")]
     MalformedSignerBitmap { validator_count: usize },
     #[error("the certificate has {signer_count} signers; the quorum is {quorum_count}")]
@@ -68,6 +72,18 @@ impl FinalityVerifier {
         let (expected_index, _) = self.get_epoch_validators(epoch);
         if index != expected_index {
             return Err(FinalityError::WrongValidatorSet { index, epoch, expected_index });
+        }
+        // The keys of a former set may have leaked, so they prove nothing past its last block.
+        let height = header.height.max(header.state.height);
+        if let Some(last_header) =
+            self.changes.get(index as usize).and_then(|change| change.headers.last())
+            && height > last_header.height
+        {
+            return Err(FinalityError::RetiredValidatorSet {
+                index,
+                height,
+                last_height: last_header.height,
+            });
         }
         set.verify_certificate(&self.chain_id, header, &proof.certificate)?;
         Ok(header)
