@@ -118,7 +118,7 @@ impl<E: Runtime, A: Application> Delivery<E, A> {
                 continue;
             }
             if let (Some(proof), Some(_)) = (&proof, &block.header.next_validators) {
-                self.membership.add_change(proof.clone()).await?;
+                self.membership.add_change(proof.clone(), None).await?;
             }
             let result = self.application.finalize(block, proof).await;
             return result.map_err(|error| ConsensusError::Application { height, error });

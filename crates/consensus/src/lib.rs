@@ -10,6 +10,8 @@
 //!               +----------> block archive (marshal) -> delivery -> Application::finalize
 //! ```
 //!
+//! An engine starts only after the voting guard (`guard`) has learned which votes are safe.
+//!
 //! Clock, disk, sockets and tasks all come from a [`Runtime`], so the same code runs on Tokio and
 //! in a seeded simulation.
 

@@ -1,8 +1,9 @@
 //! The durable record of which chain a data directory holds and how its validator set changed.
 
 use crate::network::{Oracle, set_peers};
-use crate::{ConsensusError, Runtime, handle::SharedState};
+use crate::{ConsensusError, Runtime, committee::PeerKey, handle::SharedState};
 use bytes::Bytes;
+use commonware_p2p::Blocker;
 use commonware_storage::metadata::{Config, Metadata};
 use commonware_utils::sequence::U64;
 use gerdt_types::certificate::{FinalityProof, FinalityVerifier};
@@ -52,13 +53,23 @@ impl<E: Runtime> Membership<E> {
         Ok(Self { shared, metadata: Some(metadata).into(), peers: (oracle, 0).into() })
     }
 
-    /// Stores and adopts `proof` if it proves the next unknown change; otherwise ignores it.
-    pub async fn add_change(&self, proof: FinalityProof) -> Result<(), ConsensusError> {
+    /// Stores and adopts `proof` if it proves the next unknown change; otherwise ignores it. A
+    /// `sender` of a forged proof is disconnected, which bounds the signature checks it can cause.
+    pub async fn add_change(
+        &self,
+        proof: FinalityProof,
+        sender: Option<PeerKey>,
+    ) -> Result<(), ConsensusError> {
         let mut slot = self.metadata.lock().await;
         let mut verifier = FinalityVerifier::clone(&self.shared.get_verifier());
         let set_index = proof.headers.last().map(|header| header.validator_set_index as usize);
         // Every peer sends the same change, so repeats are dropped before any signature check.
-        if set_index != Some(verifier.get_changes().len()) || verifier.add_change(proof).is_err() {
+        if set_index != Some(verifier.get_changes().len()) {
+            return Ok(());
+        }
+        if let Err(error) = verifier.add_change(proof) {
+            let sender = sender.ok_or_else(|| ConsensusError::from_storage(&error))?;
+            commonware_p2p::block!(self.peers.lock().0, sender, %error, "invalid set change");
             return Ok(());
         }
         let metadata = slot.take().ok_or(ConsensusError::TaskStopped("membership"))?;

@@ -144,7 +144,9 @@ impl<E: Runtime> Surveyor<E> {
                     }
                 }
                 Ok(SurveyMessage::EpochEnded) => self.epoch_end_claim.notify_waiters(),
-                Ok(SurveyMessage::Change(proof)) => membership.add_change(proof).await?,
+                Ok(SurveyMessage::Change(proof)) => {
+                    membership.add_change(proof, Some(peer)).await?
+                }
                 Err(_) => {}
             }
         }
