@@ -79,3 +79,6 @@ files under the production network stack.
 The first twins test was nearly vacuous, and a planted fault showed it: two pairs of twins among four validators
 could not fork the chain. A peer keeps one connection per key, so a second twin rarely got a quorum in time to vote.
 Partitions now let it catch up first, and the test requires that the twins really equivocated.
+
+Equal seeds once gave different runs. The library shuffles its ready queue from the seed, but fills it in wake-up
+order, which is random for Tokio's `watch` channel. Wake-ups are now sorted first; 21 of 21 seeds then repeated.

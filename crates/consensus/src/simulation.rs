@@ -8,6 +8,7 @@ mod disk;
 mod genesis;
 mod network;
 mod votes;
+mod wake_queue;
 
 pub use disk::DiskImage;
 pub use genesis::{BLOCK_INTERVAL_MS, SimulatedIdentity, create_genesis, create_validator_set};
@@ -21,16 +22,25 @@ use rand_chacha::ChaCha8Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
-use std::{ops::Range, task::Poll, time::Duration};
+use std::{future::poll_fn, ops::Range, task::Context, task::Poll, time::Duration};
 
+/// The virtual time of one pass over the ready tasks. A wake-up takes two.
+const SCHEDULER_CYCLE: Duration = Duration::from_micros(500);
 /// Below the network latency, so that a scenario can react to a message before it arrives.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Runs `scenario` in virtual time. Equal seeds give equal runs.
 pub fn run_simulation<F: Future>(seed: u64, scenario: impl FnOnce(Simulation) -> F) -> F::Output {
-    deterministic::Runner::seeded(seed).start(|context| {
+    let config = deterministic::Config::new().with_seed(seed).with_cycle(SCHEDULER_CYCLE);
+    deterministic::Runner::new(config).start(|context| {
         let rng = Mutex::new(ChaCha8Rng::seed_from_u64(seed));
-        scenario(Simulation(Arc::new(Environment { context, rng, listeners: Mutex::default() })))
+        let (wake_queue, listeners) = Default::default();
+        let simulation = Simulation(Arc::new(Environment { context, rng, wake_queue, listeners }));
+        let mut scenario = Box::pin(scenario(simulation.clone()));
+        poll_fn(move |context| {
+            simulation.0.wake_queue.wake_tasks(context.waker());
+            scenario.as_mut().poll(context)
+        })
     })
 }
 
@@ -41,6 +51,7 @@ pub struct Simulation(Arc<Environment>);
 struct Environment {
     context: deterministic::Context,
     rng: Mutex<ChaCha8Rng>,
+    wake_queue: Arc<wake_queue::WakeQueue>,
     listeners: Mutex<Vec<network::Binding>>,
 }
 
@@ -102,6 +113,20 @@ pub struct Process {
 }
 
 impl Interceptor for Process {
+    fn wrap_task<F: Future + Send>(
+        self: Arc<Self>,
+        task: F,
+    ) -> impl Future<Output = F::Output> + Send {
+        let task_id = self.simulation.0.wake_queue.allocate_task_id();
+        let mut task = Box::pin(task);
+        poll_fn(move |context| {
+            let waker = self.simulation.0.wake_queue.defer_waker(task_id, context.waker());
+            self.poll_task(|| task.as_mut().poll(&mut Context::from_waker(&waker)))
+        })
+    }
+}
+
+impl Process {
     fn poll_task<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
         if self.exit_message.get().is_some() {
             return Poll::Pending;

@@ -5,8 +5,8 @@ use commonware_runtime::{
     Clock, Error, Handle, Metrics, Name, Spawner, Supervisor, signal::Signal,
 };
 use rand::{TryCryptoRng, TryRng};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use std::{future::poll_fn, sync::Arc, task::Poll};
 
 /// Alters the clock or the tasks of a [`WrappedContext`] and of all contexts derived from it.
 pub trait Interceptor: Send + Sync + 'static {
@@ -18,8 +18,11 @@ pub trait Interceptor: Send + Sync + 'static {
         local_duration
     }
 
-    fn poll_task<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
-        poll()
+    fn wrap_task<F: Future + Send>(
+        self: Arc<Self>,
+        task: F,
+    ) -> impl Future<Output = F::Output> + Send {
+        task
     }
 }
 
@@ -58,10 +61,8 @@ impl<E: Spawner, I: Interceptor> Spawner for WrappedContext<E, I> {
         T: Send + 'static,
     {
         let interceptor = self.interceptor;
-        self.inner.spawn(|inner| {
-            let mut task = Box::pin(create_task(Self { inner, interceptor: interceptor.clone() }));
-            poll_fn(move |waker| interceptor.poll_task(|| task.as_mut().poll(waker)))
-        })
+        self.inner
+            .spawn(|inner| interceptor.clone().wrap_task(create_task(Self { inner, interceptor })))
     }
 
     fn stop(

@@ -8,8 +8,6 @@ use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
 use gerdt_types::{Action, Amount, ChainId, Expiry, Hash, SecretKey, Transaction};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
-/// Short, so that faults often coincide with an epoch change.
-const EPOCH_LENGTH_BLOCKS: u64 = 12;
 /// How often the client queries every machine.
 const QUERY_INTERVAL: Duration = Duration::from_millis(20);
 const QUERIES_PER_SUBMISSION: u32 = 15;
@@ -36,7 +34,7 @@ impl Cluster {
     pub fn start(simulation: Simulation, scenario: &Scenario) -> Self {
         let &Scenario { validator_count, twin_count, planted_bug, .. } = scenario;
         let client_key = SecretKey::from_seed([1; 32]);
-        let mut genesis = create_genesis(validator_count, EPOCH_LENGTH_BLOCKS);
+        let mut genesis = create_genesis(validator_count, scenario.epoch_length_blocks);
         genesis.balances.insert(client_key.get_public_key(), Amount::from_units(1_000_000));
         let genesis = Arc::new(genesis);
         let hooks = Vec::from_iter(

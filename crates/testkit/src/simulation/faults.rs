@@ -4,8 +4,9 @@ use super::{cluster::Cluster, machine::Backup};
 use std::time::Duration;
 
 const MAX_FAULT_DURATION_MS: u64 = 4000;
-/// Enough for a machine to connect, catch up and vote.
-const REJOIN_DURATION: Duration = Duration::from_secs(3);
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// Enough for connections to move and for each validator to lead a view.
+const MIN_PARTITION_DURATION: Duration = Duration::from_secs(4);
 const LONG_ISOLATION_DURATION: Duration = Duration::from_secs(35);
 
 /// A kind of fault. Those that lose synced data need a faulty validator that is not a twin.
@@ -86,7 +87,15 @@ async fn partition_network(cluster: &mut Cluster) {
         cluster.machines[first_index].host.set_partition_mask(0);
         cluster.repair_machines(second_index..second_index + 1);
     }
-    cluster.run_until(REJOIN_DURATION, |_| false).await;
+    cluster
+        .run_until(REJOIN_TIMEOUT, |cluster| {
+            let heights = cluster.machines.iter().map(|machine| machine.served_height);
+            heights
+                .clone()
+                .skip(validator_count)
+                .all(|height| Some(height) == heights.clone().max())
+        })
+        .await;
 
     let (validators, twins) = cluster.machines.split_at(validator_count);
     // With this bit the other validators stay connected, and each sees one twin. Both twins then
@@ -97,7 +106,7 @@ async fn partition_network(cluster: &mut Cluster) {
         machine.host.set_partition_mask(if index < twins.len() { 1 } else { mask });
     }
     twins.iter().for_each(|machine| machine.host.set_partition_mask(2));
-    cluster.run_until(REJOIN_DURATION, |_| false).await;
+    cluster.run_until(MIN_PARTITION_DURATION, |_| false).await;
 }
 
 fn damage_file(cluster: &mut Cluster, index: usize) {

@@ -28,6 +28,8 @@ use std::{collections::BTreeMap, time::Duration};
 pub struct Scenario {
     pub seed: u64,
     pub validator_count: u8,
+    /// Short epochs make faults coincide with epoch changes.
+    pub epoch_length_blocks: u64,
     /// More than f breaks the protocol's assumption, and is a planted bug.
     pub twin_count: u8,
     /// Each injected fault is drawn from these.

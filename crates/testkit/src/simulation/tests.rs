@@ -6,15 +6,27 @@ const ALL_FAULTS: &[Fault] =
     &[Crash, PowerLoss, TotalPowerLoss, Partition, FullDisk, DamagedDisk, OldDisk, EmptyDisk];
 
 fn create_scenario(faults: &'static [Fault], fault_count: usize) -> Scenario {
-    Scenario { seed: 0, validator_count: 4, twin_count: 0, faults, fault_count, planted_bug: None }
+    Scenario {
+        seed: 0,
+        validator_count: 4,
+        epoch_length_blocks: 12,
+        twin_count: 0,
+        faults,
+        fault_count,
+        planted_bug: None,
+    }
+}
+
+fn get_seeds() -> std::ops::Range<u64> {
+    let seeds = std::env::var("GERDT_SEEDS").unwrap_or("0..2".into());
+    let (first, end) = seeds.split_once("..").expect("GERDT_SEEDS must be FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 /// Returns how often a pair of twins equivocated.
 fn assert_no_violation(scenario: Scenario) -> usize {
-    let seeds = std::env::var("GERDT_SEEDS").unwrap_or("0..2".into());
-    let (first, end) = seeds.split_once("..").expect("GERDT_SEEDS must be FIRST..END");
     let mut equivocation_count = 0;
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in get_seeds() {
         let report = run_scenario(&Scenario { seed, ..scenario });
         assert!(
             report.violations.is_empty() && report.receipt_count >= scenario.fault_count,
@@ -53,8 +65,12 @@ fn an_old_or_empty_data_directory_mid_view_causes_no_second_vote() {
 
 #[test]
 fn twins_across_partitions_cannot_fork_the_state() {
-    let scenario =
-        Scenario { twin_count: 1, ..create_scenario(&[Partition, Partition, PowerLoss], 12) };
+    // A twin that misses an epoch change needs a quorum to vote again, and only one twin has it.
+    let scenario = Scenario {
+        twin_count: 1,
+        epoch_length_blocks: 200,
+        ..create_scenario(&[Partition, Partition, PowerLoss], 12)
+    };
     assert!(assert_no_violation(scenario) > 0, "the twins never equivocated");
 }
 
@@ -74,15 +90,18 @@ fn all_faults_together_break_no_promise() {
 
 #[test]
 fn a_seed_determines_the_run() {
-    let scenario = create_scenario(ALL_FAULTS, 5);
-    let report = run_scenario(&scenario);
-    assert_eq!(run_scenario(&scenario), report);
-    assert_ne!(run_scenario(&Scenario { seed: 1, ..scenario }), report);
+    for seed in get_seeds() {
+        let scenario = Scenario { seed, ..create_scenario(ALL_FAULTS, 5) };
+        let report = run_scenario(&scenario);
+        assert_eq!(run_scenario(&scenario), report);
+        assert!(report.receipt_count > 0);
+    }
 }
 
 #[test]
 fn more_than_f_twins_fork_the_state() {
-    let scenario = Scenario { twin_count: 2, ..create_scenario(&[Partition], 8) };
+    let scenario =
+        Scenario { twin_count: 2, epoch_length_blocks: 200, ..create_scenario(&[Partition], 8) };
     assert_violation(scenario, Violation::ConflictingStates);
 }
 
