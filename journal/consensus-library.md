@@ -45,7 +45,9 @@ the interval, and three can.
 ## Timeouts
 
 A crashed leader costs a full timeout until it has been silent for the inactivity timeout, which the library
-requires to be the longest. Setting that to 1.9 leader timeouts bounds a mass crash at two of them.
+requires to be the longest. The first guess, 1.9 leader timeouts, was meant to bound a mass crash at two of them.
+It ignored that validators can crash well into the first failed view: killing the next five leaders of 16 gave a
+gap of 3,008 ms. The inactivity timeout is now the interval plus 1.1 s, and the test varies the time of the crash.
 
 Timeouts that short are a liveness hazard, and the library's are fixed: with verification slowed to 4 s, the
 test of a slow network fails without back-off. Restarting the engine with longer timeouts would lose the votes in

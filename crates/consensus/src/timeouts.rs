@@ -29,13 +29,15 @@ pub(crate) struct ViewTimeouts {
 
 impl ViewTimeouts {
     pub fn new(block_interval: Duration) -> Self {
-        // With `inactivity` below two leader timeouts, any number of simultaneous crashes costs at
-        // most two of them. The library requires leader < certification < inactivity.
+        // Validators may crash up to one interval into the first view that times out. Two leader
+        // timeouts later they have been silent for `block_interval` + 2 x `PROPOSAL_MARGIN`, less
+        // a hop, so a shorter `inactivity` spares a third timeout. The library requires
+        // leader < certification < inactivity.
         let leader = block_interval + PROPOSAL_MARGIN;
         Self {
             leader,
-            certification: leader * 18 / 10,
-            inactivity: leader * 19 / 10,
+            certification: leader + PROPOSAL_MARGIN * 3 / 4,
+            inactivity: leader + PROPOSAL_MARGIN * 5 / 6,
             nullify_retry: leader / 2,
         }
     }

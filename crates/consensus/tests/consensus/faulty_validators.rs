@@ -92,15 +92,20 @@ fn hooks_are_refused_outside_a_test_network() {
 
 #[test]
 fn killing_the_next_f_leaders_delays_a_block_by_at_most_three_seconds() {
-    run_cluster(5, create_genesis(16, 1000), async |cluster| {
-        cluster.wait_for_blocks(3).await;
-        for leader in &cluster.nodes[0].get_handle().get_upcoming_leaders(6)[1..] {
-            let index = cluster.genesis.validators.find_index(leader).unwrap();
-            cluster.nodes[usize::from(index)].host.kill_process();
-        }
-        let gaps_ms = measure_gaps_ms(cluster, 14).await;
-        assert!(gaps_ms.iter().all(|gap_ms| *gap_ms <= 3000), "{gaps_ms:?}");
-    });
+    for (block_interval_ms, crash_delay_ms) in [(250, 0), (250, 40), (400, 0), (400, 140)] {
+        let mut genesis = create_genesis(16, 1000);
+        genesis.parameters.block_interval_ms = block_interval_ms;
+        run_cluster(5, genesis, async |cluster| {
+            cluster.wait_for_blocks(3).await;
+            cluster.sleep_ms(crash_delay_ms).await;
+            for leader in &cluster.nodes[0].get_handle().get_upcoming_leaders(6)[1..] {
+                let index = cluster.genesis.validators.find_index(leader).unwrap();
+                cluster.nodes[usize::from(index)].host.kill_process();
+            }
+            let gaps_ms = measure_gaps_ms(cluster, 14).await;
+            assert!(gaps_ms.iter().all(|gap_ms| *gap_ms <= 3000), "{gaps_ms:?}");
+        });
+    }
 }
 
 #[test]
