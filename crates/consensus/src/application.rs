@@ -32,6 +32,9 @@ pub trait Application: Send + Sync + 'static {
 
     /// Builds the payload of the child of `ancestors`. `None` passes the turn to the next leader
     /// without a timeout. The future may be dropped at any await point.
+    ///
+    /// If it is late while execution lags, consensus proposes the parent's `state` with no
+    /// transactions and clear `drained` bits instead. `verify` must accept that without waiting.
     fn propose(&self, ancestors: Vec<Arc<Block>>) -> impl Future<Output = Option<Payload>> + Send;
 
     /// Returns whether `block` is valid. `false` must hold on every honest validator; when the
@@ -48,7 +51,7 @@ pub trait Application: Send + Sync + 'static {
 
     /// Returns the validator set that was last approved at or below `state_height`, or `None` if
     /// there is none. It takes effect with the next epoch. Consensus asks for an epoch's last
-    /// block, after `propose` or a successful `verify`, with that block's `state.height`. All
+    /// block, with that block's `state.height`, which may not be executed yet. All
     /// honest validators must return the same value, however far they have executed since.
     fn get_approved_validators(
         &self,

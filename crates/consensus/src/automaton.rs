@@ -4,14 +4,16 @@ use crate::archive::Marshal;
 use crate::committee::{Committee, PeerKey, to_public_key};
 use crate::guard::{VotePermission, scheme::Scheme};
 use crate::handle::SharedState;
+use crate::timeouts::ViewTimeouts;
 use crate::wire::{Digest, WireBlock};
 use crate::{Application, ConsensusHooks, Payload, Runtime, network::MAX_CLOCK_SKEW, pacer::Pacer};
 use commonware_consensus::{marshal::ancestry::Ancestry, simplex};
 use commonware_cryptography::Digested;
+use commonware_macros::select;
 use commonware_utils::SystemTimeExt;
 use futures::StreamExt;
 use gerdt_types::{Block, Hash, Header, Height, ValidatorSet, compute_transactions_hash};
-use std::{future::pending, sync::Arc};
+use std::{future::pending, pin::pin, sync::Arc};
 use tracing::{error, warn};
 
 type ViewContext = simplex::types::Context<Digest, PeerKey>;
@@ -46,7 +48,8 @@ impl<A: Application> BlockRules<A> {
 
         let ancestors = self.collect_ancestors(ancestry).await?;
         let parent = ancestors.last()?.header.clone();
-        let Payload { state, drained, transactions } = self.application.propose(ancestors).await?;
+        let Payload { state, drained, transactions } =
+            self.build_payload(&context, ancestors).await?;
         let header = Header {
             timestamp_ms: context.current().epoch_millis().max(parent.timestamp_ms),
             state,
@@ -64,6 +67,30 @@ impl<A: Application> BlockRules<A> {
             now + self.pacer.get_vote_delay(view.parent.0.get(), now)
         });
         Some(block)
+    }
+
+    /// Returns the application's payload, or an empty one if that is late while a final block is
+    /// still executing. Empty blocks let execution catch up, so they cannot starve transactions.
+    async fn build_payload(
+        &self,
+        context: &impl Runtime,
+        ancestors: Vec<Arc<Block>>,
+    ) -> Option<Payload> {
+        let state = ancestors.last()?.header.state;
+        let mut payload = pin!(self.application.propose(ancestors));
+        select! {
+            payload = &mut payload => return payload,
+            _ = context.sleep(ViewTimeouts::new(self.shared.block_interval).payload) => {},
+        }
+        let status = self.shared.get_status();
+        if status.executed_height >= status.finalized_height {
+            return payload.await;
+        }
+        warn!(
+            status.executed_height,
+            status.finalized_height, "execution lags; proposing an empty block"
+        );
+        Some(Payload { state, drained: [false; 4], transactions: Vec::new() })
     }
 
     /// Returns the verdict on the first block of `ancestry`, or `None` if an ancestor is missing.

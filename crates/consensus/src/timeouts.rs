@@ -20,6 +20,8 @@ const FINALIZATION_COUNT_PER_HALVING: u32 = 64;
 const MAX_DOUBLING_COUNT: u32 = 5;
 
 pub(crate) struct ViewTimeouts {
+    /// The time for building a payload that leaves enough of `leader` to send the block.
+    pub payload: Duration,
     pub leader: Duration,
     pub certification: Duration,
     /// The silence after which a leader is skipped without waiting.
@@ -35,6 +37,7 @@ impl ViewTimeouts {
         // leader < certification < inactivity.
         let leader = block_interval + PROPOSAL_MARGIN;
         Self {
+            payload: block_interval / 4 + PROPOSAL_MARGIN * 3 / 5,
             leader,
             certification: leader + PROPOSAL_MARGIN * 3 / 4,
             inactivity: leader + PROPOSAL_MARGIN * 5 / 6,

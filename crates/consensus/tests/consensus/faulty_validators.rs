@@ -162,3 +162,23 @@ fn full_blocks_need_no_timeout_on_slow_links_with_f_validators_down() {
         assert_eq!(cluster.nodes[4].get_handle().get_status().timeout_doubling_count, 0);
     });
 }
+
+#[test]
+fn a_late_payload_becomes_an_empty_block_only_while_execution_lags() {
+    for is_lagging in [false, true] {
+        run_cluster(9, create_genesis(4, 1000), async |cluster| {
+            let mut state = cluster.nodes[0].application.0.lock().clone();
+            state.proposal_delay = Some((cluster.simulation.clone(), Duration::from_secs(3)));
+            (state.is_syncing, state.block_bytes) = (is_lagging, 1000);
+            *cluster.nodes[0].application.0.lock() = state;
+            cluster.wait_until(|| cluster.get_max_height() >= 12).await;
+
+            let headers = Vec::from_iter(
+                cluster.get_chain().into_iter().filter(|header| header.proposer == 0),
+            );
+            assert_eq!(!headers.is_empty(), is_lagging);
+            let empty_hash = gerdt_types::compute_transactions_hash(&[]);
+            assert!(headers.iter().all(|header| header.transactions_hash == empty_hash));
+        });
+    }
+}

@@ -16,12 +16,19 @@ pub struct ApplicationState {
     pub fails_to_execute: bool,
     /// Discards final blocks.
     pub is_syncing: bool,
+    pub proposal_delay: Option<(Simulation, Duration)>,
     pub verification_delay: Option<(Simulation, Duration)>,
     pub approved_validators: Option<ValidatorSet>,
 }
 
 #[derive(Default)]
 pub struct TestApplication(pub Mutex<ApplicationState>);
+
+async fn sleep_for(delay: Option<(Simulation, Duration)>) {
+    if let Some((simulation, duration)) = delay {
+        simulation.sleep(duration).await;
+    }
+}
 
 fn create_transaction(size_bytes: usize) -> Option<Transaction> {
     let sign_upload = |bytes| {
@@ -39,6 +46,8 @@ impl Application for TestApplication {
     }
 
     async fn propose(&self, ancestors: Vec<Arc<Block>>) -> Option<Payload> {
+        let proposal_delay = self.0.lock().proposal_delay.clone();
+        sleep_for(proposal_delay).await;
         let drained = [self.0.lock().proposes_invalid_blocks; 4];
         let transactions = create_transaction(self.0.lock().block_bytes).into_iter().collect();
         Some(Payload { state: ancestors.last()?.header.state, drained, transactions })
@@ -51,9 +60,7 @@ impl Application for TestApplication {
             assert_eq!(child.header.parent, parent.header.compute_hash());
         }
         let verification_delay = self.0.lock().verification_delay.clone();
-        if let Some((simulation, delay)) = verification_delay {
-            simulation.sleep(delay).await;
-        }
+        sleep_for(verification_delay).await;
         block.header.drained == [false; 4]
     }
 
