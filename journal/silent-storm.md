@@ -1,0 +1,82 @@
+# The cost of a silent storm
+
+## Problem
+
+A silent challenger forces f+1 validators to replay a segment. With 5,000 disputes, 34 validators and
+16 MB states, that is 2.7 TB of start states. We assumed that those bytes were the bottleneck.
+
+All figures are single runs on a shared 32-core machine at a load average of 60 to 330. Byte counts are
+exact; CPU times are inflated and noisy.
+
+## Smaller states
+
+States of 10^10-step jobs at the start of segments 1, 4 and 16, with a stride of 2^28:
+
+| Option | Stencil | Scatter | Monte Carlo |
+|---|--:|--:|--:|
+| Non-zero writable leaves (the export format) | 8.45 MB | 17.04 MB | 825 B |
+| Only the leaves that the segment touches | all leaves | all but one | not comparable (2 leaves) |
+| LZ4 | 3.59, 8.49, 8.49 MB | 17.11 MB | about 200 B |
+| zstd level 1 | 2.47, 6.01, 6.32 MB | 17.04 MB | about 190 B |
+| 4-byte shuffle, then zstd level 1 | 2.29, 5.14, 5.31 MB | 17.0 MB | about 200 B |
+
+Sending touched leaves was the expected winner and gains nothing: 2^28 steps touch all of a 16 MiB working
+set. It would help only a job with much more memory than one segment visits. Compression saves at most
+13% of an even mix of the kernels at segments 4 and 16, and costs each receiver CPU time. Neither was kept.
+
+## Fewer states
+
+A validator can recompute the start state from c_0 instead. Measured with `gerdt bench storm --validators 7
+--sybils 100 --min-steps 600000000 --max-steps 3000000000 --executors 4 --strategy silent --game-blocks 8`,
+which needs 300 segment replays:
+
+| Policy | State bytes | Validators' CPU | Resolution |
+|---|--:|--:|--:|
+| Always wait for the state | 2.10 GB | 94 s | 75 s |
+| Wait, but let spare cores race the suppliers (kept) | 2.04 GB | 124 s | 63 s |
+| The same, and recompute at once up to 32 steps per state byte | 0.83 GB | 175 s | 73 s |
+| Always recompute | 0 | 209 s | 69 s |
+
+About 40 s of each CPU figure is consensus and ordinary jobs, judging by floods in which nothing was replayed.
+Resolution is dominated by G and by the machine's load.
+
+Recomputing is the only option that cuts the bytes much, and the third row was the first to ship. Scaling
+the rows to the reference deployment showed that it saves the wrong resource. There each validator has
+1,700 replays, 2 cores and 1 Gbit/s. These times are extrapolated, not measured:
+
+| Policy | Link time | Core time |
+|---|--:|--:|
+| Always wait | 95 s | 150 s |
+| Recompute up to 32 steps per byte | 38 s | 380 s |
+| Always recompute | 0 | 480 s |
+
+The storm is bound by CPU even when every state is sent, so the fixed threshold was removed. The race keeps
+the gain where it exists: when links or suppliers are slow or dead, cores are idle and recompute, and a
+member that has finished declines the state. It needs no constant that depends on the hardware.
+
+The limit is the suppliers' upload. If a few machines defend thousands of disputes, each sends 34 copies of
+each state, and validators end up recomputing most of them.
+
+## Fewer replays
+
+In a backlog every committee has widened to 2f+1 before its turn comes, which could double both costs. So
+a supplier's first round goes only to the first f+1 members, and a member serves its own first committees
+before those that it joined by widening. At 100 disputes this made no measurable difference (2.06 GB and
+127 s without, 2.04 GB and 124 s with; 300 completed replays in both). We kept it for the long queues of
+a full-size storm, where its gain is still unmeasured.
+
+## 5,000 disputes on one machine
+
+`gerdt bench storm --validators 7 --censors 2 --executors 24 --min-steps 10000000 --snapshot-cache-mib 512`,
+release build, load average 40 to 90. With the default `--min-steps` the local reference run alone exceeded
+two minutes, so these jobs are shorter, and most have one segment. All 5,000 jobs were disputed at once and
+every sybil lost, with no wrong payout, stuck job or slashed honest bond.
+
+| Strategy | Resolution | Lost at one step | Ordinary inclusion, p99 | Ordinary finality, p99 (calm: 4.8 s) | Largest validator |
+|---|--:|--:|--:|--:|--:|
+| play | 111 s | 4,237 | 1.1 s | 7.6 s | 685 MiB |
+| stall | 127 s | 2,807 | 1.0 s | 8.0 s | 674 MiB |
+| silent | 138 s | 0 | 0.8 s | 5.3 s | 571 MiB |
+
+Games and replays race, and the first evidence counts: some prompt games outlasted G, and over half of the
+stalled ones ended before the replay queue reached them.
