@@ -12,7 +12,7 @@ to 50 times each, and compared by the median of paired ratios. That still leaves
 ## Roofline
 
 The limit is native code, scaled by instruction counts. The stencil's inner loop has 48 RISC-V instructions, which
-became 73 x86 instructions: 17 or so register copies, 6 sign extensions and 2 for metering. With a busy sibling
+became 73 x86 instructions: 14 register copies, 6 sign extensions and 2 for metering. With a busy sibling
 hyperthread, speed follows such counts. A translator also inherits what the RISC-V compiler did not do: no vectors,
 real divisions by constants, and with clang 14 unaligned words assembled from bytes.
 
@@ -50,6 +50,8 @@ Speed with the change over speed without it.
 | Metering in reverse postorder | within noise | no |
 | Skipping the reload of a value just spilled | within noise | no |
 | Aligning hot blocks to 32 or 64 bytes | Lua 1.02x to 1.06x, others within noise | no |
+| Short forward jumps, by a second pass | at most 1.02x on Lua, SQLite and zstd | no |
+| Huge pages for the code | at most 1.02x on the same | no |
 
 We expected the profile to pay through better register maps. Disabling only its weights cost at most 4%, which leaves
 the discovery of computed jumps, such as the one in picolibc's `memset`. The SDK has since replaced that function.
@@ -83,6 +85,7 @@ native speed, median (worst). The engine asks for huge pages and the native buil
 The geometric mean is 0.82 for the eight bundled programs, 0.63 for the five libraries and 0.74 for all. So large
 programs miss the target. The translator was written against gcc's three kernels, Lua, zlib and alignment. The other programs
 were measured later; after that we added the `add` to memory and changed the C library, so they are not untouched either.
+SQLite's runs above may include a retranslation; 31 shorter alternating runs gave 0.58 and 0.59.
 
 Not tried: a register map per function and per jump table, inlining of leaf calls, profile-guided block layout, and
 multiplication for divisors that the profile shows to be constant (gcc's transform spends most of its time in `div`).

@@ -14,3 +14,4 @@ mod results;
 mod settlement;
 mod support;
 mod validator_set;
+mod vm;
