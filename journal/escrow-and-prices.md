@@ -10,6 +10,9 @@ A batch escrows its total limit before its jobs arrive, and chunks arrive in any
 | A `cancelled` flag, with gaps in the indexes | Reports and payment identifiers equate a row's position with its index. One reader that forgot the gaps would hold or identify the wrong payment |
 | Truncate `job_count`, after the client fills gaps with jobs of limit 0 | Chosen. A cancelled batch is an ordinary complete batch, so no reader changed |
 
+The first version failed when it followed a killed submission of 40,000 jobs: chunks that were still in mempools opened new gaps.
+The client now repeats until they have landed.
+
 ## Transfers that are safe to repeat
 
 Saving the signed transaction in a local file fails from a second machine, and its receipt is pruned 4,096 blocks after its

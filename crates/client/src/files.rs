@@ -1,6 +1,6 @@
 //! Genesis, configuration and key files, shared by every kind of node.
 
-use gerdt_types::{Genesis, PROTOCOL_VERSION, SecretKey};
+use gerdt_types::{Genesis, PROTOCOL_VERSION, SecretKey, certificate::ConsensusKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
@@ -10,8 +10,9 @@ use std::{
 };
 use tempfile::{NamedTempFile, PersistError};
 
-/// Versions the key file format.
+/// The prefixes version the key file format, and keep one kind of key from serving as the other.
 const SECRET_PREFIX: &str = "gerdt-secret-v1:";
+const CONSENSUS_SECRET_PREFIX: &str = "gerdt-consensus-secret-v1:";
 
 /// A file could not be read, parsed or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,26 +78,35 @@ pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
 
 /// Reads an Ed25519 key written by [`write_key`].
 pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
-    read_secret(path).map(SecretKey::from_seed)
+    read_secret(path, SECRET_PREFIX).map(SecretKey::from_seed)
 }
 
-/// Writes an Ed25519 key with [`write_secret`].
+/// Writes an Ed25519 key atomically and durably with mode 0600. Fails if `path` exists.
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
-    write_secret(path, &key.to_seed())
+    write_secret(path, SECRET_PREFIX, &key.to_seed())
+}
+
+/// Reads a key written by [`write_consensus_key`].
+pub fn read_consensus_key(path: &Path) -> Result<ConsensusKey, FileError> {
+    read_secret(path, CONSENSUS_SECRET_PREFIX).map(ConsensusKey::from_seed)
+}
+
+/// Like [`write_key`], for the key that signs votes.
+pub fn write_consensus_key(path: &Path, key: &ConsensusKey) -> Result<(), FileError> {
+    write_secret(path, CONSENSUS_SECRET_PREFIX, &key.to_seed())
 }
 
 /// Reads a secret written by [`write_secret`]. Errors never quote the file's content.
-pub fn read_secret(path: &Path) -> Result<[u8; 32], FileError> {
+fn read_secret(path: &Path, prefix: &str) -> Result<[u8; 32], FileError> {
     let text = read_text(path)?;
-    let digits = text.trim().strip_prefix(SECRET_PREFIX);
+    let digits = text.trim().strip_prefix(prefix);
     digits.and_then(|digits| hex::FromHex::from_hex(digits).ok()).ok_or_else(|| {
-        FileError::new(path, format!("expected {SECRET_PREFIX:?} and 64 hexadecimal digits"))
+        FileError::new(path, format!("expected {prefix:?} and 64 hexadecimal digits"))
     })
 }
 
-/// Writes a secret atomically and durably with mode 0600. Fails if `path` exists.
-pub fn write_secret(path: &Path, secret: &[u8; 32]) -> Result<(), FileError> {
-    let line = format!("{SECRET_PREFIX}{}\n", hex::encode(secret));
+fn write_secret(path: &Path, prefix: &str, secret: &[u8; 32]) -> Result<(), FileError> {
+    let line = format!("{prefix}{}\n", hex::encode(secret));
     write_atomically(path, |file| file.write_all(line.as_bytes()), NamedTempFile::persist_noclobber)
 }
 
@@ -163,10 +173,11 @@ mod tests {
     fn key_file_is_private_and_never_overwritten() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("account.key");
-        write_secret(&path, &[1; 32]).unwrap();
+        write_key(&path, &SecretKey::from_seed([1; 32])).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
-        assert!(write_secret(&path, &[2; 32]).unwrap_err().reason.contains("exists"));
-        assert_eq!(read_secret(&path), Ok([1; 32]));
+        assert!(write_key(&path, &SecretKey::generate()).unwrap_err().reason.contains("exists"));
+        assert_eq!(read_key(&path).unwrap().to_seed(), [1; 32]);
+        assert!(read_consensus_key(&path).unwrap_err().reason.contains(CONSENSUS_SECRET_PREFIX));
     }
 
     #[test]

@@ -5,10 +5,9 @@ use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
 use crate::{NodeConfig, ValidatorConfig, ValidatorHooks, start_node};
 use anyhow::Context;
-use gerdt_client::files::{load_genesis, read_key, read_secret};
+use gerdt_client::files::{load_genesis, read_consensus_key, read_key};
 use gerdt_consensus::{ConsensusConfig, runtime::run_on_tokio};
 use gerdt_store::Store;
-use gerdt_types::certificate::ConsensusKey;
 use std::sync::Arc;
 
 /// Runs a validator until a fatal error. Call it outside any asynchronous runtime.
@@ -32,7 +31,7 @@ pub fn run_validator_until(
     let consensus = ConsensusConfig {
         genesis: Arc::new(load_genesis(&config.genesis)?),
         operator_key: read_key(&config.operator_key_file)?,
-        consensus_key: ConsensusKey::from_seed(read_secret(&config.consensus_key_file)?),
+        consensus_key: read_consensus_key(&config.consensus_key_file)?,
         listen_address: peer_address,
     };
     // The store's lock also keeps a second process away from the votes.

@@ -13,8 +13,8 @@ use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
 use gerdt_types::tables::{BatchNames, Batches, Claims, JobSpecs, Jobs, Table};
 use gerdt_types::*;
 use serde::Serialize;
-use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::{sync::Semaphore, task::JoinSet};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::requests::{RETRY_DELAY, send_actions, skip_outage};
@@ -23,6 +23,8 @@ use crate::{HonestHooks, WorkerConfig, WorkerError, WorkerRuntime, run_daemon};
 
 /// Polls within the shortest window, so that most of it remains for the challenge.
 const POLLS_PER_WINDOW: u64 = 6;
+/// Selected jobs whose indexes differ by at most this are read as one range, with one proof.
+const MAX_INDEX_DISTANCE: u32 = 8;
 const RESEND_INTERVAL: Duration = Duration::from_millis(MAX_RESEND_INTERVAL_MS * 5 / 6);
 
 /// The jobs that an independent watcher checks.
@@ -56,8 +58,7 @@ pub struct Coverage {
 
 struct WatchedJob {
     spec: Arc<JobSpec>,
-    /// The height of the first lease that this watcher saw.
-    lease_height: Option<Height>,
+    /// Present once the job has been leased.
     execution: Option<tokio::task::AbortHandle>,
     trace: Option<Trace>,
     /// The claims that have been compared with `trace`.
@@ -76,6 +77,8 @@ struct Watcher {
     /// The selected jobs that are not settled.
     jobs: BTreeMap<JobId, WatchedJob>,
     executions: JoinSet<(JobId, Trace)>,
+    /// Starts queued executions in order, so that they do not wait for a slow poll.
+    core_permits: Arc<Semaphore>,
     settled: Coverage,
 }
 
@@ -97,18 +100,18 @@ pub async fn run_independent_watcher(
         known_indexes: BTreeMap::new(),
         jobs: BTreeMap::new(),
         executions: JoinSet::new(),
+        core_permits: Semaphore::new(core_count).into(),
         settled: Coverage::default(),
     };
     tokio::select! {
         Err(error) = run_daemon(runtime, signer, None, HonestHooks, std::future::pending()) => Err(error),
-        result = watcher.watch_jobs(core_count, on_change) => Ok(result?),
+        result = watcher.watch_jobs(on_change) => Ok(result?),
     }
 }
 
 impl Watcher {
     async fn watch_jobs(
         mut self,
-        core_count: usize,
         mut on_change: impl FnMut(&Coverage),
     ) -> Result<Coverage, ClientError> {
         let rules = &self.runtime.client.get_genesis().parameters;
@@ -118,7 +121,6 @@ impl Watcher {
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut last_coverage = None;
         loop {
-            self.start_executions(core_count);
             tokio::select! {
                 biased;
                 Some(result) = self.executions.join_next() => {
@@ -177,24 +179,26 @@ impl Watcher {
 
     async fn refresh_jobs(&mut self) -> Result<(), ClientError> {
         let ids = Vec::from_iter(self.jobs.keys().copied());
-        // A run of consecutive jobs needs only one proof.
-        let runs =
-            ids.chunk_by(|left, right| (left.batch, left.index + 1) == (right.batch, right.index));
+        let runs = ids.chunk_by(|left, right| {
+            left.batch == right.batch && right.index - left.index <= MAX_INDEX_DISTANCE
+        });
         let ranges = runs.map(|run| KeyRange {
             start: Jobs::encode_key(&run[0]),
             ..Jobs::get_prefix_range(&run[run.len() - 1])
         });
         let rows = self.runtime.client.read_ranges(ranges.collect()).await?.value.concat();
-        let mut changed_ids = Vec::new();
+        let (mut changed_ids, mut new_leases) = (Vec::new(), BTreeSet::new());
         for (id, record) in decode_rows::<Jobs>(&rows)? {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
-            job.lease_height = job.lease_height.or(record.lease.map(|lease| lease.start_height));
             if let Some(settlement) = record.settlement {
                 self.record_settlement(id, settlement.trace_digest);
+            } else if job.execution.is_none() {
+                new_leases.extend(record.lease.map(|lease| (lease.start_height, id)));
             } else if job.trace.is_some() && job.compared_count < record.claim_count {
                 changed_ids.push(id);
             }
         }
+        new_leases.into_iter().for_each(|(_, id)| self.queue_execution(id));
         self.compare_claims(changed_ids).await
     }
 
@@ -235,19 +239,14 @@ impl Watcher {
         }
     }
 
-    fn start_executions(&mut self, core_count: usize) {
-        while self.executions.len() < core_count {
-            let due = self
-                .jobs
-                .iter_mut()
-                .filter(|(_, job)| job.lease_height.is_some() && job.execution.is_none());
-            let Some((&id, job)) = due.min_by_key(|(_, job)| job.lease_height) else { return };
-            job.execution = Some(self.executions.spawn(execute_job(
-                self.runtime.clone(),
-                id,
-                job.spec.clone(),
-            )));
-        }
+    fn queue_execution(&mut self, id: JobId) {
+        let job = self.jobs.get_mut(&id).expect("the caller found the job");
+        let permit = self.core_permits.clone().acquire_owned();
+        let execution = execute_job(self.runtime.clone(), id, job.spec.clone());
+        job.execution = Some(self.executions.spawn(async {
+            let _permit = permit.await;
+            execution.await
+        }));
     }
 
     fn compute_coverage(&self) -> Coverage {
@@ -256,7 +255,7 @@ impl Watcher {
             *match job {
                 WatchedJob { claim_sender: Some(_), .. } => &mut coverage.challenged_count,
                 WatchedJob { trace: Some(_), .. } => &mut coverage.checked_count,
-                WatchedJob { lease_height: Some(_), .. } => &mut coverage.backlog_count,
+                WatchedJob { execution: Some(_), .. } => &mut coverage.backlog_count,
                 _ => &mut coverage.queued_count,
             } += 1;
         }
@@ -268,7 +267,6 @@ impl WatchedJob {
     fn new(spec: JobSpec) -> Self {
         Self {
             spec: spec.into(),
-            lease_height: None,
             execution: None,
             trace: None,
             compared_count: 0,

@@ -3,7 +3,7 @@
 use super::{batch::add_path_context, validator_set::validate_members};
 use crate::{context::Context, json_file::create_json, output::print_message};
 use anyhow::{Result, ensure};
-use gerdt_client::files::{read_key, write_config, write_key, write_secret};
+use gerdt_client::files::{read_key, write_config, write_consensus_key, write_key};
 use gerdt_types::certificate::ConsensusKey;
 use gerdt_types::{AccountId, PublicKey, SecretKey, ValidatorInfo, ValidatorSet};
 use serde_json::{Value, json};
@@ -130,7 +130,7 @@ impl ValidatorArguments {
             "data_dir": "data",
         });
         output.create_config("validator.toml", config)?;
-        write_secret(&output.directory.join("consensus.key"), &consensus.to_seed())?;
+        write_consensus_key(&output.directory.join("consensus.key"), &consensus)?;
         output.create_key("operator.key", operator)?;
         create_json(&output.directory.join("validator.json"), &identity)?;
         Ok(identity.operator_key)

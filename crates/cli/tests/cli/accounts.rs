@@ -151,3 +151,35 @@ async fn cancelled_batch_with_a_gap_releases_all_escrow() {
     let message = network.run_failing_command("batch submit complete.csv --batch-id partial").await;
     assert!(message.contains("choose another batch id"), "{message}");
 }
+
+#[tokio::test]
+async fn cancellation_outlasts_chunks_that_are_still_arriving() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.submit_jobs("complete", 40, 2_000_000).await;
+    let (client, signer) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    wait_until("the batch is visible", async || client.fetch_jobs(0).await.is_ok()).await;
+    let jobs = client.fetch_jobs(0).await.unwrap().value;
+    let spec = BatchSpec { name: "partial".into(), ..client.fetch_batch(0).await.unwrap().spec };
+    client.submit_action(&signer, Action::CreateBatch(spec)).await.unwrap();
+    let send_job = async |first_index: u32| {
+        let action = Action::AddJobs {
+            batch: 1,
+            first_index,
+            jobs: vec![jobs[first_index as usize].0.clone()],
+        };
+        client.send_transactions(&[client.sign_action(&signer, action)], u32::MAX).await;
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    };
+    for index in [1, 3, 5] {
+        send_job(index).await;
+    }
+    let (summary, ()) = tokio::join!(client.cancel_batch(&signer, 1), async {
+        for index in (7..30).step_by(2) {
+            send_job(index).await;
+        }
+    });
+    let (summary, rows) = (summary.unwrap(), client.fetch_jobs(1).await.unwrap().value);
+    assert_eq!(rows.len(), summary.remaining_count + summary.placeholder_count);
+}

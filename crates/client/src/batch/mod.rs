@@ -6,6 +6,7 @@ mod report;
 mod submit;
 mod timeline;
 
+pub use cancel::CancelledBatch;
 pub use job::JobDetails;
 pub use report::ReportRow;
 pub use submit::{BatchRequest, SubmittedBatch};

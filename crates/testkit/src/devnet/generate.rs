@@ -159,7 +159,7 @@ impl Generator<'_> {
 
     fn write_validator(&self, node: &mut Node, ports: &mut PortAllocator) -> Result<ValidatorInfo> {
         let consensus_key = ConsensusKey::generate();
-        files::write_secret(&node.get_file_path(CONSENSUS_KEY_FILE), &consensus_key.to_seed())?;
+        files::write_consensus_key(&node.get_file_path(CONSENSUS_KEY_FILE), &consensus_key)?;
         let (peer_port, rpc_port) = (ports.allocate_port()?, ports.allocate_port()?);
         let listen_ip =
             if node.host == LOCAL_HOST { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };

@@ -1,11 +1,13 @@
 //! Runs validators on threads of the test process.
 
 use crate::fixture::{create_genesis, get_validator_seed};
-use gerdt_client::files::{write_genesis, write_secret};
+use gerdt_client::files::{write_consensus_key, write_genesis, write_key};
 use gerdt_client::{Client, ClientOptions};
 use gerdt_types::api::*;
 use gerdt_types::tables::Accounts;
-use gerdt_types::{Amount, Genesis, Transaction, decode, encode};
+use gerdt_types::{
+    Amount, Genesis, SecretKey, Transaction, certificate::ConsensusKey, decode, encode,
+};
 use gerdt_validator::{ValidatorConfig, ValidatorHooks, run_validator_until};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::{sync::Arc, thread::JoinHandle, time::Duration};
@@ -59,13 +61,16 @@ impl Cluster {
         write_genesis(&genesis_path, &genesis).unwrap();
         let configs = ports.iter().enumerate().map(|(index, ports)| {
             let key_file = directory.path().join(format!("{index}.key"));
-            write_secret(&key_file, &get_validator_seed(index)).unwrap();
+            let (consensus_key_file, seed) =
+                (key_file.with_extension("bls"), get_validator_seed(index));
+            write_key(&key_file, &SecretKey::from_seed(seed)).unwrap();
+            write_consensus_key(&consensus_key_file, &ConsensusKey::from_seed(seed)).unwrap();
             let [peer_address, rpc_address] =
                 ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
             ValidatorConfig {
                 genesis: genesis_path.clone(),
-                operator_key_file: key_file.clone(),
-                consensus_key_file: key_file,
+                operator_key_file: key_file,
+                consensus_key_file,
                 data_dir: directory.path().join(format!("data-{index}")),
                 peer_address,
                 rpc_address,
