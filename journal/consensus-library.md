@@ -54,13 +54,17 @@ test of a slow network fails without back-off. Restarting the engine with longer
 memory and race with its open files. Instead the engine runs on a clock whose rate halves after six slow
 certificates. That test now finalizes after two doublings.
 
+On separate machines, blocks that took 2-3 s to execute made three of four views fail. A leader whose payload is
+late now proposes an empty block, but only while a final block is still executing: an unconditional deadline could
+yield empty blocks forever on a slow network, with no failed view to raise the timeouts. Its gain is not measured.
+
 A limit on unexecuted ancestors was considered as back-pressure and dropped. Notarized blocks become final only
 through a new block, so reaching the limit would halt the chain for good. The limit is on final blocks only.
 
 ## Figures
 
 100 processes on loopback with real files, empty blocks, a 400 ms interval, a development build. The 32 cores
-were shared with other work, so the last three rows mostly measure that. 33 random validators were killed at once,
+were shared with other work, so all rows but the first mostly measure that. 33 random validators were killed at once,
 and the gap is the longest at one survivor in the next 20 s.
 
 | Version | Load average | All execute block 1 | Interval | Longest gap, 33 killed | CPU per block and node |
@@ -69,8 +73,11 @@ and the gap is the longest at one survivor in the next 20 s.
 | With it | 203-210 | 7.6 s | 776 ms | 1.95 s | 40 ms |
 | With it | 213-224 | 7.2 s | 682 ms | 1.73 s | 40 ms |
 | With it | 204-205 | 4.8 s | 667 ms | 1.60 s | 49 ms |
+| With the shorter inactivity timeout | 97-114 | 6.7 s | 521 ms | 1.31 s | 46 ms |
+| The same | 136-147 | 3.8 s | 507 ms | 2.86 s | 40 ms |
+| The same | 155-160 | 8.0 s | 819 ms | 1.26 s | 40 ms |
 
-Each process had 10-12 threads and 45-51 MB resident. The prototype's longest gap was 3.2 s.
+Each process had 10-13 threads and 45-51 MB resident. The prototype's longest gap was 3.2 s.
 
 ## The simulation
 
@@ -84,3 +91,6 @@ Partitions now let it catch up first, and the test requires that the twins reall
 
 Equal seeds once gave different runs. The library shuffles its ready queue from the seed, but fills it in wake-up
 order, which is random for Tokio's `watch` channel. Wake-ups are now sorted first; 21 of 21 seeds then repeated.
+
+The last two sweeps ran seven scenarios on 49 and 28 new seeds and broke no promise. In one seed of each the twins
+never equivocated, which fails that test's own check.
