@@ -7,13 +7,13 @@ use crate::certified::{CertifiedState, Publisher};
 use crate::mempool::Mempool;
 use crate::sync::RetainedStates;
 use anyhow::ensure;
-use gerdt_ledger::{apply_block, create_genesis_changes};
+use gerdt_ledger::create_genesis_changes;
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::certificate::FinalityProof;
 use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateCommitment};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 /// The node-local row that binds a store to its chain.
 const CHAIN_ID_KEY: &[u8] = b"chain_id";
@@ -30,7 +30,8 @@ pub(crate) struct Executor {
     pub retained_states: Mutex<RetainedStates>,
     /// The latest durable state. The mempool has already moved to it.
     pub executed_state: watch::Sender<Snapshot>,
-    genesis: Arc<Genesis>,
+    /// Signals each change of `executed_state`.
+    pub execution_signal: Notify,
     /// Held while the state changes.
     write_lock: Mutex<()>,
     history: Mutex<History>,
@@ -72,19 +73,14 @@ pub(crate) fn load_state(store: &Store, genesis: &Genesis) -> anyhow::Result<Sna
 }
 
 impl Executor {
-    pub fn new(
-        genesis: Arc<Genesis>,
-        store: Arc<Store>,
-        mempool: Mempool,
-        state: Snapshot,
-    ) -> Self {
+    pub fn new(store: Arc<Store>, mempool: Mempool, state: Snapshot) -> Self {
         Self {
             store,
             mempool,
             publisher: Publisher::default(),
             retained_states: Mutex::default(),
             executed_state: watch::Sender::new(state.clone()),
-            genesis,
+            execution_signal: Notify::new(),
             write_lock: Mutex::new(()),
             history: Mutex::new(History::new(state)),
         }
@@ -107,13 +103,14 @@ impl Executor {
             self.certify_state(block.header.state, proof)?;
         }
 
-        let changes = apply_block(&self.genesis, &parent_state, block)?;
+        let changes = self.mempool.applier.compute_changes(&parent_state, block)?;
+        self.mempool.applier.remove_older(height - 1);
         let state = self.store.commit(height, &changes, &Changes::new())?;
         // Freeing the old states takes milliseconds, so it waits until the new one is visible.
         let _expired_history = {
             let mut history = self.history.lock();
             history.snapshots.insert(height, state.clone());
-            history.changes.insert(height, Arc::new(changes));
+            history.changes.insert(height, changes);
             history.remove_older(block.header.state.height)
         };
         self.mempool.record_execution(block, state.clone())?;
@@ -143,6 +140,7 @@ impl Executor {
             .withdraw_state(state.get_height().saturating_sub(MAX_CERTIFICATE_AGE_BLOCKS));
         self.retained_states.lock().record_execution(&state);
         self.executed_state.send_replace(state);
+        self.execution_signal.notify_waiters();
     }
 
     fn certify_state(

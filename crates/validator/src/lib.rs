@@ -14,6 +14,7 @@
 
 mod application;
 mod certified;
+mod commitments;
 mod config;
 mod execution;
 mod hooks;
@@ -25,6 +26,7 @@ mod replay;
 mod results;
 mod rpc;
 mod signatures;
+mod speculation;
 mod start;
 mod sync;
 

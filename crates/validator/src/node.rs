@@ -17,7 +17,7 @@ use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock},
 };
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 /// Why a validator cannot answer a request now.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,7 +62,7 @@ impl Node {
         let mempool = Mempool::new(genesis.clone(), state.clone(), hooks.clone());
         Ok(Self(Arc::new(NodeState {
             chain_id: genesis.compute_chain_id(),
-            executor: Executor::new(genesis.clone(), config.store, mempool, state),
+            executor: Executor::new(config.store, mempool, state),
             genesis,
             operator_key: config.consensus.operator_key,
             hooks,
@@ -96,8 +96,8 @@ impl Node {
 
     /// Waits until the block at `height` is executed.
     pub async fn wait_for_execution(&self, height: Height) {
-        let mut states = self.0.executor.executed_state.subscribe();
-        let _ = states.wait_for(|state| state.get_height() >= height).await;
+        let is_executed = || self.get_executed_state().get_height() >= height;
+        wait_for_condition(&self.0.executor.execution_signal, is_executed).await;
     }
 
     /// Follows the latest certified state. A slow subscriber skips states, and learns what it
@@ -207,5 +207,15 @@ impl Node {
     fn stop_serving(&self, error: StorageError) -> Unavailable {
         self.report_fault(error);
         Unavailable::Stopping
+    }
+}
+
+/// Waits until `condition` holds, testing it after each `signal`. A `watch` channel would wake its
+/// waiters in a random order, which a seeded simulation cannot reproduce.
+pub(crate) async fn wait_for_condition(signal: &Notify, condition: impl Fn() -> bool) {
+    let mut notified = std::pin::pin!(signal.notified());
+    while !condition() {
+        notified.as_mut().await;
+        notified.set(signal.notified());
     }
 }

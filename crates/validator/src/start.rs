@@ -69,11 +69,8 @@ pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<
         consensus.open_channel(PeerChannel::SyncReplies as u8),
     );
 
-    let application = Arc::new(LedgerApplication {
-        context: context.child("application"),
-        node: node.clone(),
-        thread_count,
-    });
+    let application =
+        Arc::new(LedgerApplication::new(context.child("application"), node.clone(), thread_count));
     context.child("ordering").spawn(|_| async move {
         application.node.report_fault(consensus.run(application.clone()).await);
     });

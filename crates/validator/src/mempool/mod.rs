@@ -18,6 +18,7 @@ mod tests;
 pub(crate) use selection::Selection;
 
 use crate::signatures::{SignedDigest, to_signed_digest, verify_each_signature};
+use crate::speculation::BlockApplier;
 use crate::{Node, ValidatorHooks};
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 use gerdt_ledger::BlockExecutor;
@@ -56,6 +57,7 @@ pub(crate) enum Origin {
 
 /// The pending transactions of one validator. All methods block.
 pub(crate) struct Mempool {
+    pub applier: BlockApplier,
     genesis: Arc<Genesis>,
     chain_id: ChainId,
     hooks: Arc<dyn ValidatorHooks>,
@@ -116,6 +118,7 @@ impl Mempool {
     pub fn new(genesis: Arc<Genesis>, state: Snapshot, hooks: Arc<dyn ValidatorHooks>) -> Self {
         let pool = Pool::new(LANE_CAPACITY_BYTES);
         Self {
+            applier: BlockApplier::new(genesis.clone()),
             chain_id: genesis.compute_chain_id(),
             tick_interval: Duration::from_millis(
                 genesis.parameters.block_interval_ms.max(MIN_TICK_INTERVAL_MS),

@@ -3,10 +3,9 @@
 use super::pool::{Entry, Pool};
 use super::resync::LaneSync;
 use super::{Checker, LANE_PRIORITY, Mempool, collect_jobs};
-use gerdt_ledger::{Overlay, apply_block};
 use gerdt_store::Snapshot;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
-use gerdt_types::{Block, Changes, Hash, JobId, Lane, StorageError, Transaction};
+use gerdt_types::{Block, Hash, JobId, Lane, StorageError, Transaction};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
@@ -24,15 +23,12 @@ impl Mempool {
         state: &Snapshot,
         ancestors: &[Arc<Block>],
     ) -> Result<Selection, StorageError> {
-        let (mut changes, mut included_ids, mut jobs) =
-            (Changes::new(), HashSet::new(), BTreeSet::new());
+        let (mut included_ids, mut jobs) = (HashSet::new(), BTreeSet::new());
         for block in ancestors {
-            let block_changes = apply_block(&self.genesis, &Overlay::new(state, &changes), block)?;
-            changes.extend(block_changes);
             included_ids.extend(self.compute_ids(&block.transactions));
             jobs.extend(collect_jobs(&block.transactions));
         }
-        let parent_state = Overlay::new(state, &changes);
+        let parent_state = self.applier.compute_state(state, ancestors)?;
         let checker = Checker::new(
             &self.genesis,
             &parent_state,

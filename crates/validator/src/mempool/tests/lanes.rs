@@ -78,3 +78,15 @@ fn transactions_that_an_ancestor_invalidates_clear_no_bit() {
     let selection = chain.select_transactions(&[chain.create_block(withdrawals.collect())]);
     assert_eq!((selection.transactions.len(), selection.drained), (0, [true; 4]));
 }
+
+#[test]
+fn a_block_is_applied_once_and_its_sibling_separately() {
+    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let [first, repeated, sibling] = [0, 0, 1].map(|job_index| {
+        let block = chain.create_block(vec![chain.sign_claim(LEASE_HOLDER, job_index)]);
+        let state = chain.executor.executed_state.borrow();
+        chain.get_mempool().applier.compute_changes(&*state, &block).unwrap()
+    });
+    assert!(Arc::ptr_eq(&first, &repeated));
+    assert_ne!(first, sibling);
+}

@@ -40,10 +40,7 @@ impl TestChain {
         let mut pool = Pool::new(lane_capacity_bytes);
         pool.lane_syncs.fill(LaneSync::Synced);
         mempool.contents.lock().pool = pool;
-        let chain = Self {
-            executor: Executor::new(genesis.clone(), store.into(), mempool, state),
-            genesis,
-        };
+        let chain = Self { executor: Executor::new(store.into(), mempool, state), genesis };
         chain.lease_jobs();
         chain
     }
@@ -130,6 +127,7 @@ impl TestChain {
         let mut header = Block::create_genesis(&self.genesis.compute_chain_id()).header;
         header.height = state.get_height() + 1;
         header.state = StateCommitment { height: state.get_height(), root: state.get_root() };
+        header.transactions_hash = compute_transactions_hash(&transactions);
         Arc::new(Block { header, transactions })
     }
 
