@@ -1,0 +1,54 @@
+# The mempool and its drained bits
+
+## Problem
+
+A window closes when f + 1 leaders have set the `challenge` bit after its deadline (T4). A bit set
+wrongly can finalize a lie, and a bit that an attacker holds clear for free stalls every payout. The
+choices below come from working through counterexamples. None of the rejected options was built.
+
+## What counts as a loss
+
+| Option | Counterexample |
+|---|---|
+| Any refusal clears the bit | Unsigned junk holds it clear for free |
+| Any refusal of a transaction that is valid on the state | Two claims for one slot, or two transfers of one balance, are each valid. The loser costs nothing |
+| **Only a refusal or eviction for lack of memory** (chosen) | The attacker must first fill 32 MiB with funded transactions |
+
+## Resyncing from a quorum is not enough
+
+The first form of T3 let a validator set a bit again once it had resynced the lane from 2f + 1
+validators. Suppose that the lane is full everywhere, or that all validators restart. Every honest
+validator has then received the honest challenge and lost it. The resync finds nothing, the bits
+return, and the window closes on a challenge that was in time.
+
+Only the sender still has the transaction. So senders repeat a challenge at least every 3 s
+(`MAX_RESEND_INTERVAL_MS`), and a validator waits twice that after its last loss before it compares
+inventories. The worker's first resend policy backed off to 12.8 s and broke this; it was changed. A
+sender that dies after every validator lost its challenge is not covered: only a block saves one.
+
+The quorum includes the validator itself, or f crashed peers would block it. Inventories exclude
+recent arrivals, or under steady load each would list something new and none would ever match.
+
+## Keeping lanes current
+
+Checking every pending transaction after every block costs time in proportion to the backlog, just
+when time is short. A transaction can enter the `challenge` or `dispute` lane only when another one
+on its job executes, so only those jobs are checked, plus a sweep of 1,024. A leader checks each
+transaction again as it selects it.
+
+A leader never deletes a transaction that an unexecuted ancestor invalidates, because that ancestor
+may be orphaned.
+
+## The signature cache
+
+A transaction's identifier excludes its signature. A cache keyed by identifier would accept a block
+with a forged signature on the validators that hold the real one, and reject it on the others. The
+cache compares the signature too.
+
+## Open
+
+Beyond capacity, goodput falls. With 30,000 transfers/s offered to four validators (block space allows
+17,000), one run saved 11,141/s and an earlier one on a busier machine 6,950/s. All balances were
+right. The profile is flat, with about half the CPU on the HTTP threads. A transaction's state and
+signature are checked before it is refused as `overloaded`, and clients then repeat it to every
+validator. Refusing before the signature check has not been tried.
