@@ -68,6 +68,9 @@ impl SyncClient {
             self.total_fetched_bytes += download.fetched_bytes;
             if download.is_complete() {
                 self.install_state(context, &download).await?;
+            } else {
+                // A round that execution overtook only slowed execution, so none follows it.
+                self.round_bytes = [None; 2];
             }
         }
     }
