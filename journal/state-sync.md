@@ -32,7 +32,7 @@ Four validators, one of which corrupts chunks, under a continuous load of new jo
 | Version | State | Download | Voting after | All shards after |
 |---|--:|--:|--:|--:|
 | 24f7763: a state every 32 blocks | 470 MB | 39 s | not within 70 s | |
-| e9dbeeb: a state every 8 blocks, follow-up rounds, mimalloc | 2,183 MB | about 46 s | 165 s | 181 s |
+| e9dbeeb: a state every 8 blocks, follow-up rounds, mimalloc | 2,183 MB | 48 s | 165 s | 181 s |
 
 The load average was above 200 in the first run, and fell from above 100 to 17 during the second. The
 others' block interval went from 0.66 s to 0.48 s in the second, which shows only that change in load.
@@ -44,8 +44,8 @@ The download fits in 60 s. The blocks that the chain adds meanwhile do not: abou
 under this load execution is barely faster than the chain.
 
 Follow-up rounds were meant to close that gap, on the guess that 100 blocks change few chunks. The
-guess was wrong for this load. About 500 MB of chunks differed after every round, even after only 16
-blocks. The likely cause is the queue of four million waiting jobs, which is ordered by run time and
+guess was wrong for this load. After 96 blocks that added 103 MB, 506 MB of the chunks
+differed. The likely cause is the queue of four million waiting jobs, which is ordered by run time and
 so takes inserts everywhere. Those rounds also ran at about 10 MB/s instead of 50, probably because
 staging and execution share the store's writer lock. Execution overtook every one of them. Follow-up
 rounds now stop at the first that is overtaken; that change has not been timed, and no run has yet
