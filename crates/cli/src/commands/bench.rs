@@ -2,7 +2,7 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::Result;
-use gerdt_testkit::bench::{BenchReport, JobOptions, disputes, ledger, night, rejoin, vm};
+use gerdt_testkit::bench::{BenchReport, JobOptions, chaos, disputes, ledger, night, rejoin, vm};
 use serde::Serialize;
 use serde_json::Value;
 use std::io::{self, Write};
@@ -27,6 +27,8 @@ pub enum Command {
     Flood(disputes::FloodOptions),
     /// Resolve many simultaneous disputes, with ordinary jobs beside them
     Storm(disputes::StormOptions),
+    /// Record clients' requests and replies while nodes fail, and check them against each promise
+    Chaos(chaos::ChaosOptions),
     /// Compare the engine with native code, and time a defender's hashing
     Vm(vm::VmOptions),
 }
@@ -43,6 +45,11 @@ impl Command {
             Self::Ledger(options) => run_benchmark(context, ledger::run_ledger(options)),
             Self::Flood(options) => run_benchmark(context, disputes::run_flood(options)),
             Self::Storm(options) => run_benchmark(context, disputes::run_storm(options)),
+            Self::Chaos(options) => {
+                let report = run_until_interrupted(chaos::run_chaos(options))?;
+                print_report(context, &report)?;
+                report.ensure_success()
+            }
             Self::Vm(options) => {
                 let report = run_until_interrupted(vm::run_vm(options))?;
                 context.print_data(&report, |stdout| write_vm_figures(stdout, &report.figures))?;
@@ -58,9 +65,12 @@ fn run_benchmark<F: Serialize>(
     benchmark: impl Future<Output = Result<BenchReport<F>>>,
 ) -> Result<()> {
     let report = run_until_interrupted(benchmark)?;
-    context
-        .print_data(&report, |stdout| write_figures(stdout, "", &serde_json::to_value(&report)?))?;
+    print_report(context, &report)?;
     report.violations.ensure_none()
+}
+
+fn print_report(context: &Context, report: &impl Serialize) -> Result<()> {
+    context.print_data(report, |stdout| write_figures(stdout, "", &serde_json::to_value(report)?))
 }
 
 fn write_vm_figures(output: &mut dyn Write, figures: &vm::VmFigures) -> io::Result<()> {

@@ -3,6 +3,7 @@
 mod accounts;
 mod batches;
 mod byzantine;
+mod chaos;
 mod demo;
 mod devnet;
 mod disputes;

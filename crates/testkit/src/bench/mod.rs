@@ -1,6 +1,7 @@
 //! Benchmarks on real processes. Each checks every answer, and its figures count only when its
 //! [`Violations`] are all zero.
 
+pub mod chaos;
 mod check;
 mod clock;
 pub mod disputes;

@@ -1,0 +1,301 @@
+//! Checks a history against the promises of docs/guarantees.md. It uses nothing but the history.
+
+use super::history::{Event, Observation, ObservedClaim};
+use crate::bench::Violations;
+use gerdt_client::ReportRow;
+use gerdt_types::{AccountId, Amount, Height, JobStatus};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A property that every history must have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    Agreement,
+    Finality,
+    CorrectPayouts,
+    CorrectResults,
+    HonestBonds,
+    Durability,
+    MonotonicHeights,
+    AuthenticReplies,
+    Quorum,
+    ExactlyOnce,
+    FinalRefusals,
+    PaymentRuns,
+    NoEquivocation,
+    NoCrash,
+    Liveness,
+}
+
+/// The violations of one [`Check`].
+#[derive(Debug, Serialize)]
+pub struct Failure {
+    pub count: usize,
+    pub first_example: String,
+}
+
+/// Returns the checks that `events` fail.
+pub fn check_history(
+    events: &[Event],
+    honest_accounts: &BTreeSet<AccountId>,
+    quorum_count: usize,
+) -> BTreeMap<Check, Failure> {
+    let mut checker = Checker { events, failures: BTreeMap::new() };
+    checker.check_nodes(honest_accounts);
+    checker.check_headers(quorum_count);
+    checker.check_heights();
+    checker.check_outcomes();
+    checker.check_finality();
+    checker.check_claims(honest_accounts);
+    checker.check_transfers();
+    checker.check_payments();
+    checker.failures
+}
+
+/// Counts the distinct jobs and claims of `events` that broke a promise.
+pub fn count_violations(events: &[Event], honest_accounts: &BTreeSet<AccountId>) -> Violations {
+    let checker = Checker { events, failures: BTreeMap::new() };
+    let (final_rows, mut violations) = (checker.collect_final_rows(), Violations::default());
+    for (batch, expected_rows) in checker.collect_expected_rows() {
+        for expected in expected_rows {
+            match final_rows.get(&(batch, &expected.job_id)) {
+                Some(row) => {
+                    violations.wrong_payouts +=
+                        usize::from(get_outcome(row) != get_outcome(expected))
+                }
+                None => violations.stuck_jobs += 1,
+            }
+        }
+    }
+    let mut lost_bonds = BTreeSet::new();
+    for (_, reply) in checker.list_replies() {
+        let Observation::Claims { batch, claims, .. } = reply else { continue };
+        let claims = claims.iter().filter(|claim| is_lost_bond(claim, honest_accounts));
+        lost_bonds.extend(claims.map(|claim| (batch, claim.job_index, claim.claim_index)));
+    }
+    Violations { honest_bonds_slashed: lost_bonds.len(), ..violations }
+}
+
+struct Checker<'a> {
+    events: &'a [Event],
+    failures: BTreeMap<Check, Failure>,
+}
+
+impl<'a> Checker<'a> {
+    fn list_replies(&self) -> impl Iterator<Item = (&'a Event, &'a Observation)> + use<'a> {
+        self.events.iter().filter_map(|event| Some((event, event.reply.as_ref().ok()?)))
+    }
+
+    fn require_condition(&mut self, check: Check, event: &Event, condition: bool) {
+        if !condition {
+            let create_failure = || Failure { count: 0, first_example: format!("{event:?}") };
+            self.failures.entry(check).or_insert_with(create_failure).count += 1;
+        }
+    }
+
+    /// Returns the outcomes of local execution by batch.
+    fn collect_expected_rows(&self) -> BTreeMap<usize, &'a [ReportRow]> {
+        (self.list_replies())
+            .filter_map(|(_, reply)| match reply {
+                Observation::Submission { batch, expected_rows, .. } => {
+                    Some((*batch, &expected_rows[..]))
+                }
+                _ => None,
+            })
+            .collect()
+    }
+
+    /// Returns the first settled row that any client saw, by batch and job id.
+    fn collect_final_rows(&self) -> BTreeMap<(usize, &'a str), &'a ReportRow> {
+        let mut final_rows = BTreeMap::new();
+        for (_, reply) in self.list_replies() {
+            let Observation::Report { batch, rows, .. } = reply else { continue };
+            for row in rows.iter().filter(|row| row.final_height.is_some()) {
+                final_rows.entry((*batch, row.job_id.as_str())).or_insert(row);
+            }
+        }
+        final_rows
+    }
+
+    fn check_nodes(&mut self, honest_accounts: &BTreeSet<AccountId>) {
+        for (event, reply) in self.list_replies() {
+            self.require_condition(
+                Check::NoCrash,
+                event,
+                !matches!(reply, Observation::Exit { .. }),
+            );
+            self.require_condition(Check::Liveness, event, !matches!(reply, Observation::Timeout));
+            if let Observation::Status { equivocators } = reply {
+                let names_honest_key = equivocators.iter().any(|key| honest_accounts.contains(key));
+                self.require_condition(Check::NoEquivocation, event, !names_honest_key);
+            }
+        }
+    }
+
+    fn check_headers(&mut self, quorum_count: usize) {
+        let outages: Vec<_> = (self.list_replies())
+            .filter(|(_, reply)| matches!(reply, Observation::Faults { allows_quorum: false }))
+            .map(|(event, _)| event.start_ms..event.end_ms)
+            .collect();
+        let mut hashes = BTreeMap::new();
+        for (event, reply) in self.list_replies() {
+            let Observation::Header(header) = reply else { continue };
+            self.require_condition(Check::AuthenticReplies, event, header.is_proven);
+            for (height, hash) in
+                [(header.height, header.hash), (header.height.saturating_sub(1), header.parent)]
+            {
+                let is_equal = *hashes.entry(height).or_insert(hash) == hash;
+                self.require_condition(Check::Agreement, event, is_equal);
+            }
+            // A block that is proposed during an outage may become final only after it.
+            let is_final_in_outage = (outages.iter()).any(|outage| {
+                outage.contains(&header.timestamp_ms) && outage.contains(&event.end_ms)
+            });
+            let has_quorum = header.signer_count >= quorum_count && !is_final_in_outage;
+            self.require_condition(Check::Quorum, event, has_quorum);
+        }
+    }
+
+    /// A read is at or above every earlier read and confirmed write of its client.
+    fn check_heights(&mut self) {
+        let mut min_heights = BTreeMap::<_, Height>::new();
+        for (event, reply) in self.list_replies() {
+            let min_height = min_heights.entry(&event.client).or_default();
+            if let Some(height) = reply.get_read_height() {
+                self.require_condition(Check::MonotonicHeights, event, height >= *min_height);
+                *min_height = height;
+            } else if let Observation::Transfer { saved_height: Some(height), .. } = reply {
+                *min_height = *height.max(min_height);
+            }
+        }
+    }
+
+    fn check_outcomes(&mut self) {
+        let expected_rows = self.collect_expected_rows();
+        for (event, reply) in self.list_replies() {
+            if let Observation::Download { batch, job_index, result_root } = reply {
+                let is_equal = expected_rows[batch][*job_index].result_root == Some(*result_root);
+                self.require_condition(Check::CorrectResults, event, is_equal);
+            }
+            let Observation::Report { batch, rows, .. } = reply else { continue };
+            let list_names =
+                |rows: &'a [ReportRow]| rows.iter().map(|row| (&row.job_id, &row.beneficiary));
+            let is_complete = list_names(rows).eq(list_names(expected_rows[batch]));
+            self.require_condition(Check::AuthenticReplies, event, is_complete);
+            for (row, expected) in rows.iter().zip(expected_rows[batch]) {
+                if matches!(row.status, JobStatus::Final | JobStatus::Failed) {
+                    let is_equal = get_outcome(row) == get_outcome(expected);
+                    self.require_condition(Check::CorrectPayouts, event, is_equal);
+                }
+            }
+        }
+    }
+
+    fn check_finality(&mut self) {
+        let final_rows = self.collect_final_rows();
+        for (event, reply) in self.list_replies() {
+            if let Observation::Submission { batch, expected_rows, .. } = reply {
+                let is_settled = |row: &ReportRow| final_rows.contains_key(&(*batch, &row.job_id));
+                self.require_condition(
+                    Check::Liveness,
+                    event,
+                    expected_rows.iter().all(is_settled),
+                );
+            }
+            let Observation::Report { batch, height, rows } = reply else { continue };
+            for row in rows {
+                if let Some(first) = final_rows.get(&(*batch, &row.job_id))
+                    && (first.final_height <= Some(*height) || row.final_height.is_some())
+                {
+                    let is_equal = row.final_height == first.final_height
+                        && get_outcome(row) == get_outcome(first);
+                    self.require_condition(Check::Finality, event, is_equal);
+                }
+            }
+        }
+    }
+
+    /// A claim that one state holds is in every later state, and no honest one is eliminated.
+    fn check_claims(&mut self, honest_accounts: &BTreeSet<AccountId>) {
+        let mut replies: Vec<_> = self.list_replies().collect();
+        replies.sort_by_key(|(_, reply)| reply.get_read_height());
+        let mut saved_keys = BTreeMap::<_, BTreeSet<_>>::new();
+        for (event, reply) in replies {
+            let Observation::Claims { batch, claims, .. } = reply else { continue };
+            let has_lost_bond = claims.iter().any(|claim| is_lost_bond(claim, honest_accounts));
+            self.require_condition(Check::HonestBonds, event, !has_lost_bond);
+            let keys = claims
+                .iter()
+                .map(|claim| (claim.job_index, claim.claim_index, claim.account))
+                .collect();
+            let earlier_keys = saved_keys.entry(batch).or_default();
+            self.require_condition(Check::Durability, event, earlier_keys.is_subset(&keys));
+            *earlier_keys = keys;
+        }
+    }
+
+    /// A transfer's first proven outcome determines its recipient's balance at every height.
+    fn check_transfers(&mut self) {
+        let mut outcomes = BTreeMap::new();
+        for (event, reply) in self.list_replies() {
+            let Observation::Transfer { transfer, amount, saved_height } = *reply else { continue };
+            let (_, first_height) = *outcomes.entry(transfer).or_insert((amount, saved_height));
+            let check =
+                if first_height.is_some() { Check::Durability } else { Check::FinalRefusals };
+            self.require_condition(check, event, saved_height == first_height);
+        }
+        for (event, reply) in self.list_replies() {
+            let Observation::Balances { height, max_height, balances } = reply else { continue };
+            for (transfer, balance) in balances {
+                // A transfer without an outcome ends in a timeout, which fails `Liveness`.
+                let Some((amount, saved_height)) = outcomes.get(transfer) else { continue };
+                let (check, condition) = match saved_height {
+                    None => (Check::FinalRefusals, *balance == Amount::ZERO),
+                    Some(saved) if *balance == Amount::ZERO => (Check::Durability, height < saved),
+                    Some(_) if balance > amount => (Check::ExactlyOnce, false),
+                    Some(saved) => {
+                        (Check::AuthenticReplies, balance == amount && saved <= max_height)
+                    }
+                };
+                self.require_condition(check, event, condition);
+            }
+        }
+    }
+
+    /// A run never changes, and each payable job below a run's end is in exactly one run.
+    fn check_payments(&mut self) {
+        let mut runs = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (event, reply) in self.list_replies() {
+            let Observation::PaymentRun { batch, run_id, end_height, payouts } = reply else {
+                continue;
+            };
+            let run = (*end_height, payouts);
+            let (first_run, _) =
+                *runs.entry(*batch).or_default().entry(run_id).or_insert((run, event));
+            self.require_condition(Check::PaymentRuns, event, run == first_run);
+        }
+        let final_rows = self.collect_final_rows();
+        for (batch, runs) in runs {
+            let last_run = runs.values().max_by_key(|(run, _)| run.0);
+            let ((end_height, _), event) = *last_run.expect("each entry has a run");
+            let mut payouts: Vec<_> =
+                runs.values().flat_map(|((_, payouts), _)| payouts.iter().cloned()).collect();
+            payouts.sort();
+            let expected_payouts = (final_rows.range((batch, "")..(batch + 1, "")))
+                .filter(|(_, row)| row.status == JobStatus::Final && row.verified)
+                .filter(|(_, row)| row.final_height < Some(end_height))
+                .filter_map(|(_, row)| Some((row.job_id.clone(), row.payout?)))
+                .filter(|(_, payout)| *payout > Amount::ZERO);
+            self.require_condition(Check::PaymentRuns, event, expected_payouts.eq(payouts));
+        }
+    }
+}
+
+fn is_lost_bond(claim: &ObservedClaim, honest_accounts: &BTreeSet<AccountId>) -> bool {
+    claim.is_eliminated && honest_accounts.contains(&claim.account)
+}
+
+fn get_outcome(row: &ReportRow) -> impl PartialEq + use<> {
+    (row.status, row.payout, row.step_count, row.result_root)
+}

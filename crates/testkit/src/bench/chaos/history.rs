@@ -1,0 +1,174 @@
+//! The record of a chaos run: every request of its clients, their replies, and the faults.
+
+use gerdt_client::ReportRow;
+use gerdt_types::{AccountId, Amount, ClaimIndex, Hash, Height};
+use parking_lot::Mutex;
+use serde::Serialize;
+use std::time::{Duration, SystemTime};
+
+/// One call by one client. The calls of a client do not overlap.
+#[derive(Clone, Debug, Serialize)]
+pub struct Event {
+    pub client: String,
+    pub request: String,
+    /// Unix time.
+    pub start_ms: u64,
+    pub end_ms: u64,
+    /// An error leaves the outcome unknown, which breaks no promise.
+    pub reply: Result<Observation, String>,
+}
+
+/// What a reply states. `batch` and `transfer` are indexes within the run.
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Observation {
+    Submission {
+        batch: usize,
+        height: Height,
+        expected_rows: Vec<ReportRow>,
+    },
+    Report {
+        batch: usize,
+        height: Height,
+        rows: Vec<ReportRow>,
+    },
+    Claims {
+        batch: usize,
+        height: Height,
+        claims: Vec<ObservedClaim>,
+    },
+    /// `saved_height` is absent after a proven refusal. Each transfer has its own recipient.
+    Transfer {
+        transfer: usize,
+        amount: Amount,
+        saved_height: Option<Height>,
+    },
+    /// Recipients' balances by transfer, read from states in `height..=max_height`.
+    Balances {
+        height: Height,
+        max_height: Height,
+        balances: Vec<(usize, Amount)>,
+    },
+    /// The payouts that a run covers, by job id.
+    PaymentRun {
+        batch: usize,
+        run_id: String,
+        end_height: Height,
+        payouts: Vec<(String, Amount)>,
+    },
+    Download {
+        batch: usize,
+        job_index: usize,
+        result_root: Hash,
+    },
+    /// An honest validator's raw reply, which no client has filtered.
+    Header(ObservedHeader),
+    /// An honest validator's report about itself.
+    Status {
+        equivocators: Vec<AccountId>,
+    },
+    /// The faults in `request` were in force throughout the event.
+    Faults {
+        allows_quorum: bool,
+    },
+    /// A process ended without being killed.
+    Exit {
+        log_tail: String,
+    },
+    /// `request` did not complete although no fault was in force.
+    Timeout,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ObservedClaim {
+    pub job_index: u32,
+    pub claim_index: ClaimIndex,
+    pub account: AccountId,
+    pub is_eliminated: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ObservedHeader {
+    pub height: Height,
+    pub hash: Hash,
+    pub parent: Hash,
+    pub timestamp_ms: u64,
+    pub signer_count: usize,
+    /// Whether the certificate and the range proof of the reply are valid.
+    pub is_proven: bool,
+}
+
+impl Observation {
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::Submission { .. } => "submission",
+            Self::Report { .. } => "report",
+            Self::Claims { .. } => "claims",
+            Self::Transfer { saved_height: Some(_), .. } => "saved_transfer",
+            Self::Transfer { saved_height: None, .. } => "refused_transfer",
+            Self::Balances { .. } => "balances",
+            Self::PaymentRun { .. } => "payment_run",
+            Self::Download { .. } => "download",
+            Self::Header(_) => "header",
+            Self::Status { .. } => "status",
+            Self::Faults { allows_quorum: true } => "phase_with_quorum",
+            Self::Faults { allows_quorum: false } => "phase_without_quorum",
+            Self::Exit { .. } => "exit",
+            Self::Timeout => "timeout",
+        }
+    }
+
+    /// Returns the height of the state from which a verifying client read this.
+    pub fn get_read_height(&self) -> Option<Height> {
+        match self {
+            Self::Report { height, .. }
+            | Self::Claims { height, .. }
+            | Self::Balances { height, .. } => Some(*height),
+            _ => None,
+        }
+    }
+}
+
+/// Events in the order of their completion.
+#[derive(Default)]
+pub struct History(Mutex<Vec<Event>>);
+
+impl History {
+    /// Records an event that ends now.
+    pub fn record_event(
+        &self,
+        client: &str,
+        request: &str,
+        start_ms: u64,
+        reply: Result<Observation, String>,
+    ) {
+        let (client, request) = (client.to_owned(), request.to_owned());
+        self.0.lock().push(Event { client, request, start_ms, end_ms: read_time_ms(), reply });
+    }
+
+    /// Runs and records `call`, and returns whether it succeeded. After `timeout` it is cancelled
+    /// part-way, like the command of a killed client.
+    pub async fn record_call(
+        &self,
+        client: &str,
+        request: &str,
+        timeout: Duration,
+        call: impl Future<Output = anyhow::Result<Observation>>,
+    ) -> bool {
+        let start_ms = read_time_ms();
+        let reply =
+            tokio::time::timeout(timeout, call).await.unwrap_or_else(|error| Err(error.into()));
+        let is_success = reply.is_ok();
+        self.record_event(client, request, start_ms, reply.map_err(|error| format!("{error:#}")));
+        is_success
+    }
+
+    pub fn take_events(&self) -> Vec<Event> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+/// Returns the Unix time, which is also the clock of header timestamps.
+pub fn read_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -1,0 +1,159 @@
+//! The state that the clients of a chaos run share.
+
+use super::ChaosOptions;
+use super::history::{History, Observation, read_time_ms};
+use crate::bench::BenchNetwork;
+use crate::devnet::{Node, NodeRole};
+use anyhow::Result;
+use gerdt_client::{Client, ClientOptions, Signer};
+use gerdt_types::certificate::FinalityVerifier;
+use gerdt_types::{AccountId, BatchNumber, Genesis, PublicKey, hash_value};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::sync::{Arc, atomic::AtomicUsize};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Above the client's own timeout, so that its errors are recorded too.
+pub const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Load {
+    pub history: History,
+    pub genesis: Genesis,
+    pub verifier: FinalityVerifier,
+    pub http: reqwest::Client,
+    pub submitter: Signer,
+    pub validators: Vec<Node>,
+    pub batch_job_count: u32,
+    /// No new write starts after this time.
+    pub end_time: Instant,
+    /// The confirmed batches by index.
+    pub batch_numbers: Mutex<Vec<BatchNumber>>,
+    /// The transfers that have started.
+    pub transfer_count: AtomicUsize,
+    seed: u64,
+    /// Separates the names and recipients of several runs on one network.
+    run_id: u64,
+}
+
+impl Load {
+    pub fn new(network: &BenchNetwork, options: &ChaosOptions) -> Result<Arc<Self>> {
+        let genesis = network.client.get_genesis().clone();
+        Ok(Arc::new(Self {
+            history: History::default(),
+            verifier: FinalityVerifier::new(&genesis)?,
+            genesis,
+            http: reqwest::Client::builder().no_proxy().build()?,
+            submitter: network.submitter.clone(),
+            validators: network.devnet.list_nodes(NodeRole::Validator).cloned().collect(),
+            batch_job_count: options.job_count,
+            end_time: Instant::now() + Duration::from_secs(options.duration.into()),
+            batch_numbers: Mutex::default(),
+            transfer_count: AtomicUsize::new(0),
+            seed: options.network.seed,
+            run_id: rand::random(),
+        }))
+    }
+
+    pub fn is_active(&self) -> bool {
+        Instant::now() < self.end_time
+    }
+
+    pub fn create_rng(&self, purpose: &str) -> ChaCha8Rng {
+        ChaCha8Rng::from_seed(hash_value("chaos-rng", &(self.seed, purpose)).0)
+    }
+
+    /// Returns the ledger's name of the batch or transfer at `index`.
+    pub fn format_name(&self, index: usize) -> String {
+        format!("chaos-{:016x}-{index}", self.run_id)
+    }
+
+    pub fn compute_recipient(&self, transfer: usize) -> AccountId {
+        PublicKey(hash_value("chaos-recipient", &self.format_name(transfer)).0)
+    }
+
+    pub fn count_batches(&self) -> usize {
+        self.batch_numbers.lock().len()
+    }
+
+    pub fn get_batch_number(&self, batch: usize) -> BatchNumber {
+        self.batch_numbers.lock()[batch]
+    }
+
+    pub fn list_honest_validators(&self) -> impl Iterator<Item = &Node> {
+        self.validators.iter().filter(|node| node.behavior.is_none())
+    }
+
+    /// Records those of `nodes` that are not running.
+    pub fn record_exits<'a>(&self, nodes: impl Iterator<Item = &'a Node>) {
+        for node in nodes.filter(|node| !node.is_running()) {
+            let exit = Observation::Exit { log_tail: node.read_log_tail() };
+            self.history.record_event(&node.name, "process", read_time_ms(), Ok(exit));
+        }
+    }
+
+    pub fn create_client(
+        self: &Arc<Self>,
+        name: &str,
+        options: ClientOptions,
+    ) -> Result<RecordingClient> {
+        Ok(RecordingClient {
+            client: Client::new(self.genesis.clone(), options)?,
+            rng: Mutex::new(self.create_rng(name)),
+            load: self.clone(),
+            name: name.to_owned(),
+        })
+    }
+}
+
+/// Returns the options of a client that talks only to `validator`.
+pub fn select_validator(validator: &Node) -> ClientOptions {
+    ClientOptions {
+        validator_urls: validator.rpc_url.iter().cloned().collect(),
+        ..Default::default()
+    }
+}
+
+/// A verifying client whose calls go into the history.
+pub struct RecordingClient {
+    pub load: Arc<Load>,
+    pub client: Client,
+    name: String,
+    rng: Mutex<ChaCha8Rng>,
+}
+
+impl RecordingClient {
+    /// Returns a seeded number below `count`, unless that is 0.
+    pub fn choose_index(&self, count: usize) -> Option<usize> {
+        (count > 0).then(|| self.rng.lock().random_range(0..count))
+    }
+
+    /// Returns the index of a confirmed batch. Recent ones, which still change, are likelier.
+    pub fn choose_batch(&self) -> Option<usize> {
+        let batch_count = self.load.count_batches();
+        let age = self.choose_index(self.choose_index(batch_count)? + 1)?;
+        Some(batch_count - 1 - age)
+    }
+
+    pub async fn record_call(
+        &self,
+        request: &str,
+        call: impl Future<Output = Result<Observation>>,
+    ) -> bool {
+        self.load.history.record_call(&self.name, request, MAX_CALL_TIMEOUT, call).await
+    }
+
+    /// Repeats a call until it succeeds. The first attempts are often cancelled part-way.
+    pub async fn retry_call<F>(&self, request: &str, create_call: impl Fn() -> F)
+    where
+        F: Future<Output = Result<Observation>>,
+    {
+        let mut timeout = Duration::from_millis(self.rng.lock().random_range(20..2000));
+        while !self.load.history.record_call(&self.name, request, timeout, create_call()).await {
+            timeout = MAX_CALL_TIMEOUT.min(timeout * 3);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Records what clients send and receive while nodes fail under load, heals the network, and
+//! checks the history against the promises of docs/guarantees.md.
+
+mod checker;
+mod history;
+mod injector;
+mod load;
+mod proxy;
+mod reads;
+mod schedule;
+#[cfg(test)]
+mod tests;
+mod writes;
+
+pub use checker::{Check, Failure};
+pub use schedule::FaultKind;
+
+use super::{BenchNetwork, BenchReport, NetworkOptions};
+use crate::adversary::{ReplyPolicy, Strategy, SyncPolicy, ValidatorBehavior, WorkerBehavior};
+use crate::devnet::{Devnet, DevnetOptions};
+use anyhow::{Context, Result, ensure};
+use gerdt_client::ClientOptions;
+use gerdt_types::Parameters;
+use history::{Event, Observation, read_time_ms};
+use injector::Injector;
+use load::{Load, select_validator};
+use proxy::Proxies;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use schedule::Topology;
+use std::collections::BTreeMap;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::{fs::File, sync::Arc, time::Duration};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, timeout},
+};
+use tracing::info;
+
+const LIAR_STRATEGIES: [Strategy; 3] = [Strategy::Play, Strategy::Silent, Strategy::Stall];
+const HONEST_EXECUTOR_COUNT: usize = 2;
+const TRANSFER_CLIENT_COUNT: usize = 16;
+/// Of each: exporters, readers with failover, and downloaders.
+const CLIENT_COUNT: usize = 2;
+
+/// The options of `bench chaos`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ChaosOptions {
+    #[command(flatten)]
+    pub network: NetworkOptions,
+    /// The duration of the load and the faults. With --network, no fault is injected
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..))]
+    pub duration: u32,
+    /// Byzantine validators. The rest of f may lose their data directories [default: f / 2]
+    #[arg(long, value_name = "N", conflicts_with = "network")]
+    pub byzantine_validators: Option<usize>,
+    /// Jobs in each batch
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    pub job_count: u32,
+    /// Write every request, reply and fault to this file, as one JSON object per line
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+}
+
+/// What `bench chaos` did and found.
+#[derive(Debug, serde::Serialize)]
+pub struct ChaosFigures {
+    pub failed_checks: BTreeMap<Check, Failure>,
+    /// From the end of the faults until every honest validator had served the final state.
+    pub recovery_s: f64,
+    pub final_height: u64,
+    pub fault_counts: BTreeMap<FaultKind, usize>,
+    /// Events by kind. `unknown` counts the calls that failed or were cancelled.
+    pub event_counts: BTreeMap<&'static str, usize>,
+}
+
+impl BenchReport<ChaosFigures> {
+    /// Fails if a promise was broken, with the command that repeats the load and the faults.
+    pub fn ensure_success(&self) -> Result<()> {
+        let checks: Vec<_> = self.figures.failed_checks.keys().collect();
+        ensure!(
+            checks.is_empty() && self.violations.ensure_none().is_ok(),
+            "a promise was broken: {checks:?}, {:?}; replay with: {}",
+            self.violations,
+            std::env::args_os()
+                .map(|argument| argument.display().to_string())
+                .collect::<Vec<_>>()
+                .join(" ")
+        );
+        Ok(())
+    }
+}
+
+/// Runs the load and, on a new network, the faults. Then checks the history.
+pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures>> {
+    let create_file = |path: &Path| {
+        File::create(path).with_context(|| format!("cannot create {}", path.display()))
+    };
+    let history_file = options.history.as_deref().map(create_file).transpose()?;
+    let (mut network, proxies) = start_network(&options).await?;
+    let (start_time, load) = (Instant::now(), Load::new(&network, &options)?);
+    let recovery_timeout = Duration::from_secs(options.network.timeout.into());
+    let (writers, mut readers) = (spawn_writers(&load)?, spawn_readers(&load)?);
+    let mut fault_counts = BTreeMap::new();
+    if let Some(proxies) = &proxies {
+        let topology = Topology {
+            byzantine_count: load.validators.len() - load.list_honest_validators().count(),
+            max_faulty_count: load.genesis.validators.get_max_faulty_count(),
+            validator_count: load.validators.len(),
+            node_count: network.devnet.get_manifest().nodes.len(),
+        };
+        let injector = Injector {
+            devnet: &mut network.devnet,
+            proxies,
+            load: &load,
+            topology,
+            recovery_timeout,
+        };
+        fault_counts = injector.inject_faults().await?;
+    } else {
+        info!("the load runs for {} s", options.duration);
+    }
+    tokio::time::sleep_until(load.end_time).await;
+
+    let (healing_ms, mut stage) = (read_time_ms(), "");
+    match timeout(recovery_timeout, complete_load(&load, writers, &mut stage)).await {
+        Ok(result) => result?,
+        Err(_) => load.history.record_event("auditor", stage, healing_ms, Ok(Observation::Timeout)),
+    }
+    let (elapsed_s, recovery_s) =
+        (start_time.elapsed().as_secs_f64(), load.end_time.elapsed().as_secs_f64());
+    readers.try_join_next().transpose()?.transpose()?;
+    readers.shutdown().await;
+    if proxies.is_some() {
+        load.record_exits(network.devnet.get_manifest().nodes.iter());
+    }
+
+    let events = load.history.take_events();
+    history_file.map(|file| write_history(file, &events)).transpose()?;
+    let quorum_count = load.genesis.validators.get_quorum_count();
+    let failed_checks = checker::check_history(&events, &network.honest_accounts, quorum_count);
+    let violations = checker::count_violations(&events, &network.honest_accounts);
+    let heights = events.iter().filter_map(|event| event.reply.as_ref().ok()?.get_read_height());
+    let (final_height, event_counts) = (heights.max().unwrap_or(0), count_events(&events));
+    let figures =
+        ChaosFigures { failed_checks, recovery_s, final_height, fault_counts, event_counts };
+    Ok(BenchReport { violations, elapsed_s, figures })
+}
+
+/// Returns the network and, unless it was started elsewhere, its proxies.
+async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<Proxies>)> {
+    let NetworkOptions { validators, seed, .. } = options.network;
+    let max_faulty_count = validators.saturating_sub(1) / 3;
+    let byzantine_count = options.byzantine_validators.unwrap_or(max_faulty_count / 2);
+    ensure!(
+        byzantine_count <= max_faulty_count,
+        "--byzantine-validators is {byzantine_count}, but {validators} validators tolerate {max_faulty_count}"
+    );
+    let shape = DevnetOptions {
+        executor_count: LIAR_STRATEGIES.len() + HONEST_EXECUTOR_COUNT,
+        // Faults then overlap with epoch changes, escalations, pruning and state sync.
+        parameters: Parameters {
+            epoch_length_blocks: 64,
+            base_game_blocks: 60,
+            ..Parameters::for_devnet()
+        },
+        retained_block_count: 128,
+        ..DevnetOptions::default()
+    };
+    let (mut proxies, mut rng) = (None, ChaCha8Rng::seed_from_u64(seed));
+    let configure_nodes = |devnet: &mut Devnet| {
+        for (index, strategy) in LIAR_STRATEGIES.into_iter().enumerate() {
+            let behavior = WorkerBehavior { strategy, ..WorkerBehavior::create_liar(rng.random()) };
+            devnet.set_behavior(&format!("executor-{index}"), &behavior)?;
+        }
+        for index in 0..byzantine_count {
+            devnet.set_behavior(&format!("validator-{index}"), &choose_behavior(&mut rng))?;
+        }
+        proxies = Some(Proxies::start(devnet)?);
+        Ok(())
+    };
+    Ok((BenchNetwork::start(&options.network, shape, configure_nodes).await?, proxies))
+}
+
+fn choose_behavior(rng: &mut ChaCha8Rng) -> ValidatorBehavior {
+    ValidatorBehavior {
+        proposal_delay_ms: rng.random::<bool>().then_some(0),
+        equivocates: rng.random(),
+        falsifies_replays: true,
+        corrupts_stored_bytes: true,
+        reply_policy: if rng.random() { ReplyPolicy::Forged } else { ReplyPolicy::Stale },
+        sync_policy: SyncPolicy::DISHONEST[rng.random_range(0..SyncPolicy::DISHONEST.len())],
+        ..if rng.random() { ValidatorBehavior::create_censor() } else { Default::default() }
+    }
+}
+
+fn spawn_writers(load: &Arc<Load>) -> Result<JoinSet<Result<()>>> {
+    let create_client = |name: &str| load.create_client(name, ClientOptions::default());
+    let mut tasks = JoinSet::new();
+    tasks.spawn(create_client("submitter")?.submit_batches());
+    for index in 0..TRANSFER_CLIENT_COUNT {
+        tasks.spawn(create_client(&format!("sender-{index}"))?.submit_transfers());
+    }
+    for index in 0..CLIENT_COUNT {
+        tasks.spawn(create_client(&format!("exporter-{index}"))?.export_payments());
+    }
+    Ok(tasks)
+}
+
+fn spawn_readers(load: &Arc<Load>) -> Result<JoinSet<Result<()>>> {
+    let create_client = |name: &str| load.create_client(name, ClientOptions::default());
+    let mut tasks = JoinSet::new();
+    tasks.spawn(create_client("restarting reader")?.read_with_restarts());
+    for index in 0..CLIENT_COUNT {
+        tasks.spawn(create_client(&format!("reader-{index}"))?.read_continuously());
+        tasks.spawn(create_client(&format!("downloader-{index}"))?.download_continuously());
+    }
+    for node in &load.validators {
+        let client =
+            load.create_client(&format!("reader of {}", node.name), select_validator(node))?;
+        tasks.spawn(client.read_continuously());
+    }
+    for node in load.list_honest_validators() {
+        tasks.spawn(load.clone().probe_validator(node.clone()));
+    }
+    Ok(tasks)
+}
+
+/// Completes all that the load started. `stage` names what it is waiting for.
+async fn complete_load(
+    load: &Arc<Load>,
+    mut tasks: JoinSet<Result<()>>,
+    stage: &mut &str,
+) -> Result<()> {
+    let mut start_stage = |name| {
+        info!("waiting for {name}");
+        *stage = name;
+    };
+    start_stage("the outcome of every write");
+    join_tasks(&mut tasks).await?;
+
+    start_stage("the settlement, export and download of every job");
+    for batch in 0..load.count_batches() {
+        let client = load.create_client(&format!("owner of batch {batch}"), Default::default())?;
+        tasks.spawn(client.complete_batch(batch));
+    }
+    join_tasks(&mut tasks).await?;
+
+    start_stage("every honest validator to vote and hold its shards");
+    let mut final_height = 0;
+    for node in load.list_honest_validators() {
+        final_height = final_height.max(load.wait_for_recovery(node).await);
+    }
+    start_stage("every honest validator to serve the final state");
+    for node in load.list_honest_validators() {
+        let client =
+            load.create_client(&format!("auditor of {}", node.name), select_validator(node))?;
+        tasks.spawn(client.audit_validator(node.clone(), final_height));
+    }
+    join_tasks(&mut tasks).await
+}
+
+async fn join_tasks(tasks: &mut JoinSet<Result<()>>) -> Result<()> {
+    while let Some(result) = tasks.join_next().await {
+        result??;
+    }
+    Ok(())
+}
+
+fn count_events(events: &[Event]) -> BTreeMap<&'static str, usize> {
+    let mut counts = BTreeMap::new();
+    for event in events {
+        *counts
+            .entry(event.reply.as_ref().map_or("unknown", Observation::get_kind))
+            .or_default() += 1;
+    }
+    counts
+}
+
+fn write_history(file: File, events: &[Event]) -> Result<()> {
+    let mut writer = BufWriter::new(file);
+    for event in events {
+        writeln!(writer, "{}", serde_json::to_string(event)?)?;
+    }
+    Ok(writer.flush()?)
+}

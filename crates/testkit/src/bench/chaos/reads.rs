@@ -1,0 +1,187 @@
+//! The readers of a chaos run: verifying clients, and raw probes of each honest validator.
+
+use super::history::{Observation, ObservedClaim, ObservedHeader};
+use super::load::{Load, MAX_CALL_TIMEOUT, POLL_INTERVAL, RecordingClient, select_validator};
+use crate::devnet::Node;
+use anyhow::{Context, Result};
+use gerdt_client::{Client, ClientOptions, Verified};
+use gerdt_types::api::{NodeStatus, QUERY_PATH, Query, QueryReply, STATUS_PATH};
+use gerdt_types::tables::{Accounts, Claims, Table};
+use gerdt_types::{Amount, Height, JobId};
+use std::sync::{Arc, atomic::Ordering};
+use tokio::time::sleep;
+
+/// The recipients in one read.
+const BALANCE_COUNT: usize = 24;
+
+impl RecordingClient {
+    /// Reads until it is cancelled.
+    pub async fn read_continuously(self) -> Result<()> {
+        loop {
+            self.read_sample().await;
+        }
+    }
+
+    /// Like [`Self::read_continuously`], but restarts with another validator each time, so that
+    /// only the height file keeps its heights in order.
+    pub async fn read_with_restarts(mut self) -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        for validator in self.load.validators.iter().cycle() {
+            let height_file = Some(directory.path().join("client.height"));
+            let options = ClientOptions {
+                height_file,
+                timeout: 5 * POLL_INTERVAL,
+                ..select_validator(validator)
+            };
+            self.client = Client::new(self.load.genesis.clone(), options)?;
+            self.read_sample().await;
+        }
+        Ok(())
+    }
+
+    /// Downloads results until it is cancelled.
+    pub async fn download_continuously(self) -> Result<()> {
+        loop {
+            let job_index = self.choose_index(self.load.batch_job_count as usize);
+            if let Some((batch, job_index)) = self.choose_batch().zip(job_index) {
+                let request = format!("download result {batch}/{job_index}");
+                self.record_call(&request, self.download_result(batch, job_index)).await;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Reads everything that the run wrote from `validator`, once it serves `min_height`.
+    pub async fn audit_validator(self, validator: Node, min_height: Height) -> Result<()> {
+        self.load.wait_for_recovery(&validator).await;
+        while !self.client.fetch_height().await.is_ok_and(|height| height >= min_height) {
+            sleep(POLL_INTERVAL).await;
+        }
+        for batch in 0..self.load.count_batches() {
+            self.retry_call(&format!("read report {batch}"), || self.read_report(batch)).await;
+            self.retry_call(&format!("read claims {batch}"), || self.read_claims(batch)).await;
+        }
+        for end in
+            (1..=self.load.transfer_count.load(Ordering::Relaxed)).rev().step_by(BALANCE_COUNT)
+        {
+            self.retry_call("read balances", || self.read_recent_balances(end)).await;
+        }
+        Ok(())
+    }
+
+    async fn read_sample(&self) {
+        let transfer_count = self.load.transfer_count.load(Ordering::Relaxed);
+        for end in self
+            .choose_index(transfer_count)
+            .map(|index| [index + 1, transfer_count])
+            .into_iter()
+            .flatten()
+        {
+            self.record_call("read balances", self.read_recent_balances(end)).await;
+        }
+        if let Some(batch) = self.choose_batch() {
+            self.record_call(&format!("read report {batch}"), self.read_report(batch)).await;
+            self.record_call(&format!("read claims {batch}"), self.read_claims(batch)).await;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+
+    /// Reads the recipients of the last transfers below index `end`.
+    pub async fn read_recent_balances(&self, end: usize) -> Result<Observation> {
+        let transfers = end.saturating_sub(BALANCE_COUNT)..end;
+        let keys: Vec<_> =
+            transfers.clone().map(|index| self.load.compute_recipient(index)).collect();
+        let Verified { height, value } = self.client.get_rows::<Accounts>(&keys).await?;
+        let amounts = value.iter().map(|row| row.as_ref().map_or(Amount::ZERO, |row| row.balance));
+        let balances = transfers.zip(amounts).collect();
+        Ok(Observation::Balances { height, max_height: self.client.get_height(), balances })
+    }
+
+    async fn read_report(&self, batch: usize) -> Result<Observation> {
+        let report = self.client.fetch_report(self.load.get_batch_number(batch)).await?;
+        Ok(Observation::Report { batch, height: report.height, rows: report.value })
+    }
+
+    async fn read_claims(&self, batch: usize) -> Result<Observation> {
+        let rows = self.client.scan_rows::<Claims>(&self.load.get_batch_number(batch)).await?;
+        let claims = rows.value.into_iter().map(|((job, claim_index), claim)| ObservedClaim {
+            job_index: job.index,
+            claim_index,
+            account: claim.account,
+            is_eliminated: claim.eliminated_by.is_some(),
+        });
+        Ok(Observation::Claims { batch, height: rows.height, claims: claims.collect() })
+    }
+
+    pub async fn download_result(&self, batch: usize, job_index: usize) -> Result<Observation> {
+        let job = JobId { batch: self.load.get_batch_number(batch), index: job_index as u32 };
+        let result_root = gerdt_vm::compute_result_root(&self.client.fetch_result(job).await?);
+        Ok(Observation::Download { batch, job_index, result_root })
+    }
+}
+
+impl Load {
+    /// Records the latest header and the status of `validator` until it is cancelled.
+    pub async fn probe_validator(self: Arc<Self>, validator: Node) -> Result<()> {
+        let name = format!("probe of {}", validator.name);
+        loop {
+            self.history
+                .record_call(&name, "read header", MAX_CALL_TIMEOUT, self.read_header(&validator))
+                .await;
+            let read_status = async {
+                Ok(Observation::Status {
+                    equivocators: self.fetch_status(&validator).await?.equivocators,
+                })
+            };
+            self.history.record_call(&name, "read status", MAX_CALL_TIMEOUT, read_status).await;
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Waits until `validator` votes and holds all its shards, and returns its finalized height.
+    pub async fn wait_for_recovery(&self, validator: &Node) -> Height {
+        loop {
+            if let Ok(status) = self.fetch_status(validator).await
+                && status.is_voting
+                && status.components.get("results").is_some_and(|text| text.starts_with("complete"))
+            {
+                return status.finalized_height;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn fetch_status(&self, validator: &Node) -> Result<NodeStatus> {
+        let request = self.http.get(format_url(validator, STATUS_PATH)?).timeout(MAX_CALL_TIMEOUT);
+        Ok(request.send().await?.error_for_status()?.json().await?)
+    }
+
+    async fn read_header(&self, validator: &Node) -> Result<Observation> {
+        let range = Accounts::get_prefix_range(&self.submitter.get_account());
+        let query = Query {
+            ranges: vec![range.clone()],
+            max_rows: 1,
+            min_height: 0,
+            changed_after: None,
+            wait_ms: 0,
+        };
+        let response =
+            self.http.post(format_url(validator, QUERY_PATH)?).json(&query).send().await?;
+        let QueryReply { finality, proofs } = response.error_for_status()?.json().await?;
+        let header = finality.headers.last().context("the finality proof has no header")?;
+        Ok(Observation::Header(ObservedHeader {
+            height: header.height,
+            hash: header.compute_hash(),
+            parent: header.parent,
+            timestamp_ms: header.timestamp_ms,
+            signer_count: finality.certificate.get_signers().count(),
+            is_proven: self.verifier.verify(&finality).is_ok()
+                && matches!(&proofs[..], [proof] if proof.verify(&header.state.root, &range).is_ok()),
+        }))
+    }
+}
+
+fn format_url(validator: &Node, path: &str) -> Result<String> {
+    Ok(validator.rpc_url.clone().with_context(|| format!("{} has no rpc_url", validator.name))?
+        + path)
+}
