@@ -60,6 +60,11 @@ impl ClientConfig {
         Ok(files::read_key(path)?.into())
     }
 
+    /// Returns `verifiers`, or else the account of `signer`.
+    pub fn resolve_verifiers(&self, signer: &Signer) -> Vec<AccountId> {
+        if self.verifiers.is_empty() { vec![signer.get_account()] } else { self.verifiers.clone() }
+    }
+
     /// Returns `batch_owner`, or else the account of `key_file`.
     pub fn resolve_batch_owner(&self) -> Result<AccountId, ClientError> {
         match (self.batch_owner, &self.key_file) {

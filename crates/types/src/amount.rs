@@ -25,8 +25,10 @@ const MINOR_UNITS_PER_UNIT: u64 = 100;
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
 )]
 #[serde(into = "String", try_from = "String")]
+#[schemars(extend("pattern" = r"^[0-9]+(\.[0-9]{0,2})?$"))]
 pub struct Amount(pub u64);
 
 /// The text is not an exact, non-negative decimal amount.

@@ -33,8 +33,10 @@ wire_types! {
         pub parent_view: u64,
         /// Bit `i % 8` of byte `i / 8` is set when validator `i` signed.
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema")]
         pub signer_bitmap: Vec<u8>,
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema", length(equal = 96))]
         pub signature: [u8; 48],
     }
 }

@@ -8,7 +8,7 @@ macro_rules! wire_types {
     ($($item:item)*) => {$(
         #[derive(Clone, Debug, PartialEq, Eq, std::hash::Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-        #[derive(serde::Serialize, serde::Deserialize)]
+        #[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
         $item
     )*};
 }

@@ -55,6 +55,7 @@ wire_types! {
         pub step_limit: u64,
         pub memory_bytes: u64,
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema")]
         pub input: Vec<u8>,
         pub data: Option<DataCommitment>,
     }

@@ -19,13 +19,18 @@ use std::{fmt, str::FromStr};
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
 )]
-pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+pub struct PublicKey(
+    #[serde(with = "hex")]
+    #[schemars(with = "gerdt_vm::HexSchema", length(equal = 64))]
+    pub [u8; 32],
+);
 
 wire_types! {
     /// An Ed25519 signature.
     #[derive(Copy)]
-    pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
+    pub struct Signature(#[serde(with = "hex")] #[schemars(with = "gerdt_vm::HexSchema", length(equal = 128))] pub [u8; 64]);
 }
 
 /// An Ed25519 secret key. Its `Debug` form shows only the public key.

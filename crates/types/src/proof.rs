@@ -50,6 +50,7 @@ pub fn compute_branch_hash(left: &Hash, right: &Hash) -> Hash {
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum ProofNode {
@@ -60,14 +61,17 @@ pub enum ProofNode {
     /// The nearest row before or after the range, without its value.
     Neighbor {
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema")]
         key: Vec<u8>,
         value_hash: Hash,
     },
     /// A row inside the range.
     Row {
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema")]
         key: Vec<u8>,
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema")]
         value: Vec<u8>,
     },
 }
@@ -83,6 +87,7 @@ pub enum ProofNode {
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
 )]
 pub struct RangeProof {
     /// The pruned tree in post-order; empty for a state with no rows.

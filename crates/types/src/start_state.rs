@@ -23,6 +23,7 @@ wire_types! {
         pub total_bytes: u64,
         pub offset: u64,
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema")]
         pub bytes: Vec<u8>,
     }
 

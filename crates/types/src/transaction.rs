@@ -31,6 +31,7 @@ wire_types! {
             chunk_index: u32,
             chunk_count: u32,
             #[serde(with = "hex")]
+            #[schemars(with = "gerdt_vm::HexSchema")]
             bytes: Vec<u8>,
         },
         /// Creates a batch and escrows its total limit.

@@ -20,8 +20,10 @@ wire_types! {
         pub operator_key: PublicKey,
         /// The BLS key that signs votes.
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema")]
         pub consensus_key: Vec<u8>,
         #[serde(with = "hex")]
+        #[schemars(with = "gerdt_vm::HexSchema")]
         pub proof_of_possession: Vec<u8>,
         /// `host:port` for other validators.
         pub peer_address: String,

@@ -22,7 +22,16 @@ pub fn compute_stride(step_limit: u64, min_stride: u64) -> u64 {
 
 /// Everything that determines an execution, except the program.
 #[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
 )]
 pub struct MachineConfig {
     /// Maximum number of steps; at least 1.
@@ -30,6 +39,7 @@ pub struct MachineConfig {
     /// Size of RAM (static data, heap and stack); a multiple of [`PAGE_BYTES`].
     pub memory_bytes: u64,
     #[serde(with = "hex")]
+    #[schemars(with = "crate::HexSchema")]
     pub input: Vec<u8>,
     /// The shared read-only data file.
     pub data: Option<DataCommitment>,

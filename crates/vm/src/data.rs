@@ -21,6 +21,7 @@ use crate::{ConfigError, Hash};
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
 )]
 pub struct DataCommitment {
     /// Root of the zero-padded data region. Files that differ only in trailing zeros share it.

@@ -18,8 +18,18 @@ use serde::{Deserialize, Serialize};
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
 )]
-pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
+pub struct Hash(
+    #[serde(with = "hex")]
+    #[schemars(with = "crate::HexSchema", length(equal = 64))]
+    pub [u8; 32],
+);
+
+/// Bytes as hexadecimal digits.
+#[derive(schemars::JsonSchema)]
+#[schemars(inline, with = "String", extend("pattern" = "^([0-9a-fA-F]{2})*$"))]
+pub struct HexSchema;
 
 impl fmt::Display for Hash {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

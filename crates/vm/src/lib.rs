@@ -47,7 +47,7 @@ pub use config::{
 };
 pub use data::{DataCommitment, SharedData};
 pub use elf::ElfError;
-pub use hash::Hash;
+pub use hash::{Hash, HexSchema};
 pub use initial_memory::InitialMemory;
 pub use instruction::{Instruction, decode_instruction};
 pub use layout::{

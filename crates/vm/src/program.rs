@@ -23,6 +23,7 @@ use crate::step::split_access;
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
 )]
 pub struct ProgramCommitment {
     /// Root of the initial memory below [`MAX_IMAGE_END`].

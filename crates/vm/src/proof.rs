@@ -14,12 +14,22 @@ use crate::step::{Memory, split_access};
 
 /// A leaf and its Merkle path.
 #[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
 )]
 pub struct LeafProof {
     /// The leaf's address divided by [`LEAF_BYTES`].
     pub index: u64,
     #[serde(with = "hex")]
+    #[schemars(with = "crate::HexSchema")]
     pub bytes: Leaf,
     /// The sibling at each level, from the leaf up.
     pub siblings: [Hash; ROOT_LEVEL as usize],

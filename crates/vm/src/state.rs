@@ -26,6 +26,7 @@ const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
     thiserror::Error,
 )]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +61,7 @@ pub enum Trap {
     BorshDeserialize,
     Serialize,
     Deserialize,
+    schemars::JsonSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
@@ -84,7 +86,16 @@ impl fmt::Display for Status {
 
 /// Everything that a step depends on, except memory. Any value of any field is a valid input to a step (C2).
 #[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
 )]
 pub struct Cpu {
     pub status: Status,
@@ -143,7 +154,16 @@ fn contains_access(range: Range<u64>, address: u64, byte_count: u64) -> bool {
 
 /// The preimage of a terminal state's hash (C3).
 #[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
 )]
 pub struct TerminalState {
     pub status: Status,
@@ -159,7 +179,16 @@ pub struct TerminalState {
 
 /// What a finished job settles to.
 #[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
 )]
 pub struct Outcome {
     /// Never [`Status::Running`].

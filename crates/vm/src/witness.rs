@@ -18,7 +18,16 @@ pub const MAX_WITNESS_BYTES: u64 = 3334;
 
 /// The preimage of a state hash, as far as one step needs it. Each state has exactly one valid witness.
 #[derive(
-    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Witness {

@@ -19,6 +19,8 @@ use gerdt_types::{
 };
 use std::time::Duration;
 
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
 /// An operation on a batch or program failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
@@ -64,6 +66,24 @@ impl Client {
     /// Returns a batch whose number came from [`Client::find_batch`] or [`Client::submit_batch`].
     pub async fn fetch_batch(&self, number: BatchNumber) -> Result<Batch, ClientError> {
         self.get_required_row::<Batches>(&number).await
+    }
+
+    /// Like [`Client::wait_for_batch`], but also finds the batch through any outage.
+    pub async fn wait_for_named_batch(
+        &self,
+        owner: AccountId,
+        name: &str,
+        mut on_progress: impl FnMut(Result<&Batch, &ClientError>),
+    ) -> Result<Batch, BatchError> {
+        loop {
+            match self.find_batch(owner, name).await {
+                Err(BatchError::Read(error @ ClientError::Unavailable { .. })) => {
+                    on_progress(Err(&error));
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+                result => return Ok(self.wait_for_batch(result?, on_progress).await?),
+            }
+        }
     }
 
     /// Waits, through any outage, until every job is final or failed.

@@ -3,6 +3,7 @@
 mod body;
 mod error;
 mod listener;
+mod openapi;
 mod routes;
 
 pub(crate) use body::{Encoding, MemoryBudget, decode_limited_request, decode_request};
@@ -45,6 +46,7 @@ impl RpcServer {
     /// Starts serving the API of `node` and `service_routes`.
     pub fn serve_node(&mut self, node: Node, service_routes: Router) {
         let router = routes::create_routes(node, self.thread_count)
+            .merge(openapi::create_routes())
             .merge(service_routes)
             .fallback(async |uri: Uri| {
                 ApiError(StatusCode::NOT_FOUND, format!("there is no endpoint {:?}", uri.path()))

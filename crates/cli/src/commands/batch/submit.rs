@@ -23,11 +23,8 @@ impl Arguments {
         let (JobList { jobs, programs }, data) = self.input.load_jobs()?;
         let config = context.load_client_config()?;
         let (client, signer) = (config.create_client()?, config.load_signer()?);
-        let verifiers = match config.verifiers {
-            _ if self.no_verifier => Vec::new(),
-            verifiers if verifiers.is_empty() => vec![signer.get_account()],
-            verifiers => verifiers,
-        };
+        let verifiers =
+            if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
         if let Some(data) = data {
             print_message(format_args!(
                 "replicating the data file ({} bytes)",

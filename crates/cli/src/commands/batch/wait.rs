@@ -1,15 +1,14 @@
 //! `gerdt batch wait`
 
 use super::BatchArgument;
-use crate::{context::Context, output::print_message, progress::Progress};
+use crate::{context::Context, progress::Progress};
 use anyhow::{Result, bail};
-use gerdt_client::{BatchError, Client, ClientError};
+use gerdt_client::{BatchError, Client};
 use gerdt_types::{AccountId, Batch};
 use serde_json::json;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the search for the cause of a timeout.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -52,17 +51,8 @@ impl Arguments {
 }
 
 async fn wait_for_settlement(client: &Client, owner: AccountId, batch_id: &str) -> Result<Batch> {
-    let number = loop {
-        match client.find_batch(owner, batch_id).await {
-            Err(BatchError::Read(error @ ClientError::Unavailable { .. })) => {
-                print_message(format_args!("waiting: {error}"));
-                sleep(RETRY_DELAY).await;
-            }
-            result => break result?,
-        }
-    };
     let progress = Progress::new("jobs settled", 0);
-    let batch = client.wait_for_batch(number, |update| match update {
+    let batch = client.wait_for_named_batch(owner, batch_id, |update| match update {
         Ok(batch) => {
             progress.set_total_count(batch.spec.job_count.into());
             progress.set_count(batch.settled_count.into());

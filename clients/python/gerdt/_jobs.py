@@ -1,0 +1,104 @@
+"""Jobs as Python objects. They become CSV, so one parser validates them and job files alike."""
+
+import csv
+import io
+import os
+from collections.abc import Iterable
+from dataclasses import dataclass, fields
+from decimal import Decimal
+from pathlib import Path
+
+from gerdt.errors import InvalidInputError
+
+FilePath = str | os.PathLike[str]
+# Far outside the range of an amount. It bounds the length of a decimal's fixed-point form.
+MAX_EXPONENT = 100
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class WorkloadJob:
+    """A job of a built-in workload. `None` selects the default of the CSV column."""
+
+    job_id: str
+    beneficiary: str
+    limit: Decimal | int
+    steps: int | None = None
+    seed: int | None = None
+    kernel: str | None = None
+    result_bytes: int | None = None
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ProgramJob:
+    """A job of the batch's own program. `None` selects the default of the CSV column."""
+
+    job_id: str
+    beneficiary: str
+    limit: Decimal | int
+    step_limit: int
+    input: bytes = b""
+    expected_steps: int | None = None
+    memory_bytes: int | None = None
+
+
+Jobs = FilePath | Iterable[WorkloadJob] | Iterable[ProgramJob]
+
+
+@dataclass(frozen=True)
+class JobTable:
+    """The input of the native parser. `file_name` is `None` if `csv` is generated."""
+
+    csv: bytes
+    file_name: str | None
+    program: bytes | None
+    data: bytes | None
+
+
+def create_table(jobs: Jobs, program: bytes | None, data: bytes | None) -> JobTable:
+    if data is not None and program is None:
+        raise InvalidInputError("data requires program")
+    if isinstance(jobs, str | os.PathLike):
+        return JobTable(Path(jobs).read_bytes(), repr(os.fspath(jobs)), program, data)
+    job_class = WorkloadJob if program is None else ProgramJob
+    names = [field.name for field in fields(job_class)]
+    output = io.StringIO()
+    writer = csv.writer(output)
+    writer.writerow(names)
+    for index, job in enumerate(jobs):
+        if not isinstance(job, job_class):
+            condition = "without" if program is None else "with"
+            raise TypeError(
+                f"jobs[{index}] is a {type(job).__name__}; "
+                f"{condition} program, expected {job_class.__name__}"
+            )
+        writer.writerow([format_cell(index, name, getattr(job, name)) for name in names])
+    return JobTable(output.getvalue().encode(errors="surrogatepass"), None, program, data)
+
+
+def format_cell(index: int, name: str, value: object) -> str:
+    """Return text that the parser reads as exactly `value`, or else rejects."""
+    match name, value:
+        case _, None:
+            return ""
+        case "job_id" | "beneficiary" | "kernel", str(text):
+            # The parser would strip it, and the job could not be found by the caller's id.
+            if text != text.strip():
+                raise InvalidInputError(f"jobs[{index}].{name}: {text!r} has outer whitespace")
+            return text
+        case "job_id" | "beneficiary" | "kernel", _:
+            expected = "str"
+        case "input", bytes(content):
+            return f"hex:{content.hex()}"
+        case "input", _:
+            expected = "bytes"
+        case "limit", Decimal() as amount:
+            if abs(amount.adjusted()) > MAX_EXPONENT:
+                raise InvalidInputError(f"jobs[{index}].limit: {amount} is out of range")
+            # The parser would reject "1.500" as a possible digit group.
+            units, _, fraction = f"{amount:f}".partition(".")
+            return f"{units}.{fraction:0<4}"
+        case _, int(number) if not isinstance(number, bool):
+            return f"{number:d}"
+        case _:
+            expected = "Decimal or int" if name == "limit" else "int"
+    raise TypeError(f"jobs[{index}].{name} is a {type(value).__name__}, expected {expected}")

@@ -1,0 +1,57 @@
+"""The values that the client returns. Amounts are in currency units, hashes are hexadecimal."""
+
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Literal
+
+JobStatus = Literal["queued", "leased", "claimed", "disputed", "final", "failed"]
+
+
+@dataclass(frozen=True, slots=True)
+class NetworkStatus:
+    """The certified height, and whether it is advancing."""
+
+    chain_name: str
+    chain_id: str
+    height: int
+    block_age_s: float
+    has_quorum: bool
+    validator_count: int
+    quorum_count: int
+    validator_url: str
+
+
+@dataclass(frozen=True, slots=True)
+class SubmittedBatch:
+    """A batch whose jobs are all in final blocks at `height`."""
+
+    batch_id: str
+    number: int
+    job_count: int
+    total_limit: Decimal
+    height: int
+
+
+@dataclass(frozen=True, slots=True)
+class SettledBatch:
+    """A batch whose jobs are all final or failed at `height`."""
+
+    batch_id: str
+    job_count: int
+    total_payout: Decimal
+    height: int
+
+
+@dataclass(frozen=True, slots=True)
+class ReportRow:
+    """One job. The optional fields are `None` until it is settled."""
+
+    job_id: str
+    beneficiary: str
+    status: JobStatus
+    payout: Decimal | None
+    step_count: int | None
+    result_root: str | None
+    final_height: int | None
+    verified: bool
+    eliminated_claims: int

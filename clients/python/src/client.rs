@@ -1,0 +1,155 @@
+//! The methods behind `gerdt.Client`, which documents them.
+
+use crate::error::{Error, InvalidInputError, WaitTimeoutError};
+use crate::runtime::Runtime;
+use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError};
+use gerdt_formats::{JobList, ProgramOptions, TableError, read_jobs};
+use gerdt_types::BatchNumber;
+use gerdt_vm::SharedData;
+use pyo3::prelude::*;
+use std::{path::PathBuf, sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// The line of the first job in a table that the Python layer generated.
+const FIRST_JOB_LINE: u64 = 2;
+
+#[pyclass(frozen, module = "gerdt._native")]
+pub struct NativeClient {
+    context: Arc<Context>,
+    runtime: Runtime,
+}
+
+struct Context {
+    config: ClientConfig,
+    client: Client,
+}
+
+impl Context {
+    fn load(config_path: PathBuf) -> Result<Self, ClientError> {
+        let config = ClientConfig::load(&config_path)?;
+        Ok(Self { client: config.create_client()?, config })
+    }
+
+    async fn find_batch(&self, batch_id: &str) -> Result<BatchNumber, Error> {
+        Ok(self.client.find_batch(self.config.resolve_batch_owner()?, batch_id).await?)
+    }
+}
+
+/// The fields of `gerdt._jobs.JobTable`.
+#[derive(FromPyObject)]
+struct JobTable {
+    csv: Vec<u8>,
+    file_name: Option<String>,
+    program: Option<Vec<u8>>,
+    data: Option<Vec<u8>>,
+}
+
+impl JobTable {
+    fn parse_jobs(self) -> Result<(JobList, Option<SharedData>), String> {
+        let data = self.data.map(SharedData::new).transpose();
+        let data = data.map_err(|error| format!("data: {error}"))?;
+        let commitment = data.as_ref().map(SharedData::get_commitment);
+        let program = self.program.map(|elf| ProgramOptions::new(elf, commitment)).transpose();
+        let program = program.map_err(|error| format!("program: {error}"))?;
+        let list =
+            read_jobs(&self.csv[..], program).map_err(|error| match (self.file_name, error) {
+                (Some(file_name), error) => format!("{file_name}: {error}"),
+                (None, TableError::Cell { line, name, reason, .. }) => {
+                    format!("jobs[{}].{name}: {reason}", line - FIRST_JOB_LINE)
+                }
+                (None, error) => format!("jobs: {error}"),
+            })?;
+        Ok((list, data))
+    }
+}
+
+pub fn encode_json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("the client's records are valid JSON")
+}
+
+#[pymethods]
+impl NativeClient {
+    #[new]
+    fn new(py: Python<'_>, config_path: PathBuf) -> PyResult<Self> {
+        let context = py.detach(|| Context::load(config_path)).map_err(Error::from)?;
+        Ok(Self { context: context.into(), runtime: Runtime::new()? })
+    }
+
+    fn fetch_status(&self, py: Python<'_>) -> PyResult<String> {
+        let client = self.context.client.clone();
+        self.runtime.run_future(py, async move { Ok(encode_json(&client.fetch_status().await?)) })
+    }
+
+    fn submit_batch(
+        &self,
+        py: Python<'_>,
+        batch_id: String,
+        table: JobTable,
+        no_verifier: bool,
+    ) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let Context { config, client } = &*context;
+            let (JobList { jobs, programs }, data) =
+                table.parse_jobs().map_err(Error::new::<InvalidInputError>)?;
+            let signer = config.load_signer()?;
+            if let Some(data) = data {
+                client.upload_data(&signer, &data).await?;
+            }
+            let verifiers =
+                if no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
+            let request = BatchRequest { name: batch_id, jobs, programs, verifiers };
+            Ok(encode_json(&client.submit_batch(&signer, &request, drop).await?))
+        })
+    }
+
+    fn wait_for_batch(
+        &self,
+        py: Python<'_>,
+        batch_id: String,
+        timeout_s: f64,
+        include_results: bool,
+    ) -> PyResult<String> {
+        let context = self.context.clone();
+        let duration = Duration::try_from_secs_f64(timeout_s).unwrap_or(Duration::MAX);
+        self.runtime.run_future(py, async move {
+            let Context { config, client } = &*context;
+            let (owner, mut cause) = (config.resolve_batch_owner()?, "no validator replied".into());
+            let wait = async {
+                let settlement = client.wait_for_named_batch(owner, &batch_id, |update| {
+                    cause = update.map_or_else(ToString::to_string, |batch| {
+                        let (settled_count, job_count) = (batch.settled_count, batch.spec.job_count);
+                        let added_count = batch.added_count;
+                        format!("of {job_count} jobs, {added_count} are saved and {settled_count} settled")
+                    });
+                });
+                let batch = settlement.await?;
+                if include_results {
+                    cause = "all jobs are settled, but result uploads are pending".into();
+                    client.wait_for_results(context.find_batch(&batch_id).await?).await?;
+                }
+                Ok(encode_json(&(batch, client.get_height())))
+            };
+            timeout(duration, wait).await.map_err(|_| {
+                Error::new::<WaitTimeoutError>(format!("timeout after {timeout_s} s: {cause}"))
+            })?
+        })
+    }
+
+    fn fetch_report(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let number = context.find_batch(&batch_id).await?;
+            Ok(encode_json(&context.client.fetch_report(number).await?.value))
+        })
+    }
+
+    fn fetch_result(&self, py: Python<'_>, batch_id: String, job_id: String) -> PyResult<Vec<u8>> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let job =
+                context.client.find_job(context.find_batch(&batch_id).await?, &job_id).await?;
+            Ok(context.client.fetch_result(job).await?)
+        })
+    }
+}

@@ -1,0 +1,79 @@
+//! Maps the client's errors to the exception classes of `gerdt.errors`.
+
+use gerdt_client::{BatchError, ClientError, TransferError, WriteError};
+use pyo3::{PyErr, PyTypeInfo, import_exception};
+use std::fmt::Display;
+
+import_exception!(gerdt.errors, ConfigError);
+import_exception!(gerdt.errors, InvalidInputError);
+import_exception!(gerdt.errors, NotFoundError);
+import_exception!(gerdt.errors, NotReadyError);
+import_exception!(gerdt.errors, RefusedError);
+import_exception!(gerdt.errors, UnavailableError);
+import_exception!(gerdt.errors, UnknownOutcomeError);
+import_exception!(gerdt.errors, VerificationError);
+import_exception!(gerdt.errors, WaitTimeoutError);
+
+/// An exception. The orphan rule forbids conversions from the client's errors to [`PyErr`] itself.
+pub struct Error(PyErr);
+
+impl Error {
+    pub fn new<Class: PyTypeInfo>(message: impl Display) -> Self {
+        Self(PyErr::new::<Class, _>(message.to_string()))
+    }
+}
+
+impl From<Error> for PyErr {
+    fn from(error: Error) -> Self {
+        error.0
+    }
+}
+
+impl From<ClientError> for Error {
+    fn from(error: ClientError) -> Self {
+        use ClientError::*;
+        match error {
+            File(_) | InvalidConfig(_) | IncompatibleState(_) => Self::new::<ConfigError>(error),
+            Unavailable { .. } | NoQuorum { .. } => Self::new::<UnavailableError>(error),
+        }
+    }
+}
+
+impl From<WriteError> for Error {
+    fn from(error: WriteError) -> Self {
+        match error {
+            WriteError::Refused(_) | WriteError::Expired(_) => Self::new::<RefusedError>(error),
+            WriteError::Unknown(_) => Self::new::<UnknownOutcomeError>(error),
+        }
+    }
+}
+
+impl From<BatchError> for Error {
+    fn from(error: BatchError) -> Self {
+        use BatchError::*;
+        match error {
+            Read(error) => error.into(),
+            Write(error) => error.into(),
+            InvalidProgram(_) | InvalidBatch(_) => Self::new::<InvalidInputError>(error),
+            UnknownProgram(_) | UnknownBatch { .. } | UnknownJob(_) => {
+                Self::new::<NotFoundError>(error)
+            }
+            ProgramHashMismatch { .. } => Self::new::<VerificationError>(error),
+            Incomplete { .. } => Self::new::<NotReadyError>(error),
+            Conflict { .. } | NoWatcher(_) | InsufficientFunds { .. } | PaymentExported(_) => {
+                Self::new::<RefusedError>(error)
+            }
+        }
+    }
+}
+
+impl From<TransferError> for Error {
+    fn from(error: TransferError) -> Self {
+        match error {
+            TransferError::Read(error) => error.into(),
+            TransferError::Write(error) => error.into(),
+            TransferError::NotFinal(_) => Self::new::<NotReadyError>(error),
+            _ => Self::new::<UnavailableError>(error),
+        }
+    }
+}

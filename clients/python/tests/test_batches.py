@@ -1,0 +1,117 @@
+"""Submission, reports and results, compared with the command and with local execution."""
+
+import dataclasses
+import decimal
+from decimal import Decimal
+
+import pytest
+from conftest import REPOSITORY, TIMEOUT_S, create_job
+
+from gerdt import Client, ProgramJob, errors
+
+
+def test_batch_equals_local_execution_and_the_commands_output(client, devnet, tmp_path):
+    jobs = [create_job(job_id=f'é,"{seed}"', seed=seed, result_bytes=5000) for seed in range(3)]
+    jobs_path = tmp_path / "jobs.csv"
+    lines = [f'"é,""{seed}""";policy;250.000,01;2000000;{seed};5000\n' for seed in range(3)]
+    jobs_path.write_text("job_id;beneficiary;limit;steps;seed;result_bytes\n" + "".join(lines))
+
+    submitted = client.submit_batch("night", iter(jobs))
+    assert (submitted.job_count, submitted.total_limit) == (3, Decimal("750000.03"))
+    assert client.submit_batch("night", jobs_path).number == submitted.number
+    with pytest.raises(errors.RefusedError, match="different jobs"):
+        client.submit_batch("night", jobs[:2])
+    with pytest.raises(errors.RefusedError, match="different verifiers"):
+        client.submit_batch("night", jobs, no_verifier=True)
+
+    settled = client.wait_for_batch("night", timeout_s=TIMEOUT_S, include_results=True)
+    rows = client.fetch_report("night")
+    assert settled.total_payout == sum(row.payout for row in rows) > 0
+    for row, local in zip(rows, devnet.run_command("batch", "run-local", jobs_path), strict=True):
+        assert 0 < row.final_height <= settled.height
+        local.update(payout=Decimal(local["payout"]), verified=True, final_height=row.final_height)
+        assert dataclasses.asdict(row) == local
+
+    devnet.run_command("result", "get", "night", jobs[1].job_id, "--output", tmp_path / "result")
+    assert client.fetch_result("night", jobs[1].job_id) == (tmp_path / "result").read_bytes() != b""
+    with pytest.raises(errors.NotFoundError, match="no job"):
+        client.fetch_result("night", "absent")
+
+
+def test_program_reads_its_input_and_data(client):
+    program = (REPOSITORY / "guests/elf/flood.elf").read_bytes()
+    job = ProgramJob(
+        job_id="high", beneficiary="policy", limit=5000, step_limit=10**8, input=b"9000\n1234 10"
+    )
+    jobs = [
+        job,
+        # Without the data's elevation of 655 m, this level would pay in full.
+        dataclasses.replace(job, job_id="low", input=b"90 1234 10"),
+        dataclasses.replace(job, job_id="truncated", step_limit=10),
+    ]
+    client.submit_batch("flood", jobs, program=program, data=b"\xff\xff")
+    client.wait_for_batch("flood", timeout_s=TIMEOUT_S)
+    outcomes = [(row.status, row.payout) for row in client.fetch_report("flood")]
+    assert outcomes == [("final", 1234), ("final", 0), ("failed", 0)]
+
+
+def test_amounts_are_exact_in_any_decimal_context(client):
+    limits = [Decimal("1.500"), Decimal("1.23457E+5"), Decimal("0.07"), 1000]
+    jobs = [create_job(job_id=str(limit), limit=limit) for limit in limits]
+    with decimal.localcontext(prec=2):
+        assert str(client.submit_batch("amounts", jobs).total_limit) == "124458.57"
+    with pytest.raises(errors.RefusedError, match="but the balance is"):
+        client.submit_batch("expensive", [create_job(limit=10**17)])
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "error_class"),
+    [
+        *[
+            ("limit", Decimal(text), errors.InvalidInputError)
+            for text in ["1.234", "-1", "NaN", "Infinity", "1e30", "1e999999999999"]
+        ],
+        ("limit", None, errors.InvalidInputError),
+        ("limit", 0.1, TypeError),
+        ("limit", True, TypeError),
+        ("limit", "1", TypeError),
+        ("job_id", " padded", errors.InvalidInputError),
+        ("job_id", "two\nlines", errors.InvalidInputError),
+        ("job_id", "\ud800", errors.InvalidInputError),
+        ("job_id", "first", errors.InvalidInputError),
+        ("job_id", 7, TypeError),
+        ("beneficiary", "=1+1", errors.InvalidInputError),
+        ("kernel", "absent", errors.InvalidInputError),
+        ("seed", 2**64, errors.InvalidInputError),
+        ("steps", 0, errors.InvalidInputError),
+    ],
+)
+def test_invalid_field_is_named_and_nothing_is_submitted(client, name, value, error_class):
+    with pytest.raises(error_class, match=rf"jobs\[1\]\.{name}"):
+        client.submit_batch("invalid", [create_job(job_id="first"), create_job(**{name: value})])
+    with pytest.raises(errors.NotFoundError, match="no batch"):
+        client.fetch_report("invalid")
+
+
+def test_invalid_arguments_are_rejected(client, tmp_path):
+    with pytest.raises(errors.InvalidInputError, match="0 jobs"):
+        client.submit_batch("invalid", [])
+    with pytest.raises(errors.InvalidInputError, match="program: "):
+        client.submit_batch("invalid", [], program=b"text")
+    with pytest.raises(errors.InvalidInputError, match="data requires program"):
+        client.submit_batch("invalid", [create_job()], data=b"")
+    with pytest.raises(TypeError, match="expected ProgramJob"):
+        client.submit_batch("invalid", [create_job()], program=b"")
+    with pytest.raises(errors.InvalidInputError, match="timeout_s is nan"):
+        client.wait_for_batch("invalid", timeout_s=float("nan"))
+    with pytest.raises(errors.ConfigError, match=r"absent\.toml"):
+        Client(tmp_path / "absent.toml")
+
+
+def test_relative_config_path_survives_a_change_of_directory(devnet, tmp_path, monkeypatch):
+    monkeypatch.chdir(devnet.directory)
+    client = Client("client.toml")
+    monkeypatch.chdir(tmp_path)
+    status = client.fetch_status()
+    assert (status.has_quorum, status.validator_count, status.quorum_count) == (True, 4, 3)
+    assert not list(tmp_path.iterdir())

@@ -1,0 +1,73 @@
+"""Calls that block: signals, threads, forks, timeouts and outages."""
+
+import contextlib
+import multiprocessing
+import os
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import TIMEOUT_S, create_job
+
+from gerdt import Client, errors
+
+
+@contextlib.contextmanager
+def pause_nodes(nodes):
+    try:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        yield
+    finally:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
+def test_unsettled_batch_times_out_and_has_no_outcome(client, devnet):
+    with pause_nodes(devnet.list_nodes("executor") + devnet.list_nodes("watcher")):
+        client.submit_batch("paused", [create_job()])
+        with pytest.raises(errors.WaitTimeoutError, match="1 are saved and 0 settled"):
+            client.wait_for_batch("paused", timeout_s=5)
+        [row] = client.fetch_report("paused")
+        assert (row.payout, row.result_root, row.verified) == (None, None, False)
+        with pytest.raises(errors.NotReadyError):
+            client.fetch_result("paused", row.job_id)
+    assert client.wait_for_batch("paused", timeout_s=TIMEOUT_S).job_count == 1
+
+
+def test_sigint_interrupts_a_submission_that_can_then_be_repeated(client, devnet):
+    with pause_nodes(devnet.list_nodes("validator")):
+        # The timer's thread runs only if the call releases the GIL.
+        threading.Timer(1, os.kill, [os.getpid(), signal.SIGINT]).start()
+        with pytest.raises(KeyboardInterrupt) as raised:
+            client.submit_batch("interrupted", [create_job()])
+        assert raised.value.__context__ is None
+    with ThreadPoolExecutor() as pool:
+        batches = pool.map(client.submit_batch, ["interrupted"] * 4, [[create_job()]] * 4)
+        assert len({batch.number for batch in batches}) == 1
+    assert len(client.fetch_report("interrupted")) == 1
+
+
+def test_wait_outlasts_an_outage_that_fails_a_read(client, devnet):
+    client.submit_batch("outage", [create_job()])
+    with ThreadPoolExecutor() as pool:
+        with pause_nodes(devnet.list_nodes("validator")):
+            wait = pool.submit(client.wait_for_batch, "outage", timeout_s=TIMEOUT_S)
+            with pytest.raises(TimeoutError):
+                wait.result(timeout=1)
+            with pytest.raises(errors.UnavailableError):
+                client.fetch_report("outage")
+        assert wait.result().job_count == 1
+
+
+def test_forked_process_needs_its_own_client(client, devnet):
+    def use_clients():
+        with pytest.raises(errors.ConfigError, match="after a fork"):
+            client.fetch_status()
+        assert Client(devnet.config_path).fetch_status().height > 0
+
+    process = multiprocessing.get_context("fork").Process(target=use_clients, daemon=True)
+    process.start()
+    process.join(TIMEOUT_S)
+    assert process.exitcode == 0
