@@ -162,6 +162,35 @@ async fn deleted_and_damaged_shards_are_repaired() {
     network.assert_results("shards").await;
 }
 
+#[tokio::test]
+async fn a_frozen_and_then_a_wiped_validator_repair_all_their_shards() {
+    // The chance that the frozen validator is the first disperser of no result is below 1%.
+    const RESULT_COUNT: usize = 20;
+    let mut network = TestNetwork::start(create_options()).await;
+    network.devnet.get_node("validator-0").unwrap().send_signal(Signal::STOP);
+    let rows =
+        (0..RESULT_COUNT).map(|index| format!("job-{index},policy,10.00,{STEP_COUNT},2000000\n"));
+    let text =
+        "job_id,beneficiary,limit,steps,result_bytes\n".to_owned() + &String::from_iter(rows);
+    fs::write(network.get_file_path("night.csv"), text).unwrap();
+    network.run_command("batch submit night.csv --batch-id night").await;
+    network.wait_until_stored().await;
+    network.devnet.kill_nodes(|node| node.role != NodeRole::Validator).unwrap();
+    network.devnet.get_node("validator-0").unwrap().send_signal(Signal::CONT);
+    let held_status = format!("complete; {RESULT_COUNT} shards held");
+    network.wait_for_component("validator-0", "results", &held_status).await;
+
+    network.devnet.kill_nodes(|node| node.name == "validator-1").unwrap();
+    fs::remove_dir_all(&network.devnet.get_node("validator-1").unwrap().data_dir).unwrap();
+    network.devnet.start_nodes(|node| node.name == "validator-1").unwrap();
+    network.wait_for_component("validator-1", "results", &held_status).await;
+    network
+        .devnet
+        .kill_nodes(|node| ["validator-2", "validator-3"].contains(&&*node.name))
+        .unwrap();
+    network.assert_results("shards").await;
+}
+
 async fn assert_watcher_stores_results(result_policy: &str, expected_encoding_count: usize) {
     let parameters = Parameters { base_lease_blocks: 30, ..Parameters::for_devnet() };
     let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
@@ -249,7 +278,8 @@ async fn a_validator_with_a_full_disk_says_so_and_keeps_voting() {
 
 #[tokio::test]
 async fn shards_are_deleted_after_the_retention_period() {
-    let parameters = Parameters { result_retention_blocks: 30, ..Parameters::for_devnet() };
+    let result_retention_blocks = 30;
+    let parameters = Parameters { result_retention_blocks, ..Parameters::for_devnet() };
     let network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
     network.submit_jobs("night", 1, STEP_COUNT).await;
     for (description, expected) in [("a shard is written", false), ("the shard is deleted", true)] {
@@ -258,16 +288,16 @@ async fn shards_are_deleted_after_the_retention_period() {
         })
         .await;
     }
+    let client = network.devnet.create_validator_client("validator-0").unwrap();
+    let deletion_height = client.fetch_node_status().await.unwrap().executed_height;
     network.run_command("batch wait night").await;
+    let job: Value = network.run_json("job show night job-0").await;
+    assert!(
+        deletion_height >= job["first_claim_height"].as_u64().unwrap() + result_retention_blocks
+    );
     // A validator deletes on its executed state, which is ahead of the state that clients read.
     wait_until("the expiry is certified", async || {
         network.run_command("job show night job-0").await.contains("not stored")
-    })
-    .await;
-    let client = network.devnet.create_client().unwrap();
-    let height = client.fetch_height().await.unwrap();
-    wait_until("lagging validators have seen it", async || {
-        client.fetch_height().await.unwrap() > height + 8
     })
     .await;
     network.assert_download_fails("none was uploaded, or it has expired").await;
