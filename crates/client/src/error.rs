@@ -42,6 +42,8 @@ pub enum ReplyError {
     InvalidProof(#[from] ProofError),
     #[error("the reply has height {height}, below the already verified height {min_height}")]
     Behind { height: Height, min_height: Height },
+    #[error("validator set {set_index} certified the reply, but set {min_index} has replaced it")]
+    RetiredValidatorSet { set_index: u32, min_index: u32 },
 }
 
 impl From<DecodeError> for ClientError {

@@ -1,79 +1,107 @@
-//! The highest verified height, below which the client accepts no reply.
+//! The highest verified height and validator set, below which the client accepts no reply.
 
-use crate::files::FileError;
+use crate::files::{FileError, get_parent_directory};
 use gerdt_types::{ChainId, Height};
 use parking_lot::Mutex;
-use std::{
-    fs::File,
-    io,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-};
+use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf};
 
-/// Versions the height file, whose one line is `FORMAT_TAG chain_id height`.
-const FORMAT_TAG: &str = "gerdt-height-v1";
+/// Versions the height file, whose one line is `FORMAT_TAG chain_id height set_index`.
+const FORMAT_TAG: &str = "gerdt-height-v2";
+
+/// How far a reply shows the chain to have advanced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ChainPosition {
+    pub height: Height,
+    /// The certifying validator set. A client starts from the genesis, so without this it would
+    /// trust retired keys again after each restart.
+    pub set_index: u32,
+}
+
+impl ChainPosition {
+    fn merge_with(self, other: Self) -> Self {
+        Self {
+            height: self.height.max(other.height),
+            set_index: self.set_index.max(other.set_index),
+        }
+    }
+}
 
 pub(crate) struct HeightFloor {
-    height: Mutex<Height>,
-    chain_id: ChainId,
-    path: Option<PathBuf>,
+    position: Mutex<ChainPosition>,
+    file: Option<HeightFile>,
 }
 
 impl HeightFloor {
-    pub fn open(chain_id: ChainId, path: Option<PathBuf>) -> Result<Self, FileError> {
-        let height = path.as_deref().map_or(Ok(0), |path| merge_height(path, &chain_id, 0))?;
-        Ok(Self { height: Mutex::new(height), chain_id, path })
+    pub fn open(file: Option<HeightFile>) -> Result<Self, FileError> {
+        let position = file.as_ref().map(|file| file.merge_position(ChainPosition::default()));
+        Ok(Self { position: position.transpose()?.unwrap_or_default().into(), file })
     }
 
-    pub fn get_height(&self) -> Height {
-        *self.height.lock()
+    pub fn get_position(&self) -> ChainPosition {
+        *self.position.lock()
     }
 
-    /// Records `height` before the caller sees it, so that it survives a kill of the process.
-    pub fn raise_to(&self, height: Height) -> Result<(), FileError> {
-        let mut current = self.height.lock();
-        if height > *current {
-            if let Some(path) = &self.path {
-                merge_height(path, &self.chain_id, height)?;
+    /// Stores `position` before the caller sees it.
+    pub fn raise_to(&self, position: ChainPosition) -> Result<(), FileError> {
+        let mut current = self.position.lock();
+        let position = current.merge_with(position);
+        if position != *current {
+            if let Some(file) = &self.file {
+                file.merge_position(position)?;
             }
-            *current = height;
+            *current = position;
         }
         Ok(())
     }
 }
 
-impl Drop for HeightFloor {
-    /// Syncs once per process: a sync per block in each of 2,000 workers would saturate a disk.
-    fn drop(&mut self) {
-        if let Some(path) = &self.path
-            && let Err(error) = File::open(path).and_then(|file| file.sync_data())
-        {
-            tracing::warn!(%error, path = %path.display(), "cannot sync the height file");
-        }
+/// A stored [`ChainPosition`]. Processes may share the file.
+pub(crate) struct HeightFile {
+    pub path: PathBuf,
+    pub chain_id: ChainId,
+    pub syncs_writes: bool,
+}
+
+impl HeightFile {
+    /// Stores and returns the maximum of `position` and the stored position.
+    fn merge_position(&self, position: ChainPosition) -> Result<ChainPosition, FileError> {
+        let Self { path, chain_id, syncs_writes } = self;
+        let update_file = || -> io::Result<_> {
+            let file =
+                File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            file.lock()?;
+            let stored =
+                parse_position(&io::read_to_string(&file)?, chain_id).ok_or_else(|| {
+                    io::Error::other(format!(
+                        "not a {FORMAT_TAG} file; delete it or set height_file"
+                    ))
+                })?;
+            let merged @ ChainPosition { height, set_index } = stored.merge_with(position);
+            if merged != stored {
+                // The line has a fixed length below one sector, so it is overwritten atomically.
+                let line = format!("{FORMAT_TAG} {chain_id} {height:020} {set_index:010}\n");
+                file.write_all_at(line.as_bytes(), 0)?;
+            }
+            // Also without a write: the previous writer may have been killed before its sync.
+            if *syncs_writes {
+                file.sync_data()?;
+                if merged == ChainPosition::default() {
+                    File::open(get_parent_directory(path))?.sync_all()?;
+                }
+            }
+            Ok(merged)
+        };
+        update_file().map_err(|error| FileError::new(path, error))
     }
 }
 
-/// Stores and returns the greater of `height` and the stored height. Processes may share the file.
-fn merge_height(path: &Path, chain_id: &ChainId, height: Height) -> Result<Height, FileError> {
-    let update_file = || -> io::Result<Height> {
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        file.lock()?;
-        let stored_height = parse_height(&io::read_to_string(&file)?, chain_id)
-            .ok_or_else(|| io::Error::other("not a height file; delete it or set height_file"))?;
-        if height > stored_height {
-            // The line has a fixed length below one sector, so it is overwritten atomically.
-            file.write_all_at(format!("{FORMAT_TAG} {chain_id} {height:020}\n").as_bytes(), 0)?;
+fn parse_position(text: &str, chain_id: &ChainId) -> Option<ChainPosition> {
+    // A power loss during the first write can keep the file's new length without its bytes.
+    match text.trim_end_matches('\0').split_whitespace().collect::<Vec<_>>()[..] {
+        [FORMAT_TAG, stored_id, height, set_index] if stored_id == chain_id.to_string() => {
+            Some(ChainPosition { height: height.parse().ok()?, set_index: set_index.parse().ok()? })
         }
-        Ok(height.max(stored_height))
-    };
-    update_file().map_err(|error| FileError::new(path, error))
-}
-
-fn parse_height(text: &str, chain_id: &ChainId) -> Option<Height> {
-    match text.split_whitespace().collect::<Vec<_>>()[..] {
-        [FORMAT_TAG, stored_id, height] if stored_id == chain_id.to_string() => height.parse().ok(),
-        [] | [FORMAT_TAG, _, _] => Some(0),
+        [] | [FORMAT_TAG, _, _, _] => Some(ChainPosition::default()),
         _ => None,
     }
 }
@@ -82,20 +110,37 @@ fn parse_height(text: &str, chain_id: &ChainId) -> Option<Height> {
 mod tests {
     use super::*;
     use gerdt_types::Hash;
+    use std::{fs, path::Path};
+
+    const POSITION: ChainPosition = ChainPosition { height: 100, set_index: 2 };
+
+    fn open_floor(path: &Path, chain_byte: u8) -> Result<HeightFloor, FileError> {
+        let chain_id = Hash([chain_byte; 32]);
+        HeightFloor::open(Some(HeightFile { path: path.into(), chain_id, syncs_writes: true }))
+    }
 
     #[test]
     fn shared_file_keeps_the_maximum_height_of_its_chain() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("client.height");
-        let open_floor = |byte| HeightFloor::open(Hash([byte; 32]), Some(path.clone()));
-        let (first, second) = (open_floor(1).unwrap(), open_floor(1).unwrap());
-        first.raise_to(100).unwrap();
-        second.raise_to(9).unwrap();
-        assert_eq!(open_floor(1).unwrap().get_height(), 100);
-        assert_eq!(open_floor(2).unwrap().get_height(), 0);
+        let (first, second) = (open_floor(&path, 1).unwrap(), open_floor(&path, 1).unwrap());
+        first.raise_to(POSITION).unwrap();
+        second.raise_to(ChainPosition { height: 9, set_index: 1 }).unwrap();
+        assert_eq!(open_floor(&path, 1).unwrap().get_position(), POSITION);
+        assert_eq!(open_floor(&path, 2).unwrap().get_position(), ChainPosition::default());
 
-        std::fs::write(&path, "unrelated content").unwrap();
-        assert!(open_floor(1).is_err());
-        assert_eq!(std::fs::read_to_string(&path).unwrap(), "unrelated content");
+        fs::write(&path, "unrelated content").unwrap();
+        assert!(open_floor(&path, 1).is_err());
+        assert_eq!(fs::read_to_string(&path).unwrap(), "unrelated content");
+    }
+
+    #[test]
+    fn file_that_a_power_loss_filled_with_zeros_is_reused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let store_position = || open_floor(file.path(), 1).unwrap().raise_to(POSITION).unwrap();
+        store_position();
+        fs::write(&file, vec![0; fs::read(&file).unwrap().len()]).unwrap();
+        store_position();
+        assert_eq!(open_floor(file.path(), 1).unwrap().get_position(), POSITION);
     }
 }

@@ -45,13 +45,20 @@ pub struct ClientOptions {
     pub validator_urls: Vec<String>,
     /// Keeps the highest verified height across restarts.
     pub height_file: Option<PathBuf>,
+    /// Whether `height_file` also survives a power loss, at one disk sync per new height.
+    pub syncs_height_file: bool,
     /// How long a call waits for a verified reply, or a write for the next block.
     pub timeout: Duration,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { validator_urls: Vec::new(), height_file: None, timeout: Duration::from_secs(20) }
+        Self {
+            validator_urls: Vec::new(),
+            height_file: None,
+            syncs_height_file: true,
+            timeout: Duration::from_secs(20),
+        }
     }
 }
 
@@ -76,13 +83,18 @@ struct SharedState {
 impl Client {
     /// Creates a client for the chain of `genesis`. This sends no request.
     pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ClientError> {
-        let ClientOptions { validator_urls, height_file, timeout } = options;
+        let ClientOptions { validator_urls, height_file, syncs_height_file, timeout } = options;
         let certificates = finality::CertificateCache::new(&genesis)?;
         let chain_id = genesis.compute_chain_id();
+        let height_file = height_file.map(|path| height::HeightFile {
+            path,
+            chain_id,
+            syncs_writes: syncs_height_file,
+        });
         let shared = SharedState {
             transport: transport::Transport::new(&validator_urls, &genesis.validators)?,
             certificates: certificates.into(),
-            floor: height::HeightFloor::open(chain_id, height_file)?,
+            floor: height::HeightFloor::open(height_file)?,
             last_cross_check: Mutex::default(),
             storage_timeouts: Mutex::default(),
             genesis,
@@ -102,7 +114,7 @@ impl Client {
 
     /// Returns the highest height that this client has verified, without sending a request.
     pub fn get_height(&self) -> Height {
-        self.shared.floor.get_height()
+        self.shared.floor.get_position().height
     }
 
     fn get_block_interval(&self) -> Duration {

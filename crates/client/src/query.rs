@@ -1,6 +1,6 @@
 //! One verified query: failover, hedging and the cross-check for stale replies.
 
-use crate::{Client, ClientError, ReplyError};
+use crate::{Client, ClientError, ReplyError, height::ChainPosition};
 use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_types::{
     Height, KeyRange,
@@ -43,10 +43,17 @@ pub(crate) enum WaitCondition {
 /// A verified reply.
 pub(crate) struct Page {
     pub height: Height,
+    set_index: u32,
     /// The local time minus the timestamp of the certified header.
     pub age: Duration,
     /// A prefix of the requested ranges, empty only if they are.
     pub ranges: Vec<VerifiedRange>,
+}
+
+impl Page {
+    fn get_position(&self) -> ChainPosition {
+        ChainPosition { height: self.height, set_index: self.set_index }
+    }
 }
 
 impl Client {
@@ -99,7 +106,7 @@ impl Client {
             .collect();
         while let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await {
             if let Some(page) = result.ok().filter(|page| page.height > threshold) {
-                self.shared.floor.raise_to(page.height)?;
+                self.shared.floor.raise_to(page.get_position())?;
                 self.shared.transport.replace_home(&order[0], url);
                 return Ok(true);
             }
@@ -129,8 +136,8 @@ impl Client {
             tokio::select! {
                 biased;
                 Some((url, result)) = attempts.next() => match result {
-                    Ok(page @ Page { height, .. }) => {
-                        self.shared.floor.raise_to(height)?;
+                    Ok(page @ Page { .. }) => {
+                        self.shared.floor.raise_to(page.get_position())?;
                         transport.replace_home(&order[0], url);
                         return Ok(page);
                     }
@@ -161,19 +168,19 @@ impl Client {
         condition: WaitCondition,
         wait: Duration,
     ) -> (&'a str, Result<Page, ReplyError>) {
-        let floor = self.get_height();
+        let floor = self.shared.floor.get_position();
         let (min_height, changed_after, wait) = match condition {
             WaitCondition::BlockAfter(height) if !wait.is_zero() => (height + 1, None, wait),
             WaitCondition::ChangeAfter(height, _) if !wait.is_zero() => {
                 (height + 1, Some(height), wait)
             }
             // An honest validator may be a block behind the one that raised the floor.
-            _ => (floor, None, 2 * HEDGE_DELAY),
+            _ => (floor.height, None, 2 * HEDGE_DELAY),
         };
         let query = Query {
             ranges: ranges.to_vec(),
             max_rows: MAX_QUERY_ROW_COUNT as u32,
-            min_height: min_height.max(floor),
+            min_height: min_height.max(floor.height),
             changed_after,
             wait_ms: wait.as_millis() as u32,
         };
@@ -185,14 +192,18 @@ impl Client {
         &self,
         url: &str,
         query: &Query,
-        min_height: Height,
+        floor: ChainPosition,
     ) -> Result<Page, ReplyError> {
         let reply = self.post_bytes(url, QUERY_PATH, encode(query).into(), MAX_REPLY_BYTES).await;
         let QueryReply { finality, proofs } = decode(&reply?)?;
         let header = self.verify_finality(url, &finality).await?;
         let (height, ranges) = (header.state.height, &query.ranges);
-        if height < min_height {
-            return Err(ReplyError::Behind { height, min_height });
+        if height < floor.height {
+            return Err(ReplyError::Behind { height, min_height: floor.height });
+        }
+        let set_index = header.validator_set_index;
+        if set_index < floor.set_index {
+            return Err(ReplyError::RetiredValidatorSet { set_index, min_index: floor.set_index });
         }
         if proofs.len() > ranges.len() || proofs.is_empty() != ranges.is_empty() {
             return Err(ReplyError::WrongItemCount {
@@ -205,6 +216,6 @@ impl Client {
             .collect::<Result<_, _>>()?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let age = now.saturating_sub(Duration::from_millis(header.timestamp_ms));
-        Ok(Page { height, age, ranges })
+        Ok(Page { height, set_index, age, ranges })
     }
 }

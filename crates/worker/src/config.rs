@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use gerdt_client::files::{self, ConfigFile, FileError};
-use gerdt_client::{ClientConfig, Signer};
+use gerdt_client::{Client, ClientOptions, Signer};
 use gerdt_engine::Engine;
 use gerdt_types::{AccountId, Role, limits::MAX_SLOT_COUNT, validate_range};
 use serde::{Deserialize, Serialize};
@@ -74,15 +74,17 @@ impl WorkerConfig {
     pub(crate) fn create_runtime(&self) -> Result<Arc<WorkerRuntime>, WorkerError> {
         std::fs::create_dir_all(&self.data_dir)
             .map_err(|error| FileError::new(&self.data_dir, error))?;
-        let client_config = ClientConfig {
-            genesis: self.genesis.clone(),
+        let client_options = ClientOptions {
             validator_urls: self.validator_urls.clone(),
             height_file: Some(self.data_dir.join("height")),
-            ..ClientConfig::default()
+            // A sync per block in each of 2,000 workers would saturate a disk, and an old height is
+            // harmless: the ledger refuses an obsolete claim or move.
+            syncs_height_file: false,
+            ..ClientOptions::default()
         };
         let cache_mib = self.snapshot_cache_mib.unwrap_or(DEFAULT_SNAPSHOT_CACHE_MIB);
         Ok(WorkerRuntime::new(
-            client_config.create_client()?,
+            Client::new(gerdt_client::files::load_genesis(&self.genesis)?, client_options)?,
             self.engine,
             self.resolve_thread_count(),
             u64::from(cache_mib) << 20,

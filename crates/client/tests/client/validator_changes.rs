@@ -1,6 +1,9 @@
 //! Following validator set changes from the genesis.
 
 use crate::mock::*;
+use gerdt_client::ClientOptions;
+use gerdt_types::{api::QueryReply, certificate::FinalityProof, encode};
+use std::sync::Arc;
 
 #[tokio::test]
 async fn only_certified_changes_are_adopted() {
@@ -28,4 +31,22 @@ async fn a_withheld_change_is_an_error() {
     }
     let error = network.create_client().fetch_height().await.unwrap_err().to_string();
     assert!(error.contains("the header names validator set 1"), "{error}");
+}
+
+#[tokio::test]
+async fn a_restarted_client_rejects_a_retired_validator_set() {
+    let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
+    let height_file = Some(directory.path().join("height"));
+    let options = ClientOptions { height_file, ..Default::default() };
+    network.chain.lock().change_validators(&network.urls, 3);
+    network.create_client_with(options.clone()).fetch_height().await.unwrap();
+
+    network.set_all_faults(Fault::Forge(Arc::new(|chain, _| {
+        let mut header = chain.states[0].0.clone();
+        (header.height, header.state.height) = (1_000_001, 1_000_000);
+        let finality = FinalityProof::sign(&chain.genesis, vec![header], &create_consensus_keys(3));
+        encode(&QueryReply { finality, proofs: Vec::new() })
+    })));
+    let error = network.create_client_with(options).fetch_height().await.unwrap_err().to_string();
+    assert!(error.contains("set 0 certified the reply, but set 1 has replaced it"), "{error}");
 }
