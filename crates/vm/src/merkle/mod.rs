@@ -4,6 +4,10 @@
 //! Neither depends on its position, so hashes can be batched and zero subtrees precomputed.
 //! Level 0 holds the leaf hashes. Only levels from [`PAGE_LEVEL`] up are cached.
 
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod avx512;
+
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use blake3::{IncrementCounter, platform};
@@ -26,6 +30,14 @@ pub const PAGE_LEVEL: u32 = get_level(PAGE_BYTES);
 pub const ROOT_LEVEL: u32 = get_level(ADDRESS_SPACE_BYTES);
 /// A page that was never written.
 pub static ZERO_PAGE: Page = [0; PAGE_BYTES as usize];
+
+/// Fills all SIMD lanes at the top level and keeps intermediate hashes in the L1 cache.
+const BATCH_PAGE_COUNT: usize = 32;
+// BLAKE3's domain flags.
+const CHUNK_START: u8 = 1;
+const CHUNK_END: u8 = 2;
+const ROOT: u8 = 8;
+const KEYED_HASH: u8 = 16;
 
 /// Read access to a complete memory whose hashes are up to date.
 pub trait MemoryTree {
@@ -77,10 +89,6 @@ pub fn hash_nodes(child_pairs: &[&[u8; 64]], hashes: &mut [[u8; 32]]) {
 
 /// `hash_many` is outside blake3's stable API: the version is pinned, and a test compares it with `keyed_hash`.
 fn hash_batch<const N: usize>(key: &DomainKey, inputs: &[&[u8; N]], hashes: &mut [[u8; 32]]) {
-    const CHUNK_START: u8 = 1;
-    const CHUNK_END: u8 = 2;
-    const ROOT: u8 = 8;
-    const KEYED_HASH: u8 = 16;
     assert_eq!(inputs.len(), hashes.len());
     platform::Platform::detect().hash_many(
         inputs,
@@ -94,22 +102,25 @@ fn hash_batch<const N: usize>(key: &DomainKey, inputs: &[&[u8; N]], hashes: &mut
     );
 }
 
+fn hash_page_batch(batch: &[&Page]) -> Vec<[u8; 32]> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(hashes) = batch.as_array().and_then(avx512::hash_pages) {
+        return hashes;
+    }
+    let leaves: Vec<&Leaf> = batch.iter().flat_map(|page| page.as_chunks().0).collect();
+    let mut hashes = vec![[0; 32]; leaves.len()];
+    hash_leaves(&leaves, &mut hashes);
+    for _ in 0..PAGE_LEVEL {
+        let child_pairs: Vec<_> = hashes.as_flattened().as_chunks().0.iter().collect();
+        let mut parents = vec![[0; 32]; child_pairs.len()];
+        hash_nodes(&child_pairs, &mut parents);
+        hashes = parents;
+    }
+    hashes
+}
+
 /// Computes the node at [`PAGE_LEVEL`] of each of `pages`.
 pub fn hash_pages(pages: &[&Page]) -> Vec<Hash> {
-    // Fills 16 SIMD lanes at the top level and keeps intermediate hashes in the L1 cache.
-    const BATCH_PAGE_COUNT: usize = 32;
-    let hash_page_batch = |batch: &[&Page]| {
-        let leaves: Vec<&Leaf> = batch.iter().flat_map(|page| page.as_chunks().0).collect();
-        let mut hashes = vec![[0; 32]; leaves.len()];
-        hash_leaves(&leaves, &mut hashes);
-        for _ in 0..PAGE_LEVEL {
-            let child_pairs: Vec<_> = hashes.as_flattened().as_chunks().0.iter().collect();
-            let mut parents = vec![[0; 32]; child_pairs.len()];
-            hash_nodes(&child_pairs, &mut parents);
-            hashes = parents;
-        }
-        hashes
-    };
     let mut hashes = vec![get_zero_hash(PAGE_LEVEL); pages.len()];
     let mut nonzero_pages =
         hashes.iter_mut().zip(pages).filter(|(_, page)| ***page != ZERO_PAGE).peekable();
