@@ -9,6 +9,7 @@ use gerdt_types::{Interval, Trace};
 use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
 use parking_lot::Mutex;
 
+use crate::dissection::{Lookahead, infer_short_interval};
 use crate::instance::Instance;
 use crate::partial_snapshot::PartialSnapshot;
 use crate::snapshot::CHUNK_BYTES;
@@ -19,8 +20,6 @@ use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache}
 const TRACE_STEPS_PER_BYTE: u64 = 256;
 /// The same when a state is requested, which predicts requests for nearby states.
 const DISPUTE_STEPS_PER_BYTE: u64 = 16;
-/// A dissection whose steps span at most this many leaves a partial snapshot.
-const MAX_PARTIAL_SNAPSHOT_STEPS: u64 = 8192;
 
 /// Everything that determines a job's trace (C1).
 #[derive(Clone, Debug)]
@@ -192,24 +191,82 @@ impl Run {
         if let Some(snapshot) = self.snapshots.find_partial_snapshot(steps) {
             return Ok(snapshot.compute_hashes(steps));
         }
-        let (mut instance, mut hashes) = (None, Vec::new());
-        if let Some(interval) = infer_short_interval(steps) {
-            let instance = instance.insert(self.seek_step(None, interval.start, cancellation)?);
-            let snapshot: Arc<PartialSnapshot> =
-                instance.record_partial_snapshot(interval.get_step_count()).into();
-            let covered_count = steps.partition_point(|&step| snapshot.covers_steps(&[step]));
-            hashes = snapshot.compute_hashes(&steps[..covered_count]);
-            if covered_count == steps.len() {
-                self.snapshots.insert_partial_snapshot(snapshot);
-            }
+        if let Some(hashes) = self.snapshots.find_hashes(steps) {
+            return Ok(hashes);
         }
-        for &step in &steps[hashes.len()..] {
+        if let Some(interval) = infer_short_interval(steps) {
+            return self.dissect_short_interval(interval, steps, cancellation);
+        }
+        if let Some(lookahead) = Lookahead::from_steps(steps) {
+            return self.dissect_with_lookahead(lookahead, steps, cancellation);
+        }
+        let (mut instance, mut hashes) = (None, Vec::new());
+        for &step in steps {
             let next_instance = self.seek_step(instance.take(), step, cancellation)?;
             hashes.push(instance.insert(next_instance).compute_hash());
         }
         if let Some(instance) = instance {
             self.snapshots.insert_instance(instance);
         }
+        Ok(hashes)
+    }
+
+    /// Computes the hashes at `steps`, and keeps a partial snapshot of their `interval` if it fits one.
+    fn dissect_short_interval(
+        &self,
+        interval: Interval,
+        steps: &[u64],
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
+        let mut instance = self.seek_step(None, interval.start, cancellation)?;
+        let snapshot = instance.record_partial_snapshot(interval.get_step_count());
+        let hashes = self.compute_nearby_hashes(&snapshot, instance, steps, cancellation)?;
+        if snapshot.covers_steps(steps) {
+            self.snapshots.insert_partial_snapshot(snapshot);
+        }
+        Ok(hashes)
+    }
+
+    /// Computes the hashes at `steps`. If the first part fits no partial snapshot, it also precomputes
+    /// every part's dissection, which costs less than running up to one of them again.
+    fn dissect_with_lookahead(
+        &self,
+        lookahead: Lookahead,
+        steps: &[u64],
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
+        let mut instance = self.seek_step(None, lookahead.start_step, cancellation)?;
+        let snapshot = instance.record_partial_snapshot(steps[0] - lookahead.start_step + 1);
+        if snapshot.covers_steps(&steps[..1]) {
+            return self.compute_nearby_hashes(&snapshot, instance, steps, cancellation);
+        }
+        let hashes =
+            self.compute_nearby_hashes(&snapshot, instance, &lookahead.steps, cancellation)?;
+        let states = lookahead.steps.into_iter().zip(hashes);
+        self.snapshots.insert_hashes(states.clone().collect());
+        Ok(states.filter(|(step, _)| steps.contains(step)).map(|(_, hash)| hash).collect())
+    }
+
+    /// Computes the hashes at the ascending `steps`, first from `snapshot` and then from the `instance`
+    /// that has just recorded it.
+    fn compute_nearby_hashes(
+        &self,
+        snapshot: &PartialSnapshot,
+        mut instance: Instance,
+        steps: &[u64],
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
+        let covered_count = steps.partition_point(|&step| snapshot.covers_steps(&[step]));
+        let mut hashes = snapshot.compute_hashes(&steps[..covered_count]);
+        for &step in &steps[covered_count..] {
+            match step.checked_sub(instance.get_cpu().step_count) {
+                Some(step_count) => self.run_steps(&mut instance, step_count, cancellation)?,
+                // Recording has executed the job's last step, which no partial snapshot covers.
+                None => instance = self.seek_step(None, step, cancellation)?,
+            }
+            hashes.push(instance.compute_hash());
+        }
+        self.snapshots.insert_instance(instance);
         Ok(hashes)
     }
 
@@ -279,15 +336,6 @@ impl Run {
             self.snapshots.insert_snapshot(instance.create_snapshot(previous.as_deref()));
         }
     }
-}
-
-/// Returns an interval around the one that the interior `steps` dissect (D2), if it is short.
-fn infer_short_interval(steps: &[u64]) -> Option<Interval> {
-    let &[first, .., last] = steps else { return None };
-    (steps.is_sorted() && last - first <= MAX_PARTIAL_SNAPSHOT_STEPS).then(|| {
-        let part_steps = steps[1] - first + 1;
-        Interval { start: first.saturating_sub(part_steps), end: last.saturating_add(part_steps) }
-    })
 }
 
 /// Checks the untrusted `state` against `start_hash`, applies `step_count` steps and returns the hash (D5).

@@ -13,7 +13,7 @@ use crate::{Cancellation, EngineError, JobDefinition, LoadedProgram};
 
 /// Steps between two checks of the cancellation flag.
 pub(crate) const SLICE_STEPS: u64 = 1 << 22;
-/// Shorter runs are interpreted. The interpreter tracks writes by page and the translator by region,
+/// Shorter runs are interpreted. The interpreter tracks writes by leaf and the translator by region,
 /// so the hash that follows would cost more than translated code saves.
 const MIN_TRANSLATED_STEPS: u64 = 1 << 17;
 
@@ -52,7 +52,8 @@ impl Instance {
         // An omitted leaf is zero, even where the program has static data.
         let image_addresses = job.program.image.get_pages().map(|(index, _)| index * PAGE_BYTES);
         for address in image_addresses.filter(|address| *address >= state.cpu.code_end) {
-            instance.memory.write_bytes(address, &ZERO_PAGE);
+            instance.memory.space.write_bytes(address, &ZERO_PAGE);
+            instance.memory.mark_range_dirty(address..address + PAGE_BYTES);
         }
         for (address, leaf) in state.leaves {
             instance.memory.write_bytes(address, leaf);
@@ -143,6 +144,11 @@ impl Instance {
     /// Returns the memory that a snapshot needs in addition to `previous`.
     pub fn compute_snapshot_bytes(&mut self, previous: Option<&Snapshot>) -> u64 {
         Snapshot::compute_copy_bytes(self.memory.update_tree(), previous)
+    }
+
+    /// Returns the memory that this machine occupies in addition to its job.
+    pub fn compute_size_bytes(&mut self) -> u64 {
+        self.compute_snapshot_bytes(None) + self.memory.page_trees.get_size_bytes()
     }
 
     pub fn create_snapshot(&mut self, previous: Option<&Snapshot>) -> Snapshot {

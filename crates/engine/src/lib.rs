@@ -26,6 +26,7 @@
 mod address_space;
 mod alteration;
 mod cancellation;
+mod dissection;
 mod error;
 mod execution;
 mod instance;
@@ -33,6 +34,7 @@ mod interpreter;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory;
+mod page_trees;
 mod partial_snapshot;
 mod pool;
 mod program;

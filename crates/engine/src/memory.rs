@@ -3,18 +3,31 @@
 use std::io;
 use std::ops::Range;
 
-use gerdt_vm::layout::{INPUT_BASE, OUTPUT_END, PAGE_BYTES, PARAMETERS_BASE};
-use gerdt_vm::merkle::{NodeCache, Page, ZERO_PAGE};
+use gerdt_vm::layout::{INPUT_BASE, LEAF_BYTES, OUTPUT_END, PAGE_BYTES, PARAMETERS_BASE};
+use gerdt_vm::merkle::{NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, hash_pages};
 use gerdt_vm::{Hash, InitialMemory, Memory, MemoryTree, Program};
 
 use crate::address_space::{AddressSpace, DataFile};
+use crate::page_trees::{DirtyPage, LEAVES_PER_PAGE, LeafMask, MAX_TREE_COUNT, PageTrees};
+
+/// Whether short runs of translated code change most pages of the regions that they mark as dirty.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteDensity {
+    Dense,
+    /// The next update of the tree decides.
+    Measuring,
+    Sparse,
+}
 
 pub(crate) struct GuestMemory {
     pub space: AddressSpace,
     pub initial: InitialMemory,
     /// Up to date except for the dirty pages.
     pub nodes: NodeCache,
-    dirty_bitmap: Vec<u64>,
+    pub page_trees: PageTrees,
+    pub write_density: WriteDensity,
+    /// By page index.
+    dirty_leaf_masks: Vec<LeafMask>,
     dirty_page_indices: Vec<u64>,
 }
 
@@ -33,52 +46,84 @@ impl GuestMemory {
         {
             space.write_bytes(index * PAGE_BYTES, page);
         }
-        let dirty_bitmap = vec![0; (OUTPUT_END / PAGE_BYTES).div_ceil(64) as usize];
+        let dirty_leaf_masks = vec![0; (OUTPUT_END / PAGE_BYTES) as usize];
         Ok(Self {
             space,
             initial,
             nodes: NodeCache::default(),
-            dirty_bitmap,
+            page_trees: PageTrees::default(),
+            write_density: WriteDensity::Dense,
+            dirty_leaf_masks,
             dirty_page_indices: Vec::new(),
         })
     }
 
-    /// Writes 1 to [`PAGE_BYTES`] `bytes` at the writable `address`.
+    /// Writes 1 to [`LEAF_BYTES`] `bytes` at the writable `address`.
     #[inline(always)]
     pub fn write_bytes(&mut self, address: u64, bytes: &[u8]) {
+        assert!(bytes.len() as u64 <= LEAF_BYTES);
         self.space.write_bytes(address, bytes);
-        self.mark_page_dirty(address / PAGE_BYTES);
-        if address % PAGE_BYTES + bytes.len() as u64 > PAGE_BYTES {
-            self.mark_page_dirty(address / PAGE_BYTES + 1);
+        self.mark_leaf_dirty(address / LEAF_BYTES);
+        if address % LEAF_BYTES + bytes.len() as u64 > LEAF_BYTES {
+            self.mark_leaf_dirty(address / LEAF_BYTES + 1);
         }
     }
 
     /// Records that the page-aligned, writable `addresses` may have changed.
     pub fn mark_range_dirty(&mut self, addresses: Range<u64>) {
         (addresses.start / PAGE_BYTES..addresses.end / PAGE_BYTES)
-            .for_each(|index| self.mark_page_dirty(index));
+            .for_each(|index| self.mark_page_dirty(index, LeafMask::MAX));
     }
 
     #[inline(always)]
-    fn mark_page_dirty(&mut self, page_index: u64) {
-        let (word, bit) =
-            (&mut self.dirty_bitmap[page_index as usize / 64], 1 << (page_index % 64));
-        if *word & bit == 0 {
+    fn mark_leaf_dirty(&mut self, leaf_index: u64) {
+        let leaf_count = LEAVES_PER_PAGE as u64;
+        self.mark_page_dirty(leaf_index / leaf_count, 1 << (leaf_index % leaf_count));
+    }
+
+    #[inline(always)]
+    fn mark_page_dirty(&mut self, page_index: u64, leaf_mask: LeafMask) {
+        let dirty_mask = &mut self.dirty_leaf_masks[page_index as usize];
+        if *dirty_mask & leaf_mask != leaf_mask {
             std::hint::cold_path();
-            *word |= bit;
-            self.dirty_page_indices.push(page_index);
+            if *dirty_mask == 0 {
+                self.dirty_page_indices.push(page_index);
+            }
+            *dirty_mask |= leaf_mask;
         }
     }
 
-    /// Rehashes the dirty pages and returns the up-to-date tree.
+    /// Rehashes the dirty leaves and returns the up-to-date tree.
     pub fn update_tree(&mut self) -> &Self {
-        for &page_index in &self.dirty_page_indices {
-            self.dirty_bitmap[page_index as usize / 64] = 0;
+        let take_page = |page_index| DirtyPage {
+            page_index,
+            bytes: read_page(&self.space, page_index),
+            leaf_mask: std::mem::take(&mut self.dirty_leaf_masks[page_index as usize]),
+        };
+        let pages: Vec<_> = self.dirty_page_indices.drain(..).map(take_page).collect();
+        let leaf_count: usize = pages.iter().map(|page| page.leaf_mask.count_ones() as usize).sum();
+        let is_sparse = 2 * leaf_count <= pages.len() * LEAVES_PER_PAGE;
+        let hashes = if is_sparse && pages.len() <= MAX_TREE_COUNT {
+            self.page_trees.hash_pages(&pages)
+        } else {
+            self.page_trees.clear();
+            hash_pages(&pages.iter().map(|page| page.bytes).collect::<Vec<_>>())
+        };
+        let nodes: Vec<_> = pages.iter().map(|page| page.page_index).zip(hashes).collect();
+        if !is_sparse && self.write_density == WriteDensity::Measuring {
+            self.write_density = self.measure_density(&nodes);
         }
-        let pages =
-            self.dirty_page_indices.drain(..).map(|index| (index, read_page(&self.space, index)));
-        self.nodes.update_pages(pages, &self.initial);
+        self.nodes.update_nodes(PAGE_LEVEL, nodes, &self.initial);
         self
+    }
+
+    /// Compares a sample of the dirty pages' new `nodes` with their old ones.
+    fn measure_density(&self, nodes: &[(u64, Hash)]) -> WriteDensity {
+        const SAMPLE_INTERVAL: usize = 17;
+        let samples = nodes.iter().step_by(SAMPLE_INTERVAL);
+        let changed =
+            samples.clone().filter(|(index, hash)| self.get_node(PAGE_LEVEL, *index) != *hash);
+        if 2 * changed.count() < samples.len() { WriteDensity::Sparse } else { WriteDensity::Dense }
     }
 }
 

@@ -95,6 +95,7 @@ impl Snapshot {
                 memory.space.write_bytes(page_index * PAGE_BYTES, page);
             }
         }
+        memory.page_trees.clear();
         memory.nodes = self.nodes.clone();
     }
 }

@@ -5,12 +5,13 @@
 //! snapshots evenly, where LRU would keep only the end of the run. The second ages out idle jobs.
 //!
 //! The cache also keeps the machines of the latest requests, so that ascending requests need no restore.
-//! They may fill half of the capacity, and partial snapshots a quarter.
+//! They may fill half of the capacity, and partial snapshots and precomputed hashes a quarter.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 
+use gerdt_vm::Hash;
 use parking_lot::Mutex;
 
 use crate::instance::Instance;
@@ -37,8 +38,8 @@ struct CacheState {
     /// Oldest first.
     idle_instances: Vec<IdleInstance>,
     /// Oldest first, each with its partition's number.
-    partial_snapshots: VecDeque<(u64, Arc<PartialSnapshot>)>,
-    partial_bytes: u64,
+    dispute_records: VecDeque<(u64, DisputeRecord)>,
+    record_bytes: u64,
     metadata_bytes: u64,
     partition_count: u64,
     victim_priority: f64,
@@ -49,6 +50,22 @@ struct Entry {
     /// The bytes that inserting the snapshot added.
     size_bytes: u64,
     base_priority: f64,
+}
+
+/// Answers a game's later requests without a machine.
+enum DisputeRecord {
+    PartialSnapshot(Arc<PartialSnapshot>),
+    /// State hashes in ascending order of their steps.
+    Hashes(Box<[(u64, Hash)]>),
+}
+
+impl DisputeRecord {
+    fn get_size_bytes(&self) -> u64 {
+        match self {
+            Self::PartialSnapshot(snapshot) => snapshot.get_size_bytes(),
+            Self::Hashes(hashes) => size_of_val(&**hashes) as u64,
+        }
+    }
 }
 
 struct IdleInstance {
@@ -89,7 +106,7 @@ impl CacheState {
         self.metadata_bytes
             + self.chunk_use_counts.len() as u64 * CHUNK_BYTES
             + self.get_idle_bytes()
-            + self.partial_bytes
+            + self.record_bytes
     }
 
     fn insert_entry(&mut self, key: Key, snapshot: Snapshot) {
@@ -120,10 +137,10 @@ impl CacheState {
         {
             self.idle_instances.remove(0);
         }
-        while self.partial_bytes > capacity_bytes / 4
-            && let Some((_, snapshot)) = self.partial_snapshots.pop_front()
+        while self.record_bytes > capacity_bytes / 4
+            && let Some((_, record)) = self.dispute_records.pop_front()
         {
-            self.partial_bytes -= snapshot.get_size_bytes();
+            self.record_bytes -= record.get_size_bytes();
         }
         while self.get_size_bytes() > capacity_bytes {
             self.evict_entry();
@@ -181,16 +198,40 @@ impl CachePartition {
 
     /// Returns a partial snapshot that covers `steps`.
     pub fn find_partial_snapshot(&self, steps: &[u64]) -> Option<Arc<PartialSnapshot>> {
-        let state = self.cache.state.lock();
-        let mut snapshots =
-            state.partial_snapshots.iter().filter(|(number, _)| *number == self.number);
-        snapshots.find_map(|(_, snapshot)| snapshot.covers_steps(steps).then(|| snapshot.clone()))
+        self.find_record(|record| {
+            let DisputeRecord::PartialSnapshot(snapshot) = record else { return None };
+            snapshot.covers_steps(steps).then(|| snapshot.clone())
+        })
     }
 
-    pub fn insert_partial_snapshot(&self, snapshot: Arc<PartialSnapshot>) {
+    /// Returns the state hashes at `steps`, if one call of [`Self::insert_hashes`] stored them all.
+    pub fn find_hashes(&self, steps: &[u64]) -> Option<Vec<Hash>> {
+        self.find_record(|record| {
+            let DisputeRecord::Hashes(hashes) = record else { return None };
+            let find_index = |step| hashes.binary_search_by_key(step, |(step, _)| *step).ok();
+            steps.iter().map(|step| Some(hashes[find_index(step)?].1)).collect()
+        })
+    }
+
+    pub fn insert_partial_snapshot(&self, snapshot: PartialSnapshot) {
+        self.insert_record(DisputeRecord::PartialSnapshot(snapshot.into()));
+    }
+
+    /// Stores `hashes`, which are in ascending order of their steps.
+    pub fn insert_hashes(&self, hashes: Box<[(u64, Hash)]>) {
+        self.insert_record(DisputeRecord::Hashes(hashes));
+    }
+
+    fn find_record<T>(&self, read_record: impl Fn(&DisputeRecord) -> Option<T>) -> Option<T> {
+        let state = self.cache.state.lock();
+        let mut records = state.dispute_records.iter().filter(|(number, _)| *number == self.number);
+        records.find_map(|(_, record)| read_record(record))
+    }
+
+    fn insert_record(&self, record: DisputeRecord) {
         let mut state = self.cache.state.lock();
-        state.partial_bytes += snapshot.get_size_bytes();
-        state.partial_snapshots.push_back((self.number, snapshot));
+        state.record_bytes += record.get_size_bytes();
+        state.dispute_records.push_back((self.number, record));
         state.evict_excess(self.cache.capacity_bytes);
     }
 
@@ -206,7 +247,7 @@ impl CachePartition {
     }
 
     pub fn insert_instance(&self, mut instance: Instance) {
-        let size_bytes = instance.compute_snapshot_bytes(None);
+        let size_bytes = instance.compute_size_bytes();
         let mut state = self.cache.state.lock();
         state.idle_instances.push(IdleInstance {
             partition_number: self.number,
@@ -221,9 +262,9 @@ impl Drop for CachePartition {
     fn drop(&mut self) {
         let mut state = self.cache.state.lock();
         state.idle_instances.retain(|idle| idle.partition_number != self.number);
-        state.partial_snapshots.retain(|(number, _)| *number != self.number);
-        state.partial_bytes =
-            state.partial_snapshots.iter().map(|(_, snapshot)| snapshot.get_size_bytes()).sum();
+        state.dispute_records.retain(|(number, _)| *number != self.number);
+        state.record_bytes =
+            state.dispute_records.iter().map(|(_, record)| record.get_size_bytes()).sum();
         while let Some((&key, _)) =
             state.entries.range((self.number, 0)..=(self.number, u64::MAX)).next()
         {

@@ -17,9 +17,9 @@ use rustix::mm::{self, MprotectFlags};
 
 use crate::address_space::{READABLE_ADDRESSES, RESERVED_BYTES};
 use crate::mapping::HUGE_PAGE_BYTES;
-use crate::memory::GuestMemory;
+use crate::memory::{GuestMemory, WriteDensity};
 
-/// Shorter runs use small regions. That splits huge pages, but hashing dominates such runs.
+/// Shorter runs use small regions if their writes are sparse. That splits huge pages, but saves hashing.
 const MIN_LONG_RUN_STEPS: u64 = 1 << 22;
 const MIN_REGION_BYTES: u64 = 128 << 10;
 /// Each region can become a kernel mapping, and a process may have only 65,530 by default.
@@ -62,7 +62,7 @@ pub fn run_sandboxed<T>(
     let state = HandlerState {
         base: memory.space.mapping.get_pointer(0),
         writable_ranges: memory.initial.get_cpu().get_writable_ranges(),
-        region_bytes: choose_region_bytes(memory.initial.get_cpu().ram_end, step_count),
+        region_bytes: choose_region_bytes(memory, step_count),
         is_region_written: [const { AtomicBool::new(false) }; _],
         code_start: AtomicUsize::default(),
         code_end: AtomicUsize::default(),
@@ -110,10 +110,16 @@ impl Drop for Sandbox<'_> {
     }
 }
 
-fn choose_region_bytes(ram_end: u64, step_count: u64) -> u64 {
-    let min_bytes =
-        if step_count < MIN_LONG_RUN_STEPS { MIN_REGION_BYTES } else { HUGE_PAGE_BYTES };
-    (ram_end / MAX_SMALL_REGION_COUNT).next_power_of_two().clamp(min_bytes, HUGE_PAGE_BYTES)
+fn choose_region_bytes(memory: &mut GuestMemory, step_count: u64) -> u64 {
+    if step_count >= MIN_LONG_RUN_STEPS {
+        return HUGE_PAGE_BYTES;
+    }
+    if memory.write_density != WriteDensity::Sparse {
+        memory.write_density = WriteDensity::Measuring;
+        return HUGE_PAGE_BYTES;
+    }
+    let region_bytes = memory.initial.get_cpu().ram_end / MAX_SMALL_REGION_COUNT;
+    region_bytes.next_power_of_two().clamp(MIN_REGION_BYTES, HUGE_PAGE_BYTES)
 }
 
 impl HandlerState {

@@ -139,6 +139,45 @@ fn bisections_agree() {
     });
 }
 
+/// Alternates interpreted runs, translated runs and restores, each of which tracks writes differently.
+#[test]
+fn scattered_stores_agree() {
+    for_each_seed(3, |rng| {
+        let workload = Workload {
+            kernel: Kernel::Scatter,
+            steps: 2_000_000,
+            seed: rng.random(),
+            result_bytes: 9,
+        };
+        let job = create_job(workload, 1 << 20);
+        let mut reference = create_reference(workload.kernel.get_elf(), &job);
+        let execution = create_execution(&job);
+        for _ in 0..30 {
+            let max_steps = 1 << rng.random_range(0..20);
+            reference.run_steps(rng.random_range(0..=max_steps));
+            let step = reference.get_cpu().step_count;
+            let hashes = execution.compute_hashes(&[step], &Cancellation::default());
+            assert_eq!(hashes.unwrap(), [reference.compute_hash()], "step {step}");
+        }
+    });
+}
+
+#[test]
+fn restoring_a_snapshot_discards_cached_leaf_hashes() {
+    // Stores to one leaf continually, and to another leaf of that page every 2^16 iterations.
+    let body =
+        [addi(A0, A0, 1), sd(A0, S0, 0), slli(A1, A0, 48), bne(A1, ZERO, -12), sd(A0, S0, 256)];
+    let code = [load_immediate(S0, RAM_BASE), body.to_vec(), vec![jal(ZERO, -20)]].concat();
+    let elf = build_elf(&code, &[]);
+    let [job, _] = create_jobs(&elf, 1 << 24);
+    let (execution, mut reference) = (create_execution(&job), create_reference(&elf, &job));
+    // The first step leaves a snapshot, which the third restores over the second's machine.
+    let steps = [5_000_000, 100, 5_000_100];
+    reference.run_until(steps[2]);
+    let hashes = execution.compute_hashes(&steps, &Cancellation::default()).unwrap();
+    assert_eq!(hashes[2], reference.compute_hash());
+}
+
 fn compare_bisection(elf: &[u8], job: &JobDefinition, rng: &mut ChaCha8Rng) {
     let (execution, cancellation) = (create_execution(job), Cancellation::default());
     let mut interval = Interval { start: 0, end: rng.random_range(2..35_000) };
