@@ -2,7 +2,7 @@
 
 use crate::{Client, ClientError, Delivery, decode_rows, poller::BlockPoller};
 use gerdt_types::{
-    AccountId, Action, Expiry, Height, KeyRange, Refusal, Row, SecretKey, TraceReference,
+    AccountId, Action, Claim, Expiry, Height, KeyRange, Refusal, Row, SecretKey, TraceReference,
     Transaction,
     api::MAX_RESEND_INTERVAL_MS,
     get_encoded_length,
@@ -199,10 +199,11 @@ impl Client {
             poller.read_next_state(&ranges, self.get_block_interval() * wait_blocks).await?;
         let min_count = self.get_validators().get_max_faulty_count() + 1;
         let min_count = min_count.min(self.shared.transport.get_urls().len());
-        for (write, rows) in pending.iter_mut().zip(&records.value) {
+        let claims = self.fetch_claims(pending, &records.value).await?;
+        for ((write, rows), claim) in pending.iter_mut().zip(&records.value).zip(claims) {
             let outcome = match write.transaction.body.expiry {
                 Some(expiry) => self.decide_by_receipt(expiry, records.height, rows)?,
-                None => self.decide_by_claim(write.transaction, rows).await?,
+                None => claim.and_then(|claim| decide_by_claim(write.transaction, &claim)),
             };
             *write.outcome =
                 outcome.or_else(|| write.decide_by_admissions(min_count, records.height));
@@ -243,27 +244,39 @@ impl Client {
         })
     }
 
-    /// An account has one claim per job (C4), so a claim on another trace excludes this one.
-    async fn decide_by_claim(
+    /// Returns the claim that each write's record names. They are read together, because a request
+    /// for each would take minutes for thousands of claims.
+    async fn fetch_claims(
         &self,
-        transaction: &Transaction,
-        rows: &[Row],
-    ) -> Result<Option<WriteOutcome>, ClientError> {
-        let (Action::Claim { job, trace, .. }, Some((_, claim_index))) =
-            (&transaction.body.action, decode_rows::<AccountClaims>(rows)?.pop())
-        else {
-            return Ok(None);
-        };
-        let trace_digest = match trace {
-            TraceReference::Full(trace) => trace.compute_digest(),
-            TraceReference::Digest(digest) => *digest,
-        };
-        let claim = self.get_row::<Claims>(&(*job, claim_index)).await?.value;
-        Ok(claim.map(|claim| match claim.trace_digest == trace_digest {
-            true => Ok(claim.height),
-            false => Err(WriteError::Refused(Refusal::Duplicate)),
-        }))
+        pending: &[PendingWrite<'_>],
+        records: &[Vec<Row>],
+    ) -> Result<Vec<Option<Claim>>, ClientError> {
+        let mut keys = Vec::with_capacity(pending.len());
+        for (write, rows) in pending.iter().zip(records) {
+            let row = rows.first().filter(|_| write.transaction.body.expiry.is_none());
+            let row = row.map(AccountClaims::decode_row).transpose()?;
+            keys.push(row.map(|((job, _), claim_index)| (job, claim_index)));
+        }
+        let present_keys = Vec::from_iter(keys.iter().flatten().copied());
+        if present_keys.is_empty() {
+            return Ok(vec![None; keys.len()]);
+        }
+        let mut claims = self.get_rows::<Claims>(&present_keys).await?.value.into_iter();
+        Ok(keys.iter().map(|key| key.and_then(|_| claims.next()?)).collect())
     }
+}
+
+/// An account has one claim per job (C4), so a claim on another trace excludes `transaction`.
+fn decide_by_claim(transaction: &Transaction, claim: &Claim) -> Option<WriteOutcome> {
+    let Action::Claim { trace, .. } = &transaction.body.action else { return None };
+    let trace_digest = match trace {
+        TraceReference::Full(trace) => trace.compute_digest(),
+        TraceReference::Digest(digest) => *digest,
+    };
+    Some(match claim.trace_digest == trace_digest {
+        true => Ok(claim.height),
+        false => Err(WriteError::Refused(Refusal::Duplicate)),
+    })
 }
 
 struct PendingWrite<'a> {
