@@ -1,7 +1,7 @@
 //! The peers' current offers, and the choice of one to download.
 
 use super::Offer;
-use gerdt_types::{Height, PublicKey, get_encoded_length};
+use gerdt_types::{Hash, Height, PublicKey, get_encoded_length, hash_value};
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
@@ -11,17 +11,23 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_OFFER_BYTES: usize = 32 << 10;
 const MAX_OFFERS_PER_PEER: usize = 8;
 
-/// Each peer's latest offers, with their expiry time.
+fn hash_offer(offer: &Offer) -> Hash {
+    hash_value("offer", offer)
+}
+
+/// Each peer's latest offers by hash, with their expiry time. Comparing the offers themselves would
+/// let f peers with long, nearly equal ones cost gigabytes of reads per selection.
 #[derive(Default)]
-pub(super) struct OfferTable(BTreeMap<PublicKey, (Vec<Offer>, SystemTime)>);
+pub(super) struct OfferTable(BTreeMap<PublicKey, (BTreeMap<Hash, Offer>, SystemTime)>);
 
 impl OfferTable {
     pub fn record_offers(&mut self, peer: PublicKey, offers: Vec<Offer>, now: SystemTime) {
         let offers = offers
-            .iter()
+            .into_iter()
             .take(MAX_OFFERS_PER_PEER)
-            .filter(|offer| get_encoded_length(offer) <= MAX_OFFER_BYTES);
-        self.0.insert(peer, (offers.cloned().collect(), now + OFFER_TIMEOUT));
+            .filter(|offer| get_encoded_length(offer) <= MAX_OFFER_BYTES)
+            .map(|offer| (hash_offer(&offer), offer));
+        self.0.insert(peer, (offers.collect(), now + OFFER_TIMEOUT));
     }
 
     /// Removes the offers that have expired, and those of peers that are not validators now.
@@ -35,26 +41,32 @@ impl OfferTable {
 
     /// Returns the peers that make `offer`.
     pub fn list_peers(&self, offer: &Offer) -> Vec<PublicKey> {
+        let hash = hash_offer(offer);
         self.0
             .iter()
-            .filter(|(_, (offers, _))| offers.contains(offer))
+            .filter(|(_, (offers, _))| offers.contains_key(&hash))
             .map(|(peer, _)| *peer)
             .collect()
     }
 
     /// Returns the highest offer from `min_height` on that `required_count` peers make.
     pub fn select_offer(&self, min_height: Height, required_count: usize) -> Option<&Offer> {
-        let mut candidates: Vec<_> = self.0.values().flat_map(|(offers, _)| offers).collect();
-        candidates.retain(|offer| offer.state.height >= min_height);
-        candidates.sort_by_key(|offer| offer.state.height);
-        candidates.into_iter().rfind(|offer| self.list_peers(offer).len() >= required_count)
+        let mut tallies = BTreeMap::new();
+        for (hash, offer) in self.0.values().flat_map(|(offers, _)| offers) {
+            tallies.entry(hash).or_insert((offer, 0)).1 += 1;
+        }
+        tallies
+            .into_values()
+            .filter(|(offer, count)| offer.state.height >= min_height && *count >= required_count)
+            .map(|(offer, _)| offer)
+            .max_by_key(|offer| offer.state.height)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use gerdt_types::{Hash, StateCommitment};
+    use gerdt_types::StateCommitment;
 
     const START: SystemTime = SystemTime::UNIX_EPOCH;
 
