@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
     path::{Path, PathBuf},
 };
 use tempfile::{NamedTempFile, PersistError};
@@ -36,8 +36,13 @@ pub trait ConfigFile: DeserializeOwned {
 
 /// Loads a TOML configuration. Relative paths in it start at the directory of `path`.
 pub fn load_config<T: ConfigFile>(path: &Path) -> Result<T, FileError> {
-    let mut config: T =
-        toml::from_str(&read_text(path)?).map_err(|error| FileError::new(path, error))?;
+    let text = read_text(path)?;
+    // The library's message quotes the line, which is a secret if `path` is a key file.
+    let mut config: T = toml::from_str(&text).map_err(|error| {
+        let prefix = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let line = 1 + prefix.filter(|&byte| byte == b'\n').count();
+        FileError::new(path, format!("line {line}: {}", error.message()))
+    })?;
     for field in config.get_paths_mut() {
         *field = get_parent_directory(path).join(&field);
     }
@@ -105,6 +110,12 @@ fn read_secret(path: &Path, prefix: &str) -> Result<[u8; 32], FileError> {
     })
 }
 
+fn is_key_file(path: &Path) -> bool {
+    let prefix_bytes = CONSENSUS_SECRET_PREFIX.len() as u64;
+    let start = File::open(path).and_then(|file| io::read_to_string(file.take(prefix_bytes)));
+    start.is_ok_and(|start| start.starts_with(SECRET_PREFIX) || start == CONSENSUS_SECRET_PREFIX)
+}
+
 fn write_secret(path: &Path, prefix: &str, secret: &[u8; 32]) -> Result<(), FileError> {
     let line = format!("{prefix}{}\n", hex::encode(secret));
     write_atomically(path, |file| file.write_all(line.as_bytes()), NamedTempFile::persist_noclobber)
@@ -121,6 +132,9 @@ impl<'a> AtomicFile<'a> {
         // A rename would replace a device or symbolic link instead of writing through it.
         if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
             return Err(FileError::new(path, "it exists and is not a regular file"));
+        }
+        if is_key_file(path) {
+            return Err(FileError::new(path, "it is a key file, which is never overwritten"));
         }
         tempfile::tempfile_in(get_parent_directory(path))
             .map_err(|error| FileError::new(path, error.kind()))?;
@@ -199,5 +213,34 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, r#"{"protocol_version": 99, "new_field": 1}"#).unwrap();
         assert!(load_genesis(file.path()).unwrap_err().reason.contains("protocol_version is 99"));
+    }
+
+    #[test]
+    fn key_file_is_neither_quoted_as_a_config_nor_replaced_as_an_output() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["account.key", "consensus.key"].map(|name| directory.path().join(name));
+        write_key(&paths[0], &SecretKey::from_seed([0xab; 32])).unwrap();
+        write_consensus_key(&paths[1], &ConsensusKey::from_seed([0xab; 32])).unwrap();
+        for path in &paths {
+            let reason = load_config::<ClientConfig>(path).unwrap_err().reason;
+            assert!(reason.starts_with("line 1: ") && !reason.contains("abab"), "{reason}");
+            assert!(AtomicFile::create(path).is_err_and(|error| error.reason.contains("key file")));
+        }
+    }
+
+    #[test]
+    fn fuzzed_key_files_are_never_quoted() {
+        let file = NamedTempFile::new().unwrap();
+        gerdt_fuzz::fuzz_decoder(
+            300,
+            &[format!("{SECRET_PREFIX}{}\n", "ab".repeat(32))],
+            |bytes| {
+                fs::write(&file, bytes).unwrap();
+                let result = read_key(file.path());
+                result
+                    .inspect_err(|error| assert!(!error.reason.contains("abab"), "{error}"))
+                    .is_ok()
+            },
+        );
     }
 }

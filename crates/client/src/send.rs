@@ -125,12 +125,19 @@ impl Client {
     }
 }
 
+/// A Byzantine validator chooses the strings of its refusal, which reach terminals and logs.
+fn is_plain_text(refusal: &Refusal) -> bool {
+    !refusal.to_string().contains(char::is_control)
+}
+
 fn record_admissions(deliveries: &mut [Delivery], admissions: Vec<Admission>) {
     for (delivery, admission) in deliveries.iter_mut().zip(admissions) {
         match admission {
             Admission::Pending => delivery.pending_count += 1,
-            Admission::Refused(refusal) => delivery.refusals.push(refusal),
-            Admission::Overloaded(_) | Admission::Conflicting => {}
+            Admission::Refused(refusal) if is_plain_text(&refusal) => {
+                delivery.refusals.push(refusal)
+            }
+            Admission::Refused(_) | Admission::Overloaded(_) | Admission::Conflicting => {}
         }
     }
 }
@@ -147,5 +154,16 @@ mod tests {
         assert_eq!(get_lengths(3, 100), [3, 2]);
         assert_eq!(get_lengths(9, 8), [2, 2, 1]);
         assert_eq!(get_lengths(9, 1), [1; 5]);
+    }
+
+    #[test]
+    fn refusal_with_control_characters_is_discarded() {
+        let refusals = ["too long", "x\nforged log line", "\u{1b}[2J"]
+            .map(|reason| Refusal::InvalidTrace { reason: reason.into() });
+        let mut deliveries = [Delivery::default()];
+        for refusal in refusals.clone() {
+            record_admissions(&mut deliveries, vec![Admission::Refused(refusal)]);
+        }
+        assert_eq!(deliveries[0].refusals, refusals[..1]);
     }
 }

@@ -130,3 +130,45 @@ fn decode_keys<K: Read<Cfg = ()> + Eq + std::hash::Hash>(
         .collect();
     keys.try_into().expect("a validated set has no duplicate key")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulation::{SimulatedIdentity, create_validator_set};
+    use gerdt_types::{Hash, decode, encode};
+
+    /// An approved set that the library cannot decode would stop every validator.
+    #[test]
+    fn fuzzed_validator_sets_are_refused_or_usable() {
+        let consensus_key = SimulatedIdentity(0).create_consensus_key();
+        let mut samples = vec![create_validator_set(0..1); 3];
+        // A point of small order, and a non-canonical encoding.
+        samples[1].0[0].operator_key = PublicKey([0; 32]);
+        samples[2].0[0].operator_key = PublicKey([0xff; 32]);
+        gerdt_fuzz::fuzz_decoder(1000, &Vec::from_iter(samples.iter().map(encode)), |bytes| {
+            let Ok(mut validators) = decode::<ValidatorSet>(bytes) else { return false };
+            for member in &mut validators.0 {
+                member.proof_of_possession =
+                    consensus_key.create_proof_of_possession(&member.operator_key);
+            }
+            if validators.validate().is_err() {
+                return false;
+            }
+            let leader = Committee::new(Hash([1; 32]), 0, &validators).get_leaders(0, 1).next();
+            assert_eq!(leader, Some(validators.0[0].operator_key));
+            true
+        });
+    }
+
+    #[test]
+    fn fuzzed_peer_addresses_are_refused_or_usable() {
+        let mut member = SimulatedIdentity(0).create_info();
+        let longest = format!("{0}.{0}.{0}.{1}:1", "a".repeat(63), "b".repeat(61));
+        gerdt_fuzz::fuzz_decoder(20_000, &["node-0.example:7600", "1.2.3:4", &longest], |bytes| {
+            member.peer_address = String::from_utf8_lossy(bytes).into();
+            let Some((host, _)) = member.split_dns_address() else { return false };
+            assert!(commonware_utils::Hostname::try_from(host).is_ok(), "{host}");
+            true
+        });
+    }
+}

@@ -38,6 +38,8 @@ mod peer_channel;
 pub mod runtime;
 pub mod simulation;
 mod status;
+#[cfg(test)]
+mod test_votes;
 mod timeouts;
 mod wire;
 mod wrapped_context;

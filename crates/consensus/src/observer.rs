@@ -95,3 +95,6 @@ impl<E: Runtime, R: Reporter<Activity = Activity>> Reporter for ObservedReporter
         self.inner.report(activity)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -95,3 +95,27 @@ impl commonware_consensus::Block for WireBlock {
         Digest(self.block.header.parent.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_codec::{DecodeExt, Encode};
+    use gerdt_types::{Action, Hash, SecretKey, Transaction};
+
+    #[test]
+    fn fuzzed_blocks_are_refused_or_have_another_digest() {
+        let (chain_id, key) = (Hash([1; 32]), SecretKey::from_seed([2; 32]));
+        let mut block = Block::create_genesis(&chain_id);
+        let action = Action::CancelBatch { batch: 1 };
+        block.transactions = vec![Transaction::sign(&chain_id, &key, None, None, action); 2];
+        block.header.transactions_hash = compute_transactions_hash(&block.transactions);
+        block.header.next_validators = Some(crate::simulation::create_validator_set(0..1));
+        let original = WireBlock::new(block.clone(), encode(&block).into()).unwrap();
+        gerdt_fuzz::fuzz_decoder(20_000, &[original.encode()], |bytes| {
+            let Ok(block) = WireBlock::decode(Bytes::copy_from_slice(bytes)) else { return false };
+            assert_ne!(block.digest(), original.digest());
+            assert_eq!(encode(&block.get_block()), block.encoding);
+            true
+        });
+    }
+}

@@ -128,7 +128,8 @@ impl TableRow<'_> {
     /// Names only the line if the file has no column `name`.
     pub fn create_cell_error(&self, name: &str, reason: impl Display) -> TableError {
         let Some(index) = self.find_index(name) else { return self.create_row_error(reason) };
-        let (name, reason) = (name.to_owned(), reason.to_string());
+        // A parser's message may quote the cell without escaping it.
+        let (name, reason) = (name.to_owned(), reason.to_string().replace(char::is_control, " "));
         TableError::Cell { line: self.line, column: index + 1, name, reason }
     }
 

@@ -3,14 +3,13 @@
 use super::job::write_job;
 use crate::{context::Context, output::print_message, progress::Progress};
 use anyhow::{Context as _, Result};
-use gerdt_client::{BatchRequest, Client, JobDetails, ReportRow, Signer};
+use gerdt_client::{BatchRequest, Client, JobDetails, ReportRow, Signer, files::AtomicFile};
 use gerdt_testkit::{
     bench::JobOptions,
     devnet::{Devnet, DevnetOptions},
 };
 use gerdt_types::{Amount, BatchNumber, JobId};
 use std::{
-    fs::File,
     io::{self, Write},
     path::PathBuf,
 };
@@ -37,6 +36,7 @@ struct Summary {
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
+        let file = AtomicFile::create(&self.output)?;
         let options =
             DevnetOptions { executor_count: 3, lying_executor_count: 1, ..Default::default() };
         let DevnetOptions { validator_count, executor_count, watcher_count, .. } = options;
@@ -54,9 +54,7 @@ impl Arguments {
         let index =
             jobs.iter().position(|row| row.eliminated_claims > 0).context("no lie was caught")?;
         let disputed_job = client.fetch_job_details(JobId { batch, index: index as u32 }).await?;
-        File::create(&self.output)
-            .and_then(|file| gerdt_formats::write_csv(file, &ReportRow::COLUMNS, &jobs))
-            .with_context(|| format!("cannot write {}", self.output.display()))?;
+        file.commit(|output| gerdt_formats::write_csv(output, &ReportRow::COLUMNS, &jobs))?;
         let summary = Summary { disputed_job, jobs, output: self.output };
         context.print_data(&summary, |stdout| write_summary(stdout, &summary))
     }

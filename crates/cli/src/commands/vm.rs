@@ -2,6 +2,7 @@
 
 use crate::output;
 use anyhow::{Context as _, Result, ensure};
+use gerdt_client::files::AtomicFile;
 use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
 };
@@ -68,11 +69,12 @@ struct Report {
 
 impl Arguments {
     pub fn run(self) -> Result<()> {
+        let file = self.output.as_deref().map(AtomicFile::create).transpose()?;
         let execution = Execution::new(self.load_job()?, SnapshotCache::new(0).into())?;
         let JobOutput { trace, result, cpu } = execution.compute_trace(&Cancellation::default())?;
         let state = trace.terminal_state;
-        if let Some(path) = &self.output {
-            fs::write(path, result).with_context(|| format!("cannot write {}", path.display()))?;
+        if let Some(file) = file {
+            file.commit(|output| output.write_all(&result))?;
         }
         let (status, failure) = match state.status {
             Status::Halted => ("halted", None),

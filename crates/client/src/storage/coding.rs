@@ -218,4 +218,17 @@ mod tests {
             "9591e404486a9e13d27ce4e9a83a8e612b27c8da6c1502aab3035b6f5a7ab14d"
         );
     }
+
+    #[test]
+    fn fuzzed_shards_are_rejected() {
+        for shard_count in [1, 4, 7, 100] {
+            let (_, encoding, shards) = create_encoding(64 * 34 * 3, shard_count);
+            let samples = Vec::from_iter(shards.iter().map(gerdt_types::encode));
+            gerdt_fuzz::fuzz_decoder(3000, &samples, |bytes| {
+                let Ok(shard) = gerdt_types::decode(bytes) else { return false };
+                assert!(!verify_shard(&encoding, &shard));
+                true
+            });
+        }
+    }
 }

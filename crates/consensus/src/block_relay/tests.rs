@@ -73,3 +73,24 @@ fn a_shard_is_relayed_once_and_only_for_the_current_leader() {
     assert!(is_relayed(&leader, 1));
     assert!(!is_relayed(&leader, 1));
 }
+
+#[test]
+fn fuzzed_shards_restore_no_other_block() {
+    let (mut assemblers, leader_index) = create_assemblers();
+    let leader = assemblers.remove(leader_index);
+    let shards = Vec::from_iter(assemblers[..4].iter().map(|relay| assign_shard(&leader, relay)));
+    let create_message =
+        |index: usize| BlockMessage::RelayedShard(shards[index].0, shards[index].1.clone());
+    let expected = Some((leader.shared.local_key.clone(), create_block()));
+    gerdt_fuzz::fuzz_decoder(200, &[encode(&create_message(3))], |bytes| {
+        let Ok(message @ BlockMessage::RelayedShard(..)) = decode(bytes) else { return false };
+        let mut recipient = Assembler::new(assemblers[4].shared.clone());
+        let mut deliver_message = |index: usize, message| {
+            recipient.handle_message(assemblers[index].shared.local_key.clone(), message, drop)
+        };
+        assert!((0..3).all(|index| deliver_message(index, create_message(index)).is_none()));
+        assert!(deliver_message(3, message).is_none());
+        assert!(deliver_message(3, create_message(3)) == expected);
+        true
+    });
+}

@@ -11,7 +11,7 @@ use commonware_p2p::{Receiver as _, Recipients, Sender as _};
 use commonware_parallel::Sequential;
 use gerdt_types::{certificate::FinalityProof, decode, encode};
 use parking_lot::Mutex;
-use rand::RngExt;
+use rand::{CryptoRng, RngExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{mem::take, sync::Arc, time::Duration};
 use tokio::sync::Notify;
@@ -178,7 +178,7 @@ impl<E: Runtime> Surveyor<E> {
 /// Certificates that do not raise it are not verified: the peer could as well have sent none.
 fn add_reply(
     tip: &mut Tip,
-    rng: &mut impl Runtime,
+    rng: &mut impl CryptoRng,
     committee: &Committee,
     epoch: u64,
     certificates: Vec<Vec<u8>>,
@@ -193,3 +193,6 @@ fn add_reply(
     }
     Some(())
 }
+
+#[cfg(test)]
+mod tests;

@@ -171,3 +171,15 @@ fn malformed_validator_sets_are_refused() {
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
     }
 }
+
+#[test]
+fn fuzzed_proofs_are_rejected() {
+    let genesis = create_genesis(10, 1000);
+    let verifier = FinalityVerifier::new(&genesis).unwrap();
+    let sample = gerdt_types::encode(&create_finalization(&genesis, 7));
+    gerdt_fuzz::fuzz_decoder(2000, &[sample], |bytes| {
+        let Ok(proof) = gerdt_types::decode(bytes) else { return false };
+        assert!(verifier.verify(&proof).is_err(), "{proof:?}");
+        true
+    });
+}

@@ -94,3 +94,20 @@ fn program_input_is_text_or_hexadecimal() {
     let error = read_jobs(unclosed_quote.as_bytes(), create_program()).unwrap_err().to_string();
     assert!(error.starts_with("line 2: a quote is not closed"), "{error}");
 }
+
+#[test]
+fn fuzzed_files_are_refused_or_hold_valid_jobs() {
+    let samples: [Vec<u8>; 3] = [
+        CLEAN_FILE.into(),
+        "Title\r\n\r\njob_id;beneficiary;limit;steps\r\n\"a\"\"b\";c;1.234,50;1.5E+08\r\n".into(),
+        format!("\u{feff}{CLEAN_FILE}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    ];
+    gerdt_fuzz::fuzz_decoder(20_000, &samples, |bytes| {
+        let result = read_jobs(bytes, None);
+        match &result {
+            Ok(list) => list.jobs.iter().for_each(|job| assert_eq!(job.validate(), Ok(()))),
+            Err(error) => assert!(!error.to_string().contains(char::is_control), "{error:?}"),
+        }
+        result.is_ok()
+    });
+}

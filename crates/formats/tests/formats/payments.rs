@@ -105,3 +105,17 @@ fn pain001_conforms_to_the_schema() {
         assert!(!is_valid(&xml.replace("<MsgId>", "<MsgId>1234")), "36 characters must fail");
     }
 }
+
+#[test]
+fn fuzzed_bank_details_are_refused_or_plain_text() {
+    gerdt_fuzz::fuzz_decoder(10_000, &[BANK_DETAILS], |bytes| {
+        let result = BankDetails::from_csv(bytes);
+        let text = match result.as_ref().map(|details| details.get_account("a")) {
+            Ok(Ok(account)) => account.name.clone(),
+            Ok(Err(error)) => error.to_string(),
+            Err(error) => error.to_string(),
+        };
+        assert!(!text.contains(char::is_control) && !text.starts_with('='), "{text:?}");
+        result.is_ok()
+    });
+}

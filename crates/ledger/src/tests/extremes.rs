@@ -118,3 +118,21 @@ fn largest_jobs_settle_under_the_largest_supply_and_prices() {
     chain.serve_replays(&truth);
     assert_eq!(chain.assert_settles_to(&truth).payout, PAYOUT);
 }
+
+#[test]
+fn fuzzed_transactions_are_canonical_and_break_no_invariant() {
+    let (mut chain, blocks) = record_scenario();
+    for transactions in blocks {
+        for transaction in &transactions {
+            gerdt_fuzz::fuzz_decoder(300, &[encode(transaction)], |bytes| {
+                let Ok(mutation) = decode::<Transaction>(bytes) else { return false };
+                assert_eq!(encode(&mutation), bytes);
+                let from_json: Transaction = serde_json::from_value(json!(mutation)).unwrap();
+                assert_eq!(from_json, mutation);
+                chain.clone().end_block(chain.get_proposer(), ALL_DRAINED, vec![mutation]);
+                true
+            });
+        }
+        chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions);
+    }
+}

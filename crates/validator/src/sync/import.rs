@@ -38,3 +38,34 @@ fn find_missing_chunks(
     }
     Ok(ImportOutcome::ManifestPage { missing_chunks, reused_bytes })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sync::{PartId, SyncReply};
+    use gerdt_store::{MemoryDisk, StoreConfig};
+    use gerdt_types::{Changes, encode};
+
+    #[test]
+    fn fuzzed_parts_are_invalid_and_no_local_fault() {
+        let [source, target] = [(); 2]
+            .map(|()| Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap());
+        let rows = (0..20).map(|index| (vec![index], Some(vec![index; 10]))).collect();
+        let state = source.commit(1, &rows, &Changes::new()).unwrap();
+        let chunk = state.list_chunks(1 << 20).unwrap().remove(0);
+        let page = encode(&vec![(0u32, &chunk)]);
+        for (original, commitment) in [
+            (page.clone(), PartCommitment::ManifestPage(hash_manifest_page(&page))),
+            (state.export_chunk(&chunk.range).unwrap(), PartCommitment::Chunk(chunk)),
+        ] {
+            let reply =
+                SyncReply::Part { height: 1, id: PartId::Chunk(0), bytes: original.clone() };
+            gerdt_fuzz::fuzz_decoder(3000, &[encode(&reply)], |message| {
+                let Ok(SyncReply::Part { bytes, .. }) = decode(message) else { return false };
+                let outcome = import_part(&target, commitment.clone(), &bytes).unwrap();
+                assert_eq!(matches!(outcome, ImportOutcome::Invalid(_)), bytes != original);
+                true
+            });
+        }
+    }
+}

@@ -4,4 +4,5 @@ mod api;
 mod back_pressure;
 mod cluster;
 mod fixture;
+mod fuzzing;
 mod replication;

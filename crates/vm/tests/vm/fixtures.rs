@@ -1,7 +1,8 @@
 //! Machines, programs and checks that several test modules use.
 
+pub use gerdt_fuzz::run_seeds;
 use gerdt_vm::{assembler::*, layout::*, *};
-use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 pub const MEMORY_BYTES: u64 = 1 << 20;
@@ -80,18 +81,6 @@ pub fn check_all_steps(machine: &mut Machine) -> Outcome {
     check_step(machine);
     assert_eq!(machine.compute_hash(), terminal_state.compute_hash());
     terminal_state.get_outcome().unwrap()
-}
-
-/// Runs `run_case` on seeds `0..seed_count`, times `GERDT_FUZZ_SCALE` if set, and names the seed that panics.
-pub fn run_seeds(seed_count: u64, mut run_case: impl FnMut(&mut ChaCha8Rng)) {
-    let scale = std::env::var("GERDT_FUZZ_SCALE").map_or(1, |text| text.parse().unwrap());
-    for seed in 0..seed_count * scale {
-        let case = std::panic::AssertUnwindSafe(|| run_case(&mut ChaCha8Rng::seed_from_u64(seed)));
-        assert!(
-            std::panic::catch_unwind(case).is_ok(),
-            "seed {seed} failed: GERDT_FUZZ_SCALE={scale} cargo test -p gerdt-vm"
-        );
-    }
 }
 
 /// Applies one to three mutations to the first `prefix_bytes` of `original`.

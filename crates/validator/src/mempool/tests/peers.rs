@@ -103,3 +103,31 @@ fn a_long_list_travels_in_parts_and_is_refused_whole() {
         assert!(received.eq(transactions));
     }
 }
+
+#[test]
+fn fuzzed_messages_add_no_transaction() {
+    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let [held, other] = [0, 1].map(|salt| sign_transfer(&chain.genesis, 5, salt, Amount(1)));
+    chain.admit_transaction(&held);
+    let (lane, ids) =
+        (Lane::General, vec![held.body.compute_id(&chain.genesis.compute_chain_id())]);
+    let messages = [
+        Message::Transactions(vec![other]),
+        Message::Transactions(vec![chain.sign_claim(LEASE_HOLDER, 0)]),
+        Message::Announce(ids.clone()),
+        Message::Fetch(ids.clone()),
+        Message::InventoryRequest { lane, round: 1, min_age_ticks: 0 },
+        Message::Inventory { lane, round: 1, ids },
+    ];
+    gerdt_fuzz::fuzz_decoder(5000, &messages.each_ref().map(encode), |bytes| {
+        let message = PeerMessage { sender: PublicKey([1; 32]), bytes: bytes.to_vec().into() };
+        // A malformed reply would make an honest peer ignore this node.
+        let check_reply = |_: &PublicKey, reply: Message| {
+            assert!(reply.encode_parts().iter().all(|part| Message::decode_part(part).is_some()));
+        };
+        let mut handler = MessageHandler::default();
+        handler.handle_messages(chain.get_mempool(), vec![message], check_reply).unwrap();
+        assert_eq!(chain.get_transaction_counts(), [0, 0, 0, 1]);
+        Message::decode_part(bytes).is_some()
+    });
+}

@@ -82,3 +82,18 @@ fn pruning_deletes_a_segment_once_all_its_encodings_have_expired() {
     log.append_shard((40, 0), b"next").and_then(|()| log.sync_shards()).unwrap();
     assert_eq!(open_log(&disk).list_durable_indexes(40), [0]);
 }
+
+#[test]
+fn fuzzed_indexes_yield_no_wrong_shard() {
+    let disk = MemoryDisk::default();
+    append_shards(&open_log(&disk)).unwrap();
+    gerdt_fuzz::fuzz_decoder(2000, &[read_file(&disk, &get_index_name(0)).unwrap()], |bytes| {
+        let file = disk.open_file(&get_index_name(0)).unwrap();
+        file.truncate(0).and_then(|()| file.append(bytes)).unwrap();
+        let log = open_log(&disk);
+        for (key, payload) in (0..40).flat_map(|number| log.read_shards(number).unwrap()) {
+            assert_eq!((key.1, payload), (3, create_payload(key.0)));
+        }
+        log.has_shard((0, 3))
+    });
+}

@@ -1,0 +1,50 @@
+//! The daemon against a mock validator whose chain runs another machine version.
+
+use axum::{Router, body::Bytes, routing::post};
+use gerdt_client::{Client, ClientOptions};
+use gerdt_consensus::simulation::{SimulatedIdentity, create_genesis};
+use gerdt_types::certificate::FinalityProof;
+use gerdt_types::proof::{RangeProof, compute_empty_root};
+use gerdt_types::{api::*, *};
+use gerdt_vm::MACHINE_VERSION;
+use gerdt_worker::{Capacity, HonestHooks, WorkerError, WorkerRuntime, run_daemon};
+use std::time::{Duration, SystemTime};
+use std::{future::pending, num::NonZeroUsize};
+
+const REFUSAL: Refusal =
+    Refusal::WrongMachineVersion { expected: MACHINE_VERSION + 1, actual: MACHINE_VERSION };
+
+/// Proves an empty state above the requested height.
+async fn handle_query(body: Bytes) -> Vec<u8> {
+    let (query, genesis) = (decode::<Query>(&body).unwrap(), create_genesis(1, 1000));
+    let header = Header {
+        height: query.min_height + 51,
+        state: StateCommitment { height: query.min_height + 50, root: compute_empty_root() },
+        timestamp_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64,
+        ..Block::create_genesis(&genesis.compute_chain_id()).header
+    };
+    let keys = [SimulatedIdentity(0).create_consensus_key()];
+    encode(&QueryReply {
+        finality: FinalityProof::sign(&genesis, vec![header], &keys),
+        proofs: vec![RangeProof { nodes: Vec::new() }; query.ranges.len()],
+    })
+}
+
+#[tokio::test]
+async fn a_worker_with_another_machine_version_stops_and_names_both_versions() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+    let router = Router::new()
+        .route(QUERY_PATH, post(handle_query))
+        .route(TRANSACTIONS_PATH, post(async || encode(&vec![Admission::Refused(REFUSAL)])));
+    tokio::spawn(axum::serve(listener, router).into_future());
+
+    let options = ClientOptions { validator_urls, ..ClientOptions::default() };
+    let client = Client::new(create_genesis(1, 1000), options).unwrap();
+    let runtime = WorkerRuntime::new(client, Default::default(), NonZeroUsize::MIN, 0);
+    let capacity = Capacity { role: Role::Executor, slot_count: 1, core_count: 1 };
+    let signer = SecretKey::from_seed([1; 32]).into();
+    let daemon = run_daemon(runtime, signer, Some(capacity), HonestHooks, pending());
+    let result = tokio::time::timeout(Duration::from_secs(120), daemon).await.unwrap();
+    assert!(matches!(result, Err(WorkerError::RegistrationRefused(REFUSAL))), "{result:?}");
+}
