@@ -30,7 +30,13 @@ pub fn build_blocks(program: &Program, profile: &Profile) -> Option<Vec<Block>> 
             start_index,
             step_count: indices.len() as u32,
             statements: indices
-                .filter_map(|index| lower_statement(index, instructions[index]))
+                .filter_map(|index| {
+                    let statement = lower_statement(index, instructions[index])?;
+                    Some(Statement {
+                        expected_divisor: profile.predict_divisor(index),
+                        ..statement
+                    })
+                })
                 .collect(),
             terminator,
             is_indirect_target: is_indirect_target[start_index],

@@ -38,6 +38,8 @@ pub struct Statement {
     pub expression: Expression,
     /// Otherwise the destination's upper 32 bits may get any value.
     pub needs_upper_half: bool,
+    /// The divisor, at least 2, that the profile predicts for a division. The code checks it.
+    pub expected_divisor: Option<i32>,
 }
 
 /// The end of a block. A `target` is a block index; a `link` register receives the return address.
@@ -119,7 +121,7 @@ impl Statement {
     pub const EMPTY: Self = Self::new(0, Expression::Constant(0));
 
     pub const fn new(destination: Register, expression: Expression) -> Self {
-        Self { destination, expression, needs_upper_half: true }
+        Self { destination, expression, needs_upper_half: true, expected_divisor: None }
     }
 
     pub fn reads_register(&self, register: Register) -> bool {

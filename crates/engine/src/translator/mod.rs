@@ -25,6 +25,7 @@ mod sandbox;
 mod statement_emitter;
 #[allow(unsafe_code)]
 mod translation;
+mod wide_arithmetic;
 mod x86;
 
 use std::sync::Arc;
@@ -35,7 +36,7 @@ use parking_lot::Mutex;
 use self::block_emitter::Plan;
 use self::liveness::{CONVERGENCE_STEPS, get_live_output};
 use self::metering::MAX_OVERRUN_STEPS;
-use self::profile::{Profile, SAMPLE_STEPS};
+use self::profile::{Observation, Profile, SAMPLE_STEPS};
 use self::translation::Translation;
 use crate::instance::{RunEnd, SLICE_STEPS};
 use crate::interpreter::Interpreter;
@@ -149,13 +150,13 @@ impl Translator {
 
     /// Executes and records [`SAMPLE_STEPS`] steps, and translates again at the end of a round.
     fn take_sample(&self, cpu: &mut Cpu, memory: &mut GuestMemory) -> Result<(), EngineError> {
-        let pcs = [(); SAMPLE_STEPS].map(|()| {
-            let pc = cpu.pc;
+        let observations = [(); SAMPLE_STEPS].map(|()| {
+            let observation = Observation::new(self.program.get_code(), cpu);
             execute_step(cpu, memory);
-            pc
+            observation
         });
         let mut state = self.state.lock();
-        state.profile.record_sample(self.program.get_code(), pcs);
+        state.profile.record_sample(observations.into_iter().flatten());
         state.sample_count += 1;
         if state.sample_count.is_multiple_of(ROUND_SAMPLE_COUNT) {
             state.sample_interval = state.sample_interval.saturating_mul(ROUND_GROWTH);

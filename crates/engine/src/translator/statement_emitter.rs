@@ -4,12 +4,12 @@
 use gerdt_vm::instruction::{Condition, Operation, Register};
 
 use super::allocation::RegisterMap;
-use super::frame::{SAVED_OPERAND, SAVED_RDX, locate_register};
+use super::frame::{SAVED_OPERAND, locate_register};
 use super::ir::{Expression, Operand, Statement, Sum, is_word_operation};
 use super::x86::Source::Immediate;
 use super::x86::{
     Arithmetic, Assembler, ConditionCode, HostRegister, Location, MemoryOperand, RAX, RDI, RDX,
-    Shift, Source, Unary,
+    Shift, Source,
 };
 
 pub struct StatementEmitter<'a> {
@@ -59,6 +59,12 @@ impl StatementEmitter<'_> {
         match statement.expression {
             Expression::Constant(constant) => self.assembler.emit_constant(target, constant),
             Expression::Sum { sum, .. } => value = self.emit_sum(target, sum),
+            Expression::Binary { operation, left, right }
+                if statement.expected_divisor.is_some() =>
+            {
+                let operands = [left, right].map(|operand| self.locate_operand(operand));
+                value = self.emit_division(operation, width, operands, statement.expected_divisor);
+            }
             Expression::Binary { operation, left, right } => {
                 value = self.emit_binary(
                     operation,
@@ -306,7 +312,7 @@ impl StatementEmitter<'_> {
             }
             Mulh | Mulhsu | Mulhu => return self.emit_high_product(operation, left, right),
             Div | Divu | Rem | Remu | Divw | Divuw | Remw | Remuw => {
-                return self.emit_division(operation, width, left, right);
+                return self.emit_division(operation, width, [left, right], None);
             }
         };
         if kind != Some(Arithmetic::Sub) && (right == target.into() || matches!(left, Immediate(_)))
@@ -342,92 +348,6 @@ impl StatementEmitter<'_> {
             self.assembler.emit_variable_shift(kind, width, target, location, amount);
         }
         target
-    }
-
-    /// Loads `left` into `rax`, saves `rdx`, and returns a location of `right` other than these two.
-    fn prepare_wide_operands(&mut self, left: Source, right: Source) -> Location {
-        self.assembler.emit_move(8, SAVED_RDX, RDX);
-        self.assembler.emit_move(8, RAX, left);
-        match right {
-            Source::Location(Location::Register(RDX)) => SAVED_RDX,
-            Source::Location(location) => location,
-            Immediate(_) => {
-                self.assembler.emit_move(8, SAVED_OPERAND, right);
-                SAVED_OPERAND
-            }
-        }
-    }
-
-    fn emit_high_product(
-        &mut self,
-        operation: Operation,
-        left: Source,
-        right: Source,
-    ) -> HostRegister {
-        let right = self.prepare_wide_operands(left, right);
-        self.assembler.emit_unary(
-            if operation == Operation::Mulh { Unary::Imul } else { Unary::Mul },
-            8,
-            right,
-        );
-        if operation == Operation::Mulhsu {
-            // Read as unsigned, a negative `left` is 2^64 too large, which adds `right` to the high half.
-            self.assembler.emit_move(
-                8,
-                RAX,
-                if left == RDX.into() { SAVED_RDX.into() } else { left },
-            );
-            self.assembler.emit_shift(Shift::Sar, 8, RAX, 63);
-            self.assembler.emit_arithmetic(Arithmetic::And, 8, RAX, right);
-            self.assembler.emit_arithmetic(Arithmetic::Sub, 8, RDX, RAX);
-        }
-        self.assembler.emit_move(8, RAX, RDX);
-        self.assembler.emit_move(8, RDX, SAVED_RDX);
-        RAX
-    }
-
-    fn emit_division(
-        &mut self,
-        operation: Operation,
-        width: u8,
-        left: Source,
-        right: Source,
-    ) -> HostRegister {
-        use Operation::*;
-        let is_remainder = matches!(operation, Rem | Remu | Remw | Remuw);
-        let is_signed = matches!(operation, Div | Rem | Divw | Remw);
-        let divisor = self.prepare_wide_operands(left, right);
-        let assembler = &mut *self.assembler;
-        let [special_case, end] = [assembler.create_label(), assembler.create_label()];
-        // x86 raises an exception for a divisor of 0, and for -1 with the smallest signed dividend.
-        for special_divisor in -i32::from(is_signed)..=0 {
-            assembler.emit_arithmetic(Arithmetic::Cmp, width, divisor, Immediate(special_divisor));
-            assembler.emit_branch(ConditionCode::EQUAL, special_case);
-        }
-        match is_signed {
-            true => assembler.emit_dividend_extension(width),
-            false => assembler.emit_arithmetic(Arithmetic::Xor, 4, RDX, RDX),
-        }
-        assembler.emit_unary(if is_signed { Unary::Idiv } else { Unary::Div }, width, divisor);
-        if is_remainder {
-            assembler.emit_move(8, RAX, RDX);
-        }
-        assembler.emit_move(8, RDX, SAVED_RDX);
-        assembler.emit_jump(end);
-
-        assembler.bind_label(special_case);
-        if is_remainder {
-            // `left & !divisor` is `left` for 0, and 0 for -1.
-            assembler.emit_arithmetic(Arithmetic::Or, width, RAX, divisor);
-            assembler.emit_arithmetic(Arithmetic::Xor, width, RAX, divisor);
-        } else {
-            // `!((left - 1) & divisor)` is -1 for 0, and `-left` for -1.
-            assembler.emit_arithmetic(Arithmetic::Sub, width, RAX, Immediate(1));
-            assembler.emit_arithmetic(Arithmetic::And, width, RAX, divisor);
-            assembler.emit_unary(Unary::Not, width, RAX);
-        }
-        assembler.bind_label(end);
-        RAX
     }
 }
 

@@ -125,6 +125,56 @@ fn profile_guided_translations_agree() {
     });
 }
 
+/// Divides by one divisor until the profile predicts it, and then by that and others with any dividend.
+#[test]
+fn predicted_divisors_agree() {
+    for_each_seed(40, |rng| {
+        let power = 1u64 << rng.random_range(1..32);
+        let divisor =
+            [power - 1, power, power + 1, rng.random_range(0..power)][rng.random_range(0..4)];
+        let generate_operands = |index: usize| {
+            let value = rng.random::<u64>() >> [0, 1, 33, rng.random_range(0..64)][index % 4];
+            let dividend = (value - value % divisor.max(1)).wrapping_sub(rng.random_range(0..2));
+            match index {
+                0..256 => [dividend & 0x7fff_ffff_7fff_ffff, divisor],
+                256..896 => [dividend, divisor],
+                _ => [
+                    dividend,
+                    [0, u64::MAX, divisor + 1, divisor | 1 << 32][rng.random_range(0..4)],
+                ],
+            }
+        };
+        let data: Vec<u8> =
+            (0..1024).flat_map(generate_operands).flat_map(u64::to_le_bytes).collect();
+        let jobs = create_jobs(&build_elf(&generate_division_loop(rng), &data), 24_000_000);
+        let [actual, expected] =
+            jobs.map(|job| create_execution(&job).compute_trace(&Cancellation::default()).unwrap());
+        assert_eq!((actual.cpu.status, actual), (Status::StepLimit, expected));
+    });
+}
+
+/// Sums divisions of the operand pairs in RAM: of the first 256 for 2^19 iterations, then of all 1,024.
+fn generate_division_loop(rng: &mut ChaCha8Rng) -> Vec<u32> {
+    let mut registers: Vec<u8> = (1..32).collect();
+    registers.shuffle(rng);
+    let [base, counter, address, mask, sum, dividend, divisor] = *registers.first_chunk().unwrap();
+    let mut body = [
+        vec![addi(counter, counter, 16), srli(mask, counter, 23), sub(mask, ZERO, mask)],
+        vec![ori(mask, mask, 255), andi(mask, mask, 1023), slli(mask, mask, 4)],
+        vec![and(address, counter, mask), add(address, address, base)],
+    ]
+    .concat();
+    for divide in [div, divu, rem, remu, divw, divuw, remw, remuw] {
+        let [left, right] = [dividend, divisor]
+            .map(|register| [register, registers[rng.random_range(7..31)]][rng.random_range(0..2)]);
+        let result = [left, right, registers[rng.random_range(7..31)]][rng.random_range(0..3)];
+        body.extend([ld(left, address, 0), ld(right, address, 8)]);
+        body.extend([divide(result, left, right), add(sum, sum, result)]);
+    }
+    body.push(jal(ZERO, -4 * body.len() as i32));
+    [load_immediate(base, get_data_address(1)), body].concat()
+}
+
 #[test]
 fn bisections_agree() {
     for_each_seed(150, |rng| {
