@@ -42,7 +42,8 @@ pub(crate) struct AddressSpace {
 impl AddressSpace {
     /// Creates a space that is zero except for `data`. `dense_ranges` get huge pages if the host has them.
     pub fn new(dense_ranges: &[Range<u64>], data: Option<&DataFile>) -> io::Result<Self> {
-        let mapping = Mapping::new(RESERVED_BYTES)?;
+        let mut mapping = Mapping::new(RESERVED_BYTES)?;
+        request_huge_pages(&mut mapping, dense_ranges)?;
         // SAFETY: Nothing refers to the new mapping, and each range lies inside it.
         unsafe {
             mapping
@@ -58,20 +59,6 @@ impl AddressSpace {
                     &data.file,
                     0,
                 )?;
-            }
-            #[cfg(target_os = "linux")]
-            for range in dense_ranges {
-                let (start, length) =
-                    (mapping.get_pointer(range.start), (range.end - range.start) as usize);
-                // A kernel may refuse either advice, which only costs speed.
-                let _ = mm::madvise(start.cast(), length, mm::Advice::LinuxHugepage);
-                // Small pages precede the first huge one. Committing them at once saves their faults.
-                let head_bytes = range.start.next_multiple_of(HUGE_PAGE_BYTES) - range.start;
-                let _ = mm::madvise(
-                    start.cast(),
-                    length.min(head_bytes as usize),
-                    mm::Advice::LinuxPopulateWrite,
-                );
             }
         }
         Ok(Self { mapping })
@@ -93,6 +80,40 @@ impl AddressSpace {
             self.mapping.get_pointer(address).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
         }
     }
+}
+
+/// Prepares the new, inaccessible `mapping`, and leaves it inaccessible.
+#[cfg(target_os = "linux")]
+fn request_huge_pages(mapping: &mut Mapping, dense_ranges: &[Range<u64>]) -> io::Result<()> {
+    for range in dense_ranges {
+        let start = range.start - range.start % HUGE_PAGE_BYTES;
+        let (pointer, first_page) = (mapping.get_pointer(start), start..start + HUGE_PAGE_BYTES);
+        // SAFETY: Nothing refers to `mapping`, each range lies inside it, and its bytes are zero already.
+        unsafe {
+            // A kernel may refuse the advice, which only costs speed.
+            let _ = mm::madvise(
+                pointer.cast(),
+                (range.end - start) as usize,
+                mm::Advice::LinuxHugepage,
+            );
+            // RAM shares its first huge page with the code and the null guard. Once their rights differ,
+            // the kernel would allocate and free 512 small pages instead.
+            if start < range.start && first_page.end <= range.end {
+                mapping.protect_range(
+                    first_page.clone(),
+                    MprotectFlags::READ | MprotectFlags::WRITE,
+                )?;
+                pointer.write_volatile(0);
+                mapping.protect_range(first_page, MprotectFlags::empty())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn request_huge_pages(_: &mut Mapping, _: &[Range<u64>]) -> io::Result<()> {
+    Ok(())
 }
 
 #[inline(always)]
