@@ -11,6 +11,8 @@ use crate::layout::LEAF_BYTES;
 
 const BLOCK_BYTES: usize = 64;
 const BLOCKS_PER_LEAF: usize = LEAF_BYTES as usize / BLOCK_BYTES;
+/// The next pair of pages.
+const PREFETCH_DISTANCE_BYTES: usize = 2 * size_of::<Page>();
 const INITIAL_WORDS: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
 /// The order of the message words in each round.
 const SCHEDULE: [[usize; 16]; 7] = [
@@ -63,7 +65,12 @@ fn hash_level(pages: &[&Page]) -> Streams<8> {
         }
     }
     let mut hashes = broadcast_key(&NODE_KEY);
-    compress_blocks(&mut hashes, &messages, CHUNK_START | CHUNK_END | ROOT);
+    compress_blocks(
+        &mut hashes,
+        &messages,
+        CHUNK_START | CHUNK_END | ROOT,
+        messages.as_ptr().cast(),
+    );
     hashes
 }
 
@@ -76,7 +83,14 @@ fn hash_leaves(pages: [&Page; 2]) -> Streams<8> {
         for (message, page) in messages.iter_mut().zip(pages) {
             load_blocks(page, block_index, message);
         }
-        compress_blocks(&mut hashes, &messages, flags);
+        // Dirty pages are mostly consecutive, and a prefetch cannot fault.
+        let prefetch_offset = PREFETCH_DISTANCE_BYTES + block_index * size_of::<Streams<16>>();
+        compress_blocks(
+            &mut hashes,
+            &messages,
+            flags,
+            pages[0].as_ptr().wrapping_add(prefetch_offset),
+        );
     }
     hashes
 }
@@ -99,8 +113,6 @@ fn load_blocks(page: &Page, block_index: usize, message: &mut [__m512i; 16]) {
         let block = blocks[leaf_index * BLOCKS_PER_LEAF].as_ptr();
         // SAFETY: `block` points to 64 readable bytes.
         *row = unsafe { _mm512_loadu_si512(block.cast()) };
-        // Dirty pages are mostly consecutive, and a prefetch cannot fault.
-        _mm_prefetch::<_MM_HINT_T1>(block.wrapping_add(2 * size_of::<Page>()).cast());
     }
     for [first, second, third, fourth] in rows.as_chunks_mut().0 {
         let low = [_mm512_unpacklo_epi32(*first, *second), _mm512_unpacklo_epi32(*third, *fourth)];
@@ -122,9 +134,15 @@ fn load_blocks(page: &Page, block_index: usize, message: &mut [__m512i; 16]) {
 }
 
 /// Applies BLAKE3's keyed compression function with counter 0 to the chaining values `hashes`.
+/// It also prefetches as many bytes as it hashes, a few lines per round because a burst would stall.
 #[target_feature(enable = "avx512f")]
 #[inline(never)]
-fn compress_blocks(hashes: &mut Streams<8>, messages: &Streams<16>, flags: u8) {
+fn compress_blocks(
+    hashes: &mut Streams<8>,
+    messages: &Streams<16>,
+    flags: u8,
+    prefetch_start: *const u8,
+) {
     let mut states = [[_mm512_setzero_si512(); 16]; 2];
     for (state, hash) in states.iter_mut().zip(&*hashes) {
         state[..8].copy_from_slice(hash);
@@ -137,6 +155,11 @@ fn compress_blocks(hashes: &mut Streams<8>, messages: &Streams<16>, flags: u8) {
     unroll_loop!(round in [0 1 2 3 4 5 6] {
         // A skew of 0 mixes the columns, and a skew of 1 the diagonals.
         unroll_loop!(skew in [0 1] { unroll_loop!(half in [0 1] {
+            // The 28 phases share the 32 lines.
+            let phase = 4 * round + 2 * skew + half;
+            for line_index in phase * 32 / 28..(phase + 1) * 32 / 28 {
+                _mm_prefetch::<_MM_HINT_T1>(prefetch_start.wrapping_add(line_index * BLOCK_BYTES).cast());
+            }
             let rotations = [[16, 12], [8, 7]][half];
             unroll_loop!(column in [0 1 2 3] { unroll_loop!(stream in [0 1] {
                 let state = &mut states[stream];
