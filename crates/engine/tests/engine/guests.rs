@@ -101,6 +101,8 @@ fn runtime_supports_the_c_library() {
                         assert(block[index + 10] == (index < 0 || index >= length ? index + 10 : expected));
                     }
                 }
+            for (volatile int shift = 0; shift < 64; shift++)
+                assert(__builtin_ctzl(0xabcdef01ul << shift) == shift);
             gerdt_set_payout(initialized + global[0] + global[1] + zeroed[39]);
             exit(0);
         }"#;
