@@ -17,7 +17,7 @@ pub use schedule::FaultKind;
 
 use super::{BenchNetwork, BenchReport, NetworkOptions};
 use crate::adversary::{ReplyPolicy, Strategy, SyncPolicy, ValidatorBehavior, WorkerBehavior};
-use crate::devnet::{Devnet, DevnetOptions};
+use crate::devnet::{Devnet, DevnetOptions, NodeRole};
 use anyhow::{Context, Result, ensure};
 use gerdt_client::ClientOptions;
 use gerdt_types::Parameters;
@@ -108,6 +108,7 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
             byzantine_count: load.validators.len() - load.list_honest_validators().count(),
             max_faulty_count: load.genesis.validators.get_max_faulty_count(),
             validator_count: load.validators.len(),
+            watcher_count: network.devnet.list_nodes(NodeRole::Watcher).count(),
             node_count: network.devnet.get_manifest().nodes.len(),
         };
         let injector = Injector {

@@ -9,8 +9,11 @@ use gerdt_types::api::{NodeStatus, QUERY_PATH, Query, QueryReply, STATUS_PATH};
 use gerdt_types::tables::{Accounts, Claims, Table};
 use gerdt_types::{Amount, Height, JobId};
 use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
 use tokio::time::sleep;
 
+/// Above the 2 s for which a lagging validator waits before it replies with a stale state.
+const RESTARTING_CLIENT_TIMEOUT: Duration = Duration::from_millis(2500);
 /// The recipients in one read.
 const BALANCE_COUNT: usize = 24;
 
@@ -30,7 +33,7 @@ impl RecordingClient {
             let height_file = Some(directory.path().join("client.height"));
             let options = ClientOptions {
                 height_file,
-                timeout: 5 * POLL_INTERVAL,
+                timeout: RESTARTING_CLIENT_TIMEOUT,
                 ..select_validator(validator)
             };
             self.client = Client::new(self.load.genesis.clone(), options)?;

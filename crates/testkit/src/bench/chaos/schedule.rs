@@ -40,26 +40,37 @@ enum Target {
     /// As many honest validators as f leaves beside the Byzantine ones.
     FaultBudget,
     Workers,
+    AllWatchers,
     AllNodes,
 }
 
-/// Drawn without replacement, so that a run of a few minutes has each.
-const FAULT_TEMPLATES: [(FaultKind, Target); 15] = [
-    (FaultKind::Kill, Target::Minority),
-    (FaultKind::Kill, Target::BlockingSet),
-    (FaultKind::Kill, Target::AllValidators),
-    (FaultKind::Kill, Target::Workers),
-    (FaultKind::Kill, Target::AllNodes),
-    (FaultKind::Pause, Target::Minority),
-    (FaultKind::Pause, Target::BlockingSet),
-    (FaultKind::Pause, Target::Workers),
-    (FaultKind::Partition, Target::Minority),
-    (FaultKind::Partition, Target::BlockingSet),
-    (FaultKind::OneWayPartition, Target::Minority),
-    (FaultKind::LostReplies, Target::BlockingSet),
-    (FaultKind::Wipe, Target::FaultBudget),
-    (FaultKind::Wipe, Target::Workers),
-    (FaultKind::Rollback, Target::FaultBudget),
+/// A fault with its minimum duration in seconds.
+type Template = (FaultKind, Target, u64);
+
+/// These outlast the retained blocks, so a validator that has a state must sync a newer one. The
+/// first pass over the templates omits them, because one would fill a short run.
+const LONG_TEMPLATES: [Template; 2] =
+    [(FaultKind::Partition, Target::Minority, 55), (FaultKind::Rollback, Target::FaultBudget, 55)];
+
+/// Drawn without replacement, so that a run of two minutes has about each once.
+const TEMPLATES: [Template; 16] = [
+    // This outlasts a window, so lies stand unchallenged at its end.
+    (FaultKind::Kill, Target::AllWatchers, 10),
+    (FaultKind::Kill, Target::Minority, 0),
+    (FaultKind::Kill, Target::BlockingSet, 0),
+    (FaultKind::Kill, Target::AllValidators, 0),
+    (FaultKind::Kill, Target::Workers, 0),
+    (FaultKind::Kill, Target::AllNodes, 0),
+    (FaultKind::Pause, Target::Minority, 0),
+    (FaultKind::Pause, Target::BlockingSet, 0),
+    (FaultKind::Pause, Target::Workers, 0),
+    (FaultKind::Partition, Target::Minority, 0),
+    (FaultKind::Partition, Target::BlockingSet, 0),
+    (FaultKind::OneWayPartition, Target::Minority, 0),
+    (FaultKind::LostReplies, Target::BlockingSet, 0),
+    (FaultKind::Wipe, Target::FaultBudget, 0),
+    (FaultKind::Wipe, Target::Workers, 0),
+    (FaultKind::Rollback, Target::FaultBudget, 0),
 ];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +93,8 @@ pub struct Topology {
     pub byzantine_count: usize,
     pub max_faulty_count: usize,
     pub validator_count: usize,
+    /// The last nodes.
+    pub watcher_count: usize,
     pub node_count: usize,
 }
 
@@ -129,18 +142,23 @@ impl Phase {
 pub struct Schedule {
     topology: Topology,
     rng: ChaCha8Rng,
-    templates: Vec<(FaultKind, Target)>,
+    templates: Vec<Template>,
 }
 
 impl Schedule {
     pub fn new(topology: Topology, rng: ChaCha8Rng) -> Self {
-        Self { topology, rng, templates: Vec::new() }
+        Self { topology, rng, templates: TEMPLATES.into() }
     }
 
     /// Returns phases that start some faults one by one, and then end them in a random order.
     pub fn generate_round(&mut self) -> Vec<Phase> {
-        let Topology { byzantine_count, max_faulty_count, validator_count, node_count } =
-            self.topology;
+        let Topology {
+            byzantine_count,
+            max_faulty_count,
+            validator_count,
+            watcher_count,
+            node_count,
+        } = self.topology;
         let budget_nodes = self.choose_nodes(
             byzantine_count..validator_count,
             1,
@@ -149,7 +167,7 @@ impl Schedule {
         let (mut faults, mut phases) = (Vec::new(), Vec::new());
         let fault_count = self.rng.random_range(1..=MAX_OVERLAPPING_FAULT_COUNT);
         while faults.len() < fault_count {
-            let (kind, target) = self.draw_template();
+            let (kind, target, min_duration_s) = self.draw_template();
             let nodes = match target {
                 Target::Minority => self.choose_nodes(0..validator_count, 1, max_faulty_count),
                 Target::BlockingSet => {
@@ -160,23 +178,24 @@ impl Schedule {
                 Target::Workers => {
                     self.choose_nodes(validator_count..node_count, 1, node_count - validator_count)
                 }
+                Target::AllWatchers => (node_count - watcher_count..node_count).collect(),
                 Target::AllNodes => (0..node_count).collect(),
             };
             if !nodes.is_empty() {
                 faults.push(Fault { kind, nodes });
-                phases.push(self.create_phase(&faults));
+                phases.push(self.create_phase(&faults, min_duration_s));
             }
         }
         faults.shuffle(&mut self.rng);
         while faults.pop().is_some() {
-            phases.push(self.create_phase(&faults));
+            phases.push(self.create_phase(&faults, 0));
         }
         phases
     }
 
-    fn draw_template(&mut self) -> (FaultKind, Target) {
+    fn draw_template(&mut self) -> Template {
         if self.templates.is_empty() {
-            self.templates = FAULT_TEMPLATES.into();
+            self.templates = [&TEMPLATES[..], &LONG_TEMPLATES].concat();
         }
         self.templates.swap_remove(self.rng.random_range(0..self.templates.len()))
     }
@@ -192,7 +211,7 @@ impl Schedule {
     }
 
     /// Short phases interrupt a recovery, and long ones outlast the timeouts of sockets and leases.
-    fn create_phase(&mut self, faults: &[Fault]) -> Phase {
+    fn create_phase(&mut self, faults: &[Fault], min_duration_s: u64) -> Phase {
         let max_duration_ms = match self.rng.random_range(0..12) {
             _ if faults.is_empty() => 10_000,
             0 => 25_000,
@@ -200,6 +219,6 @@ impl Schedule {
             _ => 4000,
         };
         let duration = Duration::from_millis(self.rng.random_range(0..max_duration_ms));
-        Phase { faults: faults.to_vec(), duration }
+        Phase { faults: faults.to_vec(), duration: duration + Duration::from_secs(min_duration_s) }
     }
 }

@@ -13,8 +13,13 @@ const HONEST: AccountId = PublicKey([1; 32]);
 const LIAR: AccountId = PublicKey([2; 32]);
 const RESULT_ROOT: Hash = Hash([3; 32]);
 const QUORUM_COUNT: usize = 3;
-const TOPOLOGY: Topology =
-    Topology { byzantine_count: 1, max_faulty_count: 2, validator_count: 7, node_count: 10 };
+const TOPOLOGY: Topology = Topology {
+    byzantine_count: 1,
+    max_faulty_count: 2,
+    validator_count: 7,
+    watcher_count: 1,
+    node_count: 10,
+};
 
 fn create_row(job_id: &str, payout: u64, final_height: Option<Height>) -> ReportRow {
     ReportRow {
