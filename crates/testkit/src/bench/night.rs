@@ -39,6 +39,9 @@ pub struct NightOptions {
     /// floor from a sample of the jobs
     #[arg(long, value_name = "FILE")]
     pub expected: Option<PathBuf>,
+    /// The cores of the workers' machines, for the floor, if several workers share a core
+    #[arg(long, value_name = "N", requires = "network")]
+    pub worker_cores: Option<std::num::NonZeroUsize>,
 }
 
 /// What `bench night` measures.
@@ -80,7 +83,10 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<NightFigures
         options.scenario.configure_nodes(devnet)
     })
     .await?;
-    let worker_core_count = network.count_worker_cores().await?;
+    let worker_core_count = match options.worker_cores {
+        Some(core_count) => core_count.get(),
+        None => network.count_worker_cores().await?,
+    };
 
     let clock = HeightClock::start(network.devnet.create_client()?);
     let number = network.submit_jobs(list).await?;
