@@ -14,7 +14,7 @@ const CACHED_HEADER_COUNT: usize = 16;
 
 /// Verifies each header once, because a check costs more than a millisecond.
 pub(crate) struct CertificateCache {
-    verifier: FinalityVerifier,
+    pub verifier: FinalityVerifier,
     /// Headers that are proven final, newest first.
     final_headers: VecDeque<Header>,
 }

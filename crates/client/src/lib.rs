@@ -8,6 +8,7 @@
 mod batch;
 mod config;
 mod error;
+mod evidence;
 pub mod files;
 mod finality;
 mod height;
@@ -27,10 +28,11 @@ mod write;
 pub use batch::*;
 pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
+pub use evidence::{BatchEvidence, EvidenceError, EvidenceSummary, RunSummary, verify_evidence};
 pub use payment::{Payment, PaymentExport, PaymentState};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};
-pub use status::NetworkStatus;
+pub use status::{NetworkStatus, ValidatorHealth};
 pub use storage::*;
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
 

@@ -2,8 +2,8 @@
 
 use crate::{BatchError, Client, Signer};
 use gerdt_types::{
-    Action, Amount, BatchNumber, Height, JobId, PaymentDecision, PaymentExclusion, PaymentRun,
-    Refusal, hash_name, hash_value,
+    Action, Amount, BatchNumber, ChainId, Height, Job, JobId, JobSpec, PaymentDecision,
+    PaymentExclusion, PaymentRun, Refusal, TableRow, hash_name, hash_value,
     limits::MAX_PAYMENT_CONTROL_COUNT,
     tables::{JobSpecs, PaymentControls, PaymentRuns},
 };
@@ -69,31 +69,8 @@ impl Client {
         // Runs are read first: every later state agrees on what those runs cover.
         let runs = self.scan_rows::<PaymentRuns>(&batch).await?.value;
         let controls = self.scan_rows::<PaymentControls>(&batch).await?.value;
-        let controls: HashMap<_, _> = controls.into_iter().collect();
-        let jobs = (0..).zip(self.fetch_jobs(batch).await?.value);
-        let payments = jobs.map(|(index, (spec, job))| {
-            let id = JobId { batch, index };
-            let payable_height = job.get_payable_height(controls.get(&id).copied());
-            let run = (runs.iter().map(|(_, run)| run))
-                .find(|run| payable_height.is_ok_and(|height| run.covers_height(height)));
-            let state = match payable_height {
-                Ok(_) if run.is_some() => PaymentState::Exported,
-                Ok(_) => PaymentState::Payable,
-                Err(PaymentExclusion::Unsettled) => PaymentState::Unsettled,
-                Err(PaymentExclusion::NoPayout) => PaymentState::NoPayout,
-                Err(PaymentExclusion::Held) => PaymentState::Held,
-                Err(PaymentExclusion::Unverified) => PaymentState::Unverified,
-            };
-            Payment {
-                job_id: spec.name,
-                beneficiary: spec.beneficiary,
-                payout: job.settlement.map_or(Amount::ZERO, |settlement| settlement.payout),
-                state,
-                run_id: run.map(|run| run.name.clone()),
-                payment_id: self.derive_identifier("payment", id),
-            }
-        });
-        Ok(payments.collect())
+        let jobs = self.fetch_jobs(batch).await?.value;
+        Ok(derive_payments(self.get_chain_id(), batch, &runs, controls, &jobs))
     }
 
     /// Returns the run named `run_id`, if it is recorded.
@@ -132,7 +109,7 @@ impl Client {
     ) -> Result<PaymentExport, BatchError> {
         let (payments, other_payments) = (self.fetch_payments(batch).await?.into_iter())
             .partition(|payment| payment.run_id.as_ref() == Some(&run.name));
-        let message_id = self.derive_identifier("payment run", (batch, &run.name));
+        let message_id = derive_identifier(self.get_chain_id(), "payment run", (batch, &run.name));
         let currency = self.get_genesis().currency.clone();
         Ok(PaymentExport { run, message_id, currency, payments, other_payments })
     }
@@ -163,8 +140,47 @@ impl Client {
             _ => error.into(),
         })
     }
+}
 
-    fn derive_identifier(&self, purpose: &str, value: impl borsh::BorshSerialize) -> String {
-        hex::encode(&hash_value(purpose, &(self.get_chain_id(), value)).0[..IDENTIFIER_BYTES])
-    }
+/// Returns the payment of each of `jobs`. `runs` must not be from a later state than the other rows.
+pub(crate) fn derive_payments(
+    chain_id: ChainId,
+    batch: BatchNumber,
+    runs: &[TableRow<PaymentRuns>],
+    controls: Vec<TableRow<PaymentControls>>,
+    jobs: &[(JobSpec, Job)],
+) -> Vec<Payment> {
+    let controls: HashMap<_, _> = controls.into_iter().collect();
+    let jobs = (0..).zip(jobs);
+    let payments = jobs.map(|(index, (spec, job))| {
+        let id = JobId { batch, index };
+        let payable_height = job.get_payable_height(controls.get(&id).copied());
+        let run = (runs.iter().map(|(_, run)| run))
+            .find(|run| payable_height.is_ok_and(|height| run.covers_height(height)));
+        let state = match payable_height {
+            Ok(_) if run.is_some() => PaymentState::Exported,
+            Ok(_) => PaymentState::Payable,
+            Err(PaymentExclusion::Unsettled) => PaymentState::Unsettled,
+            Err(PaymentExclusion::NoPayout) => PaymentState::NoPayout,
+            Err(PaymentExclusion::Held) => PaymentState::Held,
+            Err(PaymentExclusion::Unverified) => PaymentState::Unverified,
+        };
+        Payment {
+            job_id: spec.name.clone(),
+            beneficiary: spec.beneficiary.clone(),
+            payout: job.settlement.as_ref().map_or(Amount::ZERO, |settlement| settlement.payout),
+            state,
+            run_id: run.map(|run| run.name.clone()),
+            payment_id: derive_identifier(chain_id, "payment", id),
+        }
+    });
+    payments.collect()
+}
+
+fn derive_identifier(
+    chain_id: ChainId,
+    purpose: &str,
+    value: impl borsh::BorshSerialize,
+) -> String {
+    hex::encode(&hash_value(purpose, &(chain_id, value)).0[..IDENTIFIER_BYTES])
 }

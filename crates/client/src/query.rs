@@ -48,6 +48,8 @@ pub(crate) struct Page {
     pub age: Duration,
     /// A prefix of the requested ranges, empty only if they are.
     pub ranges: Vec<VerifiedRange>,
+    /// As received. Its certificate is unchecked if its header was already proven final.
+    pub reply: QueryReply,
 }
 
 impl Page {
@@ -161,7 +163,7 @@ impl Client {
     }
 
     /// Queries one validator, which waits for `condition` for at most `wait`.
-    async fn attempt_query<'a>(
+    pub(crate) async fn attempt_query<'a>(
         &self,
         url: &'a str,
         ranges: &[KeyRange],
@@ -216,6 +218,6 @@ impl Client {
             .collect::<Result<_, _>>()?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let age = now.saturating_sub(Duration::from_millis(header.timestamp_ms));
-        Ok(Page { height, set_index, age, ranges })
+        Ok(Page { height, set_index, age, ranges, reply: QueryReply { finality, proofs } })
     }
 }

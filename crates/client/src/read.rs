@@ -12,7 +12,7 @@ use gerdt_types::{
 use std::{collections::VecDeque, marker::PhantomData, time::Duration};
 
 /// An honest validator truncates a reply only at its size limits, which are normally above this.
-const MIN_TRUNCATED_PAGE_BYTES: usize = 1 << 20;
+pub(crate) const MIN_TRUNCATED_PAGE_BYTES: usize = 1 << 20;
 
 /// A value proven against a finalization certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,8 +1,11 @@
 //! The state of the network as a whole.
 
-use crate::{Client, ClientError, query::WaitCondition};
-use gerdt_types::{ChainId, Height};
+use crate::{Client, ClientError, ReplyError, query::WaitCondition};
+use gerdt_types::{ChainId, Height, ValidatorInfo};
 use serde::Serialize;
+use std::time::Duration;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The result of [`Client::fetch_status`].
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -21,7 +24,43 @@ pub struct NetworkStatus {
     pub validator_url: String,
 }
 
+/// The result of probing one validator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ValidatorHealth {
+    pub name: String,
+    /// The height that it proved with a certificate.
+    pub height: Option<Height>,
+    /// Its own, unverified report.
+    pub is_voting: Option<bool>,
+    /// Why it did not prove this client's height.
+    pub error: Option<String>,
+}
+
 impl Client {
+    /// Asks every validator of the current set, at its `rpc_url`, to prove this client's height.
+    pub async fn probe_validators(&self) -> Vec<ValidatorHealth> {
+        let validators = self.get_validators().0.into_iter();
+        futures::future::join_all(validators.map(|info| self.probe_validator(info))).await
+    }
+
+    async fn probe_validator(&self, info: ValidatorInfo) -> ValidatorHealth {
+        let query = self.attempt_query(&info.rpc_url, &[], WaitCondition::None, Duration::ZERO);
+        let (reply, status) = tokio::join!(
+            tokio::time::timeout(PROBE_TIMEOUT, query),
+            self.fetch_node_status_from(&info.rpc_url)
+        );
+        let result = reply.map_or(Err(ReplyError::Timeout), |(_, page)| Ok(page?.height));
+        ValidatorHealth {
+            name: info.name,
+            height: match result {
+                Ok(height) | Err(ReplyError::Behind { height, .. }) => Some(height),
+                Err(_) => None,
+            },
+            is_voting: status.ok().map(|status| status.is_voting),
+            error: result.err().map(|error| error.to_string()),
+        }
+    }
+
     /// Returns the certified height and whether it is advancing.
     pub async fn fetch_status(&self) -> Result<NetworkStatus, ClientError> {
         let mut page = self.query_page(&[], WaitCondition::None).await?;

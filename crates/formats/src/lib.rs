@@ -7,9 +7,11 @@ mod bank;
 mod jobs;
 mod number;
 mod payments;
+mod reconciliation;
 mod table;
 
 pub use bank::{BankAccount, BankDetails, MissingAccount};
 pub use jobs::{JobList, ProgramOptions, read_jobs};
 pub use payments::PaymentFile;
+pub use reconciliation::{ReconciliationError, reconcile_payments};
 pub use table::{TableError, write_csv};

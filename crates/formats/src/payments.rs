@@ -10,7 +10,7 @@ use quick_xml::{
 };
 use std::io::{self, Write};
 
-const CSV_COLUMNS: [&str; 9] =
+pub(crate) const CSV_COLUMNS: [&str; 9] =
     ["job_id", "beneficiary", "payout", "currency", "run_id", "payment_id", "name", "iban", "bic"];
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:pain.001.001.09";
 /// The standard's placeholder for a mandatory identifier that the sender does not have.

@@ -5,6 +5,7 @@ pub mod batch;
 mod bench;
 mod demo;
 mod devnet;
+mod evidence;
 mod genesis;
 mod help_markdown;
 mod job;
@@ -47,6 +48,9 @@ pub enum Command {
     /// Export, hold and release payments
     #[command(subcommand)]
     Payment(payment::Command),
+    /// Export the proofs of a settled batch, and verify them offline
+    #[command(subcommand)]
+    Evidence(evidence::Command),
     /// Print docs/cli.md
     #[command(hide = true)]
     HelpMarkdown,
@@ -104,6 +108,7 @@ impl Command {
             Self::Monitor(arguments) => block_on(arguments.run(context)),
             Self::Result(command) => block_on(command.run(context)),
             Self::Payment(command) => block_on(command.run(context)),
+            Self::Evidence(command) => command.run(context),
             Self::HelpMarkdown => help_markdown::print_reference(),
             Self::Job(command) => block_on(command.run(context)),
         }

@@ -7,6 +7,7 @@ mod chaos;
 mod demo;
 mod devnet;
 mod disputes;
+mod evidence;
 mod monitoring;
 mod payments;
 mod rejoin;

@@ -86,7 +86,7 @@ async fn wait_until_complete(rpc_url: &str, shard_count: usize) {
 
 impl TestNetwork {
     /// Has validators 1 to 3 approve `change`, and waits until it is set number `set_index`.
-    async fn change_validators(&self, set_index: u32, change: &str) {
+    pub async fn change_validators(&self, set_index: u32, change: &str) {
         self.run_command(&format!("validator-set propose {change} --output {set_index}.json"))
             .await;
         for index in 1..=3 {

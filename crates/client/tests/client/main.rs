@@ -1,6 +1,7 @@
 //! The client against validators that lie. They serve a real ledger and store over loopback HTTP.
 
 mod batches;
+mod evidence;
 mod heights;
 mod mock;
 mod payments;

@@ -6,6 +6,8 @@ mod run_local;
 mod submit;
 mod wait;
 
+pub use report::print_report;
+
 use super::vm::load_data_file;
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};

@@ -1,0 +1,209 @@
+//! `gerdt evidence`. Only `export` uses the network or a configuration.
+
+use super::batch::{BatchArgument, add_path_context, print_report};
+use crate::context::{Context, block_on};
+use anyhow::{Context as _, Result, ensure};
+use gerdt_client::{
+    BatchError, BatchEvidence, EvidenceSummary, Payment, ReportRow, RunSummary,
+    files::{AtomicFile, load_genesis},
+    verify_evidence,
+};
+use gerdt_engine::{Cancellation, Engine, LoadedProgram};
+use gerdt_formats::{reconcile_payments, write_csv};
+use gerdt_testkit::reference::compute_output;
+use gerdt_types::JobId;
+use serde::Serialize;
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a settled batch's jobs, outcomes, disputes, payment runs and programs, with proofs
+    Export {
+        #[command(flatten)]
+        batch: BatchArgument,
+        /// The bundle to write. It appears complete and verified, or not at all
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Check offline that every job has one outcome and every payment one final job
+    Verify {
+        #[command(flatten)]
+        bundle: BundleArguments,
+        /// A CSV file of `payment export`, which must equal its recorded run; may be repeated
+        #[arg(long, value_name = "CSV")]
+        payments: Vec<PathBuf>,
+    },
+    /// Verify a bundle and print its jobs, like `batch report`
+    Report(BundleArguments),
+    /// Verify a bundle and print its payments, like `payment list`
+    Payments(BundleArguments),
+    /// Execute one job from a bundle and compare the outcome with the settled one
+    Rerun(RerunArguments),
+}
+
+#[derive(clap::Args)]
+pub struct BundleArguments {
+    /// The bundle of `evidence export`
+    #[arg(value_name = "FILE")]
+    file: PathBuf,
+    /// The chain's genesis, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RerunArguments {
+    #[command(flatten)]
+    bundle: BundleArguments,
+    /// The job_id of its row in the jobs file
+    job_id: String,
+    /// Write the job's result to this file
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// The execution engine, such as `interpreter`; the default is the fastest available
+    #[arg(long)]
+    engine: Option<Engine>,
+}
+
+#[derive(Serialize)]
+struct SummaryView {
+    #[serde(flatten)]
+    summary: EvidenceSummary,
+    /// The runs whose payment file was checked.
+    reconciled_run_ids: BTreeSet<String>,
+}
+
+impl Command {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Export { batch, output } => {
+                block_on(export_bundle(context, &batch.batch_id, &output))
+            }
+            Self::Verify { bundle, payments } => {
+                print_summary(context, bundle.load_evidence()?, &payments)
+            }
+            Self::Report(bundle) => {
+                let jobs = bundle.load_evidence()?.jobs.into_iter();
+                print_report(
+                    context,
+                    &Vec::from_iter(jobs.map(|(spec, job)| ReportRow::new(spec, &job))),
+                )
+            }
+            Self::Payments(bundle) => {
+                let payments = bundle.load_evidence()?.payments;
+                context
+                    .print_data(&payments, |stdout| write_csv(stdout, &Payment::COLUMNS, &payments))
+            }
+            Self::Rerun(arguments) => arguments.run(context),
+        }
+    }
+}
+
+impl BundleArguments {
+    fn load_evidence(&self) -> Result<BatchEvidence> {
+        let genesis = load_genesis(&self.genesis)?;
+        add_path_context(&self.file, || Ok(verify_evidence(&fs::read(&self.file)?, &genesis)?))
+    }
+}
+
+impl RerunArguments {
+    fn run(self, context: &Context) -> Result<()> {
+        let file = self.output.as_deref().map(AtomicFile::create).transpose()?;
+        let evidence = self.bundle.load_evidence()?;
+        let index = evidence.jobs.iter().position(|(spec, _)| spec.name == self.job_id);
+        let index = index.ok_or(BatchError::UnknownJob(self.job_id))?;
+        let (spec, job) = &evidence.jobs[index];
+        let settlement = job.settlement.as_ref().context("the job is not settled")?;
+
+        let program = LoadedProgram::load(
+            &evidence.programs[&spec.program],
+            self.engine.unwrap_or_default(),
+        )?;
+        let data = spec.data.map(|commitment| evidence.data_files[&commitment].clone());
+        let output = compute_output(spec, program, data, &Cancellation::default())?;
+        let (outcome, expected) = (output.trace.terminal_state.get_outcome()?, &settlement.outcome);
+        ensure!(outcome == *expected, "the job gives {outcome:?}, but settled as {expected:?}");
+        if let Some(file) = file {
+            file.commit(|file| file.write_all(&output.result))?;
+        }
+        let view = serde_json::json!({
+            "spec": spec,
+            "settlement": settlement,
+            "payment": evidence.payments[index],
+            "claims": select_job_rows(&evidence.claims, index),
+            "events": select_job_rows(&evidence.events, index),
+        });
+        context.print_data(&view, |stdout| {
+            writeln!(stdout, "job {} reproduces its settled outcome", spec.name)?;
+            writeln!(stdout, "run     {} after {} steps", outcome.status, outcome.step_count)?;
+            writeln!(stdout, "payout  {} {}", settlement.payout, evidence.summary.currency)?;
+            writeln!(stdout, "result  {} bytes, root {}", outcome.result_bytes, outcome.result_root)
+        })
+    }
+}
+
+fn select_job_rows<T>(rows: &[((JobId, u32), T)], job_index: usize) -> Vec<&T> {
+    rows.iter().filter(|((id, _), _)| id.index as usize == job_index).map(|row| &row.1).collect()
+}
+
+async fn export_bundle(context: &Context, batch_id: &str, output: &Path) -> Result<()> {
+    let file = AtomicFile::create(output)?;
+    let config = context.load_client_config()?;
+    let client = config.create_client()?;
+    let bytes = client.export_evidence(config.resolve_batch_owner()?, batch_id).await?;
+    let evidence = verify_evidence(&bytes, client.get_genesis())?;
+    file.commit(|file| file.write_all(&bytes))?;
+    print_summary(context, evidence, &[])
+}
+
+/// Prints nothing unless each of `payment_files` equals a different run.
+fn print_summary(
+    context: &Context,
+    evidence: BatchEvidence,
+    payment_files: &[PathBuf],
+) -> Result<()> {
+    let mut reconciled_run_ids = BTreeSet::new();
+    for path in payment_files {
+        add_path_context(path, || {
+            let run_id = reconcile_payments(fs::File::open(path)?, &evidence)?;
+            ensure!(reconciled_run_ids.insert(run_id.clone()), "run {run_id:?} is in two files");
+            Ok(())
+        })?;
+    }
+    let view = SummaryView { summary: evidence.summary, reconciled_run_ids };
+    context.print_data(&view, |stdout| view.write_text(stdout))
+}
+
+impl SummaryView {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let (summary, currency) = (&self.summary, &self.summary.currency);
+        writeln!(
+            output,
+            "valid evidence of batch {} at height {}",
+            summary.batch_id, summary.height
+        )?;
+        writeln!(output, "chain      {}", summary.chain_id)?;
+        writeln!(output, "owner      {}", summary.owner)?;
+        writeln!(
+            output,
+            "jobs       {} settled: {} failed, {} unverified, {} with proven fraud",
+            summary.job_count, summary.failed_count, summary.unverified_count, summary.fraud_count
+        )?;
+        writeln!(output, "pruned     {} claim(s)", summary.pruned_claim_count)?;
+        writeln!(output, "payouts    {} {currency}", summary.total_payout)?;
+        for RunSummary { run_id, payment_count, total } in &summary.runs {
+            let note =
+                if self.reconciled_run_ids.contains(run_id) { "; its file matches" } else { "" };
+            writeln!(
+                output,
+                "run        {run_id}: {payment_count} payment(s), {total} {currency}{note}"
+            )?;
+        }
+        writeln!(output, "in no run  {} {currency}", summary.unexported_payout)
+    }
+}

@@ -1,0 +1,90 @@
+//! An auditor's workflow, with every node stopped.
+
+use crate::disputes::create_network;
+use gerdt_testkit::adversary::WorkerBehavior;
+use gerdt_types::Parameters;
+use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
+use serde_json::Value;
+use std::fs;
+
+#[tokio::test]
+async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
+    let parameters = Parameters { epoch_length_blocks: 40, ..Parameters::for_devnet() };
+    let mut network = create_network(parameters, &[WorkerBehavior::create_liar(1)]).await;
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("night", 2, 2_000_000).await;
+    let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
+    let jobs =
+        "job_id,beneficiary,limit,step_limit\nfull,a,1,100\ncapped,b,0.30,100\nfails,c,1,2\n";
+    for (name, bytes) in
+        [("elf", build_elf(&code, &[])), ("data", vec![7; 5000]), ("own.csv", jobs.into())]
+    {
+        fs::write(network.get_file_path(name), bytes).unwrap();
+    }
+    network.run_command("batch submit own.csv --batch-id own --program elf --data data").await;
+
+    // The rotated key never starts, so the other three validators form each quorum.
+    let member = network.devnet.create_client().unwrap().get_validators().0.remove(0);
+    let addresses = format!("--peer-address {} --rpc-url {}", member.peer_address, member.rpc_url);
+    let identity = "--name validator-0 --operator-key-file nodes/validator-0/node.key";
+    network.run_command(&format!("key generate validator --dir new {identity} {addresses}")).await;
+    let rows = network.assert_settles_correctly("night").await;
+    network.run_command("batch wait own").await;
+    network.run_command("payment export own --run-id morning --output paid.csv").await;
+    network.change_validators(1, "--remove validator-0 --add new/validator.json").await;
+    network.run_command("evidence export night --output night.bin").await;
+    let summary: Value = network.run_json("evidence export own --output own.bin").await;
+    let report = network.run_command("batch report night").await;
+    let payments = network.run_command("payment list own").await;
+    network.devnet.kill_nodes(|_| true).unwrap();
+    fs::remove_file(network.get_file_path("client.toml")).unwrap();
+
+    let add_genesis = |arguments: &str| format!("evidence {arguments} --genesis genesis.json");
+    assert_eq!(network.run_json::<Value>(&add_genesis("verify own.bin")).await, summary);
+    assert_eq!(summary["failed_count"], 1);
+    assert_eq!(summary["runs"][0]["total"], "0.72");
+    assert_eq!(network.run_command(&add_genesis("report night.bin")).await, report);
+    assert_eq!(network.run_command(&add_genesis("payments own.bin")).await, payments);
+    for arguments in
+        ["rerun own.bin capped", "rerun own.bin fails", "verify own.bin --payments paid.csv"]
+    {
+        network.run_command(&add_genesis(arguments)).await;
+    }
+    let rerun: Value =
+        network.run_json(&add_genesis("rerun night.bin job-0 --output result")).await;
+    assert!(rerun["events"].to_string().contains("eliminated"), "{rerun}");
+    let result = fs::read(network.get_file_path("result")).unwrap();
+    assert_eq!(Some(gerdt_vm::compute_result_root(&result)), rows[0].result_root);
+
+    let assert_rejected = async |content: &[u8], arguments: &str, expected: &str| {
+        fs::write(network.get_file_path("altered"), content).unwrap();
+        let message = network.run_failing_command(&add_genesis(arguments)).await;
+        assert!(message.contains(expected), "expected {expected:?}: {message}");
+    };
+    let bundle = fs::read(network.get_file_path("own.bin")).unwrap();
+    let name_offset = bundle.windows(6).position(|bytes| bytes == b"capped").unwrap();
+    for (offset, expected) in [
+        (0, "not an evidence bundle"),
+        (16, "format version 257"),
+        (20, "is from chain"),
+        (name_offset, "proof hashes to root"),
+        (bundle.len() - 1, "does not match its commitment"),
+    ] {
+        let mut altered = bundle.clone();
+        altered[offset] ^= 1;
+        assert_rejected(&altered, "verify altered", expected).await;
+    }
+    let paid = fs::read_to_string(network.get_file_path("paid.csv")).unwrap();
+    let lines = Vec::from_iter(paid.lines());
+    for (text, expected) in [
+        (paid.replace("0.30", "0.31"), "expected \"0.30\""),
+        (paid.replace(",b,", ",x,"), "expected \"b\""),
+        (paid.clone() + lines[1], "occurs twice"),
+        (lines[..2].join("\n"), "job \"capped\" in run \"morning\" is missing"),
+        (lines[0].to_owned(), "no payment"),
+        (paid.clone(), "in two files"),
+    ] {
+        let arguments = "verify own.bin --payments altered --payments paid.csv";
+        assert_rejected(text.as_bytes(), arguments, expected).await;
+    }
+}

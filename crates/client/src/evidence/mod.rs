@@ -1,0 +1,140 @@
+//! Evidence bundles: the records of a settled batch, verifiable offline from the genesis.
+//!
+//! A bundle is the transcript of the replies to a fixed sequence of range queries. It stores no
+//! query: the verifier derives each range from the rows before it, with the code that the exporter
+//! ran, so a bundle cannot choose what it proves. See `docs/audit.md`.
+
+mod records;
+mod transcript;
+
+pub use records::{BatchEvidence, EvidenceSummary, RunSummary};
+
+use crate::{BatchError, Client, ClientError, TransferError};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::FutureExt;
+use gerdt_types::{
+    AccountId, ChainId, DecodeError, Genesis,
+    api::QueryReply,
+    certificate::{FinalityError, FinalityProof, FinalityVerifier},
+    decode, encode,
+    proof::ProofError,
+};
+use gerdt_vm::SharedData;
+use records::read_records;
+use transcript::{Recorder, Replayer};
+
+const MAGIC: &[u8; 15] = b"gerdt evidence\n";
+const FORMAT_VERSION: u32 = 1;
+
+/// A bundle could not be exported, or is invalid.
+#[derive(Debug, thiserror::Error)]
+pub enum EvidenceError {
+    #[error(transparent)]
+    Read(#[from] ClientError),
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    #[error(transparent)]
+    Transfer(#[from] TransferError),
+    #[error("only {settled_count} of {job_count} jobs are settled; wait for the batch")]
+    Unsettled { settled_count: u32, job_count: u32 },
+    #[error("the file is not an evidence bundle")]
+    UnknownFormat,
+    #[error("the bundle has format version {0}; this binary reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("the bundle is from chain {actual}, but the genesis is of chain {expected}")]
+    WrongChain { expected: ChainId, actual: ChainId },
+    #[error("invalid evidence: {0}")]
+    Malformed(#[from] DecodeError),
+    #[error("invalid evidence: {0}")]
+    InvalidCertificate(#[from] FinalityError),
+    #[error("invalid evidence: {0}")]
+    InvalidProof(#[from] ProofError),
+    #[error("invalid evidence: {0}")]
+    Inconsistent(String),
+}
+
+/// What follows [`MAGIC`] and [`FORMAT_VERSION`].
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Bundle {
+    chain_id: ChainId,
+    owner: AccountId,
+    batch_id: String,
+    validator_changes: Vec<FinalityProof>,
+    replies: Vec<QueryReply>,
+    /// In order of first use by a job.
+    data_files: Vec<Vec<u8>>,
+}
+
+impl Client {
+    /// Returns the bundle of the settled batch that `owner` submitted as `batch_id`.
+    pub async fn export_evidence(
+        &self,
+        owner: AccountId,
+        batch_id: &str,
+    ) -> Result<Vec<u8>, EvidenceError> {
+        let mut recorder = Recorder { client: self, replies: Vec::new() };
+        let evidence = read_records(&mut recorder, self.get_genesis(), owner, batch_id).await?;
+        let mut data_files = Vec::new();
+        for commitment in evidence.list_data_commitments() {
+            data_files.push(self.fetch_data(&commitment).await?);
+        }
+        let bundle = Bundle {
+            chain_id: self.get_chain_id(),
+            owner,
+            batch_id: batch_id.to_owned(),
+            validator_changes: self.shared.certificates.lock().verifier.get_changes().to_vec(),
+            replies: recorder.replies,
+            data_files,
+        };
+        Ok(encode(&(MAGIC, FORMAT_VERSION, bundle)))
+    }
+}
+
+/// Verifies the bundle in `bytes` against `genesis` alone, and returns its records.
+pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence, EvidenceError> {
+    let bundle = decode_bundle(bytes)?;
+    let (expected, actual) = (genesis.compute_chain_id(), bundle.chain_id);
+    if actual != expected {
+        return Err(EvidenceError::WrongChain { expected, actual });
+    }
+    let mut verifier = FinalityVerifier::new(genesis).map_err(FinalityError::from)?;
+    bundle.validator_changes.into_iter().try_for_each(|change| verifier.add_change(change))?;
+    let mut replayer = Replayer { verifier, replies: bundle.replies.into_iter(), min_height: 0 };
+    let mut evidence = read_records(&mut replayer, genesis, bundle.owner, &bundle.batch_id)
+        .now_or_never()
+        .expect("a Replayer performs no I/O")?;
+    validate_equal("the number of unused replies", replayer.replies.len(), 0)?;
+
+    let commitments = evidence.list_data_commitments();
+    validate_equal("the number of data files", bundle.data_files.len(), commitments.len())?;
+    for (bytes, commitment) in bundle.data_files.into_iter().zip(commitments) {
+        let data = SharedData::new(bytes).ok().filter(|data| data.get_commitment() == commitment);
+        let reason = format!("data file {} does not match its commitment", commitment.root);
+        evidence
+            .data_files
+            .insert(commitment, data.ok_or(EvidenceError::Inconsistent(reason))?.into());
+    }
+    Ok(evidence)
+}
+
+fn decode_bundle(bytes: &[u8]) -> Result<Bundle, EvidenceError> {
+    let content = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+    let (version, body) = content.ok_or(EvidenceError::UnknownFormat)?;
+    match u32::from_le_bytes(*version) {
+        FORMAT_VERSION => Ok(decode(body)?),
+        version => Err(EvidenceError::UnsupportedVersion(version)),
+    }
+}
+
+fn validate_equal<T: PartialEq + std::fmt::Display>(
+    name: &str,
+    actual: T,
+    expected: T,
+) -> Result<(), EvidenceError> {
+    if actual != expected {
+        return Err(EvidenceError::Inconsistent(format!(
+            "{name} is {actual}, expected {expected}"
+        )));
+    }
+    Ok(())
+}

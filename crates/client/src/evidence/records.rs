@@ -1,0 +1,220 @@
+//! The records in a bundle, the order in which they are read, and the checks between them.
+
+use super::{EvidenceError, transcript::PageSource, validate_equal};
+use crate::{BatchError, Payment, Verified, payment::derive_payments};
+use gerdt_types::{
+    AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobSpec, JobStatus,
+    TableRow, hash_name, hash_program,
+    tables::{
+        BatchNames, Batches, Claims, DisputeEvents, JobSpecs, Jobs, PaymentControls, PaymentRuns,
+        ProgramChunks, Programs,
+    },
+};
+use gerdt_vm::{DataCommitment, SharedData, Status};
+use serde::Serialize;
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    sync::Arc,
+};
+
+/// The verified content of a bundle.
+pub struct BatchEvidence {
+    pub summary: EvidenceSummary,
+    /// By job index. Every job has a settlement.
+    pub jobs: Vec<(JobSpec, Job)>,
+    /// By job index.
+    pub payments: Vec<Payment>,
+    /// The claims that the ledger had not pruned at the export.
+    pub claims: Vec<TableRow<Claims>>,
+    /// The dispute events that the ledger had not pruned at the export.
+    pub events: Vec<TableRow<DisputeEvents>>,
+    /// The ELF file of every job.
+    pub programs: BTreeMap<Hash, Vec<u8>>,
+    /// The data file of every job that has one.
+    pub data_files: HashMap<DataCommitment, Arc<SharedData>>,
+}
+
+/// The totals that a bundle proves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct EvidenceSummary {
+    pub chain_id: ChainId,
+    pub owner: AccountId,
+    pub batch_id: String,
+    /// `runs` is complete up to this height.
+    pub height: Height,
+    pub job_count: usize,
+    pub failed_count: usize,
+    pub unverified_count: usize,
+    /// Jobs with an eliminated claim.
+    pub fraud_count: usize,
+    /// Claims that the ledger had pruned, with their dispute events, when they were read.
+    pub pruned_claim_count: usize,
+    pub total_payout: Amount,
+    /// The part of `total_payout` that no run covers.
+    pub unexported_payout: Amount,
+    pub currency: String,
+    /// Oldest first.
+    pub runs: Vec<RunSummary>,
+}
+
+/// The control totals of one payment run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RunSummary {
+    pub run_id: String,
+    pub payment_count: usize,
+    pub total: Amount,
+}
+
+impl BatchEvidence {
+    /// Returns the distinct data files of the jobs, in order of first use.
+    pub(super) fn list_data_commitments(&self) -> Vec<DataCommitment> {
+        let mut seen = HashSet::new();
+        self.jobs
+            .iter()
+            .filter_map(|(spec, _)| spec.data)
+            .filter(|data| seen.insert(*data))
+            .collect()
+    }
+}
+
+/// Reads and checks everything but the data files. The order of the reads is part of the format.
+pub(super) async fn read_records(
+    source: &mut impl PageSource,
+    genesis: &Genesis,
+    owner: AccountId,
+    batch_id: &str,
+) -> Result<BatchEvidence, EvidenceError> {
+    let (number, batch) = read_settled_batch(source, owner, batch_id).await?;
+    let Verified { height, value: mut runs } = source.scan_rows::<PaymentRuns>(&number).await?;
+    // A later page may hold a newer run without its predecessor.
+    runs.retain(|(_, run)| run.end_height <= height);
+    runs.sort_by_key(|(_, run)| (run.start_height, run.end_height));
+    let controls = source.scan_rows::<PaymentControls>(&number).await?.value;
+    let jobs = read_jobs(source, number, &batch).await?;
+    // Events are read first, so that `pruned_claim_count` also reveals their pruning.
+    let events = source.scan_rows::<DisputeEvents>(&number).await?.value;
+    let claims = source.scan_rows::<Claims>(&number).await?.value;
+    let claim_count: usize = jobs.iter().map(|(_, job)| job.claim_count as usize).sum();
+
+    let chain_id = genesis.compute_chain_id();
+    let payments = derive_payments(chain_id, number, &runs, controls, &jobs);
+    let count_jobs =
+        |predicate: fn(&Job) -> bool| jobs.iter().filter(|row| predicate(&row.1)).count();
+    let unexported = payments.iter().filter(|payment| payment.run_id.is_none());
+    let summary = EvidenceSummary {
+        chain_id,
+        owner,
+        batch_id: batch.spec.name,
+        height,
+        job_count: jobs.len(),
+        failed_count: count_jobs(|job| job.status == JobStatus::Failed),
+        unverified_count: count_jobs(|job| job.settlement.iter().any(|row| !row.is_verified)),
+        fraud_count: count_jobs(|job| job.eliminated_claim_count > 0),
+        pruned_claim_count: claim_count.saturating_sub(claims.len()),
+        total_payout: batch.total_payout,
+        unexported_payout: unexported.map(|payment| payment.payout).sum(),
+        currency: genesis.currency.clone(),
+        runs: summarize_runs(&runs, &payments)?,
+    };
+    let programs = read_programs(source, &jobs).await?;
+    Ok(BatchEvidence {
+        summary,
+        jobs,
+        payments,
+        claims,
+        events,
+        programs,
+        data_files: HashMap::new(),
+    })
+}
+
+async fn read_settled_batch(
+    source: &mut impl PageSource,
+    owner: AccountId,
+    batch_id: &str,
+) -> Result<(BatchNumber, Batch), EvidenceError> {
+    let create_error = || BatchError::UnknownBatch { owner, name: batch_id.to_owned() };
+    let mut names = source.scan_rows::<BatchNames>(&(owner, hash_name(batch_id))).await?.value;
+    let (_, number) = names.pop().ok_or_else(create_error)?;
+    let (_, batch) =
+        source.scan_rows::<Batches>(&number).await?.value.pop().ok_or_else(create_error)?;
+    let (settled_count, job_count) = (batch.settled_count, batch.spec.job_count);
+    if settled_count != job_count {
+        return Err(EvidenceError::Unsettled { settled_count, job_count });
+    }
+    Ok((number, batch))
+}
+
+/// Checks that each job of `batch` occurs once, with a valid settlement, and that the payouts add up.
+async fn read_jobs(
+    source: &mut impl PageSource,
+    number: BatchNumber,
+    batch: &Batch,
+) -> Result<Vec<(JobSpec, Job)>, EvidenceError> {
+    let specs = source.scan_rows::<JobSpecs>(&number).await?.value;
+    let jobs = source.scan_rows::<Jobs>(&number).await?.value;
+    let job_count = batch.spec.job_count as usize;
+    let names: HashSet<_> = specs.iter().map(|(_, spec)| &spec.name).collect();
+    validate_equal("the number of distinct job ids", names.len(), job_count)?;
+    validate_equal("the number of job specifications", specs.len(), job_count)?;
+    validate_equal("the number of outcomes", jobs.len(), job_count)?;
+    let (mut rows, mut total_payout) = (Vec::with_capacity(job_count), 0);
+    for ((spec_id, spec), (id, job)) in specs.into_iter().zip(jobs) {
+        validate_equal("the job of an outcome", id, spec_id)?;
+        total_payout += u128::from(validate_settlement(&spec, &job)?.0);
+        rows.push((spec, job));
+    }
+    validate_equal("the sum of payouts in minor units", total_payout, batch.total_payout.0.into())?;
+    Ok(rows)
+}
+
+/// Returns the job's payout if it follows from the outcome and the limit (C2).
+fn validate_settlement(spec: &JobSpec, job: &Job) -> Result<Amount, EvidenceError> {
+    let settlement = job.settlement.as_ref().filter(|settlement| {
+        let expected = match settlement.outcome.status {
+            Status::Halted => (JobStatus::Final, Amount(settlement.outcome.payout).min(spec.limit)),
+            _ => (JobStatus::Failed, Amount::ZERO),
+        };
+        (job.status, settlement.payout) == expected
+    });
+    settlement.map(|settlement| settlement.payout).ok_or_else(|| {
+        let name = &spec.name;
+        EvidenceError::Inconsistent(format!("job {name:?} has no payout that matches its outcome"))
+    })
+}
+
+/// Checks that the sorted `runs` cover adjacent heights, so that no payment is in two of them.
+fn summarize_runs(
+    runs: &[TableRow<PaymentRuns>],
+    payments: &[Payment],
+) -> Result<Vec<RunSummary>, EvidenceError> {
+    let (mut summaries, mut end_height) = (Vec::new(), 0);
+    for (_, run) in runs {
+        validate_equal("the start_height of a payment run", run.start_height, end_height)?;
+        end_height = run.end_height;
+        let covered = payments.iter().filter(|payment| payment.run_id.as_ref() == Some(&run.name));
+        summaries.push(RunSummary {
+            run_id: run.name.clone(),
+            payment_count: covered.clone().count(),
+            total: covered.map(|payment| payment.payout).sum(),
+        });
+    }
+    Ok(summaries)
+}
+
+async fn read_programs(
+    source: &mut impl PageSource,
+    jobs: &[(JobSpec, Job)],
+) -> Result<BTreeMap<Hash, Vec<u8>>, EvidenceError> {
+    let hashes: BTreeSet<_> = jobs.iter().map(|(spec, _)| spec.program).collect();
+    let mut programs = BTreeMap::new();
+    for hash in hashes {
+        let record = source.scan_rows::<Programs>(&hash).await?.value.pop();
+        let (_, record) = record.ok_or(BatchError::UnknownProgram(hash))?;
+        let chunks = source.scan_rows::<ProgramChunks>(&(hash, record.uploader)).await?.value;
+        let elf: Vec<u8> = chunks.into_iter().flat_map(|(_, bytes)| bytes).collect();
+        validate_equal("the hash of a program", hash_program(&elf), hash)?;
+        programs.insert(hash, elf);
+    }
+    Ok(programs)
+}

@@ -1,0 +1,113 @@
+//! No alteration of an evidence bundle verifies.
+
+use crate::{batches::*, mock::*};
+use gerdt_client::{Client, EvidenceError, verify_evidence};
+use gerdt_types::{api::QueryReply, certificate::FinalityProof, *};
+use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout};
+use std::sync::Arc;
+
+/// The layout that `docs/audit.md` specifies: prefix, set changes, replies and data files.
+type Bundle = (
+    ([u8; 15], u32, ChainId, AccountId, String),
+    Vec<FinalityProof>,
+    Vec<QueryReply>,
+    Vec<Vec<u8>>,
+);
+
+const CONTROLS_REPLY_INDEX: usize = 3;
+
+async fn export_bundle(client: &Client) -> Result<Vec<u8>, EvidenceError> {
+    client.export_evidence(create_signer(0).get_account(), "night").await
+}
+
+async fn settle_batch(client: &Client) {
+    let (executor, mut request) = (create_signer(1), create_request(2));
+    let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
+    request.programs = vec![build_elf(&code, &[])];
+    request.jobs.iter_mut().for_each(|job| job.program = hash_program(&request.programs[0]));
+    register_worker(client, &executor, Role::Executor).await;
+    client.submit_batch(&create_signer(0), &request, |_| {}).await.unwrap();
+    let result = export_bundle(client).await;
+    assert!(matches!(result, Err(EvidenceError::Unsettled { settled_count: 0, job_count: 2 })));
+    let claims = [0, 1].map(|index| {
+        let trace = TraceReference::Full(compute_trace(&request).into());
+        client.sign_action(
+            &executor,
+            Action::Claim { job: JobId { batch: 0, index }, trace, shards: None },
+        )
+    });
+    client.submit_transactions(&claims).await;
+    run_with_timeout(client.wait_for_batch(0, |_| {})).await.unwrap();
+}
+
+#[tokio::test]
+async fn altered_missing_repeated_and_stale_records_are_rejected() {
+    let network = Network::start().await;
+    let (client, owner) = (network.create_client(), create_signer(0));
+    settle_batch(&client).await;
+    let old_bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
+    network.chain.lock().change_validators(&network.urls, 3);
+    client
+        .control_payments(&owner, 0, &[1], PaymentDecision::ReleaseUnverified, u64::MAX)
+        .await
+        .unwrap();
+    client.record_payment_run(&owner, 0, "morning").await.unwrap();
+    let (bytes, genesis) = (export_bundle(&client).await.unwrap(), client.get_genesis());
+    let evidence = verify_evidence(&bytes, genesis).unwrap();
+    assert_eq!(evidence.payments, client.fetch_payments(0).await.unwrap());
+    assert_eq!(
+        (evidence.summary.runs[0].total, evidence.summary.unverified_count),
+        (Amount(42), 2)
+    );
+
+    let bundle: Bundle = decode(&bytes).unwrap();
+    let assert_rejected = |alter: &dyn Fn(&mut Bundle), expected: &str| {
+        let mut altered = bundle.clone();
+        alter(&mut altered);
+        let error = verify_evidence(&encode(&altered), genesis).err().expect(expected);
+        assert!(error.to_string().contains(expected), "{error}");
+    };
+    assert_rejected(&|bundle| bundle.1.clear(), "names validator set 1");
+    let old_controls = &old_bundle.2[CONTROLS_REPLY_INDEX];
+    assert_rejected(&|bundle| bundle.2[CONTROLS_REPLY_INDEX] = old_controls.clone(), "follows one");
+    for (index, reply) in bundle.2.iter().enumerate() {
+        assert_rejected(&|bundle| drop(bundle.2.remove(index)), "invalid evidence");
+        assert_rejected(&|bundle| bundle.2.insert(index, reply.clone()), "invalid evidence");
+        assert_rejected(&|bundle| bundle.2[index].proofs.clear(), "number of proofs");
+        for (node_index, node) in reply.proofs[0].nodes.iter().enumerate() {
+            // Replacing a row by its hash keeps the root.
+            let proof::ProofNode::Row { key, value } = node else { continue };
+            let hash = proof::compute_leaf_hash(key, &proof::compute_value_hash(value));
+            assert_rejected(
+                &|bundle| {
+                    bundle.2[index].proofs[0].nodes[node_index] = proof::ProofNode::Pruned(hash)
+                },
+                "invalid evidence",
+            );
+        }
+    }
+    // The stride is below the size of a hash, so every hash, key and signature is altered.
+    for offset in (0..bytes.len()).step_by(29) {
+        let mut altered = bytes.clone();
+        altered[offset] ^= 1 << (offset % 8);
+        assert!(verify_evidence(&altered, genesis).is_err(), "offset {offset}");
+        assert!(verify_evidence(&bytes[..offset], genesis).is_err(), "length {offset}");
+    }
+}
+
+#[tokio::test]
+async fn invalid_certificate_of_a_cached_header_is_not_exported() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    settle_batch(&client).await;
+    network.chain.lock().is_stopped = true;
+    client.fetch_height().await.unwrap();
+    let forgery: Forgery = Arc::new(|chain, query| {
+        let mut reply = chain.create_reply(chain.get_height(), query);
+        reply.finality.certificate.signature[9] ^= 1;
+        encode(&reply)
+    });
+    network.set_home_fault(&client, Fault::Forge(forgery));
+    let bytes = export_bundle(&client).await.unwrap();
+    assert_eq!(verify_evidence(&bytes, client.get_genesis()).unwrap().summary.job_count, 2);
+}
