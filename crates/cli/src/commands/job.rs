@@ -64,7 +64,7 @@ pub fn write_job(output: &mut dyn Write, details: &JobDetails) -> io::Result<()>
         job.claim_count, job.eliminated_claim_count
     )?;
     writeln!(output, "\n  height  event")?;
-    for TimelineEntry { height, description } in details.create_timeline() {
+    for TimelineEntry { height, description, .. } in details.create_timeline() {
         writeln!(output, "{height:>8}  {description}")?;
     }
     Ok(())

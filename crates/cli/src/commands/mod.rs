@@ -3,6 +3,7 @@
 mod account;
 pub mod batch;
 mod bench;
+mod dashboard;
 mod demo;
 mod devnet;
 mod evidence;
@@ -85,6 +86,8 @@ pub enum Command {
     Bond(account::BondCommand),
     /// Serve verified Prometheus metrics of the chain and of the configured owner's batches
     Monitor(monitor::Arguments),
+    /// Serve a web page of the configured owner's batches, from verified data
+    Dashboard(dashboard::Arguments),
 }
 
 impl Command {
@@ -105,6 +108,7 @@ impl Command {
             Self::ValidatorSet(command) => block_on(command.run(context)),
             Self::Account(command) => block_on(command.run(context)),
             Self::Bond(command) => block_on(command.run(context)),
+            Self::Dashboard(arguments) => block_on(arguments.run(context)),
             Self::Monitor(arguments) => block_on(arguments.run(context)),
             Self::Result(command) => block_on(command.run(context)),
             Self::Payment(command) => block_on(command.run(context)),

@@ -2,8 +2,10 @@
 
 mod accounts;
 mod batches;
+mod browser;
 mod byzantine;
 mod chaos;
+mod dashboard;
 mod demo;
 mod devnet;
 mod disputes;

@@ -9,6 +9,9 @@ use serde::Serialize;
 pub struct TimelineEntry {
     pub height: Height,
     pub description: String,
+    /// The length of the disputed interval after a challenge or selection.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disputed_steps: Option<u64>,
 }
 
 impl JobDetails {
@@ -26,16 +29,26 @@ impl JobDetails {
                 format!("claim {index}: account {account:.8} bonds {bond} on trace {trace:.8}"),
             )
         });
-        let events = self.events.iter().map(|event| (event.height, describe_event(&event.kind)));
+        let events = self.events.iter().map(|event| TimelineEntry {
+            height: event.height,
+            description: describe_event(&event.kind),
+            disputed_steps: match event.kind {
+                DisputeEventKind::Challenged { game, .. } => Some(game.interval.get_step_count()),
+                DisputeEventKind::Selected { interval, .. } => Some(interval.get_step_count()),
+                _ => None,
+            },
+        });
+        let create_entry =
+            |(height, description)| TimelineEntry { height, description, disputed_steps: None };
         let settlement = self.job.settlement.as_ref().map(|settlement| {
             (settlement.height, format!("{} with payout {}", self.job.status, settlement.payout))
         });
         let mut entries: Vec<_> = std::iter::once((self.job.added_height, "submitted".to_owned()))
             .chain(lease)
             .chain(claims)
+            .map(create_entry)
             .chain(events)
-            .chain(settlement)
-            .map(|(height, description)| TimelineEntry { height, description })
+            .chain(settlement.map(create_entry))
             .collect();
         entries.sort_by_key(|entry| entry.height);
         entries

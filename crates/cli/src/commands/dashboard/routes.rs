@@ -1,0 +1,129 @@
+//! The embedded assets and the JSON endpoints that they call.
+
+use super::{
+    jobs::{JobPage, JobQuery},
+    network::NetworkView,
+    overview::{ChainClock, Overview},
+    snapshot::SnapshotCache,
+};
+use axum::{
+    Json, Router,
+    extract::{Path, Query, State},
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use gerdt_client::{BatchError, Client};
+use gerdt_types::{
+    AccountId, BatchNumber, JobId,
+    tables::{BatchNames, Batches},
+};
+use serde_json::{Value, json};
+use std::{sync::Arc, time::SystemTime};
+use tokio::sync::watch;
+
+/// The path, media type and content of each file.
+const ASSETS: [(&str, &str, &str); 6] = [
+    ("/", "text/html", include_str!("assets/index.html")),
+    ("/style.css", "text/css", include_str!("assets/style.css")),
+    ("/main.js", "text/javascript", include_str!("assets/main.js")),
+    ("/dom.js", "text/javascript", include_str!("assets/dom.js")),
+    ("/overview.js", "text/javascript", include_str!("assets/overview.js")),
+    ("/jobs.js", "text/javascript", include_str!("assets/jobs.js")),
+];
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
+
+pub struct Dashboard {
+    pub client: Client,
+    pub owner: AccountId,
+    pub cutoff: jiff::civil::Time,
+    pub network: watch::Receiver<NetworkView>,
+    pub snapshots: SnapshotCache,
+}
+
+struct ApiError(BatchError);
+
+type ApiResult<T> = Result<Json<T>, ApiError>;
+type SharedDashboard = State<Arc<Dashboard>>;
+
+impl<E: Into<BatchError>> From<E> for ApiError {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = match self.0 {
+            BatchError::UnknownJob(_) => StatusCode::NOT_FOUND,
+            _ => StatusCode::BAD_GATEWAY,
+        };
+        (status, self.0.to_string()).into_response()
+    }
+}
+
+impl Dashboard {
+    pub fn into_router(self) -> Router {
+        let mut router = Router::new()
+            .route("/api/network", get(get_network))
+            .route("/api/batches", get(list_batches))
+            .route("/api/batches/{batch}", get(get_overview))
+            .route("/api/batches/{batch}/jobs", get(list_jobs))
+            .route("/api/batches/{batch}/jobs/{index}", get(get_job));
+        for (path, media_type, content) in ASSETS {
+            let headers = [
+                (header::CONTENT_TYPE, media_type),
+                (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+            ];
+            router = router.route(path, get((headers, content)));
+        }
+        router.with_state(Arc::new(self))
+    }
+}
+
+async fn get_network(dashboard: SharedDashboard) -> Json<NetworkView> {
+    Json(dashboard.network.borrow().clone())
+}
+
+/// Lists the owner's batches, newest first.
+async fn list_batches(dashboard: SharedDashboard) -> ApiResult<Value> {
+    let client = &dashboard.client;
+    let names = client.scan_rows::<BatchNames>(&dashboard.owner).await?.value;
+    let mut numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
+    numbers.sort_unstable();
+    let batches = client.get_rows::<Batches>(&numbers).await?.value;
+    let rows = (numbers.into_iter().zip(batches).rev())
+        .filter_map(|(number, batch)| Some(json!({ "number": number, "name": batch?.spec.name })));
+    Ok(Json(json!({ "currency": client.get_genesis().currency, "batches": Vec::from_iter(rows) })))
+}
+
+async fn get_overview(
+    dashboard: SharedDashboard,
+    Path(batch): Path<BatchNumber>,
+) -> ApiResult<Overview> {
+    let snapshot = dashboard.snapshots.fetch_snapshot(&dashboard.client, batch).await?;
+    let NetworkView { block_interval_s, has_quorum, .. } = *dashboard.network.borrow();
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    let clock =
+        ChainClock { now_s, height: dashboard.client.get_height(), block_interval_s, has_quorum };
+    Ok(Json(Overview::new(&snapshot, clock, dashboard.cutoff)))
+}
+
+async fn list_jobs(
+    dashboard: SharedDashboard,
+    Path(batch): Path<BatchNumber>,
+    query: Query<JobQuery>,
+) -> ApiResult<JobPage> {
+    let snapshot = dashboard.snapshots.fetch_snapshot(&dashboard.client, batch).await?;
+    Ok(Json(query.select_page(&snapshot)))
+}
+
+async fn get_job(dashboard: SharedDashboard, Path(id): Path<JobId>) -> ApiResult<Value> {
+    let details = dashboard.client.fetch_job_details(id).await?;
+    Ok(Json(json!({
+        "timeline": details.create_timeline(),
+        "storage": details.storage.to_string(),
+        "spec": details.spec,
+        "job": details.job,
+    })))
+}
