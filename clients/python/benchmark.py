@@ -3,6 +3,7 @@
 import argparse
 import time
 import uuid
+from pathlib import Path
 
 import gerdt
 
@@ -18,10 +19,11 @@ def measure_call(function, *arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("config", help="the client.toml of a devnet")
+    parser.add_argument("devnet_directory", type=Path)
     parser.add_argument("job_count", type=int)
     arguments = parser.parse_args()
-    client, batch_id = gerdt.Client(arguments.config), f"benchmark-{uuid.uuid4()}"
+    client = gerdt.Client(arguments.devnet_directory / "client.toml")
+    batch_id = f"benchmark-{uuid.uuid4()}"
     jobs = [
         gerdt.WorkloadJob(
             job_id=str(seed), beneficiary="policy", limit=10, steps=1000, seed=seed, result_bytes=0
@@ -31,6 +33,10 @@ def main():
     measure_call(client.submit_batch, batch_id, jobs)
     batch = measure_call(client.wait_for_batch, batch_id)
     rows = measure_call(client.fetch_report, batch_id)
+    bundle = measure_call(client.export_evidence, batch_id)
+    genesis_path = arguments.devnet_directory / "genesis.json"
+    evidence = measure_call(gerdt.verify_evidence, bundle, genesis_path)
+    assert evidence.rows == rows
     assert [row.job_id for row in rows if row.status == "final"] == [job.job_id for job in jobs]
     assert sum(row.payout for row in rows) == batch.total_payout
 

@@ -8,10 +8,17 @@ from typing import Any
 
 from gerdt import _native
 from gerdt._jobs import FilePath, Jobs, create_table
-from gerdt._records import NetworkStatus, ReportRow, SettledBatch, SubmittedBatch
+from gerdt._records import (
+    Evidence,
+    NetworkStatus,
+    PaymentRun,
+    ReportRow,
+    SettledBatch,
+    SubmittedBatch,
+)
 from gerdt.errors import InvalidInputError
 
-AMOUNT_FIELDS = ("payout", "total_limit", "total_payout")
+AMOUNT_FIELDS = ("payout", "total", "total_limit", "total_payout", "unexported_payout")
 
 
 def decode_json(text: str) -> Any:
@@ -89,3 +96,17 @@ class Client:
     def fetch_result(self, batch_id: str, job_id: str) -> bytes:
         """Download a settled job's result, checked against its `result_root`."""
         return self._native.fetch_result(batch_id, job_id)
+
+    def export_evidence(self, batch_id: str) -> bytes:
+        """Return the evidence bundle of a settled batch, for `verify_evidence`."""
+        return self._native.export_evidence(batch_id)
+
+
+def verify_evidence(bundle: bytes, genesis_path: FilePath) -> Evidence:
+    """Verify `bundle` offline against the genesis, or raise `VerificationError`.
+
+    Any account's batch on the chain has a valid bundle, so check the `owner` and `batch_id`.
+    """
+    summary, rows = decode_json(_native.verify_evidence(bundle, Path(genesis_path)))
+    summary["runs"] = [PaymentRun(**run) for run in summary["runs"]]
+    return Evidence(**summary, rows=[ReportRow(**row) for row in rows])

@@ -55,3 +55,35 @@ class ReportRow:
     final_height: int | None
     verified: bool
     eliminated_claims: int
+
+
+@dataclass(frozen=True, slots=True)
+class PaymentRun:
+    """The control totals of one payment run."""
+
+    run_id: str
+    payment_count: int
+    total: Decimal
+
+
+@dataclass(frozen=True, slots=True)
+class Evidence:
+    """What a bundle proves about the batch that `owner` submitted as `batch_id`.
+
+    `fraud_count` counts jobs with an eliminated claim. `runs` is complete up to `height`, and
+    `unexported_payout` is the part of `total_payout` that none of them covers.
+    """
+
+    chain_id: str
+    owner: str
+    batch_id: str
+    height: int
+    job_count: int
+    failed_count: int
+    unverified_count: int
+    fraud_count: int
+    total_payout: Decimal
+    unexported_payout: Decimal
+    currency: str
+    runs: list[PaymentRun]
+    rows: list[ReportRow]

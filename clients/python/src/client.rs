@@ -144,6 +144,14 @@ impl NativeClient {
         })
     }
 
+    fn export_evidence(&self, py: Python<'_>, batch_id: String) -> PyResult<Vec<u8>> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let owner = context.config.resolve_batch_owner()?;
+            Ok(context.client.export_evidence(owner, &batch_id).await?)
+        })
+    }
+
     fn fetch_result(&self, py: Python<'_>, batch_id: String, job_id: String) -> PyResult<Vec<u8>> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {

@@ -1,6 +1,6 @@
 //! Maps the client's errors to the exception classes of `gerdt.errors`.
 
-use gerdt_client::{BatchError, ClientError, TransferError, WriteError};
+use gerdt_client::{BatchError, ClientError, EvidenceError, TransferError, WriteError};
 use pyo3::{PyErr, PyTypeInfo, import_exception};
 use std::fmt::Display;
 
@@ -74,6 +74,18 @@ impl From<TransferError> for Error {
             TransferError::Write(error) => error.into(),
             TransferError::NotFinal(_) => Self::new::<NotReadyError>(error),
             _ => Self::new::<UnavailableError>(error),
+        }
+    }
+}
+
+impl From<EvidenceError> for Error {
+    fn from(error: EvidenceError) -> Self {
+        match error {
+            EvidenceError::Read(error) => error.into(),
+            EvidenceError::Batch(error) => error.into(),
+            EvidenceError::Transfer(error) => error.into(),
+            EvidenceError::Unsettled { .. } => Self::new::<NotReadyError>(error),
+            _ => Self::new::<VerificationError>(error),
         }
     }
 }

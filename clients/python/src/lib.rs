@@ -7,10 +7,11 @@
 
 mod client;
 mod error;
+mod evidence;
 mod runtime;
 
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::client::NativeClient;
+    use crate::{client::NativeClient, evidence::verify_evidence};
 }

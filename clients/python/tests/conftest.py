@@ -1,6 +1,5 @@
-"""Devnets of separate processes, run by the executable that `cargo build` produces."""
+"""A devnet of separate processes, run by the executable that `cargo build` produces."""
 
-import contextlib
 import json
 import os
 import subprocess
@@ -33,21 +32,15 @@ class Devnet:
         return [node for node in nodes if node["role"] == role]
 
 
-@contextlib.contextmanager
-def start_devnet(*options):
+@pytest.fixture(scope="session")
+def devnet():
     with tempfile.TemporaryDirectory(prefix="gerdt-test-") as directory:
         network = Devnet(directory)
-        network.run_command("devnet", "up", "--dir", directory, *options)
+        network.run_command("devnet", "up", "--dir", directory, "--executors=1", "--watchers=1")
         try:
             yield network
         finally:
             network.run_command("devnet", "down", "--dir", directory)
-
-
-@pytest.fixture(scope="session")
-def devnet():
-    with start_devnet("--executors", "1", "--watchers", "1") as network:
-        yield network
 
 
 @pytest.fixture

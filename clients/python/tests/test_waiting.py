@@ -33,6 +33,8 @@ def test_unsettled_batch_times_out_and_has_no_outcome(client, devnet):
         assert (row.payout, row.result_root, row.verified) == (None, None, False)
         with pytest.raises(errors.NotReadyError):
             client.fetch_result("paused", row.job_id)
+        with pytest.raises(errors.NotReadyError):
+            client.export_evidence("paused")
     assert client.wait_for_batch("paused", timeout_s=TIMEOUT_S).job_count == 1
 
 

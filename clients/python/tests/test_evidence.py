@@ -1,0 +1,42 @@
+"""Export and offline verification of evidence bundles."""
+
+import json
+
+import pytest
+from conftest import TIMEOUT_S, create_job
+
+from gerdt import Client, errors, verify_evidence
+
+
+@pytest.fixture(scope="module")
+def bundle(devnet):
+    client = Client(devnet.config_path)
+    client.submit_batch("audited", [create_job(job_id=str(seed), seed=seed) for seed in range(3)])
+    client.wait_for_batch("audited", timeout_s=TIMEOUT_S)
+    output_path = devnet.directory / "payments.csv"
+    devnet.run_command("payment", "export", "audited", "--run-id", "run", "--output", output_path)
+    return client.export_evidence("audited")
+
+
+def test_bundle_proves_the_report_and_the_payment_run(bundle, client, devnet):
+    evidence = verify_evidence(bundle, devnet.directory / "genesis.json")
+    assert evidence.rows == client.fetch_report("audited")
+    assert (evidence.batch_id, evidence.job_count, evidence.unexported_payout) == ("audited", 3, 0)
+    assert evidence.total_payout == sum(row.payout for row in evidence.rows) > 0
+    assert [(run.run_id, run.total) for run in evidence.runs] == [("run", evidence.total_payout)]
+
+
+def test_altered_bundle_is_rejected(bundle, devnet):
+    for altered in [b"", bundle[:-1], bundle + b"\0", bundle.replace(b"policy", b"forged", 1)]:
+        with pytest.raises(errors.VerificationError):
+            verify_evidence(altered, devnet.directory / "genesis.json")
+
+
+def test_other_genesis_is_rejected(bundle, devnet, tmp_path):
+    genesis_path = tmp_path / "genesis.json"
+    with pytest.raises(errors.ConfigError):
+        verify_evidence(bundle, genesis_path)
+    genesis = json.loads((devnet.directory / "genesis.json").read_text())
+    genesis_path.write_text(json.dumps(genesis | {"chain_name": "other"}))
+    with pytest.raises(errors.VerificationError, match="is from chain"):
+        verify_evidence(bundle, genesis_path)
