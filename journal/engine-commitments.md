@@ -41,6 +41,44 @@ more memory for every job. We did not build it, because the first two rounds alo
 
 A 10^12-step stencil ran in 110 s with a 1 GiB cache. One dispute then took 0.4 s: eight dissections and the witness.
 
+## Second pass over hashing and set-up
+
+The hashing roofline above was the library's, not the processor's: one stream of 16 lanes waits for its own dependency chains.
+
+| Change | Own gain (medians of alternating runs) |
+|---|---|
+| An own AVX-512 kernel with two interleaved streams | 5.5 to 7.1 GB/s from the L2 cache, 4.2 to 5.5 from 16 MiB |
+| The same without volatile reads of the message (rejected) | only 1.1x the library |
+| The same without prefetch (rejected) | 0.8x the library from 16 MiB |
+| Prefetches spread over the rounds | 1.07x from the L2 cache, 1.18x from 64 MiB |
+| One huge page at the start of RAM instead of 512 small ones | minimal scatter job 10.05 to 8.71 ms, short stencil job 4.06 to 3.14 ms |
+
+The stencil's commitments still measure 7.3% (gcc) and 6.1% (clang), and 8.7 ms plus 2.7 ms of erasure coding still miss 10 ms.
+
+Those figures came from a small driver. `gerdt bench vm` reported 21 to 31 ms for the same minimal job, which we first took for
+noise. The cause was mimalloc's `no_thp` feature, which calls `PR_SET_THP_DISABLE` for the whole process. The engine now clears
+that flag. Under the `madvise` policy the heap still gets small pages; under `always` it can get huge ones once a job has run.
+
+## Second pass over the defender
+
+`gerdt bench vm --steps 0 --dispute-kernel scatter`, CPU seconds, two runs per version. **All four ran without huge pages**,
+because of that flag. Each change targets its own rounds; they were not timed in separate builds.
+
+| Round | Before | After | Change |
+|---|--:|--:|---|
+| The job's first run, for scale | 11.7, 15.4 | 12.8, 11.9 | |
+| 1 | 17, 16 | 17, 17 | |
+| 2 | 53, 52 | 44, 42 | Faster hashing; small regions only if writes are sparse |
+| 3 | 55, 48 | 36, 29 | Dirty leaves, and cached nodes inside pages |
+| 4 and 5 | 41, 34 | 21, 19 | Round 4 precomputes round 5 |
+| 6 and 7 | 17, 13 | 17, 13 | |
+| Total | 182, 163 | 135, 120 | |
+
+The stencil went from 18.2 to 15.5 s. With huge pages, at a moment when the first run took 5.7 s, the driver needed 86 s for scatter.
+
+The 30 s target is out of this design's reach. Five rounds each replay nearly the whole job, which is bound by memory latency
+and as slow natively, and round 2 hashes 5,190 x 16 MiB, which is 12 s at 7 GB/s. One snapshot per game would need 8 GiB.
+
 ## Eviction
 
 LRU would keep only the end of a long run. GreedyDual-Size evicts the snapshot that saves the fewest steps per byte, which thins

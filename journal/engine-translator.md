@@ -87,8 +87,32 @@ programs miss the target. The translator was written against gcc's three kernels
 were measured later; after that we added the `add` to memory and changed the C library, so they are not untouched either.
 SQLite's runs above may include a retranslation; 31 shorter alternating runs gave 0.58 and 0.59.
 
-Not tried: a register map per function and per jump table, inlining of leaf calls, profile-guided block layout, and
-multiplication for divisors that the profile shows to be constant (gcc's transform spends most of its time in `div`).
+Not tried: a register map per function and per jump table, inlining of leaf calls and profile-guided block layout.
+
+## Second pass
+
+| Change | Gain | Kept |
+|---|---|---|
+| Multiplication for divisors that the profile shows to be constant | gcc's transform 1.19x and 1.25x | yes |
+| Branch-free `__ctzdi2` in the SDK | gcc's zstd 1.10x | yes |
+| Branch-free `__clzdi2` and word-wise `memcmp` as well | zstd 1.12x in total; SQLite and software floating point within noise | no |
+| Fused word extensions, constants stored directly to the frame | 0.98x to 1.01x on Lua, SQLite and zstd | no |
+| Upper bound, unsound: no metering except at checks | 1.01x to 1.03x on the same | no |
+| Upper bound, unsound: temporaries dead at returns | 0.94x to 1.01x on the same | no |
+
+We had guessed that instruction counts limit the large programs. The two bounds refute that for metering and liveness.
+
+Three new libraries were then measured once, with the command above and no tuning afterwards. That run had no huge pages
+([engine-commitments.md](engine-commitments.md) says why).
+
+| Program | gcc | clang | Commitments (gcc) |
+|---|--:|--:|--:|
+| brotli | 0.62 (0.56) | 0.57 (0.48) | 5.3% |
+| pcre2 | 0.72 (0.64) | 0.63 (0.56) | 1.8% |
+| secp256k1 | 0.52 (0.48) | 0.35 (0.34) | 1.1% |
+
+Its geometric means were 0.87 for the bundled programs, 0.64 for the five libraries, 0.55 for these three and 0.72 for all.
+Large programs still miss the target, and untuned ones by more.
 
 ## Translation time
 
@@ -101,3 +125,6 @@ The differential tests passed on their first run, which proved little. We plante
 redundant check. The other three showed gaps, now closed: a sign extension consumed by `andi` with a negative mask, a trap
 during the interpreter's last steps, and a snapshot sharing a chunk that had changed twice. Five fuzz tests then passed 6,000
 new seeds each, and the two slower ones 600.
+
+The second pass planted four more, and the new tests caught all: a reciprocal one too large, no check for a negative dividend, and
+stale nodes inside pages after a restore and after a translated run.
