@@ -53,11 +53,13 @@ The hashing roofline above was the library's, not the processor's: one stream of
 | Prefetches spread over the rounds | 1.07x from the L2 cache, 1.18x from 64 MiB |
 | One huge page at the start of RAM instead of 512 small ones | minimal scatter job 10.05 to 8.71 ms, short stencil job 4.06 to 3.14 ms |
 
-The stencil's commitments still measure 7.3% (gcc) and 6.1% (clang), and 8.7 ms plus 2.7 ms of erasure coding still miss 10 ms.
+The stencil's commitments still measure 7.3% (gcc) and 6.1% (clang) in `gerdt bench vm`.
 
-Those figures came from a small driver. `gerdt bench vm` reported 21 to 31 ms for the same minimal job, which we first took for
+The table's figures came from a small driver. `gerdt bench vm` reported 21 to 31 ms for the same minimal job, which we first took for
 noise. The cause was mimalloc's `no_thp` feature, which calls `PR_SET_THP_DISABLE` for the whole process. The engine now clears
 that flag. Under the `madvise` policy the heap still gets small pages; under `always` it can get huge ones once a job has run.
+In three alternating pairs the minimal job went from 29.4, 31.1 and 27.3 ms to 5.8, 7.8 and 7.2 ms. With the erasure coding
+that is 8.5 to 10.5 ms, on either side of the target.
 
 ## Second pass over the defender
 
