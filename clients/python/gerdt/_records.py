@@ -82,6 +82,7 @@ class Evidence:
     failed_count: int
     unverified_count: int
     fraud_count: int
+    pruned_claim_count: int
     total_payout: Decimal
     unexported_payout: Decimal
     currency: str
