@@ -4,7 +4,7 @@ use crate::{
     Disk,
     error::Result,
     node::{Body, Content, Node, PageLocation, PageReference, Tree},
-    pages::{PageEntry, SegmentFiles},
+    pages::{PageEntry, PageReader, SegmentFiles},
     segments::SegmentWriter,
 };
 
@@ -26,12 +26,13 @@ const COMPACTION_RATE: u64 = 3;
 /// Durably writes `trees`. Returns each tree's root page, and the segments that are still needed.
 pub fn write_trees<const N: usize>(
     disk: &dyn Disk,
-    files: &SegmentFiles,
+    pages: &PageReader,
     trees: [&Tree; N],
     segment_bytes: u32,
 ) -> Result<([Option<PageReference>; N], SegmentFiles)> {
+    let files = &pages.files;
     let writer = SegmentWriter::new(disk, files.clone(), segment_bytes)?;
-    let mut packer = Packer { writer, entries: Vec::new() };
+    let mut packer = Packer { writer, pages, entries: Vec::new() };
     let mut roots = [const { None }; N];
     for (root, tree) in roots.iter_mut().zip(trees) {
         *root = tree.as_deref().map(|node| packer.write_tree(node)).transpose()?;
@@ -69,6 +70,7 @@ fn find_first_retained_segment(
 
 struct Packer<'a> {
     writer: SegmentWriter<'a>,
+    pages: &'a PageReader,
     /// Entries that are not yet in a page, in key order.
     entries: Vec<PageEntry>,
 }
@@ -79,7 +81,7 @@ impl Packer<'_> {
             Body::Stored(location) => location,
             Body::Loaded(_) => {
                 self.push_subtree(root)?;
-                self.writer.write_page(&std::mem::take(&mut self.entries))?
+                self.write_entries(0..self.entries.len())?
             }
         };
         Ok(PageReference { summary: root.summary.clone(), location })
@@ -122,8 +124,15 @@ impl Packer<'_> {
         if size_bytes < MIN_PAGE_BYTES {
             return Ok(size_bytes);
         }
-        let location = self.writer.write_page(self.entries.drain(indexes.clone()).as_slice())?;
+        let location = self.write_entries(indexes.clone())?;
         self.insert_reference(indexes.start, node, location)
+    }
+
+    /// Moves the entries at `indexes` to a page. It is cached, because changed rows are soon read.
+    fn write_entries(&mut self, indexes: std::ops::Range<usize>) -> Result<PageLocation> {
+        let location = self.writer.write_page(self.entries.drain(indexes).as_slice())?;
+        self.pages.cache_page(&location, self.writer.get_latest_page(&location));
+        Ok(location)
     }
 
     fn insert_reference(

@@ -110,6 +110,11 @@ impl<'a> SegmentWriter<'a> {
         Ok(location)
     }
 
+    /// Returns the bytes of the latest page, which was written to `location`.
+    pub fn get_latest_page(&self, location: &PageLocation) -> &[u8] {
+        &self.buffer[self.buffer.len() - location.length_bytes as usize..]
+    }
+
     /// Reads any page, including one that is still buffered.
     pub fn read_page(&mut self, location: &PageLocation) -> Result<Vec<PageEntry>> {
         if (location.segment_id, location.offset)

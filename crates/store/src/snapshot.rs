@@ -10,7 +10,7 @@ use gerdt_types::{
 
 use crate::{
     error::Result,
-    node::{Content, NO_CRITICAL_BIT, Node, Tree, get_bit, get_root, get_row_bytes},
+    node::{Body, Content, NO_CRITICAL_BIT, Node, Tree, get_bit, get_root, get_row_bytes},
     pages::PageReader,
 };
 
@@ -72,9 +72,10 @@ impl Snapshot {
         if node.summary.critical_bit == NO_CRITICAL_BIT && node.get_first_key() != key {
             return Ok(None);
         }
-        match &*self.pages.load_content(node)? {
-            Content::Leaf { value } => Ok(Some(value.to_vec())),
-            Content::Branch { left, right } => self.find_value(
+        match &node.body {
+            Body::Stored(location) => self.pages.find_value(&node.summary.hash, location, key),
+            Body::Loaded(Content::Leaf { value }) => Ok(Some(value.to_vec())),
+            Body::Loaded(Content::Branch { left, right }) => self.find_value(
                 if get_bit(key, node.summary.critical_bit) { right } else { left },
                 key,
             ),

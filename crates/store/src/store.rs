@@ -278,7 +278,7 @@ impl Store {
         let mut pages = PageReader::clone(&version.pages);
         let mut checkpoint = CheckpointRecord { height: version.height, ..Default::default() };
         (checkpoint.roots, pages.files) =
-            write_trees(&*self.disk, &pages.files, version.get_trees(), self.config.segment_bytes)?;
+            write_trees(&*self.disk, &pages, version.get_trees(), self.config.segment_bytes)?;
         for (&segment_id, file) in &pages.files {
             checkpoint.segment_lengths.insert(segment_id, file.get_length()?);
         }

@@ -43,9 +43,11 @@ fn update_subtree(
         update_children(pages, node_bit, [Some(&left), Some(&right)], changes)?
     };
     // Keeping the old node when nothing changed spares the next checkpoint from rewriting its page.
-    Ok(updated.map(
-        |updated| if updated.summary.hash == node.summary.hash { node.clone() } else { updated },
-    ))
+    if updated.as_ref().is_some_and(|updated| updated.summary.hash == node.summary.hash) {
+        return Ok(Some(node.clone()));
+    }
+    pages.evict_page(node);
+    Ok(updated)
 }
 
 fn update_children(

@@ -17,6 +17,7 @@ mod scheduler;
 mod simulation;
 mod storage;
 mod support;
+mod throughput;
 mod validators;
 
 use crate::job::JobEntry;
