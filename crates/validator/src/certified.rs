@@ -3,14 +3,14 @@
 //! An idle subscriber costs no wakeup: the publisher looks each subscriber's ranges up in the new
 //! blocks' sorted changes and signals only those that match.
 
+use crate::changed_keys::ChangedKeys;
 use gerdt_store::Snapshot;
 use gerdt_types::api::{Query, QueryReply};
 use gerdt_types::certificate::FinalityProof;
 use gerdt_types::limits::MAX_QUERY_ROW_COUNT;
 use gerdt_types::proof::ProofNode;
-use gerdt_types::{Changes, Height, KeyRange, StorageError, get_encoded_length};
+use gerdt_types::{Height, KeyRange, StorageError, get_encoded_length};
 use parking_lot::Mutex;
-use std::ops::Bound;
 use std::sync::Arc;
 use tokio::sync::{oneshot, watch};
 
@@ -20,7 +20,7 @@ pub struct CertifiedState {
     /// Its last header commits to `snapshot`.
     pub finality: FinalityProof,
     /// The changes of the blocks up to the snapshot's, newest first.
-    pub(crate) recent_changes: Vec<Arc<Changes>>,
+    pub(crate) recent_changes: Vec<Arc<ChangedKeys>>,
 }
 
 impl CertifiedState {
@@ -36,11 +36,7 @@ impl CertifiedState {
         height: Height,
     ) -> Option<impl Iterator<Item = &'a [u8]>> {
         let block_count = usize::try_from(self.get_height().saturating_sub(height)).ok()?;
-        Some(self.recent_changes.get(..block_count)?.iter().flat_map(|changes| {
-            let rows =
-                changes.range::<[u8], _>((Bound::Included(&range.start[..]), Bound::Unbounded));
-            rows.map(|(key, _)| key.as_slice()).take_while(|key| range.contains(key))
-        }))
+        Some(self.recent_changes.get(..block_count)?.iter().flat_map(|keys| keys.list_keys(range)))
     }
 
     /// Proves the ranges of `query` until the reply reaches `max_bytes` or the row limit.

@@ -4,6 +4,7 @@
 //! transaction become provable when the next block is final.
 
 use crate::certified::{CertifiedState, Publisher};
+use crate::changed_keys::ChangedKeys;
 use crate::mempool::Mempool;
 use crate::sync::RetainedStates;
 use anyhow::ensure;
@@ -41,7 +42,7 @@ pub(crate) struct Executor {
 struct History {
     /// Every state that a future header may commit to.
     snapshots: BTreeMap<Height, Snapshot>,
-    changes: BTreeMap<Height, Arc<Changes>>,
+    changes: BTreeMap<Height, Arc<ChangedKeys>>,
 }
 
 impl History {
@@ -106,11 +107,12 @@ impl Executor {
         let changes = self.mempool.applier.compute_changes(&parent_state, block)?;
         self.mempool.applier.remove_older(height - 1);
         let state = self.store.commit(height, &changes, &Changes::new())?;
+        let changed_keys = Arc::new(ChangedKeys::new(&changes));
         // Freeing the old states takes milliseconds, so it waits until the new one is visible.
         let _expired_history = {
             let mut history = self.history.lock();
             history.snapshots.insert(height, state.clone());
-            history.changes.insert(height, changes);
+            history.changes.insert(height, changed_keys);
             history.remove_older(block.header.state.height)
         };
         self.mempool.record_execution(block, state.clone())?;

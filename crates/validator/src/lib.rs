@@ -14,6 +14,7 @@
 
 mod application;
 mod certified;
+mod changed_keys;
 mod commitments;
 mod config;
 mod execution;

@@ -37,6 +37,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
 const CONCURRENT_READ_COUNT: usize = 2;
+/// On a contended core, a consensus or execution thread gets three times the CPU time of this service.
+const STORAGE_NICENESS: i32 = 5;
 
 /// The `[storage]` table of a validator's configuration file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +114,8 @@ pub(crate) fn create_storage_runtime() -> io::Result<Runtime> {
         .worker_threads(1)
         .max_blocking_threads(8)
         .thread_name("storage")
+        // Linux applies this to the calling thread. It fails only if the priority is lower already.
+        .on_thread_start(|| _ = rustix::process::setpriority_process(None, STORAGE_NICENESS))
         .enable_all()
         .build()
 }

@@ -24,6 +24,8 @@ const MAX_BODY_BYTES: usize = MAX_RESULT_BYTES as usize + 2 * BATCH_BYTES;
 const ENDPOINT_BUDGET_BYTES: usize = 64 << 20;
 /// How long an upload waits for its `min_height`.
 const EXECUTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The final blocks that may await execution when a dispersal starts.
+const MAX_EXECUTION_LAG_BLOCKS: u64 = 1;
 
 /// A refused request, or a fault of this validator's disk.
 enum HandlerError {
@@ -111,6 +113,9 @@ async fn handle_result_upload(
     upload: ResultUpload,
 ) -> Result<(), HandlerError> {
     let ResultUpload { min_height, number, result } = upload;
+    // Every dispersal costs all validators CPU time, so it waits for the final blocks to execute.
+    let finalized_height = service.node.get_consensus().get_status().finalized_height;
+    let min_height = min_height.max(finalized_height.saturating_sub(MAX_EXECUTION_LAG_BLOCKS));
     let (state, holders) = prepare_upload(&service, min_height).await?;
     let encoding = state.get_row::<Encodings>(&number)?;
     let encoding = encoding.ok_or_else(|| {
