@@ -1,7 +1,7 @@
 //! One page of a batch's jobs.
 
 use super::snapshot::BatchSnapshot;
-use gerdt_types::{Amount, Height, Job, JobStatus};
+use gerdt_types::{Amount, Job, JobStatus};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -79,14 +79,15 @@ impl JobQuery {
             status: job.status,
             limit: spec.limit,
             payout: job.settlement.as_ref().map(|settlement| settlement.payout),
-            description: describe_job(job, snapshot.height),
+            description: describe_job(job, snapshot),
         });
         JobPage { match_count: jobs.len(), page_index, page_count, rows: rows.collect() }
     }
 }
 
-/// Says what `job` waits for at `height`, or how it settled.
-fn describe_job(job: &Job, height: Height) -> String {
+/// Says what `job` waits for, or how it settled.
+fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
+    let (height, has_verifier) = (snapshot.height, !snapshot.batch.spec.verifiers.is_empty());
     if let Some(settlement) = &job.settlement {
         let verification = if settlement.is_verified { "verified" } else { "unverified" };
         return match (job.status, job.eliminated_claim_count) {
@@ -107,7 +108,7 @@ fn describe_job(job: &Job, height: Height) -> String {
                 job.claim_count
             )
         }
-        _ if job.checked_height.is_none() => "awaits a verifier".to_owned(),
+        _ if has_verifier && job.checked_height.is_none() => "awaits a verifier".to_owned(),
         (.., Some(deadline)) if deadline > height => {
             format!("window open for {}+ blocks", deadline - height)
         }

@@ -1,0 +1,36 @@
+# Evidence bundles and the dashboard
+
+Figures are from a development build on a shared machine: 4 validators, 4 executors of which one lies, and jobs
+of 10^5 steps with empty results. Each was measured three times.
+
+## A bundle is a transcript
+
+A validator proves only its latest state, and 40,000 jobs take many replies, so no single root covers a batch.
+
+| Option | Verdict |
+|---|---|
+| Pin one state at a validator during the export | Not built: it needs a new endpoint that lets any client hold old states |
+| One proof per row | Not built: it cannot show that a run or hold is missing |
+| Keep each reply with its certificate | Chosen. Settlements never change, and runs are read before holds, so non-decreasing heights suffice |
+
+Export and verification run the same function over a live or a recorded source, so the file holds no query to forge.
+For 40 jobs with 10 disputes it has 47 kB; export takes 71-78 ms and verification 25-27 ms.
+
+Two traps appeared in the design:
+
+- The client skips the certificate of a header that it has already verified. A Byzantine validator could thus put an
+  invalid certificate into a bundle. The exporter checks each one and asks another validator.
+- Genuine replies from after pruning prove that a job has no claims. The verifier therefore compares the claims with
+  each job's `claim_count` and reports the difference.
+
+## The dashboard aggregates in the process
+
+Checking proofs in the browser would need a second verifier or a build step. The process instead reads the `Jobs`
+rows at most every 2 s, reads specifications once, and sends totals and 12 rows. With 40,000 jobs in progress and
+about 3,100 decided disputes:
+
+| Request | Time | Reply |
+|---|--:|--:|
+| Totals, including the verified read | 163-279 ms | 3.6 kB |
+| A page of a search that matches every job | 26-29 ms | 1.9 kB |
+| One job's timeline | 8-10 ms | 1.4 kB |
