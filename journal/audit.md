@@ -15,6 +15,7 @@ A validator proves only its latest state, and 40,000 jobs take many replies, so 
 
 Export and verification run the same function over a live or a recorded source, so the file holds no query to forge.
 For 40 jobs with 10 disputes it has 47 kB; export takes 71-78 ms and verification 25-27 ms.
+For 40,000 jobs with 5,952 disputes it has 29.5 MB; export takes 1.7-2.0 s and verification 0.47-0.56 s.
 
 Two traps appeared in the design:
 
