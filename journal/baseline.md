@@ -36,3 +36,10 @@ single-machine night measures consensus more than anything else.
 
 Ports are taken below the ephemeral range, so that an outgoing connection cannot take the port of a stopped node. Concurrent
 devnets reserve a TCP port by holding the UDP port of the same number.
+
+## Against the baseline
+
+On an idle 32-core machine, with one liar and seed 5, three alternating runs of that night took 110, 105 and 90 s at the
+baseline and 44, 34 and 34 s at 12bb0a9. The floor fell from about 50 s to 4.6 s. Of the gain, 8 s is a shorter window,
+because devnet durations now assume the translator's speed. What remains is mostly waiting: a window closes only after 34
+different leaders have proposed (T4), so it took 12 to 14 s against a nominal 5.
