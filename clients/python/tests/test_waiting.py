@@ -38,6 +38,15 @@ def test_unsettled_batch_times_out_and_has_no_outcome(client, devnet):
     assert client.wait_for_batch("paused", timeout_s=TIMEOUT_S).job_count == 1
 
 
+@pytest.fixture
+def default_sigint_handler():
+    """Install the handler that Python omits in a background job, which ignores SIGINT."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
+@pytest.mark.usefixtures("default_sigint_handler")
 def test_sigint_interrupts_a_submission_that_can_then_be_repeated(client, devnet):
     with pause_nodes(devnet.list_nodes("validator")):
         # The timer's thread runs only if the call releases the GIL.
