@@ -3,9 +3,11 @@
 //! A header commits to the state after an earlier block, normally its parent. So the effects of a
 //! transaction become provable when the next block is final.
 
+use crate::block_metrics::{BlockCost, BlockMetrics};
 use crate::certified::{CertifiedState, Publisher};
 use crate::changed_keys::ChangedKeys;
 use crate::mempool::Mempool;
+use crate::speculation::AppliedBlock;
 use crate::sync::RetainedStates;
 use anyhow::ensure;
 use gerdt_ledger::create_genesis_changes;
@@ -13,7 +15,7 @@ use gerdt_store::{Snapshot, Store};
 use gerdt_types::certificate::FinalityProof;
 use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateCommitment};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use tokio::sync::{Notify, watch};
 
 /// The node-local row that binds a store to its chain.
@@ -28,6 +30,7 @@ pub(crate) struct Executor {
     pub store: Arc<Store>,
     pub mempool: Mempool,
     pub publisher: Publisher,
+    pub metrics: BlockMetrics,
     pub retained_states: Mutex<RetainedStates>,
     /// The latest durable state. The mempool has already moved to it.
     pub executed_state: watch::Sender<Snapshot>,
@@ -79,6 +82,7 @@ impl Executor {
             store,
             mempool,
             publisher: Publisher::default(),
+            metrics: BlockMetrics::new(),
             retained_states: Mutex::default(),
             executed_state: watch::Sender::new(state.clone()),
             execution_signal: Notify::new(),
@@ -99,13 +103,17 @@ impl Executor {
         if height != parent_state.get_height() + 1 {
             return Ok(());
         }
+        let publication_start = Instant::now();
         // The first headers repeat the genesis header's commitment, which is not a state root.
         if block.header.state.height > 0 {
             self.certify_state(block.header.state, proof)?;
         }
+        let publication_time = publication_start.elapsed();
 
-        let changes = self.mempool.applier.compute_changes(&parent_state, block)?;
+        let AppliedBlock { changes, execution_time } =
+            self.mempool.applier.compute_changes(&parent_state, block)?;
         self.mempool.applier.remove_older(height - 1);
+        let commit_start = Instant::now();
         let state = self.store.commit(height, &changes, &Changes::new())?;
         let changed_keys = Arc::new(ChangedKeys::new(&changes));
         // Freeing the old states takes milliseconds, so it waits until the new one is visible.
@@ -115,9 +123,17 @@ impl Executor {
             history.changes.insert(height, changed_keys);
             history.remove_older(block.header.state.height)
         };
+        let mempool_start = Instant::now();
         self.mempool.record_execution(block, state.clone())?;
         self.set_executed_state(state);
-        tracing::debug!(height, transaction_count = block.transactions.len(), "executed a block");
+        let cost = BlockCost {
+            changed_row_count: changes.len(),
+            publication_time,
+            execution_time,
+            commit_time: mempool_start - commit_start,
+            mempool_time: mempool_start.elapsed(),
+        };
+        self.metrics.record_block(block, &cost);
         Ok(())
     }
 

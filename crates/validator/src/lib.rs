@@ -13,6 +13,7 @@
 //! transactions. [`run_validator`] adds files, Tokio and HTTP.
 
 mod application;
+mod block_metrics;
 mod certified;
 mod changed_keys;
 mod commitments;

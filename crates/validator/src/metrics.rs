@@ -51,8 +51,11 @@ pub(crate) fn create_metrics_route(node: Node) -> Router {
 /// The lock limits scrapes to one blocking thread.
 async fn handle_scrape(State(node): State<Arc<Mutex<Node>>>) -> Result<Response, ApiError> {
     let node = node.lock_owned().await;
-    let task =
-        tokio::task::spawn_blocking(move || convert_status(node.get_status()).create_response());
+    let task = tokio::task::spawn_blocking(move || {
+        let mut metrics = convert_status(node.get_status());
+        node.get_executor().metrics.register_histograms(&mut metrics.0);
+        metrics.create_response()
+    });
     task.await.map_err(ApiError::from_unavailable)
 }
 

@@ -6,8 +6,16 @@ use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateRead, StorageError
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-type BlockResult = Result<Arc<Changes>, StorageError>;
+/// The writes of a block, and how long computing them took.
+#[derive(Clone)]
+pub(crate) struct AppliedBlock {
+    pub changes: Arc<Changes>,
+    pub execution_time: Duration,
+}
+
+type BlockResult = Result<AppliedBlock, StorageError>;
 /// A second caller waits here while the first applies the block.
 type ResultCell = Arc<OnceLock<BlockResult>>;
 
@@ -26,7 +34,12 @@ impl BlockApplier {
     pub fn compute_changes(&self, parent_state: &dyn StateRead, block: &Block) -> BlockResult {
         let key = (block.header.height, block.header.compute_hash());
         let cell = self.results.lock().entry(key).or_default().clone();
-        cell.get_or_init(|| apply_block(&self.genesis, parent_state, block).map(Arc::new)).clone()
+        let apply = || {
+            let start = Instant::now();
+            let changes = Arc::new(apply_block(&self.genesis, parent_state, block)?);
+            Ok(AppliedBlock { changes, execution_time: start.elapsed() })
+        };
+        cell.get_or_init(apply).clone()
     }
 
     /// Returns the state after `blocks`, the consecutive blocks that follow `state`.
@@ -37,7 +50,7 @@ impl BlockApplier {
     ) -> Result<Arc<dyn StateRead + Send + Sync>, StorageError> {
         let mut state: Arc<dyn StateRead + Send + Sync> = Arc::new(state.clone());
         for block in blocks {
-            let changes = self.compute_changes(&state, block)?;
+            let changes = self.compute_changes(&state, block)?.changes;
             state = Arc::new(Overlay::new(state, changes));
         }
         Ok(state)
