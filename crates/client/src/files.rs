@@ -1,6 +1,6 @@
 //! Genesis, configuration and key files, shared by every kind of node.
 
-use gerdt_types::{Genesis, PROTOCOL_VERSION, SecretKey, certificate::ConsensusKey};
+use gerdt_types::{Genesis, SecretKey, certificate::ConsensusKey, validate_protocol_version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
@@ -55,7 +55,7 @@ pub fn write_config(path: &Path, config: &impl Serialize) -> Result<(), FileErro
     fs::write(path, text).map_err(|error| FileError::new(path, error))
 }
 
-/// Loads a genesis from JSON, refusing another protocol version.
+/// Loads a genesis from JSON, refusing an unsupported protocol version.
 pub fn load_genesis(path: &Path) -> Result<Genesis, FileError> {
     /// Parsed first, because another version may have other fields.
     #[derive(Deserialize)]
@@ -66,12 +66,7 @@ pub fn load_genesis(path: &Path) -> Result<Genesis, FileError> {
     let text = read_text(path)?;
     let Version { protocol_version } =
         serde_json::from_str(&text).map_err(|error| FileError::new(path, error))?;
-    if protocol_version != PROTOCOL_VERSION {
-        let reason = format!(
-            "protocol_version is {protocol_version}, but this binary supports {PROTOCOL_VERSION}"
-        );
-        return Err(FileError::new(path, reason));
-    }
+    validate_protocol_version(protocol_version).map_err(|error| FileError::new(path, error))?;
     serde_json::from_str(&text).map_err(|error| FileError::new(path, error))
 }
 

@@ -1,7 +1,7 @@
 //! Why consensus cannot start or continue.
 
 use crate::membership::STORAGE_VERSION;
-use gerdt_types::{ChainId, Height, PROTOCOL_VERSION, ValidatorSetError};
+use gerdt_types::{ChainId, Height, UnsupportedVersion, ValidatorSetError};
 use std::{fmt::Display, net::SocketAddr};
 
 pub(crate) const STORAGE_RECOVERY_ADVICE: &str = "If the disk is full, free space and restart. If \
@@ -10,8 +10,8 @@ pub(crate) const STORAGE_RECOVERY_ADVICE: &str = "If the disk is full, free spac
 /// A fatal error of the consensus layer.
 #[derive(Debug, thiserror::Error)]
 pub enum ConsensusError {
-    #[error("the genesis has protocol_version {0}; this binary supports {PROTOCOL_VERSION}")]
-    IncompatibleProtocolVersion(u32),
+    #[error(transparent)]
+    IncompatibleProtocolVersion(#[from] UnsupportedVersion),
     #[error("the data directory has storage version {0}; this binary supports {STORAGE_VERSION}")]
     IncompatibleStorageVersion(u32),
     #[error(

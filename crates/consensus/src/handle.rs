@@ -6,7 +6,7 @@ use crate::{ConsensusError, ConsensusStatus, VotingState};
 use commonware_consensus::types::{Epoch, FixedEpocher};
 use commonware_cryptography::certificate::{Provider, Scoped};
 use gerdt_types::certificate::FinalityVerifier;
-use gerdt_types::{ChainId, Genesis, Height, PROTOCOL_VERSION, PublicKey, ValidatorSet};
+use gerdt_types::{ChainId, Genesis, Height, PublicKey, ValidatorSet};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
 use tokio::sync::Notify;
@@ -72,9 +72,7 @@ pub(crate) struct SharedState {
 
 impl SharedState {
     pub fn new(genesis: &Genesis, local_key: PeerKey) -> Result<Self, ConsensusError> {
-        if genesis.protocol_version != PROTOCOL_VERSION {
-            return Err(ConsensusError::IncompatibleProtocolVersion(genesis.protocol_version));
-        }
+        gerdt_types::validate_protocol_version(genesis.protocol_version)?;
         let length = genesis.parameters.epoch_length_blocks;
         let epoch_length_blocks = (NonZeroU64::new(length).filter(|_| length >= 2))
             .ok_or(ConsensusError::EpochTooShort(length))?;

@@ -28,7 +28,7 @@ pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> R
             executor.ledger.record_refusal(&transaction.body, &id, refusal)?;
         }
     }
-    executor.finish_block(&block.header)
+    executor.finish_block(block)
 }
 
 /// Judges and applies the transactions of one block, one at a time.
@@ -80,8 +80,8 @@ impl<'a> BlockExecutor<'a> {
     }
 
     /// Applies the header's bits, then expiries, then new leases (T5).
-    fn finish_block(self, header: &Header) -> Result<Changes> {
-        let mut ledger = self.ledger;
+    fn finish_block(self, block: &Block) -> Result<Changes> {
+        let (mut ledger, header) = (self.ledger, &block.header);
         ledger.adjust_fees(header, self.applied_bytes);
         let inclusion_heights = ledger.record_drained_bits(header)?;
         ledger.fire_timers(inclusion_heights)?;
@@ -94,6 +94,9 @@ impl<'a> BlockExecutor<'a> {
         ledger.expire_data_uploads()?;
         ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;
+        if let Some(version) = block.find_activated_version() {
+            ledger.activate_protocol(version)?;
+        }
         Ok(ledger.into_changes())
     }
 }
@@ -181,6 +184,8 @@ impl Ledger<'_> {
             }
             Action::CancelBatch { batch } => self.plan_cancellation(account, batch),
             Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
+            // The refusal keeps it out of every mempool. `finish_block` applies it.
+            Action::ActivateProtocol { .. } => Err(Refusal::ProposerOnly.into()),
         }
     }
 

@@ -15,8 +15,8 @@ const MAX_DISSECTION_ARITY: u64 = 1024;
 /// Why no chain can start from a genesis.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("protocol_version is {0}, but this build runs version {PROTOCOL_VERSION}")]
-    WrongProtocolVersion(u32),
+    #[error(transparent)]
+    WrongProtocolVersion(#[from] UnsupportedVersion),
     #[error("currency is {0:?}, expected an ISO 4217 code of three capital letters")]
     InvalidCurrency(String),
     #[error(transparent)]
@@ -29,9 +29,7 @@ pub enum GenesisError {
 
 /// Checks everything that nodes and clients assume of `genesis`.
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
-    if genesis.protocol_version != PROTOCOL_VERSION {
-        return Err(GenesisError::WrongProtocolVersion(genesis.protocol_version));
-    }
+    validate_protocol_version(genesis.protocol_version)?;
     validate_name("chain_name", &genesis.chain_name)?;
     let currency = &genesis.currency;
     if currency.len() != 3 || !currency.bytes().all(|byte| byte.is_ascii_uppercase()) {

@@ -58,6 +58,8 @@ impl<'t> Plan<'t> {
 pub struct Ledger<'a> {
     pub genesis: &'a Genesis,
     pub rules: &'a Parameters,
+    /// The version of the rules for this block (U1).
+    pub protocol_version: u32,
     pub validators: Cow<'a, ValidatorSet>,
     /// The number of validator set changes so far.
     pub set_index: u32,
@@ -74,6 +76,7 @@ impl<'a> Ledger<'a> {
         Ok(Self {
             genesis,
             rules: &genesis.parameters,
+            protocol_version: genesis.load_protocol_version(state)?,
             validators,
             set_index,
             height,

@@ -39,6 +39,7 @@ mod shard_holders;
 mod tests;
 mod timers;
 mod traces;
+mod upgrade;
 mod validators;
 mod workers;
 

@@ -3,13 +3,11 @@
 use crate::{AccountId, Amount, ChainId, ValidatorSet, hash_value};
 use std::collections::BTreeMap;
 
-/// The version of the genesis, block, transaction and state formats.
-pub const PROTOCOL_VERSION: u32 = 1;
-
 wire_types! {
     /// The root of trust of every node and client.
     #[serde(deny_unknown_fields)]
     pub struct Genesis {
+        /// The version of the first block. See [`Genesis::load_protocol_version`] for later ones.
         pub protocol_version: u32,
         pub chain_name: String,
         /// Adversarial behaviour runs only on a chain that sets this.

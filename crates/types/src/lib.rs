@@ -28,6 +28,7 @@ mod terms;
 mod transaction;
 mod validator_change;
 mod validator_set;
+mod version;
 mod worker;
 
 pub use amount::*;
@@ -47,4 +48,5 @@ pub use terms::*;
 pub use transaction::*;
 pub use validator_change::*;
 pub use validator_set::*;
+pub use version::*;
 pub use worker::*;

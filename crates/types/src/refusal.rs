@@ -95,6 +95,10 @@ wire_types! {
         BatchComplete(BatchNumber),
         #[error("the job indexes of batch {0} have a gap, which must be filled first")]
         BatchHasGap(BatchNumber),
+        #[error("only the proposer of a block can add this action")]
+        ProposerOnly,
+        #[error("{0} is a small-order Ed25519 key, for which anyone can sign")]
+        SmallOrderKey(PublicKey),
     }
 }
 

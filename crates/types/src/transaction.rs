@@ -73,6 +73,9 @@ wire_types! {
         /// Truncates an incomplete batch to the jobs that it has, and returns the rest of its
         /// escrow (B5).
         CancelBatch { batch: BatchNumber },
+        /// Makes the blocks after this one follow `version`. Only a block's proposer can add it,
+        /// and the quorum that votes for the block authorizes it (U2).
+        ActivateProtocol { version: u32 },
     }
 
     /// The signed part of a transaction.

@@ -131,5 +131,5 @@ fn all_validators_resume_after_repeated_power_loss() {
 fn an_incompatible_protocol_version_is_refused() {
     let genesis = gerdt_types::Genesis { protocol_version: 99, ..create_genesis(1, 1000) };
     let message = run_cluster(9, genesis, async |cluster| cluster.wait_for_exit(0).await);
-    assert!(message.starts_with("the genesis has protocol_version 99; this binary supports"));
+    assert!(message.starts_with("protocol_version is 99, but this binary supports"));
 }

@@ -24,7 +24,7 @@ fn invalid_genesis_names_the_field() {
     };
     assert_eq!(
         validate(|genesis| genesis.protocol_version = 0),
-        GenesisError::WrongProtocolVersion(0)
+        GenesisError::WrongProtocolVersion(UnsupportedVersion(0))
     );
     assert_eq!(
         validate(|genesis| genesis.currency = "eur".into()),

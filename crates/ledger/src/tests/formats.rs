@@ -1,4 +1,5 @@
-//! Golden digests. If one changes, old and new nodes disagree: raise `PROTOCOL_VERSION`.
+//! Golden digests. If one changes, old and new nodes disagree. Those of a released protocol version
+//! never change: gate the new rule on a new version.
 
 use super::storage::create_manifest;
 use super::support::*;
@@ -52,7 +53,11 @@ impl Recorder {
 
 /// Returns a new chain, and blocks in which one job meets every action and kind of evidence.
 pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
-    let initial_chain = TestChain::new(create_genesis(3));
+    record_versioned_scenario(PROTOCOL_VERSION)
+}
+
+pub fn record_versioned_scenario(protocol_version: u32) -> (TestChain, Vec<Vec<Transaction>>) {
+    let initial_chain = TestChain::new(Genesis { protocol_version, ..create_genesis(3) });
     let mut recorder = Recorder { chain: initial_chain.clone(), blocks: Vec::new() };
     let (elf, worker) = (create_program(200), get_worker(0));
     let jobs = vec![create_job_spec(0, hash_program(&elf), 1000)];
@@ -130,8 +135,17 @@ pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
 }
 
 #[test]
-fn encodings_and_state_transitions_match_their_golden_digests() {
-    let (mut chain, blocks) = record_scenario();
+fn version_1_matches_the_golden_digests_of_release_0_1_0() {
+    assert_golden_digests(1, include_str!("golden_digests_v1.txt"));
+}
+
+#[test]
+fn version_2_matches_its_golden_digests() {
+    assert_golden_digests(2, include_str!("golden_digests_v2.txt"));
+}
+
+fn assert_golden_digests(protocol_version: u32, expected: &str) {
+    let (mut chain, blocks) = record_versioned_scenario(protocol_version);
     let state_digests = Vec::from_iter(blocks.iter().map(|transactions| {
         chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions.clone());
         hash_value("state", &chain.state)
@@ -143,12 +157,7 @@ fn encodings_and_state_transitions_match_their_golden_digests() {
         format!("json {}", hash_value("blocks", &json)),
         format!("states {}", hash_value("states", &state_digests)),
     ];
-    assert_eq!(
-        actual.join("\n"),
-        include_str!("golden_digests.txt").trim_end(),
-        "\n{}\n",
-        actual.join("\n")
-    );
+    assert_eq!(actual.join("\n"), expected.trim_end(), "\n{}\n", actual.join("\n"));
     assert_eq!(serde_json::from_str::<Vec<Vec<Transaction>>>(&json).unwrap(), blocks);
     assert_eq!(decode(&encode(&blocks)), Ok(blocks));
 }

@@ -133,6 +133,8 @@ define_tables! {
     Transfers = 73: (AccountId, AccountId, Hash) => TransferRecord;
     /// Slashed bonds and lease penalties.
     Penalties = 74: (AccountId, Height, JobId) => Penalty;
+    /// The protocol version of the next block. Absent while that is the genesis's.
+    ActiveProtocolVersion = 75: () => u32;
 }
 
 #[cfg(test)]
