@@ -31,6 +31,21 @@ async fn night_benchmark_reports_disputes_and_no_violation() {
 }
 
 #[tokio::test]
+async fn night_benchmark_covers_every_burst_of_every_night() {
+    let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
+    let arguments = "bench night --job-count 7 --min-steps 2000000 --max-steps 3000000 --result-bytes 4096 \
+        --executors 1 --bursts 3 --burst-interval 1 --nights 2 --timeline timeline.csv";
+    let report: Value = run_json(directory.path(), arguments).await;
+    assert_eq!([&report["job_count"], &report["storage"]["stored_count"]], [7, 7], "{report}");
+    let nights = report["nights"].as_array().unwrap();
+    assert_eq!(nights.len(), 2);
+    assert!(nights.iter().all(|night| night["elapsed_s"].as_f64() <= report["elapsed_s"].as_f64()));
+    assert!(nights[1]["validator_usage"]["disk_mib"]["p50"].as_f64().unwrap() > 0.0, "{report}");
+    let timeline = std::fs::read_to_string(directory.path().join("timeline.csv")).unwrap();
+    assert!(timeline.ends_with(",7,7,7,0,0,7\n"), "{timeline}");
+}
+
+#[tokio::test]
 async fn night_benchmark_fails_on_stuck_jobs() {
     let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
     let arguments = "bench night --job-count 3 --min-steps 2000000 --max-steps 2000000 --executors 1 --timeout 0";

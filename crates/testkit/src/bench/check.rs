@@ -34,6 +34,15 @@ impl Violations {
                 usize::from(batch.total_payout != rows.iter().filter_map(|row| row.payout).sum());
         }
         let claims = client.scan_rows::<Claims>(&number).await?.value;
+        let retention_blocks = client.get_genesis().parameters.retention_blocks;
+        ensure!(
+            (rows
+                .iter()
+                .filter(|row| row.eliminated_claims > 0)
+                .filter_map(|row| row.final_height))
+            .all(|height| height + retention_blocks > client.get_height()),
+            "eliminated claims were pruned before the check: retention_blocks is {retention_blocks}"
+        );
         let slashed_claims = claims.iter().filter(|(_, claim)| claim.eliminated_by.is_some());
         self.honest_bonds_slashed += slashed_claims
             .filter(|(_, claim)| network.honest_accounts.contains(&claim.account))

@@ -9,6 +9,7 @@ mod jobs;
 pub mod ledger;
 mod network;
 pub mod night;
+mod phases;
 pub mod rejoin;
 mod results;
 mod statistics;

@@ -1,7 +1,7 @@
 //! The network under a benchmark: a new devnet, or one that was started elsewhere.
 
 use super::Distribution;
-use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole};
+use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use anyhow::Result;
 use gerdt_client::{BatchRequest, Client, Signer};
 use gerdt_formats::JobList;
@@ -52,7 +52,9 @@ pub struct BenchNetwork {
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub struct RoleUsage {
     pub total_cpu_s: f64,
+    pub memory_mib: Distribution,
     pub peak_memory_mib: Distribution,
+    pub disk_mib: Distribution,
 }
 
 impl BenchNetwork {
@@ -137,20 +139,19 @@ impl BenchNetwork {
     /// Returns the consumption of the nodes that run on this machine.
     pub fn read_resource_usage(&self) -> BTreeMap<NodeRole, RoleUsage> {
         let summarize_role = |role| {
-            let usages: Vec<_> = self
-                .devnet
-                .list_nodes(role)
-                .filter_map(|node| node.read_resource_usage())
-                .collect();
-            let peak_memory_mib =
-                Distribution::from_samples(usages.iter().map(|usage| usage.peak_memory_mib))?;
-            Some((
-                role,
-                RoleUsage {
-                    total_cpu_s: usages.iter().map(|usage| usage.cpu_s).sum(),
-                    peak_memory_mib,
-                },
-            ))
+            let (usages, disk_sizes_mib): (Vec<_>, Vec<_>) = (self.devnet.list_nodes(role))
+                .filter_map(|node| Some((node.read_resource_usage()?, node.measure_disk_mib())))
+                .unzip();
+            let summarize_values = |get_value: fn(&ResourceUsage) -> f64| {
+                Distribution::from_samples(usages.iter().map(get_value))
+            };
+            let usage = RoleUsage {
+                total_cpu_s: usages.iter().map(|usage| usage.cpu_s).sum(),
+                memory_mib: summarize_values(|usage| usage.memory_mib)?,
+                peak_memory_mib: summarize_values(|usage| usage.peak_memory_mib)?,
+                disk_mib: Distribution::from_samples(disk_sizes_mib)?,
+            };
+            Some((role, usage))
         };
         [NodeRole::Validator, NodeRole::Executor, NodeRole::Watcher]
             .into_iter()

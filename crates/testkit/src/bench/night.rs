@@ -1,5 +1,6 @@
 //! The main job: settle a batch, and compare the time with the compute floor.
 
+use super::phases::{format_timeline, measure_phases};
 use super::results::{StorageFigures, measure_storage};
 use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, JobOptions, NetworkOptions, RoleUsage,
@@ -7,11 +8,12 @@ use super::{
 };
 use crate::devnet::{DevnetOptions, NodeRole, Scenario, Signal};
 use crate::reference::{ReferenceRun, execute_jobs};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
-use gerdt_types::{Batch, BatchNumber, Height, Job, tables::Batches};
-use std::{collections::BTreeMap, path::PathBuf};
+use gerdt_types::{Batch, BatchNumber, tables::Batches};
+use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
 use tracing::info;
 
 const FLOOR_SAMPLE_COUNT: usize = 500;
@@ -41,10 +43,39 @@ pub struct NightOptions {
     pub expected: Option<PathBuf>,
     /// The cores of the workers' machines, for the floor, if several workers share a core
     #[arg(long, value_name = "N", requires = "network")]
-    pub worker_cores: Option<std::num::NonZeroUsize>,
+    pub worker_cores: Option<NonZeroUsize>,
+    /// Submit the jobs as this many batches
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub bursts: NonZeroUsize,
+    /// The time between the starts of two bursts
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, requires = "bursts")]
+    pub burst_interval: u32,
+    /// Settle the jobs this many times in a row, and report the slowest night in full
+    #[arg(long, value_name = "N", default_value = "1", conflicts_with = "killed_validators")]
+    pub nights: NonZeroUsize,
+    /// Write the last night's job counts by stage and second to this CSV file
+    #[arg(long, value_name = "FILE")]
+    pub timeline: Option<PathBuf>,
 }
 
 /// What `bench night` measures.
+#[derive(Debug, serde::Serialize)]
+pub struct SeriesFigures {
+    /// The first night that broke a promise, or else the slowest.
+    #[serde(flatten)]
+    pub worst_night: NightFigures,
+    /// Empty if there was only one night.
+    pub nights: Vec<NightSummary>,
+}
+
+/// One night of a series.
+#[derive(Debug, serde::Serialize)]
+pub struct NightSummary {
+    pub elapsed_s: f64,
+    pub validator_usage: Option<RoleUsage>,
+}
+
+/// The measurements of one night.
 #[derive(Debug, serde::Serialize)]
 pub struct NightFigures {
     /// 2 x `work_cpu_s` / `worker_core_count`: one execution and one check of every job.
@@ -58,6 +89,7 @@ pub struct NightFigures {
     pub total_steps: u64,
     /// The CPU time of one local execution of every job.
     pub work_cpu_s: f64,
+    /// The longest time that the submission of a batch took.
     pub submission_s: f64,
     pub block_interval_s: f64,
     pub max_block_gap_s: f64,
@@ -68,7 +100,7 @@ pub struct NightFigures {
 }
 
 /// Settles the jobs of `options` and checks every outcome against local execution.
-pub async fn run_night(options: NightOptions) -> Result<BenchReport<NightFigures>> {
+pub async fn run_night(options: NightOptions) -> Result<BenchReport<SeriesFigures>> {
     let list = options.jobs.load_jobs(options.network.seed)?;
     let (local_list, expected_path) = (list.clone(), options.expected.clone());
     let reference =
@@ -83,34 +115,70 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<NightFigures
         options.scenario.configure_nodes(devnet)
     })
     .await?;
+    let mut reports = Vec::new();
+    while reports.len() < options.nights.get() && !reports.last().is_some_and(has_violations) {
+        reports.push(settle_night(&network, &options, &list, &reference).await?);
+    }
+    let nights = (reports.iter().filter(|_| options.nights.get() > 1))
+        .map(|report| NightSummary {
+            elapsed_s: report.elapsed_s,
+            validator_usage: report.figures.usage.get(&NodeRole::Validator).copied(),
+        })
+        .collect();
+    let BenchReport { violations, elapsed_s, figures } = (reports.into_iter())
+        .max_by_key(|report| (has_violations(report), Duration::from_secs_f64(report.elapsed_s)))
+        .expect("there is at least one night");
+    Ok(BenchReport {
+        violations,
+        elapsed_s,
+        figures: SeriesFigures { worst_night: figures, nights },
+    })
+}
+
+fn has_violations(report: &BenchReport<NightFigures>) -> bool {
+    report.violations != Violations::default()
+}
+
+async fn settle_night(
+    network: &BenchNetwork,
+    options: &NightOptions,
+    list: &JobList,
+    reference: &ReferenceRun,
+) -> Result<BenchReport<NightFigures>> {
     let worker_core_count = match options.worker_cores {
         Some(core_count) => core_count.get(),
         None => network.count_worker_cores().await?,
     };
-
+    let burst_size = list.jobs.len().div_ceil(options.bursts.get());
     let clock = HeightClock::start(network.devnet.create_client()?);
-    let number = network.submit_jobs(list).await?;
-    let submission_s = clock.get_elapsed_s();
+    let bursts = list.jobs.chunks(burst_size).zip(0..).map(|(jobs, index)| {
+        let burst = JobList { jobs: jobs.to_vec(), programs: list.programs.clone() };
+        settle_burst(network, options, burst, index, &clock)
+    });
     let expects_exit = options.network.network.is_some() || options.killed_validators > 0;
-    tokio::select! {
-        result = network.wait_for_batch(number) => result?,
-        Err(error) = kill_validators_at_peak(&network, number, options.killed_validators) => return Err(error),
+    let (numbers, submission_times_s): (Vec<_>, Vec<_>) = tokio::select! {
+        result = try_join_all(bursts) => result?.into_iter().unzip(),
         error = network.devnet.wait_for_node_exit(), if !expects_exit => return Err(error),
-    }
-    let (elapsed_s, usage) = (clock.get_elapsed_s(), network.read_resource_usage());
+    };
+    let (elapsed_s, block_interval_s) = (clock.get_elapsed_s(), clock.get_block_interval_s());
+    info!("the night took {elapsed_s:.1} s");
 
-    let mut violations = Violations::default();
-    violations.check_batch(&network, number, &reference.rows).await?;
+    let (mut violations, mut jobs) = (Violations::default(), Vec::new());
+    for (&number, expected_rows) in numbers.iter().zip(reference.rows.chunks(burst_size)) {
+        violations.check_batch(network, number, expected_rows).await?;
+        jobs.extend(network.client.fetch_jobs(number).await?.value.into_iter().map(|row| row.1));
+    }
+    if let Some(path) = &options.timeline {
+        std::fs::write(path, format_timeline(&jobs, &clock))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     // Stuck jobs have used up the timeout already.
     let timeout_s = if violations.stuck_jobs == 0 { options.network.timeout } else { 0 };
     let storage =
-        measure_storage(&network, number, &clock, std::time::Duration::from_secs(timeout_s.into()))
-            .await?;
-    let (specs, jobs): (Vec<_>, Vec<_>) =
-        network.client.fetch_jobs(number).await?.value.into_iter().unzip();
+        measure_storage(network, &numbers, &clock, Duration::from_secs(timeout_s.into())).await?;
     let genesis = network.client.get_genesis();
     let window_blocks =
-        specs.iter().map(|spec| genesis.compute_job_terms(spec).window_blocks).max();
+        list.jobs.iter().map(|spec| genesis.compute_job_terms(spec).window_blocks).max();
     let work_cpu_s = reference.cpu_time.as_secs_f64();
     let figures = NightFigures {
         floor_s: 2.0 * work_cpu_s / worker_core_count as f64,
@@ -122,14 +190,32 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<NightFigures
         disputed_job_count: jobs.iter().filter(|job| job.first_challenge_height.is_some()).count(),
         total_steps: reference.rows.iter().filter_map(|row| row.step_count).sum(),
         work_cpu_s,
-        submission_s,
-        block_interval_s: clock.get_block_interval_s(),
+        submission_s: submission_times_s.into_iter().fold(0.0, f64::max),
+        block_interval_s,
         max_block_gap_s: clock.get_max_gap_s(),
         phases_s: measure_phases(&jobs, &clock),
         storage,
-        usage,
+        usage: network.read_resource_usage(),
     };
     Ok(BenchReport { violations, elapsed_s, figures })
+}
+
+/// Submits burst `index` at its time and waits for it. Returns its batch and submission time.
+async fn settle_burst(
+    network: &BenchNetwork,
+    options: &NightOptions,
+    burst: JobList,
+    index: u32,
+    clock: &HeightClock,
+) -> Result<(BatchNumber, f64)> {
+    tokio::time::sleep(Duration::from_secs(options.burst_interval.into()) * index).await;
+    let start_s = clock.get_elapsed_s();
+    let number = network.submit_jobs(burst).await?;
+    let submission_s = clock.get_elapsed_s() - start_s;
+    tokio::select! {
+        result = network.wait_for_batch(number) => result.map(|()| (number, submission_s)),
+        Err(error) = kill_validators_at_peak(network, number, options.killed_validators) => Err(error),
+    }
 }
 
 /// Executes every job, or with `expected_path` only a sample that is stratified by length.
@@ -139,7 +225,14 @@ fn create_reference(mut list: JobList, expected_path: Option<PathBuf>) -> Result
         return execute_jobs(&list, Engine::default(), || ());
     };
     let read_rows = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
-    let rows = read_rows().with_context(|| path.display().to_string())?;
+    let rows: Vec<_> = read_rows().with_context(|| path.display().to_string())?;
+    ensure!(
+        rows.len() == list.jobs.len(),
+        "{} has {} outcomes, but there are {} jobs",
+        path.display(),
+        rows.len(),
+        list.jobs.len()
+    );
     let sum_steps =
         |list: &JobList| list.jobs.iter().map(|job| job.expected_steps as f64).sum::<f64>();
     let (total_steps, stride) = (sum_steps(&list), list.jobs.len().div_ceil(FLOOR_SAMPLE_COUNT));
@@ -163,34 +256,4 @@ async fn kill_validators_at_peak(
         node.send_signal(Signal::KILL);
     }
     Ok(())
-}
-
-/// Returns the distribution of each phase over the jobs that went through it.
-pub fn measure_phases(jobs: &[Job], clock: &HeightClock) -> BTreeMap<&'static str, Distribution> {
-    let mut samples = BTreeMap::<_, Vec<_>>::new();
-    for (phase, heights) in jobs.iter().flat_map(list_phases) {
-        samples
-            .entry(phase)
-            .or_default()
-            .extend(heights.map(|(start, end)| clock.get_duration_s(start, end)));
-    }
-    samples
-        .into_iter()
-        .filter_map(|(phase, samples)| Some((phase, Distribution::from_samples(samples)?)))
-        .collect()
-}
-
-/// Returns the start and end height of each phase. `window` is the part of W that nothing overlaps.
-fn list_phases(job: &Job) -> [(&'static str, Option<(Height, Height)>); 6] {
-    let added_height = Some(job.added_height);
-    let lease_height = job.lease.map(|lease| lease.start_height);
-    let final_height = job.settlement.as_ref().map(|settlement| settlement.height);
-    [
-        ("queue", added_height.zip(lease_height)),
-        ("execution", lease_height.zip(job.first_claim_height)),
-        ("check", job.first_claim_height.zip(job.checked_height)),
-        ("dispute", job.first_challenge_height.zip(job.last_elimination_height)),
-        ("window", job.checked_height.max(job.last_elimination_height).zip(final_height)),
-        ("total", added_height.zip(final_height)),
-    ]
 }

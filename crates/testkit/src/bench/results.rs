@@ -2,18 +2,19 @@
 
 use super::{BenchNetwork, Distribution, HeightClock};
 use anyhow::{Context, Result};
-use gerdt_client::ResultCounts;
-use gerdt_types::{BatchNumber, JobId, tables::Encodings};
+use futures::future::try_join_all;
+use gerdt_client::{Client, ResultCounts};
+use gerdt_types::{BatchNumber, Height, JobId, tables::Encodings};
 use std::time::{Duration, Instant};
 
 const SAMPLED_RESULT_COUNT: u32 = 16;
 
-/// What became of the results of a settled batch.
+/// What became of the results of settled batches.
 #[derive(Debug, serde::Serialize)]
 pub struct StorageFigures {
     #[serde(flatten)]
     pub counts: ResultCounts,
-    /// The time from the batch's creation until the last result was stored.
+    /// The time from the first batch's creation until the last result was stored.
     pub all_stored_s: Option<f64>,
     /// The time from a claim until 2f+1 validators had acknowledged its shards.
     pub latency_s: Option<Distribution>,
@@ -27,33 +28,32 @@ pub struct StorageFigures {
 /// sampled one cannot be downloaded.
 pub async fn measure_storage(
     network: &BenchNetwork,
-    batch: BatchNumber,
+    batches: &[BatchNumber],
     clock: &HeightClock,
     timeout: Duration,
 ) -> Result<StorageFigures> {
     let client = &network.client;
-    tokio::time::timeout(timeout, client.wait_for_results(batch)).await.ok().transpose()?;
-    let counts = client.count_stored_results(batch).await?;
-    let mut download_times = Vec::new();
-    let record = client.fetch_batch(batch).await?;
-    if [record.settled_count, counts.stored_count] == [record.spec.job_count; 2] {
-        for index in (0..counts.stored_count)
-            .step_by(counts.stored_count.div_ceil(SAMPLED_RESULT_COUNT) as usize)
-        {
-            let (job, start) = (JobId { batch, index }, Instant::now());
-            client
-                .fetch_result(job)
-                .await
-                .with_context(|| format!("cannot download the result of job {job}"))?;
-            download_times.push(start.elapsed().as_secs_f64());
+    let uploads = try_join_all(batches.iter().map(|batch| client.wait_for_results(*batch)));
+    tokio::time::timeout(timeout, uploads).await.ok().transpose()?;
+    let (mut counts, mut download_times) = (ResultCounts::default(), Vec::new());
+    let mut start_height = Height::MAX;
+    for &batch in batches {
+        let batch_counts = client.count_stored_results(batch).await?;
+        let record = client.fetch_batch(batch).await?;
+        if [record.settled_count, batch_counts.stored_count] == [record.spec.job_count; 2] {
+            download_times.extend(time_downloads(client, batch, record.spec.job_count).await?);
         }
+        counts.stored_count += batch_counts.stored_count;
+        counts.pending_count += batch_counts.pending_count;
+        counts.missing_count += batch_counts.missing_count;
+        start_height = start_height.min(record.created_height);
     }
     let rows = client.scan_rows::<Encodings>(&()).await?.value;
-    let encodings = rows.iter().map(|row| &row.1).filter(|encoding| encoding.job.batch == batch);
+    let encodings =
+        rows.iter().map(|row| &row.1).filter(|encoding| batches.contains(&encoding.job.batch));
     let spans = encodings
         .clone()
         .filter_map(|encoding| Some((encoding.created_height, encoding.stored_height?)));
-    let start_height = record.created_height;
     Ok(StorageFigures {
         counts,
         all_stored_s: spans
@@ -67,4 +67,15 @@ pub async fn measure_storage(
         overdue_count: encodings.filter(|encoding| encoding.is_overdue).count(),
         download_s: Distribution::from_samples(download_times),
     })
+}
+
+async fn time_downloads(client: &Client, batch: BatchNumber, job_count: u32) -> Result<Vec<f64>> {
+    let mut times_s = Vec::new();
+    for index in (0..job_count).step_by(job_count.div_ceil(SAMPLED_RESULT_COUNT) as usize) {
+        let (job, start) = (JobId { batch, index }, Instant::now());
+        (client.fetch_result(job).await)
+            .with_context(|| format!("cannot download the result of job {job}"))?;
+        times_s.push(start.elapsed().as_secs_f64());
+    }
+    Ok(times_s)
 }

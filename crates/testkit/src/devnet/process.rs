@@ -7,7 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::{
     fs::{self, File},
     io::PipeReader,
-    os::unix::process::CommandExt,
+    os::unix::{fs::MetadataExt, process::CommandExt},
     path::Path,
     process::{Child, Command, Stdio},
 };
@@ -18,6 +18,7 @@ const LOG_TAIL_LINE_COUNT: usize = 10;
 #[derive(Clone, Copy, Debug)]
 pub struct ResourceUsage {
     pub cpu_s: f64,
+    pub memory_mib: f64,
     pub peak_memory_mib: f64,
 }
 
@@ -61,10 +62,20 @@ impl Node {
     /// Returns the consumption of the node's process, if it is running.
     pub fn read_resource_usage(&self) -> Option<ResourceUsage> {
         let (process, stat) = self.find_process()?;
+        let status = process.status().ok()?;
         Some(ResourceUsage {
             cpu_s: (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64,
-            peak_memory_mib: process.status().ok()?.vmhwm? as f64 / 1024.0,
+            memory_mib: status.vmrss? as f64 / 1024.0,
+            peak_memory_mib: status.vmhwm? as f64 / 1024.0,
         })
+    }
+
+    /// Returns the disk space of the node's `data_dir`, less the files deleted during the call.
+    pub fn measure_disk_mib(&self) -> f64 {
+        let entries = walkdir::WalkDir::new(&self.data_dir).into_iter().flatten();
+        let sector_count: u64 =
+            entries.filter_map(|entry| Some(entry.metadata().ok()?.blocks())).sum();
+        (sector_count * 512) as f64 / f64::from(1 << 20)
     }
 
     /// Returns the last lines of the node's log.

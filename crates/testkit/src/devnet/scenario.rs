@@ -23,6 +23,9 @@ pub struct Scenario {
     /// Use the production block interval, leases and windows
     #[arg(long)]
     pub production_rules: bool,
+    /// Delete settled jobs' traces and results after this many blocks [default: one and seven days]
+    #[arg(long, value_name = "N")]
+    pub retention_blocks: Option<u64>,
 }
 
 impl Scenario {
@@ -47,6 +50,10 @@ impl Scenario {
         options.lying_executor_count = self.lying_executors.into();
         if self.production_rules {
             options.parameters = Parameters::default();
+        }
+        if let Some(block_count) = self.retention_blocks {
+            options.parameters.retention_blocks = block_count;
+            options.parameters.result_retention_blocks = block_count;
         }
         Ok(options)
     }

@@ -2,7 +2,7 @@
 
 use super::options::RESULT_BYTES;
 use crate::bench::{
-    BenchNetwork, Distribution, HeightClock, JobOptions, Violations, night::measure_phases,
+    BenchNetwork, Distribution, HeightClock, JobOptions, Violations, phases::measure_phases,
 };
 use crate::reference::execute_jobs;
 use anyhow::Result;
