@@ -172,6 +172,9 @@ impl Ledger<'_> {
             Action::AcknowledgeShards { ref groups } => {
                 self.plan_shard_acknowledgement(body.signer, groups)
             }
+            Action::ReportMissingShards { ref groups } => {
+                self.plan_missing_shard_report(body.signer, groups)
+            }
             Action::RegisterData(ref manifest) => self.plan_data_registration(account, manifest),
             Action::AcknowledgeData { manifest_id } => {
                 self.plan_data_acknowledgement(body.signer, manifest_id)

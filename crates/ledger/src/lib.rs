@@ -40,6 +40,7 @@ mod tests;
 mod timers;
 mod traces;
 mod upgrade;
+mod upload_deadlines;
 mod validators;
 mod workers;
 

@@ -27,6 +27,31 @@ pub struct UnpaidFee {
     pub candidates: Vec<AccountId>,
 }
 
+/// Returns the encoding's own row, its index entry, its timer and its upload tasks.
+fn derive_encoding_rows(
+    number: EncodingNumber,
+    encoding: &ResultEncoding,
+    timer_height: Height,
+) -> Vec<Row> {
+    let task_count = match encoding.stored_height {
+        Some(_) => 0,
+        None if encoding.is_overdue => usize::MAX,
+        None => 1,
+    };
+    let mut rows = vec![
+        encode_row::<Encodings>(&number, encoding),
+        encode_row::<JobEncodings>(&(encoding.job, number), &()),
+        encode_row::<EncodingTimers>(&(timer_height, number), &()),
+    ];
+    rows.extend(encoding.uploaders.iter().take(task_count).map(|uploader| {
+        encode_row::<Tasks>(
+            &(uploader.worker, encoding.job, TaskKey::Store),
+            &Task::Store { number },
+        )
+    }));
+    rows
+}
+
 impl Ledger<'_> {
     /// Records the commitment in the claim of a lease holder or verifier (R1). An unusable one is
     /// ignored, because the claim must count regardless.
@@ -68,7 +93,7 @@ impl Ledger<'_> {
         };
         let number = self.get_row::<EncodingCounts>(&())?.unwrap_or(0);
         self.put_row::<EncodingCounts>(&(), &(number + 1));
-        self.replace_rows(Vec::new(), self.derive_encoding_rows(number, &encoding));
+        self.save_encoding(number, &encoding, Vec::new());
         self.set_pending_bit(number, true)
     }
 
@@ -90,19 +115,61 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// Marks uploads as overdue (R3), and deletes abandoned and expired encodings (R5).
+    /// Deletes abandoned and expired encodings (R5). Under protocol version 1 it also marks
+    /// uploads as overdue, by plain height.
     pub fn fire_encoding_timers(&mut self) -> Result<()> {
         let range = get_key_range::<EncodingTimers>(&(), &self.height);
         for row in self.state.scan_bytes(&range, TIMER_BUDGET)? {
-            let ((_, number), ()) = EncodingTimers::decode_row(&row)?;
+            let ((timer_height, number), ()) = EncodingTimers::decode_row(&row)?;
             let encoding = self.get_existing_row::<Encodings>(&number)?;
-            if encoding.is_overdue || encoding.stored_height.is_some() {
-                self.delete_encoding(number, &encoding)?;
-            } else {
+            let due_height = self.compute_timer_height(&encoding);
+            if timer_height < due_height {
+                // Version 1 set this timer.
+                self.delete_row::<EncodingTimers>(&(timer_height, number));
+                self.put_row::<EncodingTimers>(&(due_height, number), &());
+            } else if self.protocol_version == 1 && encoding.awaits_first_uploader() {
                 self.update_encoding(number, |encoding| encoding.is_overdue = true)?;
+            } else {
+                self.delete_encoding(number, &encoding)?;
             }
         }
         Ok(())
+    }
+
+    fn compute_timer_height(&self, encoding: &ResultEncoding) -> Height {
+        let rules = self.rules;
+        let abandonment_blocks = rules.base_lease_blocks + rules.verification_blocks;
+        let lifetime_blocks = match encoding.stored_height {
+            Some(_) => rules.result_retention_blocks,
+            None if encoding.is_overdue => abandonment_blocks,
+            None if self.protocol_version == 1 => rules.base_lease_blocks,
+            None => abandonment_blocks.max(rules.result_retention_blocks),
+        };
+        encoding.created_height + lifetime_blocks
+    }
+
+    /// Returns the rows that `encoding` has in the state. Its timer may date from version 1.
+    fn list_encoding_rows(
+        &self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+    ) -> Result<Vec<Row>> {
+        let old_height = encoding.created_height + self.rules.base_lease_blocks;
+        let has_old_timer = self.genesis.protocol_version == 1
+            && self.has_row::<EncodingTimers>(&(old_height, number))?;
+        let timer_height =
+            if has_old_timer { old_height } else { self.compute_timer_height(encoding) };
+        Ok(derive_encoding_rows(number, encoding, timer_height))
+    }
+
+    fn save_encoding(
+        &mut self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+        old_rows: Vec<Row>,
+    ) {
+        let timer_height = self.compute_timer_height(encoding);
+        self.replace_rows(old_rows, derive_encoding_rows(number, encoding, timer_height));
     }
 
     pub fn update_encoding(
@@ -111,14 +178,14 @@ impl Ledger<'_> {
         update: impl FnOnce(&mut ResultEncoding),
     ) -> Result<()> {
         let mut encoding = self.get_existing_row::<Encodings>(&number)?;
-        let old_rows = self.derive_encoding_rows(number, &encoding);
+        let old_rows = self.list_encoding_rows(number, &encoding)?;
         update(&mut encoding);
-        self.replace_rows(old_rows, self.derive_encoding_rows(number, &encoding));
+        self.save_encoding(number, &encoding, old_rows);
         self.review_unpaid_fee(encoding.job)
     }
 
     fn delete_encoding(&mut self, number: EncodingNumber, encoding: &ResultEncoding) -> Result<()> {
-        self.delete_rows(self.derive_encoding_rows(number, encoding));
+        self.delete_rows(self.list_encoding_rows(number, encoding)?);
         if encoding.stored_height.is_none() {
             self.set_pending_bit(number, false)?;
         }
@@ -130,30 +197,6 @@ impl Ledger<'_> {
         let rows = self.state.scan_rows::<JobEncodings>(&job, max_rows)?.into_iter();
         rows.map(|((_, number), ())| Ok((number, self.get_existing_row::<Encodings>(&number)?)))
             .collect()
-    }
-
-    /// Returns the encoding's own row, its index entry, its timer and its upload tasks.
-    fn derive_encoding_rows(&self, number: EncodingNumber, encoding: &ResultEncoding) -> Vec<Row> {
-        let rules = self.rules;
-        let (lifetime_blocks, task_count) = match encoding.stored_height {
-            Some(_) => (rules.result_retention_blocks, 0),
-            None if encoding.is_overdue => {
-                (rules.base_lease_blocks + rules.verification_blocks, usize::MAX)
-            }
-            None => (rules.base_lease_blocks, 1),
-        };
-        let mut rows = vec![
-            encode_row::<Encodings>(&number, encoding),
-            encode_row::<JobEncodings>(&(encoding.job, number), &()),
-            encode_row::<EncodingTimers>(&(encoding.created_height + lifetime_blocks, number), &()),
-        ];
-        rows.extend(encoding.uploaders.iter().take(task_count).map(|uploader| {
-            encode_row::<Tasks>(
-                &(uploader.worker, encoding.job, TaskKey::Store),
-                &Task::Store { number },
-            )
-        }));
-        rows
     }
 
     fn review_unpaid_fee(&mut self, job: JobId) -> Result<()> {

@@ -4,7 +4,7 @@
 
 use crate::ledger::*;
 use gerdt_types::storage::*;
-use gerdt_types::tables::{AcknowledgementGroups, ShardHolders};
+use gerdt_types::tables::{AcknowledgementGroups, MissingShardReports, ShardHolders};
 use gerdt_types::*;
 
 /// Orders `validators` so that as many as possible keep their index in `old_holders`. A validator
@@ -24,7 +24,8 @@ fn assign_holders(old_holders: &[ShardHolder], validators: &ValidatorSet) -> Vec
 }
 
 impl Ledger<'_> {
-    /// Follows the validator set. An index that changes its holder loses its acknowledgements.
+    /// Follows the validator set. An index that changes its holder loses its acknowledgements,
+    /// and the tallies of missing shards start again.
     pub fn update_shard_holders(&mut self) -> Result<()> {
         let old_holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
         let holders = assign_holders(&old_holders, &self.validators);
@@ -39,11 +40,25 @@ impl Ledger<'_> {
                     *bits = 0;
                 }
             }
+            self.delete_missing_shard_reports(group_index)?;
             // A smaller set has a smaller quorum, which the remaining bits may already reach.
             self.tally_group(group_index, &group, group.pending_bits)?;
         }
         self.put_row::<ShardHolders>(&(), &holders);
         Ok(())
+    }
+
+    /// Checks the size of a statement about `groups`, and returns the holder index of `signer`.
+    pub fn validate_holder_statement(
+        &self,
+        signer: PublicKey,
+        groups: &[(u64, u64)],
+    ) -> Result<usize, PlanError> {
+        let max_count = MAX_ACKNOWLEDGED_GROUP_COUNT as u64;
+        validate_range("the number of groups", groups.len() as u64, 1..=max_count)?;
+        let holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
+        let holder_index = holders.iter().position(|holder| holder.operator_key == signer);
+        Ok(holder_index.ok_or(Refusal::NotValidator(signer))?)
     }
 
     /// The transaction is free, so it must add at least one acknowledgement.
@@ -52,11 +67,7 @@ impl Ledger<'_> {
         signer: PublicKey,
         groups: &'t [(u64, u64)],
     ) -> PlanResult<'t> {
-        let max_count = MAX_ACKNOWLEDGED_GROUP_COUNT as u64;
-        validate_range("the number of groups", groups.len() as u64, 1..=max_count)?;
-        let holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
-        let holder_index = holders.iter().position(|holder| holder.operator_key == signer);
-        let holder_index = holder_index.ok_or(Refusal::NotValidator(signer))?;
+        let holder_index = self.validate_holder_statement(signer, groups)?;
         for &(group_index, bits) in groups {
             let group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
             if bits & group.get_awaited_bits(holder_index) != 0 {
@@ -97,9 +108,7 @@ impl Ledger<'_> {
         self.put_row::<AcknowledgementGroups>(&group_index, group);
         let stored_height = Some(self.height);
         for number in list_group_members(group_index, candidate_bits) {
-            let acknowledgements =
-                group.holder_bits.iter().filter(|&bits| bits & get_group_bit(number) != 0);
-            if acknowledgements.count() >= self.validators.get_quorum_count() {
+            if group.count_acknowledgements(number) >= self.validators.get_quorum_count() {
                 self.set_pending_bit(number, false)?;
                 self.update_encoding(number, |encoding| encoding.stored_height = stored_height)?;
             }
@@ -117,6 +126,16 @@ impl Ledger<'_> {
             &group_index,
             (group.pending_bits != 0).then_some(&group),
         );
+        if group.pending_bits == 0 {
+            self.delete_missing_shard_reports(group_index)?;
+        }
+        Ok(())
+    }
+
+    fn delete_missing_shard_reports(&mut self, group_index: u64) -> Result<()> {
+        if self.has_row::<MissingShardReports>(&group_index)? {
+            self.delete_row::<MissingShardReports>(&group_index);
+        }
         Ok(())
     }
 }

@@ -6,6 +6,8 @@
 use crate::{AccountId, Amount, Hash, Height, JobId, Parameters, PublicKey, WorkerId, hash_value};
 use gerdt_vm::{DataCommitment, SharedData};
 
+/// `POST` [`ResultOffer`], returns an [`OfferReply`].
+pub const RESULT_OFFER_PATH: &str = "/v1/results/offer";
 /// `POST` [`ResultUpload`]. The validator encodes the result and sends each holder its shards.
 pub const RESULT_UPLOAD_PATH: &str = "/v1/results/upload";
 /// `POST` [`ShardUpload`].
@@ -23,7 +25,7 @@ pub const MAX_DOWNLOAD_COUNT: usize = 256;
 pub const MAX_DOWNLOAD_BYTES: u64 = 8 << 20;
 /// Consecutive encodings that share one [`AcknowledgementGroup`].
 pub const GROUP_SIZE: u64 = u64::BITS as u64;
-/// Groups in one [`crate::Action::AcknowledgeShards`].
+/// Groups in one [`crate::Action::AcknowledgeShards`] or [`crate::Action::ReportMissingShards`].
 pub const MAX_ACKNOWLEDGED_GROUP_COUNT: usize = 64;
 /// The size of every chunk of a data file but the last.
 pub const DATA_CHUNK_BYTES: usize = 1 << 20;
@@ -85,6 +87,23 @@ wire_types! {
         pub index: u16,
         pub siblings: Vec<Hash>,
         pub bytes: Vec<u8>,
+    }
+
+    /// Asks a validator whether to send it a result.
+    pub struct ResultOffer {
+        /// A height at which the encoding exists.
+        pub min_height: Height,
+        pub number: EncodingNumber,
+    }
+
+    /// The reply of a validator that does not refuse a [`ResultOffer`].
+    #[derive(Copy)]
+    #[serde(rename_all = "snake_case")]
+    pub enum OfferReply {
+        /// It has reserved the capacity to disperse the result.
+        Accepted,
+        /// It needs nothing: it holds its shards, or the encoding is not pending.
+        Held,
     }
 
     /// A whole result.
@@ -154,7 +173,24 @@ impl ShardCommitment {
     }
 }
 
+impl ResultEncoding {
+    /// Returns whether the encoding is neither stored nor overdue.
+    pub fn awaits_first_uploader(&self) -> bool {
+        self.stored_height.is_none() && !self.is_overdue
+    }
+}
+
 impl AcknowledgementGroup {
+    /// Returns the awaited encodings that the holder at `holder_index` has not set in `reports`.
+    pub fn get_reportable_bits(&self, reports: &[u64], holder_index: usize) -> u64 {
+        self.get_awaited_bits(holder_index) & !reports.get(holder_index).unwrap_or(&0)
+    }
+
+    /// Returns how many holders have acknowledged encoding `number` of this group.
+    pub fn count_acknowledgements(&self, number: EncodingNumber) -> usize {
+        self.holder_bits.iter().filter(|&bits| bits & get_group_bit(number) != 0).count()
+    }
+
     /// Returns the pending encodings that the holder at `holder_index` has not acknowledged.
     pub fn get_awaited_bits(&self, holder_index: usize) -> u64 {
         self.pending_bits & !self.holder_bits.get(holder_index).unwrap_or(&0)

@@ -76,6 +76,9 @@ wire_types! {
         /// Makes the blocks after this one follow `version`. Only a block's proposer can add it,
         /// and the quorum that votes for the block authorizes it (U2).
         ActivateProtocol { version: u32 },
+        /// A validator had room for these encodings for a whole upload period, but lacks its
+        /// shards (R3). Since protocol version 2.
+        ReportMissingShards { groups: Vec<(u64, u64)> },
     }
 
     /// The signed part of a transaction.
@@ -119,9 +122,14 @@ impl Action {
             || matches!(self, Self::ReleaseSlots { .. })
     }
 
-    /// Returns whether this is a validator's acknowledgement of stored bytes.
+    /// Returns whether this is a validator's statement about stored or missing bytes.
     pub fn is_acknowledgement(&self) -> bool {
-        matches!(self, Self::AcknowledgeShards { .. } | Self::AcknowledgeData { .. })
+        matches!(
+            self,
+            Self::AcknowledgeShards { .. }
+                | Self::AcknowledgeData { .. }
+                | Self::ReportMissingShards { .. }
+        )
     }
 
     /// Returns the job of a claim, move or attestation.

@@ -90,8 +90,11 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         proof: Option<FinalityProof>,
     ) -> anyhow::Result<()> {
         let (node, start_time) = (self.node.clone(), self.context.current());
-        run_blocking(&self.context, move || node.get_executor().execute_block(&block, proof))
-            .await?;
+        run_blocking(&self.context, move || {
+            node.get_hooks().delay_execution();
+            node.get_executor().execute_block(&block, proof)
+        })
+        .await?;
 
         let (state, now) = (self.node.get_executed_state(), self.context.current());
         let commitment = StateCommitment { height: state.get_height(), root: state.get_root() };

@@ -30,6 +30,14 @@ pub trait ValidatorHooks: Send + Sync {
         latest
     }
 
+    /// Blocks the thread before a final block is executed.
+    fn delay_execution(&self) {}
+
+    /// Returns whether to confirm uploads of results and shards, and discard them.
+    fn should_discard_uploads(&self) -> bool {
+        false
+    }
+
     /// Alters a shard or a chunk of a data file before it is served.
     fn alter_stored_bytes(&self, _bytes: &mut Vec<u8>) {}
 

@@ -1,34 +1,39 @@
 //! Commits to a result's shards, and uploads the result when the ledger asks for it (R1, R3).
 
+mod turns;
+
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-use gerdt_client::compute_shard_commitment;
+use gerdt_client::{ResultSender, ResultSource, compute_shard_commitment};
 use gerdt_engine::{Execution, JobOutput};
-use gerdt_types::{JobId, limits::MAX_RESULT_BYTES, storage::EncodingNumber};
+use gerdt_types::{JobId, storage::EncodingNumber};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 
 use crate::{TaskContext, TaskOutput, WorkerError};
+use turns::{Turn, TurnQueue};
 
 /// Memory per thread for results that are not stored yet. An evicted one is computed again.
 const CACHE_BYTES_PER_THREAD: usize = 256 << 20;
 const MAX_CACHED_RESULT_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-/// The results in flight at a time. Each counts as at least [`MIN_UPLOAD_BYTES`].
-const UPLOAD_BYTES: usize = MAX_RESULT_BYTES as usize;
-const MIN_UPLOAD_BYTES: usize = UPLOAD_BYTES / 32;
-/// Blocks after which an accepted upload that is still not stored goes to another validator.
-const ACKNOWLEDGEMENT_TIMEOUT_BLOCKS: u32 = 24;
-const REFUSAL_DELAY: Duration = Duration::from_millis(200);
-/// Both delays grow linearly with the attempts, up to this factor.
-const MAX_BACKOFF_FACTOR: usize = 32;
+/// Per thread, the size of the results that search for a disperser at a time. Under congestion each
+/// occupies a connection to a validator.
+const SEARCH_BYTES: usize = 1 << 20;
+/// Per thread, the size of the results that have started to upload and that no validator holds yet.
+const TRANSFER_BYTES: usize = 16 << 20;
+/// A smaller result counts as this size.
+const MIN_COUNTED_BYTES: usize = 64 << 10;
+/// The delay after a round in which every validator was asked.
+const ROUND_DELAY: Duration = Duration::from_secs(2);
 
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
     capacity_bytes: usize,
     results: Mutex<LruCache<JobId, Arc<Vec<u8>>>>,
-    upload_permits: Semaphore,
+    thread_count: usize,
+    search_turns: TurnQueue,
+    transfer_turns: TurnQueue,
     recomputation_permits: Semaphore,
 }
 
@@ -37,9 +42,15 @@ impl ResultBuffer {
         Self {
             capacity_bytes: thread_count * CACHE_BYTES_PER_THREAD,
             results: LruCache::sparse(MAX_CACHED_RESULT_COUNT).into(),
-            upload_permits: Semaphore::new(UPLOAD_BYTES),
+            thread_count,
+            search_turns: TurnQueue::default(),
+            transfer_turns: TurnQueue::default(),
             recomputation_permits: Semaphore::new(thread_count),
         }
+    }
+
+    fn find_result(&self, job: JobId) -> Option<Arc<Vec<u8>>> {
+        self.results.lock().peek(&job).cloned()
     }
 
     fn insert_result(&self, job: JobId, result: Arc<Vec<u8>>) {
@@ -80,50 +91,61 @@ impl Drop for BufferGuard<'_> {
     }
 }
 
-/// Uploads the job's result as encoding `number`, to one validator after another. It returns only
-/// an error: success deletes the task, which drops the future.
+/// One round of offers of a buffered result. It gives up its turns as the upload progresses.
+struct BufferedSource<'a> {
+    buffer: &'a ResultBuffer,
+    job: JobId,
+    search_turn: Option<Turn<'a>>,
+    transfer_turn: Option<Turn<'a>>,
+}
+
+impl ResultSource for BufferedSource<'_> {
+    fn append_result(&mut self, body: &mut Vec<u8>) -> bool {
+        self.search_turn = None;
+        self.buffer.find_result(self.job).map(|result| body.extend_from_slice(&result)).is_some()
+    }
+
+    fn record_delivery(&mut self) {
+        (self.search_turn, self.transfer_turn) = (None, None);
+    }
+}
+
+/// Uploads the job's result as encoding `number`. It returns only an error: success deletes the
+/// task, which drops the future.
 pub(crate) async fn store_result(
     context: &TaskContext,
     number: EncodingNumber,
 ) -> Result<TaskOutput, WorkerError> {
-    let (buffer, client) = (&context.runtime.results, &context.runtime.client);
-    let _guard = BufferGuard(buffer, context.job);
-    let block_interval = Duration::from_millis(client.get_genesis().parameters.block_interval_ms);
-    let mut attempt = 0;
+    let (buffer, job) = (&context.runtime.results, context.job);
+    let _guard = BufferGuard(buffer, job);
+    let result_bytes = buffer_result(context).await?;
+    let count_turns = |window_bytes: usize| {
+        (buffer.thread_count * window_bytes).div_ceil(result_bytes.max(MIN_COUNTED_BYTES))
+    };
+    let mut sender = ResultSender::new(&context.runtime.client, number, result_bytes);
     loop {
-        let (result, permit) = acquire_result(context).await?;
-        let outcome = client.create_storage_client().upload_result(number, &result, attempt).await;
-        drop((result, permit));
-        tracing::debug!(job = %context.job, attempt, ?outcome, "uploaded the result");
-        attempt += 1;
-        let (delay, factor) = match outcome {
-            Ok(()) => (block_interval * ACKNOWLEDGEMENT_TIMEOUT_BLOCKS, attempt.div_ceil(4)),
-            Err(_) => (REFUSAL_DELAY, attempt),
-        };
-        sleep(delay * factor.min(MAX_BACKOFF_FACTOR) as u32).await;
+        // Validators time a worker's oldest missing result (R3), so that one goes first.
+        let rank = (sender.is_widely_held(), number);
+        let transfer_turn =
+            Some(buffer.transfer_turns.wait_for_turn(rank, count_turns(TRANSFER_BYTES)).await);
+        let search_turn =
+            Some(buffer.search_turns.wait_for_turn(rank, count_turns(SEARCH_BYTES)).await);
+        if sender.run_round(&mut BufferedSource { buffer, job, search_turn, transfer_turn }).await {
+            sleep(ROUND_DELAY).await;
+        } else {
+            buffer_result(context).await?;
+        }
     }
 }
 
-/// Waits for an upload permit. Only its holder refers to the bytes, so any number of waiting
-/// tasks stays within the buffer's capacity.
-async fn acquire_result(
-    context: &TaskContext,
-) -> Result<(Arc<Vec<u8>>, SemaphorePermit<'_>), WorkerError> {
+/// Computes the job's result unless it is in the buffer, and returns its size.
+async fn buffer_result(context: &TaskContext) -> Result<usize, WorkerError> {
     let buffer = &context.runtime.results;
-    let find_result = || buffer.results.lock().peek(&context.job).cloned();
-    let acquire_permit = async |size_bytes: usize| {
-        let permit = buffer.upload_permits.acquire_many(size_bytes.max(MIN_UPLOAD_BYTES) as u32);
-        permit.await.expect("the semaphore stays open")
-    };
-    if let Some(size_bytes) = find_result().map(|result| result.len()) {
-        let permit = acquire_permit(size_bytes).await;
-        if let Some(result) = find_result() {
-            return Ok((result, permit));
-        }
+    if let Some(result) = buffer.find_result(context.job) {
+        return Ok(result.len());
     }
-    let _recomputation = buffer.recomputation_permits.acquire().await;
+    let _permit = buffer.recomputation_permits.acquire().await;
     let result = Arc::new(context.run_engine(Execution::compute_trace).await?.result);
-    let permit = acquire_permit(result.len()).await;
     buffer.insert_result(context.job, result.clone());
-    Ok((result, permit))
+    Ok(result.len())
 }

@@ -17,5 +17,6 @@ mod replays;
 mod results;
 mod settlement;
 mod support;
+mod uploads;
 mod validator_set;
 mod vm;

@@ -3,7 +3,11 @@
 use crate::support::{TestNetwork, run_failing_command, wait_until};
 use gerdt_client::{Client, ReplyError, ReportRow, encode_result, files};
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
-use gerdt_types::{Hash, JobId, Parameters, api, encode, storage::*, tables::Encodings};
+use gerdt_types::{
+    Hash, JobId, Parameters, api, encode,
+    storage::*,
+    tables::{Accounts, Encodings},
+};
 use gerdt_validator::ValidatorConfig;
 use serde_json::{Value, json};
 use std::{fs, path::PathBuf};
@@ -13,12 +17,37 @@ const STEP_COUNT: u64 = 2_000_000;
 const FLOOD_MODEL: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
 const MODEL_ARGUMENTS: &str = "model.csv --program flood.elf --data terrain.bin";
 
-fn create_options() -> DevnetOptions {
+pub fn create_options() -> DevnetOptions {
     DevnetOptions { executor_count: 1, watcher_count: 1, ..DevnetOptions::default() }
 }
 
 impl TestNetwork {
-    async fn wait_until_stored(&self) -> Client {
+    /// Submits the batch `night`, with one short job for each of `result_sizes`.
+    pub async fn submit_results(&self, result_sizes: &[u64]) {
+        let rows = (result_sizes.iter().enumerate())
+            .map(|(index, size)| format!("job-{index},policy,10.00,{STEP_COUNT},{size}\n"));
+        let text =
+            "job_id,beneficiary,limit,steps,result_bytes\n".to_owned() + &String::from_iter(rows);
+        fs::write(self.get_file_path("night.csv"), text).unwrap();
+        self.run_command("batch submit night.csv --batch-id night").await;
+    }
+
+    pub fn set_min_free_disk(&self, name: &str, min_free_disk_mib: u32) {
+        let config_path = self.devnet.get_node(name).unwrap().get_config_path();
+        let mut config: ValidatorConfig = files::load_config(&config_path).unwrap();
+        config.storage.min_free_disk_mib = min_free_disk_mib;
+        files::write_config(&config_path, &config).unwrap();
+    }
+
+    /// Returns whether the executor and the verifier have earned any fee.
+    pub async fn list_fee_recipients(&self, client: &Client) -> [bool; 2] {
+        let accounts =
+            ["executor-0", "watcher-0"].map(|name| self.devnet.get_node(name).unwrap().account);
+        let rows = client.get_rows::<Accounts>(&accounts).await.unwrap().value;
+        [0, 1].map(|index| rows[index].as_ref().unwrap().earnings.0 > 0)
+    }
+
+    pub async fn wait_until_stored(&self) -> Client {
         self.run_command("batch wait night").await;
         let client = self.devnet.create_client().unwrap();
         tokio::time::timeout(crate::support::TIMEOUT, client.wait_for_results(0))
@@ -31,7 +60,7 @@ impl TestNetwork {
     }
 
     /// Asserts that `result get` returns every result of the batch from `expected_source`.
-    async fn assert_results(&self, expected_source: &str) {
+    pub async fn assert_results(&self, expected_source: &str) {
         let flag = if expected_source == "shards" { " --no-recompute" } else { "" };
         for row in self.run_json::<Vec<ReportRow>>("batch report night").await {
             let view: Value = self
@@ -51,7 +80,7 @@ impl TestNetwork {
         assert!(!self.get_file_path("absent.bin").exists());
     }
 
-    async fn wait_for_component(&self, name: &str, component: &str, expected_prefix: &str) {
+    pub async fn wait_for_component(&self, name: &str, component: &str, expected_prefix: &str) {
         let url = self.devnet.get_node(name).unwrap().rpc_url.clone().unwrap() + api::STATUS_PATH;
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         wait_until(&format!("{name} reports {component}: {expected_prefix}"), async || {
@@ -93,11 +122,7 @@ impl TestNetwork {
 async fn results_of_every_size_survive_frozen_and_dead_validators() {
     let mut network =
         TestNetwork::start(DevnetOptions { validator_count: 7, ..create_options() }).await;
-    let rows = [1, 4096, 2_000_000, 4 << 20]
-        .map(|size| format!("job-{size},policy,10.00,{STEP_COUNT},{size}\n"));
-    let text = "job_id,beneficiary,limit,steps,result_bytes\n".to_owned() + &rows.concat();
-    fs::write(network.get_file_path("night.csv"), text).unwrap();
-    network.run_command("batch submit night.csv --batch-id night").await;
+    network.submit_results(&[1, 4096, 2_000_000, 4 << 20]).await;
     network.wait_until_stored().await;
     assert!(network.run_command("job show night job-1").await.contains("stored at height"));
     network
@@ -168,12 +193,7 @@ async fn a_frozen_and_then_a_wiped_validator_repair_all_their_shards() {
     const RESULT_COUNT: usize = 20;
     let mut network = TestNetwork::start(create_options()).await;
     network.devnet.get_node("validator-0").unwrap().send_signal(Signal::STOP);
-    let rows =
-        (0..RESULT_COUNT).map(|index| format!("job-{index},policy,10.00,{STEP_COUNT},2000000\n"));
-    let text =
-        "job_id,beneficiary,limit,steps,result_bytes\n".to_owned() + &String::from_iter(rows);
-    fs::write(network.get_file_path("night.csv"), text).unwrap();
-    network.run_command("batch submit night.csv --batch-id night").await;
+    network.submit_results(&[2_000_000; RESULT_COUNT]).await;
     network.wait_until_stored().await;
     network.devnet.kill_nodes(|node| node.role != NodeRole::Validator).unwrap();
     network.devnet.get_node("validator-0").unwrap().send_signal(Signal::CONT);
@@ -191,13 +211,18 @@ async fn a_frozen_and_then_a_wiped_validator_repair_all_their_shards() {
     network.assert_results("shards").await;
 }
 
-async fn assert_watcher_stores_results(result_policy: &str, expected_encoding_count: usize) {
+async fn assert_watcher_stores_results(
+    result_policy: &str,
+    expected_encoding_count: usize,
+    expected_recipients: [bool; 2],
+) {
     let parameters = Parameters { base_lease_blocks: 30, ..Parameters::for_devnet() };
     let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
     network.devnet.set_behavior("executor-0", &json!({ "result_policy": result_policy })).unwrap();
     network.devnet.start_network().await.unwrap();
     network.submit_jobs("night", JOB_COUNT, STEP_COUNT).await;
-    network.wait_until_stored().await;
+    let client = network.wait_until_stored().await;
+    assert_eq!(network.list_fee_recipients(&client).await, expected_recipients);
     let details: Value = network.run_json("job show night job-0").await;
     assert_eq!(details["storage"]["encoding_count"], expected_encoding_count);
     network.assert_results("shards").await;
@@ -205,12 +230,12 @@ async fn assert_watcher_stores_results(result_policy: &str, expected_encoding_co
 
 #[tokio::test]
 async fn a_watcher_stores_a_withheld_result() {
-    assert_watcher_stores_results("withhold", 1).await;
+    assert_watcher_stores_results("withhold", 1, [false, true]).await;
 }
 
 #[tokio::test]
 async fn a_watcher_stores_a_badly_encoded_result_again() {
-    assert_watcher_stores_results("corrupt", 2).await;
+    assert_watcher_stores_results("corrupt", 2, [true, false]).await;
 }
 
 #[tokio::test]
@@ -250,7 +275,9 @@ async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest()
     }
     assert!(network.list_stored_files("validator-0", "shards").is_empty());
 
-    storage.upload_result(0, &result, 0).await.unwrap();
+    // A worker of release 0.1.0 sends no offer.
+    let upload = encode_upload(0, result.clone());
+    storage.post_upload(0, RESULT_UPLOAD_PATH, upload.into()).await.unwrap();
     network.wait_until_stored().await;
     assert_eq!(client.fetch_result(JobId { batch: 0, index: 0 }).await, Ok(result));
 }
@@ -258,10 +285,7 @@ async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest()
 #[tokio::test]
 async fn a_validator_with_a_full_disk_says_so_and_keeps_voting() {
     let mut network = TestNetwork::create(create_options()).await;
-    let config_path = network.devnet.get_node("validator-0").unwrap().get_config_path();
-    let mut config: ValidatorConfig = files::load_config(&config_path).unwrap();
-    config.storage.min_free_disk_mib = u32::MAX;
-    files::write_config(&config_path, &config).unwrap();
+    network.set_min_free_disk("validator-0", u32::MAX);
     network.devnet.start_network().await.unwrap();
     network.submit_jobs("night", JOB_COUNT, STEP_COUNT).await;
     network.wait_until_stored().await;

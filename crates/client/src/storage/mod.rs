@@ -4,12 +4,14 @@ mod coding;
 mod data;
 mod results;
 mod transfer;
+mod upload;
 
 pub use coding::{
     compute_max_encoded_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
 };
 pub use results::{ResultCounts, ResultState};
 pub use transfer::{DownloadError, StorageClient};
+pub use upload::{ResultSender, ResultSource};
 
 use crate::{ClientError, WriteError};
 use gerdt_types::{Hash, JobId};

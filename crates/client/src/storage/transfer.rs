@@ -13,15 +13,10 @@ use tokio::time::{Instant, interval_at, timeout};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// After each such interval a download asks further validators, in case some are frozen.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
-/// A disperser must answer an empty request within this time before it is sent a result.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a validator ranks last after a timeout.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(60);
 /// The size limit of a reply that carries at most an error message.
 const MAX_ERROR_BYTES: usize = 4096;
-/// Consecutive results share a disperser up to these limits, so that small shards share requests.
-const DISPERSER_RUN_BYTES: usize = 2 << 20;
-const MAX_DISPERSER_RUN_COUNT: usize = 256;
 
 /// Why an encoding did not yield its result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,8 +30,8 @@ pub enum DownloadError {
 /// The storage endpoints of a list of validators.
 #[derive(Clone)]
 pub struct StorageClient {
-    client: Client,
-    urls: Arc<[String]>,
+    pub(super) client: Client,
+    pub(super) urls: Arc<[String]>,
 }
 
 impl Client {
@@ -66,12 +61,12 @@ impl StorageClient {
         order
     }
 
-    fn record_timeout(&self, index: usize) -> ReplyError {
+    pub(super) fn record_timeout(&self, index: usize) -> ReplyError {
         self.client.shared.storage_timeouts.lock().insert(self.urls[index].clone(), Instant::now());
         ReplyError::Timeout
     }
 
-    async fn post_request(
+    pub(super) async fn post_request(
         &self,
         index: usize,
         path: &str,
@@ -92,30 +87,6 @@ impl StorageClient {
         body: Bytes,
     ) -> Result<(), ReplyError> {
         self.post_request(index, path, body, 0).await.map(drop)
-    }
-
-    /// Sends `result` to one validator, which disperses it. Each `attempt` picks another one.
-    pub async fn upload_result(
-        &self,
-        number: EncodingNumber,
-        result: &[u8],
-        attempt: usize,
-    ) -> Result<(), ReplyError> {
-        let run_count = (DISPERSER_RUN_BYTES / result.len().next_power_of_two())
-            .clamp(1, MAX_DISPERSER_RUN_COUNT);
-        let order = self.rank_validators(hash_value("disperser", &(number / run_count as u64)));
-        let index = order[attempt % order.len()];
-        // A frozen validator would otherwise hold the upload for the whole request timeout.
-        let probe = self.post_request(
-            index,
-            SHARD_DOWNLOAD_PATH,
-            encode(&Vec::<EncodingNumber>::new()).into(),
-            0,
-        );
-        timeout(PROBE_TIMEOUT, probe).await.map_err(|_| self.record_timeout(index))??;
-        let min_height = self.client.get_height();
-        let body = encode(&ResultUpload { min_height, number, result: result.to_vec() });
-        self.post_upload(index, RESULT_UPLOAD_PATH, body.into()).await
     }
 
     /// Downloads, decodes and verifies the result of each of `encodings`, which must be within

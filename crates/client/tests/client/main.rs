@@ -6,5 +6,6 @@ mod heights;
 mod mock;
 mod payments;
 mod proofs;
+mod uploads;
 mod validator_changes;
 mod writes;

@@ -15,7 +15,13 @@ fn create_storing_claim(chain: &TestChain, truth: &History, root_byte: u8) -> Ac
 
 /// Starts a job whose executor commits to root 1, and whose verifier to `verifier_root_byte`.
 fn start_claimed_job(verifier_root_byte: u8) -> TestChain {
-    let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
+    start_versioned_job(PROTOCOL_VERSION, verifier_root_byte)
+}
+
+fn start_versioned_job(protocol_version: u32, verifier_root_byte: u8) -> TestChain {
+    let mut genesis = Genesis { protocol_version, ..create_genesis(4) };
+    genesis.parameters.result_retention_blocks = 250;
+    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
     chain.apply_action(EXECUTOR, create_storing_claim(&chain, &truth, 1));
     chain.apply_action(WATCHER, create_storing_claim(&chain, &truth, verifier_root_byte));
     chain
@@ -25,7 +31,30 @@ fn create_acknowledgement(bits: u64) -> Action {
     Action::AcknowledgeShards { groups: vec![(0, bits)] }
 }
 
+fn create_report(bits: u64) -> Action {
+    Action::ReportMissingShards { groups: vec![(0, bits)] }
+}
+
 impl TestChain {
+    fn report_missing_shards(&mut self, validator_indexes: &[usize], bits: u64) {
+        for &index in validator_indexes {
+            self.apply_action(get_validator(index), create_report(bits));
+        }
+    }
+
+    fn assert_no_storage_rows(&self) {
+        let table_ids = [
+            Encodings::ID,
+            JobEncodings::ID,
+            AcknowledgementGroups::ID,
+            MissingShardReports::ID,
+            EncodingTimers::ID,
+            UnpaidFees::ID,
+            Tasks::ID,
+        ];
+        assert_eq!(self.state.keys().find(|key| table_ids.contains(&key[0])), None);
+    }
+
     fn acknowledge_shards(&mut self, validator_indexes: &[usize], bits: u64) {
         for &index in validator_indexes {
             self.apply_action(get_validator(index), create_acknowledgement(bits));
@@ -72,8 +101,76 @@ fn an_early_acknowledgement_does_not_count_for_a_later_encoding() {
 }
 
 #[test]
+fn a_late_upload_keeps_its_fee_unless_an_honest_validator_had_room() {
+    let mut chain = start_claimed_job(1);
+    // Validator 0 is Byzantine. The others are congested, so they report nothing.
+    chain.report_missing_shards(&[0], u64::MAX);
+    chain.assert_refused(get_validator(0), create_report(1), Refusal::Duplicate);
+    chain.assert_refused(get_validator(1), create_report(2), Refusal::Duplicate);
+    chain.assert_refused(WATCHER, create_report(1), Refusal::NotValidator(WATCHER));
+    chain.advance_blocks(10 * chain.genesis.parameters.base_lease_blocks);
+    assert_eq!(chain.list_tasks(WATCHER), []);
+    chain.acknowledge_shards(&[1, 2, 3], 1);
+    assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
+    assert_eq!(chain.list_rows::<MissingShardReports>(&()), []);
+}
+
+#[test]
 fn a_withheld_result_becomes_the_task_and_the_fee_of_the_verifier() {
     let mut chain = start_claimed_job(1);
+    chain.wait_for_settlement();
+    // Sending shards to all but f+1 validators does not help.
+    chain.acknowledge_shards(&[0, 1], 1);
+    chain.report_missing_shards(&[2, 3], 1);
+    assert_eq!(chain.list_tasks(WATCHER), [Task::Store { number: 0 }]);
+    chain.acknowledge_shards(&[2], 1);
+    assert_eq!(chain.list_earnings(), [Amount::ZERO, chain.get_terms().execution_fee]);
+}
+
+#[test]
+fn an_acknowledgement_withdraws_and_excludes_a_report() {
+    let mut chain = start_claimed_job(1);
+    chain.report_missing_shards(&[0], 1);
+    chain.acknowledge_shards(&[0, 1], 1);
+    chain.assert_refused(get_validator(1), create_report(1), Refusal::Duplicate);
+    chain.report_missing_shards(&[2], 1);
+    assert!(!chain.get_row::<Encodings>(&0).is_overdue);
+}
+
+#[test]
+fn the_report_of_a_removed_validator_does_not_count() {
+    let mut chain = start_claimed_job(1);
+    chain.report_missing_shards(&[0], 1);
+    std::sync::Arc::make_mut(&mut chain.genesis).validators.0 = create_validators(5).0.split_off(1);
+    chain.advance_blocks(1);
+    chain.report_missing_shards(&[1], 1);
+    assert!(!chain.get_row::<Encodings>(&0).is_overdue);
+}
+
+#[test]
+fn an_upload_that_is_pending_at_the_upgrade_loses_its_height_deadline() {
+    for block_count in [0, 100] {
+        let mut chain = start_versioned_job(1, 1);
+        let fee = chain.get_terms().execution_fee;
+        let key = get_validator(chain.get_proposer().into());
+        let activation =
+            chain.create_transaction(key, key, Action::ActivateProtocol { version: 2 });
+        chain.end_block(chain.get_proposer(), ALL_DRAINED, vec![activation]);
+        chain.advance_blocks(block_count);
+        chain.acknowledge_shards(&[0, 1, 2], 1);
+        chain.advance_to_height(253);
+        assert!(chain.is_stored(0));
+        assert_eq!(chain.list_earnings(), [fee, Amount::ZERO]);
+        chain.advance_blocks(1);
+        chain.assert_no_storage_rows();
+    }
+}
+
+#[test]
+fn under_version_1_height_alone_gives_the_fee_to_the_verifier() {
+    let mut chain = start_versioned_job(1, 1);
+    let refusal = create_range_refusal("the protocol version", 1, 2, u32::MAX.into());
+    chain.assert_refused(get_validator(0), create_report(1), refusal);
     chain.advance_blocks(chain.genesis.parameters.base_lease_blocks + 1);
     assert_eq!(chain.list_tasks(WATCHER), []);
     chain.advance_blocks(1);
@@ -123,22 +220,16 @@ fn finality_deletes_the_encoding_of_a_false_result() {
 
 #[test]
 fn abandoned_and_expired_encodings_leave_no_row_and_no_held_fee() {
-    for validator_indexes in [&[0][..], &[0, 1, 2]] {
+    for (validator_indexes, reporter_indexes, expected_count) in
+        [(&[0][..], &[2, 3][..], 0), (&[0, 1, 2], &[2, 3], 1), (&[0], &[3], 2)]
+    {
         let mut chain = start_claimed_job(2);
-        std::sync::Arc::make_mut(&mut chain.genesis).parameters.result_retention_blocks = 250;
         chain.acknowledge_shards(validator_indexes, 1);
+        chain.report_missing_shards(reporter_indexes, 0b11);
         chain.advance_blocks(251);
-        assert_eq!(chain.list_rows::<Encodings>(&()).len(), validator_indexes.len() / 3);
+        assert_eq!(chain.list_rows::<Encodings>(&()).len(), expected_count);
         chain.advance_blocks(1);
-        let table_ids = [
-            Encodings::ID,
-            JobEncodings::ID,
-            AcknowledgementGroups::ID,
-            EncodingTimers::ID,
-            UnpaidFees::ID,
-            Tasks::ID,
-        ];
-        assert_eq!(chain.state.keys().find(|key| table_ids.contains(&key[0])), None);
+        chain.assert_no_storage_rows();
     }
 }
 

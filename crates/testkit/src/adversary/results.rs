@@ -2,7 +2,7 @@
 
 use std::{future::pending, time::Duration};
 
-use gerdt_client::compute_shard_commitment;
+use gerdt_client::{ResultSender, compute_shard_commitment};
 use gerdt_engine::{Execution, JobOutput};
 use gerdt_types::Task;
 use gerdt_worker::{TaskContext, TaskOutput, WorkerError, WorkerHooks, perform_task};
@@ -35,14 +35,11 @@ impl WorkerHooks for ResultPolicy {
             }
             (Self::Corrupt, &Task::Store { number }) => {
                 let result = compute_corrupt_output(&context).await?.result;
-                for attempt in 0..usize::MAX {
-                    let _ = client
-                        .create_storage_client()
-                        .upload_result(number, &result, attempt)
-                        .await;
+                let mut sender = ResultSender::new(client, number, result.len());
+                loop {
+                    sender.run_round(&mut result.as_slice()).await;
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
-                pending().await
             }
             _ => perform_task(context).await,
         }

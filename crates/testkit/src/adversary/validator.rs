@@ -39,6 +39,10 @@ pub struct ValidatorBehavior {
     pub falsifies_replays: bool,
     /// Flips a bit of every shard and data file chunk that it serves.
     pub corrupts_stored_bytes: bool,
+    /// Confirms and discards every result and shard, and so reports them all as missing (R3).
+    pub discards_uploads: bool,
+    /// Makes the execution of each final block take this much longer.
+    pub execution_delay_ms: u64,
     pub reply_policy: ReplyPolicy,
     pub sync_policy: SyncPolicy,
 }
@@ -146,6 +150,14 @@ impl ValidatorHooks for ByzantineValidator {
             ReplyPolicy::Stale => self.first_state.get_or_init(|| latest).clone(),
             _ => latest,
         }
+    }
+
+    fn delay_execution(&self) {
+        std::thread::sleep(Duration::from_millis(self.behavior.execution_delay_ms));
+    }
+
+    fn should_discard_uploads(&self) -> bool {
+        self.behavior.discards_uploads
     }
 
     fn alter_stored_bytes(&self, bytes: &mut Vec<u8>) {

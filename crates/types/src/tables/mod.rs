@@ -120,6 +120,8 @@ define_tables! {
     DataUploads = 55: Hash => storage::DataUpload;
     /// Stored data files by [`storage::hash_data_commitment`].
     DataFiles = 56: Hash => storage::DataManifest;
+    /// The reports of missing shards by group index: one bitmap per holder index.
+    MissingShardReports = 57: u64 => Vec<u64>;
 }
 
 define_tables! {

@@ -5,24 +5,21 @@
 
 use crate::Node;
 use bytes::Bytes;
-use gerdt_client::{Client, ReplyError, StorageClient, compute_max_encoded_bytes};
+use gerdt_client::{Client, ReplyError, StorageClient};
 use gerdt_types::storage::{
     EncodingNumber, SHARD_UPLOAD_PATH, Shard, ShardCommitment, ShardHolder, ShardUpload,
 };
 use gerdt_types::{Height, encode, get_encoded_length};
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// The capacity of all queues together.
-const QUEUE_BYTES: usize = 128 << 20;
-/// The shards of the results that are dispersed at a time. They fit in the queues, so a holder that
-/// keeps up loses none.
-const DISPERSAL_BYTES: usize = QUEUE_BYTES / 2;
+pub const QUEUE_BYTES: usize = 128 << 20;
 /// A request takes no further shard once it has this size.
 pub const BATCH_BYTES: usize = 1 << 20;
 /// A smaller shard waits for [`BATCH_DELAY`], so that others can share its request.
-const MIN_UNDELAYED_BYTES: usize = 32 << 10;
+const MIN_UNDELAYED_BYTES: usize = BATCH_BYTES / 4;
 const BATCH_DELAY: Duration = Duration::from_millis(200);
 /// How long a dispersal waits for the last f holders. Without this back-pressure the fastest
 /// 2f+1 would set the pace, and the others would repair at f+1 times the cost.
@@ -36,7 +33,6 @@ pub struct Holders {
     pub own_index: usize,
     pub endpoints: StorageClient,
     queues: Vec<ShardQueue>,
-    dispersal_capacity: Semaphore,
 }
 
 struct ShardQueue {
@@ -49,6 +45,8 @@ struct QueuedShard {
     number: EncodingNumber,
     created_height: Height,
     shard: Shard,
+    /// The shard waits for others until then.
+    send_time: Instant,
     /// Receives a message once the holder has accepted the shard.
     receipts: mpsc::UnboundedSender<()>,
     permit: OwnedSemaphorePermit,
@@ -68,13 +66,7 @@ impl Holders {
             ShardQueue { sender, capacity: Semaphore::new(QUEUE_BYTES / members.len()).into() }
         };
         let queues = (0..members.len()).map(start_queue).collect();
-        Some(Self {
-            members,
-            own_index,
-            endpoints,
-            queues,
-            dispersal_capacity: Semaphore::new(DISPERSAL_BYTES),
-        })
+        Some(Self { members, own_index, endpoints, queues })
     }
 
     /// Returns the indexes of the shards that this validator must hold.
@@ -83,12 +75,6 @@ impl Holders {
         commitment: ShardCommitment,
     ) -> impl Iterator<Item = u16> + use<> {
         commitment.list_assigned_indexes(self.own_index, self.members.len())
-    }
-
-    /// Waits until there is memory for the shards of a result of `result_bytes`.
-    pub async fn reserve_dispersal(&self, result_bytes: usize) -> SemaphorePermit<'_> {
-        let size_bytes = compute_max_encoded_bytes(result_bytes) as u32;
-        self.dispersal_capacity.acquire_many(size_bytes).await.expect("the semaphore stays open")
     }
 
     /// Sends each holder, this one included, its part of `shards`. Returns whether about 2f+1
@@ -100,6 +86,7 @@ impl Holders {
         mut shards: Vec<Shard>,
     ) -> bool {
         let (receipts, mut receiver) = mpsc::unbounded_channel();
+        let send_time = Instant::now() + BATCH_DELAY;
         let delivery_count = shards.len().max(self.queues.len());
         for index in (0..delivery_count).rev() {
             // A shard is copied only if the set has grown and several holders share it.
@@ -116,6 +103,7 @@ impl Holders {
                     number,
                     created_height,
                     shard,
+                    send_time,
                     receipts,
                     permit,
                 });
@@ -140,11 +128,11 @@ async fn send_batches(
 ) {
     while let Some(first) = queue.recv().await {
         if first.shard.bytes.len() < MIN_UNDELAYED_BYTES {
-            sleep(BATCH_DELAY).await;
+            sleep_until(first.send_time).await;
         }
         let mut upload = ShardUpload { min_height: 0, shards: Vec::new() };
         let (mut completions, mut size_bytes, mut next) = (Vec::new(), 0, Some(first));
-        while let Some(QueuedShard { number, created_height, shard, receipts, permit }) = next {
+        while let Some(QueuedShard { number, created_height, shard, receipts, permit, .. }) = next {
             size_bytes += permit.num_permits();
             upload.min_height = upload.min_height.max(created_height);
             upload.shards.push((number, shard));

@@ -1,29 +1,34 @@
 //! Storage of result shards and data files (R1-R7 in `docs/results.md`).
 //!
 //! ```text
-//! worker -> routes -> dispersal -> other validators' routes -> shard_log -> acknowledgement -> ledger
-//!                                             their shards -> repair -^
+//! worker -> admission -> dispersal -> other validators' uploads -> shard_log -> acknowledgement -> ledger
+//!                                                 their shards -> repair -^           deadline -^
 //! ```
 //!
 //! The service has one thread and its own connections, so bulk data takes at most one core and
 //! never queues in front of a vote or a claim.
 
 mod acknowledgement;
+mod admission;
 mod data_files;
 mod data_replication;
+mod deadline;
 mod dispersal;
+mod rebuild;
 mod repair;
 mod routes;
 mod shard_log;
+mod uploads;
 
 pub(crate) use data_files::DataFileStore;
 
 use crate::Node;
+use admission::Admission;
 use anyhow::Context;
 use dispersal::Holders;
 use gerdt_client::{Client, ClientOptions};
 use gerdt_store::{Snapshot, SystemDisk};
-use gerdt_types::storage::{EncodingNumber, hash_data_commitment};
+use gerdt_types::storage::{EncodingNumber, ResultEncoding, hash_data_commitment};
 use gerdt_types::tables::{DataFiles, ShardHolders};
 use gerdt_types::{Height, TableRead};
 use gerdt_vm::{DataCommitment, SharedData};
@@ -32,13 +37,16 @@ use serde::{Deserialize, Serialize};
 use shard_log::ShardLog;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::{io, num::NonZeroU32, sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::AtomicU64};
+use std::{io, num::NonZeroU32, time::Duration};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
 const CONCURRENT_READ_COUNT: usize = 2;
-/// On a contended core, a consensus or execution thread gets three times the CPU time of this service.
-const STORAGE_NICENESS: i32 = 5;
+/// On a contended core, a consensus or execution thread gets nine times the CPU time of this service.
+const STORAGE_NICENESS: i32 = 10;
+/// The final blocks that may await execution when a dispersal or a repair starts.
+const MAX_EXECUTION_LAG_BLOCKS: u64 = 1;
 
 /// The `[storage]` table of a validator's configuration file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +74,9 @@ struct Service {
     config: StorageConfig,
     data_dir: PathBuf,
     client: Client,
+    admission: Admission,
+    /// The results that this process has sent to their holders.
+    dispersal_count: AtomicU64,
     shards: ShardLog,
     data_files: Arc<DataFileStore>,
     /// Bounds the downloads that are read from disk but not yet charged to a memory budget.
@@ -89,6 +100,8 @@ pub(crate) fn start_storage(
         config,
         data_dir: data_dir.to_owned(),
         client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
+        admission: Admission::default(),
+        dispersal_count: AtomicU64::default(),
         shards: ShardLog::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
         read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
@@ -100,6 +113,7 @@ pub(crate) fn start_storage(
     runtime.spawn(async move {
         let Err(error) = tokio::select! {
             outcome = acknowledgement::run_acknowledgement(&service) => outcome,
+            outcome = deadline::run_deadlines(&service) => outcome,
             outcome = repair::run_repair(&service) => outcome,
             outcome = data_replication::run_replication(&service) => outcome,
         };
@@ -137,6 +151,30 @@ impl Node {
 impl Service {
     fn get_block_interval(&self) -> Duration {
         Duration::from_millis(self.node.get_genesis().parameters.block_interval_ms)
+    }
+
+    /// Waits until block execution keeps up with consensus. Bulk work would delay it further.
+    async fn yield_to_execution(&self) {
+        loop {
+            let finalized_height = self.node.get_consensus().get_status().finalized_height;
+            let min_height = finalized_height.saturating_sub(MAX_EXECUTION_LAG_BLOCKS);
+            if self.node.get_executed_state().get_height() >= min_height {
+                return;
+            }
+            self.node.wait_for_execution(min_height).await;
+        }
+    }
+
+    /// Returns whether this validator has all its shards of `encoding`, durable or not.
+    fn has_own_shards(
+        &self,
+        holders: &Holders,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+    ) -> bool {
+        holders
+            .list_own_indexes(encoding.shards)
+            .all(|index| self.shards.has_shard((number, index)))
     }
 
     /// Returns the time that `repair_mib_per_s` allots to a download of `size_bytes`.

@@ -1,13 +1,16 @@
-//! Rebuilds the shards that this validator lacks from f+1 others, and deletes expired ones (R5, R6).
+//! Finds the stored encodings of which this validator lacks a shard, and deletes expired shards (R5, R6).
 
-use super::{Service, dispersal::Holders};
-use gerdt_client::{DownloadError, encode_result};
+use super::{Service, dispersal::Holders, rebuild::rebuild_shards};
+use futures::TryStreamExt;
+use gerdt_client::DownloadError;
 use gerdt_store::Snapshot;
-use gerdt_types::storage::{EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT};
-use gerdt_types::tables::{EncodingCounts, Encodings};
-use gerdt_types::{StorageError, TableRead, TableRow, encode, limits::MAX_RESULT_BYTES};
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, sleep_until};
+use gerdt_types::storage::{EncodingNumber, GROUP_SIZE, get_group_bit};
+use gerdt_types::tables::{AcknowledgementGroups, EncodingCounts, Encodings};
+use gerdt_types::{StorageError, TableRead};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, atomic::Ordering};
+use std::{convert::Infallible, pin::pin, time::Duration};
+use tokio::time::sleep;
 
 const STATUS_COMPONENT: &str = "results";
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,8 +18,6 @@ const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(16);
 /// A shard may still be in its disperser's queue for this long after the result is stored.
 const GRACE_BLOCKS: u64 = 16;
-/// Counts against the rate limit for each result: the CPU time of its shards' Merkle paths.
-const RESULT_OVERHEAD_BYTES: u64 = 32 << 10;
 
 /// The repair of the shards that one list of holders assigns to this validator.
 struct Repair<'a> {
@@ -74,22 +75,27 @@ impl<'a> Repair<'a> {
         self.incomplete_numbers.append(&mut self.service.damaged_numbers.lock());
         self.next_number = end_number;
 
-        let (mut missing_count, mut due_numbers) = self.find_missing_shards(state).await?;
+        let (mut missing_count, due_numbers) = self.find_missing_shards(state).await?;
+        self.publish_status(missing_count)?;
+        let (service, holders) = (self.service, self.holders.clone());
+        let mut batches = pin!(rebuild_shards(service, &holders, due_numbers));
         let mut is_successful = true;
-        loop {
-            let shortage = self.service.find_disk_shortage()?;
-            self.publish_status(missing_count, shortage.as_deref());
-            if shortage.is_some() || due_numbers.is_empty() {
-                return Ok(is_successful);
+        while let Some(outcomes) = batches.try_next().await? {
+            for (number, outcome) in outcomes {
+                match outcome {
+                    Ok(()) => self.repaired_count += 1,
+                    Err(DownloadError::BadEncoding) => self.bad_encoding_count += 1,
+                    Err(DownloadError::TooFewShards { .. }) => {
+                        is_successful = false;
+                        continue;
+                    }
+                }
+                self.incomplete_numbers.remove(&number);
+                missing_count -= 1;
             }
-            let (batch, start) = (self.take_batch(&mut due_numbers)?, Instant::now());
-            let finished_count = self.repair_batch(&batch).await?;
-            is_successful &= finished_count == batch.len();
-            missing_count -= finished_count;
-            let size_bytes =
-                batch.iter().map(|row| row.1.result_bytes + RESULT_OVERHEAD_BYTES).sum();
-            sleep_until(start + self.service.compute_repair_time(size_bytes)).await;
+            self.publish_status(missing_count)?;
         }
+        Ok(is_successful)
     }
 
     /// Returns the number of stored encodings that lack a shard here, and those that are due.
@@ -98,11 +104,17 @@ impl<'a> Repair<'a> {
         state: Snapshot,
     ) -> Result<(usize, Vec<EncodingNumber>), StorageError> {
         let (mut missing_count, mut due_numbers) = (0, Vec::new());
-        for number in std::mem::take(&mut self.incomplete_numbers) {
+        let groups =
+            BTreeMap::from_iter(state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?);
+        // Pending encodings are not due, and a backlog of them must not cost a read each per pass.
+        let is_decided = |number: &EncodingNumber| {
+            let group = groups.get(&(number / GROUP_SIZE));
+            group.is_none_or(|group| group.pending_bits & get_group_bit(*number) == 0)
+        };
+        for number in Vec::from_iter(self.incomplete_numbers.extract_if(.., is_decided)) {
             tokio::task::consume_budget().await;
             let Some(encoding) = state.get_row::<Encodings>(&number)? else { continue };
-            let mut own_indexes = self.holders.list_own_indexes(encoding.shards);
-            if own_indexes.all(|index| self.service.shards.has_shard((number, index))) {
+            if self.service.has_own_shards(&self.holders, number, &encoding) {
                 continue;
             }
             self.incomplete_numbers.insert(number);
@@ -115,64 +127,17 @@ impl<'a> Repair<'a> {
         Ok((missing_count, due_numbers))
     }
 
-    /// Removes one download's worth from `numbers`, newest first: those are retained longest.
-    fn take_batch(
-        &self,
-        numbers: &mut Vec<EncodingNumber>,
-    ) -> Result<Vec<TableRow<Encodings>>, StorageError> {
-        let (state, mut batch, mut size_bytes) =
-            (self.service.node.get_executed_state(), Vec::new(), 0);
-        while batch.len() < MAX_DOWNLOAD_COUNT
-            && size_bytes + MAX_RESULT_BYTES <= MAX_DOWNLOAD_BYTES
-            && let Some(number) = numbers.pop()
-        {
-            if let Some(encoding) = state.get_row::<Encodings>(&number)? {
-                size_bytes += encoding.result_bytes;
-                batch.push((number, encoding));
-            }
-        }
-        Ok(batch)
-    }
-
-    /// Returns the number of encodings that need no further attempt.
-    async fn repair_batch(&mut self, batch: &[TableRow<Encodings>]) -> anyhow::Result<usize> {
-        let mut finished_count = 0;
-        for ((number, encoding), result) in
-            batch.iter().zip(self.holders.endpoints.download_results(batch).await)
-        {
-            if let Err(error @ DownloadError::TooFewShards { .. }) = &result {
-                tracing::debug!(number, %error, "cannot repair a shard yet");
-                continue;
-            }
-            if let Some(shards) =
-                result.ok().and_then(|result| encode_result(&result, encoding.shards))
-            {
-                for index in self.holders.list_own_indexes(encoding.shards) {
-                    self.service
-                        .shards
-                        .append_shard((*number, index), &encode(&shards[usize::from(index)]))?;
-                }
-                self.repaired_count += 1;
-            } else {
-                tracing::warn!(number, job = %encoding.job, "the stored shards do not encode the result");
-                self.bad_encoding_count += 1;
-            }
-            self.incomplete_numbers.remove(number);
-            finished_count += 1;
-            tokio::task::yield_now().await;
-        }
-        self.service.run_blocking(|service| service.shards.sync_shards()).await?;
-        Ok(finished_count)
-    }
-
-    fn publish_status(&self, missing_count: usize, shortage: Option<&str>) {
+    fn publish_status(&self, missing_count: usize) -> std::io::Result<()> {
+        let summary = if missing_count == 0 { "complete" } else { "repairing" };
         let description = format!(
-            "{}; {} shards held, {missing_count} missing, {} repaired, {} badly encoded",
-            shortage.unwrap_or(if missing_count == 0 { "complete" } else { "repairing" }),
+            "{}; {} shards held, {missing_count} missing, {} repaired, {} badly encoded, {} results dispersed",
+            self.service.find_disk_shortage()?.as_deref().unwrap_or(summary),
             self.service.shards.count_shards(),
             self.repaired_count,
             self.bad_encoding_count,
+            self.service.dispersal_count.load(Ordering::Relaxed),
         );
         self.service.node.set_component_status(STATUS_COMPONENT, description);
+        Ok(())
     }
 }

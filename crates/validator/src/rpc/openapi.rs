@@ -69,6 +69,14 @@ const ENDPOINTS: &[Endpoint] = &[
         reply_description: "What the validator expects next",
     },
     Endpoint {
+        path: RESULT_OFFER_PATH,
+        operation_id: "offer_result",
+        summary: "Ask whether to upload a result, and reserve the capacity for it",
+        request: Some(describe_either_encoding::<ResultOffer>),
+        reply: describe_binary,
+        reply_description: "One byte: 0 to upload the result, 1 if the validator does not need it",
+    },
+    Endpoint {
         path: RESULT_UPLOAD_PATH,
         operation_id: "upload_result",
         summary: "Upload a result that a claim has committed to",

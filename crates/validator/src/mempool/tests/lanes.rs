@@ -87,6 +87,6 @@ fn a_block_is_applied_once_and_its_sibling_separately() {
         let state = chain.executor.executed_state.borrow();
         chain.get_mempool().applier.compute_changes(&*state, &block).unwrap()
     });
-    assert!(Arc::ptr_eq(&first, &repeated));
-    assert_ne!(first, sibling);
+    assert!(Arc::ptr_eq(&first.changes, &repeated.changes));
+    assert_ne!(first.changes, sibling.changes);
 }

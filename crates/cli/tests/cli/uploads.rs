@@ -1,0 +1,195 @@
+//! Uploads through congestion, lying dispersers and slow links, and who gets the fee (R3, R4).
+
+use crate::results::create_options;
+use crate::support::{TestNetwork, wait_until};
+use gerdt_client::{Client, ReplyError, encode_result, files};
+use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_types::tables::{Encodings, MissingShardReports};
+use gerdt_types::{Parameters, decode, encode, storage::*};
+use gerdt_validator::ValidatorConfig;
+use serde_json::json;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
+
+const LEASE_BLOCKS: u64 = 20;
+/// The blocks with room after which a validator reports a missing shard.
+const PERIOD_BLOCKS: u64 = 3 * LEASE_BLOCKS;
+
+async fn create_network(validator_count: usize) -> TestNetwork {
+    let parameters = Parameters { base_lease_blocks: LEASE_BLOCKS, ..Parameters::for_devnet() };
+    TestNetwork::create(DevnetOptions { validator_count, parameters, ..create_options() }).await
+}
+
+async fn wait_for_blocks(client: &Client, block_count: u64) {
+    let end_height = client.fetch_height().await.unwrap() + block_count;
+    let is_reached = async || client.fetch_height().await.is_ok_and(|height| height >= end_height);
+    wait_until("the blocks are final", is_reached).await;
+}
+
+impl TestNetwork {
+    /// Starts the network and settles one job, whose result no worker uploads.
+    async fn settle_withheld_job(&mut self) -> (Client, ResultEncoding) {
+        for name in ["executor-0", "watcher-0"] {
+            self.devnet.set_behavior(name, &json!({ "result_policy": "withhold" })).unwrap();
+        }
+        self.devnet.start_network().await.unwrap();
+        self.submit_results(&[20_000]).await;
+        self.run_command("batch wait night").await;
+        let client = self.devnet.create_client().unwrap();
+        let encoding = client.get_row::<Encodings>(&0).await.unwrap().value.unwrap();
+        (client, encoding)
+    }
+
+    async fn assert_executor_keeps_fees(&self) {
+        let client = self.wait_until_stored().await;
+        let encodings = client.scan_rows::<Encodings>(&()).await.unwrap().value;
+        assert_eq!(encodings.iter().find(|row| row.1.is_overdue), None);
+        assert_eq!(self.list_fee_recipients(&client).await, [true, false]);
+    }
+}
+
+#[tokio::test]
+async fn an_executor_keeps_its_fee_while_validators_refuse_uploads() {
+    let mut network = create_network(4).await;
+    let honest_names = ["validator-1", "validator-2", "validator-3"];
+    network.devnet.set_behavior("validator-0", &json!({ "discards_uploads": true })).unwrap();
+    honest_names.iter().for_each(|name| network.set_min_free_disk(name, u32::MAX));
+    network.devnet.start_network().await.unwrap();
+    network.submit_results(&[2_000_000; 4]).await;
+    network.run_command("batch wait night").await;
+    let client = network.devnet.create_client().unwrap();
+    wait_until("the Byzantine validator has reported the results", async || {
+        client.get_row::<MissingShardReports>(&0).await.unwrap().value.is_some()
+    })
+    .await;
+    wait_for_blocks(&client, PERIOD_BLOCKS / 2).await;
+
+    for name in honest_names {
+        network.devnet.kill_nodes(|node| node.name == name).unwrap();
+        network.set_min_free_disk(name, 0);
+        network.devnet.start_nodes(|node| node.name == name).unwrap();
+        network.wait_for_component(name, "results", "complete").await;
+    }
+    network.assert_executor_keeps_fees().await;
+}
+
+#[tokio::test]
+async fn an_executor_keeps_its_fee_when_dispersers_discard_its_results() {
+    let mut network = create_network(7).await;
+    for name in ["validator-0", "validator-1"] {
+        let behavior = json!({ "discards_uploads": true, "censored_lanes": ["claim"] });
+        network.devnet.set_behavior(name, &behavior).unwrap();
+    }
+    network.devnet.start_network().await.unwrap();
+    network.submit_results(&[4 << 20; 24]).await;
+    network.assert_executor_keeps_fees().await;
+}
+
+#[tokio::test]
+async fn validators_complete_an_upload_that_reached_only_f_plus_one_of_them() {
+    let mut network = create_network(4).await;
+    // They count no period until they restart.
+    let late_names = ["validator-2", "validator-3"];
+    late_names.iter().for_each(|name| network.set_min_free_disk(name, u32::MAX));
+    let (client, encoding) = network.settle_withheld_job().await;
+    network.assert_results("recomputation").await;
+    let result = std::fs::read(network.get_file_path("result.bin")).unwrap();
+    let storage = client.create_storage_client();
+    for (index, shard) in (0..2).zip(encode_result(&result, encoding.shards).unwrap()) {
+        let upload = ShardUpload { min_height: encoding.created_height, shards: vec![(0, shard)] };
+        storage.post_upload(index, SHARD_UPLOAD_PATH, encode(&upload).into()).await.unwrap();
+    }
+    network.devnet.kill_nodes(|node| node.name == late_names[0]).unwrap();
+    network.set_min_free_disk(late_names[0], 0);
+    network.devnet.start_nodes(|node| node.name == late_names[0]).unwrap();
+    network.assert_executor_keeps_fees().await;
+}
+
+#[tokio::test]
+async fn a_validator_refuses_offers_while_its_execution_lags() {
+    let mut network = TestNetwork::create(create_options()).await;
+    network.devnet.set_behavior("validator-0", &json!({ "execution_delay_ms": 600 })).unwrap();
+    let (client, encoding) = network.settle_withheld_job().await;
+    let send_offer = async |name: &str| -> Result<OfferReply, ReplyError> {
+        let url = network.devnet.get_node(name).unwrap().rpc_url.clone().unwrap();
+        let offer = encode(&ResultOffer { min_height: encoding.created_height, number: 0 });
+        Ok(decode(&client.post_bytes(&url, RESULT_OFFER_PATH, offer.into(), 4096).await?)?)
+    };
+    wait_until("the slow validator refuses an offer", async || {
+        let reply = send_offer("validator-0").await;
+        reply.is_err_and(|error| error.to_string().contains("has final blocks to execute first"))
+    })
+    .await;
+    let is_accepted = async || send_offer("validator-1").await == Ok(OfferReply::Accepted);
+    wait_until("another validator accepts it", is_accepted).await;
+}
+
+/// A link that all connections and both directions share. It holds the time per byte.
+type CappedLink = Arc<Mutex<Duration>>;
+
+async fn relay_bytes(
+    link: &CappedLink,
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+) -> std::io::Result<()> {
+    let mut buffer = [0; 4096];
+    while let byte_count @ 1.. = reader.read(&mut buffer).await? {
+        let byte_time = link.lock().await;
+        if !byte_time.is_zero() {
+            tokio::time::sleep(*byte_time * byte_count as u32).await;
+        }
+        drop(byte_time);
+        writer.write_all(&buffer[..byte_count]).await?;
+    }
+    writer.shutdown().await
+}
+
+/// Moves the HTTP port of the stopped validator `name` behind `link`, until the test ends.
+async fn start_proxy(network: &TestNetwork, name: &str, link: CappedLink) {
+    let config_path = network.devnet.get_node(name).unwrap().get_config_path();
+    let mut config: ValidatorConfig = files::load_config(&config_path).unwrap();
+    let listener = TcpListener::bind(config.rpc_address).await.unwrap();
+    let backend = SocketAddr::from((Ipv4Addr::new(127, 0, 0, 2), config.rpc_address.port()));
+    config.rpc_address = backend;
+    files::write_config(&config_path, &config).unwrap();
+    let relay_connection = async move |link: CappedLink, mut inbound: TcpStream| {
+        let mut outbound = TcpStream::connect(backend).await?;
+        let (source, target) = (inbound.split(), outbound.split());
+        tokio::try_join!(
+            relay_bytes(&link, source.0, target.1),
+            relay_bytes(&link, target.0, source.1)
+        )
+    };
+    tokio::spawn(async move {
+        while let Ok((inbound, _)) = listener.accept().await {
+            let link = link.clone();
+            tokio::spawn(async move { relay_connection(link, inbound).await });
+        }
+    });
+}
+
+#[tokio::test]
+async fn a_capped_link_blocks_neither_consensus_nor_other_holders() {
+    // At 16 kB/s the 40 MB of shards would take four times the test's timeout.
+    const RESULT_COUNT: usize = 40;
+    let link = Arc::new(Mutex::new(Duration::from_secs(1) / 16_000));
+    let mut network = TestNetwork::create(create_options()).await;
+    start_proxy(&network, "validator-0", link.clone()).await;
+    network.devnet.start_network().await.unwrap();
+    network.submit_results(&[2_000_000; RESULT_COUNT]).await;
+    network.assert_executor_keeps_fees().await;
+    let held_status = format!("complete; {RESULT_COUNT} shards held");
+    for name in ["validator-1", "validator-2", "validator-3"] {
+        network.wait_for_component(name, "results", &held_status).await;
+    }
+
+    // Every block now needs the vote of the validator whose link is saturated.
+    network.devnet.kill_nodes(|node| node.name == "validator-3").unwrap();
+    wait_for_blocks(&network.devnet.create_client().unwrap(), 10).await;
+    *link.lock().await = Duration::ZERO;
+    network.wait_for_component("validator-0", "results", &held_status).await;
+}

@@ -1,0 +1,168 @@
+//! Reports the shards that did not arrive although this validator had room for them (R3).
+//!
+//! A report can cost an executor its fee, so every doubt about this validator's own availability
+//! restarts the count.
+
+use super::{Service, dispersal::Holders, rebuild::rebuild_shards};
+use futures::TryStreamExt;
+use gerdt_store::Snapshot;
+use gerdt_types::storage::*;
+use gerdt_types::tables::{AcknowledgementGroups, Encodings, MissingShardReports};
+use gerdt_types::{Action, StorageError, TableRead, WorkerId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{convert::Infallible, pin::pin, sync::Arc};
+use tokio::time::{Duration, Instant, sleep};
+
+/// The upload period, in `base_lease_blocks`. An uploader that was just refused needs at most half
+/// of it to ask this validator again, whatever the others do. The rest is for transfers.
+const PERIOD_LEASE_COUNT: u64 = 3;
+/// How often per period the missing shards are listed.
+const PASSES_PER_PERIOD: u64 = 15;
+/// After this long without a block, the validator may have been paused or partitioned.
+const STALL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The pending encodings of which a shard is missing here, ascending, by first uploader.
+type MissingEncodings = BTreeMap<WorkerId, Vec<EncodingNumber>>;
+
+/// The period of one worker. Only its oldest missing encoding is timed, because the worker's own
+/// link may hold the others in a queue.
+struct UploadPeriod {
+    oldest_number: EncodingNumber,
+    /// Later encodings are younger than the period.
+    newest_number: EncodingNumber,
+    pass_count: u64,
+}
+
+/// The running periods by worker.
+#[derive(Default)]
+struct UploadPeriods(BTreeMap<WorkerId, UploadPeriod>);
+
+impl UploadPeriods {
+    /// Counts one pass, and returns the encodings that have been missing for a whole period.
+    fn count_pass(&mut self, missing: MissingEncodings) -> BTreeSet<EncodingNumber> {
+        let (mut old_periods, mut expired_numbers) = (std::mem::take(&mut self.0), BTreeSet::new());
+        for (worker, numbers) in missing {
+            let (oldest_number, newest_number) = (numbers[0], numbers[numbers.len() - 1]);
+            let period = match old_periods.remove(&worker) {
+                Some(period) if period.oldest_number == oldest_number => {
+                    UploadPeriod { pass_count: period.pass_count + 1, ..period }
+                }
+                _ => UploadPeriod { oldest_number, newest_number, pass_count: 0 },
+            };
+            if period.pass_count >= PASSES_PER_PERIOD {
+                expired_numbers
+                    .extend(numbers.into_iter().filter(|&number| number <= period.newest_number));
+            }
+            self.0.insert(worker, period);
+        }
+        expired_numbers
+    }
+}
+
+pub(super) async fn run_deadlines(service: &Arc<Service>) -> anyhow::Result<Infallible> {
+    let genesis = service.node.get_genesis();
+    let period_blocks = PERIOD_LEASE_COUNT * genesis.parameters.base_lease_blocks;
+    let mut periods = UploadPeriods::default();
+    loop {
+        let had_room = observe_blocks(service, period_blocks.div_ceil(PASSES_PER_PERIOD)).await?;
+        let state = service.node.get_executed_state();
+        let is_counted = had_room && genesis.load_protocol_version(&state)? >= 2;
+        let Some(holders) = service.load_holders(&state)?.filter(|_| is_counted) else {
+            periods = UploadPeriods::default();
+            continue;
+        };
+        let (missing, rebuildable_numbers) = list_missing_shards(service, &holders, state).await?;
+        let mut expired_numbers = periods.count_pass(missing);
+        // Otherwise an encoding that too few validators lack could be neither stored nor overdue.
+        let numbers = expired_numbers.intersection(&rebuildable_numbers).copied().collect();
+        let mut batches = pin!(rebuild_shards(service, &holders, numbers));
+        while let Some(outcomes) = batches.try_next().await? {
+            for (number, _) in outcomes.iter().filter(|(_, outcome)| outcome.is_ok()) {
+                expired_numbers.remove(number);
+            }
+        }
+        report_missing_shards(service, expired_numbers).await;
+    }
+}
+
+/// Waits for `block_count` block intervals with a new block in each, so blocks that arrive in a
+/// burst count once. Returns false as soon as this validator lacks room for uploads.
+async fn observe_blocks(service: &Service, block_count: u64) -> std::io::Result<bool> {
+    let (node, block_interval) = (&service.node, service.get_block_interval());
+    for _ in 0..block_count {
+        let (start, height) = (Instant::now(), node.get_executed_state().get_height());
+        tokio::join!(sleep(block_interval), node.wait_for_execution(height + 1));
+        // A halted ledger only pauses the count. Blocks that others finalized meanwhile restart it.
+        let was_isolated = start.elapsed() > block_interval + STALL_TIMEOUT
+            && node.get_consensus().get_status().finalized_height > height + 4;
+        if service.admission.take_congestion()
+            || was_isolated
+            || !node.get_consensus().is_caught_up()
+            || service.find_disk_shortage()?.is_some()
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Returns the encodings that this validator could report, and those of them that f+1 others hold.
+async fn list_missing_shards(
+    service: &Service,
+    holders: &Holders,
+    state: Snapshot,
+) -> Result<(MissingEncodings, BTreeSet<EncodingNumber>), StorageError> {
+    let (mut missing, mut rebuildable_numbers) = (MissingEncodings::new(), BTreeSet::new());
+    for (group_index, group) in state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)? {
+        let reports = state.get_row::<MissingShardReports>(&group_index)?.unwrap_or_default();
+        let bits = group.get_reportable_bits(&reports, holders.own_index);
+        for number in list_group_members(group_index, bits) {
+            tokio::task::consume_budget().await;
+            if let Some(encoding) = state.get_row::<Encodings>(&number)?
+                && encoding.awaits_first_uploader()
+                && !service.has_own_shards(holders, number, &encoding)
+            {
+                missing.entry(encoding.uploaders[0].worker).or_default().push(number);
+                if group.count_acknowledgements(number) >= encoding.shards.get_required_count() {
+                    rebuildable_numbers.insert(number);
+                }
+            }
+        }
+    }
+    Ok((missing, rebuildable_numbers))
+}
+
+/// A report that is lost is sent again by the next pass.
+async fn report_missing_shards(service: &Arc<Service>, numbers: BTreeSet<EncodingNumber>) {
+    let mut groups = BTreeMap::<u64, u64>::new();
+    for number in numbers {
+        *groups.entry(number / GROUP_SIZE).or_default() |= get_group_bit(number);
+    }
+    for groups in Vec::from_iter(groups).chunks(MAX_ACKNOWLEDGED_GROUP_COUNT) {
+        let action = Action::ReportMissingShards { groups: groups.to_vec() };
+        let admission = service.run_blocking(|service| service.node.submit_action(action)).await;
+        tracing::debug!(?admission, "reported missing shards");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::PublicKey;
+
+    const SLOW_WORKER: WorkerId = PublicKey([1; 32]);
+    const WITHHOLDER: WorkerId = PublicKey([2; 32]);
+
+    #[test]
+    fn a_draining_backlog_never_expires_and_protects_no_other_worker() {
+        let mut periods = UploadPeriods::default();
+        for pass_index in 0..5 * PASSES_PER_PERIOD {
+            let backlog = Vec::from_iter(pass_index / PASSES_PER_PERIOD..10);
+            let withheld = Vec::from_iter(100..102 + pass_index);
+            let expired =
+                periods.count_pass([(SLOW_WORKER, backlog), (WITHHOLDER, withheld)].into());
+            let expected = if pass_index < PASSES_PER_PERIOD { vec![] } else { vec![100, 101] };
+            assert_eq!(Vec::from_iter(expired), expected);
+        }
+    }
+}

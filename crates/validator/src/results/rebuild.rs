@@ -1,0 +1,86 @@
+//! Rebuilds this validator's shards from those of f+1 others, at `repair_mib_per_s` (R6).
+
+use super::{Service, dispersal::Holders};
+use futures::{Stream, TryStreamExt, stream};
+use gerdt_client::{DownloadError, encode_result};
+use gerdt_types::storage::{EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT};
+use gerdt_types::tables::Encodings;
+use gerdt_types::{StorageError, TableRead, TableRow, encode};
+use std::sync::Arc;
+use tokio::time::{Instant, sleep_until};
+
+/// Counts against the rate limit for each result: the CPU time of its shards' Merkle paths.
+const RESULT_OVERHEAD_BYTES: u64 = 32 << 10;
+/// Downloads in flight. They sustain the default rate if each takes up to 2 s.
+const CONCURRENT_BATCH_COUNT: usize = 8;
+
+type BatchOutcomes = Vec<(EncodingNumber, Result<(), DownloadError>)>;
+
+/// Tries each of the ascending `numbers` once, and yields outcomes once their shards are durable.
+/// It skips deleted encodings, and ends early if the disk is full.
+pub(super) fn rebuild_shards<'a>(
+    service: &'a Arc<Service>,
+    holders: &'a Holders,
+    numbers: Vec<EncodingNumber>,
+) -> impl Stream<Item = anyhow::Result<BatchOutcomes>> + Send + 'a {
+    let take_next = move |(mut numbers, start_time): (Vec<_>, Instant)| async move {
+        if numbers.is_empty() || service.find_disk_shortage()?.is_some() {
+            return anyhow::Ok(None);
+        }
+        sleep_until(start_time).await;
+        service.yield_to_execution().await;
+        let batch = take_batch(service, &mut numbers)?;
+        let size_bytes = batch.iter().map(|row| row.1.result_bytes + RESULT_OVERHEAD_BYTES).sum();
+        let next_time = Instant::now().max(start_time + service.compute_repair_time(size_bytes));
+        Ok(Some((rebuild_batch(service, holders, batch), (numbers, next_time))))
+    };
+    stream::try_unfold((numbers, Instant::now()), take_next)
+        .try_buffer_unordered(CONCURRENT_BATCH_COUNT)
+}
+
+/// Removes one download's worth from `numbers`, newest first: those are retained longest.
+fn take_batch(
+    service: &Service,
+    numbers: &mut Vec<EncodingNumber>,
+) -> Result<Vec<TableRow<Encodings>>, StorageError> {
+    let (state, mut batch, mut size_bytes) = (service.node.get_executed_state(), Vec::new(), 0);
+    while batch.len() < MAX_DOWNLOAD_COUNT
+        && let Some(&number) = numbers.last()
+    {
+        if let Some(encoding) = state.get_row::<Encodings>(&number)? {
+            size_bytes += encoding.result_bytes;
+            if size_bytes > MAX_DOWNLOAD_BYTES {
+                break;
+            }
+            batch.push((number, encoding));
+        }
+        numbers.pop();
+    }
+    Ok(batch)
+}
+
+async fn rebuild_batch(
+    service: &Arc<Service>,
+    holders: &Holders,
+    batch: Vec<TableRow<Encodings>>,
+) -> anyhow::Result<BatchOutcomes> {
+    let (results, mut outcomes) = (holders.endpoints.download_results(&batch).await, Vec::new());
+    for ((number, encoding), result) in batch.into_iter().zip(results) {
+        let shards = result.and_then(|result| {
+            encode_result(&result, encoding.shards).ok_or(DownloadError::BadEncoding)
+        });
+        match &shards {
+            Ok(shards) => holders.list_own_indexes(encoding.shards).try_for_each(|index| {
+                service.shards.append_shard((number, index), &encode(&shards[usize::from(index)]))
+            })?,
+            Err(DownloadError::BadEncoding) => {
+                tracing::warn!(number, job = %encoding.job, "the shards do not encode the result");
+            }
+            Err(error) => tracing::debug!(number, %error, "cannot rebuild a shard yet"),
+        }
+        outcomes.push((number, shards.map(drop)));
+        tokio::task::yield_now().await;
+    }
+    service.run_blocking(|service| service.shards.sync_shards()).await?;
+    Ok(outcomes)
+}
