@@ -133,10 +133,11 @@ async fn open_archive<E: Runtime, V: CodecShared>(
 }
 
 /// Fetches the block at `height` with its certificate, if it has one. Any single peer may be lying
-/// about its height or unwilling to serve, so all validators are asked.
+/// about its height or unwilling to serve, so many are asked. A peer that knows a later validator
+/// set is not: its certificate would fail the check, and the library would disconnect it.
 pub(crate) fn request_finalization(marshal: &Marshal, shared: &SharedState, height: u64) {
-    let committees = [shared.get_epoch(height), u64::MAX].map(|epoch| shared.get_committee(epoch));
-    let peers = committees.iter().flat_map(|committee| committee.verifier.participants());
-    let peers = Vec::from_iter(peers.cloned()).try_into().expect("a validator set is not empty");
-    marshal.hint_finalized(Height::new(height), peers);
+    let peers = Vec::from_iter(shared.backfill_peers.lock().iter().cloned());
+    if let Ok(peers) = peers.try_into() {
+        marshal.hint_finalized(Height::new(height), peers);
+    }
 }

@@ -8,7 +8,8 @@ use commonware_cryptography::certificate::{Provider, Scoped};
 use gerdt_types::certificate::FinalityVerifier;
 use gerdt_types::{ChainId, Genesis, Height, PublicKey, ValidatorSet};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 
 /// Reads the state of a running [`crate::Consensus`]. Clones are cheap and no method blocks.
@@ -65,6 +66,8 @@ pub(crate) struct SharedState {
     /// The decoded form of the validator sets in use, by index.
     committees: Mutex<BTreeMap<u32, Arc<Committee>>>,
     pub tip: Mutex<Tip>,
+    /// The peers whose latest survey reply named no validator set change that this node lacks.
+    pub backfill_peers: Mutex<BTreeSet<PeerKey>>,
     status: Mutex<ConsensusStatus>,
     /// Signals a change of the executed height or of the verifier.
     progress: Notify,
@@ -85,6 +88,7 @@ impl SharedState {
             verifier: Mutex::new(FinalityVerifier::new(genesis)?.into()),
             committees: Mutex::default(),
             tip: Mutex::default(),
+            backfill_peers: Mutex::default(),
             status: Mutex::default(),
             progress: Notify::new(),
         })

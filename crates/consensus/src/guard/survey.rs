@@ -138,13 +138,18 @@ impl<E: Runtime> Surveyor<E> {
                     }
                 }
                 Ok(SurveyMessage::Tip { nonce, certificates }) => {
+                    self.shared.backfill_peers.lock().insert(peer.clone());
                     let mut replies = self.replies.lock();
                     if nonce == replies.nonce && certificates.len() <= 2 {
                         replies.certificates.insert(peer, certificates);
                     }
                 }
-                Ok(SurveyMessage::EpochEnded) => self.epoch_end_claim.notify_waiters(),
+                Ok(SurveyMessage::EpochEnded) => {
+                    self.shared.backfill_peers.lock().insert(peer);
+                    self.epoch_end_claim.notify_waiters();
+                }
                 Ok(SurveyMessage::Change(proof)) => {
+                    self.shared.backfill_peers.lock().remove(&peer);
                     membership.add_change(proof, Some(peer)).await?
                 }
                 Err(_) => {}
