@@ -13,8 +13,8 @@ use commonware_macros::select;
 use commonware_utils::SystemTimeExt;
 use futures::StreamExt;
 use gerdt_types::{Block, Hash, Header, Height, ValidatorSet, compute_transactions_hash};
-use std::{future::pending, pin::pin, sync::Arc};
-use tracing::{error, warn};
+use std::{future::pending, pin::pin, sync::Arc, time::Duration};
+use tracing::{debug, error, warn};
 
 type ViewContext = simplex::types::Context<Digest, PeerKey>;
 
@@ -102,6 +102,7 @@ impl<A: Application> BlockRules<A> {
     ) -> Option<bool> {
         let block = ancestry.next().await?;
         let header = block.inner().get_header();
+        let arrival_ms = context.current().epoch_millis().saturating_sub(header.timestamp_ms);
         let parent = ancestry.peek()?.inner().get_block();
         if !self.is_valid_header(&view, header, &parent.header) {
             warn!(header.height, header.proposer, "the proposed header is invalid");
@@ -121,7 +122,11 @@ impl<A: Application> BlockRules<A> {
             return Some(false);
         }
         self.store_block(&view, &block).await;
+        let transit_ms = context.current().epoch_millis().saturating_sub(header.timestamp_ms);
+        self.pacer.record_transit_time(Duration::from_millis(transit_ms));
         let delay = self.pacer.get_vote_delay(view.parent.0.get(), context.current());
+        let (state_lag, delay_ms) = (header.height - header.state.height, delay.as_millis());
+        debug!(header.height, state_lag, ?header.drained, arrival_ms, transit_ms, delay_ms, "verified a block");
         context.sleep(self.hooks.adjust_vote_delay(delay)).await;
         self.pacer.record_block(header.view, context.current());
         Some(true)
