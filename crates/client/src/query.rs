@@ -26,6 +26,8 @@ const MAX_REPLY_BYTES: usize = 4 * MAX_QUERY_BYTES;
 const MAX_LAG_BLOCKS: u32 = 10;
 /// Validators asked for their height after a stale reply.
 const STALE_PROBE_COUNT: usize = 4;
+/// When the whole ledger lags, every client probes at this interval, and adds to the load.
+const STALE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// The period of the cross-check that does not depend on the local clock being right.
 const CROSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -68,7 +70,7 @@ impl Client {
         let page = self.query_with_failover(ranges, condition).await?;
         let height = page.height;
         if self.is_stale(&page) {
-            if self.schedule_cross_check(HEDGE_DELAY)
+            if self.schedule_cross_check(STALE_PROBE_INTERVAL)
                 && self.cross_check_height(height, STALE_PROBE_COUNT).await?
             {
                 return self.query_with_failover(ranges, WaitCondition::None).await;

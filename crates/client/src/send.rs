@@ -15,6 +15,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 /// Each attempt reaches this many times as many validators as the one before.
 const FAN_OUT_FACTOR: usize = 10;
+/// The validators that receive the first copy of a claim or move. With a third of the validators
+/// censoring, about one client in 30 starts without an honest one among them.
+const JOB_TARGET_COUNT: usize = 3;
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
 /// What validators said about one transaction. It is a hint, not a receipt.
@@ -53,25 +56,19 @@ pub fn split_by_size<T: BorshSerialize>(
 impl Client {
     /// Sends `transactions` without waiting for their inclusion, and returns one entry for each.
     ///
-    /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the home, and
-    /// attempt k to 10^k validators, so repeated calls reach all of them (T3). If none of those
-    /// replies within a second, the fan-out widens within this call.
+    /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the home, or for
+    /// claims and moves to three fixed validators. Attempt k goes to 10^k validators, so repeated
+    /// calls reach all of them (T3). If none of those replies within a second, the fan-out widens
+    /// within this call.
     pub async fn send_transactions(
         &self,
         transactions: &[Transaction],
         attempt: u32,
     ) -> Vec<Delivery> {
-        // The home of attempt 0 may be censoring. A younger home did not receive that attempt, and
-        // replacing it too would keep concurrent senders from ever settling on an honest one.
-        if attempt == 1
-            && self.shared.transport.get_home_age() > Duration::from_millis(MAX_RESEND_INTERVAL_MS)
-        {
-            self.shared.transport.rotate_home();
-        }
         let requests = self.encode_requests(transactions);
         let mut deliveries = vec![Delivery::default(); transactions.len()];
-        let mut targets = self.shared.transport.choose_order().into_iter();
-        let mut target_count = FAN_OUT_FACTOR.saturating_pow(attempt);
+        let (targets, mut target_count) = self.choose_targets(transactions, attempt);
+        let mut targets = targets.into_iter();
         let mut tasks = FuturesUnordered::new();
         let mut has_reply = false;
         while !has_reply && (targets.len() > 0 || !tasks.is_empty()) {
@@ -93,6 +90,26 @@ impl Client {
             target_count = target_count.saturating_mul(2);
         }
         deliveries
+    }
+
+    /// Returns every URL in order of use, and how many of them `attempt` starts with.
+    ///
+    /// The targets of attempt 0 may be censoring, so attempt 1 replaces them. Younger targets did
+    /// not receive that attempt, and replacing them too would keep concurrent senders from ever
+    /// settling on an honest one.
+    fn choose_targets(&self, transactions: &[Transaction], attempt: u32) -> (Vec<RpcUrl>, usize) {
+        let (transport, count) = (&self.shared.transport, FAN_OUT_FACTOR.saturating_pow(attempt));
+        let min_age = Duration::from_millis(MAX_RESEND_INTERVAL_MS);
+        if transactions.iter().any(|transaction| transaction.body.action.get_job().is_some()) {
+            if attempt == 1 {
+                transport.shuffle_job_order(min_age);
+            }
+            return (transport.get_job_order(), count.max(JOB_TARGET_COUNT));
+        }
+        if attempt == 1 && transport.get_home_age() > min_age {
+            transport.rotate_home();
+        }
+        (transport.choose_order(), count)
     }
 
     fn encode_requests(&self, transactions: &[Transaction]) -> Arc<[Request]> {

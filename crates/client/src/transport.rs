@@ -34,12 +34,18 @@ struct Endpoints {
     /// The validator that receives every request first. It is random, which spreads the load.
     home_index: usize,
     home_start: Instant,
+    /// `urls` in the order in which claims and moves use them. It is stable, to reuse connections.
+    job_order: Vec<RpcUrl>,
+    job_order_start: Instant,
 }
 
 impl Endpoints {
     fn new<'a>(urls: impl IntoIterator<Item = &'a String>) -> Self {
         let urls: Vec<RpcUrl> = urls.into_iter().map(|url| url.as_str().into()).collect();
-        Self { home_index: rand::random_range(0..urls.len()), home_start: Instant::now(), urls }
+        let (home_index, mut job_order) = (rand::random_range(0..urls.len()), urls.clone());
+        job_order.shuffle(&mut rand::rng());
+        let now = Instant::now();
+        Self { urls, home_index, home_start: now, job_order, job_order_start: now }
     }
 
     fn from_validators(validators: &ValidatorSet) -> Self {
@@ -90,9 +96,22 @@ impl Transport {
         order
     }
 
+    pub fn get_job_order(&self) -> Vec<RpcUrl> {
+        self.endpoints.lock().job_order.clone()
+    }
+
+    /// Replaces the order for claims and moves, if it is older than `min_age`.
+    pub fn shuffle_job_order(&self, min_age: Duration) {
+        let mut endpoints = self.endpoints.lock();
+        if endpoints.job_order_start.elapsed() > min_age {
+            endpoints.job_order.shuffle(&mut rand::rng());
+            endpoints.job_order_start = Instant::now();
+        }
+    }
+
     /// Moves the home, unless a concurrent request has already moved it from `old_url`.
     pub fn replace_home(&self, old_url: &str, new_url: &str) {
-        let Endpoints { urls, home_index, home_start } = &mut *self.endpoints.lock();
+        let Endpoints { urls, home_index, home_start, .. } = &mut *self.endpoints.lock();
         if old_url != new_url
             && *urls[*home_index] == *old_url
             && let Some(index) = urls.iter().position(|url| **url == *new_url)
