@@ -4,7 +4,7 @@ use crate::Node;
 use crate::commitments::CommitmentQueue;
 use crate::mempool::Selection;
 use crate::node::wait_for_condition;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
 use gerdt_store::Snapshot;
@@ -16,10 +16,13 @@ use gerdt_types::{
 };
 use parking_lot::Mutex;
 use std::{future::pending, num::NonZeroUsize, sync::Arc, time::Duration};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
-/// The limit on the unexecuted ancestors of a block that holds transactions.
-const MAX_SPECULATIVE_BLOCK_COUNT: usize = 4;
+/// The limit on the blocks that are applied ahead of the executed state.
+const MAX_SPECULATIVE_BLOCK_COUNT: u64 = 4;
+/// How long a leader waits for its parent's state. It leaves the rest of the payload timeout for
+/// the selection.
+const PARENT_STATE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Fewer signatures than this are not worth another thread.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
@@ -29,6 +32,8 @@ pub(crate) struct LedgerApplication<E> {
     thread_count: NonZeroUsize,
     commitments: Mutex<CommitmentQueue>,
     commitment_signal: Notify,
+    /// Bounds the tasks that apply proposals.
+    speculation_permits: Arc<Semaphore>,
 }
 
 impl<E: Runtime> Application for LedgerApplication<E> {
@@ -36,22 +41,24 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         self.node.get_executed_state().get_height()
     }
 
-    async fn propose(&self, mut ancestors: Vec<Arc<Block>>) -> Option<Payload> {
+    async fn propose(&self, ancestors: Vec<Arc<Block>>) -> Option<Payload> {
         let parent = ancestors.last()?.header.clone();
         // A header that commits to its parent's state makes that state provable a block sooner.
         // Behind a nearly full block, throughput matters more.
-        if get_encoded_length(&ancestors.last()?.transactions) < MAX_BLOCK_BYTES * 3 / 4 {
+        let is_parent_full =
+            get_encoded_length(&ancestors.last()?.transactions) >= MAX_BLOCK_BYTES * 3 / 4;
+        let root_timeout =
+            if is_parent_full { Duration::ZERO } else { self.get_block_interval() / 2 };
+        let (parent_state, _) = join(
             self.run_with_timeout(
-                self.get_block_interval() / 2,
-                self.wait_for_commitment(parent.height),
-            )
-            .await;
-        }
-
-        let snapshot = self.node.get_executed_state();
-        ancestors.retain(|block| block.header.height > snapshot.get_height());
+                PARENT_STATE_TIMEOUT,
+                self.apply_ancestors(ancestors.clone(), parent.height),
+            ),
+            self.run_with_timeout(root_timeout, self.wait_for_commitment(parent.height)),
+        )
+        .await;
         let Selection { transactions, drained } =
-            (self.select_transactions(snapshot, ancestors).await)
+            (self.select_transactions(ancestors, parent_state.is_some()).await)
                 .map_err(|error| self.node.report_fault(error))
                 .ok()?;
         let released = self.commitments.lock().release_commitments(self.context.current());
@@ -70,8 +77,11 @@ impl<E: Runtime> Application for LedgerApplication<E> {
     async fn verify(&self, block: Arc<Block>, ancestors: Vec<Arc<Block>>) -> bool {
         let state = block.header.state;
         let is_parent_state = ancestors.last().is_some_and(|parent| parent.header.state == state);
-        self.verify_block_signatures(block).await
-            && (is_parent_state || self.verify_state(state).await)
+        if !self.verify_block_signatures(block.clone()).await {
+            return false;
+        }
+        self.start_speculation(ancestors.into_iter().chain([block]).collect());
+        is_parent_state || self.verify_state(state).await
     }
 
     async fn get_approved_validators(&self, state_height: Height) -> Option<ValidatorSet> {
@@ -114,6 +124,7 @@ impl<E: Runtime> LedgerApplication<E> {
             thread_count,
             commitments: Mutex::default(),
             commitment_signal: Notify::new(),
+            speculation_permits: Semaphore::new(MAX_SPECULATIVE_BLOCK_COUNT as usize).into(),
         }
     }
 
@@ -138,28 +149,39 @@ impl<E: Runtime> LedgerApplication<E> {
         wait_for_condition(&self.commitment_signal, is_computed).await;
     }
 
-    /// Returns an empty selection with its bits clear if `ancestors` are too many or too slow to
-    /// apply. The view then succeeds, and execution catches up.
+    /// Applies `blocks` in the background, so that execution overlaps the two rounds of votes.
+    fn start_speculation(&self, blocks: Vec<Arc<Block>>) {
+        if blocks.len() as u64 <= MAX_SPECULATIVE_BLOCK_COUNT
+            && let Ok(permit) = self.speculation_permits.clone().try_acquire_owned()
+        {
+            let node = self.node.clone();
+            self.context.child("speculation").shared(true).spawn(|_| async move {
+                apply_blocks(&node, blocks);
+                drop(permit);
+            });
+        }
+    }
+
+    async fn apply_ancestors(&self, ancestors: Vec<Arc<Block>>, parent_height: Height) {
+        self.node
+            .wait_for_execution(parent_height.saturating_sub(MAX_SPECULATIVE_BLOCK_COUNT))
+            .await;
+        let node = self.node.clone();
+        run_blocking(&self.context, move || apply_blocks(&node, ancestors)).await;
+    }
+
     async fn select_transactions(
         &self,
-        state: Snapshot,
-        ancestors: Vec<Arc<Block>>,
+        mut ancestors: Vec<Arc<Block>>,
+        are_ancestors_applied: bool,
     ) -> Result<Selection, StorageError> {
-        if ancestors.len() > MAX_SPECULATIVE_BLOCK_COUNT {
-            return Ok(Selection::default());
-        }
-        if !ancestors.is_empty() {
-            let (node, state, ancestors) = (self.node.clone(), state.clone(), ancestors.clone());
-            let apply_ancestors =
-                move || node.get_mempool().applier.compute_state(&state, &ancestors);
-            let task = run_blocking(&self.context, apply_ancestors);
-            if self.run_with_timeout(self.get_block_interval(), task).await.is_none() {
-                return Ok(Selection::default());
-            }
-        }
         let node = self.node.clone();
         run_blocking(&self.context, move || {
-            node.get_mempool().select_transactions(&state, &ancestors)
+            let (mempool, state) = (node.get_mempool(), remove_executed(&node, &mut ancestors));
+            match are_ancestors_applied {
+                true => mempool.select_transactions(&state, &ancestors),
+                false => mempool.select_unchecked_transactions(&ancestors),
+            }
         })
         .await
     }
@@ -183,5 +205,20 @@ impl<E: Runtime> LedgerApplication<E> {
             // recent state, so that lasts only until they have executed this node's height.
             None => pending().await,
         }
+    }
+}
+
+/// Removes the executed blocks from `blocks`, and returns the state that the others follow.
+fn remove_executed(node: &Node, blocks: &mut Vec<Arc<Block>>) -> Snapshot {
+    let state = node.get_executed_state();
+    blocks.retain(|block| block.header.height > state.get_height());
+    state
+}
+
+/// Caches the results of the unexecuted among `blocks`. Blocking.
+fn apply_blocks(node: &Node, mut blocks: Vec<Arc<Block>>) {
+    let state = remove_executed(node, &mut blocks);
+    if let Err(error) = node.get_mempool().applier.compute_state(&state, &blocks) {
+        node.report_fault(error);
     }
 }

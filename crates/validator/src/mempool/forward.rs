@@ -1,14 +1,15 @@
 //! Sends pending transactions to the next few leaders, and asks peers for inventories (T3).
 //!
-//! A transaction goes to the upcoming leaders when a client submits it, and again at every tick
-//! while it is overdue, so it passes any run of censoring leaders. Senders repeat transactions to
-//! all validators, which would give each leader n copies. So a validator sends bodies only within
-//! its share of a leader's bandwidth, and announces the rest by identifier.
+//! A transaction goes to the upcoming leaders when a client submits it, and again while it is
+//! overdue, so it passes any run of censoring leaders. Senders repeat transactions to all
+//! validators, which would give each leader n copies. So a validator sends bodies only within its
+//! share of a leader's bandwidth, and announces the rest by identifier. It announces overdue
+//! transactions beyond its share only while leaders fetch them.
 
+use super::Tick;
 use super::message::Message;
 use super::pool::{Entry, Pool};
 use super::resync::LaneSync;
-use super::{LANE_PRIORITY, Tick};
 use crate::Node;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{PeerSender, Runtime};
@@ -18,10 +19,15 @@ use std::time::Duration;
 
 /// The current leader may have proposed already, and the next may be down or may censor.
 const LEADER_COUNT: usize = 3;
-/// How long submitted transactions accumulate, so that leaders verify them in batches.
-const BATCH_DELAY: Duration = Duration::from_millis(20);
-/// The bodies that all validators together may send to one leader in a tick without a request.
-const LEADER_PUSH_BYTES: usize = 2 * MAX_BLOCK_BYTES;
+/// The pause after each forwarding, in which further transactions accumulate into a batch.
+const BATCH_DELAY: Duration = Duration::from_millis(40);
+/// The new bodies that all validators together may send to one leader in a tick without a request.
+const LEADER_PUSH_BYTES: usize = 4 * MAX_BLOCK_BYTES;
+/// The same for overdue bodies, which the leader mostly has.
+const LEADER_OVERDUE_PUSH_BYTES: usize = MAX_BLOCK_BYTES / 2;
+/// The overdue transactions of a lane that all validators together offer to one leader in a tick
+/// if none is fetched.
+const LEADER_OVERDUE_COUNT: usize = 8192;
 const INVENTORY_RETRY_TICKS: Tick = 2;
 
 struct Forwarder {
@@ -43,8 +49,8 @@ pub async fn run_forwarder(context: impl Runtime, node: Node, sender: PeerSender
                 () = &mut next_tick => break,
                 () = node.get_mempool().submission_signal.notified() => {}
             }
-            context.sleep(BATCH_DELAY).await;
             forwarder = run_blocking(&context, move || forwarder.forward_submitted()).await;
+            context.sleep(BATCH_DELAY).await;
         }
     }
 }
@@ -53,7 +59,7 @@ impl Forwarder {
     fn start_tick(mut self) -> Self {
         let node = self.node.clone();
         let validators = node.get_consensus().get_validators();
-        self.push_budget_bytes = LEADER_PUSH_BYTES / validators.0.len().max(2);
+        let share_count = validators.0.len().max(2);
         let pool = &mut node.get_mempool().contents.lock().pool;
         pool.tick += 1;
         if !node.get_consensus().is_caught_up() {
@@ -61,14 +67,10 @@ impl Forwarder {
             pool.lane_syncs.fill(LaneSync::Lost { tick: pool.tick });
         }
         self.request_inventories(pool, &validators);
-        for lane in LANE_PRIORITY {
-            let mut total_bytes = 0;
-            let overdue = pool.list_lane(lane).filter(|entry| entry.overdue_tick <= pool.tick);
-            self.offer_to_leaders(overdue.take_while(|entry| {
-                total_bytes += entry.item.size_bytes;
-                total_bytes <= MAX_BLOCK_BYTES
-            }));
-        }
+        self.push_budget_bytes = LEADER_OVERDUE_PUSH_BYTES / share_count;
+        let ids = pool.take_overdue(LEADER_OVERDUE_COUNT / share_count);
+        self.offer_to_leaders(ids.iter().filter_map(|id| pool.get_entry(id)));
+        self.push_budget_bytes = LEADER_PUSH_BYTES / share_count;
         self
     }
 

@@ -1,9 +1,10 @@
 //! The pending transactions and their indexes. Nothing here reads the state.
 
-use super::Tick;
 use super::queue::{Group, LaneQueue, QueueItem};
 use super::resync::LaneSync;
+use super::{LANE_PRIORITY, Tick};
 use gerdt_types::api::{Admission, LaneStatus};
+use gerdt_types::limits::MAX_BLOCK_BYTES;
 use gerdt_types::{AccountId, Amount, Hash, JobId, Lane, Transaction, get_encoded_length};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -25,7 +26,7 @@ pub struct Entry {
     pub verdict: Verdict,
     pub item: QueueItem,
     pub admission_tick: Tick,
-    /// From this tick on the transaction is overdue, and is offered to every upcoming leader.
+    /// From this tick on the transaction is overdue, and is offered to the upcoming leaders again.
     pub overdue_tick: Tick,
 }
 
@@ -38,6 +39,8 @@ const EXECUTION_TICKS: Tick = 3;
 pub struct Pool {
     pub tick: Tick,
     pub lane_syncs: [LaneSync; 4],
+    /// The transactions that peers have fetched. It halves at each tick.
+    pub fetched_count: usize,
     lane_capacity_bytes: usize,
     lanes: [LaneQueue; 4],
     entries: HashMap<Hash, Box<Entry>>,
@@ -56,6 +59,7 @@ impl Pool {
         Self {
             tick: 0,
             lane_syncs: Lane::ALL.map(|_| LaneSync::Lost { tick: 0 }),
+            fetched_count: 0,
             lane_capacity_bytes,
             lanes: Default::default(),
             entries: HashMap::new(),
@@ -93,6 +97,29 @@ impl Pool {
         let mut remaining = self.ids_by_job.range(self.sweep_cursor..);
         let ids = remaining.by_ref().take(max_count).map(|(_, id)| *id).collect();
         self.sweep_cursor = remaining.next().map_or((None, 0), |(key, _)| *key);
+        ids
+    }
+
+    /// Returns the overdue entries to offer in this tick, and restarts their timers. Each lane yields
+    /// up to `base_count` plus [`Self::fetched_count`], and at most a block's worth.
+    pub fn take_overdue(&mut self, base_count: usize) -> Vec<Hash> {
+        let mut ids = Vec::new();
+        for lane in LANE_PRIORITY {
+            let mut total_bytes = 0;
+            let entries = (self.list_lane(lane).filter(|entry| entry.overdue_tick <= self.tick))
+                .take(base_count + self.fetched_count)
+                .take_while(|entry| {
+                    total_bytes += entry.item.size_bytes;
+                    total_bytes <= MAX_BLOCK_BYTES
+                });
+            ids.extend(entries.map(|entry| entry.item.id));
+        }
+        for id in &ids {
+            self.entries
+                .entry(*id)
+                .and_modify(|entry| entry.overdue_tick = self.tick + INCLUSION_TICKS);
+        }
+        self.fetched_count /= 2;
         ids
     }
 

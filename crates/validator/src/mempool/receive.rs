@@ -131,6 +131,7 @@ impl MessageHandler {
                     usage.served_bytes <= MAX_BLOCK_BYTES
                 });
                 let transactions: Vec<_> = entries.map(|entry| entry.transaction.clone()).collect();
+                pool.fetched_count += transactions.len();
                 (!transactions.is_empty()).then_some(Message::Transactions(transactions))
             }
             Message::InventoryRequest { lane, round, min_age_ticks } => {

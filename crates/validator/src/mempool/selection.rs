@@ -1,16 +1,30 @@
 //! Chooses a block's transactions and `drained` bits (T2, T3).
+//!
+//! A leader normally judges its transactions on the state after the block's ancestors. If it has
+//! not computed that state in time, it uses the verdicts of the executed state. The ledger skips a
+//! transaction that has become invalid, so only the bits need care: see [`Candidate::lane`].
 
 use super::pool::{Entry, Pool};
 use super::resync::LaneSync;
 use super::{Checker, LANE_PRIORITY, Mempool, collect_jobs};
 use gerdt_store::Snapshot;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
-use gerdt_types::{Block, Hash, JobId, Lane, StorageError, Transaction};
+use gerdt_types::{Action, Block, Hash, Lane, StorageError, Transaction};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-/// The mempool's part of a block. The default is an empty block with every bit clear.
-#[derive(Default)]
+/// The estimated execution time of a block, as a share of the interval, at which the `dispute` and
+/// `general` lanes get no more spare space.
+const BLOCK_COST_PERCENT: u64 = 60;
+/// For each lane, the most unexecuted ancestors behind which a leader that has not applied them
+/// still serves it. Shedding load in this order lets execution catch up.
+const MAX_UNCHECKED_LAG_BLOCKS: [(Lane, usize); 4] =
+    [(Lane::Claim, 8), (Lane::Challenge, 8), (Lane::Dispute, 6), (Lane::General, 2)];
+/// A validator cannot admit a challenge before it has executed the claim, so its lag shortens the
+/// window. It sets no bit if the lag exceeds both this and half of `base_window_blocks`.
+const TOLERATED_LAG_BLOCKS: u64 = 4;
+
+/// The mempool's part of a block.
 pub(crate) struct Selection {
     pub transactions: Vec<Transaction>,
     pub drained: [bool; 4],
@@ -23,29 +37,55 @@ impl Mempool {
         state: &Snapshot,
         ancestors: &[Arc<Block>],
     ) -> Result<Selection, StorageError> {
-        let (mut included_ids, mut jobs) = (HashSet::new(), BTreeSet::new());
-        for block in ancestors {
-            included_ids.extend(self.compute_ids(&block.transactions));
-            jobs.extend(collect_jobs(&block.transactions));
-        }
         let parent_state = self.applier.compute_state(state, ancestors)?;
-        let checker = Checker::new(
-            &self.genesis,
-            &parent_state,
-            state.get_height() + ancestors.len() as u64,
-        )?;
+        let parent_height = state.get_height() + ancestors.len() as u64;
+        let checker = Checker::new(&self.genesis, &parent_state, parent_height)?;
+        self.fill_block(ancestors, Some(&checker), &LANE_PRIORITY)
+    }
 
+    /// Like [`Self::select_transactions`], but without applying `ancestors`.
+    pub fn select_unchecked_transactions(
+        &self,
+        ancestors: &[Arc<Block>],
+    ) -> Result<Selection, StorageError> {
+        let lanes = (MAX_UNCHECKED_LAG_BLOCKS.into_iter())
+            .filter_map(|(lane, max_blocks)| (ancestors.len() <= max_blocks).then_some(lane));
+        self.fill_block(ancestors, None, &Vec::from_iter(lanes))
+    }
+
+    fn fill_block(
+        &self,
+        ancestors: &[Arc<Block>],
+        checker: Option<&Checker>,
+        served_lanes: &[Lane],
+    ) -> Result<Selection, StorageError> {
+        let ids = ancestors.iter().flat_map(|block| self.compute_ids(&block.transactions));
+        let included_ids = HashSet::from_iter(ids);
         let pool = &mut self.contents.lock().pool;
-        let mut lanes = list_candidates(pool, &checker, &included_ids, &jobs)?;
-        let mut free_bytes = MAX_BLOCK_BYTES;
-        for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
-            for lane in LANE_PRIORITY {
-                free_bytes -=
-                    lanes[lane as usize].fill_space(&checker, free_bytes.min(lane_limit_bytes))?;
-            }
+        let mut lanes = list_candidates(pool, checker, &included_ids, ancestors)?;
+
+        let parameters = &self.genesis.parameters;
+        let block_cost_us = self.tick_interval.as_micros() as u64 * BLOCK_COST_PERCENT / 100;
+        let mut free = Budget { size_bytes: MAX_BLOCK_BYTES, cost_us: block_cost_us };
+        for &lane in served_lanes {
+            let cost_us = block_cost_us / Lane::ALL.len() as u64;
+            let reserved = Budget { size_bytes: LANE_RESERVED_BYTES, cost_us };
+            free.subtract(lanes[lane as usize].fill_budget(lane, checker, reserved)?);
         }
+        for &lane in served_lanes {
+            free.subtract(lanes[lane as usize].fill_budget(lane, checker, free)?);
+        }
+
+        let max_lag_blocks = TOLERATED_LAG_BLOCKS.max(parameters.base_window_blocks / 2);
+        let may_set_bits = ancestors.len() as u64 <= max_lag_blocks
+            && lanes
+                .iter()
+                .flat_map(|lane| &lane.remaining)
+                .all(|candidate| candidate.lane.is_some());
         let drained = std::array::from_fn(|index| {
-            lanes[index].remaining.is_empty() && pool.lane_syncs[index] == LaneSync::Synced
+            may_set_bits
+                && lanes[index].remaining.is_empty()
+                && pool.lane_syncs[index] == LaneSync::Synced
         });
         let selected = LANE_PRIORITY.into_iter().flat_map(|lane| &lanes[lane as usize].selected);
         let (ids, transactions): (Vec<_>, Vec<_>) =
@@ -57,57 +97,112 @@ impl Mempool {
     }
 }
 
+/// Block space and estimated execution time.
+#[derive(Clone, Copy, Default)]
+struct Budget {
+    size_bytes: usize,
+    cost_us: u64,
+}
+
+impl Budget {
+    fn subtract(&mut self, used: Self) {
+        self.size_bytes -= used.size_bytes;
+        self.cost_us = self.cost_us.saturating_sub(used.cost_us);
+    }
+}
+
+struct Candidate<'a> {
+    entry: &'a Entry,
+    /// The lane after the ancestors. It is unknown for a claim on a job on which an unapplied
+    /// ancestor has a transaction: that may have made it a challenge. Leaving such a claim out
+    /// clears every bit.
+    lane: Option<Lane>,
+}
+
 #[derive(Default)]
 struct LaneCandidates<'a> {
     selected: Vec<&'a Entry>,
-    remaining: Vec<&'a Entry>,
+    remaining: Vec<Candidate<'a>>,
 }
 
 impl LaneCandidates<'_> {
-    /// Selects the valid candidates that fit in `limit_bytes`, and returns their size.
-    fn fill_space(&mut self, checker: &Checker, limit_bytes: usize) -> Result<usize, StorageError> {
-        let mut used_bytes = 0;
-        for entry in std::mem::take(&mut self.remaining) {
-            let has_room = used_bytes + entry.item.size_bytes <= limit_bytes;
+    /// Selects the valid candidates that fit in `limit`, and returns what they use. The last may
+    /// exceed the cost, so that no transaction is too costly for every block.
+    fn fill_budget(
+        &mut self,
+        lane: Lane,
+        checker: Option<&Checker>,
+        limit: Budget,
+    ) -> Result<Budget, StorageError> {
+        // A backlog in these lanes would hold windows and leases open (T4).
+        let is_cost_exempt = checker.is_some() && matches!(lane, Lane::Claim | Lane::Challenge);
+        let mut used = Budget::default();
+        for candidate in std::mem::take(&mut self.remaining) {
+            let Entry { transaction, item, .. } = candidate.entry;
+            let has_room = used.size_bytes + item.size_bytes <= limit.size_bytes
+                && (is_cost_exempt || used.cost_us < limit.cost_us);
             // One valid transaction without room clears the bit; the others need no check.
-            let needs_check = has_room || self.remaining.is_empty();
-            if needs_check
-                && checker.check_transaction(&entry.transaction, &entry.item.id)?.is_err()
+            if let Some(checker) = checker.filter(|_| has_room || self.remaining.is_empty())
+                && checker.check_transaction(transaction, &item.id)?.is_err()
             {
                 continue;
             }
             if has_room {
-                used_bytes += entry.item.size_bytes;
-                self.selected.push(entry);
+                used.size_bytes += item.size_bytes;
+                used.cost_us += estimate_cost_us(&transaction.body.action);
+                self.selected.push(candidate.entry);
             } else {
-                self.remaining.push(entry);
+                self.remaining.push(candidate);
             }
         }
-        Ok(used_bytes)
+        Ok(used)
     }
 }
 
-/// Sorts the pool into lanes as of the parent, whose unexecuted blocks touched `changed_jobs`.
+/// Sorts the pool into lanes as of the last of `ancestors`.
 fn list_candidates<'a>(
     pool: &'a Pool,
-    checker: &Checker,
+    checker: Option<&Checker>,
     included_ids: &HashSet<Hash>,
-    changed_jobs: &BTreeSet<JobId>,
+    ancestors: &[Arc<Block>],
 ) -> Result<[LaneCandidates<'a>; 4], StorageError> {
     let is_pending = |entry: &&Entry| !included_ids.contains(&entry.item.id);
+    let jobs =
+        BTreeSet::from_iter(ancestors.iter().flat_map(|block| collect_jobs(&block.transactions)));
+    // Only a claim's lane depends on the state.
+    let claims = (jobs.into_iter().flat_map(|job| pool.list_job(job)).filter(is_pending))
+        .filter(|entry| matches!(entry.transaction.body.action, Action::Claim { .. }));
     let mut new_lanes = HashMap::new();
-    for entry in changed_jobs.iter().flat_map(|job| pool.list_job(*job)).filter(is_pending) {
-        if let Ok(verdict) = checker.check_transaction(&entry.transaction, &entry.item.id)? {
-            new_lanes.insert(entry.item.id, verdict.lane);
-        }
+    for Entry { transaction, item, verdict, .. } in claims {
+        let lane = match checker {
+            // A job that is challenged stays so (C4).
+            _ if verdict.lane == Lane::Dispute => continue,
+            Some(checker) => {
+                Some(checker.check_transaction(transaction, &item.id)?.unwrap_or(*verdict).lane)
+            }
+            None => None,
+        };
+        new_lanes.insert(item.id, lane);
     }
     let mut lanes: [LaneCandidates; 4] = Default::default();
     // In reverse order, a job's further challenges queue behind the other jobs' moves.
     for entry in
         Lane::ALL.into_iter().rev().flat_map(|lane| pool.list_lane(lane)).filter(is_pending)
     {
-        let lane = new_lanes.get(&entry.item.id).unwrap_or(&entry.verdict.lane);
-        lanes[*lane as usize].remaining.push(entry);
+        let lane = new_lanes.get(&entry.item.id).copied().unwrap_or(Some(entry.verdict.lane));
+        lanes[lane.unwrap_or(entry.verdict.lane) as usize]
+            .remaining
+            .push(Candidate { entry, lane });
     }
     Ok(lanes)
+}
+
+/// Returns the rough time to execute and commit `action`.
+fn estimate_cost_us(action: &Action) -> u64 {
+    match action {
+        Action::AddJobs { jobs, .. } => 150 * jobs.len() as u64,
+        Action::Claim { .. } => 200,
+        _ if action.get_job().is_some() => 80,
+        _ => 25,
+    }
 }

@@ -18,6 +18,8 @@ use std::{net::SocketAddr, num::NonZeroUsize};
 use tokio::runtime::Runtime;
 
 const MAX_CONNECTION_COUNT: u64 = 8192;
+/// Below consensus and execution, above result storage and replays.
+const RPC_NICENESS: i32 = 4;
 
 /// A bound HTTP port and its threads. Dropping it closes every connection.
 pub(crate) struct RpcServer {
@@ -35,6 +37,8 @@ impl RpcServer {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(thread_count.get())
             .thread_name("rpc")
+            // Linux applies this to the calling thread. It fails only if the priority is lower already.
+            .on_thread_start(|| _ = rustix::process::setpriority_process(None, RPC_NICENESS))
             .enable_all()
             .build()?;
         let listener = (runtime.block_on(async { create_listener(address) }))

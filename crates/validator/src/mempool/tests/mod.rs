@@ -33,7 +33,8 @@ fn get_job(index: u32) -> JobId {
 impl TestChain {
     /// Creates a chain whose jobs are leased to [`LEASE_HOLDER`], and a mempool that is synced.
     fn new(lane_capacity_bytes: usize) -> Self {
-        let genesis = Arc::new(create_genesis(&[[1, 2]]));
+        let genesis =
+            Arc::new(Genesis { parameters: Parameters::default(), ..create_genesis(&[[1, 2]]) });
         let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
         let state = load_state(&store, &genesis).unwrap();
         let mempool = Mempool::new(genesis.clone(), state.clone(), Arc::new(HonestHooks));

@@ -131,3 +131,21 @@ fn fuzzed_messages_add_no_transaction() {
         Message::decode_part(bytes).is_some()
     });
 }
+
+#[test]
+fn overdue_transactions_are_offered_in_turn_and_faster_while_leaders_fetch_them() {
+    let mut peer = TestPeer::new();
+    let transfers = (0..100).map(|salt| sign_transfer(&peer.chain.genesis, 5, salt, Amount(1)));
+    peer.chain.get_mempool().admit_transactions(transfers.collect(), Origin::Peer).unwrap();
+    let take_overdue = |peer: &TestPeer| {
+        let pool = &mut peer.chain.get_mempool().contents.lock().pool;
+        pool.tick += 1;
+        pool.take_overdue(10)
+    };
+    let [early, first, second] = [(); 3].map(|()| take_overdue(&peer));
+    assert_eq!([early.len(), first.len(), second.len()], [0, 10, 10]);
+    assert!(first.iter().all(|id| !second.contains(id)));
+
+    peer.deliver_message(1, &Message::Fetch(second));
+    assert_eq!([(); 3].map(|()| take_overdue(&peer).len()), [20, 15, 12]);
+}
