@@ -11,7 +11,7 @@ use commonware_broadcast::buffered;
 use commonware_codec::CodecShared;
 use commonware_consensus::marshal::{self, standard::Standard};
 use commonware_consensus::types::{Height, ViewDelta};
-use commonware_cryptography::certificate::{Scheme as _, Verifier};
+use commonware_cryptography::certificate::Verifier;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};

@@ -85,7 +85,7 @@ fn a_block_is_applied_once_and_its_sibling_separately() {
     let [first, repeated, sibling] = [0, 0, 1].map(|job_index| {
         let block = chain.create_block(vec![chain.sign_claim(LEASE_HOLDER, job_index)]);
         let state = chain.executor.executed_state.borrow();
-        chain.get_mempool().applier.compute_changes(&*state, &block).unwrap()
+        chain.get_mempool().applier.compute_changes(&*state, &block).unwrap().changes
     });
     assert!(Arc::ptr_eq(&first.changes, &repeated.changes));
     assert_ne!(first.changes, sibling.changes);
