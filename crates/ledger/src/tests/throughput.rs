@@ -1,18 +1,23 @@
-//! The CPU time of a night on the real store (journal/block-execution.md). For 40,000 jobs:
-//! `GERDT_SCALE=20 cargo test --release -p gerdt-ledger throughput -- --nocapture`.
+//! The CPU time of a night and of transfers on the real store (journal/block-execution.md). For
+//! 40,000 jobs: `GERDT_SCALE=20 cargo test --release -p gerdt-ledger throughput -- --nocapture`.
 
 use super::support::*;
 use crate::apply_block;
 use gerdt_store::Store;
+use gerdt_types::storage::{MAX_ACKNOWLEDGED_GROUP_COUNT, ShardCommitment};
 use rustix::time::{ClockId, clock_gettime};
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 /// The allocator of the `gerdt` executable.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const JOBS_PER_BLOCK: usize = 5000;
+const VALIDATOR_COUNT: usize = 100;
+const JOBS_PER_BLOCK: usize = 2000;
 const JOBS_PER_TRANSACTION: usize = 500;
+/// A core finishes a job, and a validator acknowledges shards, once in this many blocks.
+const TURN_BLOCKS: usize = 5;
+const TRANSFERS_PER_BLOCK: usize = 2500;
 
 /// Returns the output of `work` and the CPU time that it took on this thread.
 fn measure_cpu_time<T>(work: impl FnOnce() -> T) -> (T, Duration) {
@@ -21,81 +26,180 @@ fn measure_cpu_time<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     (work(), read_clock() - start)
 }
 
-/// Creates a chain with workers and an empty batch for the returned jobs.
-fn create_night(scale: usize) -> (TestChain, Vec<JobSpec>, Trace) {
-    let (mut genesis, elf) = (create_genesis(100 * scale), create_program(300));
+/// A store that follows a [`TestChain`], and what each block cost it.
+struct MeasuredStore {
+    store: Store,
+    _directory: tempfile::TempDir,
+    /// The execution time and the commit time of each block.
+    times: Vec<[Duration; 2]>,
+    write_count: usize,
+    written_bytes: usize,
+}
+
+impl MeasuredStore {
+    fn new(chain: &TestChain) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path()).unwrap();
+        let rows = chain.state.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
+        store.commit(0, &rows.collect(), &Changes::new()).unwrap();
+        Self { store, _directory: directory, times: Vec::new(), write_count: 0, written_bytes: 0 }
+    }
+
+    fn execute_block(&mut self, chain: &mut TestChain, transactions: Vec<Transaction>) {
+        let block = chain.create_block(chain.get_proposer(), ALL_DRAINED, transactions);
+        let state = self.store.get_snapshot();
+        let (changes, execution_time) =
+            measure_cpu_time(|| apply_block(&chain.genesis, &state, &block).unwrap());
+        drop(state);
+        let (_, commit_time) = measure_cpu_time(|| {
+            self.store.commit(chain.height, &changes, &Changes::new()).unwrap()
+        });
+        self.times.push([execution_time, commit_time]);
+        self.write_count += changes.len();
+        self.written_bytes += get_encoded_length(&changes);
+        chain.commit_block(changes);
+    }
+
+    fn print_and_compare(self, chain: TestChain) {
+        let [execution_time, commit_time] =
+            [0, 1].map(|index| self.times.iter().map(|times| times[index]).sum::<Duration>());
+        let max_time = self.times.iter().map(|times| times[0] + times[1]).max().unwrap();
+        let state = self.store.get_snapshot();
+        println!(
+            "execution {execution_time:.2?}, commit {commit_time:.2?}, slowest block \
+             {max_time:.0?}, {} writes of {} bytes, state of {} bytes, {state:?}",
+            self.write_count,
+            self.written_bytes,
+            state.get_size_bytes()
+        );
+        let rows = state.scan_bytes(&KeyRange { start: Vec::new(), end: None }, usize::MAX);
+        assert!(rows.unwrap().into_iter().eq(chain.state));
+    }
+}
+
+/// Creates a chain with funded accounts, whose keys are as random as real ones.
+fn create_chain(account_count: usize) -> (TestChain, Vec<AccountId>) {
+    let create_account = |index| PublicKey(hash_value("account", &index).0);
+    let accounts = Vec::from_iter((0..account_count).map(create_account));
+    let mut genesis =
+        Genesis { validators: create_validators(VALIDATOR_COUNT), ..create_genesis(0) };
+    for validator in &mut genesis.validators.0 {
+        validator.rpc_url = format!("http://{}:7601", validator.name);
+    }
+    genesis.balances.extend(accounts.iter().map(|&account| (account, INITIAL_BALANCE)));
     genesis.parameters.base_lease_blocks = 1000;
     let mut chain = TestChain::new(genesis);
     chain.is_audited = false;
-    for index in 0..100 * scale {
-        chain.apply_action(get_sybil(index), create_registration(Role::Executor, 8, 1));
-    }
-    for index in 0..20 * scale {
-        chain.add_worker(SUBMITTER, get_worker(index), create_registration(Role::Watcher, 40, 5));
-    }
-    // Uneven lengths make the order of leases unrelated to the order of rows.
-    let jobs = Vec::from_iter((0..2000 * scale).map(|index| {
-        create_job_spec(index, hash_program(&elf), 1000 + index as u64 * 7919 % 10_007)
-    }));
-    chain.apply_action(SUBMITTER, create_upload(&elf));
-    let spec = create_batch_spec("night", &jobs, &[SUBMITTER]);
-    chain.apply_action(SUBMITTER, Action::CreateBatch(spec));
-    let trace = chain.create_trace(&History::execute_job(&elf, &jobs[0]));
-    (chain, jobs, trace)
+    (chain, accounts)
 }
 
-/// Returns one claim for each core that has a claimable job.
-fn create_claims(chain: &mut TestChain, trace: &Trace) -> Vec<Transaction> {
-    let mut workers = BTreeMap::from_iter(chain.list_rows::<Workers>(&()));
-    let mut claims = Vec::new();
-    for ((id, job, _), task) in chain.list_rows::<Tasks>(&()) {
-        let worker = workers.get_mut(&id).unwrap();
-        if worker.core_count > 0 && matches!(task, Task::Execute { is_claimable: true, .. }) {
-            worker.core_count -= 1;
-            claims.push(chain.create_transaction(worker.account, id, create_claim(job, trace)));
+/// Returns what a worker sends after each of its cores has finished one job.
+fn create_worker_transactions(
+    chain: &mut TestChain,
+    id: WorkerId,
+    trace: &Trace,
+) -> Vec<Transaction> {
+    let worker = chain.get_row::<Workers>(&id);
+    let shards = Some(ShardCommitment { shard_count: VALIDATOR_COUNT as u16, root: Hash([1; 32]) });
+    let mut tasks = chain.list_rows::<Tasks>(&id);
+    tasks.sort_by_key(|((_, job, _), _)| u64::MAX - get_step_limit(job.index as usize));
+    let (mut actions, mut released_jobs, mut finished_count) = (Vec::new(), Vec::new(), 0);
+    for ((_, job, _), task) in tasks {
+        let Task::Execute { is_claimable, occupies_slot, leading_trace, .. } = task else {
+            continue;
+        };
+        finished_count += u32::from(occupies_slot);
+        if occupies_slot && finished_count > worker.core_count {
+            continue;
+        }
+        if is_claimable {
+            let create_full = || TraceReference::Full(trace.clone().into());
+            let trace = leading_trace.map_or_else(create_full, TraceReference::Digest);
+            actions.push(Action::Claim { job, trace, shards });
+        } else if occupies_slot {
+            released_jobs.push(job);
         }
     }
-    claims
+    if !released_jobs.is_empty() {
+        actions.push(Action::ReleaseSlots { jobs: released_jobs });
+    }
+    actions.into_iter().map(|action| chain.create_transaction(worker.account, id, action)).collect()
+}
+
+fn create_acknowledgements(chain: &mut TestChain, holder_index: usize) -> Vec<Transaction> {
+    let groups = chain.list_rows::<AcknowledgementGroups>(&()).into_iter();
+    let groups = groups.map(|(index, group)| (index, group.get_awaited_bits(holder_index)));
+    let groups = Vec::from_iter(groups.filter(|(_, bits)| *bits != 0));
+    let key = get_validator(holder_index);
+    let actions = (groups.chunks(MAX_ACKNOWLEDGED_GROUP_COUNT))
+        .map(|groups| Action::AcknowledgeShards { groups: groups.to_vec() });
+    actions.map(|action| chain.create_transaction(key, key, action)).collect()
+}
+
+/// Uneven lengths make the order of leases unrelated to the order of rows.
+fn get_step_limit(job_index: usize) -> u64 {
+    1000 + job_index as u64 * 7919 % 10_007
 }
 
 #[test]
 fn store_and_memory_agree_after_a_night() {
-    let (mut chain, jobs, trace) = create_night(read_setting("GERDT_SCALE", 1) as usize);
-    let directory = tempfile::tempdir().unwrap();
-    let (store, local) = (Store::open(directory.path()).unwrap(), Changes::new());
-    let rows = chain.state.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
-    store.commit(0, &rows.collect(), &local).unwrap();
+    let scale = read_setting("GERDT_SCALE", 1) as usize;
+    let (mut chain, workers) = create_chain(120 * scale);
+    let (executors, watchers) = workers.split_at(100 * scale);
+    for &executor in executors {
+        chain.apply_action(executor, create_registration(Role::Executor, 16, 1));
+    }
+    for &watcher in watchers {
+        chain.add_worker(SUBMITTER, watcher, create_registration(Role::Watcher, 16, 5));
+    }
+    let elf = create_program(300);
+    let program = hash_program(&elf);
+    let jobs = Vec::from_iter(
+        (0..2000 * scale).map(|index| create_job_spec(index, program, get_step_limit(index))),
+    );
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    let spec = create_batch_spec("night", &jobs, &[SUBMITTER]);
+    chain.apply_action(SUBMITTER, Action::CreateBatch(spec));
+    let mut trace = chain.create_trace(&History::execute_job(&elf, &jobs[0]));
+    trace.terminal_state.result_bytes = 2_000_000;
 
+    let mut store = MeasuredStore::new(&chain);
     let mut chunks = (0..).step_by(JOBS_PER_TRANSACTION).zip(jobs.chunks(JOBS_PER_TRANSACTION));
-    let [mut execution_total, mut commit_total, mut max_block_time] = [Duration::ZERO; 3];
-    let (mut write_count, mut written_bytes, mut block_bytes) = (0, 0, 0);
     while (chain.get_row::<Batches>(&0).settled_count as usize) < jobs.len() {
-        let mut transactions = create_claims(&mut chain, &trace);
+        let (mut transactions, turn) = (Vec::new(), chain.height as usize % TURN_BLOCKS);
+        for &worker in workers.iter().skip(turn).step_by(TURN_BLOCKS) {
+            transactions.extend(create_worker_transactions(&mut chain, worker, &trace));
+        }
+        for holder_index in (turn..VALIDATOR_COUNT).step_by(TURN_BLOCKS) {
+            transactions.extend(create_acknowledgements(&mut chain, holder_index));
+        }
         for (first_index, jobs) in chunks.by_ref().take(JOBS_PER_BLOCK / JOBS_PER_TRANSACTION) {
             let action = Action::AddJobs { batch: 0, first_index, jobs: jobs.to_vec() };
             transactions.push(chain.create_transaction(SUBMITTER, SUBMITTER, action));
         }
-        let block = chain.create_block(chain.get_proposer(), ALL_DRAINED, transactions);
-        let (changes, execution_time) = measure_cpu_time(|| {
-            apply_block(&chain.genesis, &store.get_snapshot(), &block).unwrap()
-        });
-        let (_, commit_time) =
-            measure_cpu_time(|| store.commit(chain.height, &changes, &local).unwrap());
-        execution_total += execution_time;
-        commit_total += commit_time;
-        max_block_time = max_block_time.max(execution_time + commit_time);
-        write_count += changes.len();
-        written_bytes += get_encoded_length(&changes);
-        block_bytes += get_encoded_length(&block);
-        chain.commit_block(changes);
+        store.execute_block(&mut chain, transactions);
     }
-    let state = store.get_snapshot();
-    println!(
-        "execution {execution_total:.2?}, commit {commit_total:.2?}, slowest block \
-         {max_block_time:.0?}, {write_count} writes of {written_bytes} bytes, blocks of \
-         {block_bytes} bytes, state of {} bytes, {state:?}",
-        state.get_size_bytes()
-    );
-    let rows = state.scan_bytes(&KeyRange { start: Vec::new(), end: None }, usize::MAX).unwrap();
-    assert!(rows.into_iter().eq(chain.state));
+    let encodings = chain.list_rows::<Encodings>(&());
+    assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), jobs.len());
+    store.print_and_compare(chain);
+}
+
+#[test]
+fn store_and_memory_agree_after_transfers() {
+    let (mut chain, accounts) = create_chain(10_000);
+    let mut store = MeasuredStore::new(&chain);
+    let mut indexes = 0..;
+    for _ in 0..8 * read_setting("GERDT_SCALE", 1) {
+        let transactions = indexes.by_ref().take(TRANSFERS_PER_BLOCK).map(|index| {
+            let [sender, recipient] =
+                [index, index * index / 7].map(|index| accounts[index % accounts.len()]);
+            let action = Action::Transfer { recipient, amount: Amount(1) };
+            chain.create_transaction(sender, sender, action)
+        });
+        let transactions = transactions.collect();
+        store.execute_block(&mut chain, transactions);
+    }
+    let receipts = chain.list_rows::<Receipts>(&());
+    assert_eq!(receipts.iter().filter(|row| row.1.refusal.is_none()).count(), indexes.start);
+    store.print_and_compare(chain);
 }
