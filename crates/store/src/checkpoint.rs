@@ -1,20 +1,19 @@
 //! Packs the in-memory part of trees into pages, and compacts the oldest segments.
 
+use std::{ops::Range, sync::Arc};
+
 use crate::{
     Disk,
     error::Result,
     node::{Body, Content, Node, PageLocation, PageReference, Tree},
-    pages::{PageEntry, PageReader, SegmentFiles},
-    segments::SegmentWriter,
+    pages::{MAX_PAGE_BYTES, PageEntry, PageReader, SegmentFiles, decode_page, write_child_entry},
+    rows::list_rows,
+    segments::{EntryTotals, SegmentWriter},
 };
-
-/// The size above which a subtree is split into several pages. Changing one row rewrites its whole
-/// page, and reading one hashes its whole page, so pages are small (journal/state-tree.md).
-const MAX_PAGE_BYTES: u64 = 1024;
 
 /// The size below which a subtree stays in its parent's page. It exceeds the largest page
 /// reference, so every page saves more space in its parent than its reference takes.
-const MIN_PAGE_BYTES: u64 = 384;
+const MIN_PAGE_BYTES: usize = 384;
 
 /// Compaction starts when the segments take more than this multiple of the live rows' size.
 const MAX_SPACE_AMPLIFICATION: u64 = 3;
@@ -35,7 +34,7 @@ pub fn write_trees<const N: usize>(
     let mut packer = Packer { writer, pages, entries: Vec::new() };
     let mut roots = [const { None }; N];
     for (root, tree) in roots.iter_mut().zip(trees) {
-        *root = tree.as_deref().map(|node| packer.write_tree(node)).transpose()?;
+        *root = tree.as_ref().map(|node| packer.write_tree(node)).transpose()?;
     }
 
     let live_bytes = roots.iter().flatten().map(|root| root.summary.row_bytes).sum();
@@ -71,80 +70,88 @@ fn find_first_retained_segment(
 struct Packer<'a> {
     writer: SegmentWriter<'a>,
     pages: &'a PageReader,
-    /// Entries that are not yet in a page, in key order.
-    entries: Vec<PageEntry>,
+    /// Encoded entries that are not yet in a page, in key order.
+    entries: Vec<u8>,
+}
+
+/// The top of a subtree, whose lower parts are in pages.
+struct OpenPage {
+    /// The subtree as a reader would load it from these entries.
+    root: Arc<Node>,
+    totals: EntryTotals,
 }
 
 impl Packer<'_> {
-    fn write_tree(&mut self, root: &Node) -> Result<PageReference> {
+    fn write_tree(&mut self, root: &Arc<Node>) -> Result<PageReference> {
         let location = match root.body {
             Body::Stored(location) => location,
             Body::Loaded(_) => {
-                self.push_subtree(root)?;
-                self.write_entries(0..self.entries.len())?
+                self.entries.clear();
+                let page = self.push_subtree(root)?;
+                self.write_page(page, 0..self.entries.len())?
             }
         };
         Ok(PageReference { summary: root.summary.clone(), location })
     }
 
     /// Appends the entries of `node`'s top page to `entries`, writing the pages below it.
-    /// Returns the encoded size of the appended entries.
-    fn push_subtree(&mut self, node: &Node) -> Result<u64> {
-        let start = self.entries.len();
-        let (left, right) = match &node.body {
-            Body::Stored(location) => return self.insert_reference(start, node, *location),
-            Body::Loaded(Content::Leaf { value }) => {
-                self.entries.push(PageEntry::Row {
-                    key: node.summary.first_key.clone(),
-                    value: value.clone(),
-                });
-                return Ok(node.summary.row_bytes);
+    fn push_subtree(&mut self, node: &Arc<Node>) -> Result<OpenPage> {
+        let totals = match &node.body {
+            Body::Stored(location) => {
+                write_child_entry(&mut self.entries, &node.summary, location)?;
+                EntryTotals::from_child(location)
             }
-            Body::Loaded(Content::Branch { left, right }) => (left, right),
+            Body::Loaded(Content::Rows(bytes)) => {
+                self.entries.extend_from_slice(bytes);
+                EntryTotals::from_rows(list_rows(bytes).count())
+            }
+            Body::Loaded(Content::Branch { left, right }) => {
+                return self.push_branch(node, left, right);
+            }
         };
-        let left_bytes = self.push_subtree(left)?;
+        Ok(OpenPage { root: node.clone(), totals })
+    }
+
+    fn push_branch(
+        &mut self,
+        branch: &Node,
+        left: &Arc<Node>,
+        right: &Arc<Node>,
+    ) -> Result<OpenPage> {
+        let start = self.entries.len();
+        let mut left = self.push_subtree(left)?;
         let middle = self.entries.len();
-        let right_bytes = self.push_subtree(right)?;
-        if left_bytes + right_bytes <= MAX_PAGE_BYTES {
-            return Ok(left_bytes + right_bytes);
+        let mut right = self.push_subtree(right)?;
+        if self.entries.len() - start > MAX_PAGE_BYTES {
+            // The right child goes first, so that the left child's offsets stay valid.
+            right = self.split_off_page(right, middle..self.entries.len())?;
+            left = self.split_off_page(left, start..middle)?;
         }
-        // The right child goes first, so that the left child's indexes stay valid.
-        let right_bytes = self.split_off_page(right, middle..self.entries.len(), right_bytes)?;
-        Ok(self.split_off_page(left, start..middle, left_bytes)? + right_bytes)
+        let (hash, bit) = (branch.summary.hash, branch.summary.critical_bit);
+        let root = Node::create_hashed_branch(hash, bit, left.root, right.root);
+        Ok(OpenPage { root, totals: left.totals.add_totals(right.totals) })
     }
 
-    /// Moves `node`'s entries, at `indexes` and of `size_bytes`, to a page of their own unless they
-    /// are too few. Returns the size of what remains in their position.
-    fn split_off_page(
-        &mut self,
-        node: &Node,
-        indexes: std::ops::Range<usize>,
-        size_bytes: u64,
-    ) -> Result<u64> {
-        if size_bytes < MIN_PAGE_BYTES {
-            return Ok(size_bytes);
+    /// Replaces the entries of `page`, at `offsets`, with a reference unless they are too few.
+    fn split_off_page(&mut self, page: OpenPage, offsets: Range<usize>) -> Result<OpenPage> {
+        if offsets.len() < MIN_PAGE_BYTES {
+            return Ok(page);
         }
-        let location = self.write_entries(indexes.clone())?;
-        self.insert_reference(indexes.start, node, location)
+        let summary = page.root.summary.clone();
+        let location = self.write_page(page, offsets.clone())?;
+        let later_entries = self.entries.split_off(offsets.end);
+        self.entries.truncate(offsets.start);
+        write_child_entry(&mut self.entries, &summary, &location)?;
+        self.entries.extend_from_slice(&later_entries);
+        let root = Node::create_stored(PageReference { summary, location });
+        Ok(OpenPage { root, totals: EntryTotals::from_child(&location) })
     }
 
-    /// Moves the entries at `indexes` to a page. It is cached, because changed rows are soon read.
-    fn write_entries(&mut self, indexes: std::ops::Range<usize>) -> Result<PageLocation> {
-        let location = self.writer.write_page(self.entries.drain(indexes).as_slice())?;
-        self.pages.cache_page(&location, self.writer.get_latest_page(&location));
+    /// Writes `page`, whose entries are at `offsets`. It is cached: changed rows are soon read.
+    fn write_page(&mut self, page: OpenPage, offsets: Range<usize>) -> Result<PageLocation> {
+        let location = self.writer.write_page(&self.entries[offsets], page.totals)?;
+        self.pages.cache_page(&location, page.root);
         Ok(location)
-    }
-
-    fn insert_reference(
-        &mut self,
-        index: usize,
-        node: &Node,
-        location: PageLocation,
-    ) -> Result<u64> {
-        let entry = PageEntry::Child(PageReference { summary: node.summary.clone(), location });
-        let size_bytes = borsh::object_length(&entry)? as u64;
-        self.entries.insert(index, entry);
-        Ok(size_bytes)
     }
 
     /// Copies every page at or below `location` that is in a segment before `first_retained_id`,
@@ -157,13 +164,21 @@ impl Packer<'_> {
         if location.oldest_segment_id >= first_retained_id {
             return Ok(());
         }
-        let mut entries = self.writer.read_page(location)?;
-        for entry in &mut entries {
-            if let PageEntry::Child(child) = entry {
-                self.relocate_pages(&mut child.location, first_retained_id)?;
-            }
+        let (mut entries, mut totals) = (Vec::new(), EntryTotals::default());
+        for entry in decode_page(&self.writer.read_page(location)?, location)? {
+            totals = totals.add_totals(match entry {
+                PageEntry::EncodedRow(bytes) => {
+                    entries.extend_from_slice(bytes);
+                    EntryTotals::from_rows(1)
+                }
+                PageEntry::Child(PageReference { summary, mut location }) => {
+                    self.relocate_pages(&mut location, first_retained_id)?;
+                    write_child_entry(&mut entries, &summary, &location)?;
+                    EntryTotals::from_child(&location)
+                }
+            });
         }
-        *location = self.writer.write_page(&entries)?;
+        *location = self.writer.write_page(&entries, totals)?;
         Ok(())
     }
 }

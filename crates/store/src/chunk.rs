@@ -1,17 +1,14 @@
 //! Cuts a state into chunks for state sync, and verifies chunks from untrusted peers.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::{Hash, KeyRange, limits::MAX_KEY_BYTES};
 
 use crate::{
     Snapshot, StoreError,
-    node::{
-        Body, Content, NO_CRITICAL_BIT, Node, PageLocation, Tree, get_root, get_row_bytes,
-        join_subtrees,
-    },
-    pages::{PageEntry, read_page},
+    builder::build_tree,
+    node::{Body, Content, NO_CRITICAL_BIT, PageLocation, Tree, get_root, get_row_bytes},
+    pages::{PageEntry, decode_page, read_page},
+    rows::read_row,
     splice::extract_range,
 };
 
@@ -33,24 +30,19 @@ pub struct VerifiedChunk {
 
 impl ChunkDescriptor {
     /// Returns the chunk if the untrusted `bytes` are exactly its export.
-    pub fn verify_chunk(&self, mut bytes: &[u8]) -> Option<VerifiedChunk> {
+    pub fn verify_chunk(&self, bytes: &[u8]) -> Option<VerifiedChunk> {
         if bytes.len() as u64 != self.size_bytes {
             return None;
         }
-        let mut leaves: Vec<Arc<Node>> = Vec::new();
-        while !bytes.is_empty() {
-            let Ok(PageEntry::Row { key, value }) = PageEntry::deserialize(&mut bytes) else {
-                return None;
-            };
+        let (mut remainder, mut last_key) = (bytes, None);
+        while !remainder.is_empty() {
+            let key = read_row(&mut remainder)?.key;
             // Only sorted keys of limited length bound the depth of the tree that is built next.
-            if key.len() > MAX_KEY_BYTES
-                || leaves.last().is_some_and(|last| last.get_first_key() >= &key[..])
-            {
+            if key.len() > MAX_KEY_BYTES || last_key.replace(key) >= Some(key) {
                 return None;
             }
-            leaves.push(Node::create_leaf(key, value));
         }
-        let tree = join_subtrees(leaves.into_iter());
+        let tree = build_tree(bytes);
         (get_root(&tree) == self.root).then(|| VerifiedChunk { range: self.range.clone(), tree })
     }
 }
@@ -94,10 +86,7 @@ impl Snapshot {
         while let Some(node) = stack.pop() {
             match &node.body {
                 Body::Loaded(Content::Branch { left, right }) => stack.extend([right, left]),
-                Body::Loaded(Content::Leaf { value }) => {
-                    let key = node.summary.first_key.clone();
-                    PageEntry::Row { key, value: value.clone() }.serialize(&mut bytes)?;
-                }
+                Body::Loaded(Content::Rows(rows)) => bytes.extend_from_slice(rows),
                 Body::Stored(location) => self.export_page(location, &mut bytes)?,
             }
         }
@@ -105,10 +94,10 @@ impl Snapshot {
     }
 
     fn export_page(&self, location: &PageLocation, bytes: &mut Vec<u8>) -> Result<(), StoreError> {
-        for entry in read_page(&self.pages.files, location)? {
+        for entry in decode_page(&read_page(&self.pages.files, location)?, location)? {
             match entry {
                 PageEntry::Child(child) => self.export_page(&child.location, bytes)?,
-                row => row.serialize(bytes)?,
+                PageEntry::EncodedRow(row) => bytes.extend_from_slice(row),
             }
         }
         Ok(())

@@ -25,16 +25,20 @@ pub struct Log {
 }
 
 impl Log {
-    /// Atomically and durably replaces the log with one that holds only `checkpoint`.
+    /// Starts a log that holds only `checkpoint`. Recovery ignores it until [`Log::activate_file`].
     pub fn create(disk: &dyn Disk, checkpoint: &impl BorshSerialize) -> Result<Log> {
         let file = disk.open_file(TEMPORARY_FILE_NAME)?;
         file.truncate(0)?;
         file.append(&FORMAT_VERSION.to_le_bytes())?;
         let mut log = Log { file, length_bytes: VERSION_BYTES as u64 };
         log.append_record(checkpoint)?;
-        disk.rename_file(TEMPORARY_FILE_NAME, LOG_FILE_NAME)?;
-        disk.sync()?;
         Ok(log)
+    }
+
+    /// Atomically and durably replaces the previous log with this one.
+    pub fn activate_file(&self, disk: &dyn Disk) -> Result<()> {
+        disk.rename_file(TEMPORARY_FILE_NAME, LOG_FILE_NAME)?;
+        Ok(disk.sync()?)
     }
 
     /// Opens the existing log, discards a torn tail, and returns the checkpoint and the commits.

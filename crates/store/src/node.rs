@@ -3,24 +3,28 @@
 //! A key is read as a string of bits: for each byte a 1 and then the byte's eight bits, and zeros
 //! after its end. That keeps lexicographic order, also when one key is a prefix of another. A branch
 //! splits its rows at the first bit in which they differ, so the tree is a function of its rows.
+//!
+//! A subtree whose rows fit a page is one [`Content::Rows`] node. Its inner hashes are recomputed
+//! when it changes, which costs less than allocating, visiting and freeing a node for each.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::Hash;
-use gerdt_types::proof::{
-    compute_branch_hash, compute_empty_root, compute_leaf_hash, compute_value_hash,
-};
+use gerdt_types::proof::{compute_branch_hash, compute_empty_root};
+use smallvec::SmallVec;
+
+use crate::rows::list_rows;
 
 const BITS_PER_KEY_BYTE: usize = 9;
 
 /// The critical bit of equal keys, and so of a leaf: greater than every real bit index.
 pub const NO_CRITICAL_BIT: u16 = u16::MAX;
 
-/// A row's tag and two lengths in a page.
-const ROW_OVERHEAD_BYTES: u64 = 9;
+/// Most keys are stored in their node, which spares a cache miss.
+type InlineKey = SmallVec<[u8; 48]>;
 
-/// An `Arc`'s counters and the allocator's header.
+/// An `Arc`'s counters and the allocator's rounding.
 const ALLOCATION_OVERHEAD_BYTES: u64 = 32;
 const NODE_BYTES: u64 = size_of::<Node>() as u64 + ALLOCATION_OVERHEAD_BYTES;
 
@@ -38,7 +42,8 @@ pub struct Node {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub hash: Hash,
-    pub first_key: Arc<[u8]>,
+    #[borsh(serialize_with = "<[u8]>::serialize", deserialize_with = "read_key")]
+    pub first_key: InlineKey,
     /// The index of the first bit in which the subtree's keys differ.
     pub critical_bit: u16,
     /// The encoded size of the subtree's rows.
@@ -51,8 +56,12 @@ pub enum Body {
 }
 
 pub enum Content {
-    Leaf { value: Arc<[u8]> },
-    Branch { left: Arc<Node>, right: Arc<Node> },
+    /// One or more encoded rows.
+    Rows(Arc<[u8]>),
+    Branch {
+        left: Arc<Node>,
+        right: Arc<Node>,
+    },
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -73,23 +82,37 @@ pub struct PageReference {
     pub location: PageLocation,
 }
 
+fn read_key(reader: &mut impl io::Read) -> io::Result<InlineKey> {
+    Ok(InlineKey::from_slice(&Vec::deserialize_reader(reader)?))
+}
+
 impl Node {
-    pub fn create_leaf(key: Arc<[u8]>, value: Arc<[u8]>) -> Arc<Node> {
-        let payload_bytes = (key.len() + value.len()) as u64;
-        let summary = Summary {
-            hash: compute_leaf_hash(&key, &compute_value_hash(&value)),
-            first_key: key,
-            critical_bit: NO_CRITICAL_BIT,
-            row_bytes: payload_bytes + ROW_OVERHEAD_BYTES,
-        };
-        let resident_bytes = NODE_BYTES + payload_bytes + 2 * ALLOCATION_OVERHEAD_BYTES;
-        Arc::new(Node { summary, resident_bytes, body: Body::Loaded(Content::Leaf { value }) })
+    /// Creates the subtree of the rows that `bytes` encodes, which has `hash` and `critical_bit`.
+    pub fn create_rows(hash: Hash, critical_bit: u16, bytes: &[u8]) -> Arc<Node> {
+        let first_row = list_rows(bytes).next().expect("a subtree has at least one row");
+        let (first_key, row_bytes) = (InlineKey::from_slice(first_row.key), bytes.len() as u64);
+        Arc::new(Node {
+            summary: Summary { hash, first_key, critical_bit, row_bytes },
+            resident_bytes: NODE_BYTES + row_bytes + 2 * ALLOCATION_OVERHEAD_BYTES,
+            body: Body::Loaded(Content::Rows(bytes.into())),
+        })
     }
 
     pub fn create_branch(critical_bit: u16, left: Arc<Node>, right: Arc<Node>) -> Arc<Node> {
+        let hash = compute_branch_hash(&left.summary.hash, &right.summary.hash);
+        Self::create_hashed_branch(hash, critical_bit, left, right)
+    }
+
+    /// Creates a branch whose `hash` is known.
+    pub fn create_hashed_branch(
+        hash: Hash,
+        critical_bit: u16,
+        left: Arc<Node>,
+        right: Arc<Node>,
+    ) -> Arc<Node> {
         let summary = Summary {
-            hash: compute_branch_hash(&left.summary.hash, &right.summary.hash),
-            first_key: left.summary.first_key.clone(),
+            hash,
+            first_key: InlineKey::from_slice(left.get_first_key()),
             critical_bit,
             row_bytes: left.summary.row_bytes + right.summary.row_bytes,
         };
@@ -102,9 +125,7 @@ impl Node {
     }
 
     pub fn create_stored(PageReference { summary, location }: PageReference) -> Arc<Node> {
-        let resident_bytes =
-            NODE_BYTES + summary.first_key.len() as u64 + ALLOCATION_OVERHEAD_BYTES;
-        Arc::new(Node { summary, resident_bytes, body: Body::Stored(location) })
+        Arc::new(Node { summary, resident_bytes: NODE_BYTES, body: Body::Stored(location) })
     }
 
     pub fn get_first_key(&self) -> &[u8] {
@@ -136,8 +157,9 @@ pub fn get_bit(key: &[u8], bit_index: u16) -> bool {
 }
 
 /// Returns the index of the first bit in which two keys differ.
+#[inline]
 pub fn find_critical_bit(first: &[u8], second: &[u8]) -> u16 {
-    let index = first.iter().zip(second).take_while(|(left, right)| left == right).count();
+    let index = count_common_bytes(first, second);
     let length_bit = (index * BITS_PER_KEY_BYTE) as u16;
     match (first.get(index), second.get(index)) {
         (Some(left), Some(right)) => length_bit + 1 + (left ^ right).leading_zeros() as u16,
@@ -146,17 +168,20 @@ pub fn find_critical_bit(first: &[u8], second: &[u8]) -> u16 {
     }
 }
 
-/// Joins subtrees with disjoint key prefixes, given in key order, into one tree in linear time.
-pub fn join_subtrees(subtrees: impl Iterator<Item = Arc<Node>>) -> Tree {
-    // Left children that wait for their right sibling, each with its parent's critical bit.
-    let mut stack: Vec<(u16, Arc<Node>)> = Vec::new();
-    let last = subtrees.reduce(|mut previous, next| {
-        let next_bit = find_critical_bit(previous.get_first_key(), next.get_first_key());
-        while let Some((bit, left)) = stack.pop_if(|(bit, _)| *bit > next_bit) {
-            previous = Node::create_branch(bit, left, previous);
+#[inline]
+fn count_common_bytes(first: &[u8], second: &[u8]) -> usize {
+    let mut count = 0;
+    for (left, right) in first.as_chunks().0.iter().zip(second.as_chunks().0) {
+        let difference = u64::from_le_bytes(*left) ^ u64::from_le_bytes(*right);
+        if difference != 0 {
+            return count + (difference.trailing_zeros() / u8::BITS) as usize;
         }
-        stack.push((next_bit, previous));
-        next
-    })?;
-    Some(stack.into_iter().rfold(last, |right, (bit, left)| Node::create_branch(bit, left, right)))
+        count += size_of::<u64>();
+    }
+    count
+        + first[count..]
+            .iter()
+            .zip(&second[count..])
+            .take_while(|(left, right)| left == right)
+            .count()
 }

@@ -6,7 +6,7 @@ use crate::{
     Disk, StoreError,
     error::Result,
     node::PageLocation,
-    pages::{PageEntry, SEGMENT_FILE_PREFIX, SegmentFiles, format_segment_name, read_page},
+    pages::{SEGMENT_FILE_PREFIX, SegmentFiles, format_segment_name, read_page},
 };
 
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
@@ -33,19 +33,43 @@ pub fn open_segments(disk: &dyn Disk, lengths: &SegmentLengths) -> Result<Segmen
         }
         files.insert(segment_id, file);
     }
-    remove_unlisted_segments(disk, lengths)?;
+    remove_unlisted_segments(disk, &files)?;
     Ok(files)
 }
 
-/// Deletes every segment file that is not in `lengths`.
-pub fn remove_unlisted_segments(disk: &dyn Disk, lengths: &SegmentLengths) -> Result<()> {
+/// Deletes every segment file that is not in `files`.
+pub fn remove_unlisted_segments(disk: &dyn Disk, files: &SegmentFiles) -> Result<()> {
     for name in disk.list_files()? {
         let segment_id = name.strip_prefix(SEGMENT_FILE_PREFIX).and_then(|id| id.parse().ok());
-        if segment_id.is_some_and(|segment_id| !lengths.contains_key(&segment_id)) {
+        if segment_id.is_some_and(|segment_id| !files.contains_key(&segment_id)) {
             disk.remove_file(&name)?;
         }
     }
     Ok(())
+}
+
+/// What a page's header and location need of its entries.
+#[derive(Clone, Copy, Default)]
+pub struct EntryTotals {
+    count: u32,
+    /// The oldest segment that the references among them depend on.
+    oldest_segment_id: Option<u32>,
+}
+
+impl EntryTotals {
+    pub fn from_rows(row_count: usize) -> Self {
+        Self { count: row_count as u32, oldest_segment_id: None }
+    }
+
+    pub fn from_child(location: &PageLocation) -> Self {
+        Self { count: 1, oldest_segment_id: Some(location.oldest_segment_id) }
+    }
+
+    pub fn add_totals(self, other: Self) -> Self {
+        let oldest_segment_id =
+            self.oldest_segment_id.into_iter().chain(other.oldest_segment_id).min();
+        Self { count: self.count + other.count, oldest_segment_id }
+    }
 }
 
 /// Appends pages to the newest segment, and starts another when that reaches `segment_bytes`.
@@ -80,7 +104,8 @@ impl<'a> SegmentWriter<'a> {
         })
     }
 
-    pub fn write_page(&mut self, entries: &[PageEntry]) -> Result<PageLocation> {
+    /// Writes the page of the encoded `entries` that `totals` describes.
+    pub fn write_page(&mut self, entries: &[u8], totals: EntryTotals) -> Result<PageLocation> {
         if self.offset >= self.segment_bytes {
             self.sync_segment()?;
             (self.segment_id, self.offset) = (self.segment_id + 1, 0);
@@ -92,31 +117,23 @@ impl<'a> SegmentWriter<'a> {
             self.flush_buffer()?;
         }
         let start = self.buffer.len();
-        borsh::to_writer(&mut self.buffer, entries)?;
+        self.buffer.extend_from_slice(&totals.count.to_le_bytes());
+        self.buffer.extend_from_slice(entries);
         let page = &self.buffer[start..];
-        let oldest_segment_id = entries.iter().fold(self.segment_id, |oldest, entry| match entry {
-            PageEntry::Row { .. } => oldest,
-            PageEntry::Child(child) => oldest.min(child.location.oldest_segment_id),
-        });
         let location = PageLocation {
             segment_id: self.segment_id,
             offset: self.offset,
             length_bytes: page.len() as u32,
             checksum: crc32fast::hash(page),
-            oldest_segment_id,
+            oldest_segment_id: totals.oldest_segment_id.unwrap_or(self.segment_id),
         };
         self.offset += location.length_bytes;
         self.written_bytes += u64::from(location.length_bytes);
         Ok(location)
     }
 
-    /// Returns the bytes of the latest page, which was written to `location`.
-    pub fn get_latest_page(&self, location: &PageLocation) -> &[u8] {
-        &self.buffer[self.buffer.len() - location.length_bytes as usize..]
-    }
-
     /// Reads any page, including one that is still buffered.
-    pub fn read_page(&mut self, location: &PageLocation) -> Result<Vec<PageEntry>> {
+    pub fn read_page(&mut self, location: &PageLocation) -> Result<Vec<u8>> {
         if (location.segment_id, location.offset)
             >= (self.segment_id, self.offset - self.buffer.len() as u32)
         {

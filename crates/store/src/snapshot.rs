@@ -4,14 +4,18 @@ use std::{fmt, sync::Arc};
 
 use gerdt_types::Hash;
 use gerdt_types::{
-    KeyRange, Row, StateRead, StorageError,
+    Changes, KeyRange, Row, StateRead, StorageError,
     proof::{ProofNode, RangeProof, compute_value_hash},
 };
 
 use crate::{
+    StoreError,
+    builder::build_tree,
     error::Result,
-    node::{Body, Content, NO_CRITICAL_BIT, Node, Tree, get_bit, get_root, get_row_bytes},
-    pages::PageReader,
+    node::{Body, Content, Node, Tree, find_critical_bit, get_bit, get_root, get_row_bytes},
+    pages::{PageReader, split_rows},
+    rows::list_rows,
+    update::apply_changes,
 };
 
 /// The state at one height. It is cheap to clone and stays readable across later commits.
@@ -25,7 +29,42 @@ pub struct Snapshot {
     pub(crate) pages: Arc<PageReader>,
 }
 
+/// Changes with the state that they produce, which is not durable yet.
+#[derive(Clone)]
+pub struct PreparedCommit {
+    parent_root: Hash,
+    changes: Arc<Changes>,
+    state: Snapshot,
+}
+
+impl PreparedCommit {
+    pub fn get_changes(&self) -> &Arc<Changes> {
+        &self.changes
+    }
+
+    pub fn get_state(&self) -> &Snapshot {
+        &self.state
+    }
+
+    /// Returns whether this was prepared on the rows and the checkpoint of `parent`. A state from an
+    /// earlier checkpoint keeps that one's nodes in memory, and may refer to deleted segments.
+    pub fn is_based_on(&self, parent: &Snapshot) -> bool {
+        self.parent_root == parent.get_root() && Arc::ptr_eq(&self.state.pages, &parent.pages)
+    }
+}
+
 impl Snapshot {
+    /// Computes in memory the state at `height` that `changes` produce from this one.
+    pub fn prepare_commit(
+        &self,
+        height: u64,
+        changes: Arc<Changes>,
+    ) -> std::result::Result<PreparedCommit, StoreError> {
+        let tree = apply_changes(&self.pages, &self.tree, &changes)?;
+        let state = Self { height, tree, pages: self.pages.clone() };
+        Ok(PreparedCommit { parent_root: self.get_root(), changes, state })
+    }
+
     /// Returns the height of the commit, or 0 if there has been none.
     pub fn get_height(&self) -> u64 {
         self.height
@@ -68,17 +107,21 @@ impl Snapshot {
         Ok(RangeProof { nodes: prover.nodes })
     }
 
-    fn find_value(&self, node: &Node, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        if node.summary.critical_bit == NO_CRITICAL_BIT && node.get_first_key() != key {
-            return Ok(None);
-        }
-        match &node.body {
-            Body::Stored(location) => self.pages.find_value(&node.summary.hash, location, key),
-            Body::Loaded(Content::Leaf { value }) => Ok(Some(value.to_vec())),
-            Body::Loaded(Content::Branch { left, right }) => self.find_value(
-                if get_bit(key, node.summary.critical_bit) { right } else { left },
-                key,
-            ),
+    fn find_value(&self, mut node: &Node, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        loop {
+            match &node.body {
+                Body::Loaded(Content::Branch { left, right }) => {
+                    node = if get_bit(key, node.summary.critical_bit) { right } else { left };
+                }
+                Body::Loaded(Content::Rows(bytes)) => {
+                    return Ok(list_rows(bytes)
+                        .find(|row| row.key == key)
+                        .map(|row| row.value.to_vec()));
+                }
+                Body::Stored(location) => {
+                    return self.find_value(&*self.pages.load_page(node, location)?, key);
+                }
+            }
         }
     }
 
@@ -94,8 +137,13 @@ impl Snapshot {
             return Ok(());
         }
         match &*self.pages.load_content(node)? {
-            Content::Leaf { .. } if key < &range.start[..] => {}
-            Content::Leaf { value } => rows.push((key.to_vec(), value.to_vec())),
+            Content::Rows(bytes) => {
+                let matches = list_rows(bytes)
+                    .skip_while(|row| row.key < &range.start[..])
+                    .take_while(|row| !is_after_range(row.key, range))
+                    .take(max_rows - rows.len());
+                rows.extend(matches.map(|row| (row.key.to_vec(), row.value.to_vec())));
+            }
             Content::Branch { left, right } => {
                 if right.get_first_key() > &range.start[..] {
                     self.collect_rows(left, range, max_rows, rows)?;
@@ -152,7 +200,7 @@ impl Prover<'_> {
             return Ok(());
         }
         match &*self.pages.load_content(node)? {
-            Content::Leaf { value } => self.reveal_leaf(node.get_first_key().to_vec(), value),
+            Content::Rows(bytes) => self.prove_rows(bytes),
             Content::Branch { left, right } => {
                 if right.get_first_key() > &self.range.start[..] {
                     self.prove_subtree(left)?;
@@ -164,6 +212,29 @@ impl Prover<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::prove_subtree`], for the subtree of the rows that `bytes` encodes.
+    fn prove_rows(&mut self, bytes: &[u8]) {
+        let mut rows = list_rows(bytes);
+        let Some(first) = rows.next().filter(|_| !self.is_finished) else {
+            return self.prune_rows(bytes);
+        };
+        let Some(last) = rows.last() else {
+            return self.reveal_leaf(first.key.to_vec(), first.value);
+        };
+        let [left, right] = split_rows(bytes, find_critical_bit(first.key, last.key));
+        if list_rows(right).next().is_some_and(|row| row.key > &self.range.start[..]) {
+            self.prove_rows(left);
+        } else {
+            self.prune_rows(left);
+        }
+        self.prove_rows(right);
+        self.nodes.push(ProofNode::Branch);
+    }
+
+    fn prune_rows(&mut self, bytes: &[u8]) {
+        self.nodes.push(ProofNode::Pruned(get_root(&build_tree(bytes))));
     }
 
     fn reveal_leaf(&mut self, key: Vec<u8>, value: &[u8]) {

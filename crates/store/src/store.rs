@@ -1,32 +1,38 @@
-//! Atomic commits and recovery.
+//! Atomic commits, checkpoints and recovery.
+//!
+//! A checkpoint writes the pages of one version while commits continue in the old log. It then
+//! repeats those commits on its own trees and in its own log, and replaces the old ones.
 
-use std::{path::Path, sync::Arc};
+use std::path::Path;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::{
-    Changes, KeyRange, Row, StateCommitment, StateRead, StorageError, limits::MAX_KEY_BYTES,
-};
-use parking_lot::{Mutex, RwLock};
+use gerdt_types::{Changes, KeyRange, Row, StateCommitment, StateRead, StorageError};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::{
-    Disk, Snapshot, StoreError, SystemDisk, VerifiedChunk,
+    Disk, PreparedCommit, Snapshot, StoreError, SystemDisk, VerifiedChunk,
     checkpoint::write_trees,
     log::{LOG_FILE_NAME, Log},
-    node::{Node, PageReference, Tree, get_root},
+    node::{Tree, get_root},
     pages::{PageReader, SEGMENT_FILE_PREFIX},
-    segments::{SegmentLengths, open_segments, remove_unlisted_segments},
+    segments::{open_segments, remove_unlisted_segments},
     splice::replace_range,
-    update::apply_changes,
+    version::{CheckpointRecord, CommitRecord, Version},
 };
+
+/// [`Store::is_checkpoint_due`] holds above this share of a limit. The rest is for the commits
+/// during the checkpoint.
+const DUE_PERCENT: u64 = 60;
+/// How often a checkpoint catches up with the commits before it blocks them for the remainder.
+const CATCH_UP_COUNT: usize = 2;
 
 /// The store's memory and file size limits. None of them affects the state root.
 #[derive(Clone, Copy, Debug)]
 pub struct StoreConfig {
     /// Memory for pages that were loaded from disk.
     pub cache_bytes: u64,
-    /// Memory for changed subtrees, above which a commit takes a checkpoint.
+    /// Memory for changed subtrees, above which a commit waits for a checkpoint.
     pub dirty_bytes: u64,
-    /// Log length above which a commit takes a checkpoint. It bounds the restart time.
+    /// Log length above which a commit waits for a checkpoint. It bounds the restart time.
     pub log_bytes: u64,
     /// Length at which a segment file is closed. It is the unit of compaction.
     pub segment_bytes: u32,
@@ -36,85 +42,40 @@ impl Default for StoreConfig {
     fn default() -> Self {
         Self {
             cache_bytes: 96 << 20,
-            dirty_bytes: 64 << 20,
-            log_bytes: 32 << 20,
+            dirty_bytes: 128 << 20,
+            log_bytes: 64 << 20,
             segment_bytes: 32 << 20,
         }
     }
 }
 
-/// The first record of the log.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct CheckpointRecord {
-    height: u64,
-    /// In the order of [`Version::get_trees`].
-    roots: [Option<PageReference>; 3],
-    segment_lengths: SegmentLengths,
+struct Writer {
+    log: Log,
+    /// During a checkpoint, the encoded commits that it has yet to repeat.
+    recent_commits: Option<Vec<Vec<u8>>>,
 }
 
-/// Every later record of the log. `C` is [`Changes`] or a reference to it.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct CommitRecord<C> {
-    height: u64,
-    state: C,
-    local: C,
+/// A log that is not active yet, and the version that it restores.
+struct Checkpoint {
+    log: Log,
+    version: Version,
 }
 
-/// Everything that the store holds after one commit.
-#[derive(Clone)]
-struct Version {
-    height: u64,
-    state: Tree,
-    local: Tree,
-    /// The state that a sync is assembling. Only checkpoints make it durable.
-    staged: Tree,
-    pages: Arc<PageReader>,
-}
-
-impl Version {
-    fn from_checkpoint(checkpoint: CheckpointRecord, pages: PageReader) -> Self {
-        let [state, local, staged] = checkpoint.roots.map(|root| root.map(Node::create_stored));
-        Self { height: checkpoint.height, state, local, staged, pages: Arc::new(pages) }
-    }
-
-    fn apply_commit(
-        &mut self,
-        height: u64,
-        state: &Changes,
-        local: &Changes,
-    ) -> Result<(), StoreError> {
-        self.set_height(height)?;
-        self.state = apply_changes(&self.pages, &self.state, state)?;
-        self.local = apply_changes(&self.pages, &self.local, local)?;
-        Ok(())
-    }
-
-    fn set_height(&mut self, height: u64) -> Result<(), StoreError> {
-        if height < self.height {
-            return Err(StoreError::HeightRegression { height, current_height: self.height });
+impl Checkpoint {
+    fn repeat_commits(&mut self, encoded_commits: Vec<Vec<u8>>) -> Result<(), StoreError> {
+        let commits = encoded_commits.iter().map(|bytes| borsh::from_slice(bytes));
+        if let Some(commit) = CommitRecord::merge_commits(commits.collect::<Result<_, _>>()?) {
+            self.version.apply_commit(commit.height, &commit.state, &commit.local)?;
+            self.log.append_record(&commit)?;
         }
-        self.height = height;
         Ok(())
-    }
-
-    fn get_trees(&self) -> [&Tree; 3] {
-        [&self.state, &self.local, &self.staged]
-    }
-
-    fn get_dirty_bytes(&self) -> u64 {
-        self.get_trees().into_iter().flatten().map(|root| root.resident_bytes).sum()
-    }
-
-    fn create_snapshot(&self, tree: &Tree) -> Snapshot {
-        Snapshot { height: self.height, tree: tree.clone(), pages: self.pages.clone() }
     }
 }
 
-/// How a write becomes durable unless a checkpoint is due anyway.
-enum Durability<'a> {
-    LogRecord(CommitRecord<&'a Changes>),
-    Checkpoint,
-    Deferred,
+/// Returns the commits since the previous call, and records the following ones.
+fn take_recent_commits(writer: &mut Option<Writer>) -> Result<Vec<Vec<u8>>, StoreError> {
+    let writer = writer.as_mut().ok_or(StoreError::Poisoned)?;
+    Ok(writer.recent_commits.replace(Vec::new()).unwrap_or_default())
 }
 
 /// The authenticated state, and node-local rows that are committed atomically with it.
@@ -123,8 +84,10 @@ enum Durability<'a> {
 pub struct Store {
     disk: Box<dyn Disk>,
     config: StoreConfig,
-    /// The writer lock. It is `None` after a failed write, when the files' contents are unknown.
-    log: Mutex<Option<Log>>,
+    /// Held by whatever changes the segments or the staged state. It is taken before `writer`.
+    checkpoint_lock: Mutex<()>,
+    /// It is `None` after a failed write, when the files' contents are unknown.
+    writer: Mutex<Option<Writer>>,
     current: RwLock<Version>,
 }
 
@@ -142,27 +105,22 @@ impl Store {
         let is_store_file =
             |name: &String| name == LOG_FILE_NAME || name.starts_with(SEGMENT_FILE_PREFIX);
         if !disk.list_files()?.iter().any(is_store_file) {
-            Log::create(&disk, &CheckpointRecord::default())?;
+            Log::create(&disk, &CheckpointRecord::default())?.activate_file(&disk)?;
         }
         let (log, checkpoint, commits) =
             Log::recover::<CheckpointRecord, CommitRecord<Changes>>(&disk)?;
         let pages =
             PageReader::new(open_segments(&disk, &checkpoint.segment_lengths)?, config.cache_bytes);
-
-        // One merged batch hashes each changed node once instead of once per commit.
-        let mut merged =
-            CommitRecord::<Changes> { height: checkpoint.height, ..Default::default() };
-        for commit in commits {
-            merged.height = commit.height;
-            merged.state.extend(commit.state);
-            merged.local.extend(commit.local);
-        }
         let mut version = Version::from_checkpoint(checkpoint, pages);
-        version.apply_commit(merged.height, &merged.state, &merged.local)?;
+        if let Some(commit) = CommitRecord::merge_commits(commits) {
+            version.apply_commit(commit.height, &commit.state, &commit.local)?;
+        }
+        version.log_bytes = log.length_bytes;
         Ok(Self {
             disk: Box::new(disk),
             config,
-            log: Mutex::new(Some(log)),
+            checkpoint_lock: Mutex::new(()),
+            writer: Mutex::new(Some(Writer { log, recent_commits: None })),
             current: RwLock::new(version),
         })
     }
@@ -192,20 +150,39 @@ impl Store {
         changes: &Changes,
         local: &Changes,
     ) -> Result<Snapshot, StoreError> {
-        validate_keys(changes.keys().chain(local.keys()))?;
-        let record = CommitRecord { height, state: changes, local };
-        self.write_version(Durability::LogRecord(record), |version| {
+        self.write_commit(CommitRecord { height, state: changes, local }, |version| {
             version.apply_commit(height, changes, local)
         })
+    }
+
+    /// Commits the changes of `prepared`. It hashes nothing if that is based on the latest state.
+    pub fn commit_prepared(&self, prepared: &PreparedCommit) -> Result<Snapshot, StoreError> {
+        let (state, changes, local) =
+            (prepared.get_state(), &**prepared.get_changes(), &Changes::new());
+        self.write_commit(CommitRecord { height: state.height, state: changes, local }, |version| {
+            if !prepared.is_based_on(&version.create_snapshot(&version.state)) {
+                return version.apply_commit(state.height, changes, local);
+            }
+            version.state = state.tree.clone();
+            version.set_height(state.height)
+        })
+    }
+
+    /// Returns whether commits will soon wait unless [`Store::write_checkpoint`] runs. Never blocks.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.exceeds_limit(DUE_PERCENT)
+    }
+
+    /// Writes the changed subtrees as pages and starts a new log. Commits on other threads wait
+    /// only for its last step.
+    pub fn write_checkpoint(&self) -> Result<(), StoreError> {
+        self.run_checkpoint(&self.checkpoint_lock.lock())
     }
 
     /// Returns the staged state, which a sync assembles beside the live one. It is what an earlier
     /// sync left, also before a restart, or else a copy of the live state.
     pub fn open_staged_state(&self) -> Result<Snapshot, StoreError> {
-        self.write_version(Durability::Deferred, |version| {
-            version.staged = version.staged.take().or_else(|| version.state.clone());
-            Ok(())
-        })?;
+        self.update_staged_tree(|version| Ok(version.staged.clone().or(version.state.clone())))?;
         let version = self.current.read();
         Ok(version.create_snapshot(&version.staged))
     }
@@ -213,58 +190,68 @@ impl Store {
     /// Replaces the staged rows in `chunk`'s range. A crash loses at most the last
     /// [`StoreConfig::dirty_bytes`] of staged chunks.
     pub fn stage_chunk(&self, chunk: VerifiedChunk) -> Result<(), StoreError> {
-        self.write_version(Durability::Deferred, |version| {
-            version.staged =
-                replace_range(&version.pages, &version.staged, &chunk.range, chunk.tree)?;
-            Ok(())
-        })?;
-        Ok(())
+        self.update_staged_tree(|version| {
+            replace_range(&version.pages, &version.staged, &chunk.range, chunk.tree)
+        })
     }
 
     /// Deletes the staged state, if there is one.
     pub fn discard_staged_state(&self) -> Result<(), StoreError> {
-        self.write_version(Durability::Deferred, |version| {
-            version.staged = None;
-            Ok(())
-        })?;
-        Ok(())
+        self.update_staged_tree(|_| Ok(None))
     }
 
     /// Atomically and durably makes the staged state the live one, if its root is that of `target`.
     /// Node-local rows stay as they are.
     pub fn install_staged_state(&self, target: StateCommitment) -> Result<Snapshot, StoreError> {
-        self.write_version(Durability::Checkpoint, |version| {
-            version.state = version.staged.take();
-            let actual = get_root(&version.state);
-            if actual != target.root {
-                return Err(StoreError::StagedRootMismatch { expected: target.root, actual });
-            }
-            version.set_height(target.height)
-        })
+        let (_checkpoint_guard, mut writer) = (self.checkpoint_lock.lock(), self.writer.lock());
+        let mut version = self.current.read().clone();
+        version.state = version.staged.take();
+        let actual = get_root(&version.state);
+        if actual != target.root {
+            return Err(StoreError::StagedRootMismatch { expected: target.root, actual });
+        }
+        version.set_height(target.height)?;
+        writer.take().ok_or(StoreError::Poisoned)?;
+        self.activate_checkpoint(self.write_pages(&version)?, writer)
     }
 
-    /// Applies `update` to a copy of the current version, persists it, and then publishes it.
-    fn write_version(
+    /// Applies `update` to a copy of the current version, logs `record`, and then publishes it.
+    fn write_commit(
         &self,
-        durability: Durability,
+        record: CommitRecord<&Changes>,
         update: impl FnOnce(&mut Version) -> Result<(), StoreError>,
     ) -> Result<Snapshot, StoreError> {
-        let mut log_slot = self.log.lock();
+        self.enforce_limits()?;
+        let mut writer_slot = self.writer.lock();
         let mut version = self.current.read().clone();
         update(&mut version)?;
-        let mut log = log_slot.take().ok_or(StoreError::Poisoned)?;
-        let is_within_limits = version.get_dirty_bytes() <= self.config.dirty_bytes
-            && log.length_bytes <= self.config.log_bytes;
-        match durability {
-            Durability::LogRecord(record) if is_within_limits => log.append_record(&record)?,
-            Durability::Deferred if is_within_limits => {}
-            _ => (log, version) = self.write_checkpoint(&version)?,
+        let mut writer = writer_slot.take().ok_or(StoreError::Poisoned)?;
+        writer.log.append_record(&record)?;
+        if let Some(commits) = &mut writer.recent_commits {
+            commits.push(borsh::to_vec(&record)?);
         }
+        version.log_bytes = writer_slot.insert(writer).log.length_bytes;
+        Ok(self.swap_version(&mut version))
+    }
+
+    /// Publishes `version` and leaves the previous one in it, to be freed outside the readers' lock.
+    fn swap_version(&self, version: &mut Version) -> Snapshot {
         let snapshot = version.create_snapshot(&version.state);
-        // The swap frees the previous version after the readers' lock is released.
-        std::mem::swap(&mut *self.current.write(), &mut version);
-        *log_slot = Some(log);
-        Ok(snapshot)
+        std::mem::swap(&mut *self.current.write(), version);
+        snapshot
+    }
+
+    fn update_staged_tree(
+        &self,
+        create_tree: impl FnOnce(&Version) -> Result<Tree, StoreError>,
+    ) -> Result<(), StoreError> {
+        self.enforce_limits()?;
+        let (_checkpoint_guard, writer) = (self.checkpoint_lock.lock(), self.writer.lock());
+        writer.as_ref().ok_or(StoreError::Poisoned)?;
+        let mut version = self.current.read().clone();
+        version.staged = create_tree(&version)?;
+        self.swap_version(&mut version);
+        Ok(())
     }
 
     fn get_local_snapshot(&self) -> Snapshot {
@@ -272,25 +259,68 @@ impl Store {
         version.create_snapshot(&version.local)
     }
 
-    /// Writes `version` as pages. Replacing the log is the commit point: the pages are durable
-    /// before it, and compacted segments are deleted after it.
-    fn write_checkpoint(&self, version: &Version) -> Result<(Log, Version), StoreError> {
+    fn exceeds_limit(&self, percent: u64) -> bool {
+        let version = self.current.read();
+        version.get_dirty_bytes() > self.config.dirty_bytes / 100 * percent
+            || version.log_bytes > self.config.log_bytes / 100 * percent
+    }
+
+    /// Above a limit, waits for the running checkpoint or else writes one.
+    fn enforce_limits(&self) -> Result<(), StoreError> {
+        if self.exceeds_limit(100) {
+            let checkpoint_guard = self.checkpoint_lock.lock();
+            if self.exceeds_limit(100) {
+                self.run_checkpoint(&checkpoint_guard)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_checkpoint(&self, _checkpoint_guard: &MutexGuard<()>) -> Result<(), StoreError> {
+        let replace_log = || {
+            let mut writer = self.writer.lock();
+            take_recent_commits(&mut writer)?;
+            let version = self.current.read().clone();
+            drop(writer);
+            let mut checkpoint = self.write_pages(&version)?;
+            for _ in 0..CATCH_UP_COUNT {
+                let commits = take_recent_commits(&mut self.writer.lock())?;
+                checkpoint.repeat_commits(commits)?;
+            }
+            let mut writer = self.writer.lock();
+            checkpoint.repeat_commits(take_recent_commits(&mut writer)?)?;
+            self.activate_checkpoint(checkpoint, writer)
+        };
+        replace_log().map(drop).inspect_err(|_| *self.writer.lock() = None)
+    }
+
+    /// Durably writes `version` as pages, and starts the log that refers to them.
+    fn write_pages(&self, version: &Version) -> Result<Checkpoint, StoreError> {
         let mut pages = PageReader::clone(&version.pages);
-        let mut checkpoint = CheckpointRecord { height: version.height, ..Default::default() };
-        (checkpoint.roots, pages.files) =
+        let mut record = CheckpointRecord { height: version.height, ..Default::default() };
+        (record.roots, pages.files) =
             write_trees(&*self.disk, &pages, version.get_trees(), self.config.segment_bytes)?;
         for (&segment_id, file) in &pages.files {
-            checkpoint.segment_lengths.insert(segment_id, file.get_length()?);
+            record.segment_lengths.insert(segment_id, file.get_length()?);
         }
-        let log = Log::create(&*self.disk, &checkpoint)?;
-        remove_unlisted_segments(&*self.disk, &checkpoint.segment_lengths)?;
-        Ok((log, Version::from_checkpoint(checkpoint, pages)))
+        let log = Log::create(&*self.disk, &record)?;
+        Ok(Checkpoint { log, version: Version::from_checkpoint(record, pages) })
     }
-}
 
-fn validate_keys<'a>(mut keys: impl Iterator<Item = &'a Vec<u8>>) -> Result<(), StoreError> {
-    match keys.find(|key| key.len() > MAX_KEY_BYTES) {
-        Some(key) => Err(StoreError::KeyTooLong { length_bytes: key.len() }),
-        None => Ok(()),
+    /// Replacing the log is a checkpoint's commit point. Compacted segments are deleted after it.
+    fn activate_checkpoint(
+        &self,
+        Checkpoint { log, mut version }: Checkpoint,
+        mut writer: MutexGuard<Option<Writer>>,
+    ) -> Result<Snapshot, StoreError> {
+        // Closing the replaced log frees its blocks, which no commit should wait for.
+        let _old_writer = writer.take();
+        log.activate_file(&*self.disk)?;
+        version.log_bytes = log.length_bytes;
+        let snapshot = self.swap_version(&mut version);
+        *writer = Some(Writer { log, recent_commits: None });
+        drop(writer);
+        remove_unlisted_segments(&*self.disk, &snapshot.pages.files)?;
+        Ok(snapshot)
     }
 }

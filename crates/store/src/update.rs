@@ -2,70 +2,118 @@
 
 use std::sync::Arc;
 
-use gerdt_types::Changes;
+use gerdt_types::{Changes, limits::MAX_KEY_BYTES};
 
 use crate::{
+    StoreError,
+    builder::TreeBuilder,
     error::Result,
-    node::{NO_CRITICAL_BIT, Node, Tree, find_critical_bit, get_bit, join_children, join_subtrees},
-    pages::PageReader,
+    node::{Content, Node, Tree, find_critical_bit, get_bit},
+    pages::{MAX_PAGE_BYTES, PageReader},
+    rows::list_rows,
 };
+
+/// A subtree is built once it has this many bytes of unhashed rows. That fills the SIMD lanes, and
+/// its old nodes are still in the processor's cache.
+const BATCH_BYTES: usize = 48 << 10;
 
 type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// Returns `tree` with `changes` applied. The result shares all unchanged subtrees with `tree`.
 pub fn apply_changes(pages: &PageReader, tree: &Tree, changes: &Changes) -> Result<Tree> {
-    let changes: Vec<Change> =
-        changes.iter().map(|(key, value)| (&key[..], value.as_deref())).collect();
-    update_subtree(pages, tree.as_ref(), &changes)
-}
-
-fn update_subtree(
-    pages: &PageReader,
-    node: Option<&Arc<Node>>,
-    changes: &[Change],
-) -> Result<Tree> {
-    let Some(node) = node else { return Ok(build_subtree(changes)) };
-    let Some((first, last)) = changes.first().zip(changes.last()) else {
-        return Ok(Some(node.clone()));
-    };
-
-    // The changes are sorted, so the first or the last one diverges earliest from the node's keys.
-    let key = node.get_first_key();
-    let bit = find_critical_bit(key, first.0).min(find_critical_bit(key, last.0));
-    let node_bit = node.summary.critical_bit;
-    let updated = if bit < node_bit {
-        let children = if get_bit(key, bit) { [None, Some(node)] } else { [Some(node), None] };
-        update_children(pages, bit, children, changes)?
-    } else if node_bit == NO_CRITICAL_BIT {
-        build_subtree(changes)
-    } else {
-        let [left, right] = pages.load_children(node)?;
-        update_children(pages, node_bit, [Some(&left), Some(&right)], changes)?
-    };
-    // Keeping the old node when nothing changed spares the next checkpoint from rewriting its page.
-    if updated.as_ref().is_some_and(|updated| updated.summary.hash == node.summary.hash) {
-        return Ok(Some(node.clone()));
+    let changes = Vec::from_iter(changes.iter().map(|(key, value)| (&key[..], value.as_deref())));
+    if let Some((key, _)) = changes.iter().find(|(key, _)| key.len() > MAX_KEY_BYTES) {
+        return Err(StoreError::KeyTooLong { length_bytes: key.len() });
     }
-    pages.evict_page(node);
-    Ok(updated)
+    let mut merger = Merger { pages, builder: TreeBuilder::default() };
+    match tree {
+        Some(root) => merger.merge_subtree(root, &changes, false)?,
+        None => merger.push_changes(&changes),
+    }
+    Ok(merger.builder.into_tree())
 }
 
-fn update_children(
-    pages: &PageReader,
-    bit: u16,
-    [left, right]: [Option<&Arc<Node>>; 2],
-    changes: &[Change],
-) -> Result<Tree> {
-    let (left_changes, right_changes) =
-        changes.split_at(changes.partition_point(|(key, _)| !get_bit(key, bit)));
-    let left = update_subtree(pages, left, left_changes)?;
-    Ok(join_children(bit, left, update_subtree(pages, right, right_changes)?))
+/// Passes the rows and unchanged subtrees of the new tree to `builder`, in key order.
+struct Merger<'a> {
+    pages: &'a PageReader,
+    builder: TreeBuilder,
 }
 
-fn build_subtree(changes: &[Change]) -> Tree {
-    join_subtrees(
-        changes.iter().filter_map(|&(key, value)| {
-            value.map(|value| Node::create_leaf(key.into(), value.into()))
-        }),
-    )
+impl Merger<'_> {
+    /// `is_fragment` says that the parent fits a page. Its rows then become one node again.
+    fn merge_subtree(
+        &mut self,
+        node: &Arc<Node>,
+        changes: &[Change],
+        is_fragment: bool,
+    ) -> Result<()> {
+        let [before, inside, after] = split_at_prefix(node, changes);
+        self.push_changes(before);
+        if inside.is_empty() && !is_fragment {
+            self.builder.push_subtree(node.clone());
+        } else {
+            self.merge_content(node, inside)?;
+        }
+        self.push_changes(after);
+        Ok(())
+    }
+
+    /// Every key of `changes` has the common prefix of `node`'s keys.
+    fn merge_content(&mut self, node: &Node, changes: &[Change]) -> Result<()> {
+        let start = self.builder.get_position();
+        match &*self.pages.take_content(node)? {
+            Content::Rows(bytes) => self.merge_rows(bytes, changes),
+            Content::Branch { left, right } => {
+                let bit = node.summary.critical_bit;
+                let left_count = changes.partition_point(|(key, _)| !get_bit(key, bit));
+                let fits_page = node.summary.row_bytes <= MAX_PAGE_BYTES as u64;
+                self.merge_subtree(left, &changes[..left_count], fits_page)?;
+                self.merge_subtree(right, &changes[left_count..], fits_page)?;
+            }
+        }
+        if self.builder.get_position().row_offset - start.row_offset >= BATCH_BYTES
+            && let Some(subtree) = self.builder.split_off_tree(start)
+        {
+            self.builder.push_subtree(subtree);
+        }
+        Ok(())
+    }
+
+    fn merge_rows(&mut self, mut bytes: &[u8], changes: &[Change]) {
+        for &(key, value) in changes {
+            let (mut kept_bytes, mut replaced_bytes) = (0, 0);
+            for row in list_rows(bytes) {
+                let order = row.key.cmp(key);
+                if order.is_ge() {
+                    replaced_bytes = if order.is_eq() { row.encoding.len() } else { 0 };
+                    break;
+                }
+                kept_bytes += row.encoding.len();
+            }
+            self.builder.push_encoded_rows(&bytes[..kept_bytes]);
+            self.push_changes(&[(key, value)]);
+            bytes = &bytes[kept_bytes + replaced_bytes..];
+        }
+        self.builder.push_encoded_rows(bytes);
+    }
+
+    fn push_changes(&mut self, changes: &[Change]) {
+        for (key, value) in changes {
+            if let Some(value) = value {
+                self.builder.push_row(key, value);
+            }
+        }
+    }
+}
+
+/// Returns the changes whose keys precede, have and follow the common prefix of `node`'s keys.
+fn split_at_prefix<'a>(node: &Node, changes: &'a [Change<'a>]) -> [&'a [Change<'a>]; 3] {
+    let first_key = node.get_first_key();
+    let is_outside =
+        |(key, _): &&Change| find_critical_bit(first_key, key) < node.summary.critical_bit;
+    let is_before = |change: &&Change| is_outside(change) && change.0 < first_key;
+    let (before, others) = changes.split_at(changes.iter().take_while(is_before).count());
+    let (inside, after) =
+        others.split_at(others.len() - others.iter().rev().take_while(is_outside).count());
+    [before, inside, after]
 }

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::{KeyRange, Row};
 
 // BLAKE3 keys, one per kind of preimage, so that no kind can be presented as another.
-const VALUE_DOMAIN: &[u8; 32] = b"gerdt state tree v1: row value  ";
-const LEAF_DOMAIN: &[u8; 32] = b"gerdt state tree v1: leaf node  ";
-const BRANCH_DOMAIN: &[u8; 32] = b"gerdt state tree v1: branch node";
+pub const VALUE_DOMAIN: &[u8; 32] = b"gerdt state tree v1: row value  ";
+pub const LEAF_DOMAIN: &[u8; 32] = b"gerdt state tree v1: leaf node  ";
+pub const BRANCH_DOMAIN: &[u8; 32] = b"gerdt state tree v1: branch node";
 const EMPTY_DOMAIN: &[u8; 32] = b"gerdt state tree v1: empty tree ";
 
 /// Returns the root of a state with no rows.

@@ -12,7 +12,9 @@ pub(crate) struct BlockCost {
     pub publication_time: Duration,
     /// Applying the ledger's rules, possibly before the block was final.
     pub execution_time: Duration,
-    /// Updating the state tree and syncing the disk.
+    /// Updating and hashing the state tree, likewise.
+    pub tree_time: Duration,
+    /// Writing and syncing the log.
     pub commit_time: Duration,
     pub mempool_time: Duration,
 }
@@ -36,6 +38,7 @@ impl BlockMetrics {
         for (phase, time) in [
             ("publication", cost.publication_time),
             ("execution", cost.execution_time),
+            ("tree", cost.tree_time),
             ("commit", cost.commit_time),
             ("mempool", cost.mempool_time),
         ] {
@@ -52,11 +55,17 @@ impl BlockMetrics {
             drained = %String::from_iter(header.drained.map(|bit| if bit { '1' } else { '0' })),
             changed_rows = cost.changed_row_count,
             execution_ms = cost.execution_time.as_millis(),
+            tree_ms = cost.tree_time.as_millis(),
             commit_ms = cost.commit_time.as_millis(),
             mempool_ms = cost.mempool_time.as_millis(),
             publication_ms = cost.publication_time.as_millis(),
             "executed a block"
         );
+    }
+
+    pub fn record_checkpoint(&self, time: Duration) {
+        self.phase_seconds.get_or_create(&[("phase", "checkpoint")]).observe(time.as_secs_f64());
+        tracing::debug!(checkpoint_ms = time.as_millis(), "wrote a checkpoint");
     }
 
     pub fn register_histograms(&self, registry: &mut Registry) {

@@ -7,9 +7,11 @@ use crate::block_metrics::{BlockCost, BlockMetrics};
 use crate::certified::{CertifiedState, Publisher};
 use crate::changed_keys::ChangedKeys;
 use crate::mempool::Mempool;
+use crate::node::{Node, wait_for_condition};
 use crate::speculation::AppliedBlock;
 use crate::sync::RetainedStates;
 use anyhow::ensure;
+use gerdt_consensus::{Runtime, runtime::run_blocking};
 use gerdt_ledger::create_genesis_changes;
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::certificate::FinalityProof;
@@ -76,6 +78,20 @@ pub(crate) fn load_state(store: &Store, genesis: &Genesis) -> anyhow::Result<Sna
     Ok(store.get_snapshot())
 }
 
+/// Writes the store's checkpoints beside block execution. All validators reach the store's limits
+/// at about the same height, so checkpoints inside commits would stall the whole chain.
+pub(crate) async fn run_checkpoints(context: impl Runtime, node: Node) {
+    let Executor { store, execution_signal, .. } = node.get_executor();
+    loop {
+        wait_for_condition(execution_signal, || store.is_checkpoint_due()).await;
+        let (store, start) = (store.clone(), Instant::now());
+        if let Err(error) = run_blocking(&context, move || store.write_checkpoint()).await {
+            return node.report_fault(error);
+        }
+        node.get_executor().metrics.record_checkpoint(start.elapsed());
+    }
+}
+
 impl Executor {
     pub fn new(store: Arc<Store>, mempool: Mempool, state: Snapshot) -> Self {
         Self {
@@ -110,13 +126,13 @@ impl Executor {
         }
         let publication_time = publication_start.elapsed();
 
-        let AppliedBlock { changes, execution_time } =
-            self.mempool.applier.compute_changes(&parent_state, block)?;
-        self.mempool.applier.remove_older(height - 1);
-        let commit_start = Instant::now();
-        let state = self.store.commit(height, &changes, &Changes::new())?;
-        let changed_keys = Arc::new(ChangedKeys::new(&changes));
+        let AppliedBlock { commit, execution_time, tree_time } =
+            self.mempool.applier.apply_block(&parent_state, block)?;
+        let (changes, commit_start) = (commit.get_changes(), Instant::now());
+        let state = self.store.commit_prepared(&commit)?;
+        let changed_keys = Arc::new(ChangedKeys::new(changes));
         // Freeing the old states takes milliseconds, so it waits until the new one is visible.
+        let _expired_results = self.mempool.applier.remove_older(height - 1);
         let _expired_history = {
             let mut history = self.history.lock();
             history.snapshots.insert(height, state.clone());
@@ -130,6 +146,7 @@ impl Executor {
             changed_row_count: changes.len(),
             publication_time,
             execution_time,
+            tree_time,
             commit_time: mempool_start - commit_start,
             mempool_time: mempool_start.elapsed(),
         };

@@ -1,25 +1,25 @@
-//! Applies each block at most once, whether a leader or final execution asks first.
+//! Applies each block at most once, whether a proposal or final execution asks first.
 
-use gerdt_ledger::{Overlay, apply_block};
-use gerdt_store::Snapshot;
-use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateRead, StorageError};
+use gerdt_ledger::apply_block;
+use gerdt_store::{PreparedCommit, Snapshot};
+use gerdt_types::{Block, Genesis, Hash, Height, StorageError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// The writes of a block, and how long computing them took.
+/// The writes of a block with the state after it, and how long computing them took.
 #[derive(Clone)]
 pub(crate) struct AppliedBlock {
-    pub changes: Arc<Changes>,
+    pub commit: PreparedCommit,
     pub execution_time: Duration,
+    pub tree_time: Duration,
 }
 
-type BlockResult = Result<AppliedBlock, StorageError>;
 /// A second caller waits here while the first applies the block.
-type ResultCell = Arc<OnceLock<BlockResult>>;
+type ResultCell = Arc<Mutex<Option<AppliedBlock>>>;
 
-/// The changes of blocks that are not committed yet. All methods block.
+/// The results of blocks that are not committed yet. All methods block.
 pub(crate) struct BlockApplier {
     genesis: Arc<Genesis>,
     results: Mutex<BTreeMap<(Height, Hash), ResultCell>>,
@@ -30,16 +30,25 @@ impl BlockApplier {
         Self { genesis, results: Mutex::default() }
     }
 
-    /// Returns the changes of `block`. Its hash determines `parent_state`, and so the result.
-    pub fn compute_changes(&self, parent_state: &dyn StateRead, block: &Block) -> BlockResult {
+    /// Returns the result of `block`. Its hash determines the rows of `parent_state`.
+    pub fn apply_block(
+        &self,
+        parent_state: &Snapshot,
+        block: &Block,
+    ) -> Result<AppliedBlock, StorageError> {
         let key = (block.header.height, block.header.compute_hash());
         let cell = self.results.lock().entry(key).or_default().clone();
-        let apply = || {
-            let start = Instant::now();
-            let changes = Arc::new(apply_block(&self.genesis, parent_state, block)?);
-            Ok(AppliedBlock { changes, execution_time: start.elapsed() })
+        let (mut result, start) = (cell.lock(), Instant::now());
+        let (changes, execution_time) = match &*result {
+            Some(applied) if applied.commit.is_based_on(parent_state) => return Ok(applied.clone()),
+            // A checkpoint has replaced the parent's nodes.
+            Some(applied) => (applied.commit.get_changes().clone(), applied.execution_time),
+            None => (apply_block(&self.genesis, parent_state, block)?.into(), start.elapsed()),
         };
-        cell.get_or_init(apply).clone()
+        let tree_start = Instant::now();
+        let commit = parent_state.prepare_commit(block.header.height, changes)?;
+        let applied = AppliedBlock { commit, execution_time, tree_time: tree_start.elapsed() };
+        Ok(result.insert(applied).clone())
     }
 
     /// Returns the state after `blocks`, the consecutive blocks that follow `state`.
@@ -47,17 +56,15 @@ impl BlockApplier {
         &self,
         state: &Snapshot,
         blocks: &[Arc<Block>],
-    ) -> Result<Arc<dyn StateRead + Send + Sync>, StorageError> {
-        let mut state: Arc<dyn StateRead + Send + Sync> = Arc::new(state.clone());
-        for block in blocks {
-            let changes = self.compute_changes(&state, block)?.changes;
-            state = Arc::new(Overlay::new(state, changes));
-        }
-        Ok(state)
+    ) -> Result<Snapshot, StorageError> {
+        blocks.iter().try_fold(state.clone(), |state, block| {
+            Ok(self.apply_block(&state, block)?.commit.get_state().clone())
+        })
     }
 
-    /// Drops the results of blocks below `height`, orphaned ones included.
-    pub fn remove_older(&self, height: Height) {
-        self.results.lock().retain(|(block_height, _), _| *block_height >= height);
+    /// Splits off the results of blocks below `height`, orphaned ones included.
+    pub fn remove_older(&self, height: Height) -> impl Sized + use<> {
+        let mut results = self.results.lock();
+        Vec::from_iter(results.extract_if(.., |(block_height, _), _| *block_height < height))
     }
 }

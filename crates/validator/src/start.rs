@@ -1,6 +1,7 @@
 //! Assembles a validator on any runtime: Tokio in production, or a seeded simulation.
 
 use crate::application::LedgerApplication;
+use crate::execution::run_checkpoints;
 use crate::mempool::start_dissemination;
 use crate::sync::{MIN_RETAINED_BLOCK_COUNT, start_sync};
 use crate::{Node, ValidatorHooks};
@@ -60,6 +61,8 @@ pub fn start_node(context: &impl Runtime, config: NodeConfig) -> anyhow::Result<
     let node = Node::new(config, consensus.get_handle(), fault_sender)?;
     let service_routes = crate::metrics::create_metrics_route(node.clone());
 
+    let checkpoint_node = node.clone();
+    context.child("checkpoints").spawn(|context| run_checkpoints(context, checkpoint_node));
     start_dissemination(context, &node, consensus.open_channel(PeerChannel::Mempool as u8));
     let sync_requests = consensus.open_channel(PeerChannel::SyncRequests as u8);
     start_sync(

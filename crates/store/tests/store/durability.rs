@@ -1,24 +1,9 @@
 //! Power loss, a full disk and damaged files.
 
 use gerdt_store::{Disk, MemoryDisk, Store, StoreError};
-use gerdt_types::{Changes, StateRead, StorageError};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
+use gerdt_types::{Changes, StorageError};
 
 use crate::fixtures::*;
-
-/// The changes at each height, and the rows after them. Height 0 is empty.
-fn generate_history(last_height: usize) -> Vec<(Changes, Model)> {
-    let rng = &mut ChaCha8Rng::seed_from_u64(1);
-    let mut history = vec![Default::default()];
-    let mut model = Model::new();
-    for _ in 0..last_height {
-        let changes = generate_changes(rng, &model);
-        apply_to_model(&mut model, &changes);
-        history.push((changes, model.clone()));
-    }
-    history
-}
 
 /// Commits the rest of `history`, to both trees, until an error. Returns the last confirmed height.
 fn commit_history(store: &Store, history: &[(Changes, Model)]) -> u64 {
@@ -32,15 +17,6 @@ fn commit_history(store: &Store, history: &[(Changes, Model)]) -> u64 {
         }
     }
     store.get_snapshot().get_height()
-}
-
-/// Asserts that both trees hold the rows of the store's height, and returns that height.
-fn verify_rows(store: &Store, history: &[(Changes, Model)]) -> Result<u64, StorageError> {
-    let snapshot = store.get_snapshot();
-    let expected = history[snapshot.get_height() as usize].1.scan_bytes(&FULL_RANGE, usize::MAX)?;
-    assert_eq!(snapshot.scan_bytes(&FULL_RANGE, usize::MAX)?, expected);
-    assert_eq!(store.scan_local(&FULL_RANGE, usize::MAX)?, expected);
-    Ok(snapshot.get_height())
 }
 
 fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use gerdt_store::{MemoryDisk, Snapshot, Store, StoreConfig};
-use gerdt_types::{Changes, Hash, KeyRange, StateRead, proof::*};
+use gerdt_types::{Changes, Hash, KeyRange, StateRead, StorageError, proof::*};
 use rand::{
-    RngExt,
+    RngExt, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
 };
 use rand_chacha::ChaCha8Rng;
@@ -97,4 +97,26 @@ pub fn compute_reference_root(model: &Model) -> Hash {
         .iter()
         .map(|(key, value)| (encode_bits(key), compute_leaf_hash(key, &compute_value_hash(value))));
     hash_subtree(&leaves.collect::<Vec<_>>(), 0).unwrap_or_else(compute_empty_root)
+}
+
+/// The changes at each height, and the rows after them. Height 0 is empty.
+pub fn generate_history(last_height: usize) -> Vec<(Changes, Model)> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let mut history = vec![Default::default()];
+    let mut model = Model::new();
+    for _ in 0..last_height {
+        let changes = generate_changes(rng, &model);
+        apply_to_model(&mut model, &changes);
+        history.push((changes, model.clone()));
+    }
+    history
+}
+
+/// Asserts that both trees hold the rows of the store's height, and returns that height.
+pub fn verify_rows(store: &Store, history: &[(Changes, Model)]) -> Result<u64, StorageError> {
+    let snapshot = store.get_snapshot();
+    let expected = history[snapshot.get_height() as usize].1.scan_bytes(&FULL_RANGE, usize::MAX)?;
+    assert_eq!(snapshot.scan_bytes(&FULL_RANGE, usize::MAX)?, expected);
+    assert_eq!(store.scan_local(&FULL_RANGE, usize::MAX)?, expected);
+    Ok(snapshot.get_height())
 }

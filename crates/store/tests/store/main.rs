@@ -1,5 +1,6 @@
 //! Tests of the store through its public API.
 
+mod checkpoints;
 mod durability;
 mod fixtures;
 mod model;
