@@ -6,7 +6,6 @@
 use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, NetworkOptions, RoleUsage, Violations,
 };
-use crate::adversary::ValidatorBehavior;
 use crate::devnet::{DevnetOptions, NodeRole};
 use anyhow::Result;
 use gerdt_client::{Client, Signer, WriteOutcome};
@@ -78,12 +77,9 @@ pub async fn run_ledger(options: LedgerOptions) -> Result<BenchReport<LedgerFigu
         parameters: Parameters::default(),
         ..DevnetOptions::default()
     };
-    let network = BenchNetwork::start(&options.network, shape, |devnet| {
-        (0..options.censors).try_for_each(|index| {
-            devnet.set_behavior(&format!("validator-{index}"), &ValidatorBehavior::create_censor())
-        })
-    })
-    .await?;
+    let network =
+        BenchNetwork::start(&options.network, shape, |devnet| devnet.set_censors(options.censors))
+            .await?;
     let create_client = |_| network.devnet.create_client();
     let clients =
         (0..CLIENT_COUNT).into_par_iter().map(create_client).collect::<Result<Vec<_>>>()?;

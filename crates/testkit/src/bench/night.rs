@@ -219,7 +219,10 @@ async fn settle_burst(
 }
 
 /// Executes every job, or with `expected_path` only a sample that is stratified by length.
-fn create_reference(mut list: JobList, expected_path: Option<PathBuf>) -> Result<ReferenceRun> {
+pub(super) fn create_reference(
+    mut list: JobList,
+    expected_path: Option<PathBuf>,
+) -> Result<ReferenceRun> {
     let Some(path) = expected_path else {
         info!("executing {} jobs locally", list.jobs.len());
         return execute_jobs(&list, Engine::default(), || ());

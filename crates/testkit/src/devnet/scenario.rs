@@ -41,12 +41,7 @@ impl Scenario {
             adversary_count <= executor_count,
             "{adversary_count} executors are to lie, hoard or be slow, but --executors, which includes them, is {executor_count}"
         );
-        let max_faulty_count = validator_count.saturating_sub(1) / 3;
-        ensure!(
-            usize::from(self.censors) <= max_faulty_count,
-            "--censors is {}, but {validator_count} validators tolerate {max_faulty_count}",
-            self.censors
-        );
+        validate_censor_count(self.censors.into(), validator_count)?;
         options.lying_executor_count = self.lying_executors.into();
         if self.production_rules {
             options.parameters = Parameters::default();
@@ -69,12 +64,27 @@ impl Scenario {
         for (index, behavior) in (usize::from(self.lying_executors)..).zip(behaviors) {
             devnet.set_behavior(&format!("{}-{index}", NodeRole::Executor), &behavior)?;
         }
-        for index in 0..self.censors {
-            devnet.set_behavior(
-                &format!("{}-{index}", NodeRole::Validator),
-                &ValidatorBehavior::create_censor(),
-            )?;
-        }
+        devnet.set_censors(self.censors.into())?;
         devnet.save_manifest()
     }
+}
+
+impl Devnet {
+    /// Makes the first `censor_count` validators censor every transaction from their next start.
+    pub fn set_censors(&mut self, censor_count: usize) -> Result<()> {
+        validate_censor_count(censor_count, self.list_nodes(NodeRole::Validator).count())?;
+        let behavior = ValidatorBehavior::create_censor();
+        (0..censor_count).try_for_each(|index| {
+            self.set_behavior(&format!("{}-{index}", NodeRole::Validator), &behavior)
+        })
+    }
+}
+
+fn validate_censor_count(censor_count: usize, validator_count: usize) -> Result<()> {
+    let max_faulty_count = validator_count.saturating_sub(1) / 3;
+    ensure!(
+        censor_count <= max_faulty_count,
+        "--censors is {censor_count}, but {validator_count} validators tolerate {max_faulty_count}"
+    );
+    Ok(())
 }

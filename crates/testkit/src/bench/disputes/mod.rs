@@ -8,14 +8,13 @@ mod ordinary;
 pub use options::{AttackOptions, FloodOptions, StormOptions};
 pub use ordinary::OrdinaryFigures;
 
-use super::{BenchNetwork, BenchReport, HeightClock, RoleUsage, Violations};
-use crate::adversary::ValidatorBehavior;
+use super::{
+    BenchNetwork, BenchReport, HeightClock, RoleUsage, Violations, night::create_reference,
+};
 use crate::devnet::{Devnet, DevnetOptions, NodeRole};
-use crate::reference::execute_jobs;
 use anyhow::{Result, ensure};
 use attack::Attack;
 use gerdt_client::{Client, ClientOptions};
-use gerdt_engine::Engine;
 use gerdt_formats::JobList;
 use gerdt_types::{BatchNumber, Evidence, Job, Parameters, tables::Claims};
 use ordinary::OrdinaryJobs;
@@ -66,11 +65,10 @@ async fn run_attack(
     sybil_count: u32,
     executor_count: usize,
 ) -> Result<BenchReport<DisputeFigures>> {
+    let (local_list, expected_path) = (list.clone(), options.expected.clone());
+    let reference =
+        tokio::task::spawn_blocking(move || create_reference(local_list, expected_path)).await??;
     let network = start_network(options, executor_count).await?;
-    info!("executing {} jobs locally", list.jobs.len());
-    let local_list = list.clone();
-    let execute_locally = move || execute_jobs(&local_list, Engine::default(), || ());
-    let reference = tokio::task::spawn_blocking(execute_locally).await??;
     let ordinary = OrdinaryJobs::generate(&network, options.network.seed)?;
 
     let clock = HeightClock::start(network.devnet.create_client()?);
@@ -131,17 +129,7 @@ async fn start_network(options: &AttackOptions, executor_count: usize) -> Result
         snapshot_cache_mib,
         ..DevnetOptions::default()
     };
-    let set_censors = |devnet: &mut Devnet| {
-        let (count, max_count) = (options.censors, (options.network.validators - 1) / 3);
-        ensure!(
-            count <= max_count,
-            "--censors is {count}, but the validators tolerate {max_count}"
-        );
-        let behavior = ValidatorBehavior::create_censor();
-        (0..count)
-            .try_for_each(|index| devnet.set_behavior(&format!("validator-{index}"), &behavior))
-    };
-    BenchNetwork::start(&options.network, shape, set_censors).await
+    BenchNetwork::start(&options.network, shape, |devnet| devnet.set_censors(options.censors)).await
 }
 
 async fn count_step_eliminations(network: &BenchNetwork, batch: BatchNumber) -> Result<usize> {

@@ -22,6 +22,9 @@ pub struct AttackOptions {
     /// Attack the jobs in this file, in turn, instead of generated ones
     #[arg(long, value_name = "FILE")]
     pub jobs: Option<PathBuf>,
+    /// Take the right outcomes of --jobs from this output of `batch run-local --json`
+    #[arg(long, value_name = "FILE", requires = "jobs")]
+    pub expected: Option<PathBuf>,
     /// Parts in a dissection
     #[arg(long, value_name = "K", default_value_t = 16, conflicts_with = "network")]
     pub arity: u32,
