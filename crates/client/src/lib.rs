@@ -32,6 +32,7 @@ pub use evidence::{BatchEvidence, EvidenceError, EvidenceSummary, RunSummary, ve
 pub use payment::{Payment, PaymentExport, PaymentState};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};
+pub use start_state::OfferHistory;
 pub use status::{NetworkStatus, ValidatorHealth};
 pub use storage::*;
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};

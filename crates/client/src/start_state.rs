@@ -4,40 +4,71 @@ use crate::{Client, ClientError, ReplyError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use gerdt_types::start_state::*;
-use gerdt_types::{SecretKey, ValidatorInfo, decode, encode, tables::Replays};
-use std::time::Duration;
+use gerdt_types::{PublicKey, Replay, SecretKey, ValidatorInfo, decode, encode, tables::Replays};
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const CHUNK_BYTES: usize = 1 << 20;
 /// Fills a 1 Gbit/s link at a round trip of 100 ms.
 const MAX_CONCURRENT_UPLOAD_COUNT: usize = 16;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
-const OFFER_INTERVAL: Duration = Duration::from_millis(200);
+/// The first delay after a `Busy` reply. It grows, because thousands of suppliers may be waiting.
+const MIN_BUSY_DELAY: Duration = Duration::from_millis(300);
+const BUSY_BACKOFF_FACTOR: u32 = 3;
 const MAX_REPLY_BYTES: usize = 4096;
 
+/// The offers that one supplier has made of one start state.
+#[derive(Default)]
+pub struct OfferHistory {
+    round_count: u32,
+    offer_counts: BTreeMap<PublicKey, u32>,
+}
+
+impl OfferHistory {
+    /// Returns the next round's recipients among `committee`: as many as `replay` lacks for
+    /// `threshold`, those with the fewest offers first. In a backlog every committee has widened
+    /// (D7) before its turn comes, and serving all members would double the cost. A margin for
+    /// members that never attest doubles with each round.
+    fn choose_recipients(
+        &mut self,
+        replay: &Replay,
+        mut committee: Vec<PublicKey>,
+        threshold: usize,
+    ) -> Vec<PublicKey> {
+        let missing_count = threshold.saturating_sub(replay.attestations.len()).max(1);
+        let margin = 2usize.saturating_pow(self.round_count) - 1;
+        committee.retain(|member| !replay.has_attested(member));
+        committee.sort_by_key(|member| self.offer_counts.get(member));
+        committee.truncate(missing_count.saturating_add(margin).min(threshold));
+        self.round_count += 1;
+        for member in &committee {
+            *self.offer_counts.entry(*member).or_default() += 1;
+        }
+        committee
+    }
+}
+
 impl Client {
-    /// Offers a start state once to each committee member that has not attested `replay`.
-    /// `load_state` is polled only if a member asks for the state.
-    ///
-    /// Without `includes_backups` only the first f+1 members get the offer. In a backlog every
-    /// committee has widened (D7) before its turn comes, and serving all would double the cost.
+    /// Makes one round of offers of a start state to committee members that have not attested
+    /// `replay`. `load_state` is polled only if a member asks for the state.
     pub async fn offer_start_state(
         &self,
         key: &SecretKey,
         replay: ReplayKey,
-        includes_backups: bool,
+        history: &mut OfferHistory,
         load_state: impl Future<Output = Option<Bytes>>,
     ) -> Result<(), ClientError> {
         let row = self.get_row::<Replays>(&replay).await?;
         let Some(record) = row.value else { return Ok(()) };
-        let height = if includes_backups { row.height } else { record.requested_height };
         let (validators, state) = (self.get_validators(), load_state.shared());
+        let committee = record.get_replay_committee(&validators, row.height).into_iter();
+        let committee = committee.map(|index| validators.0[usize::from(index)].operator_key);
+        let threshold = validators.get_max_faulty_count() + 1;
         let mut uploads = Vec::new();
-        for index in record.get_replay_committee(&validators, height) {
+        for recipient in history.choose_recipients(&record, committee.collect(), threshold) {
+            let index = validators.find_index(&recipient).expect("a member is a validator");
             let member = &validators.0[usize::from(index)];
-            if record.attestations.iter().all(|(attester, _)| *attester != member.operator_key) {
-                uploads.push(self.supply_member(key, replay, member, state.clone()));
-            }
+            uploads.push(self.supply_member(key, replay, member, state.clone()));
         }
         let mut results = stream::iter(uploads).buffer_unordered(MAX_CONCURRENT_UPLOAD_COUNT);
         while let Some(result) = results.next().await {
@@ -84,20 +115,47 @@ impl Client {
         upload.await.map_err(|_| ReplyError::Timeout)?
     }
 
-    /// Posts `chunk` until `member` is not busy.
+    /// Posts `chunk` until `member` is not busy. The caller sets the timeout.
     async fn post_chunk(
         &self,
         member: &ValidatorInfo,
         chunk: &StateChunk,
     ) -> Result<StateChunkReply, ReplyError> {
-        let body = Bytes::from(encode(chunk));
+        let (body, mut delay) = (Bytes::from(encode(chunk)), MIN_BUSY_DELAY);
         loop {
             let post =
                 self.post_bytes(&member.rpc_url, START_STATE_PATH, body.clone(), MAX_REPLY_BYTES);
             match decode(&post.await?)? {
-                StateChunkReply::Busy => sleep(OFFER_INTERVAL).await,
+                StateChunkReply::Busy => sleep(delay).await,
                 reply => return Ok(reply),
             }
+            delay *= BUSY_BACKOFF_FACTOR;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::Hash;
+
+    #[test]
+    fn rounds_cover_the_missing_attestations_and_rotate_through_the_committee() {
+        let create_key = |index: &u8| PublicKey([*index; 32]);
+        let committee = Vec::from_iter((0..9).map(|index| create_key(&index)));
+        let mut history = OfferHistory::default();
+        let rounds: [(&[u8], &[u8]); 3] =
+            [(&[], &[0, 1, 2, 3, 4]), (&[1, 2, 3, 4], &[5, 6]), (&[1, 2, 3, 4], &[7, 8, 0, 5])];
+        for (attesters, expected) in rounds {
+            let attestations = attesters.iter().map(|index| (create_key(index), Hash([1; 32])));
+            let replay = Replay {
+                rotation_offset: 0,
+                requested_height: 0,
+                widening_height: 1,
+                attestations: attestations.collect(),
+            };
+            let recipients = history.choose_recipients(&replay, committee.clone(), 5);
+            assert_eq!(recipients, Vec::from_iter(expected.iter().map(create_key)));
         }
     }
 }

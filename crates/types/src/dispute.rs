@@ -116,6 +116,10 @@ impl Trace {
 }
 
 impl Replay {
+    pub fn has_attested(&self, operator_key: &PublicKey) -> bool {
+        self.attestations.iter().any(|(attester, _)| attester == operator_key)
+    }
+
     /// Returns the validators that owe this replay at `height`: f+1, and 2f+1 once widened (D7).
     pub fn get_replay_committee(
         &self,

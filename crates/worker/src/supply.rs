@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gerdt_client::OfferHistory;
 use gerdt_engine::{Cancellation, EngineError, Execution};
 use gerdt_types::ReplayTarget;
 
@@ -22,8 +23,11 @@ pub async fn supply_state(
 ) -> Result<TaskOutput, WorkerError> {
     let client = &context.runtime.client;
     let parameters = &client.get_genesis().parameters;
-    let base_delay_ms = parameters.base_widening_blocks * parameters.block_interval_ms;
-    let mut round_index = 0;
+    // The recipients need this long to attest, and the next round serves only what is missing then.
+    let run_blocks = parameters.compute_run_blocks(context.execution.get_job().stride);
+    let base_delay_ms =
+        (parameters.base_widening_blocks + run_blocks) * parameters.block_interval_ms;
+    let (mut history, mut round_index) = (OfferHistory::default(), 0);
     loop {
         let load_state = async move {
             let result = context.run_engine(export_state).await;
@@ -32,7 +36,7 @@ pub async fn supply_state(
         };
         let permit = context.runtime.supply_permits.acquire().await;
         let replay = (context.job, target);
-        client.offer_start_state(&context.signer.key, replay, round_index > 0, load_state).await?;
+        client.offer_start_state(&context.signer.key, replay, &mut history, load_state).await?;
         drop(permit);
         tokio::time::sleep(Duration::from_millis(base_delay_ms << round_index)).await;
         round_index = MAX_DOUBLING_COUNT.min(round_index + 1);

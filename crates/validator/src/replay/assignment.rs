@@ -1,14 +1,13 @@
-//! Whether, when and in which order this validator serves a replay (D7).
+//! When and in which order this validator serves a replay (D7).
 
-use crate::Node;
-use gerdt_store::Snapshot;
 use gerdt_types::start_state::ReplayKey;
 use gerdt_types::tables::{JobSpecs, Replays, Table};
 use gerdt_types::*;
 
 /// A backup's replay yields to the replays of its own committees that were requested up to this
-/// many blocks later. In a backlog most backup work is then cancelled before it starts, and yet a
-/// steady stream of requests cannot starve a replay whose first committee has a faulty member.
+/// many blocks later, plus a pseudorandom number below it. In a backlog most backup work is then
+/// cancelled before it starts, and yet a steady stream of requests cannot starve a replay whose
+/// first committee has a faulty member.
 const BACKUP_DELAY_BLOCKS: u64 = 1024;
 /// Each pending replay of a job puts its next one this many blocks later in the queue.
 const ROUND_ROBIN_BLOCKS: u64 = 16;
@@ -18,48 +17,73 @@ const MAX_ROUND_INDEX: usize = 32;
 #[derive(Clone, Copy)]
 pub struct Assignment {
     pub key: ReplayKey,
-    /// The height from which this validator is on the committee.
+    pub terms: JobTerms,
+    pub requested_height: Height,
+    /// The height from which this validator serves the replay.
     pub start_height: Height,
     /// The position in the queue for a core.
     pub rank: u64,
+    /// Whether a segment replay of the same job precedes this replay.
+    pub follows_segment: bool,
     /// The size limit of the start state, unless the replay starts at c_0.
     pub max_state_bytes: Option<u64>,
 }
 
 impl Assignment {
-    /// Returns `None` if `node` will never be on the committee, or has already attested.
+    /// Returns `None` if `operator` is not a validator, or has already attested.
     pub fn derive(
-        node: &Node,
-        state: &Snapshot,
+        genesis: &Genesis,
+        operator: &PublicKey,
+        state: &impl StateRead,
         (key, replay): TableRow<Replays>,
     ) -> Result<Option<Self>, StorageError> {
-        let (genesis, operator) = (node.get_genesis(), node.get_operator_key().get_public_key());
         let validators = &genesis.load_validators(state)?.1;
-        let is_member_at = |height: &Height| {
-            let mut members = replay.get_replay_committee(validators, *height).into_iter();
-            members.any(|index| validators.0[usize::from(index)].operator_key == operator)
-        };
-        let heights = [replay.requested_height, replay.widening_height];
-        let Some(start_height) = heights.into_iter().find(is_member_at) else { return Ok(None) };
-        if has_attested(&replay, &operator) {
+        let index = validators.find_index(operator).filter(|_| !replay.has_attested(operator));
+        let (Some(index), Some(spec)) = (index, state.get_row::<JobSpecs>(&key.0)?) else {
             return Ok(None);
-        }
-        let Some(spec) = state.get_row::<JobSpecs>(&key.0)? else { return Ok(None) };
-
+        };
         let earlier_replays =
             KeyRange { end: Some(Replays::encode_key(&key)), ..Replays::get_prefix_range(&key.0) };
         let round_index = state.scan_bytes(&earlier_replays, MAX_ROUND_INDEX)?.len() as u64;
-        let is_backup = start_height > replay.requested_height;
-        let rank = replay.requested_height
-            + round_index * ROUND_ROBIN_BLOCKS
-            + u64::from(is_backup) * BACKUP_DELAY_BLOCKS;
-
+        let (start_height, rank) = compute_schedule(key, &replay, validators, index);
         let max_state_bytes = matches!(key.1, ReplayTarget::Segment { segment_index: 1.., .. })
             .then(|| gerdt_vm::compute_max_state_bytes(spec.memory_bytes));
-        Ok(Some(Self { key, start_height, rank, max_state_bytes }))
+        Ok(Some(Self {
+            key,
+            terms: genesis.compute_job_terms(&spec),
+            requested_height: replay.requested_height,
+            start_height,
+            rank: rank + round_index * ROUND_ROBIN_BLOCKS,
+            follows_segment: round_index > 0,
+            max_state_bytes,
+        }))
     }
 }
 
-pub fn has_attested(replay: &Replay, operator: &PublicKey) -> bool {
-    replay.attestations.iter().any(|(attester, _)| attester == operator)
+/// Returns the start height and the rank of `replay` at the validator `index`.
+///
+/// Any validator's attestation counts, so those outside the widened committee join after twice the
+/// expected time. Each orders its backup work differently. In one common order, all backups would
+/// execute the same replay at the same time, however few attestations it lacks.
+fn compute_schedule(
+    key: ReplayKey,
+    replay: &Replay,
+    validators: &ValidatorSet,
+    index: ValidatorIndex,
+) -> (Height, u64) {
+    let &Replay { requested_height, widening_height, .. } = replay;
+    let is_member_at = |height| replay.get_replay_committee(validators, height).contains(&index);
+    let start_height = if is_member_at(requested_height) {
+        return (requested_height, requested_height);
+    } else if is_member_at(widening_height) {
+        widening_height
+    } else {
+        2 * widening_height - requested_height
+    };
+    let [low_byte, high_byte, ..] = hash_value("backup order", &(key, index)).0;
+    let offset = u64::from(u16::from_le_bytes([low_byte, high_byte])) % BACKUP_DELAY_BLOCKS;
+    (start_height, requested_height + BACKUP_DELAY_BLOCKS + offset)
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,10 +1,11 @@
 //! The replay service: it executes disputed segments and jobs, and attests what it saw (D5-D7).
 //!
-//! The service mirrors the `Replays` table. Each row on whose committee this validator sits gets
+//! The service mirrors the `Replays` table. Each row that this validator has not attested gets
 //! one task, which is cancelled when the row disappears. Nothing is stored, so a restart resumes
 //! from the table. See `docs/replays.md`.
 
 mod assignment;
+mod deferral;
 mod inbox;
 mod jobs;
 mod routes;
@@ -18,6 +19,7 @@ use gerdt_types::tables::{ActiveValidators, Replays, Table};
 use gerdt_types::{StateRead, StorageError};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{num::NonZeroUsize, sync::Arc};
 use tokio::{sync::Semaphore, task::spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
@@ -33,6 +35,9 @@ pub(crate) struct ReplayService {
     node: Node,
     client: Client,
     pool: ComputePool,
+    urgent_backlog: deferral::UrgentBacklog,
+    /// The number of tasks, deferred ones included.
+    pending_count: AtomicUsize,
     jobs: jobs::JobCache,
     inbox: Arc<inbox::Inbox>,
     relay_budget: Semaphore,
@@ -52,6 +57,8 @@ impl ReplayService {
         Ok(Arc::new(Self {
             client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
             pool: ComputePool::new(thread_count),
+            urgent_backlog: deferral::UrgentBacklog::new(thread_count.get()),
+            pending_count: AtomicUsize::new(0),
             jobs: jobs::JobCache::new(node.clone()),
             inbox: inbox::Inbox::new(INBOX_CAPACITY_BYTES),
             relay_budget: Semaphore::new(RELAY_CAPACITY_BYTES),
@@ -79,6 +86,8 @@ impl ReplayService {
         mut set: TaskSet,
         state: &CertifiedState,
     ) -> Result<TaskSet, StorageError> {
+        let genesis = self.node.get_genesis();
+        let operator = self.node.get_operator_key().get_public_key();
         for key in list_changed_keys(&set, state)? {
             let Some(value) = state.snapshot.get_bytes(&key)? else {
                 set.tasks.remove(&key);
@@ -88,14 +97,20 @@ impl ReplayService {
             // A change of the validator set can promote a backup that is still waiting (V4).
             let old_start_height = set.tasks.get(&row.0).map_or(u64::MAX, |task| task.0);
             if old_start_height > state.get_height()
-                && let Some(assignment) =
-                    Assignment::derive(&self.node, &state.snapshot, Replays::decode_row(&row)?)?
+                && let Some(assignment) = Assignment::derive(
+                    genesis,
+                    &operator,
+                    &state.snapshot,
+                    Replays::decode_row(&row)?,
+                )?
                 && assignment.start_height < old_start_height
             {
+                self.pending_count.store(set.tasks.len() + 1, Ordering::Relaxed);
                 let task = task::spawn_task(self.clone(), assignment);
                 set.tasks.insert(row.0, (assignment.start_height, task));
             }
         }
+        self.pending_count.store(set.tasks.len(), Ordering::Relaxed);
         self.inbox.advance_to(state.get_height());
         set.height = Some(state.get_height());
         Ok(set)

@@ -1,0 +1,67 @@
+use super::*;
+use std::collections::VecDeque;
+
+const VALIDATOR_COUNT: ValidatorIndex = 100;
+const THRESHOLD: usize = 34;
+const REPLAY_COUNT: usize = 5000;
+/// The replays that a validator executes while one attestation becomes visible to the others.
+const LEDGER_LAG_TICKS: usize = 10;
+
+fn create_validators() -> ValidatorSet {
+    let create_validator = |index| ValidatorInfo {
+        name: String::new(),
+        operator_key: PublicKey([index as u8; 32]),
+        consensus_key: Vec::new(),
+        proof_of_possession: Vec::new(),
+        peer_address: String::new(),
+        rpc_url: String::new(),
+    };
+    ValidatorSet((0..VALIDATOR_COUNT).map(create_validator).collect())
+}
+
+/// Returns the replay indexes of a storm in the order in which `validator_index` serves them.
+fn list_queue(validators: &ValidatorSet, validator_index: ValidatorIndex) -> Vec<usize> {
+    let mut queue = Vec::from_iter(0..REPLAY_COUNT);
+    queue.sort_by_cached_key(|&index| {
+        let requested_height = index as u64 / 500;
+        let replay = Replay {
+            rotation_offset: (index * THRESHOLD) as u64,
+            requested_height,
+            widening_height: requested_height + 15,
+            attestations: Vec::new(),
+        };
+        let key = (JobId { batch: 0, index: index as u32 }, ReplayTarget::Job);
+        compute_schedule(key, &replay, validators, validator_index).1
+    });
+    queue
+}
+
+/// Returns the ticks until every replay is certified, if each validator from `faulty_count` on
+/// executes one replay per tick.
+fn simulate_storm(faulty_count: ValidatorIndex) -> usize {
+    let validators = create_validators();
+    let mut queues = Vec::from_iter(
+        (faulty_count..VALIDATOR_COUNT).map(|index| list_queue(&validators, index).into_iter()),
+    );
+    let mut attestation_counts = vec![0; REPLAY_COUNT];
+    let mut in_flight = VecDeque::from(vec![Vec::new(); LEDGER_LAG_TICKS]);
+    let run_tick = |_: &usize| {
+        let is_pending = |&index: &usize| attestation_counts[index] < THRESHOLD;
+        in_flight.push_back(queues.iter_mut().filter_map(|queue| queue.find(is_pending)).collect());
+        for index in in_flight.pop_front().unwrap() {
+            attestation_counts[index] += 1;
+        }
+        attestation_counts.iter().all(|&count| count >= THRESHOLD)
+    };
+    (1..2 * REPLAY_COUNT).find(run_tick).expect("a replay was never certified")
+}
+
+#[test]
+fn storm_is_shared_evenly_among_the_validators_that_attest() {
+    for faulty_count in [0, 10, 33] {
+        let min_ticks = REPLAY_COUNT * THRESHOLD / usize::from(VALIDATOR_COUNT - faulty_count);
+        let ticks = simulate_storm(faulty_count);
+        println!("faulty_count={faulty_count} ticks={ticks} min_ticks={min_ticks}");
+        assert!(ticks <= min_ticks * 105 / 100);
+    }
+}
