@@ -12,7 +12,9 @@ use crate::{Capacity, WorkerError, WorkerRuntime};
 
 /// Enough short jobs to keep a core busy during the blocks between a claim and the next lease.
 /// The ledger also bounds a worker's backlog in steps, so long jobs do not fill these slots.
-const DEFAULT_SLOTS_PER_THREAD: u32 = 16;
+const EXECUTOR_SLOTS_PER_THREAD: u32 = 16;
+/// A watcher's slot also stays occupied until the lease holder has claimed, and needs no deposit.
+const WATCHER_SLOTS_PER_THREAD: u32 = 128;
 const DEFAULT_SNAPSHOT_CACHE_MIB: u32 = 1024;
 
 /// The content of an executor's or watcher's TOML file.
@@ -31,7 +33,7 @@ pub struct WorkerConfig {
     pub validator_urls: Vec<String>,
     /// Jobs executed at a time. The default is the number of cores.
     pub thread_count: Option<NonZeroUsize>,
-    /// Leases held at a time. The default is 16 per thread.
+    /// Leases held at a time. The default per thread is 16 for an executor and 128 for a watcher.
     pub slot_count: Option<u32>,
     /// Memory for the snapshots that shorten dispute moves. The default is 1,024.
     pub snapshot_cache_mib: Option<u32>,
@@ -59,7 +61,11 @@ impl WorkerConfig {
         let thread_count = self.resolve_thread_count().get() as u64;
         validate_count("thread_count", thread_count, 1)?;
         let core_count = thread_count as u32;
-        let default_slot_count = (core_count * DEFAULT_SLOTS_PER_THREAD).min(MAX_SLOT_COUNT);
+        let slots_per_thread = match role {
+            Role::Executor => EXECUTOR_SLOTS_PER_THREAD,
+            Role::Watcher => WATCHER_SLOTS_PER_THREAD,
+        };
+        let default_slot_count = (core_count * slots_per_thread).min(MAX_SLOT_COUNT);
         let slot_count = self.slot_count.unwrap_or(default_slot_count);
         validate_count("slot_count", slot_count.into(), thread_count)?;
         Ok(Capacity { role, slot_count, core_count })

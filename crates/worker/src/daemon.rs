@@ -12,7 +12,7 @@ use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task};
 
 use crate::plan::{Effect, Plan, plan_actions};
 use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
-use crate::view::{Progress, SendRecord, TICK_INTERVAL, TaskId, View};
+use crate::view::{Progress, TICK_INTERVAL, TaskId, View};
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
 
 /// The completion of one of the daemon's futures.
@@ -165,8 +165,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 }
                 Effect::StartTask(id) => self.start_task(id),
                 Effect::Send { tasks, action, attempt } => {
-                    let record =
-                        SendRecord { attempt, height: self.view.height, time: Instant::now() };
+                    let record = self.view.create_send_record(attempt);
                     for id in tasks {
                         self.view
                             .tasks

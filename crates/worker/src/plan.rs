@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use gerdt_types::{Action, JobId, Task, TraceReference, limits::MAX_SLOT_COUNT};
+use gerdt_types::{Action, JobId, Role, Task, TraceReference, limits::MAX_SLOT_COUNT};
 
 use crate::view::{CHALLENGE_ATTEMPT, Progress, TaskId, TaskState, View};
 use crate::{Capacity, TaskOutput};
@@ -53,7 +53,10 @@ pub(crate) fn plan_actions(view: &View) -> Plan {
     effects.extend(view.tasks.iter().filter_map(|(&id, state)| {
         let attempt = view.get_due_attempt(state)?;
         let action = create_action(view, id.0, state)?;
-        let attempt = if is_challenge(&state.task, &action) { CHALLENGE_ATTEMPT } else { attempt };
+        // A window waits for its verifiers (C6), so a watcher first tries the cheap delivery.
+        let is_verifier = view.capacity.is_some_and(|capacity| capacity.role == Role::Watcher);
+        let needs_broadcast = is_challenge(&state.task, &action) && (attempt > 0 || !is_verifier);
+        let attempt = if needs_broadcast { CHALLENGE_ATTEMPT } else { attempt };
         Some(Effect::Send { action, tasks: vec![id], attempt })
     }));
     effects.extend(view.needs_refresh().then_some(Effect::Refresh));

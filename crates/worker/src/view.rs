@@ -10,10 +10,14 @@ use gerdt_types::{Height, JobId, JobSpec, Parameters, Role, Task, TaskKey, Worke
 use crate::TaskOutput;
 
 /// Blocks after which a transaction without effect is sent again. A certified state usually shows
-/// the effect after three.
-const RESEND_INTERVAL_BLOCKS: u32 = 6;
-/// The attempt number of every send of a challenge. Its fan-out is all validators.
+/// the effect after four, plus one for each censoring leader.
+const RESEND_INTERVAL_BLOCKS: u32 = 8;
+/// The attempt number of every resend. It adds a few random validators, of which one honest one is
+/// enough. A wider fan-out would multiply the traffic just when the ledger is congested.
+pub(crate) const RESEND_ATTEMPT: u32 = 1;
+/// The attempt number of a challenge that races a window. Its fan-out is all validators.
 pub(crate) const CHALLENGE_ATTEMPT: u32 = u32::MAX;
+const MIN_REFRESH_INTERVAL_BLOCKS: u32 = 4;
 /// The period of planning while a transaction awaits its effect.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -112,12 +116,21 @@ impl View {
         obsolete_tasks.into_keys().collect()
     }
 
+    /// Returns the record of a send at `self.now`. The long poll reports only changes, so the
+    /// ledger may have advanced since `self.height` was read.
+    pub fn create_send_record(&self, attempt: u32) -> SendRecord {
+        let age_ms = self.now.saturating_duration_since(self.read_time).as_millis();
+        let age_blocks = age_ms / self.block_interval.as_millis().max(1);
+        let height = self.height + age_blocks.min(RESEND_INTERVAL_BLOCKS.into()) as Height;
+        SendRecord { attempt, height, time: self.now }
+    }
+
     /// Returns the attempt number if the transaction of `state` is due (T3).
     ///
     /// A lost challenge could let a window close on a lie, so it is repeated by the clock. Any
     /// other loss costs only time, so that resend needs both blocks and time to have passed. Time
-    /// alone would make every worker widen its fan-out just when the ledger is slow. Blocks alone
-    /// would resend at once, because the height known at a send can be a whole long poll old.
+    /// alone would make every worker repeat itself just when the ledger is slow. Blocks alone
+    /// would resend too early, because the height of a send is an estimate.
     pub fn get_due_attempt(&self, state: &TaskState) -> Option<u32> {
         let Some(SendRecord { attempt, height, time }) = state.last_send else { return Some(0) };
         let is_due = if attempt == CHALLENGE_ATTEMPT {
@@ -126,16 +139,19 @@ impl View {
             self.height >= height + Height::from(RESEND_INTERVAL_BLOCKS)
                 && self.read_time >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
         };
-        is_due.then_some(attempt.saturating_add(1))
+        is_due.then_some(RESEND_ATTEMPT)
     }
 
     /// Whether a resend may be due before the long poll, which waits for a change, shows it.
     pub fn needs_refresh(&self) -> bool {
-        let mut records = self.tasks.values().filter_map(|state| state.last_send);
+        let may_be_due = |SendRecord { height, time, .. }| {
+            let due_height = height + Height::from(RESEND_INTERVAL_BLOCKS);
+            let missing_blocks = due_height.saturating_sub(self.height) as u32;
+            let min_delay = self.block_interval * missing_blocks.max(MIN_REFRESH_INTERVAL_BLOCKS);
+            self.now >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
+                && self.now >= self.refresh_time.max(self.read_time) + min_delay
+        };
         !self.is_refreshing
-            && self.now >= self.refresh_time.max(self.read_time) + 2 * self.block_interval
-            && records.any(|record| {
-                self.now >= record.time + self.block_interval * RESEND_INTERVAL_BLOCKS
-            })
+            && self.tasks.values().filter_map(|state| state.last_send).any(may_be_due)
     }
 }

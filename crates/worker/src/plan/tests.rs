@@ -106,24 +106,59 @@ fn task_waits_for_its_spec() {
 #[test]
 fn claim_names_the_leading_trace_only_if_it_is_equal() {
     let digest = create_trace().compute_digest();
-    for (leading_trace, expected, attempt) in [
-        (Some(digest), TraceReference::Digest(digest), 0),
-        (Some(Hash([9; 32])), TraceReference::Full(create_trace()), CHALLENGE_ATTEMPT),
-        (None, TraceReference::Full(create_trace()), 0),
+    for (leading_trace, expected) in [
+        (Some(digest), TraceReference::Digest(digest)),
+        (Some(Hash([9; 32])), TraceReference::Full(create_trace())),
+        (None, TraceReference::Full(create_trace())),
     ] {
         let mut view = create_view([create_lease(1, true, leading_trace)]);
         finish_execution(&mut view, 0);
-        assert_eq!(plan_actions(&view), create_claim_plan(expected, attempt));
+        assert_eq!(plan_actions(&view), create_claim_plan(expected, 0));
     }
+}
+
+#[test]
+fn only_a_challenge_goes_to_all_validators() {
+    let other_trace = Some(Hash([9; 32]));
+    for (role, leading_trace, expected_attempts) in [
+        (Role::Executor, None, [0, 1, 1]),
+        (Role::Executor, other_trace, [CHALLENGE_ATTEMPT; 3]),
+        (Role::Watcher, other_trace, [0, CHALLENGE_ATTEMPT, CHALLENGE_ATTEMPT]),
+    ] {
+        let mut view = create_view([create_lease(1, true, leading_trace)]);
+        view.capacity = Some(Capacity { role, ..CAPACITY });
+        finish_execution(&mut view, 0);
+        for attempt in expected_attempts {
+            let expected = create_claim_plan(TraceReference::Full(create_trace()), attempt);
+            assert_eq!(plan_actions(&view), expected);
+            get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(attempt));
+            view.now += view.block_interval * 8;
+            (view.height, view.read_time) = (view.height + 8, view.now);
+        }
+    }
+}
+
+#[test]
+fn slow_ledger_is_read_again_only_when_a_resend_can_be_due() {
+    let mut view = create_view([create_lease(1, true, None)]);
+    finish_execution(&mut view, 0);
+    view.now = view.read_time + view.block_interval * 3;
+    get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(0));
+    view.now += view.block_interval * 20;
+    (view.height, view.read_time) = (5, view.now);
+    view.now += view.block_interval * 5;
+    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Inclusion));
+    view.now += view.block_interval;
+    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Refresh]));
 }
 
 #[test]
 fn resend_needs_both_blocks_and_time() {
     let resend = || create_claim_plan(TraceReference::Full(create_trace()), 1);
     for (block_count, interval_count, expected) in [
-        (5, 100, Plan::Wait(WaitReason::Inclusion)),
-        (100, 5, Plan::Wait(WaitReason::Inclusion)),
-        (6, 6, resend()),
+        (7, 100, Plan::Wait(WaitReason::Inclusion)),
+        (100, 7, Plan::Wait(WaitReason::Inclusion)),
+        (8, 8, resend()),
     ] {
         let mut view = create_view([create_lease(1, true, None)]);
         finish_execution(&mut view, 0);
@@ -144,10 +179,9 @@ fn without_new_blocks_only_a_challenge_is_repeated() {
         get_task_mut(&mut view, 0).last_send = Some(record);
         assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Inclusion));
         view.now += std::time::Duration::from_millis(api::MAX_RESEND_INTERVAL_MS) - TICK_INTERVAL;
-        view.is_refreshing = leading_trace.is_some();
         let expected = match leading_trace {
             Some(_) => create_claim_plan(TraceReference::Full(create_trace()), attempt),
-            None => Plan::Act(vec![Effect::Refresh]),
+            None => Plan::Wait(WaitReason::Inclusion),
         };
         assert_eq!(plan_actions(&view), expected);
     }
