@@ -85,15 +85,73 @@ fn a_block_is_applied_once_and_its_sibling_separately() {
     let [first, repeated, sibling] = [0, 0, 1].map(|job_index| {
         let block = chain.create_block(vec![chain.sign_claim(LEASE_HOLDER, job_index)]);
         let state = chain.executor.executed_state.borrow();
-        chain
-            .get_mempool()
-            .applier
-            .apply_block(&state, &block)
-            .unwrap()
-            .commit
-            .get_changes()
-            .clone()
+        chain.get_mempool().applier.apply_block(&state, &block).unwrap().commit
     });
-    assert!(Arc::ptr_eq(&first, &repeated));
-    assert_ne!(first, sibling);
+    assert!(Arc::ptr_eq(first.get_changes(), repeated.get_changes()));
+    assert_ne!(first.get_changes(), sibling.get_changes());
+}
+
+#[test]
+fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
+    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let claims = [(LEASE_HOLDER, 0), (2, 0), (LEASE_HOLDER, 1)];
+    chain.execute_block(
+        claims.map(|(account_index, job_index)| chain.sign_claim(account_index, job_index)).into(),
+    );
+    let select_unchecked = |lag_blocks| {
+        let ancestors = vec![chain.create_block(Vec::new()); lag_blocks];
+        chain.get_mempool().select_unchecked_transactions(&ancestors).unwrap()
+    };
+    let max_lag_blocks = chain.genesis.parameters.base_window_blocks as usize / 2;
+    assert_eq!(select_unchecked(max_lag_blocks).drained, [true; 4]);
+    assert_eq!(select_unchecked(max_lag_blocks + 1).drained, [false; 4]);
+
+    let one_per_lane = [
+        chain.sign_claim(LEASE_HOLDER, 2),
+        chain.sign_claim(2, 1),
+        chain.sign_claim(3, 0),
+        sign_transfer(&chain.genesis, 4, 0, Amount(1)),
+    ];
+    chain.get_mempool().admit_transactions(one_per_lane.to_vec(), Origin::Peer).unwrap();
+    for (lag_blocks, lane_count) in [(2, 4), (3, 3), (7, 2), (9, 0)] {
+        let Selection { transactions, drained } = select_unchecked(lag_blocks);
+        assert_eq!(transactions, one_per_lane[..lane_count]);
+        assert_eq!(drained, std::array::from_fn(|index| index < lane_count));
+    }
+}
+
+#[test]
+fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit() {
+    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    // The lease expires, so any account may make the first claim (C5).
+    let honest_claim = chain.sign_claim(2, 0);
+    while chain.admit_transaction(&honest_claim) != Admission::Pending {
+        let mut block = Arc::unwrap_or_clone(chain.create_block(Vec::new()));
+        block.header.drained = [true; 4];
+        assert!(block.header.height < 10_000, "the lease did not expire");
+        chain.executor.execute_block(&block, None).unwrap();
+    }
+    assert_eq!(chain.get_transaction_counts()[Lane::Challenge as usize], 0);
+
+    let select_behind_claim = |job_index, lag_blocks| {
+        let mut ancestors = vec![chain.create_block(vec![chain.sign_claim(3, job_index)])];
+        ancestors.resize(lag_blocks, chain.create_block(Vec::new()));
+        let selection = chain.get_mempool().select_unchecked_transactions(&ancestors).unwrap();
+        (selection.transactions.len(), selection.drained[Lane::Challenge as usize])
+    };
+    assert_eq!(select_behind_claim(0, 1), (1, true));
+    assert_eq!(select_behind_claim(0, 9), (0, false));
+    assert_eq!(select_behind_claim(1, 9), (0, true));
+}
+
+#[test]
+fn the_cost_budget_limits_the_general_lane_only() {
+    let mut chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let transfers = (0..6500).map(|salt| sign_transfer(&chain.genesis, 3, salt, Amount(1)));
+    let transactions = Vec::from_iter(transfers.chain([chain.sign_claim(LEASE_HOLDER, 0)]));
+    assert!(sum_bytes(&transactions) < MAX_BLOCK_BYTES);
+    chain.get_mempool().admit_transactions(transactions, Origin::Peer).unwrap();
+    assert_eq!(chain.select_transactions(&[]).drained, [true; 4]);
+    chain.executor.mempool.tick_interval = Duration::from_millis(1);
+    assert_eq!(chain.select_transactions(&[]).drained, [true, true, true, false]);
 }
