@@ -17,7 +17,7 @@ pub enum ClientError {
          {quorum_count} validators must be running and connected"
     )]
     NoQuorum { height: Height, elapsed_s: u64, quorum_count: usize },
-    #[error("the certified state is incompatible with this binary: {0}")]
+    #[error("the certified state is incompatible with this binary: {0}; upgrade gerdt")]
     IncompatibleState(String),
 }
 

@@ -1,7 +1,7 @@
 //! The state of the network as a whole.
 
 use crate::{Client, ClientError, ReplyError, query::WaitCondition};
-use gerdt_types::{ChainId, Height, ValidatorInfo};
+use gerdt_types::{ChainId, Height, ValidatorInfo, tables::ActiveProtocolVersion};
 use serde::Serialize;
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct NetworkStatus {
     pub chain_name: String,
     pub chain_id: ChainId,
+    /// The active protocol version, which may be later than this binary's.
+    pub protocol_version: u32,
     /// The height of the latest certified state.
     pub height: Height,
     /// The age of the latest final block by the local clock.
@@ -71,10 +73,12 @@ impl Client {
             page = self.query_page(&[], WaitCondition::BlockAfter(old_height)).await?;
             has_quorum = page.height > old_height;
         }
+        let activated_version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
         let validators = self.get_validators();
         Ok(NetworkStatus {
             chain_name: self.get_genesis().chain_name.clone(),
             chain_id: self.get_chain_id(),
+            protocol_version: activated_version.unwrap_or(self.get_genesis().protocol_version),
             height: page.height,
             block_age_s: page.age.as_secs_f64(),
             has_quorum,

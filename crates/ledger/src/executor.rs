@@ -119,6 +119,9 @@ impl Ledger<'_> {
         let max_bytes = MAX_TRANSACTION_BYTES as u64;
         validate_range("the transaction's byte length", byte_count as u64, 0..=max_bytes)?;
         self.validate_expiry(body, id)?;
+        if self.protocol_version >= 2 {
+            body.validate_key_orders()?;
+        }
         self.validate_authority(body)?;
         let plan = self.plan_action(body, id)?;
         let fee = self.compute_fee(&body.action, plan.lane, byte_count);

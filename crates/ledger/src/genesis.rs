@@ -38,6 +38,10 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
     let mut balances = genesis.balances.values().copied();
     balances.try_fold(Amount::ZERO, Amount::checked_add).ok_or(GenesisError::SupplyOverflow)?;
     validate_parameters(&genesis.parameters)?;
+    if genesis.protocol_version >= 2 {
+        genesis.balances.keys().try_for_each(PublicKey::validate_order)?;
+        genesis.validators.validate_key_orders()?;
+    }
     Ok(genesis.validators.validate()?)
 }
 

@@ -1,7 +1,7 @@
 //! Ed25519 keys and signatures under the ZIP 215 rules, which make single and batch verification
 //! agree on every input.
 
-use crate::{ChainId, Hash, hash_value};
+use crate::{ChainId, Hash, Refusal, hash_value};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
@@ -107,9 +107,20 @@ impl fmt::Debug for PublicKey {
     }
 }
 
+/// Why a text is not a usable [`PublicKey`].
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ParseKeyError {
+    #[error(transparent)]
+    InvalidHex(#[from] hex::FromHexError),
+    #[error(transparent)]
+    SmallOrder(#[from] Refusal),
+}
+
 impl FromStr for PublicKey {
-    type Err = hex::FromHexError;
+    type Err = ParseKeyError;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        hex::FromHex::from_hex(text).map(Self)
+        let key = Self(hex::FromHex::from_hex(text)?);
+        key.validate_order()?;
+        Ok(key)
     }
 }

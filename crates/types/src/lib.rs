@@ -19,6 +19,7 @@ pub mod limits;
 mod payment;
 pub mod proof;
 mod refusal;
+mod small_order;
 pub mod start_state;
 mod state;
 mod statement;

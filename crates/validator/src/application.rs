@@ -4,6 +4,7 @@ use crate::Node;
 use crate::commitments::CommitmentQueue;
 use crate::mempool::Selection;
 use crate::node::wait_for_condition;
+use crate::upgrade::{ActivationSchedule, is_activation_supported};
 use futures::future::{join, join_all};
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
@@ -34,6 +35,7 @@ pub(crate) struct LedgerApplication<E> {
     commitment_signal: Notify,
     /// Bounds the tasks that apply proposals.
     speculation_permits: Arc<Semaphore>,
+    activation: ActivationSchedule,
 }
 
 impl<E: Runtime> Application for LedgerApplication<E> {
@@ -43,6 +45,9 @@ impl<E: Runtime> Application for LedgerApplication<E> {
 
     async fn propose(&self, ancestors: Vec<Arc<Block>>) -> Option<Payload> {
         let parent = ancestors.last()?.header.clone();
+        if let Some(payload) = self.activation.propose_activation(&self.node, &parent) {
+            return Some(payload);
+        }
         // A header that commits to its parent's state makes that state provable a block sooner.
         // Behind a nearly full block, throughput matters more.
         let is_parent_full =
@@ -77,7 +82,7 @@ impl<E: Runtime> Application for LedgerApplication<E> {
     async fn verify(&self, block: Arc<Block>, ancestors: Vec<Arc<Block>>) -> bool {
         let state = block.header.state;
         let is_parent_state = ancestors.last().is_some_and(|parent| parent.header.state == state);
-        if !self.verify_block_signatures(block.clone()).await {
+        if !is_activation_supported(&block) || !self.verify_block_signatures(block.clone()).await {
             return false;
         }
         self.start_speculation(ancestors.into_iter().chain([block]).collect());
@@ -125,6 +130,7 @@ impl<E: Runtime> LedgerApplication<E> {
             commitments: Mutex::default(),
             commitment_signal: Notify::new(),
             speculation_permits: Semaphore::new(MAX_SPECULATIVE_BLOCK_COUNT as usize).into(),
+            activation: ActivationSchedule::default(),
         }
     }
 

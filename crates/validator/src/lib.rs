@@ -31,6 +31,7 @@ mod signatures;
 mod speculation;
 mod start;
 mod sync;
+mod upgrade;
 
 pub use certified::CertifiedState;
 pub use config::ValidatorConfig;

@@ -3,7 +3,7 @@
 use crate::context::Context;
 use anyhow::{Context as _, Result, anyhow};
 use gerdt_client::NetworkStatus;
-use gerdt_types::api::NodeStatus;
+use gerdt_types::{PROTOCOL_VERSION, api::NodeStatus};
 use serde::Serialize;
 use std::io::{self, Write};
 
@@ -54,6 +54,8 @@ impl StatusView<'_> {
 fn write_network(output: &mut dyn Write, status: &NetworkStatus) -> io::Result<()> {
     let state = if status.has_quorum { "finalizing blocks" } else { "no quorum" };
     writeln!(output, "chain       {} ({})", status.chain_name, status.chain_id)?;
+    let version = status.protocol_version;
+    writeln!(output, "protocol    {version} (this binary supports 1 to {PROTOCOL_VERSION})")?;
     writeln!(output, "height      {} ({:.1} s old)", status.height, status.block_age_s)?;
     writeln!(output, "state       {state}")?;
     writeln!(output, "validators  {} (quorum {})", status.validator_count, status.quorum_count)?;

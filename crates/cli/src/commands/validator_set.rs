@@ -222,6 +222,7 @@ fn subtract_sets(left: &ValidatorSet, right: &ValidatorSet) -> Vec<ValidatorInfo
 /// Checks what consensus requires of `validators`, and that their names and addresses are usable.
 pub fn validate_members(validators: &ValidatorSet) -> Result<()> {
     validators.validate()?;
+    validators.validate_key_orders()?;
     let mut addresses = std::collections::BTreeSet::new();
     for ValidatorInfo { name, peer_address, rpc_url, .. } in &validators.0 {
         validate_name("validator name", name)?;

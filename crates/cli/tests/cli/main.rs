@@ -17,6 +17,7 @@ mod replays;
 mod results;
 mod settlement;
 mod support;
+mod upgrade;
 mod uploads;
 mod validator_set;
 mod vm;

@@ -45,6 +45,15 @@ impl TestNetwork {
         Self { devnet, directory, _permit: permit }
     }
 
+    /// Extracts a stopped devnet from a `.tar.zst` archive.
+    pub async fn unpack(archive: &[u8]) -> Self {
+        let permit = acquire_network_permit().await;
+        let directory = TempDir::with_prefix("gerdt-test-").unwrap();
+        tar::Archive::new(zstd::Decoder::new(archive).unwrap()).unpack(&directory).unwrap();
+        let devnet = Devnet::open(Path::new(BINARY), directory.path()).unwrap();
+        Self { devnet, directory, _permit: permit }
+    }
+
     pub async fn start(options: DevnetOptions) -> Self {
         let mut network = Self::create(options).await;
         network.devnet.start_network().await.unwrap();

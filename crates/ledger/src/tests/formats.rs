@@ -24,15 +24,15 @@ impl Recorder {
     }
 
     /// Stores a data file, and the result of a second job that `trace` fits.
-    fn record_storage(&mut self, mut trace: Trace) {
+    fn record_storage(&mut self, submitter: AccountId, mut trace: Trace) {
         let (jobs, manifest) = (vec![self.chain.get_row::<JobSpecs>(&JOB)], create_manifest());
         let (job, manifest_id) = (JobId { batch: 1, index: 0 }, manifest.compute_id());
         let shards = Some(storage::ShardCommitment { shard_count: 4, root: manifest_id });
         trace.terminal_state.result_bytes = 100;
         for (account, action) in [
-            (SUBMITTER, Action::RegisterData(manifest)),
-            (SUBMITTER, Action::CreateBatch(create_batch_spec("storage", &jobs, &[]))),
-            (SUBMITTER, Action::AddJobs { batch: 1, first_index: 0, jobs }),
+            (submitter, Action::RegisterData(manifest)),
+            (submitter, Action::CreateBatch(create_batch_spec("storage", &jobs, &[]))),
+            (submitter, Action::AddJobs { batch: 1, first_index: 0, jobs }),
             (EXECUTOR, Action::Claim { job, trace: TraceReference::Full(trace.into()), shards }),
         ] {
             self.record_action(account, account, action);
@@ -53,29 +53,31 @@ impl Recorder {
 
 /// Returns a new chain, and blocks in which one job meets every action and kind of evidence.
 pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
-    record_versioned_scenario(PROTOCOL_VERSION)
+    record_versioned_scenario(PROTOCOL_VERSION, SUBMITTER)
 }
 
-pub fn record_versioned_scenario(protocol_version: u32) -> (TestChain, Vec<Vec<Transaction>>) {
-    let initial_chain = TestChain::new(Genesis { protocol_version, ..create_genesis(3) });
+pub fn record_versioned_scenario(
+    protocol_version: u32,
+    submitter: AccountId,
+) -> (TestChain, Vec<Vec<Transaction>>) {
+    let mut genesis = Genesis { protocol_version, ..create_genesis(3) };
+    genesis.balances.remove(&SUBMITTER);
+    genesis.balances.insert(submitter, INITIAL_BALANCE);
+    let initial_chain = TestChain::new(genesis);
     let mut recorder = Recorder { chain: initial_chain.clone(), blocks: Vec::new() };
     let (elf, worker) = (create_program(200), get_worker(0));
     let jobs = vec![create_job_spec(0, hash_program(&elf), 1000)];
     let truth = History::execute_job(&elf, &jobs[0]);
     let trace = initial_chain.create_trace(&truth);
     for (account, signer, action) in [
-        (SUBMITTER, SUBMITTER, Action::Transfer { recipient: EXECUTOR, amount: Amount(5) }),
+        (submitter, submitter, Action::Transfer { recipient: EXECUTOR, amount: Amount(5) }),
         (WATCHER, WATCHER, Action::AuthorizeWorker { worker, is_authorized: true }),
-        (
-            WATCHER,
-            WATCHER,
-            Action::AuthorizeSubmitter { submitter: SUBMITTER, is_authorized: true },
-        ),
+        (WATCHER, WATCHER, Action::AuthorizeSubmitter { submitter, is_authorized: true }),
         (WATCHER, worker, create_registration(Role::Watcher, 2, 1)),
         (EXECUTOR, EXECUTOR, create_registration(Role::Executor, 2, 1)),
-        (SUBMITTER, SUBMITTER, create_upload(&elf)),
-        (SUBMITTER, SUBMITTER, Action::CreateBatch(create_batch_spec("night", &jobs, &[WATCHER]))),
-        (SUBMITTER, SUBMITTER, Action::AddJobs { batch: 0, first_index: 0, jobs }),
+        (submitter, submitter, create_upload(&elf)),
+        (submitter, submitter, Action::CreateBatch(create_batch_spec("night", &jobs, &[WATCHER]))),
+        (submitter, submitter, Action::AddJobs { batch: 0, first_index: 0, jobs }),
         (WATCHER, worker, Action::ReleaseSlots { jobs: vec![JOB] }),
         (EXECUTOR, EXECUTOR, create_claim(JOB, &trace)),
         (
@@ -122,30 +124,30 @@ pub fn record_versioned_scenario(protocol_version: u32) -> (TestChain, Vec<Vec<T
         Evidence::JobReplay,
     ];
     assert_eq!(recorder.chain.list_eliminations()[2..], evidence.map(Some));
-    recorder.record_storage(trace);
+    recorder.record_storage(submitter, trace);
     let decision = PaymentDecision::Release;
     for action in [
         Action::ControlPayments { batch: 0, job_indexes: vec![0], decision, observed_height: 1 },
         Action::RecordPaymentRun { batch: 0, name: "morning".into(), timestamp_s: 1 },
         Action::NamedTransfer { name: "rent".into(), recipient: WATCHER, amount: Amount(1) },
     ] {
-        recorder.record_action(SUBMITTER, SUBMITTER, action);
+        recorder.record_action(submitter, submitter, action);
     }
     (initial_chain, recorder.blocks)
 }
 
 #[test]
 fn version_1_matches_the_golden_digests_of_release_0_1_0() {
-    assert_golden_digests(1, include_str!("golden_digests_v1.txt"));
+    assert_golden_digests(1, PublicKey([0; 32]), include_str!("golden_digests_v1.txt"));
 }
 
 #[test]
 fn version_2_matches_its_golden_digests() {
-    assert_golden_digests(2, include_str!("golden_digests_v2.txt"));
+    assert_golden_digests(2, SUBMITTER, include_str!("golden_digests_v2.txt"));
 }
 
-fn assert_golden_digests(protocol_version: u32, expected: &str) {
-    let (mut chain, blocks) = record_versioned_scenario(protocol_version);
+fn assert_golden_digests(protocol_version: u32, submitter: AccountId, expected: &str) {
+    let (mut chain, blocks) = record_versioned_scenario(protocol_version, submitter);
     let state_digests = Vec::from_iter(blocks.iter().map(|transactions| {
         chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions.clone());
         hash_value("state", &chain.state)

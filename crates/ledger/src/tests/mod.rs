@@ -18,6 +18,7 @@ mod simulation;
 mod storage;
 mod support;
 mod throughput;
+mod upgrade;
 mod validators;
 
 use crate::job::JobEntry;

@@ -5,7 +5,7 @@ use super::import::import_part;
 use super::message::{Offer, SyncReply, SyncRequest};
 use super::offers::OfferTable;
 use super::{MIN_LAG_BLOCKS, PartId};
-use crate::Node;
+use crate::{Node, upgrade::is_version_1};
 use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
@@ -91,6 +91,9 @@ impl SyncClient {
             if time_since_poll >= interval {
                 time_since_poll = Duration::ZERO;
                 self.requests.broadcast(encode(&SyncRequest::Offers { min_height }));
+                if is_version_1(&self.node) {
+                    self.requests.broadcast(encode(&SyncRequest::Version1Offers { min_height }));
+                }
                 if is_caught_up {
                     let store = self.node.get_executor().store.clone();
                     run_blocking(context, move || store.discard_staged_state()).await?;

@@ -23,8 +23,18 @@ pub enum PartId {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum SyncRequest {
-    Offers { min_height: Height },
-    Part { height: Height, id: PartId },
+    /// The request of release 0.1.0, which would apply its rules to a state of any version. It is
+    /// therefore answered only while the chain runs protocol version 1 (U4).
+    Version1Offers {
+        min_height: Height,
+    },
+    Part {
+        height: Height,
+        id: PartId,
+    },
+    Offers {
+        min_height: Height,
+    },
 }
 
 /// The answer to a peer's request. A validator with nothing to serve does not answer.

@@ -6,3 +6,4 @@ mod cluster;
 mod fixture;
 mod fuzzing;
 mod replication;
+mod upgrade;

@@ -12,7 +12,12 @@ pub use player::*;
 
 use gerdt_vm::MACHINE_VERSION;
 
-pub const SUBMITTER: AccountId = create_key(0, 0);
+/// Sorts before the other accounts. The last byte is set because the all-zero key has small order.
+pub const SUBMITTER: AccountId = {
+    let mut key = create_key(0, 0);
+    key.0[31] = 1;
+    key
+};
 pub const EXECUTOR: AccountId = create_key(0, 1);
 pub const WATCHER: AccountId = create_key(0, 2);
 /// The first job of the first batch.

@@ -1,0 +1,82 @@
+//! This binary on the files that a release wrote. `tests/fixtures/generate.sh` describes them.
+
+use crate::support::*;
+use gerdt_testkit::devnet::NodeRole;
+use gerdt_types::{Amount, PROTOCOL_VERSION, tables::Accounts};
+use std::{fs, net::UdpSocket};
+
+/// The fixture's genesis fixes its addresses, so concurrent test processes use this as a lock.
+const LOCK_ADDRESS: &str = "127.71.0.1:9000";
+
+#[tokio::test]
+async fn chain_that_release_0_1_0_left_in_a_dispute_continues() {
+    let mut lock = None;
+    wait_until("the fixture's addresses are free", async || {
+        lock = UdpSocket::bind(LOCK_ADDRESS).ok();
+        lock.is_some()
+    })
+    .await;
+    let mut network = TestNetwork::unpack(include_bytes!("../fixtures/devnet-0.1.0.tar.zst")).await;
+    let config = gerdt_client::ClientConfig::load(&network.devnet.get_client_config_path());
+    let client = config.unwrap().create_client().unwrap();
+    let stored_height = client.get_height();
+    assert!(stored_height > 0, "the height file was not read");
+    assert_eq!(client.get_genesis().protocol_version, 1);
+
+    network.devnet.start_network().await.unwrap();
+    let rows = network.assert_settles_correctly("pending").await;
+    assert!(
+        rows.iter().any(|row| row.eliminated_claims > 0 && row.final_height > Some(stored_height)),
+        "{rows:?}"
+    );
+    assert_settled_batch_is_unchanged(&network).await;
+    network.submit_jobs("new", 2, 1_000_000).await;
+    network.assert_settles_correctly("new").await;
+    for batch_id in ["settled", "pending"] {
+        network.run_command(&format!("evidence export {batch_id} --output new.bin")).await;
+        network.run_command("evidence rerun new.bin job-0 --genesis genesis.json").await;
+    }
+
+    for name in ["executor-1", "watcher-0"] {
+        let account = network.devnet.get_node(name).unwrap().account;
+        let record = client.get_row::<Accounts>(&account).await.unwrap().value.unwrap();
+        assert_eq!(record.penalties, Amount::ZERO, "{name}");
+    }
+    for node in network.devnet.list_nodes(NodeRole::Validator) {
+        let client = network.devnet.create_validator_client(&node.name).unwrap();
+        wait_until("every validator proves the latest protocol version", async || {
+            let status = client.fetch_status().await;
+            status.is_ok_and(|status| status.protocol_version == PROTOCOL_VERSION)
+        })
+        .await;
+    }
+}
+
+async fn assert_settled_batch_is_unchanged(network: &TestNetwork) {
+    let read_file = |name: &str| fs::read(network.get_file_path(name)).unwrap();
+    let report = String::from_utf8(read_file("report.csv")).unwrap();
+    for arguments in ["batch report settled", "evidence report evidence.bin --genesis genesis.json"]
+    {
+        assert_eq!(network.run_command(arguments).await, report);
+    }
+    for arguments in ["verify evidence.bin --payments payments.csv", "rerun evidence.bin job-0"] {
+        network.run_command(&format!("evidence {arguments} --genesis genesis.json")).await;
+    }
+    network.run_command("payment export settled --run-id morning --output repeated.csv").await;
+    assert_eq!(read_file("repeated.csv"), read_file("payments.csv"));
+    for index in 0..4 {
+        let arguments = format!("result get settled job-{index} --no-recompute --output result");
+        network.run_command(&arguments).await;
+        assert_eq!(read_file("result"), read_file(&format!("job-{index}.result")));
+    }
+}
+
+#[tokio::test]
+async fn commands_refuse_a_small_order_key_before_sending_anything() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), "0".repeat(64));
+    for command in ["transfer", "authorize-worker", "authorize-submitter"] {
+        let arguments = format!("account {command} {key}");
+        let message = run_failing_command(directory.path(), &arguments).await;
+        assert!(message.contains("is a small-order Ed25519 key"), "{message}");
+    }
+}

@@ -1,0 +1,115 @@
+//! Activation of a protocol version (U1-U4), and the keys that version 2 refuses.
+
+use super::formats::record_versioned_scenario;
+use super::support::*;
+use crate::{BlockExecutor, apply_block, validate_genesis};
+
+const SMALL_ORDER_KEY: PublicKey = PublicKey([0; 32]);
+
+impl TestChain {
+    fn create_activation(&mut self, version: u32) -> Transaction {
+        let proposer = get_validator(0);
+        self.create_transaction(proposer, proposer, Action::ActivateProtocol { version })
+    }
+
+    /// Ends the open block as an activation block for `version`.
+    pub fn activate_protocol(&mut self, version: u32) {
+        let transactions = vec![self.create_activation(version)];
+        self.end_block(self.get_proposer(), [false; 4], transactions);
+    }
+
+    fn get_protocol_version(&self) -> u32 {
+        self.genesis.load_protocol_version(&self.state).unwrap()
+    }
+}
+
+fn create_version_1_chain() -> TestChain {
+    TestChain::new(Genesis { protocol_version: 1, ..create_genesis(0) })
+}
+
+#[test]
+fn only_a_block_activates_a_version_and_none_lowers_it() {
+    let mut chain = create_version_1_chain();
+    let transaction = chain.create_activation(2);
+    assert_eq!(chain.submit_transaction(&transaction), Err(Refusal::ProposerOnly));
+    for (version, expected) in [(0, 1), (1, 1), (2, 2), (2, 2), (1, 2)] {
+        chain.activate_protocol(version);
+        assert_eq!(chain.get_protocol_version(), expected);
+    }
+}
+
+#[test]
+fn a_later_version_stops_execution() {
+    let (mut chain, version) = (create_version_1_chain(), PROTOCOL_VERSION + 1);
+    let expected = Some(StorageError::from(UnsupportedVersion(version)));
+    let transactions = vec![chain.create_activation(2), chain.create_activation(version)];
+    let block = chain.create_block(0, ALL_DRAINED, transactions);
+    assert_eq!(apply_block(&chain.genesis, &chain.state, &block).err(), expected);
+
+    chain.state.insert(ActiveProtocolVersion::encode_key(&()), encode(&version));
+    assert_eq!(BlockExecutor::new(&chain.genesis, &chain.state, 1).err(), expected);
+}
+
+/// Every block is audited, so this also checks the supply and the indexes across the activation.
+#[test]
+fn activation_at_any_height_of_a_dispute_keeps_its_outcome() {
+    let (initial_chain, blocks) = record_versioned_scenario(1, SUBMITTER);
+    let compute_outcome = |activation_index: Option<usize>| {
+        let mut chain = initial_chain.clone();
+        for (index, mut transactions) in blocks.iter().cloned().enumerate() {
+            if Some(index) == activation_index {
+                transactions.push(chain.create_activation(2));
+            }
+            chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions);
+        }
+        assert_eq!(chain.get_protocol_version(), if activation_index.is_some() { 2 } else { 1 });
+        (chain.wait_for_settlement().payout, chain.list_eliminations())
+    };
+    let expected = compute_outcome(None);
+    for index in 0..blocks.len() {
+        assert_eq!(compute_outcome(Some(index)), expected, "activation in block {index}");
+    }
+}
+
+#[test]
+fn version_2_gives_a_small_order_key_no_funds_and_no_rights() {
+    let (mut chain, key, amount) = (create_version_1_chain(), SMALL_ORDER_KEY, Amount(1000));
+    let refusal = Refusal::SmallOrderKey(key);
+    let mut actions = vec![
+        Action::Transfer { recipient: key, amount },
+        Action::NamedTransfer { name: "rent".into(), recipient: key, amount },
+        Action::AuthorizeWorker { worker: key, is_authorized: true },
+        Action::AuthorizeSubmitter { submitter: key, is_authorized: true },
+    ];
+    for action in &actions {
+        chain.apply_action(EXECUTOR, action.clone());
+    }
+    chain.activate_protocol(2);
+
+    let mut validators = chain.genesis.validators.clone();
+    validators.0[3].operator_key = key;
+    actions.push(Action::ApproveValidators { set_index: 0, validators });
+    actions.push(Action::CreateBatch(create_batch_spec("night", &[], &[key])));
+    for action in actions {
+        chain.assert_refused(EXECUTOR, action, refusal.clone());
+    }
+    let theft = Action::Transfer { recipient: WATCHER, amount };
+    chain.assert_refused(key, theft, refusal.clone());
+    for (account, worker) in [(EXECUTOR, key), (key, EXECUTOR)] {
+        let registration = create_registration(Role::Executor, 1, 1);
+        assert_eq!(chain.submit_worker_action(account, worker, registration), Err(refusal.clone()));
+    }
+    chain.apply_action(EXECUTOR, Action::AuthorizeWorker { worker: key, is_authorized: false });
+}
+
+#[test]
+fn only_a_version_2_genesis_refuses_small_order_keys() {
+    let expected = Err(Refusal::SmallOrderKey(SMALL_ORDER_KEY).into());
+    let mut candidates = [create_genesis(0), create_genesis(0)];
+    candidates[0].balances.insert(SMALL_ORDER_KEY, Amount(1));
+    candidates[1].validators.0[0].operator_key = SMALL_ORDER_KEY;
+    for genesis in candidates {
+        assert_eq!(validate_genesis(&genesis), expected);
+        assert_ne!(validate_genesis(&Genesis { protocol_version: 1, ..genesis }), expected);
+    }
+}
