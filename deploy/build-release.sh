@@ -12,7 +12,8 @@ root=$staging_directory/root
 cargo install --quiet --locked --no-track --path crates/cli --root "$root"
 version=$("$root/bin/gerdt" --version)
 name=gerdt-${version#gerdt }-$(rustc --print host-tuple)
-cp --recursive --parents LICENSE README.md docs deploy/prometheus deploy/systemd guests/sdk "$root"
+cp --recursive --parents CHANGELOG.md LICENSE README.md docs journal \
+    deploy/prometheus deploy/systemd guests/examples guests/sdk "$root"
 mv "$root" "$staging_directory/$name"
 
 mkdir --parents "$output_directory"

@@ -1,44 +1,183 @@
-"""Times each call of the package on one batch of short jobs with empty results."""
+"""Times each operation through the command, Python and HTTP, on a new devnet of short jobs.
+
+It runs the `gerdt` on the PATH, checks that the interfaces agree, and prints a Markdown table.
+"""
 
 import argparse
+import json
+import statistics
+import subprocess
+import tempfile
 import time
-import uuid
+import urllib.request
+from collections import defaultdict
+from contextlib import chdir, contextmanager
 from pathlib import Path
 
 import gerdt
 
+# With the default of 16, workers wait for leases rather than execute such short jobs.
+SLOT_COUNT = 1024
+BENEFICIARY_COUNT = 10_000
+JOBS_TABLE = 13
+PAIN001 = "--format pain001 --bank-details bank.csv --debtor policy-0"
+PAIN001_OPTIONS = {"format": "pain001", "bank_details_path": "bank.csv", "debtor": "policy-0"}
 
-def measure_call(function, *arguments):
-    """Print the wall time of a call and the CPU time of this process, and return its value."""
-    start_s, start_cpu_s = time.perf_counter(), time.process_time()
-    value = function(*arguments)
-    wall_s, cpu_s = time.perf_counter() - start_s, time.process_time() - start_cpu_s
-    print(f"{function.__name__}: {wall_s:.3f} s, CPU {cpu_s:.3f} s")
-    return value
+http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class Timings:
+    """Wall times in seconds, by operation, interface and job count."""
+
+    def __init__(self):
+        self.samples = defaultdict(lambda: defaultdict(list))
+        self.job_count = 0
+
+    @contextmanager
+    def measure_block(self, operation, interface):
+        start_s = time.perf_counter()
+        yield
+        self.samples[operation][interface, self.job_count].append(time.perf_counter() - start_s)
+
+    def measure_command(self, operation, arguments):
+        with self.measure_block(operation, "Command"):
+            return run_command(arguments)
+
+    def measure_call(self, operation, function, *arguments, **options):
+        with self.measure_block(operation, "Python"):
+            return function(*arguments, **options)
+
+    def measure_request(self, operation, url, body=None):
+        with self.measure_block(operation, "HTTP"):
+            return http.open(url, body and json.dumps(body).encode()).read()
+
+    def print_table(self):
+        columns = sorted({column for row in self.samples.values() for column in row})
+        print("| Operation |", *(f"{name}, {count:,} |" for name, count in columns))
+        print("|---|" + "--:|" * len(columns))
+        for operation, row in self.samples.items():
+            print(f"| {operation} |", *(f"{format_samples(row[column])} |" for column in columns))
+
+
+def format_samples(samples):
+    return f"{statistics.median(samples):.2f} ({max(samples):.2f})" if samples else ""
+
+
+def create_command(arguments):
+    return ["gerdt", "--config", "client.toml", *arguments.split()]
+
+
+def run_command(arguments):
+    return subprocess.check_output(create_command(arguments), text=True)
+
+
+@contextmanager
+def run_devnet():
+    with tempfile.TemporaryDirectory() as directory, chdir(directory):
+        run_command("devnet create --dir .")
+        for path in Path("nodes").glob("*/*.toml"):
+            if not path.parent.name.startswith("validator"):
+                path.write_text(f"{path.read_text()}slot_count = {SLOT_COUNT}\n")
+        try:
+            run_command("devnet start --dir .")
+            yield
+        finally:
+            run_command("devnet down --dir .")
+
+
+def write_inputs(job_count):
+    with open("jobs.csv", "w") as file:
+        file.write("job_id,beneficiary,limit,steps,seed,kernel,result_bytes\n")
+        for index in range(job_count):
+            file.write(f"j{index},policy-{index % BENEFICIARY_COUNT},10,1e4,{index},montecarlo,0\n")
+    with open("bank.csv", "w") as file:
+        file.write("beneficiary,name,iban\n")
+        for index in range(BENEFICIARY_COUNT):
+            file.write(f"policy-{index},Holder {index},DE89370400440532013000\n")
+
+
+def measure_commands(timings, batch):
+    """Return the batch's total payout."""
+    measure, bundle = timings.measure_command, "bundle --genesis genesis.json"
+    job_ids = " ".join(f"j{index}" for index in range(timings.job_count))
+    measure("batch run-local", "batch run-local jobs.csv")
+    for operation in ["batch submit", "batch submit, repeated"]:
+        measure(operation, f"batch submit jobs.csv --batch-id {batch}")
+    total = json.loads(measure("batch wait", f"batch wait {batch} --json"))["total_payout"]
+    measure("status", "status")
+    measure("account statement", "account statement")
+    measure("batch report", f"batch report {batch}")
+    measure("job show", f"job show {batch} j7")
+    measure("result get", f"result get {batch} j7 --output result")
+    measure("payment list", f"payment list {batch}")
+    measure("payment hold, every job", f"payment hold {batch} {job_ids}")
+    measure("payment release, every job", f"payment release {batch} {job_ids}")
+    export = f"payment export {batch} --run-id run --output"
+    measure("payment export, new run, pain.001", f"{export} run.xml {PAIN001}")
+    measure("payment export, repeated, CSV", f"{export} run.csv")
+    measure("evidence export", f"evidence export {batch} --output bundle")
+    measure("evidence verify", f"evidence verify {bundle}")
+    summary = measure("evidence verify, pain.001", f"evidence verify {bundle} --payments run.xml")
+    assert f"{total} EUR; its file matches" in summary
+    measure("evidence rerun", f"evidence rerun {bundle} j7")
+    return total
+
+
+def measure_calls(timings, batch):
+    """Return the batch's number and total payout."""
+    measure, client = timings.measure_call, gerdt.Client("client.toml")
+    for operation in ["batch submit", "batch submit, repeated"]:
+        number = measure(operation, client.submit_batch, batch, "jobs.csv").number
+    measure("batch wait", client.wait_for_batch, batch)
+    measure("status", client.fetch_status)
+    rows = measure("batch report", client.fetch_report, batch)
+    measure("result get", client.fetch_result, batch, "j7")
+    measure("payment list", client.fetch_payments, batch)
+    job_ids = [row.job_id for row in rows]
+    measure("payment hold, every job", client.hold_payments, batch, job_ids)
+    measure("payment release, every job", client.release_payments, batch, job_ids)
+    export = client.export_payments, batch, "run"
+    measure("payment export, new run, pain.001", *export, "run.xml", **PAIN001_OPTIONS)
+    run = measure("payment export, repeated, CSV", *export, "run.csv")
+    bundle = measure("evidence export", client.export_evidence, batch)
+    verification = gerdt.verify_evidence, bundle, "genesis.json"
+    assert measure("evidence verify", *verification).rows == rows
+    measure("evidence verify, pain.001", *verification, payment_paths=["run.xml"])
+    return number, str(run.total)
+
+
+def measure_requests(timings, number):
+    measure, url = timings.measure_request, gerdt.Client("client.toml").fetch_status().validator_url
+    measure("status", f"{url}/v1/status")
+    start, end = ([JOBS_TABLE, *batch.to_bytes(4)] for batch in [number, number + 1])
+    query = {"ranges": [{"start": start, "end": end}], "max_rows": 16_384}
+    measure("query, one page of jobs", f"{url}/v1/query", query | {"min_height": 0, "wait_ms": 0})
+    command = create_command("dashboard --listen 127.0.0.1:0")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dashboard:
+        try:
+            url = f"{dashboard.stdout.readline().strip()}api/batches/{number}"
+            measure("dashboard, first totals", url)
+            measure("dashboard, search", f"{url}/jobs?filter=all&search=policy&page_index=0")
+            measure("job show", f"{url}/jobs/7")
+        finally:
+            dashboard.terminate()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("devnet_directory", type=Path)
-    parser.add_argument("job_count", type=int)
-    arguments = parser.parse_args()
-    client = gerdt.Client(arguments.devnet_directory / "client.toml")
-    batch_id = f"benchmark-{uuid.uuid4()}"
-    jobs = [
-        gerdt.WorkloadJob(
-            job_id=str(seed), beneficiary="policy", limit=10, steps=1000, seed=seed, result_bytes=0
-        )
-        for seed in range(arguments.job_count)
-    ]
-    measure_call(client.submit_batch, batch_id, jobs)
-    batch = measure_call(client.wait_for_batch, batch_id)
-    rows = measure_call(client.fetch_report, batch_id)
-    bundle = measure_call(client.export_evidence, batch_id)
-    genesis_path = arguments.devnet_directory / "genesis.json"
-    evidence = measure_call(gerdt.verify_evidence, bundle, genesis_path)
-    assert evidence.rows == rows
-    assert [row.job_id for row in rows if row.status == "final"] == [job.job_id for job in jobs]
-    assert sum(row.payout for row in rows) == batch.total_payout
+    parser.add_argument("job_counts", type=int, nargs="+", help="at least 8 each")
+    parser.add_argument("--run-count", type=int, default=3)
+    arguments, timings = parser.parse_args(), Timings()
+    with run_devnet():
+        for job_count in arguments.job_counts:
+            timings.job_count = job_count
+            write_inputs(job_count)
+            for index in range(arguments.run_count):
+                expected_total = measure_commands(timings, f"command-{job_count}-{index}")
+                number, total = measure_calls(timings, f"python-{job_count}-{index}")
+                assert total == expected_total
+                measure_requests(timings, number)
+    timings.print_table()
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: gerdt_quorum, values: 1x400}
+      - {series: gerdt_worker_slashed_cents, values: 5x400}
       - {series: 'gerdt_batch_jobs{batch="a"}', values: 2800x400}
       - {series: 'gerdt_batch_unsettled_jobs{batch="a"}', values: 2800x54 2800-10x280 0x60}
       - {series: 'gerdt_batch_unchecked_jobs{batch="a"}', values: 0x20 5x300 0x80}
@@ -23,8 +24,11 @@ tests:
       - {series: gerdt_batch_missing_results, values: 1x120}
       - {series: gerdt_validator_voting, values: 0x120}
       - {series: gerdt_validator_equivocators, values: 1x120}
+      - {series: gerdt_worker_active, values: 0x120}
+      - {series: gerdt_worker_slashed_cents, values: 0x100 5x20}
+      - {series: gerdt_worker_penalties_cents, values: 0x100 5x20}
       - {series: 'up{job="gerdt-monitor"}', values: 0x120}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
-        exp_samples: [{value: 9}]
+        exp_samples: [{value: 12}]

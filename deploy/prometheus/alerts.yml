@@ -1,4 +1,4 @@
-# Expects the scrape jobs gerdt-monitor and gerdt-validator. See docs/monitoring.md.
+# Expects the scrape jobs gerdt-monitor, gerdt-validator and gerdt-worker. See docs/monitoring.md.
 groups:
   - name: gerdt
     rules:
@@ -58,8 +58,24 @@ groups:
         labels: {severity: critical}
         annotations: {summary: A validator signed conflicting votes}
 
+      - alert: GerdtWorkerInactive
+        expr: gerdt_worker_active == 0 or gerdt_worker_connected == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The worker is not registered or reaches no validator}
+
+      - alert: GerdtBondSlashed
+        expr: delta(gerdt_worker_slashed_cents[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: A claim of the worker's account was proven wrong}
+
+      - alert: GerdtLeaseExpired
+        expr: delta(gerdt_worker_penalties_cents[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: A lease of the worker's account expired}
+
       - alert: GerdtTargetDown
         expr: up{job=~"gerdt-.+"} == 0
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: A validator or monitor cannot be scraped}
+        annotations: {summary: A node or monitor cannot be scraped}

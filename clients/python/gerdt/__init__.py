@@ -4,21 +4,31 @@ from gerdt import errors
 from gerdt._client import Client, verify_evidence
 from gerdt._jobs import ProgramJob, WorkloadJob
 from gerdt._records import (
+    CancelledBatch,
+    DecisionSummary,
     Evidence,
+    ExportSummary,
     JobStatus,
     NetworkStatus,
+    Payment,
     PaymentRun,
+    PaymentState,
     ReportRow,
     SettledBatch,
     SubmittedBatch,
 )
 
 __all__ = [
+    "CancelledBatch",
     "Client",
+    "DecisionSummary",
     "Evidence",
+    "ExportSummary",
     "JobStatus",
     "NetworkStatus",
+    "Payment",
     "PaymentRun",
+    "PaymentState",
     "ProgramJob",
     "ReportRow",
     "SettledBatch",

@@ -2,15 +2,22 @@
 
 import json
 import math
+import os
+from collections.abc import Sequence
+from datetime import date
 from decimal import Decimal
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 from gerdt import _native
 from gerdt._jobs import FilePath, Jobs, create_table
 from gerdt._records import (
+    CancelledBatch,
+    DecisionSummary,
     Evidence,
+    ExportSummary,
     NetworkStatus,
+    Payment,
     PaymentRun,
     ReportRow,
     SettledBatch,
@@ -72,6 +79,10 @@ class Client:
         reply = self._native.submit_batch(batch_id, create_table(jobs, program, data), no_verifier)
         return SubmittedBatch(**decode_json(reply))
 
+    def cancel_batch(self, batch_id: str) -> CancelledBatch:
+        """Release the escrow of the jobs that an interrupted submission has not added."""
+        return CancelledBatch(**decode_json(self._native.cancel_batch(batch_id)))
+
     def wait_for_batch(
         self, batch_id: str, *, timeout_s: float = math.inf, include_results: bool = False
     ) -> SettledBatch:
@@ -97,16 +108,87 @@ class Client:
         """Download a settled job's result, checked against its `result_root`."""
         return self._native.fetch_result(batch_id, job_id)
 
+    def fetch_payments(self, batch_id: str) -> list[Payment]:
+        """Return every job's payment state and run, in submission order."""
+        return [Payment(**row) for row in decode_json(self._native.fetch_payments(batch_id))]
+
+    def export_payments(
+        self,
+        batch_id: str,
+        run_id: str,
+        output_path: FilePath,
+        *,
+        format: Literal["csv", "pain001"] = "csv",
+        bank_details_path: FilePath | None = None,
+        debtor: str | None = None,
+        execution_date: date | None = None,
+    ) -> ExportSummary:
+        """Record a payment run on the ledger and write its file.
+
+        After an interruption or any error, repeat the call with the same `run_id`.
+
+        Args:
+            batch_id: The batch, as named at submission.
+            run_id: A new id covers the payments that are in no run. A used id gives its
+                payments again.
+            output_path: The file to write. It appears complete or not at all.
+            format: `pain001` is ISO 20022 pain.001.001.09.
+            bank_details_path: A CSV file of `beneficiary,name,iban` and optionally `bic`.
+            debtor: The row of the bank details that holds the paying account, for `pain001`.
+            execution_date: For `pain001`. The default is the UTC date of the run.
+        """
+        request = {
+            "batch_id": batch_id,
+            "run_id": run_id,
+            "output_path": output_path,
+            "format": format,
+            "bank_details_path": bank_details_path,
+            "debtor": debtor,
+            "execution_date": execution_date and execution_date.isoformat(),
+        }
+        reply = self._native.export_payments(json.dumps(request, default=os.fspath))
+        return ExportSummary(**decode_json(reply))
+
+    def hold_payments(self, batch_id: str, job_ids: Sequence[str]) -> DecisionSummary:
+        """Keep payments out of future runs. The jobs need not be final yet."""
+        return self._decide_payments(batch_id, job_ids, "hold")
+
+    def release_payments(
+        self, batch_id: str, job_ids: Sequence[str], *, unverified: bool = False
+    ) -> DecisionSummary:
+        """Lift holds. With `unverified`, pay even if no verifier has confirmed the result."""
+        decision = "release_unverified" if unverified else "release"
+        return self._decide_payments(batch_id, job_ids, decision)
+
+    def release_all_unverified(self, batch_id: str) -> DecisionSummary:
+        """Release every final, unverified payment that is not held."""
+        return DecisionSummary(**decode_json(self._native.release_all_unverified(batch_id)))
+
+    def _decide_payments(
+        self, batch_id: str, job_ids: Sequence[str], decision: str
+    ) -> DecisionSummary:
+        reply = self._native.decide_payments(batch_id, job_ids, json.dumps(decision))
+        return DecisionSummary(**decode_json(reply))
+
     def export_evidence(self, batch_id: str) -> bytes:
         """Return the evidence bundle of a settled batch, for `verify_evidence`."""
         return self._native.export_evidence(batch_id)
 
 
-def verify_evidence(bundle: bytes, genesis_path: FilePath) -> Evidence:
+def verify_evidence(
+    bundle: bytes,
+    genesis_path: FilePath,
+    *,
+    payment_paths: Sequence[FilePath] = (),
+    bank_details_path: FilePath | None = None,
+) -> Evidence:
     """Verify `bundle` offline against the genesis, or raise `VerificationError`.
 
     Any account's batch on the chain has a valid bundle, so check the `owner` and `batch_id`.
+    Each of `payment_paths` must be the file of a different run, with the creditor accounts of
+    `bank_details_path` if that is given.
     """
-    summary, rows = decode_json(_native.verify_evidence(bundle, Path(genesis_path)))
+    reply = _native.verify_evidence(bundle, Path(genesis_path), payment_paths, bank_details_path)
+    summary, rows = decode_json(reply)
     summary["runs"] = [PaymentRun(**run) for run in summary["runs"]]
     return Evidence(**summary, rows=[ReportRow(**row) for row in rows])

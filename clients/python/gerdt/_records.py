@@ -5,6 +5,7 @@ from decimal import Decimal
 from typing import Literal
 
 JobStatus = Literal["queued", "leased", "claimed", "disputed", "final", "failed"]
+PaymentState = Literal["unsettled", "no_payout", "held", "unverified", "payable", "exported"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,6 +56,58 @@ class ReportRow:
     final_height: int | None
     verified: bool
     eliminated_claims: int
+
+
+@dataclass(frozen=True, slots=True)
+class CancelledBatch:
+    """`cancelled_count` jobs never reached the ledger. The others still settle."""
+
+    cancelled_count: int
+    remaining_count: int
+    placeholder_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class Payment:
+    """The payment of one job. `payout` is 0 while the job is unsettled."""
+
+    job_id: str
+    beneficiary: str
+    payout: Decimal
+    state: PaymentState
+    run_id: str | None
+    payment_id: str
+
+
+@dataclass(frozen=True, slots=True)
+class DecisionSummary:
+    """A hold or release. `unverified_count` released jobs stay unpaid, as they are unverified."""
+
+    decision: Literal["hold", "release", "release_unverified"]
+    payment_count: int
+    unverified_count: int
+    height: int
+
+
+@dataclass(frozen=True, slots=True)
+class ExportSummary:
+    """An exported run, and the number of the batch's jobs in no run by state.
+
+    `is_repeat` is false for at most one export of a run.
+    """
+
+    run_id: str
+    message_id: str
+    height: int
+    is_repeat: bool
+    payment_count: int
+    total: Decimal
+    currency: str
+    unsettled_count: int
+    unverified_count: int
+    held_count: int
+    payable_count: int
+    other_run_ids: list[str]
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,7 +18,7 @@ class NotFoundError(GerdtError, LookupError):
 
 
 class NotReadyError(GerdtError):
-    """The job is not settled, or the batch is not completely submitted."""
+    """The job is not settled, the batch is not completely submitted, or no job is payable."""
 
 
 class RefusedError(GerdtError):

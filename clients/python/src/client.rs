@@ -2,8 +2,8 @@
 
 use crate::error::{Error, InvalidInputError, WaitTimeoutError};
 use crate::runtime::Runtime;
-use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError};
-use gerdt_formats::{JobList, ProgramOptions, TableError, read_jobs};
+use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, Signer};
+use gerdt_formats::{JobList, ProgramOptions, TableError, export_payments, read_jobs};
 use gerdt_types::BatchNumber;
 use gerdt_vm::SharedData;
 use pyo3::prelude::*;
@@ -32,6 +32,10 @@ impl Context {
 
     async fn find_batch(&self, batch_id: &str) -> Result<BatchNumber, Error> {
         Ok(self.client.find_batch(self.config.resolve_batch_owner()?, batch_id).await?)
+    }
+
+    async fn prepare_write(&self, batch_id: &str) -> Result<(Signer, BatchNumber), Error> {
+        Ok((self.config.load_signer()?, self.find_batch(batch_id).await?))
     }
 }
 
@@ -65,6 +69,12 @@ impl JobTable {
 
 pub fn encode_json(value: &impl serde::Serialize) -> String {
     serde_json::to_string(value).expect("the client's records are valid JSON")
+}
+
+fn decode_argument<T: serde::de::DeserializeOwned>(json: &str) -> Result<T, Error> {
+    // Through a `Value`, the message names no position in text that the caller never saw.
+    let value = serde_json::from_str(json).and_then(serde_json::from_value);
+    value.map_err(Error::new::<InvalidInputError>)
 }
 
 #[pymethods]
@@ -141,6 +151,52 @@ impl NativeClient {
         self.runtime.run_future(py, async move {
             let number = context.find_batch(&batch_id).await?;
             Ok(encode_json(&context.client.fetch_report(number).await?.value))
+        })
+    }
+
+    fn cancel_batch(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let (signer, number) = context.prepare_write(&batch_id).await?;
+            Ok(encode_json(&context.client.cancel_batch(&signer, number).await?))
+        })
+    }
+
+    fn fetch_payments(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let number = context.find_batch(&batch_id).await?;
+            Ok(encode_json(&context.client.fetch_payments(number).await?))
+        })
+    }
+
+    fn export_payments(&self, py: Python<'_>, request_json: &str) -> PyResult<String> {
+        let (context, request) = (self.context.clone(), decode_argument(request_json)?);
+        self.runtime.run_future(py, async move {
+            Ok(encode_json(&export_payments(&context.client, &context.config, &request).await?))
+        })
+    }
+
+    fn decide_payments(
+        &self,
+        py: Python<'_>,
+        batch_id: String,
+        job_ids: Vec<String>,
+        decision_json: &str,
+    ) -> PyResult<String> {
+        let (context, decision) = (self.context.clone(), decode_argument(decision_json)?);
+        self.runtime.run_future(py, async move {
+            let (signer, number) = context.prepare_write(&batch_id).await?;
+            let summary = context.client.decide_payments(&signer, number, &job_ids, decision);
+            Ok(encode_json(&summary.await?))
+        })
+    }
+
+    fn release_all_unverified(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let (signer, number) = context.prepare_write(&batch_id).await?;
+            Ok(encode_json(&context.client.release_all_unverified(&signer, number).await?))
         })
     }
 

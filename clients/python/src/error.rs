@@ -1,6 +1,7 @@
 //! Maps the client's errors to the exception classes of `gerdt.errors`.
 
 use gerdt_client::{BatchError, ClientError, EvidenceError, TransferError, WriteError};
+use gerdt_formats::ExportError;
 use pyo3::{PyErr, PyTypeInfo, import_exception};
 use std::fmt::Display;
 
@@ -86,6 +87,25 @@ impl From<EvidenceError> for Error {
             EvidenceError::Transfer(error) => error.into(),
             EvidenceError::Unsettled { .. } => Self::new::<NotReadyError>(error),
             _ => Self::new::<VerificationError>(error),
+        }
+    }
+}
+
+impl From<ExportError> for Error {
+    fn from(error: ExportError) -> Self {
+        use ExportError::*;
+        match error {
+            Batch(error) => error.into(),
+            InvalidRunId(_)
+            | InvalidRequest(_)
+            | File(_)
+            | MissingDebtor(_)
+            | MissingCreditor { .. } => Self::new::<InvalidInputError>(error),
+            NoPayableJob => Self::new::<NotReadyError>(error),
+            EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
+                Self::new::<RefusedError>(error)
+            }
+            Unconfirmed(_) | Unwritten(_) => Self::new::<UnknownOutcomeError>(error),
         }
     }
 }

@@ -1,18 +1,29 @@
 //! Offline verification of an evidence bundle.
 
 use crate::client::encode_json;
-use crate::error::{ConfigError, Error, VerificationError};
+use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
 use crate::runtime::Runtime;
 use gerdt_client::{ReportRow, files::load_genesis};
+use gerdt_formats::{BankDetails, reconcile_payments};
 use pyo3::prelude::*;
 use std::path::PathBuf;
 
 /// Returns the summary and the report rows that `bundle` proves.
 #[pyfunction]
-pub fn verify_evidence(py: Python<'_>, bundle: Vec<u8>, genesis_path: PathBuf) -> PyResult<String> {
+pub fn verify_evidence(
+    py: Python<'_>,
+    bundle: Vec<u8>,
+    genesis_path: PathBuf,
+    payment_paths: Vec<PathBuf>,
+    bank_details_path: Option<PathBuf>,
+) -> PyResult<String> {
     Runtime::new()?.run_future(py, async move {
         let genesis = load_genesis(&genesis_path).map_err(Error::new::<ConfigError>)?;
         let evidence = gerdt_client::verify_evidence(&bundle, &genesis)
+            .map_err(Error::new::<VerificationError>)?;
+        let bank_details = bank_details_path.as_deref().map(BankDetails::load).transpose();
+        let bank_details = bank_details.map_err(Error::new::<InvalidInputError>)?;
+        reconcile_payments(&payment_paths, &evidence, bank_details.as_ref())
             .map_err(Error::new::<VerificationError>)?;
         let rows = evidence.jobs.into_iter().map(|(spec, job)| ReportRow::new(spec, &job));
         Ok(encode_json(&(evidence.summary, Vec::from_iter(rows))))

@@ -3,6 +3,7 @@
 mod commands;
 mod context;
 mod json_file;
+mod metrics_server;
 mod output;
 mod progress;
 

@@ -44,6 +44,11 @@ impl Client {
         self.shared.certificates.lock().verifier.get_validators().clone()
     }
 
+    /// Returns the validator set changes that this client has verified, oldest first.
+    pub fn get_validator_changes(&self) -> Vec<FinalityProof> {
+        self.shared.certificates.lock().verifier.get_changes().to_vec()
+    }
+
     /// Returns the last header of `proof` if it is final. The validator at `url`, which sent the
     /// proof, must supply the set changes that lead to it.
     pub(crate) async fn verify_finality<'a>(

@@ -29,7 +29,7 @@ pub use batch::*;
 pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
 pub use evidence::{BatchEvidence, EvidenceError, EvidenceSummary, RunSummary, verify_evidence};
-pub use payment::{Payment, PaymentExport, PaymentState};
+pub use payment::{DecisionSummary, Payment, PaymentExport, PaymentState, RecordedRun};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};
 pub use start_state::OfferHistory;

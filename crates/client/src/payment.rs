@@ -5,7 +5,7 @@ use gerdt_types::{
     Action, Amount, BatchNumber, ChainId, Height, Job, JobId, JobSpec, PaymentDecision,
     PaymentExclusion, PaymentRun, Refusal, TableRow, hash_name, hash_value,
     limits::MAX_PAYMENT_CONTROL_COUNT,
-    tables::{JobSpecs, PaymentControls, PaymentRuns},
+    tables::{JobSpecs, Jobs, PaymentControls, PaymentRuns},
 };
 use serde::Serialize;
 use std::{collections::HashMap, time::SystemTime};
@@ -51,6 +51,24 @@ pub struct PaymentExport {
     pub other_payments: Vec<Payment>,
 }
 
+/// A run that is on the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordedRun {
+    pub run: PaymentRun,
+    /// False only if this call's own transaction recorded the run, so for at most one caller.
+    pub is_repeat: bool,
+}
+
+/// The result of a hold or release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct DecisionSummary {
+    pub decision: PaymentDecision,
+    pub payment_count: usize,
+    /// Released jobs that no run will cover, because they settled unverified.
+    pub unverified_count: usize,
+    pub height: Height,
+}
+
 impl Payment {
     /// The names of the fields, in order.
     pub const COLUMNS: [&str; 6] =
@@ -58,6 +76,20 @@ impl Payment {
 }
 
 impl PaymentExport {
+    /// Selects the payments of `run` from those of the whole batch.
+    pub(crate) fn new(
+        chain_id: ChainId,
+        currency: &str,
+        batch: BatchNumber,
+        run: PaymentRun,
+        payments: Vec<Payment>,
+    ) -> Self {
+        let (payments, other_payments) =
+            payments.into_iter().partition(|payment| payment.run_id.as_ref() == Some(&run.name));
+        let message_id = derive_identifier(chain_id, "payment run", (batch, &run.name));
+        Self { run, message_id, currency: currency.to_owned(), payments, other_payments }
+    }
+
     pub fn compute_total(&self) -> Amount {
         self.payments.iter().map(|payment| payment.payout).sum()
     }
@@ -89,14 +121,17 @@ impl Client {
         signer: &Signer,
         batch: BatchNumber,
         run_id: &str,
-    ) -> Result<PaymentRun, BatchError> {
+    ) -> Result<RecordedRun, BatchError> {
         let timestamp_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let action = Action::RecordPaymentRun { batch, name: run_id.to_owned(), timestamp_s };
         match self.submit_action(signer, action).await {
-            Ok(_) => Ok(self.get_required_row::<PaymentRuns>(&(batch, hash_name(run_id))).await?),
+            Ok(_) => {
+                let run = self.get_required_row::<PaymentRuns>(&(batch, hash_name(run_id))).await?;
+                Ok(RecordedRun { run, is_repeat: false })
+            }
             Err(error) => {
                 let run = self.fetch_payment_run(batch, run_id).await;
-                run.ok().flatten().ok_or(error.into())
+                Ok(RecordedRun { run: run.ok().flatten().ok_or(error)?, is_repeat: true })
             }
         }
     }
@@ -107,11 +142,48 @@ impl Client {
         batch: BatchNumber,
         run: PaymentRun,
     ) -> Result<PaymentExport, BatchError> {
-        let (payments, other_payments) = (self.fetch_payments(batch).await?.into_iter())
-            .partition(|payment| payment.run_id.as_ref() == Some(&run.name));
-        let message_id = derive_identifier(self.get_chain_id(), "payment run", (batch, &run.name));
-        let currency = self.get_genesis().currency.clone();
-        Ok(PaymentExport { run, message_id, currency, payments, other_payments })
+        let payments = self.fetch_payments(batch).await?;
+        let currency = &self.get_genesis().currency;
+        Ok(PaymentExport::new(self.get_chain_id(), currency, batch, run, payments))
+    }
+
+    /// Holds or releases the payments of the jobs named `job_ids`. If a name is unknown, it
+    /// changes none.
+    pub async fn decide_payments(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        job_ids: &[String],
+        decision: PaymentDecision,
+    ) -> Result<DecisionSummary, BatchError> {
+        let observed_height = self.fetch_height().await?;
+        let mut ids = self.find_jobs(batch, job_ids).await?;
+        ids.sort_unstable();
+        ids.dedup();
+        let indexes = Vec::from_iter(ids.iter().map(|id| id.index));
+        let mut summary =
+            self.control_payments(signer, batch, &indexes, decision, observed_height).await?;
+        if decision == PaymentDecision::Release {
+            let jobs = self.get_rows::<Jobs>(&ids).await?.value.into_iter().flatten();
+            summary.unverified_count = jobs
+                .filter(|job| job.get_payable_height(None) == Err(PaymentExclusion::Unverified))
+                .count();
+        }
+        Ok(summary)
+    }
+
+    /// Releases every final, unverified payment that is not held.
+    pub async fn release_all_unverified(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+    ) -> Result<DecisionSummary, BatchError> {
+        let observed_height = self.fetch_height().await?;
+        let payments = (0..).zip(self.fetch_payments(batch).await?);
+        let unverified = payments.filter(|(_, payment)| payment.state == PaymentState::Unverified);
+        let indexes = Vec::from_iter(unverified.map(|(index, _)| index));
+        let decision = PaymentDecision::ReleaseUnverified;
+        self.control_payments(signer, batch, &indexes, decision, observed_height).await
     }
 
     /// Holds or releases payments, atomically for each [`MAX_PAYMENT_CONTROL_COUNT`] of them.
@@ -123,7 +195,7 @@ impl Client {
         job_indexes: &[u32],
         decision: PaymentDecision,
         observed_height: Height,
-    ) -> Result<(), BatchError> {
+    ) -> Result<DecisionSummary, BatchError> {
         let actions =
             (job_indexes.chunks(MAX_PAYMENT_CONTROL_COUNT)).map(|chunk| Action::ControlPayments {
                 batch,
@@ -132,7 +204,10 @@ impl Client {
                 observed_height,
             });
         let outcomes = self.submit_actions(signer, actions.collect()).await;
-        let Some(error) = outcomes.into_iter().find_map(Result::err) else { return Ok(()) };
+        let Some(error) = outcomes.into_iter().find_map(Result::err) else {
+            let (payment_count, height) = (job_indexes.len(), self.get_height());
+            return Ok(DecisionSummary { decision, payment_count, unverified_count: 0, height });
+        };
         Err(match error.get_refusal() {
             Some(Refusal::PaymentExported(id)) => {
                 BatchError::PaymentExported(self.get_required_row::<JobSpecs>(id).await?.name)

@@ -11,7 +11,7 @@ use crate::{Application, ConsensusError, ConsensusHandle, Runtime};
 use crate::{committee::decode_key, engine::EngineFactory, handle::SharedState};
 use crate::{epoch_router::EpochRouter, epochs::EpochRunner, membership::Membership};
 use commonware_macros::select;
-use gerdt_types::{Genesis, SecretKey, certificate::ConsensusKey};
+use gerdt_types::{Genesis, SecretKey, certificate::ConsensusKey, certificate::FinalityProof};
 use std::{convert::Infallible, net::SocketAddr, sync::Arc};
 use tokio::sync::mpsc;
 
@@ -29,6 +29,8 @@ pub struct ConsensusConfig {
     pub consensus_key: ConsensusKey,
     /// Where this validator accepts connections from the others.
     pub listen_address: SocketAddr,
+    /// Verified changes since the genesis, oldest first. The others are learned from peers.
+    pub validator_changes: Vec<FinalityProof>,
 }
 
 /// One validator's consensus layer, before it runs.
@@ -167,6 +169,9 @@ impl<E: Runtime> Consensus<E> {
         let membership =
             Membership::open(context.child("membership"), shared.clone(), self.oracle.clone())
                 .await?;
+        for change in &self.config.validator_changes {
+            membership.add_change(change.clone(), None).await?;
+        }
         membership.update_peers();
         // The application may have lost the last block of an epoch after voting in the next.
         let mut tip = Tip::default();

@@ -2,10 +2,11 @@
 
 use crate::{
     jobs::parse_name,
-    table::{Schema, TableError, read_table},
+    table::{Schema, TableError, TableRow, read_table},
 };
+use gerdt_client::files::FileError;
 use iban::Iban;
-use std::{collections::HashMap, io::Read};
+use std::{collections::HashMap, fs::File, io::Read, path::Path};
 
 const SCHEMA: Schema = Schema { required: &["beneficiary", "name", "iban"], optional: &["bic"] };
 
@@ -19,7 +20,7 @@ pub struct BankAccount {
 
 /// Bank accounts by beneficiary reference.
 #[derive(Clone, Debug)]
-pub struct BankDetails(HashMap<String, BankAccount>);
+pub struct BankDetails(pub(crate) HashMap<String, BankAccount>);
 
 /// The bank details lack a reference.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,17 +28,18 @@ pub struct BankDetails(HashMap<String, BankAccount>);
 pub struct MissingAccount(pub String);
 
 impl BankDetails {
+    /// Reads the CSV file at `path`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let result = File::open(path).map_err(TableError::from).and_then(Self::from_csv);
+        result.map_err(|error| FileError::new(path, error))
+    }
+
     /// Reads the columns `beneficiary,name,iban` and optionally `bic`.
     pub fn from_csv(input: impl Read) -> Result<Self, TableError> {
         let mut accounts = HashMap::new();
         read_table(input, &SCHEMA, |row| {
             let reference = row.parse_required("beneficiary", parse_name)?;
-            let account = BankAccount {
-                name: row.parse_required("name", parse_name)?,
-                iban: row.parse_required("iban", parse_iban)?,
-                bic: row.parse_optional("bic", parse_bic)?,
-            };
-            match accounts.insert(reference.clone(), account) {
+            match accounts.insert(reference.clone(), parse_account(row)?) {
                 Some(_) => {
                     Err(row.create_cell_error("beneficiary", format!("{reference:?} occurs twice")))
                 }
@@ -56,6 +58,14 @@ impl From<MissingAccount> for std::io::Error {
     fn from(error: MissingAccount) -> Self {
         Self::other(error)
     }
+}
+
+pub(crate) fn parse_account(row: &TableRow) -> Result<BankAccount, TableError> {
+    Ok(BankAccount {
+        name: row.parse_required("name", parse_name)?,
+        iban: row.parse_required("iban", parse_iban)?,
+        bic: row.parse_optional("bic", parse_bic)?,
+    })
 }
 
 fn parse_iban(text: &str) -> Result<Iban, iban::ParseIbanError> {

@@ -4,6 +4,7 @@
 //! guess. See `docs/batches.md`.
 
 mod bank;
+mod export;
 mod jobs;
 mod number;
 mod payments;
@@ -11,7 +12,8 @@ mod reconciliation;
 mod table;
 
 pub use bank::{BankAccount, BankDetails, MissingAccount};
+pub use export::{ExportError, ExportRequest, ExportSummary, PaymentFormat, export_payments};
 pub use jobs::{JobList, ProgramOptions, read_jobs};
 pub use payments::PaymentFile;
-pub use reconciliation::{ReconciliationError, reconcile_payments};
+pub use reconciliation::reconcile_payments;
 pub use table::{TableError, write_csv};

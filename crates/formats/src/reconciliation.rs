@@ -1,46 +1,149 @@
-//! Compares a CSV payment file with the payments that an evidence bundle proves.
+//! Compares payment files with the payments that an evidence bundle proves.
+//!
+//! A bank's parser must not see a payment that this one overlooks. So a CSV file must start with
+//! the exporter's header, and a pain.001 file is written again from the evidence, with only its
+//! accounts and execution date taken from the file, and must then be equal line by line.
 
 use crate::{
-    TableError,
+    BankAccount, BankDetails, PaymentFile, TableError,
+    bank::parse_account,
     payments::CSV_COLUMNS,
     table::{Schema, read_table},
 };
-use gerdt_client::BatchEvidence;
-use std::{collections::BTreeMap, io::Read};
+use gerdt_client::{BatchEvidence, Payment, files::FileError};
+use jiff::civil::Date;
+use quick_xml::{Reader, escape::unescape, events::Event};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    fs, io, iter,
+    path::PathBuf,
+};
 
 /// A payment file is not exactly one recorded run.
 #[derive(Debug, thiserror::Error)]
-pub enum ReconciliationError {
+enum Mismatch {
+    #[error(transparent)]
+    Io(#[from] io::Error),
     #[error(transparent)]
     Table(#[from] TableError),
+    #[error(transparent)]
+    Xml(#[from] quick_xml::Error),
+    #[error("invalid execution date: {0}")]
+    Date(#[from] jiff::Error),
+    #[error("invalid IBAN: {0}")]
+    Iban(#[from] iban::ParseIbanError),
+    #[error("expected an unedited CSV or pain.001 file of a payment export")]
+    UnknownFormat,
+    #[error("no run has the payment {0:?}, or it occurs twice")]
+    UnknownPayment(String),
+    #[error("the payment of job {job_id:?} is of another run, {run_id:?}")]
+    OtherRun { job_id: String, run_id: String },
     #[error("the payment of job {job_id:?} in run {run_id:?} is missing")]
     MissingPayment { job_id: String, run_id: String },
+    #[error("the account of job {job_id:?} differs from {reference}")]
+    OtherAccount { job_id: String, reference: &'static str },
+    #[error("line {line} is {actual:?}, expected {expected:?}")]
+    Line { line: usize, actual: String, expected: String },
     #[error("the file has no payment, so it names no run")]
     Empty,
+    #[error("run {0:?} is in two files")]
+    RepeatedRun(String),
 }
 
-/// Checks that `input` holds each payment of one run once and nothing else, and returns the run's
-/// id. Bank details are not on the ledger, so they are not checked.
+/// Checks that each file holds every payment of a different run once and nothing else, and returns
+/// the runs' ids. Accounts are not on the ledger: they must equal `bank_details`, or without those
+/// be the same for all of a beneficiary's payments in one file.
 pub fn reconcile_payments(
-    input: impl Read,
+    paths: &[PathBuf],
     evidence: &BatchEvidence,
-) -> Result<String, ReconciliationError> {
-    let mut unmatched: BTreeMap<_, _> = (evidence.payments.iter())
-        .filter_map(|payment| Some((&*payment.payment_id, (payment, payment.run_id.as_ref()?))))
-        .collect();
-    let mut file_run_id = None;
-    read_table(input, &Schema { required: &CSV_COLUMNS[..6], optional: &[] }, |row| {
-        let (payment, run_id) = row.parse_required("payment_id", |id| {
-            unmatched.remove(id).ok_or("no run has this payment, or it occurs twice")
-        })?;
-        if *file_run_id.get_or_insert(run_id) != run_id {
-            return Err(row.create_row_error(format!("the payment is of another run, {run_id:?}")));
+    bank_details: Option<&BankDetails>,
+) -> Result<BTreeSet<String>, FileError> {
+    let mut run_ids = BTreeSet::new();
+    let mut reconcile_file = |path| {
+        let text = fs::read_to_string(path)?;
+        let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
+        let matcher = RunMatcher::new(evidence, bank_details);
+        let run_id = match text.lines().next() {
+            Some(line) if line.starts_with("<?xml") => reconcile_pain001(text, matcher)?,
+            Some(line) if line.split(',').eq(CSV_COLUMNS) => reconcile_csv(text, matcher)?,
+            _ => return Err(Mismatch::UnknownFormat),
+        };
+        run_ids.replace(run_id).map_or(Ok(()), |run_id| Err(Mismatch::RepeatedRun(run_id)))
+    };
+    for path in paths {
+        reconcile_file(path).map_err(|mismatch| FileError::new(path, mismatch))?;
+    }
+    Ok(run_ids)
+}
+
+/// Matches the payments of one file to those of one run.
+struct RunMatcher<'a> {
+    evidence: &'a BatchEvidence,
+    /// Exported payments and their runs, by `payment_id`.
+    unmatched: BTreeMap<&'a str, (&'a Payment, &'a String)>,
+    run_id: Option<&'a String>,
+    bank_details: Option<&'a BankDetails>,
+    /// The account of each beneficiary's first payment in the file.
+    accounts: HashMap<&'a str, Option<BankAccount>>,
+}
+
+impl<'a> RunMatcher<'a> {
+    fn new(evidence: &'a BatchEvidence, bank_details: Option<&'a BankDetails>) -> Self {
+        let unmatched = (evidence.payments.iter())
+            .filter_map(|payment| Some((&*payment.payment_id, (payment, payment.run_id.as_ref()?))))
+            .collect();
+        Self { evidence, unmatched, run_id: None, bank_details, accounts: HashMap::new() }
+    }
+
+    fn match_payment(
+        &mut self,
+        payment_id: &str,
+        account: Option<BankAccount>,
+    ) -> Result<(&'a Payment, &'a String), Mismatch> {
+        let (payment, run_id) = (self.unmatched.remove(payment_id))
+            .ok_or_else(|| Mismatch::UnknownPayment(format!("{payment_id:.60}")))?;
+        let job_id = payment.job_id.clone();
+        if *self.run_id.get_or_insert(run_id) != run_id {
+            return Err(Mismatch::OtherRun { job_id, run_id: run_id.clone() });
         }
+        let first = self.accounts.entry(&payment.beneficiary).or_insert_with(|| account.clone());
+        let (expected, reference) = match self.bank_details {
+            Some(details) => {
+                (details.get_account(&payment.beneficiary).map(Some), "the bank details")
+            }
+            None => (Ok(first.as_ref()), "that of its beneficiary's first payment"),
+        };
+        if expected != Ok(account.as_ref()) {
+            return Err(Mismatch::OtherAccount { job_id, reference });
+        }
+        Ok((payment, run_id))
+    }
+
+    /// Returns the run's id if all of its payments are matched.
+    fn validate_complete(&self) -> Result<String, Mismatch> {
+        let run_id = self.run_id.ok_or(Mismatch::Empty)?.clone();
+        match self.unmatched.values().find(|(_, id)| **id == run_id) {
+            Some((payment, _)) => {
+                Err(Mismatch::MissingPayment { job_id: payment.job_id.clone(), run_id })
+            }
+            None => Ok(run_id),
+        }
+    }
+}
+
+fn reconcile_csv(text: &str, mut matcher: RunMatcher) -> Result<String, Mismatch> {
+    let currency = &matcher.evidence.summary.currency;
+    read_table(text.as_bytes(), &Schema { required: &CSV_COLUMNS, optional: &[] }, |row| {
+        let has_account = row.parse_optional("iban", str::parse::<String>)?.is_some();
+        let account = has_account.then(|| parse_account(row)).transpose()?;
+        let payment_id: String = row.parse_required("payment_id", str::parse)?;
+        let (payment, run_id) = (matcher.match_payment(&payment_id, account))
+            .map_err(|mismatch| row.create_row_error(mismatch))?;
         for (column, expected) in [
             ("job_id", &payment.job_id),
             ("beneficiary", &payment.beneficiary),
             ("payout", &payment.payout.to_string()),
-            ("currency", &evidence.summary.currency),
+            ("currency", currency),
             ("run_id", run_id),
         ] {
             row.parse_required(column, |text| {
@@ -49,11 +152,80 @@ pub fn reconcile_payments(
         }
         Ok(())
     })?;
-    let run_id = file_run_id.ok_or(ReconciliationError::Empty)?.clone();
-    match unmatched.into_values().find(|(_, id)| **id == run_id) {
-        Some((payment, _)) => {
-            Err(ReconciliationError::MissingPayment { job_id: payment.job_id.clone(), run_id })
+    matcher.validate_complete()
+}
+
+fn reconcile_pain001(text: &str, mut matcher: RunMatcher) -> Result<String, Mismatch> {
+    let LocalFields { execution_date, debtor, creditors } = parse_local_fields(text)?;
+    for (payment_id, creditor) in creditors {
+        matcher.match_payment(&payment_id, creditor.into_account()?)?;
+    }
+    let run_id = matcher.validate_complete()?;
+    let export = matcher.evidence.create_export(&run_id).expect("a payment names this run");
+    let accounts = (matcher.accounts.into_iter())
+        .filter_map(|(beneficiary, account)| Some((beneficiary.to_owned(), account?)));
+    let (bank_details, debtor) = (BankDetails(accounts.collect()), debtor.into_account()?);
+    let (bank_details, debtor) = (debtor.is_some().then_some(&bank_details), debtor.as_ref());
+    let mut expected = Vec::new();
+    PaymentFile { export: &export, bank_details, debtor, execution_date }
+        .write_pain001(&mut expected)?;
+    compare_lines(text, &String::from_utf8_lossy(&expected))?;
+    Ok(run_id)
+}
+
+fn compare_lines(actual: &str, expected: &str) -> Result<(), Mismatch> {
+    let [actual, expected] =
+        [actual, expected].map(|text| text.lines().map(Some).chain(iter::once(None)));
+    let difference = (1..).zip(actual.zip(expected)).find(|(_, (left, right))| left != right);
+    let Some((line, (actual, expected))) = difference else { return Ok(()) };
+    let [actual, expected] =
+        [actual, expected].map(|text| format!("{:.200}", text.unwrap_or("the end of the file")));
+    Err(Mismatch::Line { line, actual, expected })
+}
+
+/// The fields of a pain.001 file that the ledger does not determine.
+#[derive(Default)]
+struct LocalFields {
+    execution_date: Option<Date>,
+    debtor: Party,
+    /// Each with its `payment_id`.
+    creditors: Vec<(String, Party)>,
+}
+
+#[derive(Default)]
+struct Party {
+    name: String,
+    iban: Option<String>,
+    bic: Option<String>,
+}
+
+impl Party {
+    fn into_account(self) -> Result<Option<BankAccount>, Mismatch> {
+        let Self { name, iban, bic } = self;
+        iban.map(|iban| Ok(BankAccount { name, iban: iban.parse()?, bic })).transpose()
+    }
+}
+
+/// Ignores the structure of `text`, which the comparison with the regenerated file checks.
+fn parse_local_fields(text: &str) -> Result<LocalFields, Mismatch> {
+    let (mut reader, mut fields) = (Reader::from_str(text), LocalFields::default());
+    loop {
+        let element = match reader.read_event()? {
+            Event::Start(element) => element,
+            Event::Eof => return Ok(fields),
+            _ => continue,
+        };
+        let mut read_text = || -> quick_xml::Result<_> {
+            Ok(unescape(&reader.read_text(element.name())?)?.into_owned())
+        };
+        let party = fields.creditors.last_mut().map_or(&mut fields.debtor, |(_, party)| party);
+        match element.name().0 {
+            "Nm" => party.name = read_text()?,
+            "IBAN" => party.iban = Some(read_text()?),
+            "BICFI" => party.bic = Some(read_text()?),
+            "Dt" => fields.execution_date = Some(read_text()?.parse()?),
+            "EndToEndId" => fields.creditors.push((read_text()?, Party::default())),
+            _ => {}
         }
-        None => Ok(run_id),
     }
 }

@@ -27,6 +27,9 @@ pub struct ValidatorConfig {
     /// The listen address of the HTTP API.
     #[serde(default = "get_loopback_address::<DEFAULT_RPC_PORT>")]
     pub rpc_address: SocketAddr,
+    /// The `rpc_url` of current validators, from which a start learns the validator set.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bootstrap_urls: Vec<String>,
     /// Threads for each of: HTTP connections, proofs, admission, and a block's signatures.
     #[serde(default = "ValidatorConfig::get_default_thread_count")]
     pub thread_count: NonZeroUsize,

@@ -14,6 +14,7 @@
 
 mod application;
 mod block_metrics;
+mod bootstrap;
 mod certified;
 mod changed_keys;
 mod commitments;

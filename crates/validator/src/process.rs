@@ -1,5 +1,6 @@
 //! A validator as an operating system process: files, sockets and threads.
 
+use crate::bootstrap::fetch_validator_changes;
 use crate::replay::ReplayService;
 use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
@@ -28,8 +29,10 @@ pub fn run_validator_until(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let ValidatorConfig { data_dir, peer_address, rpc_address, thread_count, .. } = config;
+    let genesis = Arc::new(load_genesis(&config.genesis)?);
     let consensus = ConsensusConfig {
-        genesis: Arc::new(load_genesis(&config.genesis)?),
+        validator_changes: fetch_validator_changes(&genesis, &config.bootstrap_urls)?,
+        genesis,
         operator_key: read_key(&config.operator_key_file)?,
         consensus_key: read_consensus_key(&config.consensus_key_file)?,
         listen_address: peer_address,

@@ -1,6 +1,6 @@
 //! The worker's configuration file.
 
-use std::{num::NonZeroUsize, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use gerdt_client::files::{self, ConfigFile, FileError};
 use gerdt_client::{Client, ClientOptions, Signer};
@@ -39,6 +39,8 @@ pub struct WorkerConfig {
     pub snapshot_cache_mib: Option<u32>,
     #[serde(default)]
     pub engine: Engine,
+    /// Where the command serves `/metrics`. There is no default, because workers share machines.
+    pub metrics_address: Option<SocketAddr>,
 }
 
 impl ConfigFile for WorkerConfig {

@@ -9,7 +9,7 @@ use gerdt_client::{
     verify_evidence,
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
-use gerdt_formats::{reconcile_payments, write_csv};
+use gerdt_formats::{BankDetails, reconcile_payments, write_csv};
 use gerdt_testkit::reference::compute_output;
 use gerdt_types::JobId;
 use serde::Serialize;
@@ -34,9 +34,12 @@ pub enum Command {
     Verify {
         #[command(flatten)]
         bundle: BundleArguments,
-        /// A CSV file of `payment export`, which must equal its recorded run; may be repeated
-        #[arg(long, value_name = "CSV")]
+        /// A CSV or pain.001 file of `payment export`, which must equal its recorded run; repeatable
+        #[arg(long, value_name = "FILE")]
         payments: Vec<PathBuf>,
+        /// Require the creditor accounts of --payments to be those in this CSV file
+        #[arg(long, value_name = "FILE", requires = "payments")]
+        bank_details: Option<PathBuf>,
     },
     /// Verify a bundle and print its jobs, like `batch report`
     Report(BundleArguments),
@@ -84,8 +87,11 @@ impl Command {
             Self::Export { batch, output } => {
                 block_on(export_bundle(context, &batch.batch_id, &output))
             }
-            Self::Verify { bundle, payments } => {
-                print_summary(context, bundle.load_evidence()?, &payments)
+            Self::Verify { bundle, payments, bank_details } => {
+                let bank_details = bank_details.as_deref().map(BankDetails::load).transpose()?;
+                let evidence = bundle.load_evidence()?;
+                let run_ids = reconcile_payments(&payments, &evidence, bank_details.as_ref())?;
+                print_summary(context, evidence.summary, run_ids)
             }
             Self::Report(bundle) => {
                 let jobs = bundle.load_evidence()?.jobs.into_iter();
@@ -158,24 +164,15 @@ async fn export_bundle(context: &Context, batch_id: &str, output: &Path) -> Resu
     let bytes = client.export_evidence(config.resolve_batch_owner()?, batch_id).await?;
     let evidence = verify_evidence(&bytes, client.get_genesis())?;
     file.commit(|file| file.write_all(&bytes))?;
-    print_summary(context, evidence, &[])
+    print_summary(context, evidence.summary, BTreeSet::new())
 }
 
-/// Prints nothing unless each of `payment_files` equals a different run.
 fn print_summary(
     context: &Context,
-    evidence: BatchEvidence,
-    payment_files: &[PathBuf],
+    summary: EvidenceSummary,
+    reconciled_run_ids: BTreeSet<String>,
 ) -> Result<()> {
-    let mut reconciled_run_ids = BTreeSet::new();
-    for path in payment_files {
-        add_path_context(path, || {
-            let run_id = reconcile_payments(fs::File::open(path)?, &evidence)?;
-            ensure!(reconciled_run_ids.insert(run_id.clone()), "run {run_id:?} is in two files");
-            Ok(())
-        })?;
-    }
-    let view = SummaryView { summary: evidence.summary, reconciled_run_ids };
+    let view = SummaryView { summary, reconciled_run_ids };
     context.print_data(&view, |stdout| view.write_text(stdout))
 }
 

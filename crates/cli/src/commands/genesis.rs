@@ -1,6 +1,6 @@
 //! `gerdt genesis`: a ceremony that needs only public files.
 
-use super::validator_set::{validate_members, write_members};
+use super::validator_set::{validate_inclusion, validate_members, write_members};
 use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::print_message};
 use anyhow::{Context as _, Result, ensure};
@@ -107,10 +107,7 @@ impl VerifyArguments {
             self.test_network || !genesis.is_test_network,
             "is_test_network is true; pass --test-network to accept that"
         );
-        for path in &self.validators {
-            let is_included = genesis.validators.0.contains(&read_json(path)?);
-            ensure!(is_included, "the genesis omits or alters {}", path.display());
-        }
+        validate_inclusion("the genesis", &genesis.validators, &self.validators)?;
         let actual = genesis.compute_chain_id();
         let expected = self.chain_id.unwrap_or(actual);
         ensure!(actual == expected, "the chain id is {actual}, expected {expected}");

@@ -20,6 +20,7 @@ mod validator_set;
 mod vm;
 mod watch;
 mod worker;
+mod worker_metrics;
 
 use crate::context::{Context, block_on, run_until_interrupted};
 use anyhow::Result;

@@ -1,14 +1,12 @@
 //! `gerdt monitor`: Prometheus metrics from verified replies, so that no validator can fake them.
 
-use crate::context::Context;
-use anyhow::{Context as _, Result};
-use axum::{Router, routing::get};
+use crate::{context::Context, metrics_server::MetricsServer};
+use anyhow::Result;
 use gerdt_client::{Client, ClientError};
 use gerdt_types::tables::{BatchNames, Batches, Jobs};
 use gerdt_types::{AccountId, Batch, BatchNumber, Height, Job, JobStatus};
-use gerdt_validator::{METRICS_PATH, Metrics};
+use gerdt_validator::Metrics;
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
-use tokio::{net::TcpListener, sync::watch};
 
 /// The name and description of a gauge, and the jobs that it counts.
 type JobGauge = (&'static str, &'static str, fn(&Job) -> bool);
@@ -57,23 +55,14 @@ impl Arguments {
         let config = context.load_client_config()?;
         let (client, owner) = (config.create_client()?, config.resolve_batch_owner()?);
         let mut monitor = Monitor { client, owner, batches: BTreeMap::new() };
-        let listener = TcpListener::bind(self.listen).await;
-        let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
-        let (sender, receiver) = watch::channel(monitor.collect_metrics().await);
-        let url = format!("http://{}{METRICS_PATH}", listener.local_addr()?);
+        let server = MetricsServer::start(self.listen).await?;
+        server.publish_metrics(monitor.collect_metrics().await);
+        let url = &server.url;
         context
             .print_data(&serde_json::json!({ "url": url }), |stdout| writeln!(stdout, "{url}"))?;
-        let router = Router::new()
-            .route(METRICS_PATH, get(async move || receiver.borrow().create_response()));
-        let refresh = async {
-            loop {
-                tokio::time::sleep(Duration::from_secs(self.interval)).await;
-                sender.send_replace(monitor.collect_metrics().await);
-            }
-        };
-        tokio::select! {
-            result = axum::serve(listener, router).into_future() => Ok(result?),
-            result = refresh => result,
+        loop {
+            tokio::time::sleep(Duration::from_secs(self.interval)).await;
+            server.publish_metrics(monitor.collect_metrics().await);
         }
     }
 }

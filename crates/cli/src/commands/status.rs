@@ -34,7 +34,7 @@ impl Arguments {
         let node = client.fetch_node_status().await.with_context(|| url.clone())?;
         let network = match node.certified_height {
             Some(_) => client.fetch_status().await.map_err(Into::into),
-            None => Err(anyhow!("{url} is catching up and serves no verified height yet")),
+            None => Err(anyhow!("{url} serves no verified height; its report gives the reason")),
         };
         // The node's report matters most when it cannot prove a height.
         StatusView { network: network.as_ref().ok(), node: Some(node) }.print_status(context)?;

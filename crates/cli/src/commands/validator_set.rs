@@ -2,7 +2,7 @@
 
 use super::genesis::validate_fault_tolerance;
 use crate::json_file::{create_json, read_json};
-use crate::{context::Context, output::warn_without_quorum};
+use crate::{context::Context, output::print_message, output::warn_without_quorum};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
 use gerdt_types::tables::{ActiveValidators, Table, ValidatorApprovals, ValidatorChanges};
@@ -23,6 +23,9 @@ pub enum Command {
         /// The proposal
         #[arg(value_name = "FILE")]
         proposal: PathBuf,
+        /// Require this validator.json to be included unaltered; repeatable
+        #[arg(long = "validator", value_name = "FILE")]
+        validators: Vec<PathBuf>,
     },
     /// Approve a proposal as a validator, in place of any earlier approval
     Approve {
@@ -51,6 +54,9 @@ pub struct ProposeArguments {
     /// A validator.json to add; repeatable
     #[arg(long, value_name = "FILE")]
     add: Vec<PathBuf>,
+    /// Accept that no validator of the genesis remains, so that every node needs configured URLs
+    #[arg(long)]
+    replace_genesis_validators: bool,
     /// The file to create
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -64,6 +70,9 @@ struct Proposal {
     /// The index of the set that `validators` replaces.
     set_index: u32,
     validators: ValidatorSet,
+    /// Whether the proposer accepts that no validator of the genesis remains.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    replaces_genesis: bool,
 }
 
 #[derive(Serialize)]
@@ -89,8 +98,9 @@ impl Command {
                 let proposal = arguments.create_proposal(&client, &current)?;
                 return current.print_difference(context, &proposal.validators);
             }
-            Self::Review { proposal } => {
+            Self::Review { proposal, validators } => {
                 let proposal = current.validate_proposal(&client, read_json(&proposal)?)?;
+                validate_inclusion("the proposal", &proposal.validators, &validators)?;
                 return current.print_difference(context, &proposal.validators);
             }
             Self::Approve { proposal, operator } => {
@@ -118,8 +128,12 @@ impl ProposeArguments {
         for path in &self.add {
             validators.0.push(read_json(path)?);
         }
-        let proposal =
-            Proposal { chain_id: client.get_chain_id(), set_index: current.set_index, validators };
+        let proposal = Proposal {
+            chain_id: client.get_chain_id(),
+            set_index: current.set_index,
+            validators,
+            replaces_genesis: self.replace_genesis_validators,
+        };
         let proposal = current.validate_proposal(client, proposal)?;
         create_json(&self.output, &proposal)?;
         Ok(proposal)
@@ -147,7 +161,7 @@ impl Membership {
     }
 
     fn validate_proposal(&self, client: &Client, proposal: Proposal) -> Result<Proposal> {
-        let (Proposal { chain_id, set_index, validators }, genesis) =
+        let (Proposal { chain_id, set_index, validators, .. }, genesis) =
             (&proposal, client.get_genesis());
         ensure!(
             *chain_id == client.get_chain_id(),
@@ -170,11 +184,15 @@ impl Membership {
                     == (member.operator_key, &member.peer_address, &member.rpc_url)
             })
         };
-        ensure!(
-            validators.0.iter().any(has_genesis_identity),
-            "no validator would keep its operator key and addresses from the genesis, \
-             through which new nodes and clients find the chain"
-        );
+        if !validators.0.iter().any(has_genesis_identity) {
+            let consequence = "no validator would keep its operator key and addresses from the \
+                genesis, so clients and workers would need validator_urls, and validators bootstrap_urls";
+            ensure!(
+                proposal.replaces_genesis,
+                "{consequence}; pass --replace-genesis-validators to propose that"
+            );
+            print_message(format_args!("warning: {consequence}"));
+        }
         Ok(proposal)
     }
 
@@ -238,14 +256,28 @@ pub fn validate_members(validators: &ValidatorSet) -> Result<()> {
     Ok(())
 }
 
+/// Checks that `validators`, the set in `source`, has the entry in each of `paths`.
+pub fn validate_inclusion(
+    source: &str,
+    validators: &ValidatorSet,
+    paths: &[PathBuf],
+) -> Result<()> {
+    for path in paths {
+        let is_included = validators.0.contains(&read_json(path)?);
+        ensure!(is_included, "{source} omits or alters {}", path.display());
+    }
+    Ok(())
+}
+
+/// Ends each line with a prefix of the consensus key, which is all that a rotation changes.
 pub fn write_members(
     output: &mut dyn Write,
     label: &str,
     members: &[ValidatorInfo],
 ) -> io::Result<()> {
-    members.iter().try_for_each(
-        |ValidatorInfo { name, operator_key, peer_address, rpc_url, .. }| {
-            writeln!(output, "{label:<11} {operator_key}  {name}  {peer_address}  {rpc_url}")
-        },
-    )
+    for ValidatorInfo { name, operator_key, consensus_key, peer_address, rpc_url, .. } in members {
+        write!(output, "{label:<11} {operator_key}  {name}  {peer_address}  {rpc_url}")?;
+        writeln!(output, "  consensus key {:.32}", hex::encode(consensus_key))?;
+    }
+    Ok(())
 }

@@ -1,8 +1,9 @@
 //! `gerdt watch`
 
+use super::worker_metrics::{WorkerReader, start_worker_metrics};
 use crate::{context::Context, output::write_stdout};
 use anyhow::{Result, ensure};
-use gerdt_client::{ClientConfig, files};
+use gerdt_client::files;
 use gerdt_types::tables::{Accounts, Authorizations};
 use gerdt_types::{AccountId, Refusal};
 use gerdt_worker::{Coverage, JobSelection, WorkerConfig, run_independent_watcher};
@@ -25,6 +26,8 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = files::load_config(context.get_config_path()?)?;
         self.validate_accounts(&config).await?;
+        let (coverage_sender, coverage_receiver) = tokio::sync::watch::channel(Coverage::default());
+        start_worker_metrics(&config, Some(coverage_receiver)).await?;
         let selection = JobSelection {
             owner: self.owner,
             batch_ids: self.batch_ids.into_iter().collect(),
@@ -32,6 +35,7 @@ impl Arguments {
         };
         // A failure of stdout must not stop the challenges.
         let print_coverage = |coverage: &Coverage| {
+            coverage_sender.send_replace(*coverage);
             drop(write_stdout(|stdout| write_coverage(stdout, coverage, context.json)));
         };
         let Coverage { confirmed_count, missed_count, contradicted_count, .. } =
@@ -46,11 +50,8 @@ impl Arguments {
 
     /// Fails now if a challenge would be refused later.
     async fn validate_accounts(&self, config: &WorkerConfig) -> Result<()> {
-        let (genesis, validator_urls) = (config.genesis.clone(), config.validator_urls.clone());
-        let client =
-            ClientConfig { genesis, validator_urls, ..ClientConfig::default() }.create_client()?;
-        let signer = files::read_key(&config.key_file)?.get_public_key();
-        let (account, owner) = (config.account.unwrap_or(signer), self.owner);
+        let (WorkerReader { client, signer, account }, owner) =
+            (WorkerReader::new(config)?, self.owner);
         ensure!(
             client.get_row::<Accounts>(&owner).await?.value.is_some(),
             "--owner {owner} is not on the ledger"

@@ -1,5 +1,6 @@
 //! `gerdt executor` and `gerdt watcher`
 
+use super::worker_metrics::start_worker_metrics;
 use crate::context::Context;
 use anyhow::{Context as _, Result};
 use gerdt_client::files::load_config;
@@ -20,6 +21,7 @@ pub enum Command {
 impl Command {
     pub async fn run(self, context: &Context, role: Role) -> Result<()> {
         let config = load_config(context.get_config_path()?)?;
+        start_worker_metrics(&config, None).await?;
         match self {
             Self::Run { behavior: None } => Ok(run_worker(config, role, HonestHooks).await?),
             Self::Run { behavior: Some(json) } => {

@@ -118,6 +118,17 @@ async fn independent_watcher_defends_only_its_beneficiary() {
     let liar = network.devnet.get_node("executor-0").unwrap().account;
     let statement = network.run_command(&format!("account statement {liar}")).await;
     assert_eq!(statement.matches("slashed_bond").count(), lie_count);
+
+    let rows: Vec<Value> = network.run_json(&format!("account statement {liar} --totals")).await;
+    let sum_amounts = |kinds: &[&str]| -> Amount {
+        let rows = rows.iter().filter(|row| kinds.contains(&row["kind"].as_str().unwrap()));
+        rows.map(|row| row["amount"].as_str().unwrap().parse::<Amount>().unwrap()).sum()
+    };
+    let initial_balance = network.devnet.create_client().unwrap().get_genesis().balances[&liar];
+    assert_eq!(
+        initial_balance + sum_amounts(&["total_earnings"]),
+        sum_amounts(&["slashed_bond", "expired_lease", "total_fees", "bonded", "balance"])
+    );
 }
 
 #[tokio::test]

@@ -7,6 +7,8 @@ use gerdt_vm::assembler::{A1, ZERO, addi, build_elf, exit_program, store_payout}
 use serde_json::Value;
 use std::fs;
 
+const IBANS: [&str; 2] = ["DE89370400440532013000", "GB82WEST12345698765432"];
+
 #[tokio::test]
 async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     let parameters = Parameters { epoch_length_blocks: 40, ..Parameters::for_devnet() };
@@ -14,8 +16,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     network.devnet.start_network().await.unwrap();
     network.submit_jobs("night", 2, 2_000_000).await;
     let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
-    let jobs =
-        "job_id,beneficiary,limit,step_limit\nfull,a,1,100\ncapped,b,0.30,100\nfails,c,1,2\n";
+    let jobs = "job_id,beneficiary,limit,step_limit\nfull,a,1,100\ncapped,b,0.30,100\nfails,c,1,2\nsecond,b,0.01,100\n";
     for (name, bytes) in
         [("elf", build_elf(&code, &[])), ("data", vec![7; 5000]), ("own.csv", jobs.into())]
     {
@@ -31,6 +32,20 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     let rows = network.assert_settles_correctly("night").await;
     network.run_command("batch wait own").await;
     network.run_command("payment export own --run-id morning --output paid.csv").await;
+    let bank_details = format!(
+        "beneficiary,name,iban,bic\nus,Us,{0},\na,A & <Söhne>,{0},COBADEFF\nb,B,{1},\n",
+        IBANS[0], IBANS[1]
+    );
+    fs::write(network.get_file_path("bank.csv"), bank_details).unwrap();
+    for options in [
+        "accounts.csv --bank-details bank.csv",
+        "accounts.xml --bank-details bank.csv --debtor us --format pain001",
+        "paid.xml --format pain001 --execution-date 2030-01-02",
+    ] {
+        network
+            .run_command(&format!("payment export own --run-id morning --output {options}"))
+            .await;
+    }
     network.change_validators(1, "--remove validator-0 --add new/validator.json").await;
     network.run_command("evidence export night --output night.bin").await;
     let summary: Value = network.run_json("evidence export own --output own.bin").await;
@@ -42,12 +57,17 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     let add_genesis = |arguments: &str| format!("evidence {arguments} --genesis genesis.json");
     assert_eq!(network.run_json::<Value>(&add_genesis("verify own.bin")).await, summary);
     assert_eq!(summary["failed_count"], 1);
-    assert_eq!(summary["runs"][0]["total"], "0.72");
+    assert_eq!(summary["runs"][0]["total"], "0.73");
     assert_eq!(network.run_command(&add_genesis("report night.bin")).await, report);
     assert_eq!(network.run_command(&add_genesis("payments own.bin")).await, payments);
-    for arguments in
-        ["rerun own.bin capped", "rerun own.bin fails", "verify own.bin --payments paid.csv"]
-    {
+    for arguments in [
+        "rerun own.bin capped",
+        "rerun own.bin fails",
+        "verify own.bin --payments paid.csv",
+        "verify own.bin --payments paid.xml",
+        "verify own.bin --payments accounts.csv --bank-details bank.csv",
+        "verify own.bin --payments accounts.xml --bank-details bank.csv",
+    ] {
         network.run_command(&add_genesis(arguments)).await;
     }
     let rerun: Value =
@@ -76,15 +96,35 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     }
     let paid = fs::read_to_string(network.get_file_path("paid.csv")).unwrap();
     let lines = Vec::from_iter(paid.lines());
+    let xml = fs::read_to_string(network.get_file_path("accounts.xml")).unwrap();
+    let offsets = Vec::from_iter(xml.match_indices("<CdtTrfTxInf>").map(|(offset, _)| offset));
+    let transfer = &xml[offsets[0]..offsets[1]];
     for (text, expected) in [
         (paid.replace("0.30", "0.31"), "expected \"0.30\""),
         (paid.replace(",b,", ",x,"), "expected \"b\""),
         (paid.clone() + lines[1], "occurs twice"),
-        (lines[..2].join("\n"), "job \"capped\" in run \"morning\" is missing"),
+        (lines[..3].join("\n"), "job \"second\" in run \"morning\" is missing"),
         (lines[0].to_owned(), "no payment"),
         (paid.clone(), "in two files"),
+        (format!("header\nx,x,9.00,EUR,morning,0,,,\n{paid}"), "expected an unedited"),
+        (xml.clone(), "in two files"),
+        (xml.replace(">0.30<", ">0.31<"), ">0.30<"),
+        (xml.replace("<CtrlSum>", "<CtrlSum>1"), "<CtrlSum>0.73<"),
+        (xml.replace("EUR", "USD"), "EUR"),
+        (xml.replace("<MsgId>", "<MsgId>0"), "line 5 is"),
+        (xml.replace("</PmtInf>", "</PmtInf><x:PmtInf/>"), "<x:PmtInf/>"),
+        (xml.replace(transfer, &transfer.repeat(2)), "occurs twice"),
+        (xml.replace(transfer, ""), "job \"full\" in run \"morning\" is missing"),
+        (xml.clone() + "<Document/>", "the end of the file"),
+        (xml.replacen(IBANS[1], IBANS[0], 1), "beneficiary's first payment"),
     ] {
         let arguments = "verify own.bin --payments altered --payments paid.csv";
         assert_rejected(text.as_bytes(), arguments, expected).await;
+    }
+    for name in ["accounts.csv", "accounts.xml", "paid.csv"] {
+        let text = fs::read_to_string(network.get_file_path(name)).unwrap();
+        let arguments = "verify own.bin --payments altered --bank-details bank.csv";
+        let expected = "differs from the bank details";
+        assert_rejected(text.replace(IBANS[1], IBANS[0]).as_bytes(), arguments, expected).await;
     }
 }

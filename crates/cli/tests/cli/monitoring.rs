@@ -20,7 +20,15 @@ async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
         watcher_count: 1,
         ..Default::default()
     };
-    let mut network = TestNetwork::start(options).await;
+    let mut network = TestNetwork::create(options).await;
+    let config_path = network.devnet.get_node("executor-0").unwrap().get_config_path();
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(config_path, config + "metrics_address = '127.0.0.1:0'").unwrap();
+    network.devnet.start_network().await.unwrap();
+    let log =
+        std::fs::read_to_string(network.devnet.get_node("executor-0").unwrap().get_log_path())
+            .unwrap();
+    let worker_url = log.split(['"', '=', '\n']).find(|text| text.ends_with("/metrics")).unwrap();
     let mut command = network.create_command("monitor --listen 127.0.0.1:0 --interval 1");
     let mut monitor = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let url =
@@ -35,8 +43,16 @@ async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
     })
     .await;
 
+    wait_until("the worker reports its slashed bond", async || {
+        let text = scrape_metrics(worker_url).await;
+        text.contains("\ngerdt_worker_slots 16") && !text.contains("\ngerdt_worker_slashed_cents 0")
+    })
+    .await;
+
     let validator_url = network.devnet.get_node("validator-0").unwrap().rpc_url.clone().unwrap();
-    let text = scrape_metrics(&url).await + &scrape_metrics(&(validator_url + "/metrics")).await;
+    let text = scrape_metrics(&url).await
+        + &scrape_metrics(&(validator_url + "/metrics")).await
+        + &scrape_metrics(worker_url).await;
     assert!(text.contains("\ngerdt_validator_voting 1"), "{text}");
     let rules = std::fs::read_to_string(format!("{RULE_DIRECTORY}/alerts.yml")).unwrap();
     let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');

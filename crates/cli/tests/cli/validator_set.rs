@@ -6,7 +6,7 @@ use gerdt_client::ReportRow;
 use gerdt_testkit::adversary::{Strategy, WorkerBehavior};
 use gerdt_testkit::devnet::NodeRole;
 use gerdt_types::tables::{ActiveValidators, Replays};
-use gerdt_types::{Genesis, Parameters, api};
+use gerdt_types::{Genesis, Parameters, ValidatorInfo, api};
 use serde_json::{Value, json};
 use std::{fs, process::Stdio};
 
@@ -93,6 +93,18 @@ impl TestNetwork {
             let key = format!("--operator-key-file nodes/validator-{index}/node.key");
             self.run_command(&format!("validator-set approve {set_index}.json {key}")).await;
         }
+        self.wait_for_validator_set(set_index).await;
+    }
+
+    /// Appends `fields` to the generated configuration in `directory`, and runs that validator.
+    fn start_newcomer(&self, directory: &str, fields: &str) -> tokio::process::Child {
+        let path = self.get_file_path(directory).join("validator.toml");
+        fs::write(&path, fs::read_to_string(&path).unwrap() + fields).unwrap();
+        let arguments = format!("validator run --config {directory}/validator.toml");
+        self.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap()
+    }
+
+    async fn wait_for_validator_set(&self, set_index: u32) {
         wait_until("the set is active", async || {
             scan_table::<ActiveValidators>(self).await.iter().any(|(_, row)| row.0 == set_index)
         })
@@ -143,11 +155,8 @@ async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation
             "key generate validator --dir new --genesis genesis.json --name new {addresses}"
         ))
         .await;
-    let config_path = network.get_file_path("new/validator.toml");
     let listeners = format!("peer_address = '{peer_address}'\nrpc_address = '{rpc_address}'\n");
-    fs::write(&config_path, fs::read_to_string(&config_path).unwrap() + &listeners).unwrap();
-    let mut command = network.create_command("validator run --config new/validator.toml");
-    let _newcomer = command.stderr(Stdio::null()).spawn().unwrap();
+    let _newcomer = network.start_newcomer("new", &listeners);
     network.change_validators(1, "--remove validator-0 --add new/validator.json").await;
     network.assert_settles_correctly("disputed").await;
     assert_eq!(list_eliminations(&network).await.len(), 1);
@@ -187,4 +196,52 @@ async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation
     }
     let status: Value = network.run_json("validator-set show").await;
     assert_eq!((&status["set_index"], &status["approvals"]), (&json!(2), &json!({})));
+}
+
+/// The last newcomer starts with an empty disk, and no key of the genesis accepts its connections.
+#[tokio::test]
+async fn validator_joins_through_bootstrap_urls_when_no_genesis_validator_remains() {
+    let parameters = Parameters { epoch_length_blocks: 20, ..Parameters::for_devnet() };
+    let mut network = create_network(parameters, &[]).await;
+    network.devnet.start_network().await.unwrap();
+    let members = network.devnet.create_client().unwrap().get_validators().0;
+    let urls = Vec::from_iter(members.iter().map(|member| &member.rpc_url));
+    let mut key_paths =
+        Vec::from_iter(members.iter().map(|member| format!("nodes/{}/node.key", member.name)));
+    let mut newcomers = Vec::new();
+    for (index, ValidatorInfo { name, peer_address, rpc_url, .. }) in members.iter().enumerate() {
+        let identity = format!("--name {name} --peer-address {peer_address} --rpc-url {rpc_url}");
+        let command =
+            format!("key generate validator --dir {index} --genesis genesis.json {identity}");
+        let operator = network.run_command(&command).await;
+        let command =
+            format!("account transfer {} 10 --transfer-id {index} --new-account", operator.trim());
+        network.run_command(&command).await;
+
+        let mut command = format!(
+            "validator-set propose --remove {name} --add {index}/validator.json --output {index}.json"
+        );
+        if index == members.len() - 1 {
+            assert!(network.run_failing_command(&command).await.contains("bootstrap_urls"));
+            command += " --replace-genesis-validators";
+        }
+        network.run_command(&command).await;
+        let command = format!("validator-set review {index}.json --validator 0/validator.json");
+        network.run_command(&command).await;
+        key_paths.remove(0);
+        for path in &key_paths {
+            let command = format!("validator-set approve {index}.json --operator-key-file {path}");
+            network.run_command(&command).await;
+        }
+        key_paths.push(format!("{index}/operator.key"));
+        network.wait_for_validator_set(index as u32 + 1).await;
+
+        network.devnet.kill_nodes(|node| node.name == *name).unwrap();
+        let rpc_address = rpc_url.replace("http://", "");
+        let fields = format!(
+            "peer_address = '{peer_address}'\nrpc_address = '{rpc_address}'\nbootstrap_urls = {urls:?}"
+        );
+        newcomers.push(network.start_newcomer(&index.to_string(), &fields));
+        wait_until_complete(rpc_url, 0).await;
+    }
 }

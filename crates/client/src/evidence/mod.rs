@@ -82,7 +82,7 @@ impl Client {
             chain_id: self.get_chain_id(),
             owner,
             batch_id: batch_id.to_owned(),
-            validator_changes: self.shared.certificates.lock().verifier.get_changes().to_vec(),
+            validator_changes: self.get_validator_changes(),
             replies: recorder.replies,
             data_files,
         };

@@ -1,7 +1,7 @@
 //! The records in a bundle, the order in which they are read, and the checks between them.
 
 use super::{EvidenceError, transcript::PageSource, validate_equal};
-use crate::{BatchError, Payment, Verified, payment::derive_payments};
+use crate::{BatchError, Payment, PaymentExport, Verified, payment::derive_payments};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobSpec, JobStatus,
     TableRow, hash_name, hash_program,
@@ -24,6 +24,8 @@ pub struct BatchEvidence {
     pub jobs: Vec<(JobSpec, Job)>,
     /// By job index.
     pub payments: Vec<Payment>,
+    /// Oldest first.
+    runs: Vec<TableRow<PaymentRuns>>,
     /// The claims that the ledger had not pruned at the export.
     pub claims: Vec<TableRow<Claims>>,
     /// The dispute events that the ledger had not pruned at the export.
@@ -66,6 +68,13 @@ pub struct RunSummary {
 }
 
 impl BatchEvidence {
+    /// Returns what an export of the run named `run_id` writes.
+    pub fn create_export(&self, run_id: &str) -> Option<PaymentExport> {
+        let ((batch, _), run) = self.runs.iter().find(|(_, run)| run.name == run_id)?;
+        let EvidenceSummary { chain_id, currency, .. } = &self.summary;
+        Some(PaymentExport::new(*chain_id, currency, *batch, run.clone(), self.payments.clone()))
+    }
+
     /// Returns the distinct data files of the jobs, in order of first use.
     pub(super) fn list_data_commitments(&self) -> Vec<DataCommitment> {
         let mut seen = HashSet::new();
@@ -121,6 +130,7 @@ pub(super) async fn read_records(
         summary,
         jobs,
         payments,
+        runs,
         claims,
         events,
         programs,

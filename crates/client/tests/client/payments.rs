@@ -65,7 +65,7 @@ async fn check_random_history(seed: u64) {
         .filter_map(|(index, payment)| payment.run_id.is_none().then_some(index))
         .collect();
     client.control_payments(&owner, 0, &remaining, ReleaseUnverified, u64::MAX).await.unwrap();
-    let run = client.record_payment_run(&owner, 0, "last").await.unwrap();
+    let run = client.record_payment_run(&owner, 0, "last").await.unwrap().run;
     exports.push(client.fetch_payment_export(0, run).await.unwrap());
     let mut payment_ids = BTreeSet::new();
     for export in exports {
@@ -95,8 +95,14 @@ async fn only_a_current_explicit_release_by_the_owner_pays_an_unverified_job() {
 
     client.control_payments(&owner, 0, &[0], Hold, old_height).await.unwrap();
     let results = [
-        (client.control_payments(&owner, 0, &[0], Release, old_height).await, "held after"),
-        (client.control_payments(&other_account, 0, &[0], Release, u64::MAX).await, "belongs to"),
+        (
+            client.control_payments(&owner, 0, &[0], Release, old_height).await.map(drop),
+            "held after",
+        ),
+        (
+            client.control_payments(&other_account, 0, &[0], Release, u64::MAX).await.map(drop),
+            "belongs to",
+        ),
         (client.record_payment_run(&other_account, 0, "run").await.map(drop), "belongs to"),
     ];
     for (result, expected) in results {

@@ -62,6 +62,7 @@ impl SimulatedIdentity {
             genesis,
             operator_key: self.create_operator_key(),
             consensus_key: self.create_consensus_key(),
+            validator_changes: Vec::new(),
             listen_address: self.get_address(),
         }
     }

@@ -18,6 +18,7 @@ fn create_configs(validator_count: u8) -> (Vec<ConsensusConfig>, Vec<TcpListener
     }
     let genesis = Arc::new(genesis);
     let configs = (0..).zip(&listeners).map(|(index, listener)| ConsensusConfig {
+        validator_changes: Vec::new(),
         listen_address: listener.local_addr().unwrap(),
         ..SimulatedIdentity(index).create_config(genesis.clone())
     });

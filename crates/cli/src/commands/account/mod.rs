@@ -18,7 +18,13 @@ pub enum Command {
     /// Print the balance, the bonds, and lifetime earnings, fees and penalties
     Show(AccountArgument),
     /// Print every transfer, slashed bond and lease penalty as CSV
-    Statement(AccountArgument),
+    Statement {
+        #[command(flatten)]
+        argument: AccountArgument,
+        /// End with lifetime earnings and fees, and the bonded funds and balance that result
+        #[arg(long)]
+        totals: bool,
+    },
     /// Move funds to another account; safe to interrupt and repeat
     Transfer(transfer::TransferArguments),
     /// Print each worker's state, capacity and backlog as CSV
@@ -63,9 +69,9 @@ impl Command {
             Self::Show(argument) => {
                 statement::print_account(context, client, argument.resolve_account(context)?).await
             }
-            Self::Statement(argument) => {
-                statement::print_statement(context, client, argument.resolve_account(context)?)
-                    .await
+            Self::Statement { argument, totals } => {
+                let account = argument.resolve_account(context)?;
+                statement::print_statement(context, client, account, totals).await
             }
             Self::Workers(argument) => {
                 workers::print_workers(context, client, argument.resolve_account(context)?).await

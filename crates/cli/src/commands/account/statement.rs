@@ -2,9 +2,9 @@
 
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
-use gerdt_client::{Client, Verified};
+use gerdt_client::{Client, Verified, decode_rows};
 use gerdt_formats::write_csv;
-use gerdt_types::tables::{Accounts, Penalties, SubmitterAuthorizations, Transfers};
+use gerdt_types::tables::{Accounts, Penalties, SubmitterAuthorizations, Table, Transfers};
 use gerdt_types::{Account, AccountId, Amount, Height};
 use serde::Serialize;
 
@@ -53,9 +53,21 @@ pub async fn print_account(context: &Context, client: &Client, account: AccountI
     Ok(())
 }
 
-pub async fn print_statement(context: &Context, client: &Client, account: AccountId) -> Result<()> {
-    let mut rows = Vec::new();
-    for (_, transfer) in client.scan_rows::<Transfers>(&account).await?.value {
+pub async fn print_statement(
+    context: &Context,
+    client: &Client,
+    account: AccountId,
+    has_totals: bool,
+) -> Result<()> {
+    // One query reads one state, so the totals agree with the items.
+    let ranges = vec![
+        Accounts::get_prefix_range(&account),
+        Transfers::get_prefix_range(&account),
+        Penalties::get_prefix_range(&account),
+    ];
+    let (Verified { height, value: tables }, mut rows) =
+        (client.read_ranges(ranges).await?, Vec::new());
+    for (_, transfer) in decode_rows::<Transfers>(&tables[1])? {
         let (kind, counterparty) = match transfer.sender == account {
             true => ("transfer_out", Some(transfer.recipient)),
             false => ("transfer_in", Some(transfer.sender)),
@@ -63,7 +75,7 @@ pub async fn print_statement(context: &Context, client: &Client, account: Accoun
         let (height, amount, reference) = (transfer.height, transfer.amount, transfer.name);
         rows.push(StatementRow { height, kind, amount, reference, counterparty });
     }
-    for ((_, height, job), penalty) in client.scan_rows::<Penalties>(&account).await?.value {
+    for ((_, height, job), penalty) in decode_rows::<Penalties>(&tables[2])? {
         for (kind, amount) in
             [("slashed_bond", penalty.slashed_bond), ("expired_lease", penalty.expired_lease)]
         {
@@ -77,7 +89,25 @@ pub async fn print_statement(context: &Context, client: &Client, account: Accoun
             rows.extend((amount > Amount::ZERO).then_some(row));
         }
     }
+    rows.retain(|row| row.height <= height);
     rows.sort_by_key(|row| row.height);
+    if has_totals {
+        let funds = decode_rows::<Accounts>(&tables[0])?.pop().map(|row| row.1).unwrap_or_default();
+        for (kind, amount) in [
+            ("total_earnings", funds.earnings),
+            ("total_fees", funds.fees_paid),
+            ("bonded", funds.bonded),
+            ("balance", funds.balance),
+        ] {
+            rows.push(StatementRow {
+                height,
+                kind,
+                amount,
+                reference: String::new(),
+                counterparty: None,
+            });
+        }
+    }
     context.print_data(&rows, |stdout| write_csv(stdout, &COLUMNS, &rows))?;
     warn_without_quorum(client).await;
     Ok(())

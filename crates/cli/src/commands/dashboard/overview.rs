@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// The period whose settlement rate is extrapolated, as in the alert `GerdtCutoffAtRisk`.
 pub const PROJECTION_WINDOW: Duration = Duration::from_mins(30);
+/// A batch of 20-minute jobs settles none for this long, so until then that is no sign of a fault.
+const FIRST_SETTLEMENT_S: f64 = 90.0 * 60.0;
 const DAY_S: f64 = 86_400.0;
 const CHART_SEGMENT_COUNT: u64 = 120;
 
@@ -113,11 +115,16 @@ impl Projection {
                 (clock.has_quorum && recent_count > 0).then_some(clock.now_s + remaining_s),
             )
         };
+        // The second term leaves half of the time before a near cut-off for a response.
+        let is_starting =
+            clock.now_s - created_s < FIRST_SETTLEMENT_S.min((cutoff_s - created_s) / 2.0);
         let verdict = match finish_s {
             _ if unsettled_count == 0 => Verdict::Settled,
             _ if clock.now_s > cutoff_s => Verdict::Missed,
             Some(finish_s) if finish_s <= cutoff_s => Verdict::OnTime,
-            None if clock.has_quorum && settled_heights.is_empty() => Verdict::Unknown,
+            None if clock.has_quorum && settled_heights.is_empty() && is_starting => {
+                Verdict::Unknown
+            }
             _ => Verdict::AtRisk,
         };
         let history = (0..=CHART_SEGMENT_COUNT)
@@ -136,13 +143,14 @@ mod tests {
     #[test]
     fn projection_extrapolates_the_recent_rate_and_keeps_a_missed_cutoff() {
         // One block per second from midnight; 4 jobs are submitted at 1,000 and due at 7,200.
-        let cases: [(_, &[Height], _, _); 8] = [
+        let cases: [(_, &[Height], _, _); 9] = [
             (1200, &[], true, (Verdict::Unknown, None)),
             (1200, &[1100, 1200], true, (Verdict::OnTime, Some(1400.0))),
             (1200, &[1100, 1200], false, (Verdict::AtRisk, None)),
             (3500, &[1100, 3400], true, (Verdict::OnTime, Some(7100.0))),
             (4000, &[1100, 3400], true, (Verdict::AtRisk, Some(7600.0))),
             (4000, &[1100, 1200], true, (Verdict::AtRisk, None)),
+            (4200, &[], true, (Verdict::AtRisk, None)),
             (7300, &[1100], true, (Verdict::Missed, None)),
             (9000, &[1100, 1200, 1200, 1500], false, (Verdict::Settled, Some(1500.0))),
         ];

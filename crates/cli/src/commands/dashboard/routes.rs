@@ -41,24 +41,23 @@ pub struct Dashboard {
     pub snapshots: SnapshotCache,
 }
 
-struct ApiError(BatchError);
+pub struct ApiError(pub StatusCode, pub String);
 
 type ApiResult<T> = Result<Json<T>, ApiError>;
 type SharedDashboard = State<Arc<Dashboard>>;
 
 impl<E: Into<BatchError>> From<E> for ApiError {
     fn from(error: E) -> Self {
-        Self(error.into())
+        match error.into() {
+            error @ BatchError::UnknownJob(_) => Self(StatusCode::NOT_FOUND, error.to_string()),
+            error => Self(StatusCode::BAD_GATEWAY, error.to_string()),
+        }
     }
 }
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let status = match self.0 {
-            BatchError::UnknownJob(_) => StatusCode::NOT_FOUND,
-            _ => StatusCode::BAD_GATEWAY,
-        };
-        (status, self.0.to_string()).into_response()
+        (self.0, self.1).into_response()
     }
 }
 

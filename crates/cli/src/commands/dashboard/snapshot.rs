@@ -1,9 +1,11 @@
 //! The jobs of recently viewed batches, shared by all browsers.
 
-use gerdt_client::{Client, ClientError, Verified};
+use super::routes::ApiError;
+use axum::http::StatusCode;
+use gerdt_client::{Client, Verified};
 use gerdt_types::{
     Batch, BatchNumber, Height, Job, JobId, JobSpec, TableRow,
-    tables::{JobSpecs, Jobs},
+    tables::{Batches, JobSpecs, Jobs},
 };
 use std::{
     collections::{HashMap, VecDeque},
@@ -45,7 +47,7 @@ impl SnapshotCache {
         &self,
         client: &Client,
         number: BatchNumber,
-    ) -> Result<Arc<BatchSnapshot>, ClientError> {
+    ) -> Result<Arc<BatchSnapshot>, ApiError> {
         let mut snapshots = self.0.lock().await;
         let mut specs = match snapshots.iter().find(|snapshot| snapshot.number == number) {
             Some(snapshot) if snapshot.is_current() => return Ok(snapshot.clone()),
@@ -53,7 +55,10 @@ impl SnapshotCache {
             None => Arc::default(),
         };
         // The batch is read first, so the jobs are settled whenever it says so.
-        let batch = client.fetch_batch(number).await?;
+        let batch = client.get_row::<Batches>(&number).await?.value;
+        let batch = batch.ok_or_else(|| {
+            ApiError(StatusCode::NOT_FOUND, format!("no batch has number {number}"))
+        })?;
         let Verified { height, value: jobs } = client.scan_rows::<Jobs>(&number).await?;
         // Specifications never change, and their inputs can be far larger than the other rows.
         if specs.len() < jobs.len() {

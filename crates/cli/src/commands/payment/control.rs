@@ -1,10 +1,9 @@
 //! `gerdt payment hold` and `gerdt payment release`
 
-use crate::{commands::batch::BatchArgument, context::Context};
+use crate::{commands::batch::BatchArgument, context::Context, output::print_message};
 use anyhow::Result;
-use gerdt_client::PaymentState;
+use gerdt_client::DecisionSummary;
 use gerdt_types::PaymentDecision;
-use serde_json::json;
 
 #[derive(clap::Args)]
 pub struct HoldArguments {
@@ -55,19 +54,16 @@ async fn apply_decision(
 ) -> Result<()> {
     let signer = context.load_client_config()?.load_signer()?;
     let (client, number) = batch.open_batch(context).await?;
-    let observed_height = client.get_height();
-    let mut job_indexes = Vec::new();
-    for name in job_ids {
-        job_indexes.push(client.find_job(number, name).await?.index);
+    let summary = match job_ids {
+        [] => client.release_all_unverified(&signer, number).await?,
+        _ => client.decide_payments(&signer, number, job_ids, decision).await?,
+    };
+    let DecisionSummary { payment_count, unverified_count, height, .. } = summary;
+    if unverified_count > 0 {
+        print_message(format_args!(
+            "warning: {unverified_count} job(s) settled unverified and stay unpaid without --unverified"
+        ));
     }
-    if job_ids.is_empty() {
-        let payments = (0..).zip(client.fetch_payments(number).await?);
-        let unverified = payments.filter(|(_, payment)| payment.state == PaymentState::Unverified);
-        job_indexes = unverified.map(|(index, _)| index).collect();
-    }
-    client.control_payments(&signer, number, &job_indexes, decision, observed_height).await?;
-    let (payment_count, height) = (job_indexes.len(), client.get_height());
-    let summary = json!({ "decision": decision, "payment_count": payment_count, "height": height });
     let verb = if decision == PaymentDecision::Hold { "held" } else { "released" };
     context.print_data(&summary, |stdout| {
         writeln!(stdout, "{verb} {payment_count} payment(s) at height {height}")

@@ -118,7 +118,8 @@ impl RecordingClient {
     async fn export_run(&self, batch: usize, run_id: &str) {
         let number = self.load.get_batch_number(batch);
         self.retry_call(&format!("export {run_id} of batch {batch}"), || async {
-            let run = self.client.record_payment_run(&self.load.submitter, number, run_id).await?;
+            let run =
+                self.client.record_payment_run(&self.load.submitter, number, run_id).await?.run;
             let export = self.client.fetch_payment_export(number, run).await?;
             let payouts = export
                 .payments

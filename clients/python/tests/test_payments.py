@@ -1,0 +1,100 @@
+"""Payment export, holds and releases, and the cancellation of a batch."""
+
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date
+
+import pytest
+from conftest import TIMEOUT_S, create_job
+
+from gerdt import Client, errors, verify_evidence
+
+BANK_DETAILS = """beneficiary,name,iban
+exchange,Exchange AG,DE89370400440532013000
+policy,A & B,GB82WEST12345698765432
+"""
+
+
+def settle_batch(client, batch_id, **options):
+    """Return the ids of the jobs that have a payout."""
+    jobs = [create_job(job_id=f"job-{seed}", seed=seed) for seed in range(6)]
+    client.submit_batch(batch_id, jobs, **options)
+    client.wait_for_batch(batch_id, timeout_s=TIMEOUT_S)
+    job_ids = [row.job_id for row in client.fetch_report(batch_id) if row.payout]
+    assert len(job_ids) > 2
+    return job_ids
+
+
+def list_job_ids(client, batch_id, state):
+    return [row.job_id for row in client.fetch_payments(batch_id) if row.state == state]
+
+
+def test_pain001_equals_that_of_the_command_and_reconciles(client, devnet, tmp_path):
+    held_id, *other_ids = settle_batch(client, "paid")
+    bank_path, output_path, copy_path = (tmp_path / name for name in ["bank", "output", "copy"])
+    options = {"format": "pain001", "bank_details_path": bank_path, "debtor": "exchange"}
+    bank_path.write_text(BANK_DETAILS.replace("policy", "other"))
+    for path, changes, expected in [
+        (output_path, {}, "no run was recorded"),
+        (output_path, {"debtor": None}, "needs a debtor"),
+        (output_path, {"format": "xml"}, "unknown variant"),
+        (bank_path, {}, "overwrite the bank details"),
+    ]:
+        with pytest.raises(errors.InvalidInputError, match=expected):
+            client.export_payments("paid", "morning", path, **options | changes)
+
+    bank_path.write_text(BANK_DETAILS)
+    assert client.hold_payments("paid", [held_id, held_id]).payment_count == 1
+    run = client.export_payments(
+        "paid", "morning", output_path, execution_date=date(2030, 1, 2), **options
+    )
+    assert (run.is_repeat, run.payment_count, run.held_count) == (False, len(other_ids), 1)
+    assert run.total == sum(row.payout for row in client.fetch_payments("paid") if row.run_id)
+    command = "payment export paid --run-id=morning --format=pain001 --debtor=exchange"
+    paths = ["--output", copy_path, "--bank-details", bank_path]
+    devnet.run_command(*command.split(), "--execution-date=2030-01-02", *paths)
+    assert output_path.read_bytes() == copy_path.read_bytes()
+    with pytest.raises(errors.RefusedError, match="already covers"):
+        client.hold_payments("paid", other_ids)
+    with pytest.raises(errors.NotReadyError):
+        client.export_payments("paid", "noon", copy_path, **options)
+
+    arguments = client.export_evidence("paid"), devnet.directory / "genesis.json"
+    verify_evidence(*arguments, payment_paths=[output_path], bank_details_path=bank_path)
+    with pytest.raises(errors.VerificationError, match="in two files"):
+        verify_evidence(*arguments, payment_paths=[output_path, copy_path])
+
+
+def test_one_of_concurrent_exports_is_the_first(client, devnet, tmp_path):
+    job_ids = settle_batch(client, "concurrent")
+
+    def export_run(index):
+        return Client(devnet.config_path).export_payments("concurrent", "a", tmp_path / f"{index}")
+
+    with ThreadPoolExecutor(4) as pool:
+        runs = list(pool.map(export_run, range(4)))
+    assert sorted(run.is_repeat for run in runs) == [False, True, True, True]
+    assert {run.payment_count for run in runs} == {len(job_ids)}
+
+
+def test_unverified_payment_needs_an_explicit_release(client):
+    held_id, released_id, *other_ids = settle_batch(client, "unverified", no_verifier=True)
+    client.hold_payments("unverified", [held_id])
+    assert client.release_payments("unverified", [], unverified=True).payment_count == 0
+    assert client.release_payments("unverified", [released_id]).unverified_count == 1
+    assert list_job_ids(client, "unverified", "payable") == []
+    client.release_payments("unverified", [released_id], unverified=True)
+    assert list_job_ids(client, "unverified", "payable") == [released_id]
+    assert client.release_all_unverified("unverified").payment_count == len(other_ids)
+    assert list_job_ids(client, "unverified", "held") == [held_id]
+
+    with pytest.raises(errors.NotFoundError, match="absent"):
+        client.hold_payments("unverified", [released_id, "absent"])
+    with pytest.raises(TypeError):
+        client.hold_payments("unverified", released_id)
+    assert list_job_ids(client, "unverified", "held") == [held_id]
+
+
+def test_complete_batch_has_no_job_to_cancel(client):
+    client.submit_batch("complete", [create_job()])
+    batch = client.cancel_batch("complete")
+    assert (batch.cancelled_count, batch.remaining_count, batch.placeholder_count) == (0, 1, 0)

@@ -1,0 +1,150 @@
+//! A worker's Prometheus metrics: its registration, tasks and funds, as the ledger proves them.
+
+use crate::metrics_server::MetricsServer;
+use anyhow::Result;
+use gerdt_client::{Client, ClientConfig, ClientError, decode_rows, files::read_key};
+use gerdt_types::tables::{Accounts, Table, Tasks, Workers};
+use gerdt_types::{Account, AccountId, PublicKey, TaskKey, Worker};
+use gerdt_validator::Metrics;
+use gerdt_worker::{Coverage, WorkerConfig};
+use std::time::Duration;
+use tokio::sync::watch;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A client that is separate from the daemon's, and the worker's public identity.
+pub struct WorkerReader {
+    pub client: Client,
+    pub signer: PublicKey,
+    pub account: AccountId,
+}
+
+/// The ledger's rows about one worker.
+struct WorkerRows {
+    account: Account,
+    worker: Option<Worker>,
+    tasks: Vec<TaskKey>,
+}
+
+impl WorkerReader {
+    pub fn new(config: &WorkerConfig) -> Result<Self> {
+        let (genesis, validator_urls) = (config.genesis.clone(), config.validator_urls.clone());
+        let client =
+            ClientConfig { genesis, validator_urls, ..ClientConfig::default() }.create_client()?;
+        let signer = read_key(&config.key_file)?.get_public_key();
+        Ok(Self { client, signer, account: config.account.unwrap_or(signer) })
+    }
+
+    async fn fetch_rows(&self) -> Result<WorkerRows, ClientError> {
+        let ranges = vec![
+            Accounts::get_prefix_range(&self.account),
+            Workers::get_prefix_range(&self.signer),
+            Tasks::get_prefix_range(&self.signer),
+        ];
+        let rows = self.client.read_ranges(ranges).await?.value;
+        Ok(WorkerRows {
+            account: decode_rows::<Accounts>(&rows[0])?.pop().map(|row| row.1).unwrap_or_default(),
+            worker: decode_rows::<Workers>(&rows[1])?.pop().map(|row| row.1),
+            tasks: decode_rows::<Tasks>(&rows[2])?.into_iter().map(|((.., key), _)| key).collect(),
+        })
+    }
+}
+
+/// Serves metrics in the background if `metrics_address` is set. `coverage` is that of
+/// `gerdt watch`, which takes no leases and so has no registration.
+pub async fn start_worker_metrics(
+    config: &WorkerConfig,
+    coverage: Option<watch::Receiver<Coverage>>,
+) -> Result<()> {
+    let Some(address) = config.metrics_address else { return Ok(()) };
+    let (reader, server) = (WorkerReader::new(config)?, MetricsServer::start(address).await?);
+    tracing::info!(url = server.url, "serving metrics");
+    tokio::spawn(async move {
+        let mut last_rows = None;
+        loop {
+            let (rows, mut metrics) = (reader.fetch_rows().await, Metrics::default());
+            let (is_connected, height) = (rows.is_ok(), reader.client.get_height());
+            let gauges = [
+                ("connected", "1 while a validator gives verified replies", is_connected.into()),
+                ("height", "The highest verified height", height),
+            ];
+            add_gauges(&mut metrics, gauges);
+            last_rows = rows.ok().or(last_rows);
+            if let Some(rows) = &last_rows {
+                rows.add_task_gauges(&mut metrics);
+                rows.add_account_gauges(&mut metrics);
+                match &coverage {
+                    Some(coverage) => add_coverage_gauges(&mut metrics, &coverage.borrow()),
+                    None => rows.add_registration_gauges(&mut metrics),
+                }
+            }
+            server.publish_metrics(metrics);
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    });
+    Ok(())
+}
+
+impl WorkerRows {
+    fn add_task_gauges(&self, metrics: &mut Metrics) {
+        let mut samples = ["execute", "move", "supply_state", "store"].map(|kind| (kind.into(), 0));
+        for task in &self.tasks {
+            let index = match task {
+                TaskKey::Execute => 0,
+                TaskKey::Move(_) => 1,
+                TaskKey::SupplyState { .. } => 2,
+                TaskKey::Store => 3,
+            };
+            samples[index].1 += 1;
+        }
+        metrics.add_labelled_gauge("gerdt_worker_tasks", "What the ledger awaits", "kind", samples);
+    }
+
+    fn add_account_gauges(&self, metrics: &mut Metrics) {
+        let Account { balance, bonded, slashed, penalties, fees_paid, earnings } = self.account;
+        let gauges = [
+            ("balance_cents", "The account's available funds", balance.0),
+            ("bonded_cents", "The account's bonds and deposits", bonded.0),
+            ("slashed_cents", "The account's lifetime slashed bonds", slashed.0),
+            ("penalties_cents", "The account's lifetime lease penalties", penalties.0),
+            ("fees_paid_cents", "The account's lifetime transaction fees", fees_paid.0),
+            ("earnings_cents", "The account's lifetime earnings", earnings.0),
+        ];
+        add_gauges(metrics, gauges);
+    }
+
+    fn add_registration_gauges(&self, metrics: &mut Metrics) {
+        let get_value = |get_field: fn(&Worker) -> u64| self.worker.as_ref().map_or(0, get_field);
+        let gauges = [
+            (
+                "active",
+                "1 while it is registered and not suspended",
+                get_value(|row| (!row.is_suspended).into()),
+            ),
+            ("slots", "Leases that it accepts at a time", get_value(|row| row.slot_count.into())),
+            ("used_slots", "Leases that it holds", get_value(|row| row.used_slot_count.into())),
+            ("backlog_steps", "Expected steps of its leases", get_value(|row| row.backlog_steps)),
+        ];
+        add_gauges(metrics, gauges);
+    }
+}
+
+fn add_coverage_gauges(metrics: &mut Metrics, coverage: &Coverage) {
+    let samples = [
+        ("queued", coverage.queued_count),
+        ("backlog", coverage.backlog_count),
+        ("checked", coverage.checked_count),
+        ("challenged", coverage.challenged_count),
+        ("confirmed", coverage.confirmed_count),
+        ("missed", coverage.missed_count),
+        ("contradicted", coverage.contradicted_count),
+    ];
+    let samples = samples.map(|(state, count)| (state.into(), count as u64));
+    metrics.add_labelled_gauge("gerdt_watch_jobs", "The selected jobs", "state", samples);
+}
+
+fn add_gauges<const COUNT: usize>(metrics: &mut Metrics, gauges: [(&str, &str, u64); COUNT]) {
+    for (name, help, value) in gauges {
+        metrics.add_gauge(&format!("gerdt_worker_{name}"), help, value);
+    }
+}

@@ -1,0 +1,191 @@
+//! A payment export: the local checks, the run on the ledger, then the file. The command and the
+//! Python package both call it.
+
+use crate::{BankDetails, MissingAccount, PaymentFile};
+use gerdt_client::{
+    BatchError, Client, ClientConfig, ClientError, Payment, PaymentExport, PaymentState,
+    RecordedRun,
+    files::{AtomicFile, FileError},
+};
+use gerdt_types::{Amount, Height, Refusal, validate_name};
+use jiff::civil::Date;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, path::PathBuf};
+
+/// The format of a payment file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum PaymentFormat {
+    Csv,
+    /// ISO 20022 pain.001.001.09
+    Pain001,
+}
+
+/// The arguments of one export.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ExportRequest {
+    pub batch_id: String,
+    pub run_id: String,
+    pub format: PaymentFormat,
+    pub output_path: PathBuf,
+    pub bank_details_path: Option<PathBuf>,
+    /// The row of the bank details that holds the paying account.
+    pub debtor: Option<String>,
+    pub execution_date: Option<Date>,
+}
+
+/// A run's control totals, and the number of jobs in no run by state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ExportSummary {
+    pub run_id: String,
+    pub message_id: String,
+    pub height: Height,
+    /// See [`RecordedRun::is_repeat`].
+    pub is_repeat: bool,
+    pub payment_count: usize,
+    pub total: Amount,
+    pub currency: String,
+    pub unsettled_count: usize,
+    pub unverified_count: usize,
+    pub held_count: usize,
+    pub payable_count: usize,
+    /// The batch's other runs that have a payment.
+    pub other_run_ids: BTreeSet<String>,
+}
+
+/// An export failed. Only [`Self::Unconfirmed`], [`Self::Unwritten`] and [`Self::EmptyRun`] can
+/// leave a run on the ledger.
+#[derive(Debug, thiserror::Error)]
+pub enum ExportError {
+    #[error(transparent)]
+    InvalidRunId(Refusal),
+    #[error("{0}")]
+    InvalidRequest(&'static str),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("debtor: {0}")]
+    MissingDebtor(MissingAccount),
+    #[error("no run was recorded; add an account for job {job_id:?} or hold it: {cause}")]
+    MissingCreditor { job_id: String, cause: MissingAccount },
+    #[error("no payment is ready and pain.001 requires one, so no run was recorded")]
+    NoPayableJob,
+    #[error("run {0:?} has no payment and pain.001 requires one; there is nothing to send")]
+    EmptyRun(String),
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    #[error("cannot confirm the run; repeat the export with the same run id: {0}")]
+    Unconfirmed(BatchError),
+    #[error("the run is recorded but has no file; repeat the export with the same run id: {0}")]
+    Unwritten(Box<ExportError>),
+}
+
+impl From<ClientError> for ExportError {
+    fn from(error: ClientError) -> Self {
+        Self::Batch(error.into())
+    }
+}
+
+impl ExportError {
+    fn from_unwritten(cause: impl Into<Self>) -> Self {
+        Self::Unwritten(Box::new(cause.into()))
+    }
+}
+
+/// Records the run unless it exists, and writes its file. Every local check precedes the record,
+/// which cannot be undone.
+pub async fn export_payments(
+    client: &Client,
+    config: &ClientConfig,
+    request: &ExportRequest,
+) -> Result<ExportSummary, ExportError> {
+    let ExportRequest { batch_id, run_id, format, .. } = request;
+    request.validate_arguments()?;
+    let bank_details = request.bank_details_path.as_deref().map(BankDetails::load).transpose()?;
+    let bank_details = bank_details.as_ref();
+    let debtor = (bank_details.zip(request.debtor.as_deref()))
+        .map(|(details, reference)| details.get_account(reference));
+    let debtor = debtor.transpose().map_err(ExportError::MissingDebtor)?;
+    let output = AtomicFile::create(&request.output_path)?;
+
+    let batch = client.find_batch(config.resolve_batch_owner()?, batch_id).await?;
+    let RecordedRun { run, is_repeat } = match client.fetch_payment_run(batch, run_id).await? {
+        Some(run) => RecordedRun { run, is_repeat: true },
+        None => {
+            let signer = config.load_signer()?;
+            validate_new_run(&client.fetch_payments(batch).await?, *format, bank_details)?;
+            let result = client.record_payment_run(&signer, batch, run_id).await;
+            result.map_err(ExportError::Unconfirmed)?
+        }
+    };
+    let export = client.fetch_payment_export(batch, run).await;
+    let export = export.map_err(ExportError::from_unwritten)?;
+    // A concurrent run can take every payment. Repeating the export would never help then.
+    if *format == PaymentFormat::Pain001 && export.payments.is_empty() {
+        return Err(ExportError::EmptyRun(run_id.clone()));
+    }
+    let execution_date = request.execution_date;
+    let file = PaymentFile { export: &export, bank_details, debtor, execution_date };
+    let result = output.commit(|writer| match format {
+        PaymentFormat::Csv => file.write_csv(writer),
+        PaymentFormat::Pain001 => file.write_pain001(writer),
+    });
+    result.map_err(ExportError::from_unwritten)?;
+    Ok(ExportSummary::new(export, is_repeat))
+}
+
+impl ExportRequest {
+    fn validate_arguments(&self) -> Result<(), ExportError> {
+        validate_name("the run id", &self.run_id).map_err(ExportError::InvalidRunId)?;
+        let is_output = |path: &PathBuf| {
+            let paths = path.canonicalize().ok().zip(self.output_path.canonicalize().ok());
+            paths.is_some_and(|(input, output)| input == output)
+        };
+        let reason = match (&self.bank_details_path, &self.debtor) {
+            (Some(path), _) if is_output(path) => "the output would overwrite the bank details",
+            (Some(_), None) if self.format == PaymentFormat::Pain001 => {
+                "pain001 with bank details needs a debtor"
+            }
+            (None, Some(_)) => "a debtor needs bank details",
+            _ => return Ok(()),
+        };
+        Err(ExportError::InvalidRequest(reason))
+    }
+}
+
+fn validate_new_run(
+    payments: &[Payment],
+    format: PaymentFormat,
+    bank_details: Option<&BankDetails>,
+) -> Result<(), ExportError> {
+    let payable = payments.iter().filter(|payment| payment.state == PaymentState::Payable);
+    if format == PaymentFormat::Pain001 && payable.clone().next().is_none() {
+        return Err(ExportError::NoPayableJob);
+    }
+    let Some(details) = bank_details else { return Ok(()) };
+    for Payment { job_id, beneficiary, .. } in payable {
+        (details.get_account(beneficiary))
+            .map_err(|cause| ExportError::MissingCreditor { job_id: job_id.clone(), cause })?;
+    }
+    Ok(())
+}
+
+impl ExportSummary {
+    fn new(export: PaymentExport, is_repeat: bool) -> Self {
+        let others = &export.other_payments;
+        let count_jobs = |state| others.iter().filter(|payment| payment.state == state).count();
+        Self {
+            height: export.run.end_height,
+            is_repeat,
+            payment_count: export.payments.len(),
+            total: export.compute_total(),
+            unsettled_count: count_jobs(PaymentState::Unsettled),
+            unverified_count: count_jobs(PaymentState::Unverified),
+            held_count: count_jobs(PaymentState::Held),
+            payable_count: count_jobs(PaymentState::Payable),
+            other_run_ids: others.iter().filter_map(|payment| payment.run_id.clone()).collect(),
+            run_id: export.run.name,
+            message_id: export.message_id,
+            currency: export.currency,
+        }
+    }
+}
