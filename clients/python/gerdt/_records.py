@@ -20,6 +20,7 @@ class NetworkStatus:
     validator_count: int
     quorum_count: int
     validator_url: str
+    protocol_version: int
 
 
 @dataclass(frozen=True, slots=True)
