@@ -7,17 +7,10 @@ use gerdt_types::*;
 impl Ledger<'_> {
     /// Ends a block that names `version`. The block itself has run under the earlier rules.
     pub fn activate_protocol(&mut self, version: u32) -> Result<()> {
-        if version <= self.protocol_version {
-            return Ok(());
+        if version > self.protocol_version {
+            validate_protocol_version(version)?;
+            self.put_row::<ActiveProtocolVersion>(&(), &version);
         }
-        validate_protocol_version(version)?;
-        self.protocol_version = version;
-        self.put_row::<ActiveProtocolVersion>(&(), &version);
-        self.migrate_to_version_2()
-    }
-
-    /// Converts the rows that version 1 wrote. A chain that starts at version 2 never runs this.
-    fn migrate_to_version_2(&mut self) -> Result<()> {
         Ok(())
     }
 }

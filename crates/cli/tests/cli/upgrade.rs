@@ -32,7 +32,7 @@ async fn chain_that_release_0_1_0_left_in_a_dispute_continues() {
     assert_settled_batch_is_unchanged(&network).await;
     network.submit_jobs("new", 2, 1_000_000).await;
     network.assert_settles_correctly("new").await;
-    for batch_id in ["settled", "pending"] {
+    for batch_id in ["own", "pending"] {
         network.run_command(&format!("evidence export {batch_id} --output new.bin")).await;
         network.run_command("evidence rerun new.bin job-0 --genesis genesis.json").await;
     }

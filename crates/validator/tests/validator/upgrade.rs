@@ -1,10 +1,11 @@
-//! Activation of a protocol version (U2, U3).
+//! Activation of a protocol version (U2-U4).
 
 use crate::cluster::Cluster;
 use crate::fixture::*;
 use gerdt_types::api::Admission;
+use gerdt_types::tables::{ActiveProtocolVersion, Table};
 use gerdt_types::*;
-use gerdt_validator::{Payload, ValidatorHooks};
+use gerdt_validator::{Payload, ValidatorHooks, run_validator_until};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -40,4 +41,18 @@ async fn neither_a_client_nor_a_minority_activates_a_later_version() {
     // A final activation block would have stopped every validator.
     cluster.post_transactions(0, vec![sign_transfer(&cluster.genesis, 0, 1, Amount(1))]).await;
     cluster.wait_for_balance(0, Amount(1)).await;
+}
+
+#[test]
+fn a_data_directory_of_a_later_version_is_refused() {
+    let (cluster, version) = (Cluster::create(1), PROTOCOL_VERSION + 1);
+    let config = cluster.configs[0].clone();
+    run_validator_until(config.clone(), None, async {}).unwrap();
+    let store = gerdt_store::Store::open(config.data_dir.join("state")).unwrap();
+    let changes = Changes::from([(ActiveProtocolVersion::encode_key(&()), Some(encode(&version)))]);
+    store.commit(store.get_snapshot().get_height() + 1, &changes, &Changes::new()).unwrap();
+    drop(store);
+
+    let error = run_validator_until(config, None, async {}).unwrap_err();
+    assert!(error.to_string().contains(&UnsupportedVersion(version).to_string()), "{error}");
 }
