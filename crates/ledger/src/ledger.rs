@@ -1,6 +1,6 @@
 //! The state during one block, with typed reads and writes. The other modules add the rules.
 
-use crate::Overlay;
+use crate::overlay::Overlay;
 use crate::scheduler::Pool;
 use crate::schema::{ChainState, ChainStates};
 use gerdt_types::tables::{KeyPart, Table};
@@ -67,7 +67,7 @@ pub struct Ledger<'a> {
     pub chain: ChainState,
     /// The pools that gained a job or a free slot in this block.
     pub changed_pools: BTreeSet<Pool>,
-    pub state: Overlay<&'a dyn StateRead>,
+    pub state: Overlay<'a>,
 }
 
 impl<'a> Ledger<'a> {
@@ -82,21 +82,21 @@ impl<'a> Ledger<'a> {
             height,
             chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
             changed_pools: BTreeSet::new(),
-            state: Overlay::new(state, Changes::new()),
+            state: Overlay::new(state),
         })
     }
 
     pub fn into_changes(mut self) -> Changes {
         self.put_row::<ChainStates>(&(), &self.chain.clone());
-        self.state.changes
+        self.state.into_changes()
     }
 
     pub fn get_row<T: Table>(&self, key: &T::Key) -> Result<Option<T::Value>> {
-        self.state.get_row::<T>(key)
+        Ok(self.state.read_bytes(T::encode_key(key))?.as_deref().map(decode).transpose()?)
     }
 
     pub fn has_row<T: Table>(&self, key: &T::Key) -> Result<bool> {
-        Ok(self.state.get_bytes(&T::encode_key(key))?.is_some())
+        Ok(self.state.read_bytes(T::encode_key(key))?.is_some())
     }
 
     /// Reads a row that another row refers to. Only a damaged store lacks it.
@@ -118,14 +118,14 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn set_row<T: Table>(&mut self, key: &T::Key, value: Option<&T::Value>) {
-        self.state.changes.insert(T::encode_key(key), value.map(encode));
+        self.state.write_bytes(T::encode_key(key), value.map(encode));
     }
 
     /// Writes a row unless it has this value. Every write wakes the clients that follow its key.
     pub fn ensure_row<T: Table>(&mut self, key: &T::Key, value: &T::Value) -> Result<()> {
         let (key, value) = encode_row::<T>(key, value);
         if self.state.get_bytes(&key)?.as_ref() != Some(&value) {
-            self.state.changes.insert(key, Some(value));
+            self.state.write_bytes(key, Some(value));
         }
         Ok(())
     }
@@ -135,14 +135,14 @@ impl<'a> Ledger<'a> {
         for (key, value) in new_rows {
             let old_index = old_rows.iter().position(|row| row.0 == key);
             if old_index.is_none_or(|index| old_rows.swap_remove(index).1 != value) {
-                self.state.changes.insert(key, Some(value));
+                self.state.write_bytes(key, Some(value));
             }
         }
         self.delete_rows(old_rows);
     }
 
     pub fn delete_rows(&mut self, rows: Vec<Row>) {
-        self.state.changes.extend(rows.into_iter().map(|(key, _)| (key, None)));
+        rows.into_iter().for_each(|(key, _)| self.state.write_bytes(key, None));
     }
 }
 

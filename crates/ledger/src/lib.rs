@@ -47,5 +47,4 @@ mod workers;
 pub use audit::{AuditError, audit_supply};
 pub use executor::{BlockExecutor, Classification, apply_block};
 pub use genesis::{GenesisError, create_genesis_changes, validate_genesis};
-pub use overlay::Overlay;
 pub use validators::find_approved_validators;

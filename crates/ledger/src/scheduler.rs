@@ -10,7 +10,7 @@ use crate::schema::{AvailableWorkers, PoolOrder, QueuedJobs, QueuedPools};
 use crate::workers::{WorkerRank, compute_rank};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
-use gerdt_types::tables::{AccountClaims, KeyPart, Workers};
+use gerdt_types::tables::{AccountClaims, KeyPart, Table, Workers};
 use gerdt_types::*;
 use std::collections::BTreeSet;
 
@@ -241,8 +241,10 @@ impl Ledger<'_> {
 
     /// Returns the number of new leases.
     fn schedule_pool(&mut self, pool: Pool) -> Result<usize> {
+        let mut worker_range = AvailableWorkers::get_prefix_range(&pool);
+        let mut job_range = QueuedJobs::get_prefix_range(&pool);
         for lease_count in (0..POOL_LEASE_BUDGET).step_by(ROUND_SIZE) {
-            let round_lease_count = self.schedule_round(pool)?;
+            let round_lease_count = self.schedule_round(pool, &mut worker_range, &mut job_range)?;
             if round_lease_count < ROUND_SIZE {
                 return Ok(lease_count + round_lease_count);
             }
@@ -251,8 +253,13 @@ impl Ledger<'_> {
     }
 
     /// Leases the first queued jobs to the least loaded workers, and returns their number (S1, S2).
-    fn schedule_round(&mut self, pool: Pool) -> Result<usize> {
-        let rows = self.state.scan_rows::<AvailableWorkers>(&pool, ROUND_SIZE)?;
+    fn schedule_round(
+        &mut self,
+        pool: Pool,
+        worker_range: &mut KeyRange,
+        job_range: &mut KeyRange,
+    ) -> Result<usize> {
+        let rows = self.scan_round::<AvailableWorkers>(worker_range)?;
         let mut workers: BTreeSet<_> =
             rows.into_iter().map(|((_, rank, id), ())| (rank, id)).collect();
         if workers.is_empty() {
@@ -260,7 +267,7 @@ impl Ledger<'_> {
         }
         let max_wait_steps = self.rules.prefetch_steps;
         let mut lease_count = 0;
-        for ((_, _, job_id), ()) in self.state.scan_rows::<QueuedJobs>(&pool, ROUND_SIZE)? {
+        for ((_, _, job_id), ()) in self.scan_round::<QueuedJobs>(job_range)? {
             if workers.first().is_none_or(|((wait_steps, ..), _)| *wait_steps > max_wait_steps) {
                 break;
             }
@@ -274,6 +281,16 @@ impl Ledger<'_> {
             lease_count += 1;
         }
         Ok(lease_count)
+    }
+
+    /// Returns a round's rows, and starts `range` at the first. A lease only removes a job and
+    /// moves a worker back, so the next round need not pass the earlier rounds' deletions again.
+    fn scan_round<T: Table>(&self, range: &mut KeyRange) -> Result<Vec<TableRow<T>>> {
+        let rows = self.state.scan_bytes(range, ROUND_SIZE)?;
+        if let Some((key, _)) = rows.first() {
+            range.start.clone_from(key);
+        }
+        Ok(rows.iter().map(T::decode_row).collect::<Result<_, _>>()?)
     }
 
     /// Returns the first of `workers`, preferring one whose account has neither claimed `job` (C4)

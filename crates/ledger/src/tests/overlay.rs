@@ -1,24 +1,29 @@
 //! An overlay reads like the state with its changes committed.
 
 use super::support::*;
-use crate::Overlay;
+use crate::overlay::Overlay;
 use proptest::collection::{btree_map, vec};
 use proptest::{option, prelude::*};
 
 fn generate_bytes() -> impl Strategy<Value = Vec<u8>> {
-    vec(0..3u8, 0..4)
+    // A shared prefix puts the differences on both sides of the bytes that are compared inline.
+    (prop_oneof![Just(0), Just(15)], vec(0..3u8, 0..4))
+        .prop_map(|(prefix_length, suffix)| [vec![0; prefix_length], suffix].concat())
 }
 
 proptest! {
     #[test]
-    fn nested_overlays_equal_the_committed_state(
+    fn overlay_equals_the_committed_state(
         base in btree_map(generate_bytes(), generate_bytes(), 0..30),
         layers in vec(btree_map(generate_bytes(), option::of(generate_bytes()), 0..30), 2),
         start in generate_bytes(),
         end in option::of(generate_bytes()),
         max_rows in prop_oneof![0..8usize, Just(usize::MAX)],
     ) {
-        let overlay = Overlay::new(Overlay::new(&base, &layers[0]), &layers[1]);
+        let mut overlay = Overlay::new(&base);
+        for (key, value) in layers.iter().flatten() {
+            overlay.write_bytes(key.clone(), value.clone());
+        }
         let mut expected = base.clone();
         layers.iter().for_each(|changes| commit_changes(&mut expected, changes.clone()));
         prop_assert_eq!(overlay.get_bytes(&start), expected.get_bytes(&start));

@@ -87,6 +87,8 @@ fn create_chain(account_count: usize) -> (TestChain, Vec<AccountId>) {
         validator.rpc_url = format!("http://{}:7601", validator.name);
     }
     genesis.balances.extend(accounts.iter().map(|&account| (account, INITIAL_BALANCE)));
+    genesis.protocol_version =
+        read_setting("GERDT_PROTOCOL_VERSION", PROTOCOL_VERSION.into()) as u32;
     genesis.parameters.base_lease_blocks = 1000;
     let mut chain = TestChain::new(genesis);
     chain.is_audited = false;
