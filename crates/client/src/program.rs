@@ -1,17 +1,18 @@
 //! Programs on the ledger.
 
-use crate::{BatchError, Client, Signer, WriteError};
+use crate::{BatchError, Client, Signer, WriteError, split_by_size};
 use futures::{StreamExt, stream};
 use gerdt_types::{
     Action, Hash, Refusal, hash_program,
+    limits::MAX_QUERY_RANGE_COUNT,
     tables::{ProgramChunks, Programs},
 };
 
 /// The payload of one transaction of an upload.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
-/// One block of chunks. More fill every block with jobs, and views then time out on their
-/// execution (`journal/client.md`).
-const MAX_PENDING_CHUNK_COUNT: usize = 16;
+/// The chunks that await their receipts. Leaders take about three per block, and a receipt takes
+/// up to eight blocks on a wide-area network. More would wait long enough to be sent again.
+const MAX_PENDING_CHUNK_COUNT: usize = 24;
 
 impl Client {
     /// Stores the ELF file on the ledger unless it is there, and returns its hash.
@@ -54,26 +55,32 @@ impl Client {
 
     /// Pipelines actions that the ledger applies at most once, and stops at the first failure.
     /// A duplicate is no failure: an interrupted earlier call has sent it. `on_saved` receives the
-    /// index of each finished action.
+    /// index of each finished action. Small actions are sent and confirmed a chunk at a time.
     pub(crate) async fn submit_chunks(
         &self,
         signer: &Signer,
         actions: Vec<Action>,
         mut on_saved: impl FnMut(usize),
     ) -> Result<(), WriteError> {
-        let mut outcomes = stream::iter(actions)
-            .enumerate()
-            .map(|(index, action)| async move {
-                let transactions = [self.sign_action(signer, action)];
-                (index, self.submit_transactions(&transactions).await.remove(0))
+        let lengths = split_by_size(&actions, MAX_QUERY_RANGE_COUNT, CHUNK_BYTES).map(<[_]>::len);
+        let (lengths, mut actions) = (Vec::from_iter(lengths), actions.into_iter().enumerate());
+        let mut chunk_outcomes = stream::iter(lengths)
+            .map(|length| {
+                let (indexes, transactions): (Vec<_>, Vec<_>) = (actions.by_ref().take(length))
+                    .map(|(index, action)| (index, self.sign_action(signer, action)))
+                    .unzip();
+                async move { indexes.into_iter().zip(self.submit_transactions(&transactions).await) }
             })
             .buffer_unordered(MAX_PENDING_CHUNK_COUNT);
-        while let Some((index, outcome)) = outcomes.next().await {
-            if outcome.as_ref().is_err_and(|error| error.get_refusal() != Some(&Refusal::Duplicate))
-            {
-                outcome?;
+        while let Some(outcomes) = chunk_outcomes.next().await {
+            for (index, outcome) in outcomes {
+                match outcome {
+                    Err(error) if error.get_refusal() != Some(&Refusal::Duplicate) => {
+                        return Err(error);
+                    }
+                    _ => on_saved(index),
+                }
             }
-            on_saved(index);
         }
         Ok(())
     }

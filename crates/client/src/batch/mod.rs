@@ -2,6 +2,7 @@
 
 mod cancel;
 mod job;
+mod order;
 mod report;
 mod submit;
 mod timeline;

@@ -1,17 +1,21 @@
 //! Batch submission. Each step starts from the ledger's state, so an interrupted submission resumes.
 
+use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, validate_complete};
-use crate::{Client, Signer, program::CHUNK_BYTES, send::split_by_size};
+use crate::{Client, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
-    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobId, JobSpec, Role,
+    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobSpec, Role,
     get_encoded_length, hash_value,
     limits::MAX_BATCH_JOB_COUNT,
-    tables::{AccountWorkers, Accounts, Jobs, Programs, Workers},
+    tables::{AccountWorkers, Accounts, JobNames, Programs, Workers},
     validate_name,
 };
 use serde::Serialize;
 use std::collections::HashSet;
+
+/// A bound on the size of an `AddJobs` transaction without its jobs.
+const ENVELOPE_BYTES: usize = 128;
 
 /// A batch to submit.
 #[derive(Clone, Debug)]
@@ -132,7 +136,8 @@ impl Client {
         spec: &BatchSpec,
     ) -> Result<(), BatchError> {
         let genesis = self.get_genesis();
-        let size_kib = get_encoded_length(&jobs).div_ceil(1024) as u64;
+        let get_kib = |range| (get_encoded_length(&&jobs[range]) + ENVELOPE_BYTES).div_ceil(1024);
+        let size_kib = plan_index_ranges(jobs).into_iter().map(get_kib).sum::<usize>() as u64;
         let fees = (jobs.iter().map(|job| genesis.compute_job_terms(job).execution_fee.0))
             .chain([size_kib.saturating_mul(genesis.parameters.min_fee_per_kib.0)]);
         let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond.0);
@@ -165,19 +170,16 @@ impl Client {
         jobs: &[JobSpec],
         on_progress: &mut impl FnMut(u32),
     ) -> Result<(), BatchError> {
-        // Chunks depend only on the jobs, and each is applied atomically.
-        let chunks: Vec<(JobId, &[JobSpec])> = split_by_size(jobs, jobs.len(), CHUNK_BYTES)
-            .scan(0, |next_index, chunk| {
-                let index = std::mem::replace(next_index, *next_index + chunk.len() as u32);
-                Some((JobId { batch, index }, chunk))
-            })
-            .collect();
-        let first_ids: Vec<JobId> = chunks.iter().map(|(id, _)| *id).collect();
-        let first_jobs = self.get_rows::<Jobs>(&first_ids).await?.value;
-        let (actions, job_counts): (Vec<_>, Vec<_>) = (chunks.into_iter().zip(first_jobs))
-            .filter(|(_, first_job)| first_job.is_none())
-            .map(|((id, jobs), _)| {
-                (Action::AddJobs { batch, first_index: id.index, jobs: jobs.to_vec() }, jobs.len())
+        let mut is_added = vec![false; jobs.len()];
+        // The smallest rows that list a batch's indexes.
+        for (_, index) in self.scan_rows::<JobNames>(&batch).await?.value {
+            is_added[index as usize] = true;
+        }
+        let (actions, job_counts): (Vec<_>, Vec<_>) = (plan_index_ranges(jobs).into_iter())
+            .flat_map(|range| list_missing_ranges(range, &is_added))
+            .map(|range| {
+                let (first_index, job_count) = (range.start as u32, range.len());
+                (Action::AddJobs { batch, first_index, jobs: jobs[range].to_vec() }, job_count)
             })
             .unzip();
         let mut added_count = jobs.len() - job_counts.iter().sum::<usize>();

@@ -67,6 +67,63 @@ async fn interrupted_and_concurrent_submissions_add_each_job_once() {
     assert_eq!(client.fetch_program(&request.jobs[0].program).await.unwrap(), request.programs[0]);
 }
 
+/// Returns 2,000 jobs of which each hundredth is long, and longer than the one before.
+fn create_uneven_request() -> BatchRequest {
+    let mut request = create_request(2000);
+    for (job, factor) in request.jobs.iter_mut().skip(99).step_by(100).zip(3..) {
+        (job.expected_steps, job.step_limit) = (100 * factor, 100 * factor);
+    }
+    request
+}
+
+#[tokio::test]
+async fn a_resumed_submission_sends_the_missing_jobs_longest_first() {
+    let network = Network::start().await;
+    let (client, signer, request) =
+        (network.create_client(), create_signer(0), create_uneven_request());
+    client.upload_program(&signer, &request.programs[0]).await.unwrap();
+    let spec = BatchSpec {
+        name: request.name.clone(),
+        machine_version: gerdt_vm::MACHINE_VERSION,
+        job_count: 2000,
+        total_limit: Amount(200_000),
+        jobs_digest: hash_value("jobs", &request.jobs),
+        verifiers: Vec::new(),
+    };
+    client.submit_action(&signer, Action::CreateBatch(spec)).await.unwrap();
+    // Like those of version 0.1.0, these chunks end between two long jobs.
+    for (first_index, jobs) in (0..).step_by(350).zip(request.jobs[..1750].chunks(350)) {
+        let action = Action::AddJobs { batch: 0, first_index, jobs: jobs.to_vec() };
+        client.submit_action(&signer, action).await.unwrap();
+    }
+
+    network.chain.lock().is_stopped = true;
+    let read_sent_ranges = async {
+        loop {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            let mut chain = network.chain.lock();
+            let ranges = chain.mempool.iter().filter_map(|sent| match &sent.body.action {
+                Action::AddJobs { first_index: index @ 1750.., jobs, .. } => {
+                    Some((*index, jobs.len()))
+                }
+                _ => None,
+            });
+            let ranges = Vec::from_iter(ranges.take(6));
+            if !ranges.is_empty() {
+                chain.is_stopped = false;
+                return ranges;
+            }
+        }
+    };
+    let (result, ranges) = tokio::join!(
+        client.submit_batch(&signer, &request, |_| {}),
+        run_with_timeout(read_sent_ranges)
+    );
+    assert_eq!(ranges, [(1999, 1), (1899, 1), (1799, 1), (1750, 49), (1800, 99), (1900, 99)]);
+    let report = client.fetch_report(result.unwrap().number).await.unwrap().value;
+    assert!(report.iter().map(|row| &row.job_id).eq(request.jobs.iter().map(|job| &job.name)));
+}
+
 #[tokio::test]
 async fn of_two_different_batches_with_one_id_exactly_one_is_accepted() {
     let network = Network::start().await;

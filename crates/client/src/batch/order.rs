@@ -1,0 +1,57 @@
+//! Cuts a batch into `AddJobs` transactions, and orders them.
+//!
+//! The ledger leases the longest job that it has (S1), and idle workers take each job as it
+//! arrives. A long job in the last rows would then start last, and its run and window would end the
+//! batch. So the longest jobs go first, each in its own transaction. Jobs keep their indexes.
+
+use crate::{program::CHUNK_BYTES, split_by_size};
+use gerdt_types::{JobSpec, get_encoded_length};
+use std::{cmp::Reverse, ops::Range};
+
+/// At most one job in this many goes first. Each adds two transactions.
+const LONG_JOB_DIVISOR: usize = 32;
+/// A job goes first only if it is more than this many times as long as the median.
+const LONG_JOB_FACTOR: u64 = 2;
+
+/// Returns the job indexes of each transaction, in order of submission. They depend only on
+/// `jobs`, so concurrent submissions send equal transactions.
+pub(super) fn plan_index_ranges(jobs: &[JobSpec]) -> Vec<Range<usize>> {
+    let mut long_indexes = list_long_jobs(jobs);
+    let mut ranges = Vec::from_iter(long_indexes.iter().map(|&index| index..index + 1));
+    long_indexes.sort_unstable();
+    let mut start = 0;
+    for end in long_indexes.into_iter().chain([jobs.len()]) {
+        for chunk in split_by_size(&jobs[start..end], usize::MAX, CHUNK_BYTES) {
+            ranges.push(start..start + chunk.len());
+            start += chunk.len();
+        }
+        start = end + 1;
+    }
+    ranges
+}
+
+/// Returns the indexes of the jobs that go first, longest first.
+fn list_long_jobs(jobs: &[JobSpec]) -> Vec<usize> {
+    if get_encoded_length(&jobs) <= CHUNK_BYTES {
+        return Vec::new();
+    }
+    let mut indexes = Vec::from_iter(0..jobs.len());
+    indexes.sort_by_key(|&index| Reverse(jobs[index].expected_steps));
+    let min_steps = jobs[indexes[jobs.len() / 2]].expected_steps.saturating_mul(LONG_JOB_FACTOR);
+    indexes.truncate(jobs.len() / LONG_JOB_DIVISOR);
+    indexes.retain(|&index| jobs[index].expected_steps > min_steps);
+    indexes
+}
+
+/// Returns the parts of `range` whose jobs are not added. Version 0.1.0 cut batches differently, so
+/// a submission that it began may have added part of a range.
+pub(super) fn list_missing_ranges(
+    range: Range<usize>,
+    is_added: &[bool],
+) -> impl Iterator<Item = Range<usize>> {
+    let mut end = range.start;
+    is_added[range].chunk_by(bool::eq).filter_map(move |run| {
+        end += run.len();
+        (!run[0]).then(|| end - run.len()..end)
+    })
+}
