@@ -11,8 +11,10 @@ use std::io::{self, Write};
 pub enum Command {
     /// Settle a batch and compare the time with the compute floor
     Night(night::NightOptions),
-    /// Time the return of a validator that missed a period of full blocks
+    /// Time the return of a validator that is far behind, under load and with lying peers
     Rejoin(rejoin::RejoinOptions),
+    /// Prepare one machine's validators, before their first start, for `bench rejoin --network DIR --wipe`
+    PrepareRejoin(rejoin::SetupOptions),
     /// Print the jobs file that `bench night` generates
     Jobs {
         #[command(flatten)]
@@ -42,6 +44,7 @@ impl Command {
             }
             Self::Night(options) => run_benchmark(context, night::run_night(options)),
             Self::Rejoin(options) => run_benchmark(context, rejoin::run_rejoin(options)),
+            Self::PrepareRejoin(options) => rejoin::prepare_host(&options),
             Self::Ledger(options) => run_benchmark(context, ledger::run_ledger(options)),
             Self::Flood(options) => run_benchmark(context, disputes::run_flood(options)),
             Self::Storm(options) => run_benchmark(context, disputes::run_storm(options)),

@@ -2,10 +2,11 @@
 
 use crate::support::*;
 use gerdt_testkit::adversary::{SyncPolicy, ValidatorBehavior};
-use gerdt_testkit::devnet::{DevnetOptions, Node, NodeRole};
+use gerdt_testkit::devnet::{Devnet, DevnetOptions, Node, NodeRole};
 use gerdt_types::{Parameters, PublicKey, api::NodeStatus, hash_value};
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
-use std::{fs, process::Command};
+use serde_json::Value;
+use std::{fs, path::Path, process::Command};
 
 const REJOINING: &str = "validator-0";
 const FAULTY: &str = "validator-1";
@@ -15,22 +16,24 @@ fn is_rejoining(node: &Node) -> bool {
     node.name == REJOINING
 }
 
-/// Starts four validators with fast blocks, a short retention and a state of many chunks.
-async fn start_network() -> TestNetwork {
-    let accounts = (0..200_000u32).map(|index| PublicKey(hash_value("test account", &index).0));
+/// Returns four validators with fast blocks and short epochs.
+fn create_options() -> DevnetOptions {
     let parameters = Parameters {
         block_interval_ms: 25,
         epoch_length_blocks: 100,
         base_lease_blocks: 4000,
         ..Parameters::for_devnet()
     };
+    DevnetOptions { executor_count: 1, watcher_count: 1, parameters, ..DevnetOptions::default() }
+}
+
+/// Starts a network with a short retention and a state of many chunks.
+async fn start_network() -> TestNetwork {
+    let accounts = (0..200_000u32).map(|index| PublicKey(hash_value("test account", &index).0));
     TestNetwork::start(DevnetOptions {
-        executor_count: 1,
-        watcher_count: 1,
-        parameters,
         funded_accounts: accounts.collect(),
         retained_block_count: MIN_RETAINED_BLOCK_COUNT,
-        ..DevnetOptions::default()
+        ..create_options()
     })
     .await
 }
@@ -69,6 +72,10 @@ async fn rejoin_by_sync(network: &mut TestNetwork) -> String {
         wait_for_status(network, REJOINING, is_synced).await.components["state_sync"].clone();
     assert!(description.starts_with("synced to height"), "{description}");
     description
+}
+
+fn parse_number_after(text: &str, label: &str) -> u64 {
+    text.split(' ').skip_while(|word| *word != label).nth(1).expect(text).parse().unwrap()
 }
 
 /// Settles a batch with a quorum that needs the rejoined validator's votes.
@@ -130,10 +137,9 @@ async fn validator_with_an_old_data_directory_reuses_its_rows() {
     fs::remove_dir_all(&data_directory).unwrap();
     fs::rename(&backup_directory, &data_directory).unwrap();
     let description = rejoin_by_sync(&mut network).await;
-    let parse_number_after = |label| -> u64 {
-        description.split(' ').skip_while(|word| *word != label).nth(1).unwrap().parse().unwrap()
-    };
-    assert!(parse_number_after("with") < parse_number_after("of"), "{description}");
+    let [fetched_mb, total_mb] =
+        ["with", "of"].map(|label| parse_number_after(&description, label));
+    assert!(fetched_mb < total_mb, "{description}");
 
     let client = network.devnet.create_validator_client(REJOINING).unwrap();
     let submitter = network.devnet.load_submitter().unwrap().get_account();
@@ -172,4 +178,30 @@ async fn damaged_state_stops_the_validator_and_is_restored_from_peers() {
     assert!(log.contains("is corrupt") && log.contains("delete the data directory"), "{log}");
     fs::remove_dir_all(&data_directory).unwrap();
     rejoin_by_sync(&mut network).await;
+}
+
+/// The benchmark fails if the returned validator reports a wrong or unsettled job.
+#[tokio::test]
+async fn rejoin_benchmark_fetches_the_history_under_load_despite_a_liar() {
+    let mut network = TestNetwork::create(create_options()).await;
+    let setup_arguments = "bench prepare-rejoin --network . --history-mb 20";
+    network.run_command(setup_arguments).await;
+    assert!(network.run_failing_command(setup_arguments).await.contains("expected a new devnet"));
+    let directory = network.get_file_path(".");
+    let open_devnet = || Devnet::open(Path::new(BINARY), &directory).unwrap();
+    let liar_behavior = open_devnet().get_node(FAULTY).unwrap().behavior.clone().unwrap();
+    network.devnet.set_behavior(FAULTY, &liar_behavior).unwrap();
+    network.devnet.start_network().await.unwrap();
+    // The benchmark leaves the validator that it has restarted running.
+    scopeguard::defer!(open_devnet().kill_nodes(is_rejoining).unwrap());
+
+    let arguments = "bench rejoin --network . --wipe --job-count 2 --min-steps 1000000 \
+                     --max-steps 1000000 --result-bytes 4096 --jobs-per-second 3 --reference-duration 2";
+    let report: Value = network.run_json(arguments).await;
+    let fetched_mb = parse_number_after(report["state_sync"].as_str().unwrap(), "with");
+    assert!(fetched_mb >= 20, "{report}");
+    assert!(report["shards_complete_s"].as_f64() >= Some(report["rejoin_s"].as_f64().unwrap()));
+    assert!(report["block_rate_loss_percent"].is_f64(), "{report}");
+    let log = fs::read_to_string(network.devnet.get_node(REJOINING).unwrap().get_log_path());
+    assert!(log.unwrap().contains("a peer sent an invalid part of the state"));
 }
