@@ -187,6 +187,14 @@ impl Host {
         self.disk = Arc::new(image.into());
     }
 
+    /// Runs `period`, and returns what a kill or a power loss at each of the running process's
+    /// writes, syncs and deletions in that time could have left on the disk.
+    pub async fn record_crash_images(&self, period: impl Future<Output = ()>) -> Vec<DiskImage> {
+        *self.disk.crash_images.lock() = Some(Default::default());
+        period.await;
+        self.disk.crash_images.lock().take().into_iter().flatten().collect()
+    }
+
     /// Fails every write of the running process from now on.
     pub fn fill_disk(&self) {
         self.disk.is_full.store(true, Ordering::Relaxed);

@@ -5,9 +5,10 @@ use commonware_runtime::{Blob, BlobVersion, Error, Handle, IoBufMut, IoBufs, IoB
 use commonware_runtime::{ReadOptions, Spawner, Storage, Supervisor, WriteOptions};
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{collections::BTreeMap, io, ops::Range, ops::RangeInclusive, time::Duration};
+use std::{io, ops::Range, ops::RangeInclusive, time::Duration};
 
 const SYNC_LATENCY_MS: Range<u64> = 1..8;
 /// The unit in which a write tears. It is far below a real sector, which is the harder case.
@@ -17,13 +18,15 @@ const TEAR_BYTES: usize = 64;
 type FilePath = (String, Vec<u8>);
 
 /// The contents of every file of a disk, by directory and file name.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DiskImage(pub BTreeMap<FilePath, Vec<u8>>);
 
 #[derive(Default)]
 pub(super) struct Disk {
     files: Mutex<BTreeMap<FilePath, Arc<Mutex<File>>>>,
     pub is_full: AtomicBool,
+    /// While present, it receives the outcomes of a crash before each change of the disk.
+    pub crash_images: Mutex<Option<BTreeSet<DiskImage>>>,
 }
 
 #[derive(Default)]
@@ -43,7 +46,7 @@ impl From<DiskImage> for Disk {
                 Arc::new(Mutex::new(File { written: synced.clone(), synced, ..File::default() })),
             )
         });
-        Self { files: Mutex::new(files.collect()), is_full: false.into() }
+        Self { files: Mutex::new(files.collect()), ..Self::default() }
     }
 }
 
@@ -84,6 +87,15 @@ impl Disk {
     }
 }
 
+impl Process {
+    fn record_crash_images(&self) {
+        if let Some(images) = &mut *self.disk.crash_images.lock() {
+            images.insert(self.disk.copy_contents());
+            images.insert(self.disk.copy_after_power_loss(&mut *self.simulation.0.rng.lock()));
+        }
+    }
+}
+
 impl Storage for HostContext {
     type Blob = OpenFile;
 
@@ -104,6 +116,7 @@ impl Storage for HostContext {
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.interceptor.record_crash_images();
         let mut files = self.interceptor.disk.files.lock();
         files.retain(|path, _| path.0 != partition || name.is_some_and(|name| name != path.1));
         Ok(())
@@ -162,6 +175,7 @@ impl Blob for OpenFile {
         options: WriteOptions,
     ) -> Result<(), Error> {
         self.process.disk.check_free_space()?;
+        self.process.record_crash_images();
         let bytes = buffers.into().coalesce();
         write_range(&mut self.file.lock().written, offset as usize, bytes.as_ref());
         if options.contains(WriteOptions::SYNC) {
@@ -172,6 +186,7 @@ impl Blob for OpenFile {
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
+        self.process.record_crash_images();
         self.file.lock().written.resize(length as usize, 0);
         Ok(())
     }
@@ -181,6 +196,7 @@ impl Blob for OpenFile {
     }
 
     async fn start_sync(&self) -> Handle<()> {
+        self.process.record_crash_images();
         // The sync must complete even if the caller never polls the handle.
         let (file, written) = (Arc::downgrade(&self.file), self.file.lock().written.clone());
         let sequence = {

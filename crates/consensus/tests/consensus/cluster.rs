@@ -42,6 +42,8 @@ pub struct Node {
     pub host: Host,
     pub application: Arc<TestApplication>,
     pub genesis: Arc<Genesis>,
+    /// Takes effect at the next restart.
+    pub retained_block_count: u64,
     identity: SimulatedIdentity,
     hooks: Option<Arc<dyn ConsensusHooks>>,
     handle: Arc<Mutex<Option<ConsensusHandle>>>,
@@ -51,10 +53,10 @@ impl Node {
     pub fn restart(&mut self) {
         let config = self.identity.create_config(self.genesis.clone());
         let (application, handle) = (self.application.clone(), self.handle.clone());
-        let hooks = self.hooks.clone();
-        self.host.start_process(|context| async move {
+        let (hooks, retained_block_count) = (self.hooks.clone(), self.retained_block_count);
+        self.host.start_process(move |context| async move {
             let consensus = Consensus::new(context, config).and_then(|mut consensus| {
-                consensus.set_retained_block_count(RETAINED_BLOCK_COUNT);
+                consensus.set_retained_block_count(retained_block_count);
                 hooks.map_or(Ok(()), |hooks| consensus.set_hooks(hooks)).and(Ok(consensus))
             });
             let consensus = match consensus {
@@ -92,6 +94,7 @@ impl Cluster {
             host: self.simulation.create_host(),
             application: Arc::default(),
             genesis: self.genesis.clone(),
+            retained_block_count: RETAINED_BLOCK_COUNT,
             identity,
             hooks: None,
             handle: Arc::default(),

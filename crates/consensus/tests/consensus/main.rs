@@ -4,6 +4,7 @@ mod certificates;
 mod cluster;
 mod faulty_validators;
 mod ordering;
+mod pruning;
 mod storage;
 mod test_application;
 mod tokio_runtime;

@@ -241,4 +241,6 @@ impl ShardLog {
 }
 
 #[cfg(test)]
+mod pruning_tests;
+#[cfg(test)]
 mod tests;
