@@ -152,7 +152,8 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 Effect::Register(capacity) => {
                     self.view.is_registering = true;
                     self.push_future(
-                        register_worker(client, signer, capacity).map(Event::Registered),
+                        register_worker(client, signer, capacity, self.hooks.get_machine_version())
+                            .map(Event::Registered),
                     );
                 }
                 Effect::Refresh => {

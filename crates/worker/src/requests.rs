@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use gerdt_client::{Client, ClientError, Signer, UnknownCause, WriteError};
 use gerdt_types::{Action, Height, JobId, JobSpec, Refusal, Transaction, tables::JobSpecs};
-use gerdt_vm::MACHINE_VERSION;
 
 use crate::{Capacity, WorkerError};
 
@@ -26,8 +25,8 @@ pub(crate) async fn register_worker(
     client: &Client,
     signer: &Signer,
     Capacity { role, slot_count, core_count }: Capacity,
+    machine_version: u32,
 ) -> Result<Option<Height>, WorkerError> {
-    let machine_version = MACHINE_VERSION;
     let action = Action::RegisterWorker { role, slot_count, core_count, machine_version };
     match client.submit_action(signer, action).await {
         Ok(height) => {

@@ -37,6 +37,11 @@ pub trait WorkerHooks: Send + Sync {
         &self,
         context: TaskContext,
     ) -> impl Future<Output = Result<TaskOutput, WorkerError>> + Send;
+
+    /// Returns the machine version with which the worker registers.
+    fn get_machine_version(&self) -> u32 {
+        gerdt_vm::MACHINE_VERSION
+    }
 }
 
 /// The hooks of an honest worker.

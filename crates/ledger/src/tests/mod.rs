@@ -3,6 +3,7 @@
 mod accounts;
 mod batches;
 mod claims;
+mod clock_attack;
 mod deadlines;
 mod extremes;
 mod floods;

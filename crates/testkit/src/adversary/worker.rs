@@ -26,6 +26,8 @@ pub struct WorkerBehavior {
     pub result_policy: super::ResultPolicy,
     /// Added to every execution.
     pub execution_delay_ms: u64,
+    /// Replaces the machine version of this build.
+    pub machine_version: Option<u32>,
 }
 
 /// What a worker does with a lease.
@@ -129,6 +131,10 @@ impl WorkerBehavior {
 }
 
 impl WorkerHooks for WorkerBehavior {
+    fn get_machine_version(&self) -> u32 {
+        self.machine_version.unwrap_or(gerdt_vm::MACHINE_VERSION)
+    }
+
     async fn perform_task(&self, mut context: TaskContext) -> Result<TaskOutput, WorkerError> {
         if let (Strategy::Stall, Task::SupplyState { segment_index, start_hash, .. }) =
             (self.strategy, &context.task)
