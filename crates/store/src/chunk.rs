@@ -5,7 +5,7 @@ use gerdt_types::{Hash, KeyRange, limits::MAX_KEY_BYTES};
 
 use crate::{
     Snapshot, StoreError,
-    builder::build_tree,
+    builder::{TreeBuilder, build_tree},
     node::{Body, Content, NO_CRITICAL_BIT, PageLocation, Tree, get_root, get_row_bytes},
     pages::{PageEntry, decode_page, read_page},
     rows::read_row,
@@ -29,6 +29,10 @@ pub struct VerifiedChunk {
 }
 
 impl ChunkDescriptor {
+    fn from_tree(range: KeyRange, tree: &Tree) -> Self {
+        Self { range, root: get_root(tree), size_bytes: get_row_bytes(tree) }
+    }
+
     /// Returns the chunk if the untrusted `bytes` are exactly its export.
     pub fn verify_chunk(&self, bytes: &[u8]) -> Option<VerifiedChunk> {
         if bytes.len() as u64 != self.size_bytes {
@@ -52,7 +56,7 @@ impl Snapshot {
     /// is larger. The result depends only on the rows, and only the tree's upper levels are read.
     pub fn list_chunks(&self, max_chunk_bytes: u64) -> Result<Vec<ChunkDescriptor>, StoreError> {
         let mut chunks = Vec::new();
-        let (mut start, mut chunk_bytes) = (Vec::new(), 0);
+        let (mut start, mut chunk_bytes, mut subtrees) = (Vec::new(), 0, TreeBuilder::default());
         let mut stack = Vec::from_iter(self.tree.clone());
         while let Some(node) = stack.pop() {
             let row_bytes = node.summary.row_bytes;
@@ -62,19 +66,22 @@ impl Snapshot {
             }
             if chunk_bytes > 0 && chunk_bytes + row_bytes > max_chunk_bytes {
                 let end = node.get_first_key().to_vec();
-                chunks.push(self.describe_chunk(KeyRange { start, end: Some(end.clone()) })?);
-                (start, chunk_bytes) = (end, 0);
+                let range = KeyRange { start, end: Some(end.clone()) };
+                chunks.push(ChunkDescriptor::from_tree(range, &subtrees.into_tree()));
+                (start, chunk_bytes, subtrees) = (end, 0, TreeBuilder::default());
             }
             chunk_bytes += row_bytes;
+            subtrees.push_subtree(node);
         }
-        chunks.push(self.describe_chunk(KeyRange { start, end: None })?);
+        chunks
+            .push(ChunkDescriptor::from_tree(KeyRange { start, end: None }, &subtrees.into_tree()));
         Ok(chunks)
     }
 
     /// Returns the descriptor of the rows in `range`, without reading them.
     pub fn describe_chunk(&self, range: KeyRange) -> Result<ChunkDescriptor, StoreError> {
         let tree = extract_range(&self.pages, &self.tree, &range)?;
-        Ok(ChunkDescriptor { range, root: get_root(&tree), size_bytes: get_row_bytes(&tree) })
+        Ok(ChunkDescriptor::from_tree(range, &tree))
     }
 
     /// Encodes the rows in `range`. It verifies checksums but leaves hashing to the receiver, and
