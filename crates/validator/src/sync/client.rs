@@ -1,12 +1,11 @@
 //! Detects that this validator is behind, downloads a state and installs it.
 
 use super::download::{BYTES_PER_MEGABYTE, Download};
-use super::import::import_part;
+use super::import::Importer;
 use super::message::{Offer, SyncReply, SyncRequest};
 use super::offers::OfferTable;
 use super::{MIN_LAG_BLOCKS, PartId};
 use crate::{Node, upgrade::is_version_1};
-use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
 use gerdt_types::{Height, PublicKey, decode, encode};
@@ -23,8 +22,6 @@ const SELECTION_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A validator that considers itself caught up asks this often, in case it is mistaken.
 const CAUGHT_UP_POLL_INTERVAL: Duration = Duration::from_secs(10);
-/// Parts that are imported at once: two are hashed while one waits for the disk.
-const MAX_CONCURRENT_IMPORT_COUNT: usize = 3;
 
 struct ReceivedPart {
     peer: PublicKey,
@@ -90,10 +87,7 @@ impl SyncClient {
             let interval = if is_caught_up { CAUGHT_UP_POLL_INTERVAL } else { POLL_INTERVAL };
             if time_since_poll >= interval {
                 time_since_poll = Duration::ZERO;
-                self.requests.broadcast(encode(&SyncRequest::Offers { min_height }));
-                if is_version_1(&self.node) {
-                    self.requests.broadcast(encode(&SyncRequest::Version1Offers { min_height }));
-                }
+                self.request_offers(min_height);
                 if is_caught_up {
                     let store = self.node.get_executor().store.clone();
                     run_blocking(context, move || store.discard_staged_state()).await?;
@@ -142,7 +136,7 @@ impl SyncClient {
         download: &mut Download,
     ) -> anyhow::Result<()> {
         let height = download.offer.state.height;
-        let mut imports = FuturesUnordered::new();
+        let mut importer = Importer::new(context, self.node.get_executor().store.clone());
         let mut poll_timer = pin!(context.sleep(Duration::ZERO));
         while !download.is_complete() {
             for (peer, id) in
@@ -152,36 +146,37 @@ impl SyncClient {
             }
             tokio::select! {
                 biased;
-                Some((peer, id, outcome)) = imports.next() => {
-                    let outcome: anyhow::Result<_> = outcome;
-                    download.finish_import(peer, id, outcome?);
+                result = importer.wait_for_outcome() => {
+                    let (peer, id, outcome) = result?;
+                    download.finish_import(peer, id, outcome);
                 }
                 () = &mut poll_timer => {
                     if self.is_obsolete(&download.offer, context.current()) {
                         break;
                     }
-                    self.requests.broadcast(encode(&SyncRequest::Offers { min_height: height }));
+                    self.request_offers(height);
                     self.report_progress(download);
                     poll_timer.set(context.sleep(POLL_INTERVAL));
                 }
-                message = self.replies.receive(), if imports.len() < MAX_CONCURRENT_IMPORT_COUNT => {
+                message = self.replies.receive(), if importer.has_capacity() => {
                     if let Some(part) = self.receive_reply(message, context.current())
                         && part.height == height
                         && let Some(commitment) = download.start_import(part.peer, part.id)
                     {
-                        let store = self.node.get_executor().store.clone();
-                        imports.push(run_blocking(context, move || {
-                            (part.peer, part.id, import_part(&store, commitment, &part.bytes))
-                        }));
+                        importer.push_part(part.peer, part.id, commitment, part.bytes);
                     }
                 }
             }
         }
         // A late import could overwrite rows that the next download has already counted as held.
-        while let Some((.., outcome)) = imports.next().await {
-            outcome?;
+        importer.finish_imports().await
+    }
+
+    fn request_offers(&self, min_height: Height) {
+        self.requests.broadcast(encode(&SyncRequest::Offers { min_height }));
+        if is_version_1(&self.node) {
+            self.requests.broadcast(encode(&SyncRequest::Version1Offers { min_height }));
         }
-        Ok(())
     }
 
     async fn install_state(
