@@ -23,6 +23,7 @@ const MAX_SPACE_AMPLIFICATION: u64 = 3;
 const COMPACTION_RATE: u64 = 3;
 
 /// Durably writes `trees`. Returns each tree's root page, and the segments that are still needed.
+/// The last tree is the staged state, which is far larger than the cache and so bypasses it.
 pub fn write_trees<const N: usize>(
     disk: &dyn Disk,
     pages: &PageReader,
@@ -31,9 +32,10 @@ pub fn write_trees<const N: usize>(
 ) -> Result<([Option<PageReference>; N], SegmentFiles)> {
     let files = &pages.files;
     let writer = SegmentWriter::new(disk, files.clone(), segment_bytes)?;
-    let mut packer = Packer { writer, pages, entries: Vec::new() };
+    let mut packer = Packer { writer, pages, entries: Vec::new(), is_caching: true };
     let mut roots = [const { None }; N];
-    for (root, tree) in roots.iter_mut().zip(trees) {
+    for (index, (root, tree)) in roots.iter_mut().zip(trees).enumerate() {
+        packer.is_caching = index + 1 < N;
         *root = tree.as_ref().map(|node| packer.write_tree(node)).transpose()?;
     }
 
@@ -72,6 +74,8 @@ struct Packer<'a> {
     pages: &'a PageReader,
     /// Encoded entries that are not yet in a page, in key order.
     entries: Vec<u8>,
+    /// Whether written pages are cached, because changed rows are soon read.
+    is_caching: bool,
 }
 
 /// The top of a subtree, whose lower parts are in pages.
@@ -147,10 +151,12 @@ impl Packer<'_> {
         Ok(OpenPage { root, totals: EntryTotals::from_child(&location) })
     }
 
-    /// Writes `page`, whose entries are at `offsets`. It is cached: changed rows are soon read.
+    /// Writes `page`, whose entries are at `offsets`.
     fn write_page(&mut self, page: OpenPage, offsets: Range<usize>) -> Result<PageLocation> {
         let location = self.writer.write_page(&self.entries[offsets], page.totals)?;
-        self.pages.cache_page(&location, page.root);
+        if self.is_caching {
+            self.pages.cache_page(&location, page.root);
+        }
         Ok(location)
     }
 
