@@ -1,0 +1,52 @@
+# Changing the rules of a running chain
+
+Release 0.1.0 had one protocol version, in the genesis, which the chain id covers. Any change to what the ledger
+writes would give old blocks other state roots. Validators are rivals who restart at different times and executed
+heights, so the switch must be a fact of the chain, and the 0.1.0 binary cannot be taught anything.
+
+## Options
+
+Only the last was built. The others were rejected on reading 0.1.0's code.
+
+| Option | Result |
+|---|---|
+| An activation height in each configuration | Needs agreement outside the chain, and one wrong number diverges a node |
+| Another peer namespace, so that versions refuse each other | The chain halts from the (f+1)th upgrade to the (2f+1)th |
+| A new signal transaction, tallied to 2f+1 | 0.1.0 cannot decode its block, so no signal is final until 2f+1 have upgraded anyway |
+| Signals encoded as old transactions that the ledger refuses | No view is lost, but 0.1.0 executes past the switch and commits a wrong state |
+| One activation block that old binaries cannot vote for | The votes are the tally: no table, no command. A failed attempt costs a view timeout |
+
+Retrying at one proposal in 64 bounds the lost views at about 1% with 2f upgraded (computed). The price is that the
+chain switches at exactly 2f+1, and has no spare validator until the rest follow. Waiting for more would let one
+faulty validator veto an upgrade.
+
+## Wrong guesses
+
+- "0.1.0 simply stalls at the block that it cannot decode." Its sync code shows otherwise: 64 blocks later it would
+  fetch a version-2 state and apply version-1 rules to it. Its offer request is now answered only on version 1.
+  Later binaries check the version of every state, so they need no such filter.
+- "Clients should refuse a later version." A watcher that exits at the switch would let a false claim become final,
+  and an executor would abandon its games. They continue until a row fails to decode.
+- A migration hook at activation was written first, and removed unused: the new rules accept the old rows.
+- The first fixture (133 KiB) had only a state log, so it would have missed a change to the page format. Wiping a
+  validator at height 200 gave no page files either. At 400, when peers have pruned their first blocks, it syncs,
+  which writes them (193 KiB).
+
+## Trials
+
+Four validator processes on one busy machine, killed and restarted with the new binary one at a time.
+
+| Trial | Result |
+|---|---|
+| 0.1.0 to version 2, during 500 jobs with a liar and 0.1.0 workers (two runs) | 4 failed attempts, then the switch within 6 s of the third restart, with over 120 jobs unsettled. The fourth stayed at the switch for about 150 blocks and caught up within 6 s of its upgrade. All payouts equal `run-local`, 139 and 131 false claims eliminated, no honest penalty, every result downloadable |
+| Version 2 to a build with `PROTOCOL_VERSION = 3` | The old validator refused 4 activation blocks, exited at the final one naming both versions, and continued from its data directory under the new build |
+
+Not tried: 100 validators, or a switch beside a validator change.
+
+## Small-order keys
+
+ZIP 215 accepts the signature (R = identity, s = 0) for each of the 14 encodings of a small-order point, on any
+message; a test forges all 14. The all-zero key is one, and the ledger's own tests used it as the submitter.
+Refusing them in signature verification would change which old blocks are valid, so the ledger refuses them from
+version 2 on, by comparing 7 coordinates. It refuses them as signers too, because a worker key that was authorized
+under version 1 could otherwise still lose its account's funds.
