@@ -67,6 +67,8 @@ pub struct Ledger<'a> {
     pub chain: ChainState,
     /// The pools that gained a job or a free slot in this block.
     pub changed_pools: BTreeSet<Pool>,
+    /// The row of that name, decoded once for all acknowledgements of the block.
+    pub shard_holders: std::cell::OnceCell<Vec<storage::ShardHolder>>,
     pub state: Overlay<'a>,
 }
 
@@ -82,6 +84,7 @@ impl<'a> Ledger<'a> {
             height,
             chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
             changed_pools: BTreeSet::new(),
+            shard_holders: Default::default(),
             state: Overlay::new(state),
         })
     }

@@ -45,6 +45,7 @@ impl Ledger<'_> {
             self.tally_group(group_index, &group, group.pending_bits)?;
         }
         self.put_row::<ShardHolders>(&(), &holders);
+        self.shard_holders = holders.into();
         Ok(())
     }
 
@@ -56,7 +57,13 @@ impl Ledger<'_> {
     ) -> Result<usize, PlanError> {
         let max_count = MAX_ACKNOWLEDGED_GROUP_COUNT as u64;
         validate_range("the number of groups", groups.len() as u64, 1..=max_count)?;
-        let holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
+        let holders = match self.shard_holders.get() {
+            Some(holders) => holders,
+            None => {
+                let holders = self.get_row::<ShardHolders>(&())?.unwrap_or_default();
+                self.shard_holders.get_or_init(|| holders)
+            }
+        };
         let holder_index = holders.iter().position(|holder| holder.operator_key == signer);
         Ok(holder_index.ok_or(Refusal::NotValidator(signer))?)
     }
@@ -106,6 +113,11 @@ impl Ledger<'_> {
         candidate_bits: u64,
     ) -> Result<()> {
         self.put_row::<AcknowledgementGroups>(&group_index, group);
+        let holder_count =
+            group.holder_bits.iter().filter(|&bits| bits & candidate_bits != 0).count();
+        if holder_count < self.validators.get_quorum_count() {
+            return Ok(());
+        }
         let stored_height = Some(self.height);
         for number in list_group_members(group_index, candidate_bits) {
             if group.count_acknowledgements(number) >= self.validators.get_quorum_count() {

@@ -1,22 +1,19 @@
 //! Commits to a result's shards, and uploads the result when the ledger asks for it (R1, R3).
 
+mod cache;
 mod turns;
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::time::Duration;
 
 use gerdt_client::{ResultSender, ResultSource, compute_shard_commitment};
 use gerdt_engine::{Execution, JobOutput};
 use gerdt_types::{JobId, storage::EncodingNumber};
-use lru::LruCache;
-use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::sleep};
 
 use crate::{TaskContext, TaskOutput, WorkerError};
+use cache::ResultCache;
 use turns::{Turn, TurnQueue};
 
-/// Memory per thread for results that are not stored yet. An evicted one is computed again.
-const CACHE_BYTES_PER_THREAD: usize = 256 << 20;
-const MAX_CACHED_RESULT_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// Per thread, the size of the results that search for a disperser at a time. Under congestion each
 /// occupies a connection to a validator.
 const SEARCH_BYTES: usize = 1 << 20;
@@ -29,8 +26,7 @@ const ROUND_DELAY: Duration = Duration::from_secs(2);
 
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
-    capacity_bytes: usize,
-    results: Mutex<LruCache<JobId, Arc<Vec<u8>>>>,
+    cache: ResultCache,
     thread_count: usize,
     search_turns: TurnQueue,
     transfer_turns: TurnQueue,
@@ -40,24 +36,11 @@ pub(crate) struct ResultBuffer {
 impl ResultBuffer {
     pub fn new(thread_count: usize) -> Self {
         Self {
-            capacity_bytes: thread_count * CACHE_BYTES_PER_THREAD,
-            results: LruCache::sparse(MAX_CACHED_RESULT_COUNT).into(),
+            cache: ResultCache::new(thread_count),
             thread_count,
             search_turns: TurnQueue::default(),
             transfer_turns: TurnQueue::default(),
             recomputation_permits: Semaphore::new(thread_count),
-        }
-    }
-
-    fn find_result(&self, job: JobId) -> Option<Arc<Vec<u8>>> {
-        self.results.lock().peek(&job).cloned()
-    }
-
-    fn insert_result(&self, job: JobId, result: Arc<Vec<u8>>) {
-        let mut results = self.results.lock();
-        results.put(job, result);
-        while results.iter().map(|(_, result)| result.len()).sum::<usize>() > self.capacity_bytes {
-            results.pop_lru();
         }
     }
 }
@@ -77,7 +60,7 @@ pub(crate) async fn execute_job(
     tracing::debug!(job = %context.job, state = ?trace.terminal_state, "executed");
     // A later claimant rarely uploads, so it resumes from a snapshot instead of holding the bytes.
     if is_first_claim && shards.is_some() {
-        context.runtime.results.insert_result(context.job, result.into());
+        context.runtime.results.cache.insert_result(context.job, result);
     }
     Ok(TaskOutput::Trace(trace.into(), shards))
 }
@@ -87,7 +70,7 @@ struct BufferGuard<'a>(&'a ResultBuffer, JobId);
 
 impl Drop for BufferGuard<'_> {
     fn drop(&mut self) {
-        self.0.results.lock().pop(&self.1);
+        self.0.cache.remove_result(self.1);
     }
 }
 
@@ -102,7 +85,7 @@ struct BufferedSource<'a> {
 impl ResultSource for BufferedSource<'_> {
     fn append_result(&mut self, body: &mut Vec<u8>) -> bool {
         self.search_turn = None;
-        self.buffer.find_result(self.job).map(|result| body.extend_from_slice(&result)).is_some()
+        self.buffer.cache.append_result(self.job, body)
     }
 
     fn record_delivery(&mut self) {
@@ -141,11 +124,12 @@ pub(crate) async fn store_result(
 /// Computes the job's result unless it is in the buffer, and returns its size.
 async fn buffer_result(context: &TaskContext) -> Result<usize, WorkerError> {
     let buffer = &context.runtime.results;
-    if let Some(result) = buffer.find_result(context.job) {
-        return Ok(result.len());
+    if let Some(result_bytes) = buffer.cache.find_size(context.job) {
+        return Ok(result_bytes);
     }
     let _permit = buffer.recomputation_permits.acquire().await;
-    let result = Arc::new(context.run_engine(Execution::compute_trace).await?.result);
-    buffer.insert_result(context.job, result.clone());
-    Ok(result.len())
+    let result = context.run_engine(Execution::compute_trace).await?.result;
+    let result_bytes = result.len();
+    buffer.cache.insert_result(context.job, result);
+    Ok(result_bytes)
 }

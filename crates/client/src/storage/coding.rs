@@ -20,6 +20,14 @@ pub fn compute_max_encoded_bytes(result_bytes: usize) -> usize {
     3 * result_bytes + MAX_VALIDATOR_COUNT * SHARD_OVERHEAD_BYTES
 }
 
+/// Returns an upper bound on the encoded size of the shards of one of `holder_count` holders (R6).
+pub(super) fn compute_max_holder_bytes(encoding: &ResultEncoding, holder_count: usize) -> usize {
+    let shard_bytes =
+        compute_shard_bytes(encoding.result_bytes as usize, encoding.shards.get_required_count());
+    usize::from(encoding.shards.shard_count).div_ceil(holder_count)
+        * (shard_bytes + SHARD_OVERHEAD_BYTES)
+}
+
 /// Applies `convert` to each of the `shard_count` shards of `result`.
 fn map_shards<T>(result: &[u8], shard_count: u16, convert: impl Fn(&[u8]) -> T) -> Vec<T> {
     let required_count = ShardCommitment::compute_required_count(shard_count);
@@ -167,6 +175,11 @@ mod tests {
                 let (result, encoding, mut shards) = create_encoding(result_bytes, shard_count);
                 assert_eq!(shards.len(), usize::from(shard_count));
                 assert!(shards.iter().all(|shard| verify_shard(&encoding, shard)));
+                for holder_count in [1, 2, shards.len()] {
+                    let reply = Vec::from_iter(shards.iter().step_by(holder_count));
+                    let max_bytes = compute_max_holder_bytes(&encoding, holder_count);
+                    assert!(gerdt_types::get_encoded_length(&reply) <= max_bytes);
+                }
                 let faulty_count = (shards.len() - 1) / 3;
                 for _ in 0..3 {
                     assert!(

@@ -1,6 +1,6 @@
 //! Requests to the storage endpoints. Validators use them too, to disperse and to repair.
 
-use super::coding::{compute_max_encoded_bytes, decode_result, verify_shard};
+use super::coding::{compute_max_holder_bytes, decode_result, verify_shard};
 use crate::{Client, ReplyError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -97,9 +97,9 @@ impl StorageClient {
     ) -> Vec<Result<Vec<u8>, DownloadError>> {
         let (numbers, encodings): (Vec<_>, Vec<_>) =
             encodings.iter().map(|row| (row.0, &row.1)).unzip();
-        // A validator that is the only holder serves all shards.
-        let get_max_bytes =
-            |encoding: &&ResultEncoding| compute_max_encoded_bytes(encoding.result_bytes as usize);
+        // Either list may be out of date, and fewer holders serve more shards each.
+        let holder_count = self.urls.len().min(self.client.get_validators().0.len());
+        let get_max_bytes = |encoding: &&_| compute_max_holder_bytes(encoding, holder_count);
         let request = Download {
             path: SHARD_DOWNLOAD_PATH,
             body: encode(&numbers).into(),

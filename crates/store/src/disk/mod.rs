@@ -34,4 +34,8 @@ pub trait DiskFile: Send + Sync {
     fn truncate(&self, length_bytes: u64) -> io::Result<()>;
     /// Makes the file's contents and length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Frees the memory in which the operating system caches the file's synced contents.
+    fn evict_cache(&self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -165,6 +165,9 @@ impl ShardLog {
         };
         for (segment_number, payload_file) in files {
             payload_file.sync()?;
+            // Shards are rarely read. Cached, they would displace the state's pages, and every
+            // append would pay for the first touch of new memory.
+            payload_file.evict_cache()?;
             let index_file = self.disk.open_file(&get_index_name(segment_number))?;
             if index_file.get_length()? == 0 {
                 self.disk.sync()?;

@@ -1,7 +1,7 @@
 //! Request and reply bodies in JSON or the canonical encoding, within a memory budget.
 
 use super::ApiError;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
@@ -17,6 +17,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// The part of each body that needs no reservation. It covers a claim with the longest trace, so
 /// bulk traffic cannot exclude a claim or a move. The connection limit bounds the sum.
 pub const UNMETERED_BYTES: usize = 40 << 10;
+/// A buffer grows toward its body's declared length by this factor. Doubling would copy each byte
+/// once more, and trusting the length would let a header alone allocate it.
+const GROWTH_FACTOR: usize = 16;
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Memory that all connections share for large bodies.
@@ -123,6 +126,7 @@ async fn read_body(
     reservation: &mut Reservation,
     max_bytes: usize,
 ) -> Result<Vec<u8>, ApiError> {
+    let declared_bytes = max_bytes.min(body.size_hint().lower() as usize);
     let (mut chunks, mut buffer, mut size_bytes) = (body.into_data_stream(), Some(Vec::new()), 0);
     while let Some(chunk) = chunks.try_next().await.map_err(ApiError::from_bad_request)? {
         size_bytes += chunk.len();
@@ -132,7 +136,14 @@ async fn read_body(
         }
         buffer = buffer.filter(|_| reservation.try_resize(size_bytes));
         match &mut buffer {
-            Some(buffer) => buffer.extend_from_slice(&chunk),
+            Some(buffer) => {
+                if buffer.capacity() < size_bytes && size_bytes <= declared_bytes {
+                    buffer.reserve_exact(
+                        declared_bytes.min(GROWTH_FACTOR * size_bytes) - buffer.len(),
+                    );
+                }
+                buffer.extend_from_slice(&chunk);
+            }
             None => _ = reservation.try_resize(0),
         }
     }
