@@ -7,12 +7,16 @@ use gerdt_types::{
     limits::MAX_QUERY_RANGE_COUNT,
     tables::{ProgramChunks, Programs},
 };
+use tokio::time::{Duration, Instant, sleep_until};
 
 /// The payload of one transaction of an upload.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
 /// The chunks that await their receipts. Leaders take about three per block, and a receipt takes
 /// up to eight blocks on a wide-area network. More would wait long enough to be sent again.
 const MAX_PENDING_CHUNK_COUNT: usize = 24;
+/// Jobs are sent at about the rate at which leaders take them. A backlog would be forwarded to
+/// each new leader, raise the lane's fee (B3), and lose the order of concurrent requests.
+const JOB_SEND_INTERVAL: Duration = Duration::from_micros(150);
 
 impl Client {
     /// Stores the ELF file on the ledger unless it is there, and returns its hash.
@@ -64,12 +68,23 @@ impl Client {
     ) -> Result<(), WriteError> {
         let lengths = split_by_size(&actions, MAX_QUERY_RANGE_COUNT, CHUNK_BYTES).map(<[_]>::len);
         let (lengths, mut actions) = (Vec::from_iter(lengths), actions.into_iter().enumerate());
+        let mut next_send_time = Instant::now();
         let mut chunk_outcomes = stream::iter(lengths)
             .map(|length| {
-                let (indexes, transactions): (Vec<_>, Vec<_>) = (actions.by_ref().take(length))
-                    .map(|(index, action)| (index, self.sign_action(signer, action)))
-                    .unzip();
-                async move { indexes.into_iter().zip(self.submit_transactions(&transactions).await) }
+                let send_time = next_send_time.max(Instant::now());
+                next_send_time = send_time;
+                let (mut indexes, mut transactions) = (Vec::new(), Vec::new());
+                for (index, action) in actions.by_ref().take(length) {
+                    if let Action::AddJobs { jobs, .. } = &action {
+                        next_send_time += JOB_SEND_INTERVAL * jobs.len() as u32;
+                    }
+                    indexes.push(index);
+                    transactions.push(self.sign_action(signer, action));
+                }
+                async move {
+                    sleep_until(send_time).await;
+                    indexes.into_iter().zip(self.submit_transactions(&transactions).await)
+                }
             })
             .buffer_unordered(MAX_PENDING_CHUNK_COUNT);
         while let Some(outcomes) = chunk_outcomes.next().await {
