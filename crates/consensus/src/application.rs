@@ -8,7 +8,7 @@ use std::sync::Arc;
 /// The part of a block that the application chooses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payload {
-    /// An executed state, at or above the parent's `state.height`.
+    /// The state after an ancestor, at or above the parent's `state.height`.
     pub state: StateCommitment,
     /// One bit per lane (T3).
     pub drained: [bool; 4],
@@ -51,11 +51,12 @@ pub trait Application: Send + Sync + 'static {
 
     /// Returns the validator set that was last approved at or below `state_height`, or `None` if
     /// there is none. It takes effect with the next epoch. Consensus asks for an epoch's last
-    /// block, with that block's `state.height`, which may not be executed yet. All
+    /// block, with that block's `state.height`, which may not be final yet, and its ancestors. All
     /// honest validators must return the same value, however far they have executed since.
     fn get_approved_validators(
         &self,
         _state_height: Height,
+        _ancestors: Vec<Arc<Block>>,
     ) -> impl Future<Output = Option<ValidatorSet>> + Send {
         async { None }
     }

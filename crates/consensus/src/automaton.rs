@@ -49,13 +49,15 @@ impl<A: Application> BlockRules<A> {
         let ancestors = self.collect_ancestors(ancestry).await?;
         let parent = ancestors.last()?.header.clone();
         let Payload { state, drained, transactions } =
-            self.build_payload(&context, ancestors).await?;
+            self.build_payload(&context, ancestors.clone()).await?;
         let header = Header {
             timestamp_ms: context.current().epoch_millis().max(parent.timestamp_ms),
             state,
             drained,
             transactions_hash: compute_transactions_hash(&transactions),
-            next_validators: self.get_next_validators(parent.height + 1, state.height).await,
+            next_validators: self
+                .get_next_validators(parent.height + 1, state.height, ancestors)
+                .await,
             ..self.derive_header(&view, &parent)
         };
         let block = WireBlock::seal(Block { header, transactions })
@@ -115,9 +117,9 @@ impl<A: Application> BlockRules<A> {
         }
         self.shared.wait_until(|| self.shared.get_status().is_execution_current()).await;
         let ancestors = self.collect_ancestors(ancestry).await?;
-        if !self.application.verify(block.inner().get_block(), ancestors).await
+        if !self.application.verify(block.inner().get_block(), ancestors.clone()).await
             || header.next_validators
-                != self.get_next_validators(header.height, header.state.height).await
+                != self.get_next_validators(header.height, header.state.height, ancestors).await
         {
             return Some(false);
         }
@@ -168,11 +170,12 @@ impl<A: Application> BlockRules<A> {
         &self,
         height: Height,
         state_height: Height,
+        ancestors: Vec<Arc<Block>>,
     ) -> Option<ValidatorSet> {
         if height != self.shared.get_last_height(self.shared.get_epoch(height)) {
             return None;
         }
-        let validators = self.application.get_approved_validators(state_height).await?;
+        let validators = self.application.get_approved_validators(state_height, ancestors).await?;
         if validators == *self.committee.validators {
             return None;
         }

@@ -1,25 +1,24 @@
 //! The node as consensus sees it: proposes, verifies and executes blocks.
+//!
+//! Every validator applies a proposal in memory while it votes on it. So the next header can commit
+//! to that state before the block is final, and final execution only writes the result.
 
 use crate::Node;
 use crate::commitments::CommitmentQueue;
 use crate::mempool::Selection;
-use crate::node::wait_for_condition;
-use crate::upgrade::{ActivationSchedule, is_activation_supported};
-use futures::future::{join, join_all};
+use crate::upgrade::{ActivationSchedule, is_activation_supported, is_version_1};
+use futures::future::join_all;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
 use gerdt_store::Snapshot;
 use gerdt_types::certificate::FinalityProof;
-use gerdt_types::limits::MAX_BLOCK_BYTES;
-use gerdt_types::{
-    Block, Height, StateCommitment, StorageError, ValidatorSet, get_encoded_length,
-    verify_signatures,
-};
+use gerdt_types::{Block, Height, StateCommitment, StorageError, ValidatorSet, verify_signatures};
 use parking_lot::Mutex;
 use std::{future::pending, num::NonZeroUsize, sync::Arc, time::Duration};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 
-/// The limit on the blocks that are applied ahead of the executed state.
+/// The limit on the blocks that are applied ahead of the executed state. A voter must apply as many
+/// as a leader may, or it could wait for a block that is never final without its vote.
 const MAX_SPECULATIVE_BLOCK_COUNT: u64 = 4;
 /// How long a leader waits for its parent's state. It leaves the rest of the payload timeout for
 /// the selection.
@@ -32,7 +31,6 @@ pub(crate) struct LedgerApplication<E> {
     context: E,
     thread_count: NonZeroUsize,
     commitments: Mutex<CommitmentQueue>,
-    commitment_signal: Notify,
     /// Bounds the tasks that apply proposals.
     speculation_permits: Arc<Semaphore>,
     activation: ActivationSchedule,
@@ -48,27 +46,18 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         if let Some(payload) = self.activation.propose_activation(&self.node, &parent) {
             return Some(payload);
         }
-        // A header that commits to its parent's state makes that state provable a block sooner.
-        // Behind a nearly full block, throughput matters more.
-        let is_parent_full =
-            get_encoded_length(&ancestors.last()?.transactions) >= MAX_BLOCK_BYTES * 3 / 4;
-        let root_timeout =
-            if is_parent_full { Duration::ZERO } else { self.get_block_interval() / 2 };
-        let (parent_state, _) = join(
-            self.run_with_timeout(
-                PARENT_STATE_TIMEOUT,
-                self.apply_ancestors(ancestors.clone(), parent.height),
-            ),
-            self.run_with_timeout(root_timeout, self.wait_for_commitment(parent.height)),
-        )
-        .await;
+        let parent_state = tokio::select! {
+            biased;
+            state = self.compute_commitment(parent.height, ancestors.clone()) => Some(state),
+            () = self.context.sleep(PARENT_STATE_TIMEOUT) => None,
+        };
         let Selection { transactions, drained } =
             (self.select_transactions(ancestors, parent_state.is_some()).await)
                 .map_err(|error| self.node.report_fault(error))
                 .ok()?;
-        let released = self.commitments.lock().release_commitments(self.context.current());
+        let state = self.choose_commitment(parent_state);
         let state =
-            released.filter(|state| state.height > parent.state.height).unwrap_or(parent.state);
+            state.filter(|state| state.height > parent.state.height).unwrap_or(parent.state);
         if self.get_executed_height() > parent.height {
             // Another child of the parent is already final.
             return None;
@@ -85,14 +74,17 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         if !is_activation_supported(&block) || !self.verify_block_signatures(block.clone()).await {
             return false;
         }
-        self.start_speculation(ancestors.into_iter().chain([block]).collect());
-        is_parent_state || self.verify_state(state).await
+        self.start_speculation(ancestors.iter().cloned().chain([block]).collect());
+        is_parent_state || self.compute_commitment(state.height, ancestors).await == state
     }
 
-    async fn get_approved_validators(&self, state_height: Height) -> Option<ValidatorSet> {
-        self.node.wait_for_execution(state_height).await;
-        match gerdt_ledger::find_approved_validators(&self.node.get_executed_state(), state_height)
-        {
+    async fn get_approved_validators(
+        &self,
+        state_height: Height,
+        ancestors: Vec<Arc<Block>>,
+    ) -> Option<ValidatorSet> {
+        let state = self.compute_state(state_height, ancestors).await;
+        match gerdt_ledger::find_approved_validators(&state, state_height) {
             Ok(validators) => return validators,
             Err(error) => self.node.report_fault(error),
         }
@@ -114,9 +106,8 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         let (state, now) = (self.node.get_executed_state(), self.context.current());
         let commitment = StateCommitment { height: state.get_height(), root: state.get_root() };
         let execution_time = now.duration_since(start_time).unwrap_or_default();
-        let hold_time = execution_time.saturating_sub(self.get_block_interval() / 2);
+        let hold_time = execution_time.saturating_sub(PARENT_STATE_TIMEOUT);
         self.commitments.lock().push_commitment(commitment, now, hold_time);
-        self.commitment_signal.notify_waiters();
         Ok(())
     }
 }
@@ -128,31 +119,18 @@ impl<E: Runtime> LedgerApplication<E> {
             context,
             thread_count,
             commitments: Mutex::default(),
-            commitment_signal: Notify::new(),
             speculation_permits: Semaphore::new(MAX_SPECULATIVE_BLOCK_COUNT as usize).into(),
             activation: ActivationSchedule::default(),
         }
     }
 
-    fn get_block_interval(&self) -> Duration {
-        Duration::from_millis(self.node.get_genesis().parameters.block_interval_ms)
-    }
-
-    async fn run_with_timeout<T>(
-        &self,
-        timeout: Duration,
-        future: impl Future<Output = T>,
-    ) -> Option<T> {
-        tokio::select! {
-            biased;
-            output = future => Some(output),
-            () = self.context.sleep(timeout) => None,
-        }
-    }
-
-    async fn wait_for_commitment(&self, height: Height) {
-        let is_computed = || self.commitments.lock().get_latest_height() >= Some(height);
-        wait_for_condition(&self.commitment_signal, is_computed).await;
+    /// Returns the newest state that voters can check in time. Release 0.1.0 checks only final
+    /// states, and a parent can depend on its child to become final.
+    fn choose_commitment(&self, parent_state: Option<StateCommitment>) -> Option<StateCommitment> {
+        let parent_state = parent_state.filter(|_| !is_version_1(&self.node));
+        let mut commitments = self.commitments.lock();
+        let released = commitments.release_commitments(self.context.current());
+        parent_state.filter(|_| !commitments.has_held_root()).or(released)
     }
 
     /// Applies `blocks` in the background, so that execution overlaps the two rounds of votes.
@@ -168,12 +146,31 @@ impl<E: Runtime> LedgerApplication<E> {
         }
     }
 
-    async fn apply_ancestors(&self, ancestors: Vec<Arc<Block>>, parent_height: Height) {
-        self.node
-            .wait_for_execution(parent_height.saturating_sub(MAX_SPECULATIVE_BLOCK_COUNT))
-            .await;
+    /// Returns the state at `height` on the chain that ends with `ancestors`, or the executed state
+    /// if that is later.
+    async fn compute_state(&self, height: Height, mut ancestors: Vec<Arc<Block>>) -> Snapshot {
+        self.node.wait_for_execution(height.saturating_sub(MAX_SPECULATIVE_BLOCK_COUNT)).await;
+        ancestors.retain(|block| block.header.height <= height);
         let node = self.node.clone();
-        run_blocking(&self.context, move || apply_blocks(&node, ancestors)).await;
+        match run_blocking(&self.context, move || apply_blocks(&node, ancestors)).await {
+            Some(state) => state,
+            None => pending().await,
+        }
+    }
+
+    async fn compute_commitment(
+        &self,
+        height: Height,
+        ancestors: Vec<Arc<Block>>,
+    ) -> StateCommitment {
+        let state = self.compute_state(height, ancestors).await;
+        let root = (state.get_height() == height).then(|| state.get_root());
+        match root.or_else(|| self.node.get_executor().get_root(height)) {
+            Some(root) => StateCommitment { height, root },
+            // The root predates a restart, so this node abstains. Honest leaders commit to a
+            // recent state, so that lasts only until they have executed this node's height.
+            None => pending().await,
+        }
     }
 
     async fn select_transactions(
@@ -202,16 +199,6 @@ impl<E: Runtime> LedgerApplication<E> {
         let tasks = chunks.map(|chunk| run_blocking(&self.context, || verify_signatures(chunk)));
         !join_all(tasks).await.contains(&false)
     }
-
-    async fn verify_state(&self, state: StateCommitment) -> bool {
-        self.node.wait_for_execution(state.height).await;
-        match self.node.get_executor().get_root(state.height) {
-            Some(root) => root == state.root,
-            // The root predates a restart, so this node abstains. Honest leaders commit to a
-            // recent state, so that lasts only until they have executed this node's height.
-            None => pending().await,
-        }
-    }
 }
 
 /// Removes the executed blocks from `blocks`, and returns the state that the others follow.
@@ -221,10 +208,12 @@ fn remove_executed(node: &Node, blocks: &mut Vec<Arc<Block>>) -> Snapshot {
     state
 }
 
-/// Caches the results of the unexecuted among `blocks`. Blocking.
-fn apply_blocks(node: &Node, mut blocks: Vec<Arc<Block>>) {
+/// Returns the state after `blocks` or a later one, or `None` after a storage fault. Blocking.
+fn apply_blocks(node: &Node, mut blocks: Vec<Arc<Block>>) -> Option<Snapshot> {
     let state = remove_executed(node, &mut blocks);
-    if let Err(error) = node.get_mempool().applier.compute_state(&state, &blocks) {
-        node.report_fault(error);
-    }
+    let result = node.get_mempool().applier.compute_state(&state, &blocks);
+    result.map_err(|error| node.report_fault(error)).ok()
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,7 +4,7 @@
 //! root at once, slower voters would miss the view. So a leader holds each root back for as long as
 //! the block took to execute, less a slack: by then a validator of half its speed has it too.
 
-use gerdt_types::{Height, StateCommitment};
+use gerdt_types::StateCommitment;
 use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
@@ -29,13 +29,8 @@ impl CommitmentQueue {
         self.release_commitments(now);
     }
 
-    /// Returns the height of the newest root, released or not.
-    pub fn get_latest_height(&self) -> Option<Height> {
-        self.held
-            .back()
-            .map(|(_, commitment)| *commitment)
-            .or(self.released)
-            .map(|state| state.height)
+    pub fn has_held_root(&self) -> bool {
+        !self.held.is_empty()
     }
 
     /// Returns the newest root that, like all before it, is past its release time.
@@ -61,9 +56,10 @@ mod tests {
             let commitment = StateCommitment { height, root: gerdt_types::Hash([0; 32]) };
             queue.push_commitment(commitment, get_time(10), Duration::from_secs(hold_s));
         }
-        assert_eq!(queue.get_latest_height(), Some(4));
+        assert!(queue.has_held_root());
         let heights = [10, 12, 13, 15]
             .map(|seconds| queue.release_commitments(get_time(seconds)).unwrap().height);
         assert_eq!(heights, [1, 1, 3, 4]);
+        assert!(!queue.has_held_root());
     }
 }

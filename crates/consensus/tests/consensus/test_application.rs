@@ -64,7 +64,7 @@ impl Application for TestApplication {
         block.header.drained == [false; 4]
     }
 
-    async fn get_approved_validators(&self, _: Height) -> Option<ValidatorSet> {
+    async fn get_approved_validators(&self, _: Height, _: Vec<Arc<Block>>) -> Option<ValidatorSet> {
         self.0.lock().approved_validators.clone()
     }
 
