@@ -71,6 +71,8 @@ pub(crate) struct SharedState {
     status: Mutex<ConsensusStatus>,
     /// Signals a change of the executed height or of the verifier.
     progress: Notify,
+    /// Signals a new entry in the status's `equivocations`.
+    pub equivocation_signal: Notify,
 }
 
 impl SharedState {
@@ -91,6 +93,7 @@ impl SharedState {
             backfill_peers: Mutex::default(),
             status: Mutex::default(),
             progress: Notify::new(),
+            equivocation_signal: Notify::new(),
         })
     }
 

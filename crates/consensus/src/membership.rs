@@ -1,4 +1,5 @@
-//! The durable record of which chain a data directory holds and how its validator set changed.
+//! The durable record of which chain a data directory holds, how its validator set changed, and
+//! which validators have equivocated.
 
 use crate::network::{Oracle, set_peers};
 use crate::{ConsensusError, Runtime, committee::PeerKey, handle::SharedState};
@@ -17,6 +18,8 @@ pub(crate) const STORAGE_VERSION: u32 = 1;
 const IDENTITY_KEY: U64 = U64::new(0);
 /// Holds the proofs of all known validator set changes.
 const CHANGES_KEY: U64 = U64::new(1);
+/// Holds the evidence against each equivocator.
+const EQUIVOCATIONS_KEY: U64 = U64::new(2);
 
 pub(crate) struct Membership<E: Runtime> {
     shared: Arc<SharedState>,
@@ -50,6 +53,10 @@ impl<E: Runtime> Membership<E> {
             }
             shared.set_verifier(verifier);
         }
+        if let Some(encoding) = metadata.get(&EQUIVOCATIONS_KEY) {
+            let equivocations = decode(encoding).map_err(ConsensusError::from_storage)?;
+            shared.update_status(|status| status.equivocations = equivocations);
+        }
         Ok(Self { shared, metadata: Some(metadata).into(), peers: (oracle, 0).into() })
     }
 
@@ -72,13 +79,20 @@ impl<E: Runtime> Membership<E> {
             commonware_p2p::block!(self.peers.lock().0, sender, %error, "invalid set change");
             return Ok(());
         }
-        let metadata = slot.take().ok_or(ConsensusError::TaskStopped("membership"))?;
-        let result = metadata.put_sync(CHANGES_KEY, encode(&verifier.get_changes()).into()).await;
-        *slot = Some(result.map_err(ConsensusError::from_storage)?);
+        write_entry(&mut slot, CHANGES_KEY, encode(&verifier.get_changes())).await?;
         info!(validator_count = verifier.get_validators().0.len(), "adopted a new validator set");
         self.shared.set_verifier(verifier);
         self.update_peers();
         Ok(())
+    }
+
+    /// Stores each new equivocation, until a write fails.
+    pub async fn store_equivocations(&self) -> Result<(), ConsensusError> {
+        loop {
+            self.shared.equivocation_signal.notified().await;
+            let encoding = encode(&self.shared.get_status().equivocations);
+            write_entry(&mut *self.metadata.lock().await, EQUIVOCATIONS_KEY, encoding).await?;
+        }
     }
 
     /// Connects to the latest known validators and to those of the previous epoch, who may still
@@ -93,6 +107,16 @@ impl<E: Runtime> Membership<E> {
         *version += 1;
         set_peers(oracle, *version, latest.0.iter().chain(former_members));
     }
+}
+
+async fn write_entry<E: Runtime>(
+    slot: &mut Option<Metadata<E, U64, Bytes>>,
+    key: U64,
+    value: Vec<u8>,
+) -> Result<(), ConsensusError> {
+    let metadata = slot.take().ok_or(ConsensusError::TaskStopped("membership"))?;
+    *slot = Some(metadata.put_sync(key, value.into()).await.map_err(ConsensusError::from_storage)?);
+    Ok(())
 }
 
 fn check_identity(identity: &[u8], chain_id: &ChainId) -> Result<(), ConsensusError> {

@@ -141,7 +141,8 @@ impl<E: Runtime> Consensus<E> {
             surveyor: surveyor.clone(),
             membership: membership.clone(),
         };
-        let survey = async move { surveyor.serve_peers(survey_receiver, &membership).await };
+        let survey_membership = membership.clone();
+        let survey = async move { surveyor.serve_peers(survey_receiver, &survey_membership).await };
 
         let (task_name, result) = select! {
             _ = network.start() => ("network", Ok(Ok(()))),
@@ -150,6 +151,7 @@ impl<E: Runtime> Consensus<E> {
             result = context.child("epochs").spawn(|_| epochs.run(unrouted_votes)) => {
                 ("voting", result)
             },
+            result = membership.store_equivocations() => ("evidence", Ok(result)),
             _ = archive_task => ("block archive", Ok(Ok(()))),
         };
         result.unwrap_or(Ok(()))?;

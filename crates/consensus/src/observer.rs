@@ -69,8 +69,10 @@ impl<E: Runtime> Observer<E> {
         let evidence = activity.encode().to_vec();
         error!(%validator, epoch, view, evidence = hex::encode(&evidence), "equivocation");
         self.shared.update_status(|status| {
-            status.equivocations.retain(|equivocation| equivocation.validator != validator);
-            status.equivocations.push(Equivocation { validator, epoch, view, evidence });
+            if status.equivocations.iter().all(|known| known.validator != validator) {
+                status.equivocations.push(Equivocation { validator, epoch, view, evidence });
+                self.shared.equivocation_signal.notify_one();
+            }
         });
     }
 }

@@ -1,5 +1,6 @@
 //! What a validator reports about its part in consensus.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::{Height, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -20,12 +21,12 @@ pub struct ConsensusStatus {
     pub voting: VotingState,
     /// Above 0 while the network is too slow for the normal view timeouts.
     pub timeout_doubling_count: u32,
-    /// The latest equivocation of each validator that this process has seen.
+    /// The first equivocation of each validator that this node has seen. They survive a restart.
     pub equivocations: Vec<Equivocation>,
 }
 
 /// Two conflicting votes with valid signatures by one validator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Equivocation {
     /// The signer's operator key.
     pub validator: PublicKey,

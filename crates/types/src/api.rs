@@ -88,7 +88,7 @@ wire_types! {
         pub is_voting: bool,
         /// Above 0 while the network is too slow for the normal view timeouts.
         pub timeout_doubling_count: u32,
-        /// The operator keys of validators that this process has seen sign conflicting votes.
+        /// The operator keys of validators that this node has seen sign conflicting votes.
         pub equivocators: Vec<PublicKey>,
         pub lanes: Vec<LaneStatus>,
         /// Queries that are waiting for a height or a change.

@@ -68,7 +68,7 @@ fn a_stalling_leader_loses_its_turns_and_does_not_raise_the_timeouts() {
 }
 
 #[test]
-fn an_equivocator_is_reported_and_nobody_else() {
+fn an_equivocator_and_nobody_else_is_reported_also_after_a_power_loss() {
     run_cluster(3, create_genesis(4, 1000), async |cluster| {
         cluster.nodes[0].restart_with_hooks(Arc::new(Equivocator));
         cluster.wait_until(|| cluster.nodes[1].get_height() >= 10).await;
@@ -77,6 +77,12 @@ fn an_equivocator_is_reported_and_nobody_else() {
             let signers = Vec::from_iter(equivocations.iter().map(|value| value.validator));
             assert_eq!(signers, [cluster.genesis.validators.0[0].operator_key]);
         }
+
+        let expected = cluster.nodes[1].get_handle().get_status().equivocations;
+        cluster.nodes[..2].iter_mut().for_each(|node| node.host.cut_power());
+        cluster.nodes[1].restart();
+        cluster.wait_for_blocks(3).await;
+        assert_eq!(cluster.nodes[1].get_handle().get_status().equivocations, expected);
     });
 }
 
