@@ -146,17 +146,26 @@ impl Mempool {
         };
 
         let checker = self.create_checker(&state)?;
-        let (mut candidates, mut signatures) = (Vec::new(), Vec::new());
+        let mut candidates = Vec::new();
         for ((id, transaction), admission) in unknown {
             match checker.check_transaction(&transaction, &id)? {
-                Ok(verdict) => {
-                    signatures.push(to_signed_digest(id, &transaction));
-                    candidates.push((id, transaction, verdict, admission));
-                }
+                Ok(verdict) => candidates.push((id, transaction, verdict, admission)),
                 Err(refusal) => *admission = Admission::Refused(refusal),
             }
         }
-        let signature_verdicts = verify_each_signature(&signatures);
+        {
+            let pool = &mut self.contents.lock().pool;
+            candidates.retain_mut(|(id, transaction, verdict, admission)| {
+                let is_full = pool.refuse_if_full(*id, transaction, verdict.lane);
+                if is_full {
+                    **admission = Admission::Overloaded(verdict.lane);
+                }
+                !is_full
+            });
+        }
+        let signatures =
+            candidates.iter().map(|(id, transaction, ..)| to_signed_digest(*id, transaction));
+        let signature_verdicts = verify_each_signature(&Vec::from_iter(signatures));
 
         let Contents { state: current_state, pool, submitted_ids } = &mut *self.contents.lock();
         // A block that executed during the checks above may have changed a verdict.

@@ -133,6 +133,26 @@ impl Pool {
         }
     }
 
+    /// Returns whether `lane` has no room for `transaction`, and if so records the loss (T3). The
+    /// signature may be unchecked: a full lane's bit is clear anyway.
+    pub fn refuse_if_full(&mut self, id: Hash, transaction: &Transaction, lane: Lane) -> bool {
+        let item = self.create_item(id, transaction, lane);
+        let is_full = self.lanes[lane as usize].would_refuse(&item, self.lane_capacity_bytes);
+        if is_full {
+            self.lane_syncs[lane as usize] = LaneSync::Lost { tick: self.tick };
+        }
+        is_full
+    }
+
+    fn create_item(&self, id: Hash, transaction: &Transaction, lane: Lane) -> QueueItem {
+        QueueItem {
+            id,
+            group: Group::from_transaction(&transaction.body, lane),
+            sequence: self.next_sequence,
+            size_bytes: get_encoded_length(transaction),
+        }
+    }
+
     /// Adds a transaction whose signature is valid.
     pub fn admit_transaction(
         &mut self,
@@ -143,12 +163,7 @@ impl Pool {
         if self.entries.contains_key(&id) {
             return Admission::Pending;
         }
-        let item = QueueItem {
-            id,
-            group: Group::from_transaction(&transaction.body, verdict.lane),
-            sequence: self.next_sequence,
-            size_bytes: get_encoded_length(&transaction),
-        };
+        let item = self.create_item(id, &transaction, verdict.lane);
         self.next_sequence += 1;
         let (admission_tick, overdue_tick) = (self.tick, self.tick + INCLUSION_TICKS);
         self.insert_entry(Box::new(Entry {

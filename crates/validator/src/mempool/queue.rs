@@ -88,6 +88,13 @@ impl LaneQueue {
             .map_or(inserted.id, |(_, item)| item.id)
     }
 
+    /// Returns whether inserting `item` would exceed `capacity_bytes` and evict `item` itself.
+    pub fn would_refuse(&self, item: &QueueItem, capacity_bytes: usize) -> bool {
+        let group_bytes = self.get_group_bytes(item.group) + item.get_memory_bytes();
+        self.memory_bytes + item.get_memory_bytes() > capacity_bytes
+            && self.groups_by_bytes.last().is_none_or(|(bytes, _)| *bytes <= group_bytes)
+    }
+
     /// Returns all identifiers, oldest first.
     pub fn list_by_age(&self) -> impl Iterator<Item = &Hash> {
         self.ids_by_sequence.values()

@@ -3,14 +3,18 @@
 //! A new connection is always accepted. If it had to wait, one host that held every connection
 //! could keep challenges out of the mempools while their windows close.
 
-use axum::serve::Listener;
+use super::fairness::SourceQuota;
+use axum::response::{IntoResponse, Response};
+use axum::{Router, serve::Listener};
 use gerdt_types::limits::MAX_QUERY_WAIT_MS;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper::{Request, body::Incoming};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, convert::Infallible, num::NonZeroUsize, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, sync::oneshot, task::JoinSet};
 use tokio_io_timeout::TimeoutWriter;
 
@@ -21,19 +25,34 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The limit on a connection's read buffer, and so on a request's headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
-/// The open connections by source and sequence number. Dropping a sender closes its connection.
+struct Source {
+    quota: Arc<SourceQuota>,
+    /// By sequence number. Dropping a sender closes its connection.
+    connections: BTreeMap<u64, oneshot::Sender<()>>,
+}
+
+/// The sources that have open connections.
 #[derive(Default)]
-struct ConnectionTable(HashMap<IpAddr, BTreeMap<u64, oneshot::Sender<()>>>);
+struct ConnectionTable(HashMap<IpAddr, Source>);
 
 impl ConnectionTable {
-    fn add_connection(&mut self, source: IpAddr, number: u64) -> oneshot::Receiver<()> {
+    fn add_connection(
+        &mut self,
+        source: IpAddr,
+        number: u64,
+        thread_count: NonZeroUsize,
+    ) -> (Arc<SourceQuota>, oneshot::Receiver<()>) {
         let (sender, eviction) = oneshot::channel();
-        self.0.entry(source).or_default().insert(number, sender);
-        eviction
+        let Source { quota, connections } = self.0.entry(source).or_insert_with(|| Source {
+            quota: SourceQuota::new(thread_count).into(),
+            connections: BTreeMap::new(),
+        });
+        connections.insert(number, sender);
+        (quota.clone(), eviction)
     }
 
     fn remove_connection(&mut self, source: IpAddr, number: u64) {
-        let Some(connections) = self.0.get_mut(&source) else { return };
+        let Some(Source { connections, .. }) = self.0.get_mut(&source) else { return };
         connections.remove(&number);
         if connections.is_empty() {
             self.0.remove(&source);
@@ -42,7 +61,7 @@ impl ConnectionTable {
 
     /// Closes the oldest connection of the source that has the most.
     fn evict_connection(&mut self) {
-        let candidates = self.0.iter().filter_map(|(source, connections)| {
+        let candidates = self.0.iter().filter_map(|(source, Source { connections, .. })| {
             Some((connections.len(), Reverse(*connections.keys().next()?), *source))
         });
         if let Some((_, Reverse(number), source)) = candidates.max() {
@@ -59,11 +78,24 @@ fn get_source(address: IpAddr) -> IpAddr {
     }
 }
 
+async fn route_request(
+    router: Router,
+    quota: Arc<SourceQuota>,
+    mut request: Request<Incoming>,
+) -> Result<Response, Infallible> {
+    request.extensions_mut().insert(quota.clone());
+    match quota.admit_request() {
+        Ok(_permit) => TowerToHyperService::new(router).call(request).await,
+        Err(error) => Ok(error.into_response()),
+    }
+}
+
 /// Serves `router`. Each connection beyond `max_connection_count` evicts another.
 pub async fn serve_connections(
     mut listener: TcpListener,
-    router: axum::Router,
+    router: Router,
     max_connection_count: usize,
+    thread_count: NonZeroUsize,
 ) {
     let (mut table, mut tasks) = (ConnectionTable::default(), JoinSet::new());
     let mut builder = http1::Builder::new();
@@ -85,12 +117,14 @@ pub async fn serve_connections(
             }
         }
         let source = get_source(address.ip());
-        let eviction = table.add_connection(source, number);
+        let (quota, eviction) = table.add_connection(source, number, thread_count);
         // This fails only if the client has already disconnected.
         let _ = stream.set_nodelay(true);
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
-        let service = TowerToHyperService::new(router.clone());
+        let router = router.clone();
+        let service =
+            service_fn(move |request| route_request(router.clone(), quota.clone(), request));
         let connection = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
         tasks.spawn(async move {
             tokio::select! {

@@ -2,6 +2,7 @@
 
 mod body;
 mod error;
+mod fairness;
 mod listener;
 mod openapi;
 mod routes;
@@ -66,6 +67,7 @@ impl RpcServer {
             listener,
             router,
             self.max_connection_count,
+            self.thread_count,
         ));
     }
 }

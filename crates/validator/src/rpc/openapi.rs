@@ -170,7 +170,8 @@ fn describe_endpoint(endpoint: &Endpoint, generator: &mut SchemaGenerator) -> Va
             "200": { "description": endpoint.reply_description, "content": reply },
             "4XX": {
                 "description": "The request is malformed (400), names nothing that exists (404), \
-                    arrives too slowly (408) or is too large (413)",
+                    arrives too slowly (408), is too large (413) or exceeds its address's limit on \
+                    concurrent requests (429)",
                 "content": error,
             },
             "5XX": {

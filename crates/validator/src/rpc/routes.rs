@@ -2,16 +2,18 @@
 
 use super::ApiError;
 use super::body::{Encoding, MemoryBudget, UNMETERED_BYTES, decode_request};
+use super::fairness::{SourceQuota, WorkKind, WorkQueues};
 use crate::Node;
 use axum::extract::{Request, State};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use gerdt_client::split_by_size;
 use gerdt_types::api::{
     NodeStatus, QUERY_PATH, Query, STATUS_PATH, Submission, TRANSACTIONS_PATH,
     VALIDATOR_CHANGES_PATH,
 };
+use gerdt_types::get_encoded_length;
 use gerdt_types::limits::{
     MAX_KEY_BYTES, MAX_QUERY_BYTES, MAX_QUERY_RANGE_COUNT, MAX_QUERY_WAIT_MS,
     MAX_SUBMISSION_TRANSACTION_COUNT,
@@ -28,35 +30,19 @@ const JSON_EXPANSION_FACTOR: usize = 4;
 const ADMISSION_CHUNK_SIZE: usize = 64;
 /// How long a submission waits for its `min_height`.
 const EXECUTION_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A first-in, first-out queue for a fixed number of threads.
-struct WorkQueue(Arc<Semaphore>);
-
-impl WorkQueue {
-    fn new(thread_count: NonZeroUsize) -> Self {
-        Self(Arc::new(Semaphore::new(thread_count.get())))
-    }
-
-    async fn run_task<T: Send + 'static>(
-        &self,
-        task: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
-    ) -> Result<T, ApiError> {
-        // The task owns the permit, because it outlives a request that is cancelled.
-        let permit = self.0.clone().acquire_owned().await;
-        let run_with_permit = move || {
-            let _permit = permit;
-            task()
-        };
-        tokio::task::spawn_blocking(run_with_permit).await.map_err(ApiError::from_unavailable)?
-    }
-}
+/// A larger reply is proven again on its own threads, so that bulk readers delay no worker.
+const SMALL_PROOF_BYTES: usize = 256 << 10;
+/// Block execution looks up each range of each waiting query. A query's ranges beyond
+/// [`UNMETERED_RANGE_COUNT`] count toward this total.
+const MAX_WATCHED_RANGE_COUNT: usize = 32_768;
+const UNMETERED_RANGE_COUNT: usize = 4;
 
 struct ApiState {
     node: Node,
     request_budget: MemoryBudget,
     reply_budget: MemoryBudget,
-    proof_queue: WorkQueue,
-    admission_queue: WorkQueue,
+    queues: WorkQueues,
+    watched_ranges: Semaphore,
 }
 
 pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
@@ -64,8 +50,8 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
         node,
         request_budget: MemoryBudget::new(REQUEST_BUDGET_BYTES),
         reply_budget: MemoryBudget::new(REPLY_BUDGET_BYTES),
-        proof_queue: WorkQueue::new(thread_count),
-        admission_queue: WorkQueue::new(thread_count),
+        queues: WorkQueues::new(thread_count),
+        watched_ranges: Semaphore::new(MAX_WATCHED_RANGE_COUNT),
     };
     Router::new()
         .route(QUERY_PATH, post(handle_query))
@@ -75,9 +61,12 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
         .with_state(Arc::new(state))
 }
 
-async fn handle_status(State(api): State<Arc<ApiState>>) -> Result<Json<NodeStatus>, ApiError> {
+async fn handle_status(
+    State(api): State<Arc<ApiState>>,
+    Extension(quota): Extension<Arc<SourceQuota>>,
+) -> Result<Json<NodeStatus>, ApiError> {
     let node = api.node.clone();
-    api.proof_queue.run_task(move || Ok(Json(node.get_status()))).await
+    api.queues.run_task(WorkKind::SmallProof, &quota, move || Ok(Json(node.get_status()))).await
 }
 
 /// Proofs of changes verify themselves, so a validator that is catching up serves them too.
@@ -95,6 +84,7 @@ async fn handle_validator_changes(
 
 async fn handle_query(
     State(api): State<Arc<ApiState>>,
+    Extension(quota): Extension<Arc<SourceQuota>>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let mut request_reservation = api.request_budget.create_reservation();
@@ -107,25 +97,54 @@ async fn handle_query(
     drop(request_reservation);
 
     let query = Arc::new(query);
-    let wait = Duration::from_millis(query.wait_ms.min(MAX_QUERY_WAIT_MS).into());
-    let _ = timeout(wait, api.node.wait_for_query(query.clone())).await;
+    wait_for_query(&api, query.clone()).await;
+    if let Some(response) = prove_query(&api, &quota, &query, encoding, SMALL_PROOF_BYTES).await? {
+        return Ok(response);
+    }
+    let response = prove_query(&api, &quota, &query, encoding, MAX_QUERY_BYTES).await?;
+    Ok(response.expect("a reply of the maximum size is never discarded"))
+}
 
-    let (node, mut reservation) = (api.node.clone(), api.reply_budget.create_reservation());
+/// Beyond [`MAX_WATCHED_RANGE_COUNT`], a wide query waits for the next block instead of a change.
+async fn wait_for_query(api: &ApiState, mut query: Arc<Query>) {
+    let range_count = query.ranges.len().saturating_sub(UNMETERED_RANGE_COUNT);
+    let permit = api.watched_ranges.try_acquire_many(range_count as u32);
+    if let (Err(_), Some(height)) = (&permit, query.changed_after) {
+        let min_height = query.min_height.max(height.saturating_add(1));
+        query = Arc::new(Query { ranges: Vec::new(), min_height, changed_after: None, ..*query });
+    }
+    let wait = Duration::from_millis(query.wait_ms.min(MAX_QUERY_WAIT_MS).into());
+    let _ = timeout(wait, api.node.wait_for_query(query)).await;
+}
+
+/// Returns `None` if a `limit_bytes` below [`MAX_QUERY_BYTES`] truncates the reply.
+async fn prove_query(
+    api: &ApiState,
+    quota: &SourceQuota,
+    query: &Arc<Query>,
+    encoding: Encoding,
+    limit_bytes: usize,
+) -> Result<Option<Response>, ApiError> {
+    let (node, query, is_small) = (api.node.clone(), query.clone(), limit_bytes < MAX_QUERY_BYTES);
+    let mut reservation = api.reply_budget.create_reservation();
     let create_response = move || {
         // While slow readers hold the budget, other clients get smaller pages, not errors.
-        let mut max_bytes =
-            if reservation.try_resize(MAX_QUERY_BYTES) { MAX_QUERY_BYTES } else { UNMETERED_BYTES };
+        let is_reserved = reservation.try_resize(limit_bytes);
+        let mut max_bytes = if is_reserved { limit_bytes } else { UNMETERED_BYTES };
         if encoding == Encoding::Json {
             max_bytes /= JSON_EXPANSION_FACTOR;
         }
         let reply = node.answer_query(&query, max_bytes).map_err(ApiError::from_unavailable)?;
-        Ok(encoding.create_response(&reply, reservation))
+        let needs_more = is_small && is_reserved && get_encoded_length(&reply.proofs) >= max_bytes;
+        Ok((!needs_more).then(|| encoding.create_response(&reply, reservation)))
     };
-    api.proof_queue.run_task(create_response).await
+    let kind = if is_small { WorkKind::SmallProof } else { WorkKind::LargeProof };
+    api.queues.run_task(kind, quota, create_response).await
 }
 
 async fn handle_submission(
     State(api): State<Arc<ApiState>>,
+    Extension(quota): Extension<Arc<SourceQuota>>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let mut reservation = api.request_budget.create_reservation();
@@ -146,7 +165,7 @@ async fn handle_submission(
             (api.node.clone(), transactions.by_ref().take(ADMISSION_CHUNK_SIZE).collect());
         let admit_chunk =
             move || node.submit_transactions(chunk).map_err(ApiError::from_unavailable);
-        admissions.extend(api.admission_queue.run_task(admit_chunk).await?);
+        admissions.extend(api.queues.run_task(WorkKind::Admission, &quota, admit_chunk).await?);
     }
     Ok(encoding.create_response(&admissions, reservation))
 }

@@ -1,10 +1,11 @@
-//! Many subscribers, readers that stall, and floods of invalid transactions.
+//! Many subscribers, readers that stall, and floods of invalid and valid transactions.
 
 use crate::api::{count_rows, create_query};
 use crate::cluster::{Cluster, wait_until};
 use crate::fixture::*;
 use futures::future::join_all;
 use gerdt_types::api::*;
+use gerdt_types::limits::{MAX_BLOCK_BYTES, MAX_QUERY_RANGE_COUNT};
 use gerdt_types::*;
 use std::cell::Cell;
 use tokio::io::AsyncWriteExt;
@@ -96,4 +97,80 @@ async fn a_flood_of_invalid_transactions_is_refused_and_clears_no_bit() {
     tokio::join!(join_all((0..16).map(|_| send_flood())), send_valid);
     let lanes = cluster.fetch_status(0).await.unwrap().lanes;
     assert!(lanes.iter().all(|lane| lane.is_synced && lane.memory_bytes == 0), "{lanes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wide_long_polls_beyond_the_budget_get_the_next_block() {
+    let cluster = Cluster::start(&[None]).await;
+    let mut query = create_query(cluster.fetch_status(0).await.unwrap().certified_height);
+    query.ranges = vec![query.ranges[0].clone(); MAX_QUERY_RANGE_COUNT];
+    query.changed_after = query.changed_after.map(|height| height + 20);
+    // The budget of 32,768 ranges holds 130 queries with 252 metered ranges each.
+    let early_count = Cell::new(0);
+    let poll_recipient = async || {
+        let is_early = count_rows(&query, &cluster.post_query(0, &query).await) == 0;
+        early_count.update(|count| count + usize::from(is_early));
+    };
+    let pay_recipient = async {
+        wait_until("20 queries have an early reply", async || early_count.get() == 20).await;
+        cluster.post_transactions(0, vec![sign_transfer(&cluster.genesis, 1, 0, Amount(1))]).await;
+    };
+    tokio::join!(join_all((0..150).map(|_| poll_recipient())), pay_recipient);
+    assert_eq!(early_count.get(), 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn claims_and_challenges_pass_valid_traffic_of_ten_times_the_capacity() {
+    const CHUNK_BYTES: usize = MAX_BLOCK_BYTES / 16;
+    let mut cluster = Cluster::create(1);
+    cluster.genesis.parameters.block_interval_ms = 1000;
+    std::fs::remove_file(&cluster.configs[0].genesis).unwrap();
+    gerdt_client::files::write_genesis(&cluster.configs[0].genesis, &cluster.genesis).unwrap();
+    cluster.start_validator(0, None);
+    cluster.wait_for_status(0, |status| status.lanes.iter().all(|lane| lane.is_synced)).await;
+    let client = cluster.create_client(0);
+    let save_transaction =
+        async |transaction| client.submit_transactions(&[transaction]).await.remove(0).unwrap();
+    for transaction in sign_lease_setup(&cluster.genesis) {
+        save_transaction(transaction).await;
+    }
+
+    let mut uploads = (0..).map(|salt| {
+        let (program, bytes) = (hash_value("program", &salt), vec![0; CHUNK_BYTES]);
+        let action = Action::UploadProgram { program, chunk_index: 0, chunk_count: 2, bytes };
+        sign_action(&cluster.genesis, 10 + (salt % 50) as u8, salt, action)
+    });
+    let refusal_count = Cell::new(0);
+    let send_flood = async {
+        for height in client.get_height().. {
+            cluster.wait_for_status(0, |status| status.executed_height >= height).await;
+            for _ in 0..10 {
+                for admission in
+                    cluster.post_transactions(0, uploads.by_ref().take(16).collect()).await
+                {
+                    if admission != Admission::Pending {
+                        assert_eq!(admission, Admission::Overloaded(Lane::General));
+                        refusal_count.update(|count| count + 1);
+                    }
+                }
+            }
+        }
+    };
+    let send_others = async {
+        wait_until("the general lane overflows", async || refusal_count.get() > 0).await;
+        for account_index in [LEASE_HOLDER, 2] {
+            save_transaction(sign_trace(&cluster.genesis, account_index, 0, account_index)).await;
+        }
+        save_transaction(sign_transfer(&cluster.genesis, 3, 0, Amount(1))).await;
+    };
+    tokio::select! {
+        () = send_flood => unreachable!("the flood has no end"),
+        () = send_others => {}
+    }
+    for LaneStatus { lane, memory_bytes, is_synced, .. } in
+        cluster.fetch_status(0).await.unwrap().lanes
+    {
+        assert!(memory_bytes <= 32 << 20, "{lane:?} uses {memory_bytes} bytes");
+        assert_eq!(is_synced, lane != Lane::General);
+    }
 }

@@ -13,21 +13,10 @@ use crate::hooks::HonestHooks;
 use fixture::*;
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_types::*;
-use gerdt_vm::{MACHINE_VERSION, Status, TerminalState, assembler, compute_result_root};
-
-const SUBMITTER: u8 = 0;
-const LEASE_HOLDER: u8 = 1;
-const JOB_COUNT: u32 = 4;
-/// Every trace has the maximum length, so a claim has 33 KB and about 31 fill a block.
-const STEP_COUNT: u64 = gerdt_vm::MAX_SEGMENT_COUNT * gerdt_vm::DEFAULT_STRIDE;
 
 struct TestChain {
     genesis: Arc<Genesis>,
     executor: Executor,
-}
-
-fn get_job(index: u32) -> JobId {
-    JobId { batch: 0, index }
 }
 
 impl TestChain {
@@ -47,41 +36,7 @@ impl TestChain {
     }
 
     fn lease_jobs(&self) {
-        let bytes = assembler::build_elf(&[assembler::ecall()], &[]);
-        let program = hash_program(&bytes);
-        let jobs = (0..JOB_COUNT).map(|index| JobSpec {
-            name: index.to_string(),
-            beneficiary: "payee".to_owned(),
-            limit: Amount(1),
-            program,
-            expected_steps: 1,
-            step_limit: STEP_COUNT,
-            memory_bytes: 1 << 20,
-            input: Vec::new(),
-            data: None,
-        });
-        let batch = BatchSpec {
-            name: "batch".to_owned(),
-            machine_version: MACHINE_VERSION,
-            job_count: JOB_COUNT,
-            total_limit: Amount(JOB_COUNT.into()),
-            jobs_digest: program,
-            verifiers: Vec::new(),
-        };
-        let registration = Action::RegisterWorker {
-            role: Role::Executor,
-            slot_count: JOB_COUNT,
-            core_count: JOB_COUNT,
-            machine_version: MACHINE_VERSION,
-        };
-        let actions = [
-            (SUBMITTER, Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes }),
-            (SUBMITTER, Action::CreateBatch(batch)),
-            (SUBMITTER, Action::AddJobs { batch: 0, first_index: 0, jobs: jobs.collect() }),
-            (LEASE_HOLDER, registration),
-        ];
-        for (account_index, action) in actions {
-            let transaction = sign_action(&self.genesis, account_index, 0, action);
+        for transaction in sign_lease_setup(&self.genesis) {
             assert_eq!(self.admit_transaction(&transaction), Admission::Pending);
             self.execute_block(vec![transaction]);
         }
@@ -97,23 +52,7 @@ impl TestChain {
     }
 
     fn sign_trace(&self, account_index: u8, job_index: u32, trace_seed: u8) -> Transaction {
-        let get_hash = |index: u64| hash_value("checkpoint", &(trace_seed, index));
-        let terminal_state = TerminalState {
-            status: Status::Halted,
-            step_count: STEP_COUNT,
-            payout: 1,
-            result_root: compute_result_root(&[]),
-            result_bytes: 0,
-            machine_hash: get_hash(0),
-        };
-        let checkpoints = (1..gerdt_vm::MAX_SEGMENT_COUNT).map(get_hash).collect();
-        let trace = TraceReference::Full(Trace { checkpoints, terminal_state }.into());
-        sign_action(
-            &self.genesis,
-            account_index,
-            0,
-            Action::Claim { job: get_job(job_index), trace, shards: None },
-        )
+        sign_trace(&self.genesis, account_index, job_index, trace_seed)
     }
 
     fn admit_transaction(&self, transaction: &Transaction) -> Admission {

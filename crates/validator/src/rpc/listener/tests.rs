@@ -15,7 +15,7 @@ async fn is_served(stream: &mut TcpStream) -> bool {
 async fn a_host_that_opens_too_many_connections_displaces_only_its_own() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(serve_connections(listener, axum::Router::new(), 4));
+    tokio::spawn(serve_connections(listener, Router::new(), 4, NonZeroUsize::MIN));
     let scenario = async {
         let mut streams = Vec::new();
         for host in [2, 3, 3, 3, 3, 3, 4] {
