@@ -46,6 +46,7 @@ impl<A: Application> BlockRules<A> {
             self.pacer.get_proposal_delay(view.parent.0.get(), context.current(), has_peers);
         context.sleep(self.hooks.adjust_proposal_delay(delay)).await;
 
+        let start_ms = context.current().epoch_millis();
         let ancestors = self.collect_ancestors(ancestry).await?;
         let parent = ancestors.last()?.header.clone();
         let Payload { state, drained, transactions } =
@@ -60,6 +61,8 @@ impl<A: Application> BlockRules<A> {
                 .await,
             ..self.derive_header(&view, &parent)
         };
+        let build_ms = header.timestamp_ms.saturating_sub(start_ms);
+        debug!(header.height, delay_ms = delay.as_millis(), build_ms, "built a block");
         let block = WireBlock::seal(Block { header, transactions })
             .inspect_err(|error| error!(%error, "the application built an invalid payload"))
             .ok()?;

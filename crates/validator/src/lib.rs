@@ -20,6 +20,9 @@ mod changed_keys;
 mod commitments;
 mod config;
 mod execution;
+#[cfg(test)]
+#[path = "../tests/validator/fixture.rs"]
+mod fixture;
 mod hooks;
 mod mempool;
 mod metrics;

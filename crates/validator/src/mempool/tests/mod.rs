@@ -1,16 +1,14 @@
 //! The mempool against the real ledger and store, with no consensus and no clock.
 
 mod admission;
-#[path = "../../../tests/validator/fixture.rs"]
-mod fixture;
 mod lanes;
 mod peers;
 
 use super::resync::LaneSync;
 use super::*;
 use crate::execution::{Executor, load_state};
+use crate::fixture::*;
 use crate::hooks::HonestHooks;
-use fixture::*;
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_types::*;
 
