@@ -1,6 +1,6 @@
 use super::*;
 use crate::{NodeConfig, fixture::*};
-use gerdt_consensus::runtime::{Supervisor, run_on_tokio};
+use gerdt_consensus::runtime::run_on_tokio;
 use gerdt_consensus::{Consensus, ConsensusConfig, DEFAULT_RETAINED_BLOCK_COUNT};
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_types::{certificate::ConsensusKey, *};

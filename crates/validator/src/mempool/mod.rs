@@ -42,8 +42,8 @@ const LANE_CAPACITY_BYTES: usize = 32 << 20;
 /// The order in which lanes appear in a block and receive its spare space. Transfers come last, so
 /// that they cannot take the funds of a claim in the same block.
 const LANE_PRIORITY: [Lane; 4] = [Lane::Claim, Lane::Challenge, Lane::Dispute, Lane::General];
-/// The transactions that the sweep checks after each block.
-const SWEEP_TRANSACTION_COUNT: usize = 1024;
+/// The estimated execution time of the transactions that the sweep checks after each block.
+const SWEEP_COST_US: u64 = 10_000;
 const MIN_TICK_INTERVAL_MS: u64 = 100;
 
 /// Where a transaction came from.
@@ -209,7 +209,7 @@ impl Mempool {
         for id in &included_ids {
             contents.pool.remove_entry(id);
         }
-        let mut ids = contents.pool.advance_sweep(SWEEP_TRANSACTION_COUNT);
+        let mut ids = contents.pool.advance_sweep(SWEEP_COST_US);
         for job in collect_jobs(&block.transactions) {
             ids.extend(contents.pool.list_job(job).map(|entry| entry.item.id));
         }

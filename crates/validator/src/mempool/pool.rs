@@ -2,6 +2,7 @@
 
 use super::queue::{Group, LaneQueue, QueueItem};
 use super::resync::LaneSync;
+use super::selection::estimate_cost_us;
 use super::{LANE_PRIORITY, Tick};
 use gerdt_types::api::{Admission, LaneStatus};
 use gerdt_types::limits::MAX_BLOCK_BYTES;
@@ -92,10 +93,16 @@ impl Pool {
         ids.filter_map(|(_, id)| self.get_entry(id))
     }
 
-    /// Returns the next `max_count` entries of a cycle through the whole pool.
-    pub fn advance_sweep(&mut self, max_count: usize) -> Vec<Hash> {
+    /// Returns the next entries of a cycle through the whole pool, up to about `max_cost_us`.
+    pub fn advance_sweep(&mut self, max_cost_us: u64) -> Vec<Hash> {
         let mut remaining = self.ids_by_job.range(self.sweep_cursor..);
-        let ids = remaining.by_ref().take(max_count).map(|(_, id)| *id).collect();
+        let (mut ids, mut cost_us) = (Vec::new(), 0);
+        while cost_us < max_cost_us
+            && let Some((_, id)) = remaining.next()
+        {
+            cost_us += estimate_cost_us(&self.entries[id].transaction.body.action);
+            ids.push(*id);
+        }
         self.sweep_cursor = remaining.next().map_or((None, 0), |(key, _)| *key);
         ids
     }

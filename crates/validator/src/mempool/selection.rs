@@ -197,12 +197,14 @@ fn list_candidates<'a>(
     Ok(lanes)
 }
 
-/// Returns the rough time to execute and commit `action`.
-fn estimate_cost_us(action: &Action) -> u64 {
+/// Returns the rough time to execute and commit `action`, with the leases that it causes
+/// (journal/block-execution.md).
+pub fn estimate_cost_us(action: &Action) -> u64 {
     match action {
-        Action::AddJobs { jobs, .. } => 150 * jobs.len() as u64,
-        Action::Claim { .. } => 200,
+        Action::AddJobs { jobs, .. } => 25 + 80 * jobs.len() as u64,
+        Action::ReleaseSlots { jobs } => 40 * jobs.len() as u64,
+        Action::Claim { .. } => 100,
         _ if action.get_job().is_some() => 80,
-        _ => 25,
+        _ => 10,
     }
 }
