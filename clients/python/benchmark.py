@@ -74,12 +74,15 @@ def run_command(arguments):
 @contextmanager
 def run_devnet():
     with tempfile.TemporaryDirectory() as directory, chdir(directory):
-        run_command("devnet create --dir .")
+        run_command("devnet up --dir .")
+        run_command("devnet down --dir .")
         for path in Path("nodes").glob("*/*.toml"):
             if not path.parent.name.startswith("validator"):
                 path.write_text(f"{path.read_text()}slot_count = {SLOT_COUNT}\n")
         try:
             run_command("devnet start --dir .")
+            while ",16," in run_command("account workers"):
+                time.sleep(1)
             yield
         finally:
             run_command("devnet down --dir .")
@@ -167,6 +170,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("job_counts", type=int, nargs="+", help="at least 8 each")
     parser.add_argument("--run-count", type=int, default=3)
+    parser.add_argument("--large-job-count", type=int, help="finally time one such submission")
     arguments, timings = parser.parse_args(), Timings()
     with run_devnet():
         for job_count in arguments.job_counts:
@@ -177,6 +181,10 @@ def main():
                 number, total = measure_calls(timings, f"python-{job_count}-{index}")
                 assert total == expected_total
                 measure_requests(timings, number)
+        if arguments.large_job_count:
+            timings.job_count = arguments.large_job_count
+            write_inputs(timings.job_count)
+            timings.measure_command("batch submit", "batch submit jobs.csv --batch-id large")
     timings.print_table()
 
 
