@@ -35,3 +35,18 @@ about 3,100 decided disputes:
 | Totals, including the verified read | 163-279 ms | 3.6 kB |
 | A page of a search that matches every job | 26-29 ms | 1.9 kB |
 | One job's timeline | 8-10 ms | 1.4 kB |
+
+## Checking payment files
+
+The first check of a CSV file used the reader for spreadsheets, which skips rows above the header. A file with an extra
+payment of 1,000,000.00 above its header was reported as matching. The kind of fault is a bank's parser seeing a payment
+that the verifier's overlooks, and XML offers more ways: namespace prefixes, a second `PmtInf`, entities.
+
+| Option for pain.001 | Verdict |
+|---|---|
+| Extract the transfers and compare them | Not built: it ignores whatever it does not know |
+| Parse with a strict schema | Not built: a second description of the format to keep equal to the writer |
+| Take only accounts and the date from the file, write it again, compare lines | Chosen. The cost is that the writer's output can never change for old runs |
+
+A CSV file must now start with the exact header. Neither check would notice a replaced IBAN, which is the more likely
+fraud, so `--bank-details` compares accounts with the auditor's own file.

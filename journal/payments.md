@@ -47,3 +47,13 @@ Seconds, release build, on a shared machine with a load average near 250. The la
 | `payment hold` | 0.41-0.86 | 0.49-0.63 |
 
 A new run reads the batch twice, so that missing bank details are found before anything is recorded.
+
+## Found by following the manual
+
+| Fault | Fix |
+|---|---|
+| The loser of a race for one run id also reported `is_repeat: false`, so two machines that send only new runs would both pay | Only the sender of the transaction that recorded the run reports false |
+| `--output` could replace the `--bank-details` file, the only copy of data that is not on the ledger | Refused before any effect |
+| An empty run in pain.001 asked for a retry that could never succeed | Its own error |
+| `release` without `--unverified` reported success for a job that no run would cover | A warning and `unverified_count` |
+| `hold` looked up one job per request: 2.1 s for 1,000 jobs, and unfinished after 60 s for 40,000 | 256 per request: 2.5 s for 40,000. One run each, on a busy machine |

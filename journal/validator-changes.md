@@ -33,3 +33,19 @@ kept waiting for the widening height. An earlier start now replaces a waiting ta
 
 A fresh node or client knows only the genesis addresses. The commands refuse a set without one of them; configurable bootstrap
 peers would lift that.
+
+## Joining without a genesis validator
+
+A node with an empty disk knows only the genesis keys, and peers authenticate each other by key, so one genesis
+validator had to stay forever.
+
+| Option | Verdict |
+|---|---|
+| Configure peer keys and addresses | Not built: every peer protocol would have to admit non-members |
+| Fetch the certified changes over HTTP before consensus starts | Chosen: the client already does it, and the URLs need no trust |
+
+A failure is only a warning, because after a power loss all validators start at once and none answers. With
+`bootstrap_urls` removed from its test, the fourth newcomer had not joined when the run was stopped at 70 s.
+
+`validator-set review` printed a rotation as two equal lines, since it omitted the consensus key. A proof of possession
+is signed by the consensus key alone, so a proposer could have substituted its own unseen. The key is now printed.

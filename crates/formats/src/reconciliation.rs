@@ -44,7 +44,7 @@ enum Mismatch {
     OtherAccount { job_id: String, reference: &'static str },
     #[error("line {line} is {actual:?}, expected {expected:?}")]
     Line { line: usize, actual: String, expected: String },
-    #[error("the file has no payment, so it names no run")]
+    #[error("the file has no payment, but every remaining run has one")]
     Empty,
     #[error("run {0:?} is in two files")]
     RepeatedRun(String),
@@ -59,13 +59,17 @@ pub fn reconcile_payments(
     bank_details: Option<&BankDetails>,
 ) -> Result<BTreeSet<String>, FileError> {
     let mut run_ids = BTreeSet::new();
+    let mut empty_runs = evidence.summary.runs.iter().filter(|run| run.payment_count == 0);
     let mut reconcile_file = |path| {
         let text = fs::read_to_string(path)?;
         let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
         let matcher = RunMatcher::new(evidence, bank_details);
         let run_id = match text.lines().next() {
             Some(line) if line.starts_with("<?xml") => reconcile_pain001(text, matcher)?,
-            Some(line) if line.split(',').eq(CSV_COLUMNS) => reconcile_csv(text, matcher)?,
+            Some(line) if line.split(',').eq(CSV_COLUMNS) => match reconcile_csv(text, matcher) {
+                Err(Mismatch::Empty) => empty_runs.next().ok_or(Mismatch::Empty)?.run_id.clone(),
+                result => result?,
+            },
             _ => return Err(Mismatch::UnknownFormat),
         };
         run_ids.replace(run_id).map_or(Ok(()), |run_id| Err(Mismatch::RepeatedRun(run_id)))

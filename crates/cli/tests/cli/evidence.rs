@@ -46,6 +46,8 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
             .run_command(&format!("payment export own --run-id morning --output {options}"))
             .await;
     }
+    network.run_command("payment export night --run-id first --output first.csv").await;
+    network.run_command("payment export night --run-id empty --output empty.csv").await;
     network.change_validators(1, "--remove validator-0 --add new/validator.json").await;
     network.run_command("evidence export night --output night.bin").await;
     let summary: Value = network.run_json("evidence export own --output own.bin").await;
@@ -65,6 +67,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
         "rerun own.bin fails",
         "verify own.bin --payments paid.csv",
         "verify own.bin --payments paid.xml",
+        "verify night.bin --payments empty.csv --payments first.csv",
         "verify own.bin --payments accounts.csv --bank-details bank.csv",
         "verify own.bin --payments accounts.xml --bank-details bank.csv",
     ] {
