@@ -107,12 +107,11 @@ pub(crate) async fn store_result(
     };
     let mut sender = ResultSender::new(&context.runtime.client, number, result_bytes);
     loop {
-        // Validators time a worker's oldest missing result (R3), so that one goes first.
-        let rank = (sender.is_widely_held(), number);
+        // Validators time a worker's oldest pending result (R3), so that one goes first.
         let transfer_turn =
-            Some(buffer.transfer_turns.wait_for_turn(rank, count_turns(TRANSFER_BYTES)).await);
+            Some(buffer.transfer_turns.wait_for_turn(number, count_turns(TRANSFER_BYTES)).await);
         let search_turn =
-            Some(buffer.search_turns.wait_for_turn(rank, count_turns(SEARCH_BYTES)).await);
+            Some(buffer.search_turns.wait_for_turn(number, count_turns(SEARCH_BYTES)).await);
         if sender.run_round(&mut BufferedSource { buffer, job, search_turn, transfer_turn }).await {
             sleep(ROUND_DELAY).await;
         } else {

@@ -63,11 +63,6 @@ impl ResultSender {
         }
     }
 
-    /// Returns whether so many validators say that they hold a shard that one of them is honest.
-    pub fn is_widely_held(&self) -> bool {
-        self.holder_indexes.len() > self.storage.client.get_validators().get_max_faulty_count()
-    }
-
     /// Offers the result to every validator that is not known to hold its shard, and sends it to
     /// those that accept. Returns false as soon as `source` lacks the result.
     pub async fn run_round(&mut self, source: &mut impl ResultSource) -> bool {

@@ -21,11 +21,19 @@ const PASSES_PER_PERIOD: u64 = 15;
 /// After this long without a block, the validator may have been paused or partitioned.
 const STALL_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The pending encodings of which a shard is missing here, ascending, by first uploader.
-type MissingEncodings = BTreeMap<WorkerId, Vec<EncodingNumber>>;
+/// The pending encodings of one first uploader, as this validator sees them.
+#[derive(Default)]
+struct Backlog {
+    /// Those that it could report, ascending.
+    missing_numbers: Vec<EncodingNumber>,
+    /// The oldest of which it has its shards.
+    first_held_number: Option<EncodingNumber>,
+}
 
-/// The period of one worker. Only its oldest missing encoding is timed, because the worker's own
-/// link may hold the others in a queue.
+type Backlogs = BTreeMap<WorkerId, Backlog>;
+
+/// The period of one worker. Only its oldest pending encoding is timed, because the others may be
+/// queued behind that one.
 struct UploadPeriod {
     oldest_number: EncodingNumber,
     /// Later encodings are younger than the period.
@@ -39,10 +47,15 @@ struct UploadPeriods(BTreeMap<WorkerId, UploadPeriod>);
 
 impl UploadPeriods {
     /// Counts one pass, and returns the encodings that have been missing for a whole period.
-    fn count_pass(&mut self, missing: MissingEncodings) -> BTreeSet<EncodingNumber> {
+    fn count_pass(&mut self, backlogs: Backlogs) -> BTreeSet<EncodingNumber> {
         let (mut old_periods, mut expired_numbers) = (std::mem::take(&mut self.0), BTreeSet::new());
-        for (worker, numbers) in missing {
-            let (oldest_number, newest_number) = (numbers[0], numbers[numbers.len() - 1]);
+        for (worker, Backlog { missing_numbers: numbers, first_held_number }) in backlogs {
+            let Some((&oldest_number, &newest_number)) = numbers.first().zip(numbers.last()) else {
+                continue;
+            };
+            if first_held_number.is_some_and(|number| number < oldest_number) {
+                continue;
+            }
             let period = match old_periods.remove(&worker) {
                 Some(period) if period.oldest_number == oldest_number => {
                     UploadPeriod { pass_count: period.pass_count + 1, ..period }
@@ -71,8 +84,8 @@ pub(super) async fn run_deadlines(service: &Arc<Service>) -> anyhow::Result<Infa
             periods = UploadPeriods::default();
             continue;
         };
-        let (missing, rebuildable_numbers) = list_missing_shards(service, &holders, state).await?;
-        let mut expired_numbers = periods.count_pass(missing);
+        let (backlogs, rebuildable_numbers) = list_backlogs(service, &holders, state).await?;
+        let mut expired_numbers = periods.count_pass(backlogs);
         // Otherwise an encoding that too few validators lack could be neither stored nor overdue.
         let numbers = expired_numbers.intersection(&rebuildable_numbers).copied().collect();
         let mut batches = pin!(rebuild_shards(service, &holders, numbers));
@@ -106,30 +119,31 @@ async fn observe_blocks(service: &Service, block_count: u64) -> std::io::Result<
     Ok(true)
 }
 
-/// Returns the encodings that this validator could report, and those of them that f+1 others hold.
-async fn list_missing_shards(
+/// Returns every worker's backlog, and the missing encodings that f+1 other validators hold.
+async fn list_backlogs(
     service: &Service,
     holders: &Holders,
     state: Snapshot,
-) -> Result<(MissingEncodings, BTreeSet<EncodingNumber>), StorageError> {
-    let (mut missing, mut rebuildable_numbers) = (MissingEncodings::new(), BTreeSet::new());
+) -> Result<(Backlogs, BTreeSet<EncodingNumber>), StorageError> {
+    let (mut backlogs, mut rebuildable_numbers) = (Backlogs::new(), BTreeSet::new());
     for (group_index, group) in state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)? {
         let reports = state.get_row::<MissingShardReports>(&group_index)?.unwrap_or_default();
-        let bits = group.get_reportable_bits(&reports, holders.own_index);
-        for number in list_group_members(group_index, bits) {
+        let reportable_bits = group.get_reportable_bits(&reports, holders.own_index);
+        for number in list_group_members(group_index, group.pending_bits) {
             tokio::task::consume_budget().await;
-            if let Some(encoding) = state.get_row::<Encodings>(&number)?
-                && encoding.awaits_first_uploader()
-                && !service.has_own_shards(holders, number, &encoding)
-            {
-                missing.entry(encoding.uploaders[0].worker).or_default().push(number);
+            let Some(encoding) = state.get_row::<Encodings>(&number)? else { continue };
+            let backlog = backlogs.entry(encoding.uploaders[0].worker).or_default();
+            if service.has_own_shards(holders, number, &encoding) {
+                backlog.first_held_number.get_or_insert(number);
+            } else if !encoding.is_overdue && reportable_bits & get_group_bit(number) != 0 {
+                backlog.missing_numbers.push(number);
                 if group.count_acknowledgements(number) >= encoding.shards.get_required_count() {
                     rebuildable_numbers.insert(number);
                 }
             }
         }
     }
-    Ok((missing, rebuildable_numbers))
+    Ok((backlogs, rebuildable_numbers))
 }
 
 /// A report that is lost is sent again by the next pass.
@@ -153,16 +167,29 @@ mod tests {
     const SLOW_WORKER: WorkerId = PublicKey([1; 32]);
     const WITHHOLDER: WorkerId = PublicKey([2; 32]);
 
+    fn create_backlog(numbers: std::ops::Range<u64>, first_held_number: Option<u64>) -> Backlog {
+        Backlog { missing_numbers: numbers.collect(), first_held_number }
+    }
+
     #[test]
     fn a_draining_backlog_never_expires_and_protects_no_other_worker() {
         let mut periods = UploadPeriods::default();
         for pass_index in 0..5 * PASSES_PER_PERIOD {
-            let backlog = Vec::from_iter(pass_index / PASSES_PER_PERIOD..10);
-            let withheld = Vec::from_iter(100..102 + pass_index);
-            let expired =
-                periods.count_pass([(SLOW_WORKER, backlog), (WITHHOLDER, withheld)].into());
+            let backlogs = [
+                (SLOW_WORKER, create_backlog(pass_index / PASSES_PER_PERIOD..10, None)),
+                (WITHHOLDER, create_backlog(100..102 + pass_index, Some(200))),
+            ];
             let expected = if pass_index < PASSES_PER_PERIOD { vec![] } else { vec![100, 101] };
-            assert_eq!(Vec::from_iter(expired), expected);
+            assert_eq!(Vec::from_iter(periods.count_pass(backlogs.into())), expected);
+        }
+    }
+
+    #[test]
+    fn results_behind_one_that_other_validators_refuse_never_expire() {
+        let mut periods = UploadPeriods::default();
+        for _ in 0..5 * PASSES_PER_PERIOD {
+            let backlogs = [(SLOW_WORKER, create_backlog(1..10, Some(0)))];
+            assert_eq!(periods.count_pass(backlogs.into()), BTreeSet::new());
         }
     }
 }
