@@ -54,7 +54,8 @@ groups:
         annotations: {summary: The validator does not vote or does not answer queries}
 
       - alert: GerdtEquivocation
-        expr: gerdt_validator_equivocators > 0
+        # The evidence is permanent, so the alert ends a day after the count last changed.
+        expr: gerdt_validator_equivocators > 0 unless gerdt_validator_equivocators == gerdt_validator_equivocators offset 1d
         labels: {severity: critical}
         annotations: {summary: A validator signed conflicting votes}
 

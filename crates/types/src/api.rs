@@ -60,7 +60,7 @@ wire_types! {
     pub enum Admission {
         Pending,
         Refused(Refusal),
-        /// The transaction is valid, but its lane is full. Send it again.
+        /// The transaction's lane is full. Send it again.
         Overloaded(Lane),
         /// Another pending transaction takes the same turn or reserves the funds. Send it again
         /// after that one's block.
