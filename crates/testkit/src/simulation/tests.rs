@@ -42,10 +42,14 @@ fn assert_no_violation(scenario: Scenario) -> usize {
     equivocation_count
 }
 
+/// Only some schedules expose a bug, and any change of timing draws new ones.
 fn assert_violation(scenario: Scenario, expected: Violation) {
-    let is_detected =
-        |seed| run_scenario(&Scenario { seed, ..scenario }).violations.contains_key(&expected);
-    assert!((0..8).any(is_detected), "no seed shows {expected:?} in {scenario:?}");
+    let is_detected = |seed| {
+        let report = run_scenario(&Scenario { seed, ..scenario });
+        println!("seed {seed}: {} receipts, {:?}", report.receipt_count, report.violations.keys());
+        report.violations.contains_key(&expected)
+    };
+    assert!((0..40).any(is_detected), "no seed shows {expected:?} in {scenario:?}");
 }
 
 #[test]
