@@ -25,7 +25,7 @@ const MAX_REPLY_BYTES: usize = 4 * MAX_QUERY_BYTES;
 /// A reply is stale when it is this many blocks old.
 const MAX_LAG_BLOCKS: u32 = 10;
 /// Validators asked for their height after a stale reply.
-const STALE_PROBE_COUNT: usize = 4;
+pub(crate) const STALE_PROBE_COUNT: usize = 4;
 /// When the whole ledger lags, every client probes at this interval, and adds to the load.
 const STALE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// The period of the cross-check that does not depend on the local clock being right.
@@ -98,7 +98,7 @@ impl Client {
 
     /// Asks `probe_count` other validators for their height. The first that proves one above
     /// `threshold` becomes the home. Returns whether any did.
-    async fn cross_check_height(
+    pub(crate) async fn cross_check_height(
         &self,
         threshold: Height,
         probe_count: usize,
