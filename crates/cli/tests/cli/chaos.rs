@@ -8,10 +8,12 @@ use serde_json::{Value, json};
 async fn every_promise_holds_under_seeded_faults() {
     let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
     let report: Value =
-        run_json(directory.path(), "bench chaos --duration 40 --job-count 2 --timeout 450").await;
+        run_json(directory.path(), "bench chaos --duration 80 --job-count 2 --timeout 450").await;
     assert_eq!(report["failed_checks"], json!({}));
     assert_ne!(report["fault_counts"], json!({}));
-    for kind in ["submission", "report", "saved_transfer", "payment_run", "download", "header"] {
+    let kinds = "submission report saved_transfer payment_run download header evidence funds \
+                 statement validator_change";
+    for kind in kinds.split(' ') {
         assert!(report["event_counts"][kind].as_u64() > Some(0), "no {kind} in {report}");
     }
 }

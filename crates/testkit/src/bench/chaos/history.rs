@@ -1,10 +1,12 @@
 //! The record of a chaos run: every request of its clients, their replies, and the faults.
 
+use super::{membership::Change, schedule::Fault};
 use gerdt_client::ReportRow;
-use gerdt_types::{AccountId, Amount, ClaimIndex, Hash, Height};
+use gerdt_types::{Account, AccountId, Amount, ClaimIndex, Hash, Height};
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::time::{Duration, SystemTime};
+use std::{collections::BTreeSet, ops::Range};
 
 /// One call by one client. The calls of a client do not overlap.
 #[derive(Clone, Debug, Serialize)]
@@ -56,6 +58,38 @@ pub enum Observation {
         end_height: Height,
         payouts: Vec<(String, Amount)>,
     },
+    /// A hold or a release. `saved_height` is absent after a proven refusal.
+    Decision {
+        batch: usize,
+        job_index: usize,
+        is_hold: bool,
+        saved_height: Option<Height>,
+    },
+    /// A sybil's false claim is in the state at `height`.
+    Challenge {
+        batch: usize,
+        job_index: u32,
+        account: AccountId,
+        height: Height,
+    },
+    /// For each disputed job of a settled batch, the dispute's heights and its eliminated claims.
+    Disputes(Vec<(Range<Height>, u32)>),
+    /// The content of a valid bundle. A payment is a run id, a job id and a payout.
+    Evidence {
+        batch: usize,
+        height: Height,
+        rows: Vec<ReportRow>,
+        payments: BTreeSet<(String, String, Amount)>,
+    },
+    /// Verification rejected an exported bundle or accepted an altered one.
+    WrongVerdict(String),
+    Funds(ObservedFunds),
+    Statement(ObservedStatement),
+    /// `is_approved` tells whether the new active set is the one that the validators approved.
+    ValidatorChange {
+        change: Change,
+        is_approved: bool,
+    },
     Download {
         batch: usize,
         job_index: usize,
@@ -66,10 +100,13 @@ pub enum Observation {
     /// An honest validator's report about itself.
     Status {
         equivocators: Vec<AccountId>,
+        is_voting: bool,
+        executed_height: Height,
     },
-    /// The faults in `request` were in force throughout the event.
+    /// `faults` were in force throughout the event.
     Faults {
         allows_quorum: bool,
+        faults: Vec<Fault>,
     },
     /// A process ended without being killed.
     Exit {
@@ -93,9 +130,40 @@ pub struct ObservedHeader {
     pub hash: Hash,
     pub parent: Hash,
     pub timestamp_ms: u64,
+    pub epoch: u64,
+    pub set_index: u32,
+    pub validator_count: usize,
     pub signer_count: usize,
     /// Whether the certificate and the range proof of the reply are valid.
     pub is_proven: bool,
+}
+
+/// Totals over one state, in minor units.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ObservedFunds {
+    pub height: Height,
+    /// The part of the supply that no account, escrow or payout explains. Only execution fees may
+    /// leave an escrow without becoming a refund or a payout.
+    pub spent_fees: i128,
+    /// The execution fees of all jobs.
+    pub escrowed_fees: i128,
+    pub earnings: i128,
+    pub slashed: i128,
+    /// Accounts whose funds differ from the genesis by other than their earnings and losses.
+    pub unbalanced_accounts: Vec<AccountId>,
+}
+
+/// An honest worker account after every job is settled and stored.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ObservedStatement {
+    pub account: Account,
+    /// Its workers' indexes in the manifest.
+    pub nodes: Vec<usize>,
+    pub deposits: Amount,
+    /// Its execution fees, except for `overdue_uploads`, and its shares of slashed bonds.
+    pub min_earnings: Amount,
+    /// From the claim until the result was stored.
+    pub overdue_uploads: Vec<Range<Height>>,
 }
 
 impl Observation {
@@ -108,11 +176,21 @@ impl Observation {
             Self::Transfer { saved_height: None, .. } => "refused_transfer",
             Self::Balances { .. } => "balances",
             Self::PaymentRun { .. } => "payment_run",
+            Self::Decision { saved_height: None, .. } => "refused_decision",
+            Self::Decision { is_hold: true, .. } => "hold",
+            Self::Decision { is_hold: false, .. } => "release",
+            Self::Challenge { .. } => "challenge",
+            Self::Disputes(_) => "disputes",
+            Self::Evidence { .. } | Self::WrongVerdict(_) => "evidence",
+            Self::Funds(_) => "funds",
+            Self::Statement(_) => "statement",
+            Self::ValidatorChange { change: Change::RotateKey, .. } => "key_rotation",
+            Self::ValidatorChange { .. } => "validator_change",
             Self::Download { .. } => "download",
             Self::Header(_) => "header",
             Self::Status { .. } => "status",
-            Self::Faults { allows_quorum: true } => "phase_with_quorum",
-            Self::Faults { allows_quorum: false } => "phase_without_quorum",
+            Self::Faults { allows_quorum: true, .. } => "phase_with_quorum",
+            Self::Faults { allows_quorum: false, .. } => "phase_without_quorum",
             Self::Exit { .. } => "exit",
             Self::Timeout => "timeout",
         }
@@ -166,6 +244,20 @@ impl History {
     pub fn take_events(&self) -> Vec<Event> {
         std::mem::take(&mut self.0.lock())
     }
+}
+
+/// Returns the events that have a reply.
+pub fn list_replies(events: &[Event]) -> impl Iterator<Item = (&Event, &Observation)> {
+    events.iter().filter_map(|event| Some((event, event.reply.as_ref().ok()?)))
+}
+
+/// Returns the highest header that a probe had received by `time_ms`.
+pub fn find_header(events: &[Event], time_ms: u64) -> Option<&ObservedHeader> {
+    let headers = list_replies(events).filter_map(|(event, reply)| match reply {
+        Observation::Header(header) if event.end_ms <= time_ms => Some(header),
+        _ => None,
+    });
+    headers.max_by_key(|header| header.height)
 }
 
 /// Returns the Unix time, which is also the clock of header timestamps.

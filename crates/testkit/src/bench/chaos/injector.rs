@@ -1,19 +1,22 @@
 //! Applies a schedule of faults to the processes, links and data directories of a devnet.
 
+use super::coverage::MIN_ATTACK_SIZE;
 use super::history::{Observation, read_time_ms};
-use super::load::Load;
+use super::load::{Load, POLL_INTERVAL};
 use super::proxy::Proxies;
-use super::schedule::{FaultKind, Phase, Schedule, Topology};
+use super::schedule::{FaultKind, Phase, Schedule, Topology, Trigger};
 use crate::devnet::{Devnet, Signal};
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{fs, path::Path, time::Duration};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use std::{fs, path::Path, pin::pin, sync::atomic::Ordering, time::Duration};
+use tokio::time::{sleep, timeout, timeout_at};
 
 const CLIENT_NAME: &str = "injector";
 const BACKUP_DIRECTORY: &str = "backup";
 /// A phase is recorded from this long after its signals, which the kernel delivers asynchronously.
 const SIGNAL_DELAY: Duration = Duration::from_millis(200);
+/// A phase's own faults can prevent its trigger.
+const TRIGGER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Injector<'a> {
     pub devnet: &'a mut Devnet,
@@ -25,7 +28,7 @@ pub struct Injector<'a> {
 
 impl Injector<'_> {
     /// Injects faults until the load ends, heals them all, and returns their counts.
-    pub async fn inject_faults(mut self) -> Result<BTreeMap<FaultKind, usize>> {
+    pub async fn inject_faults(&mut self) -> Result<BTreeMap<FaultKind, usize>> {
         let mut schedule = Schedule::new(self.topology, self.load.create_rng(CLIENT_NAME));
         let (mut current, mut recovering_nodes) = (Phase::default(), BTreeSet::new());
         let mut counts = BTreeMap::new();
@@ -39,51 +42,65 @@ impl Injector<'_> {
             if !damaged_nodes.is_empty()
                 && !self
                     .wait_for_recovery(std::mem::replace(&mut recovering_nodes, damaged_nodes))
-                    .await
+                    .await?
             {
                 break;
             }
-            for phase in round.into_iter().take_while(|_| self.load.is_active()) {
-                for fault in phase.faults.iter().skip(current.faults.len()) {
+            let load = self.load;
+            for phase in round.into_iter().take_while(|_| load.is_active()) {
+                for fault in phase.faults.iter().filter(|fault| !current.faults.contains(fault)) {
                     *counts.entry(fault.kind).or_default() += 1;
                 }
-                self.change_phase(&current, &phase)?;
-                self.record_phase(&phase).await;
+                self.change_phase(&current, &phase, None)?;
+                self.run_in_phase(&phase, record_phase(load, &phase, self.topology)).await?;
                 current = phase;
             }
         }
-        self.change_phase(&current, &Phase::default())?;
+        self.change_phase(&current, &Phase::default(), None)?;
         Ok(counts)
     }
 
-    async fn wait_for_recovery(&self, validators: BTreeSet<usize>) -> bool {
+    /// Runs `task` while `phase` is in force, and restarts the spare validator on request.
+    pub async fn run_in_phase<T>(
+        &mut self,
+        phase: &Phase,
+        task: impl Future<Output = T>,
+    ) -> Result<T> {
+        let mut task = pin!(task);
+        loop {
+            tokio::select! {
+                output = &mut task => return Ok(output),
+                () = self.load.restart_request.notified() => {
+                    self.change_phase(phase, phase, Some(self.topology.get_spare_index()))?;
+                }
+            }
+        }
+    }
+
+    async fn wait_for_recovery(&mut self, validators: BTreeSet<usize>) -> Result<bool> {
+        let load = self.load;
         for index in validators {
-            let (node, start_ms) = (&self.devnet.get_manifest().nodes[index], read_time_ms());
-            if timeout(self.recovery_timeout, self.load.wait_for_recovery(node)).await.is_err() {
-                self.load.history.record_event(
+            let (node, start_ms) = (&load.validators[index], read_time_ms());
+            let recovery = timeout(self.recovery_timeout, load.wait_for_recovery(node, 0));
+            if self.run_in_phase(&Phase::default(), recovery).await?.is_err() {
+                load.history.record_event(
                     &node.name,
                     "recovery",
                     start_ms,
                     Ok(Observation::Timeout),
                 );
-                return false;
+                return Ok(false);
             }
         }
-        true
+        Ok(true)
     }
 
-    async fn record_phase(&self, phase: &Phase) {
-        let (description, allows_quorum) =
-            (format!("{:?}", phase.faults), phase.allows_quorum(self.topology));
-        tracing::info!(allows_quorum, "faults for {:.1?}: {description}", phase.duration);
-        sleep(SIGNAL_DELAY).await;
-        let start_ms = read_time_ms();
-        sleep_until(self.load.end_time.min(Instant::now() + phase.duration)).await;
-        let observation = Observation::Faults { allows_quorum };
-        self.load.history.record_event(CLIENT_NAME, &description, start_ms, Ok(observation));
-    }
-
-    fn change_phase(&mut self, previous: &Phase, next: &Phase) -> Result<()> {
+    fn change_phase(
+        &mut self,
+        previous: &Phase,
+        next: &Phase,
+        restarted_node: Option<usize>,
+    ) -> Result<()> {
         let nodes = self.devnet.get_manifest().nodes.clone();
         let select_nodes = |kinds: &[_]| [previous, next].map(|phase| phase.select_nodes(kinds));
         let [was_down, is_down] = select_nodes(&[FaultKind::Kill, FaultKind::Wipe]);
@@ -94,7 +111,8 @@ impl Injector<'_> {
         self.load.record_exits(nodes.iter().filter(|node| !contains_name(&was_down, &node.name)));
 
         self.proxies.set_cut_links(next.list_cut_links(self.topology));
-        let killed = &is_down | &(&had_backup ^ &has_backup);
+        let mut killed = &is_down | &(&had_backup ^ &has_backup);
+        killed.extend(restarted_node);
         self.devnet.kill_nodes(|node| contains_name(&killed, &node.name))?;
         for node in has_backup.difference(&had_backup).map(|index| &nodes[*index]) {
             copy_directory(&node.data_dir, &node.get_file_path(BACKUP_DIRECTORY))?;
@@ -113,6 +131,34 @@ impl Injector<'_> {
             node.send_signal(if paused.contains(&index) { Signal::STOP } else { Signal::CONT });
         }
         Ok(())
+    }
+}
+
+async fn record_phase(load: &Load, phase: &Phase, topology: Topology) {
+    let (Phase { faults, duration, trigger }, allows_quorum) =
+        (phase.clone(), phase.allows_quorum(topology));
+    tracing::info!(allows_quorum, ?trigger, "faults for {duration:.1?}: {faults:?}");
+    sleep(SIGNAL_DELAY).await;
+    let start_ms = read_time_ms();
+    let wait_for_end = async {
+        sleep(duration).await;
+        timeout(TRIGGER_TIMEOUT, wait_for_trigger(load, trigger?)).await.ok()
+    };
+    timeout_at(load.end_time, wait_for_end).await.ok();
+    let observation = Observation::Faults { allows_quorum, faults };
+    load.history.record_event(CLIENT_NAME, "inject faults", start_ms, Ok(observation));
+}
+
+async fn wait_for_trigger(load: &Load, trigger: Trigger) {
+    let count_disputes = || load.dispute_counts.lock().values().sum::<usize>();
+    while !match trigger {
+        Trigger::PendingChange => load.is_change_pending.load(Ordering::Relaxed),
+        Trigger::NoPendingChange => !load.is_change_pending.load(Ordering::Relaxed),
+        Trigger::Dispute => count_disputes() > 0,
+        // With a margin for the disputes that end while a validator starts.
+        Trigger::Storm => count_disputes() >= MIN_ATTACK_SIZE * 3 / 2,
+    } {
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -6,14 +6,15 @@ use crate::bench::BenchNetwork;
 use crate::devnet::{Node, NodeRole};
 use anyhow::Result;
 use gerdt_client::{Client, ClientOptions, Signer};
-use gerdt_types::certificate::FinalityVerifier;
-use gerdt_types::{AccountId, BatchNumber, Genesis, PublicKey, hash_value};
+use gerdt_types::{AccountId, BatchNumber, Genesis, Height, PublicKey, hash_value};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::collections::BTreeMap;
+use std::sync::{Arc, atomic::AtomicBool, atomic::AtomicUsize};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
+use tokio::{sync::Notify, task::JoinSet};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Above the client's own timeout, so that its errors are recorded too.
@@ -22,15 +23,20 @@ pub const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Load {
     pub history: History,
     pub genesis: Genesis,
-    pub verifier: FinalityVerifier,
     pub http: reqwest::Client,
     pub submitter: Signer,
     pub validators: Vec<Node>,
     pub batch_job_count: u32,
     /// No new write starts after this time.
     pub end_time: Instant,
-    /// The confirmed batches by index.
-    pub batch_numbers: Mutex<Vec<BatchNumber>>,
+    /// The number and the job count of each confirmed batch, by index.
+    pub batches: Mutex<Vec<(BatchNumber, usize)>>,
+    /// The disputed jobs of each batch that sybils attack.
+    pub dispute_counts: Mutex<BTreeMap<usize, usize>>,
+    /// Whether an approved validator set change awaits the end of the epoch.
+    pub is_change_pending: AtomicBool,
+    /// Makes the injector restart the spare validator, whose key has been rotated.
+    pub restart_request: Notify,
     /// The transfers that have started.
     pub transfer_count: AtomicUsize,
     seed: u64,
@@ -43,14 +49,16 @@ impl Load {
         let genesis = network.client.get_genesis().clone();
         Ok(Arc::new(Self {
             history: History::default(),
-            verifier: FinalityVerifier::new(&genesis)?,
             genesis,
             http: reqwest::Client::builder().no_proxy().build()?,
             submitter: network.submitter.clone(),
             validators: network.devnet.list_nodes(NodeRole::Validator).cloned().collect(),
             batch_job_count: options.job_count,
             end_time: Instant::now() + Duration::from_secs(options.duration.into()),
-            batch_numbers: Mutex::default(),
+            batches: Mutex::default(),
+            dispute_counts: Mutex::default(),
+            is_change_pending: AtomicBool::new(false),
+            restart_request: Notify::new(),
             transfer_count: AtomicUsize::new(0),
             seed: options.network.seed,
             run_id: rand::random(),
@@ -75,11 +83,15 @@ impl Load {
     }
 
     pub fn count_batches(&self) -> usize {
-        self.batch_numbers.lock().len()
+        self.batches.lock().len()
     }
 
     pub fn get_batch_number(&self, batch: usize) -> BatchNumber {
-        self.batch_numbers.lock()[batch]
+        self.batches.lock()[batch].0
+    }
+
+    pub fn count_jobs(&self, batch: usize) -> usize {
+        self.batches.lock()[batch].1
     }
 
     pub fn list_honest_validators(&self) -> impl Iterator<Item = &Node> {
@@ -108,6 +120,13 @@ impl Load {
     }
 }
 
+pub async fn join_tasks(tasks: &mut JoinSet<Result<()>>) -> Result<()> {
+    while let Some(result) = tasks.join_next().await {
+        result??;
+    }
+    Ok(())
+}
+
 /// Returns the options of a client that talks only to `validator`.
 pub fn select_validator(validator: &Node) -> ClientOptions {
     ClientOptions {
@@ -120,11 +139,24 @@ pub fn select_validator(validator: &Node) -> ClientOptions {
 pub struct RecordingClient {
     pub load: Arc<Load>,
     pub client: Client,
-    name: String,
+    pub name: String,
     rng: Mutex<ChaCha8Rng>,
 }
 
 impl RecordingClient {
+    /// Returns a client with the same connections, whose calls may overlap with those of this one.
+    pub fn clone_as(&self, name: String) -> Self {
+        let rng = Mutex::new(self.load.create_rng(&name));
+        Self { load: self.load.clone(), client: self.client.clone(), name, rng }
+    }
+
+    /// Waits until this client has verified `min_height`.
+    pub async fn wait_for_height(&self, min_height: Height) {
+        while !self.client.fetch_height().await.is_ok_and(|height| height >= min_height) {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// Returns a seeded number below `count`, unless that is 0.
     pub fn choose_index(&self, count: usize) -> Option<usize> {
         (count > 0).then(|| self.rng.lock().random_range(0..count))

@@ -1,10 +1,14 @@
 //! Records what clients send and receive while nodes fail under load, heals the network, and
 //! checks the history against the promises of docs/guarantees.md.
 
+mod audits;
+mod batches;
 mod checker;
+mod coverage;
 mod history;
 mod injector;
 mod load;
+mod membership;
 mod proxy;
 mod reads;
 mod schedule;
@@ -13,21 +17,24 @@ mod tests;
 mod writes;
 
 pub use checker::{Check, Failure};
+pub use coverage::Coverage;
 pub use schedule::FaultKind;
 
 use super::{BenchNetwork, BenchReport, NetworkOptions};
-use crate::adversary::{ReplyPolicy, Strategy, SyncPolicy, ValidatorBehavior, WorkerBehavior};
-use crate::devnet::{Devnet, DevnetOptions, NodeRole};
+use crate::adversary::{
+    ReplyPolicy, ResultPolicy, Strategy, SyncPolicy, ValidatorBehavior, WorkerBehavior,
+};
+use crate::devnet::{Devnet, DevnetOptions, Node, NodeRole};
 use anyhow::{Context, Result, ensure};
 use gerdt_client::ClientOptions;
 use gerdt_types::Parameters;
 use history::{Event, Observation, read_time_ms};
 use injector::Injector;
-use load::{Load, select_validator};
+use load::{Load, join_tasks, select_validator};
 use proxy::Proxies;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use schedule::Topology;
+use schedule::{Phase, Topology};
 use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -39,6 +46,7 @@ use tokio::{
 use tracing::info;
 
 const LIAR_STRATEGIES: [Strategy; 3] = [Strategy::Play, Strategy::Silent, Strategy::Stall];
+const RESULT_POLICIES: [ResultPolicy; 2] = [ResultPolicy::Withhold, ResultPolicy::Corrupt];
 const HONEST_EXECUTOR_COUNT: usize = 2;
 const TRANSFER_CLIENT_COUNT: usize = 16;
 /// Of each: exporters, readers with failover, and downloaders.
@@ -50,12 +58,12 @@ pub struct ChaosOptions {
     #[command(flatten)]
     pub network: NetworkOptions,
     /// The duration of the load and the faults. With --network, no fault is injected
-    #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "SECONDS", default_value_t = 180, value_parser = clap::value_parser!(u32).range(1..))]
     pub duration: u32,
     /// Byzantine validators. The rest of f may lose their data directories [default: f / 2]
     #[arg(long, value_name = "N", conflicts_with = "network")]
     pub byzantine_validators: Option<usize>,
-    /// Jobs in each batch
+    /// Jobs in each batch that sybils do not attack
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub job_count: u32,
     /// Write every request, reply and fault to this file, as one JSON object per line
@@ -71,6 +79,7 @@ pub struct ChaosFigures {
     pub recovery_s: f64,
     pub final_height: u64,
     pub fault_counts: BTreeMap<FaultKind, usize>,
+    pub coverage: Coverage,
     /// Events by kind. `unknown` counts the calls that failed or were cancelled.
     pub event_counts: BTreeMap<&'static str, usize>,
 }
@@ -101,31 +110,40 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
     let (mut network, proxies) = start_network(&options).await?;
     let (start_time, load) = (Instant::now(), Load::new(&network, &options)?);
     let recovery_timeout = Duration::from_secs(options.network.timeout.into());
-    let (writers, mut readers) = (spawn_writers(&load)?, spawn_readers(&load)?);
-    let mut fault_counts = BTreeMap::new();
-    if let Some(proxies) = &proxies {
-        let topology = Topology {
-            byzantine_count: load.validators.len() - load.list_honest_validators().count(),
-            max_faulty_count: load.genesis.validators.get_max_faulty_count(),
-            validator_count: load.validators.len(),
-            watcher_count: network.devnet.list_nodes(NodeRole::Watcher).count(),
-            node_count: network.devnet.get_manifest().nodes.len(),
-        };
-        let injector = Injector {
-            devnet: &mut network.devnet,
-            proxies,
-            load: &load,
-            topology,
-            recovery_timeout,
-        };
-        fault_counts = injector.inject_faults().await?;
-    } else {
-        info!("the load runs for {} s", options.duration);
-    }
-    tokio::time::sleep_until(load.end_time).await;
+    let nodes = network.devnet.get_manifest().nodes.clone();
+    let topology = Topology {
+        byzantine_count: load.validators.len() - load.list_honest_validators().count(),
+        max_faulty_count: load.genesis.validators.get_max_faulty_count(),
+        validator_count: load.validators.len(),
+        watcher_count: network.devnet.list_nodes(NodeRole::Watcher).count(),
+        node_count: nodes.len(),
+    };
+    let mut readers = spawn_readers(&load)?;
+    let writers = spawn_writers(&load, &mut readers, proxies.is_some()).await?;
+    let devnet = &mut network.devnet;
+    let injector = (proxies.as_ref()).map(|proxies| Injector {
+        devnet,
+        proxies,
+        load: &load,
+        topology,
+        recovery_timeout,
+    });
 
-    let (healing_ms, mut stage) = (read_time_ms(), "");
-    match timeout(recovery_timeout, complete_load(&load, writers, &mut stage)).await {
+    let (mut fault_counts, mut healing_ms, mut stage) = (BTreeMap::new(), 0, "");
+    let completion = async {
+        tokio::time::sleep_until(load.end_time).await;
+        healing_ms = read_time_ms();
+        timeout(recovery_timeout, complete_load(&load, &nodes, writers, &mut stage)).await
+    };
+    info!("the load runs for {} s", options.duration);
+    let outcome = match injector {
+        Some(mut injector) => {
+            fault_counts = injector.inject_faults().await?;
+            injector.run_in_phase(&Phase::default(), completion).await?
+        }
+        None => completion.await,
+    };
+    match outcome {
         Ok(result) => result?,
         Err(_) => load.history.record_event("auditor", stage, healing_ms, Ok(Observation::Timeout)),
     }
@@ -139,13 +157,19 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
 
     let events = load.history.take_events();
     history_file.map(|file| write_history(file, &events)).transpose()?;
-    let quorum_count = load.genesis.validators.get_quorum_count();
-    let failed_checks = checker::check_history(&events, &network.honest_accounts, quorum_count);
+    let coverage = coverage::measure_coverage(&events, topology);
+    let failed_checks = checker::check_history(&events, &network.honest_accounts);
     let violations = checker::count_violations(&events, &network.honest_accounts);
     let heights = events.iter().filter_map(|event| event.reply.as_ref().ok()?.get_read_height());
     let (final_height, event_counts) = (heights.max().unwrap_or(0), count_events(&events));
-    let figures =
-        ChaosFigures { failed_checks, recovery_s, final_height, fault_counts, event_counts };
+    let figures = ChaosFigures {
+        failed_checks,
+        recovery_s,
+        final_height,
+        fault_counts,
+        coverage,
+        event_counts,
+    };
     Ok(BenchReport { violations, elapsed_s, figures })
 }
 
@@ -159,7 +183,7 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
         "--byzantine-validators is {byzantine_count}, but {validators} validators tolerate {max_faulty_count}"
     );
     let shape = DevnetOptions {
-        executor_count: LIAR_STRATEGIES.len() + HONEST_EXECUTOR_COUNT,
+        executor_count: LIAR_STRATEGIES.len() + RESULT_POLICIES.len() + HONEST_EXECUTOR_COUNT,
         // Faults then overlap with epoch changes, escalations, pruning and state sync.
         parameters: Parameters {
             epoch_length_blocks: 64,
@@ -175,13 +199,24 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
             let behavior = WorkerBehavior { strategy, ..WorkerBehavior::create_liar(rng.random()) };
             devnet.set_behavior(&format!("executor-{index}"), &behavior)?;
         }
+        for (index, result_policy) in (LIAR_STRATEGIES.len()..).zip(RESULT_POLICIES) {
+            let behavior = WorkerBehavior { result_policy, ..Default::default() };
+            devnet.set_behavior(&format!("executor-{index}"), &behavior)?;
+        }
         for index in 0..byzantine_count {
             devnet.set_behavior(&format!("validator-{index}"), &choose_behavior(&mut rng))?;
         }
         proxies = Some(Proxies::start(devnet)?);
         Ok(())
     };
-    Ok((BenchNetwork::start(&options.network, shape, configure_nodes).await?, proxies))
+    let validators = validators + usize::from(!has_spare_validator(validators));
+    let network_options = NetworkOptions { validators, ..options.network.clone() };
+    Ok((BenchNetwork::start(&network_options, shape, configure_nodes).await?, proxies))
+}
+
+/// Returns whether one validator can leave without lowering f.
+fn has_spare_validator(validator_count: usize) -> bool {
+    validator_count % 3 != 1
 }
 
 fn choose_behavior(rng: &mut ChaCha8Rng) -> ValidatorBehavior {
@@ -190,16 +225,30 @@ fn choose_behavior(rng: &mut ChaCha8Rng) -> ValidatorBehavior {
         equivocates: rng.random(),
         falsifies_replays: true,
         corrupts_stored_bytes: true,
+        discards_uploads: rng.random(),
         reply_policy: if rng.random() { ReplyPolicy::Forged } else { ReplyPolicy::Stale },
         sync_policy: SyncPolicy::DISHONEST[rng.random_range(0..SyncPolicy::DISHONEST.len())],
         ..if rng.random() { ValidatorBehavior::create_censor() } else { Default::default() }
     }
 }
 
-fn spawn_writers(load: &Arc<Load>) -> Result<JoinSet<Result<()>>> {
+/// Adds the sybils, which play until they are cancelled, to `readers`.
+async fn spawn_writers(
+    load: &Arc<Load>,
+    readers: &mut JoinSet<Result<()>>,
+    rotates_keys: bool,
+) -> Result<JoinSet<Result<()>>> {
     let create_client = |name: &str| load.create_client(name, ClientOptions::default());
     let mut tasks = JoinSet::new();
-    tasks.spawn(create_client("submitter")?.submit_batches());
+    let submitter = create_client("submitter")?;
+    let sybils = submitter.start_sybils(readers).await?;
+    tasks.spawn(submitter.submit_batches(sybils));
+    tasks.spawn(create_client("controller")?.control_payments());
+    if let Some(spare) = load.validators.last()
+        && has_spare_validator(load.validators.len())
+    {
+        tasks.spawn(create_client("operators")?.change_validators(spare.clone(), rotates_keys));
+    }
     for index in 0..TRANSFER_CLIENT_COUNT {
         tasks.spawn(create_client(&format!("sender-{index}"))?.submit_transfers());
     }
@@ -213,6 +262,7 @@ fn spawn_readers(load: &Arc<Load>) -> Result<JoinSet<Result<()>>> {
     let create_client = |name: &str| load.create_client(name, ClientOptions::default());
     let mut tasks = JoinSet::new();
     tasks.spawn(create_client("restarting reader")?.read_with_restarts());
+    tasks.spawn(create_client("continuous auditor")?.audit_continuously());
     for index in 0..CLIENT_COUNT {
         tasks.spawn(create_client(&format!("reader-{index}"))?.read_continuously());
         tasks.spawn(create_client(&format!("downloader-{index}"))?.download_continuously());
@@ -231,6 +281,7 @@ fn spawn_readers(load: &Arc<Load>) -> Result<JoinSet<Result<()>>> {
 /// Completes all that the load started. `stage` names what it is waiting for.
 async fn complete_load(
     load: &Arc<Load>,
+    nodes: &[Node],
     mut tasks: JoinSet<Result<()>>,
     stage: &mut &str,
 ) -> Result<()> {
@@ -241,7 +292,7 @@ async fn complete_load(
     start_stage("the outcome of every write");
     join_tasks(&mut tasks).await?;
 
-    start_stage("the settlement, export and download of every job");
+    start_stage("the settlement, storage, export and download of every job");
     for batch in 0..load.count_batches() {
         let client = load.create_client(&format!("owner of batch {batch}"), Default::default())?;
         tasks.spawn(client.complete_batch(batch));
@@ -251,7 +302,7 @@ async fn complete_load(
     start_stage("every honest validator to vote and hold its shards");
     let mut final_height = 0;
     for node in load.list_honest_validators() {
-        final_height = final_height.max(load.wait_for_recovery(node).await);
+        final_height = final_height.max(load.wait_for_recovery(node, 0).await);
     }
     start_stage("every honest validator to serve the final state");
     for node in load.list_honest_validators() {
@@ -259,14 +310,18 @@ async fn complete_load(
             load.create_client(&format!("auditor of {}", node.name), select_validator(node))?;
         tasks.spawn(client.audit_validator(node.clone(), final_height));
     }
-    join_tasks(&mut tasks).await
-}
-
-async fn join_tasks(tasks: &mut JoinSet<Result<()>>) -> Result<()> {
-    while let Some(result) = tasks.join_next().await {
-        result??;
+    let mut honest_workers = BTreeMap::<_, Vec<_>>::new();
+    for (index, node) in nodes.iter().enumerate() {
+        if node.role != NodeRole::Validator && node.behavior.is_none() {
+            honest_workers.entry(node.account).or_default().push(index);
+        }
     }
-    Ok(())
+    let auditor = load.create_client("auditor", Default::default())?;
+    auditor.wait_for_height(final_height).await;
+    for (account, indexes) in honest_workers {
+        auditor.retry_call("read statement", || auditor.read_statement(account, &indexes)).await;
+    }
+    join_tasks(&mut tasks).await
 }
 
 fn count_events(events: &[Event]) -> BTreeMap<&'static str, usize> {

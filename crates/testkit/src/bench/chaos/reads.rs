@@ -5,7 +5,10 @@ use super::load::{Load, MAX_CALL_TIMEOUT, POLL_INTERVAL, RecordingClient, select
 use crate::devnet::Node;
 use anyhow::{Context, Result};
 use gerdt_client::{Client, ClientOptions, Verified};
-use gerdt_types::api::{NodeStatus, QUERY_PATH, Query, QueryReply, STATUS_PATH};
+use gerdt_types::api::{
+    NodeStatus, QUERY_PATH, Query, QueryReply, STATUS_PATH, VALIDATOR_CHANGES_PATH,
+};
+use gerdt_types::certificate::{FinalityProof, FinalityVerifier};
 use gerdt_types::tables::{Accounts, Claims, Table};
 use gerdt_types::{Amount, Height, JobId};
 use std::sync::{Arc, atomic::Ordering};
@@ -45,8 +48,9 @@ impl RecordingClient {
     /// Downloads results until it is cancelled.
     pub async fn download_continuously(self) -> Result<()> {
         loop {
-            let job_index = self.choose_index(self.load.batch_job_count as usize);
-            if let Some((batch, job_index)) = self.choose_batch().zip(job_index) {
+            if let Some(batch) = self.choose_batch()
+                && let Some(job_index) = self.choose_index(self.load.count_jobs(batch))
+            {
                 let request = format!("download result {batch}/{job_index}");
                 self.record_call(&request, self.download_result(batch, job_index)).await;
             }
@@ -56,10 +60,8 @@ impl RecordingClient {
 
     /// Reads everything that the run wrote from `validator`, once it serves `min_height`.
     pub async fn audit_validator(self, validator: Node, min_height: Height) -> Result<()> {
-        self.load.wait_for_recovery(&validator).await;
-        while !self.client.fetch_height().await.is_ok_and(|height| height >= min_height) {
-            sleep(POLL_INTERVAL).await;
-        }
+        self.load.wait_for_recovery(&validator, min_height).await;
+        self.wait_for_height(min_height).await;
         for batch in 0..self.load.count_batches() {
             self.retry_call(&format!("read report {batch}"), || self.read_report(batch)).await;
             self.retry_call(&format!("read claims {batch}"), || self.read_claims(batch)).await;
@@ -127,26 +129,30 @@ impl Load {
     /// Records the latest header and the status of `validator` until it is cancelled.
     pub async fn probe_validator(self: Arc<Self>, validator: Node) -> Result<()> {
         let name = format!("probe of {}", validator.name);
+        let mut verifier = FinalityVerifier::new(&self.genesis)?;
         loop {
-            self.history
-                .record_call(&name, "read header", MAX_CALL_TIMEOUT, self.read_header(&validator))
-                .await;
+            let read_header = self.read_header(&validator, &mut verifier);
+            self.history.record_call(&name, "read header", MAX_CALL_TIMEOUT, read_header).await;
             let read_status = async {
-                Ok(Observation::Status {
-                    equivocators: self.fetch_status(&validator).await?.equivocators,
-                })
+                let NodeStatus { equivocators, is_voting, executed_height, .. } =
+                    self.fetch_status(&validator).await?;
+                Ok(Observation::Status { equivocators, is_voting, executed_height })
             };
             self.history.record_call(&name, "read status", MAX_CALL_TIMEOUT, read_status).await;
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Waits until `validator` votes and holds all its shards, and returns its finalized height.
-    pub async fn wait_for_recovery(&self, validator: &Node) -> Height {
+    /// Waits until `validator` has executed `min_height`, votes, and holds all its shards and data
+    /// files. Returns its finalized height.
+    pub async fn wait_for_recovery(&self, validator: &Node, min_height: Height) -> Height {
         loop {
             if let Ok(status) = self.fetch_status(validator).await
                 && status.is_voting
-                && status.components.get("results").is_some_and(|text| text.starts_with("complete"))
+                && status.executed_height >= min_height
+                && ["results", "data files"].iter().all(|name| {
+                    status.components.get(*name).is_some_and(|text| text.starts_with("complete"))
+                })
             {
                 return status.finalized_height;
             }
@@ -159,7 +165,11 @@ impl Load {
         Ok(request.send().await?.error_for_status()?.json().await?)
     }
 
-    async fn read_header(&self, validator: &Node) -> Result<Observation> {
+    async fn read_header(
+        &self,
+        validator: &Node,
+        verifier: &mut FinalityVerifier,
+    ) -> Result<Observation> {
         let range = Accounts::get_prefix_range(&self.submitter.get_account());
         let query = Query {
             ranges: vec![range.clone()],
@@ -172,13 +182,25 @@ impl Load {
             self.http.post(format_url(validator, QUERY_PATH)?).json(&query).send().await?;
         let QueryReply { finality, proofs } = response.error_for_status()?.json().await?;
         let header = finality.headers.last().context("the finality proof has no header")?;
+        let mut is_proven = true;
+        while is_proven && verifier.get_changes().len() < header.validator_set_index as usize {
+            let request = self.http.post(format_url(validator, VALIDATOR_CHANGES_PATH)?);
+            let response = request.json(&verifier.get_changes().len()).send().await?;
+            let changes: Vec<FinalityProof> = response.error_for_status()?.json().await?;
+            is_proven = !changes.is_empty()
+                && changes.into_iter().all(|change| verifier.add_change(change).is_ok());
+        }
         Ok(Observation::Header(ObservedHeader {
             height: header.height,
             hash: header.compute_hash(),
             parent: header.parent,
             timestamp_ms: header.timestamp_ms,
+            epoch: header.epoch,
+            set_index: header.validator_set_index,
+            validator_count: verifier.get_epoch_validators(header.epoch).1.0.len(),
             signer_count: finality.certificate.get_signers().count(),
-            is_proven: self.verifier.verify(&finality).is_ok()
+            is_proven: is_proven
+                && verifier.verify(&finality).is_ok()
                 && matches!(&proofs[..], [proof] if proof.verify(&header.state.root, &range).is_ok()),
         }))
     }

@@ -9,6 +9,8 @@ use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 const MAX_OVERLAPPING_FAULT_COUNT: usize = 3;
+/// One round in this many, starting with the first, is [`Schedule::create_combined_round`].
+const COMBINED_ROUND_PERIOD: usize = 8;
 
 /// What happens to the nodes of a [`Fault`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
@@ -52,7 +54,7 @@ type Template = (FaultKind, Target, u64);
 const LONG_TEMPLATES: [Template; 2] =
     [(FaultKind::Partition, Target::Minority, 55), (FaultKind::Rollback, Target::FaultBudget, 55)];
 
-/// Drawn without replacement, so that a run of two minutes has about each once.
+/// Drawn without replacement, so that a run of three minutes has about each once.
 const TEMPLATES: [Template; 16] = [
     // This outlasts a window, so lies stand unchallenged at its end.
     (FaultKind::Kill, Target::AllWatchers, 10),
@@ -73,21 +75,33 @@ const TEMPLATES: [Template; 16] = [
     (FaultKind::Rollback, Target::FaultBudget, 0),
 ];
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Fault {
     pub kind: FaultKind,
     /// Indexes into the manifest, which lists the validators first.
     pub nodes: BTreeSet<usize>,
 }
 
-/// The faults that are in force for `duration`.
+/// A state of the load for which a phase waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    /// An approved validator set change awaits the end of the epoch.
+    PendingChange,
+    NoPendingChange,
+    Dispute,
+    Storm,
+}
+
+/// The faults that are in force for `duration`, and then until `trigger`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Phase {
     pub faults: Vec<Fault>,
     pub duration: Duration,
+    pub trigger: Option<Trigger>,
 }
 
-/// The node counts of a network. The first validators are the Byzantine ones.
+/// The node counts of a network. The first validators are the Byzantine ones. The last one is
+/// the *spare*, which leaves and joins the validator set without changing f.
 #[derive(Clone, Copy)]
 pub struct Topology {
     pub byzantine_count: usize,
@@ -124,17 +138,25 @@ impl Phase {
         links
     }
 
-    /// Returns whether a quorum of validators is running on the same side of every partition.
+    /// Returns whether a quorum of the set with or without the spare validator is running on the
+    /// same side of every partition. A quorum with the spare contains one without it.
     pub fn allows_quorum(&self, topology: Topology) -> bool {
         let stopped = self.select_nodes(&[FaultKind::Kill, FaultKind::Wipe, FaultKind::Pause]);
         let partitions = self.faults.iter().filter(|fault| fault.kind == FaultKind::Partition);
-        let mut sides: Vec<Vec<_>> = (0..topology.validator_count)
+        let permanent_count = topology.get_spare_index();
+        let mut sides: Vec<Vec<_>> = (0..permanent_count)
             .filter(|index| !stopped.contains(index))
             .map(|index| partitions.clone().map(|fault| fault.nodes.contains(&index)).collect())
             .collect();
         sides.sort();
-        let quorum_count = topology.validator_count - topology.max_faulty_count;
+        let quorum_count = permanent_count - topology.max_faulty_count;
         sides.chunk_by(PartialEq::eq).any(|group| group.len() >= quorum_count)
+    }
+}
+
+impl Topology {
+    pub fn get_spare_index(self) -> usize {
+        self.validator_count - 1
     }
 }
 
@@ -143,11 +165,12 @@ pub struct Schedule {
     topology: Topology,
     rng: ChaCha8Rng,
     templates: Vec<Template>,
+    round_count: usize,
 }
 
 impl Schedule {
     pub fn new(topology: Topology, rng: ChaCha8Rng) -> Self {
-        Self { topology, rng, templates: TEMPLATES.into() }
+        Self { topology, rng, templates: TEMPLATES.into(), round_count: 0 }
     }
 
     /// Returns phases that start some faults one by one, and then end them in a random order.
@@ -159,11 +182,13 @@ impl Schedule {
             watcher_count,
             node_count,
         } = self.topology;
-        let budget_nodes = self.choose_nodes(
-            byzantine_count..validator_count,
-            1,
-            max_faulty_count - byzantine_count,
-        );
+        let spare_index = self.topology.get_spare_index();
+        let budget_nodes =
+            self.choose_nodes(byzantine_count..spare_index, 1, max_faulty_count - byzantine_count);
+        self.round_count += 1;
+        if self.round_count % COMBINED_ROUND_PERIOD == 1 {
+            return self.create_combined_round(budget_nodes);
+        }
         let (mut faults, mut phases) = (Vec::new(), Vec::new());
         let fault_count = self.rng.random_range(1..=MAX_OVERLAPPING_FAULT_COUNT);
         while faults.len() < fault_count {
@@ -171,7 +196,7 @@ impl Schedule {
             let nodes = match target {
                 Target::Minority => self.choose_nodes(0..validator_count, 1, max_faulty_count),
                 Target::BlockingSet => {
-                    self.choose_nodes(0..validator_count, max_faulty_count + 1, validator_count - 1)
+                    self.choose_nodes(0..spare_index, max_faulty_count + 1, spare_index - 1)
                 }
                 Target::AllValidators => (0..validator_count).collect(),
                 Target::FaultBudget => budget_nodes.clone(),
@@ -191,6 +216,33 @@ impl Schedule {
             phases.push(self.create_phase(&faults, 0));
         }
         phases
+    }
+
+    /// Returns the combinations that chance seldom gives: a wipe across a validator set change, a
+    /// rejoin during a storm, a kill of all validators mid-dispute, and a partition after it.
+    fn create_combined_round(&mut self, budget_nodes: BTreeSet<usize>) -> Vec<Phase> {
+        let Topology { validator_count, max_faulty_count, .. } = self.topology;
+        let minority = self.choose_nodes(0..self.topology.get_spare_index(), 1, max_faulty_count);
+        let outage = match budget_nodes.is_empty() {
+            true => Fault { kind: FaultKind::Kill, nodes: minority.clone() },
+            false => Fault { kind: FaultKind::Wipe, nodes: budget_nodes },
+        };
+        let kill = Fault { kind: FaultKind::Kill, nodes: (0..validator_count).collect() };
+        let phases = [
+            (None, 0, Some(Trigger::PendingChange)),
+            (Some(outage.clone()), 0, Some(Trigger::NoPendingChange)),
+            (Some(outage), 2000, Some(Trigger::Storm)),
+            (None, self.rng.random_range(500..6000), Some(Trigger::Dispute)),
+            (Some(kill), 0, None),
+            (Some(Fault { kind: FaultKind::Partition, nodes: minority }), 10_000, None),
+            (None, 0, None),
+        ];
+        let phases = phases.map(|(fault, duration_ms, trigger)| Phase {
+            faults: Vec::from_iter(fault),
+            duration: Duration::from_millis(duration_ms),
+            trigger,
+        });
+        phases.into()
     }
 
     fn draw_template(&mut self) -> Template {
@@ -219,6 +271,7 @@ impl Schedule {
             _ => 4000,
         };
         let duration = Duration::from_millis(self.rng.random_range(0..max_duration_ms));
-        Phase { faults: faults.to_vec(), duration: duration + Duration::from_secs(min_duration_s) }
+        let duration = duration + Duration::from_secs(min_duration_s);
+        Phase { faults: faults.to_vec(), duration, trigger: None }
     }
 }

@@ -1,22 +1,24 @@
 //! Each check accepts a correct history, and fails when its bug is planted in that history.
 
 use super::checker::{Check, check_history, count_violations};
+use super::coverage::{Coverage, measure_coverage};
 use super::history::{Event, Observation, Observation::*, ObservedClaim, ObservedHeader};
+use super::history::{ObservedFunds, ObservedStatement};
+use super::membership::Change;
 use super::schedule::{Fault, FaultKind, Phase, Schedule, Topology};
 use crate::bench::Violations;
 use gerdt_client::ReportRow;
-use gerdt_types::{AccountId, Amount, Hash, Height, JobStatus, PublicKey};
+use gerdt_types::{Account, AccountId, Amount, Hash, Height, JobStatus, PublicKey};
 use rand::SeedableRng;
 use std::collections::BTreeSet;
 
 const HONEST: AccountId = PublicKey([1; 32]);
 const LIAR: AccountId = PublicKey([2; 32]);
 const RESULT_ROOT: Hash = Hash([3; 32]);
-const QUORUM_COUNT: usize = 3;
 const TOPOLOGY: Topology = Topology {
     byzantine_count: 1,
     max_faulty_count: 2,
-    validator_count: 7,
+    validator_count: 8,
     watcher_count: 1,
     node_count: 10,
 };
@@ -78,8 +80,50 @@ fn create_header(height: u8) -> ObservedHeader {
         hash,
         parent,
         timestamp_ms: 1,
-        signer_count: QUORUM_COUNT,
+        epoch: 0,
+        set_index: 0,
+        validator_count: 4,
+        signer_count: 3,
         is_proven: true,
+    }
+}
+
+fn create_status(equivocator: AccountId, is_voting: bool, executed_height: Height) -> Observation {
+    Status { equivocators: vec![equivocator], is_voting, executed_height }
+}
+
+fn create_decision(is_hold: bool, saved_height: Option<Height>) -> Observation {
+    Decision { batch: 0, job_index: 0, is_hold, saved_height }
+}
+
+fn create_evidence(height: Height, payout: u64, run_id: Option<&str>) -> Observation {
+    let payments = run_id.map(|id| (id.into(), "job".into(), Amount(5))).into_iter().collect();
+    Evidence { batch: 0, height, rows: vec![create_row("job", payout, Some(10))], payments }
+}
+
+fn create_funds(spent_fees: i128, earnings: i128) -> ObservedFunds {
+    ObservedFunds { spent_fees, earnings, escrowed_fees: 2, slashed: 10, ..Default::default() }
+}
+
+/// The worker at `node_index` is owed 3, and has an overdue upload.
+fn create_statement(earnings: u64, bonded: u64, node_index: usize) -> Observation {
+    Statement(ObservedStatement {
+        account: Account {
+            earnings: Amount(earnings),
+            bonded: Amount(bonded),
+            ..Default::default()
+        },
+        nodes: vec![node_index],
+        deposits: Amount(1),
+        min_earnings: Amount(3),
+        overdue_uploads: std::iter::once(2..9).collect(),
+    })
+}
+
+fn create_phase(kind: FaultKind, nodes: impl IntoIterator<Item = usize>) -> Observation {
+    Faults {
+        allows_quorum: false,
+        faults: vec![Fault { kind, nodes: nodes.into_iter().collect() }],
     }
 }
 
@@ -93,10 +137,10 @@ fn create_history(planted: &[Observation]) -> Vec<Event> {
         reply: Ok(reply.clone()),
     };
     let correct = [
-        Faults { allows_quorum: false },
+        create_phase(FaultKind::Kill, 0..9),
         Header(create_header(5)),
         Header(create_header(6)),
-        Status { equivocators: vec![LIAR] },
+        create_status(LIAR, true, 6),
         create_submission(0),
         create_balance(0, 3, 0),
         create_transfer(0, Some(4)),
@@ -109,13 +153,22 @@ fn create_history(planted: &[Observation]) -> Vec<Event> {
         create_run(0, "early", 10, None),
         create_run(0, "late", 11, Some(5)),
         Download { batch: 0, job_index: 0, result_root: RESULT_ROOT },
+        Challenge { batch: 0, job_index: 0, account: LIAR, height: 7 },
+        create_decision(true, Some(2)),
+        create_decision(false, Some(3)),
+        create_decision(true, None),
+        create_evidence(10, 5, None),
+        create_evidence(11, 5, Some("late")),
+        Funds(create_funds(2, 7)),
+        create_statement(3, 1, 8),
+        ValidatorChange { change: Change::Add, is_approved: true },
     ];
     let events = correct.iter().map(|reply| create_event("first", reply));
     events.chain(planted.iter().map(|reply| create_event("second", reply))).collect()
 }
 
 fn list_failed_checks(planted: &[Observation]) -> Vec<Check> {
-    check_history(&create_history(planted), &[HONEST].into(), QUORUM_COUNT).into_keys().collect()
+    check_history(&create_history(planted), &[HONEST].into()).into_keys().collect()
 }
 
 #[test]
@@ -154,7 +207,29 @@ fn each_planted_bug_fails_exactly_its_check() {
                 create_run(1, "late", 11, None),
             ],
         ),
-        (NoEquivocation, vec![Status { equivocators: vec![HONEST] }]),
+        (PaymentRuns, vec![create_decision(true, Some(9))]),
+        (PaymentRuns, vec![create_decision(true, Some(12))]),
+        (PaymentRuns, vec![create_decision(false, Some(11))]),
+        (Durability, vec![create_claims(7, &[])]),
+        (Slashing, vec![create_claims(10, &[(LIAR, false), (HONEST, false)])]),
+        (Evidence, vec![WrongVerdict(String::new())]),
+        (Evidence, vec![create_evidence(10, 6, None)]),
+        (Evidence, vec![create_evidence(11, 5, None)]),
+        (Evidence, vec![create_evidence(10, 5, Some("early"))]),
+        (Conservation, vec![Funds(create_funds(-1, 0))]),
+        (Conservation, vec![Funds(create_funds(3, 7))]),
+        (Conservation, vec![Funds(create_funds(2, 8))]),
+        (
+            Conservation,
+            vec![Funds(ObservedFunds { unbalanced_accounts: vec![LIAR], ..Default::default() })],
+        ),
+        (HonestFees, vec![create_statement(2, 1, 8)]),
+        (HonestFees, vec![create_statement(3, 1, 9)]),
+        (HonestBonds, vec![create_statement(3, 2, 8)]),
+        (ValidatorSets, vec![ValidatorChange { change: Change::Add, is_approved: false }]),
+        (ValidatorSets, vec![Header(ObservedHeader { set_index: 1, ..create_header(7) })]),
+        (Quorum, vec![Header(ObservedHeader { validator_count: 5, ..create_header(7) })]),
+        (NoEquivocation, vec![create_status(HONEST, true, 6)]),
         (NoCrash, vec![Exit { log_tail: String::new() }]),
         (Liveness, vec![Timeout]),
         (Liveness, vec![create_submission(1)]),
@@ -176,6 +251,45 @@ fn violations_count_each_job_and_claim_once() {
     ];
     let expected = Violations { wrong_payouts: 1, stuck_jobs: 1, honest_bonds_slashed: 1 };
     assert_eq!(count_planted(&[planted.clone(), planted].concat()), expected);
+}
+
+#[test]
+fn coverage_counts_only_faults_that_overlap_with_their_load() {
+    let next_header = ObservedHeader { epoch: 1, set_index: 1, ..create_header(70) };
+    let events = [
+        (0, 0, Disputes(vec![(5..70, 1); 16])),
+        (0, 0, Disputes(vec![(1..2, 16)])),
+        (0, 1, Header(create_header(5))),
+        (2, 3, create_phase(FaultKind::Kill, 0..7)),
+        (4, 5, create_phase(FaultKind::Kill, 0..8)),
+        (6, 7, create_status(LIAR, false, 0)),
+        (8, 9, create_phase(FaultKind::Wipe, [1])),
+        (9, 10, Header(next_header)),
+        (11, 12, create_phase(FaultKind::Wipe, [1])),
+        (13, 14, create_status(LIAR, true, 70)),
+        (15, 16, create_phase(FaultKind::Kill, 0..8)),
+        (17, 18, create_phase(FaultKind::Wipe, [1])),
+        (20, 21, create_run(0, "inside", 10, None)),
+        (19, 22, create_phase(FaultKind::Partition, [1])),
+        (23, 24, create_run(0, "outside", 11, None)),
+    ];
+    let events = events.map(|(start_ms, end_ms, reply)| Event {
+        client: String::new(),
+        request: String::new(),
+        start_ms,
+        end_ms,
+        reply: Ok(reply),
+    });
+    let expected = Coverage {
+        floods: 1,
+        peak_disputes: 16,
+        rejoins_during_storm: 1,
+        kills_of_all_validators_mid_dispute: 1,
+        wipes_across_epoch_change: 1,
+        wipes_across_validator_change: 1,
+        exports_during_partition: 1,
+    };
+    assert_eq!(measure_coverage(&events, TOPOLOGY), expected);
 }
 
 #[test]

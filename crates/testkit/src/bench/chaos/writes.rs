@@ -2,59 +2,20 @@
 
 use super::history::Observation;
 use super::load::{POLL_INTERVAL, RecordingClient};
-use crate::{bench::JobOptions, reference::execute_jobs};
 use anyhow::Result;
-use gerdt_client::{BatchRequest, WriteError, WriteOutcome};
-use gerdt_engine::Engine;
-use gerdt_types::{Action, Amount, Expiry, Transaction};
-use rand::RngExt;
-use std::sync::{OnceLock, atomic::Ordering};
-use std::time::Duration;
-use tokio::{task::block_in_place, time::sleep};
+use gerdt_client::{WriteError, WriteOutcome};
+use gerdt_types::{Action, Amount, Expiry, Height, PaymentDecision, Transaction};
+use std::{sync::atomic::Ordering, time::Duration};
+use tokio::time::sleep;
 
-const BATCH_INTERVAL: Duration = Duration::from_secs(1);
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(500);
 /// Few enough that exporters use the same run id, concurrently and later.
 const RUN_ID_COUNT: usize = 4;
+/// The holds that are in force at a time, and so remain at the end.
+const MAX_HOLD_COUNT: usize = 6;
 const MAX_SHORT_LIFETIME_BLOCKS: u64 = 7;
 
 impl RecordingClient {
-    pub async fn submit_batches(self) -> Result<()> {
-        let Self { load, client, .. } = &self;
-        let options = JobOptions {
-            jobs: None,
-            job_count: load.batch_job_count,
-            min_steps: 5_000_000,
-            max_steps: 1_000_000_000,
-            result_bytes: 100_000,
-        };
-        let mut rng = load.create_rng("jobs");
-        while load.is_active() {
-            let (batch, list) = (load.count_batches(), options.load_jobs(rng.random())?);
-            let rows = block_in_place(|| execute_jobs(&list, Engine::default(), || ()))?.rows;
-            let request = BatchRequest {
-                name: load.format_name(batch),
-                jobs: list.jobs,
-                programs: list.programs,
-                verifiers: vec![load.submitter.get_account()],
-            };
-            let number = OnceLock::new();
-            self.retry_call(&format!("submit batch {batch}"), || async {
-                let submitted = client.submit_batch(&load.submitter, &request, drop).await?;
-                number.get_or_init(|| submitted.number);
-                Ok(Observation::Submission {
-                    batch,
-                    height: submitted.height,
-                    expected_rows: rows.clone(),
-                })
-            })
-            .await;
-            load.batch_numbers.lock().extend(number.get());
-            sleep(BATCH_INTERVAL).await;
-        }
-        Ok(())
-    }
-
     /// Sends named, ordinary, nearly expired and unfunded transfers in turn.
     pub async fn submit_transfers(self) -> Result<()> {
         let Self { load, client, .. } = &self;
@@ -83,7 +44,11 @@ impl RecordingClient {
                         .map(|record| record.height),
                     transactions => client.submit_transactions(transactions).await.remove(0),
                 };
-                observe_transfer(transfer, amount, outcome)
+                Ok(Observation::Transfer {
+                    transfer,
+                    amount,
+                    saved_height: get_saved_height(outcome)?,
+                })
             };
             self.retry_call(&format!("submit transfer {transfer}"), submit_transfer).await;
             sleep(POLL_INTERVAL).await;
@@ -104,11 +69,50 @@ impl RecordingClient {
         Ok(())
     }
 
-    /// Waits until `batch` is settled, exports its remaining payments and downloads every result.
+    /// Holds payments while exporters run, and later releases most of them.
+    pub async fn control_payments(self) -> Result<()> {
+        let mut held_jobs = Vec::new();
+        while self.load.is_active() {
+            if let Some(batch) = self.choose_batch()
+                && let Some(job_index) = self.choose_index(self.load.count_jobs(batch))
+            {
+                self.decide_payment(batch, job_index, true).await;
+                held_jobs.push((batch, job_index));
+            }
+            if held_jobs.len() > MAX_HOLD_COUNT {
+                let (batch, job_index) = held_jobs.remove(0);
+                self.decide_payment(batch, job_index, false).await;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn decide_payment(&self, batch: usize, job_index: usize, is_hold: bool) {
+        let action = Action::ControlPayments {
+            batch: self.load.get_batch_number(batch),
+            job_indexes: vec![job_index as u32],
+            decision: if is_hold { PaymentDecision::Hold } else { PaymentDecision::Release },
+            observed_height: self.client.get_height(),
+        };
+        let transactions = [self.client.sign_action(&self.load.submitter, action)];
+        self.retry_call("hold or release a payment", || async {
+            let outcome = self.client.submit_transactions(&transactions).await.remove(0);
+            let saved_height = get_saved_height(outcome)?;
+            Ok(Observation::Decision { batch, job_index, is_hold, saved_height })
+        })
+        .await;
+    }
+
+    /// Waits until `batch` is settled and stored, exports its remaining payments and its evidence,
+    /// and downloads every result.
     pub async fn complete_batch(self, batch: usize) -> Result<()> {
         self.client.wait_for_batch(self.load.get_batch_number(batch), |_| ()).await?;
         self.export_run(batch, "last").await;
-        for job_index in 0..self.load.batch_job_count as usize {
+        self.retry_call("export evidence", || self.read_evidence(batch)).await;
+        self.retry_call("read disputes", || self.read_disputes(batch)).await;
+        self.client.wait_for_results(self.load.get_batch_number(batch)).await?;
+        for job_index in 0..self.load.count_jobs(batch) {
             let request = format!("download result {batch}/{job_index}");
             self.retry_call(&request, || self.download_result(batch, job_index)).await;
         }
@@ -137,9 +141,10 @@ impl RecordingClient {
     }
 }
 
-fn observe_transfer(transfer: usize, amount: Amount, outcome: WriteOutcome) -> Result<Observation> {
+/// Returns `None` for a proven refusal, and an error for an unknown outcome.
+fn get_saved_height(outcome: WriteOutcome) -> Result<Option<Height>> {
     match outcome {
         Err(error @ WriteError::Unknown(_)) => Err(error.into()),
-        proven => Ok(Observation::Transfer { transfer, amount, saved_height: proven.ok() }),
+        proven => Ok(proven.ok()),
     }
 }

@@ -1,6 +1,8 @@
 //! Checks a history against the promises of docs/guarantees.md. It uses nothing but the history.
 
-use super::history::{Event, Observation, ObservedClaim};
+mod money;
+
+use super::history::{Event, Observation, ObservedClaim, list_replies};
 use crate::bench::Violations;
 use gerdt_client::ReportRow;
 use gerdt_types::{AccountId, Amount, Height, JobStatus};
@@ -23,6 +25,11 @@ pub enum Check {
     ExactlyOnce,
     FinalRefusals,
     PaymentRuns,
+    Evidence,
+    Conservation,
+    HonestFees,
+    Slashing,
+    ValidatorSets,
     NoEquivocation,
     NoCrash,
     Liveness,
@@ -39,17 +46,19 @@ pub struct Failure {
 pub fn check_history(
     events: &[Event],
     honest_accounts: &BTreeSet<AccountId>,
-    quorum_count: usize,
 ) -> BTreeMap<Check, Failure> {
     let mut checker = Checker { events, failures: BTreeMap::new() };
     checker.check_nodes(honest_accounts);
-    checker.check_headers(quorum_count);
+    checker.check_headers();
     checker.check_heights();
     checker.check_outcomes();
     checker.check_finality();
     checker.check_claims(honest_accounts);
     checker.check_transfers();
     checker.check_payments();
+    checker.check_challenges();
+    checker.check_evidence();
+    checker.check_funds();
     checker.failures
 }
 
@@ -84,7 +93,7 @@ struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     fn list_replies(&self) -> impl Iterator<Item = (&'a Event, &'a Observation)> + use<'a> {
-        self.events.iter().filter_map(|event| Some((event, event.reply.as_ref().ok()?)))
+        list_replies(self.events)
     }
 
     fn require_condition(&mut self, check: Check, event: &Event, condition: bool) {
@@ -126,19 +135,22 @@ impl<'a> Checker<'a> {
                 !matches!(reply, Observation::Exit { .. }),
             );
             self.require_condition(Check::Liveness, event, !matches!(reply, Observation::Timeout));
-            if let Observation::Status { equivocators } = reply {
+            if let Observation::ValidatorChange { is_approved, .. } = reply {
+                self.require_condition(Check::ValidatorSets, event, *is_approved);
+            }
+            if let Observation::Status { equivocators, .. } = reply {
                 let names_honest_key = equivocators.iter().any(|key| honest_accounts.contains(key));
                 self.require_condition(Check::NoEquivocation, event, !names_honest_key);
             }
         }
     }
 
-    fn check_headers(&mut self, quorum_count: usize) {
+    fn check_headers(&mut self) {
         let outages: Vec<_> = (self.list_replies())
-            .filter(|(_, reply)| matches!(reply, Observation::Faults { allows_quorum: false }))
+            .filter(|(_, reply)| matches!(reply, Observation::Faults { allows_quorum: false, .. }))
             .map(|(event, _)| event.start_ms..event.end_ms)
             .collect();
-        let mut hashes = BTreeMap::new();
+        let (mut hashes, mut set_indexes) = (BTreeMap::new(), BTreeMap::new());
         for (event, reply) in self.list_replies() {
             let Observation::Header(header) = reply else { continue };
             self.require_condition(Check::AuthenticReplies, event, header.is_proven);
@@ -148,10 +160,13 @@ impl<'a> Checker<'a> {
                 let is_equal = *hashes.entry(height).or_insert(hash) == hash;
                 self.require_condition(Check::Agreement, event, is_equal);
             }
+            let set_index = *set_indexes.entry(header.epoch).or_insert(header.set_index);
+            self.require_condition(Check::ValidatorSets, event, header.set_index == set_index);
             // A block that is proposed during an outage may become final only after it.
             let is_final_in_outage = (outages.iter()).any(|outage| {
                 outage.contains(&header.timestamp_ms) && outage.contains(&event.end_ms)
             });
+            let quorum_count = header.validator_count - (header.validator_count - 1) / 3;
             let has_quorum = header.signer_count >= quorum_count && !is_final_in_outage;
             self.require_condition(Check::Quorum, event, has_quorum);
         }
@@ -263,31 +278,28 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// A run never changes, and each payable job below a run's end is in exactly one run.
-    fn check_payments(&mut self) {
-        let mut runs = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (event, reply) in self.list_replies() {
-            let Observation::PaymentRun { batch, run_id, end_height, payouts } = reply else {
-                continue;
-            };
-            let run = (*end_height, payouts);
-            let (first_run, _) =
-                *runs.entry(*batch).or_default().entry(run_id).or_insert((run, event));
-            self.require_condition(Check::PaymentRuns, event, run == first_run);
+    /// A saved false claim is in every later state, and is eliminated once its job is final (B1).
+    fn check_challenges(&mut self) {
+        let mut challenges = BTreeMap::<_, Vec<_>>::new();
+        for (_, reply) in self.list_replies() {
+            if let Observation::Challenge { batch, job_index, account, height } = *reply {
+                challenges.entry(batch).or_default().push(((job_index, account), height));
+            }
         }
-        let final_rows = self.collect_final_rows();
-        for (batch, runs) in runs {
-            let last_run = runs.values().max_by_key(|(run, _)| run.0);
-            let ((end_height, _), event) = *last_run.expect("each entry has a run");
-            let mut payouts: Vec<_> =
-                runs.values().flat_map(|((_, payouts), _)| payouts.iter().cloned()).collect();
-            payouts.sort();
-            let expected_payouts = (final_rows.range((batch, "")..(batch + 1, "")))
-                .filter(|(_, row)| row.status == JobStatus::Final && row.verified)
-                .filter(|(_, row)| row.final_height < Some(end_height))
-                .filter_map(|(_, row)| Some((row.job_id.clone(), row.payout?)))
-                .filter(|(_, payout)| *payout > Amount::ZERO);
-            self.require_condition(Check::PaymentRuns, event, expected_payouts.eq(payouts));
+        let (expected_rows, final_rows) = (self.collect_expected_rows(), self.collect_final_rows());
+        for (event, reply) in self.list_replies() {
+            let Observation::Claims { batch, height, claims } = reply else { continue };
+            for (key, saved_height) in challenges.get(batch).into_iter().flatten() {
+                let job_id = &expected_rows[batch][key.0 as usize].job_id;
+                let is_final = (final_rows.get(&(*batch, job_id)))
+                    .is_some_and(|row| row.final_height <= Some(*height));
+                let (check, condition) =
+                    match claims.iter().find(|claim| (claim.job_index, claim.account) == *key) {
+                        Some(claim) => (Check::Slashing, claim.is_eliminated || !is_final),
+                        None => (Check::Durability, height < saved_height),
+                    };
+                self.require_condition(check, event, condition);
+            }
         }
     }
 }

@@ -1,0 +1,131 @@
+//! An auditor's reads: evidence bundles, the money supply, and the earnings of honest workers.
+
+use super::history::{Observation, ObservedFunds, ObservedStatement};
+use super::load::RecordingClient;
+use anyhow::{Result, ensure};
+use gerdt_client::{ReportRow, Verified, decode_rows, verify_evidence};
+use gerdt_types::{tables::*, *};
+use std::{collections::BTreeMap, time::Duration};
+
+const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+
+impl RecordingClient {
+    /// Reads until it is cancelled.
+    pub async fn audit_continuously(self) -> Result<()> {
+        loop {
+            self.record_call("read funds", self.read_funds()).await;
+            if let Some(batch) = self.choose_index(self.load.count_batches()) {
+                self.record_call("export evidence", self.read_evidence(batch)).await;
+            }
+            tokio::time::sleep(AUDIT_INTERVAL).await;
+        }
+    }
+
+    /// Exports a bundle and verifies it offline, unaltered and with one bit flipped.
+    pub async fn read_evidence(&self, batch: usize) -> Result<Observation> {
+        let Self { load, client, .. } = self;
+        let mut bundle =
+            client.export_evidence(load.submitter.get_account(), &load.format_name(batch)).await?;
+        let evidence = match verify_evidence(&bundle, &load.genesis) {
+            Ok(evidence) => evidence,
+            Err(error) => return Ok(Observation::WrongVerdict(error.to_string())),
+        };
+        let bit_index = self.choose_index(bundle.len() * 8).expect("a valid bundle is not empty");
+        bundle[bit_index / 8] ^= 1 << (bit_index % 8);
+        if verify_evidence(&bundle, &load.genesis).is_ok() {
+            let reason =
+                format!("the bundle of batch {batch} is valid with bit {bit_index} flipped");
+            return Ok(Observation::WrongVerdict(reason));
+        }
+        let rows = evidence.jobs.into_iter().map(|(spec, job)| ReportRow::new(spec, &job));
+        let payments = (evidence.payments.into_iter())
+            .filter_map(|payment| Some((payment.run_id?, payment.job_id, payment.payout)));
+        let (height, rows, payments) =
+            (evidence.summary.height, rows.collect(), payments.collect());
+        Ok(Observation::Evidence { batch, height, rows, payments })
+    }
+
+    async fn read_funds(&self) -> Result<Observation> {
+        let Self { load, client, .. } = self;
+        let ranges = [Accounts::ID, Batches::ID, BeneficiaryPayouts::ID, JobSpecs::ID]
+            .map(|table_id| KeyRange::from_prefix(vec![table_id]));
+        let Verified { height, value: tables } = client.read_ranges(ranges.into()).await?;
+        ensure!(height == client.get_height(), "the pages are from several states");
+        let mut funds = ObservedFunds { height, ..Default::default() };
+        let to_signed = |amount: Amount| i128::from(amount.0);
+        funds.spent_fees = load.genesis.balances.values().copied().map(to_signed).sum();
+        for (id, account) in decode_rows::<Accounts>(&tables[0])? {
+            let Account { balance, bonded, slashed, penalties, fees_paid, earnings } = account;
+            let amounts = [balance, bonded, slashed, penalties, fees_paid].map(to_signed);
+            let net_deposits = amounts.iter().sum::<i128>() - to_signed(earnings);
+            funds.spent_fees -= net_deposits;
+            funds.earnings += to_signed(earnings);
+            funds.slashed += to_signed(slashed);
+            // Of the accounts in the genesis, only the submitter takes part in transfers.
+            let initial = load.genesis.balances.get(&id).copied().map(to_signed);
+            if id != load.submitter.get_account() && initial.is_some_and(|sum| sum != net_deposits)
+            {
+                funds.unbalanced_accounts.push(id);
+            }
+        }
+        let escrows = decode_rows::<Batches>(&tables[1])?.into_iter().map(|row| row.1.escrow);
+        let payouts = decode_rows::<BeneficiaryPayouts>(&tables[2])?.into_iter().map(|row| row.1);
+        funds.spent_fees -= escrows.chain(payouts).map(to_signed).sum::<i128>();
+        funds.escrowed_fees = (decode_rows::<JobSpecs>(&tables[3])?.iter())
+            .map(|(_, spec)| to_signed(load.genesis.compute_job_terms(spec).execution_fee))
+            .sum();
+        Ok(Observation::Funds(funds))
+    }
+
+    /// Reads the heights at which each job of a settled batch was disputed.
+    pub async fn read_disputes(&self, batch: usize) -> Result<Observation> {
+        let jobs = self.client.scan_rows::<Jobs>(&self.load.get_batch_number(batch)).await?.value;
+        let disputes = jobs.iter().filter_map(|(_, job)| {
+            let heights = job.first_challenge_height?..job.last_elimination_height?;
+            Some((heights, job.eliminated_claim_count))
+        });
+        Ok(Observation::Disputes(disputes.collect()))
+    }
+
+    /// Computes what B2, B4 and R4 owe `account`, whose workers are `nodes`. Every job of the run
+    /// must be settled and its result stored.
+    pub async fn read_statement(&self, account: AccountId, nodes: &[usize]) -> Result<Observation> {
+        let Self { load, client, .. } = self;
+        let encodings = client.scan_rows::<Encodings>(&()).await?.value;
+        let first_encodings: BTreeMap<_, _> =
+            encodings.iter().rev().map(|(_, encoding)| (encoding.job, encoding)).collect();
+        let mut statement = ObservedStatement { nodes: nodes.into(), ..Default::default() };
+        for batch in 0..load.count_batches() {
+            let number = load.get_batch_number(batch);
+            let jobs = client.fetch_jobs(number).await?.value;
+            let claims = client.scan_rows::<Claims>(&number).await?.value;
+            for rows in claims.chunk_by(|left, right| left.0.0 == right.0.0) {
+                let ((job_id, _), _) = rows[0];
+                let (spec, job) = &jobs[job_id.index as usize];
+                let (standing, eliminated): (Vec<_>, Vec<_>) =
+                    rows.iter().map(|row| &row.1).partition(|claim| claim.eliminated_by.is_none());
+                let holds_lease = job.lease.as_ref().is_some_and(|lease| lease.account == account);
+                if !(holds_lease || account == load.submitter.get_account())
+                    || standing.iter().all(|claim| claim.account != account)
+                {
+                    continue;
+                }
+                let terms = load.genesis.compute_job_terms(spec);
+                let reward = (terms.bond.0 / 2 - terms.replay_share.0) * eliminated.len() as u64;
+                statement.min_earnings += Amount(reward / standing.len() as u64);
+                match first_encodings.get(&job_id) {
+                    Some(encoding) if encoding.uploaders[0].account != account => {}
+                    Some(encoding) if encoding.is_overdue => (statement.overdue_uploads)
+                        .push(encoding.created_height..encoding.stored_height.unwrap_or(u64::MAX)),
+                    None if !holds_lease => {}
+                    _ => statement.min_earnings += terms.execution_fee,
+                }
+            }
+        }
+        let workers = client.scan_rows::<Workers>(&()).await?.value;
+        let own_workers = workers.iter().filter(|(_, worker)| worker.account == account);
+        statement.deposits = own_workers.map(|(_, worker)| worker.deposit).sum();
+        statement.account = client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
+        Ok(Observation::Statement(statement))
+    }
+}

@@ -1,0 +1,205 @@
+//! The batches of a chaos run, and the sybils that attack some of them.
+
+use super::history::Observation;
+use super::load::{POLL_INTERVAL, RecordingClient, join_tasks};
+use crate::adversary::{Strategy, Sybil};
+use crate::{bench::JobOptions, reference::execute_jobs_with_data};
+use anyhow::Result;
+use gerdt_client::{BatchRequest, Client};
+use gerdt_engine::Engine;
+use gerdt_formats::{JobList, ProgramOptions, read_jobs};
+use gerdt_types::tables::{Jobs, Traces};
+use gerdt_types::{Amount, JobSpec, JobStatus, Transaction};
+use gerdt_vm::SharedData;
+use gerdt_worker::WorkerRuntime;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use std::{collections::BTreeSet, num::NonZeroUsize, ops::Range, sync::Arc, sync::OnceLock};
+use tokio::task::{JoinSet, block_in_place};
+use tokio::time::{Duration, sleep};
+use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
+
+const TERRAIN_ELF: &[u8] = include_bytes!("../../../../../guests/elf/terrain.elf");
+/// Two chunks, the second one partial.
+const DATA_BYTES: usize = 1_500_000;
+const BATCH_INTERVAL: Duration = Duration::from_secs(1);
+const SYBIL_COUNT: usize = 32;
+const STRATEGIES: [Strategy; 4] =
+    [Strategy::Play, Strategy::Stall, Strategy::Lose, Strategy::Silent];
+const STORM_JOB_COUNT: u32 = 48;
+
+#[derive(Clone, Copy)]
+enum BatchKind {
+    Ordinary,
+    /// A user's program with a new data file. Some jobs fail, and some payouts are capped.
+    Program,
+    /// One sybil challenges each of many short jobs.
+    Storm,
+    /// Every sybil challenges one long job.
+    Flood,
+}
+
+impl BatchKind {
+    const CYCLE: [Self; 5] =
+        [Self::Ordinary, Self::Program, Self::Storm, Self::Ordinary, Self::Flood];
+
+    fn generate_jobs(
+        self,
+        job_count: u32,
+        rng: &mut ChaCha8Rng,
+    ) -> Result<(JobList, Option<Arc<SharedData>>)> {
+        let (job_count, min_steps, max_steps, result_bytes) = match self {
+            Self::Ordinary => (job_count, 5_000_000, 1_000_000_000, 100_000),
+            Self::Program => return generate_program_jobs(job_count, rng),
+            Self::Storm => (STORM_JOB_COUNT, 5_000_000, 20_000_000, 1000),
+            // Several segments, so that replays need start states (D5).
+            Self::Flood => (1, 300_000_000, 1_000_000_000, 100_000),
+        };
+        let options = JobOptions { jobs: None, job_count, min_steps, max_steps, result_bytes };
+        Ok((options.load_jobs(rng.random())?, None))
+    }
+
+    fn select_sybils(self, job_index: usize) -> Range<usize> {
+        match self {
+            Self::Storm => job_index % SYBIL_COUNT..job_index % SYBIL_COUNT + 1,
+            Self::Flood => 0..SYBIL_COUNT,
+            Self::Ordinary | Self::Program => 0..0,
+        }
+    }
+}
+
+fn generate_program_jobs(
+    job_count: u32,
+    rng: &mut ChaCha8Rng,
+) -> Result<(JobList, Option<Arc<SharedData>>)> {
+    let data = SharedData::new((0..DATA_BYTES).map(|_| rng.random()).collect())?;
+    let mut csv = "job_id,beneficiary,limit,step_limit,input\n".to_owned();
+    for index in 0..job_count {
+        // A water level above 255 is an error, and too many samples reach the step limit.
+        let (water_level, sample_count) =
+            (rng.random_range(0..300), rng.random_range(0..2_000_000));
+        csv += &format!("job-{index},policy-{index},8000,25000000,{water_level} {sample_count}\n");
+    }
+    let program = ProgramOptions::new(TERRAIN_ELF.into(), Some(data.get_commitment()))?;
+    Ok((read_jobs(csv.as_bytes(), Some(program))?, Some(data.into())))
+}
+
+impl RecordingClient {
+    /// Funds the sybils, and adds a task to `players` that plays the games of each.
+    pub async fn start_sybils(&self, players: &mut JoinSet<Result<()>>) -> Result<Arc<[Sybil]>> {
+        let Self { load, client, .. } = self;
+        let mut rng = load.create_rng("sybils");
+        let strategies = STRATEGIES.into_iter().cycle().take(SYBIL_COUNT);
+        let sybils: Arc<[_]> =
+            strategies.map(|strategy| Sybil::generate(rng.random(), strategy)).collect();
+        let transfers = sybils.iter().map(|sybil| async {
+            let (account, amount) = (sybil.signer.get_account(), Amount::from_units(1_000_000_000));
+            let name = account.to_string();
+            while client.transfer_funds(&load.submitter, &name, account, amount).await.is_err()
+                && load.is_active()
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        });
+        futures::future::join_all(transfers).await;
+        let client = Client::new(load.genesis.clone(), Default::default())?;
+        let runtime = WorkerRuntime::new(client, Engine::default(), NonZeroUsize::MIN, 0);
+        for sybil in sybils.iter() {
+            // Each sybil would log every failed read of an outage.
+            let games = sybil.clone().play_games(runtime.clone());
+            players.spawn(games.with_subscriber(NoSubscriber::new()));
+        }
+        Ok(sybils)
+    }
+
+    pub async fn submit_batches(self, sybils: Arc<[Sybil]>) -> Result<()> {
+        let Self { load, client, .. } = &self;
+        let (mut rng, mut attacks) = (load.create_rng("jobs"), JoinSet::new());
+        for kind in BatchKind::CYCLE.into_iter().cycle().take_while(|_| load.is_active()) {
+            let (list, data) = kind.generate_jobs(load.batch_job_count, &mut rng)?;
+            let execute_jobs =
+                || execute_jobs_with_data(&list, data.clone(), Engine::default(), || ());
+            let (batch, rows) = (load.count_batches(), block_in_place(execute_jobs)?.rows);
+            let request = BatchRequest {
+                name: load.format_name(batch),
+                jobs: list.jobs,
+                programs: list.programs,
+                verifiers: vec![load.submitter.get_account()],
+            };
+            let number = OnceLock::new();
+            self.retry_call(&format!("submit batch {batch}"), || async {
+                if let Some(data) = &data {
+                    client.upload_data(&load.submitter, data).await?;
+                }
+                let submitted = client.submit_batch(&load.submitter, &request, drop).await?;
+                number.get_or_init(|| submitted.number);
+                let (height, expected_rows) = (submitted.height, rows.clone());
+                Ok(Observation::Submission { batch, height, expected_rows })
+            })
+            .await;
+            load.batches.lock().extend(number.get().map(|number| (*number, rows.len())));
+            if !kind.select_sybils(0).is_empty() {
+                let attacker = self.clone_as(format!("attacker of batch {batch}"));
+                attacks.spawn(attacker.attack_batch(batch, kind, request.jobs, sybils.clone()));
+            }
+            sleep(BATCH_INTERVAL).await;
+        }
+        join_tasks(&mut attacks).await
+    }
+
+    /// Challenges each job once it has a trace, and counts the disputes until all are settled.
+    async fn attack_batch(
+        self,
+        batch: usize,
+        kind: BatchKind,
+        specs: Vec<JobSpec>,
+        sybils: Arc<[Sybil]>,
+    ) -> Result<()> {
+        let Self { load, client, .. } = &self;
+        let number = load.get_batch_number(batch);
+        let (mut attacked_jobs, mut challenges) = (BTreeSet::new(), JoinSet::new());
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let Ok((jobs, traces)) = tokio::try_join!(
+                client.scan_rows::<Jobs>(&number),
+                client.scan_rows::<Traces>(&number)
+            ) else {
+                continue;
+            };
+            let disputes = jobs.value.iter().filter(|(_, job)| job.status == JobStatus::Disputed);
+            load.dispute_counts.lock().insert(batch, disputes.count());
+            if jobs.value.iter().all(|(_, job)| job.settlement.is_some()) {
+                return join_tasks(&mut challenges).await;
+            }
+            for ((job, _), trace) in traces.value {
+                if !attacked_jobs.insert(job) {
+                    continue;
+                }
+                let spec = &specs[job.index as usize];
+                for sybil in &sybils[kind.select_sybils(job.index as usize)] {
+                    let action = sybil.create_challenge(&load.genesis, job, spec, &trace);
+                    let (chain_id, key) = (client.get_chain_id(), &sybil.signer.key);
+                    let transaction = Transaction::sign(&chain_id, key, None, None, action);
+                    let sender = self.clone_as(format!("challenger {batch}/{}", challenges.len()));
+                    challenges.spawn(sender.submit_challenge(batch, job.index, transaction));
+                }
+            }
+        }
+    }
+
+    /// Makes one attempt: a late challenge leaves no receipt that would prove its refusal.
+    async fn submit_challenge(
+        self,
+        batch: usize,
+        job_index: u32,
+        transaction: Transaction,
+    ) -> Result<()> {
+        let account = transaction.body.get_account();
+        self.record_call("submit challenge", async {
+            let height = self.client.submit_transactions(&[transaction]).await.remove(0)?;
+            Ok(Observation::Challenge { batch, job_index, account, height })
+        })
+        .await;
+        Ok(())
+    }
+}

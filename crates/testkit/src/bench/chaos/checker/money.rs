@@ -1,0 +1,123 @@
+//! The checks of payment runs, evidence bundles, the money supply and earnings.
+
+use super::super::history::{Observation, ObservedStatement, find_header};
+use super::{Check, Checker, get_outcome};
+use gerdt_types::{Amount, Height, JobStatus};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+impl Checker<'_> {
+    /// A run never changes, and covers exactly the jobs that became payable since the previous one.
+    pub(super) fn check_payments(&mut self) {
+        let (mut runs, mut decisions) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
+        for (event, reply) in self.list_replies() {
+            if let Observation::Decision { batch, job_index, is_hold, saved_height } = *reply {
+                decisions
+                    .extend(saved_height.map(|height| ((batch, job_index), (is_hold, height))));
+            } else if let Observation::PaymentRun { batch, run_id, end_height, payouts } = reply {
+                let run = (*end_height, payouts);
+                let (first_run, _) =
+                    *runs.entry(*batch).or_default().entry(run_id).or_insert((run, event));
+                self.require_condition(Check::PaymentRuns, event, run == first_run);
+            }
+        }
+        let (expected_rows, final_rows) = (self.collect_expected_rows(), self.collect_final_rows());
+        for (batch, runs) in runs {
+            // A covered job admits no decision, so its last one determines its run.
+            let get_payment = |(job_index, job_id)| {
+                let row = final_rows.get(&(batch, job_id))?;
+                let (is_held, height) = *decisions.get(&(batch, job_index)).unwrap_or(&(false, 0));
+                let (payable_height, payout) = (row.final_height?.max(height), row.payout?);
+                let end_heights = runs.values().map(|((end_height, _), _)| *end_height);
+                let end_height = end_heights.filter(|height| *height > payable_height).min()?;
+                (row.status == JobStatus::Final
+                    && row.verified
+                    && payout > Amount::ZERO
+                    && !is_held)
+                    .then_some((end_height, job_id, payout))
+            };
+            let job_ids = expected_rows[&batch].iter().map(|row| row.job_id.as_str());
+            let mut expected: Vec<_> = job_ids.enumerate().filter_map(get_payment).collect();
+            let mut actual = Vec::new();
+            for ((end_height, payouts), _) in runs.values() {
+                actual.extend(payouts.iter().map(|(id, payout)| (*end_height, &id[..], *payout)));
+            }
+            expected.sort();
+            actual.sort();
+            let last_run = runs.values().max_by_key(|(run, _)| run.0);
+            let (_, event) = last_run.expect("each entry has a run");
+            self.require_condition(Check::PaymentRuns, event, actual == expected);
+        }
+    }
+
+    /// A bundle has the outcomes that clients saw, and their runs up to its height.
+    pub(super) fn check_evidence(&mut self) {
+        let (mut exports, mut runs) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeSet::new());
+        for (_, reply) in self.list_replies() {
+            if let Observation::PaymentRun { batch, run_id, end_height, payouts } = reply
+                && runs.insert((batch, run_id))
+            {
+                let payments = payouts.iter().map(|(id, sum)| (run_id.clone(), id.clone(), *sum));
+                exports.entry(batch).or_default().extend(payments.map(|key| (key, end_height)));
+            }
+        }
+        let (expected_rows, final_rows) = (self.collect_expected_rows(), self.collect_final_rows());
+        for (event, reply) in self.list_replies() {
+            let is_wrong_verdict = matches!(reply, Observation::WrongVerdict(_));
+            self.require_condition(Check::Evidence, event, !is_wrong_verdict);
+            let Observation::Evidence { batch, height, rows, payments } = reply else { continue };
+            let has_outcomes = rows.len() == expected_rows[batch].len()
+                && rows.iter().zip(expected_rows[batch]).all(|(row, expected)| {
+                    let first = final_rows.get(&(*batch, &row.job_id));
+                    get_outcome(row) == get_outcome(expected)
+                        && first.is_none_or(|first| first.final_height == row.final_height)
+                });
+            let exported = exports.entry(batch).or_default();
+            let expected_payments: BTreeSet<_> = (exported.iter())
+                .filter(|(payment, end_height)| {
+                    **end_height <= height || payments.contains(payment)
+                })
+                .map(|(payment, _)| payment.clone())
+                .collect();
+            let is_equal = has_outcomes && *payments == expected_payments;
+            self.require_condition(Check::Evidence, event, is_equal);
+        }
+    }
+
+    pub(super) fn check_funds(&mut self) {
+        for (event, reply) in self.list_replies() {
+            if let Observation::Funds(funds) = reply {
+                // Half of each slashed bond is burned (B2).
+                let is_conserved = funds.unbalanced_accounts.is_empty()
+                    && (0..=funds.escrowed_fees).contains(&funds.spent_fees)
+                    && funds.earnings <= funds.spent_fees + funds.slashed / 2;
+                self.require_condition(Check::Conservation, event, is_conserved);
+            } else if let Observation::Statement(statement) = reply {
+                let ObservedStatement { account, nodes, overdue_uploads, .. } = statement;
+                let is_refunded =
+                    account.slashed == Amount::ZERO && account.bonded == statement.deposits;
+                self.require_condition(Check::HonestBonds, event, is_refunded);
+                let is_paid = account.earnings >= statement.min_earnings
+                    && overdue_uploads.iter().all(|heights| self.may_be_faulty(nodes, heights));
+                self.require_condition(Check::HonestFees, event, is_paid);
+            }
+        }
+    }
+
+    /// Returns whether a fault affected one of `nodes` within `heights`, or no fault is known.
+    fn may_be_faulty(&self, nodes: &[usize], heights: &Range<Height>) -> bool {
+        let get_height = |time_ms| find_header(self.events, time_ms).map_or(0, |last| last.height);
+        let mut has_phases = false;
+        for (event, reply) in self.list_replies() {
+            let Observation::Faults { faults, .. } = reply else { continue };
+            has_phases = true;
+            if faults.iter().flat_map(|fault| &fault.nodes).any(|index| nodes.contains(index))
+                && get_height(event.start_ms) <= heights.end
+                && get_height(event.end_ms) >= heights.start
+            {
+                return true;
+            }
+        }
+        !has_phases
+    }
+}
