@@ -20,6 +20,8 @@ use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache}
 const TRACE_STEPS_PER_BYTE: u64 = 256;
 /// The same when a state is requested, which predicts requests for nearby states.
 const DISPUTE_STEPS_PER_BYTE: u64 = 16;
+/// The same for the steps of one seek, which each later round of a game would repeat.
+const SEEK_STEPS_PER_BYTE: u64 = 3;
 
 /// Everything that determines a job's trace (C1).
 #[derive(Clone, Debug)]
@@ -173,7 +175,9 @@ impl Run {
             let terminal_state = instance.create_terminal_state();
             if terminal_state.is_none() {
                 checkpoints.push(instance.compute_hash());
-                self.offer_snapshot(&mut instance, TRACE_STEPS_PER_BYTE);
+                self.offer_snapshot(&mut instance, |saved_steps| {
+                    saved_steps / TRACE_STEPS_PER_BYTE
+                });
             }
             *self.commitment_time.lock() += start_time.elapsed();
             if let Some(state) = terminal_state {
@@ -294,7 +298,9 @@ impl Run {
             self.restore_instance(instance.or_else(|| self.snapshots.take_instance(step)), step)?;
         let step_count = step - instance.get_cpu().step_count;
         self.run_steps(&mut instance, step_count, cancellation)?;
-        self.offer_snapshot(&mut instance, DISPUTE_STEPS_PER_BYTE);
+        self.offer_snapshot(&mut instance, |saved_steps| {
+            (saved_steps / DISPUTE_STEPS_PER_BYTE).max(step_count / SEEK_STEPS_PER_BYTE)
+        });
         Ok(instance)
     }
 
@@ -323,12 +329,13 @@ impl Run {
         instance.run_steps(step_count, cancellation, || self.restore_instance(None, start_step))
     }
 
-    /// Takes a snapshot if it saves more than `steps_per_byte` steps for each byte that it copies.
-    fn offer_snapshot(&self, instance: &mut Instance, steps_per_byte: u64) {
+    /// Takes a snapshot if it copies less than `compute_max_bytes` of the steps that it saves.
+    fn offer_snapshot(&self, instance: &mut Instance, compute_max_bytes: impl Fn(u64) -> u64) {
         let step = instance.get_cpu().step_count;
         let previous = self.snapshots.find_snapshot(step);
-        let max_bytes = (step - previous.as_ref().map_or(0, |snapshot| snapshot.cpu.step_count))
-            / steps_per_byte;
+        let max_bytes = compute_max_bytes(
+            step - previous.as_ref().map_or(0, |snapshot| snapshot.cpu.step_count),
+        );
         if max_bytes > CHUNK_BYTES
             && max_bytes > instance.compute_snapshot_bytes(previous.as_deref())
             && self.snapshots.can_hold(instance.compute_snapshot_bytes(None))
