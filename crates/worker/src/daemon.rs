@@ -83,6 +83,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                         event.map(|event| self.handle_event(event)).transpose()?;
                         next_event = self.futures.next().now_or_never().flatten();
                     }
+                    self.runtime.results.cache.retain_results(|job| self.view.needs_result(job));
                 }
             }
         }

@@ -81,8 +81,10 @@ pub(crate) async fn send_actions(
             continue;
         };
         let job = transaction.body.action.get_job().map(tracing::field::display);
-        // A first attempt often races with the end of its game or job.
-        if attempt == 0 || *refusal == Refusal::Duplicate {
+        // A transaction often races with the end of its game or job.
+        let is_obsolete =
+            matches!(refusal, Refusal::Duplicate | Refusal::GameEnded | Refusal::JobSettled(_));
+        if attempt == 0 || is_obsolete {
             tracing::debug!(job, attempt, %refusal, "transaction refused");
         } else {
             tracing::warn!(job, attempt, %refusal, "transaction refused");

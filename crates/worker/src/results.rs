@@ -26,7 +26,7 @@ const ROUND_DELAY: Duration = Duration::from_secs(2);
 
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
-    cache: ResultCache,
+    pub cache: ResultCache,
     thread_count: usize,
     search_turns: TurnQueue,
     transfer_turns: TurnQueue,
@@ -46,10 +46,7 @@ impl ResultBuffer {
 }
 
 /// Executes the job, and returns the content of its claim.
-pub(crate) async fn execute_job(
-    context: &TaskContext,
-    is_first_claim: bool,
-) -> Result<TaskOutput, WorkerError> {
+pub(crate) async fn execute_job(context: &TaskContext) -> Result<TaskOutput, WorkerError> {
     let shard_count = context.runtime.client.get_validators().0.len() as u16;
     let run = context.run_engine(move |execution, cancellation| {
         let JobOutput { trace, result, .. } = execution.compute_trace(cancellation)?;
@@ -58,20 +55,11 @@ pub(crate) async fn execute_job(
     });
     let (trace, result, shards) = run.await?;
     tracing::debug!(job = %context.job, state = ?trace.terminal_state, "executed");
-    // A later claimant rarely uploads, so it resumes from a snapshot instead of holding the bytes.
-    if is_first_claim && shards.is_some() {
+    // Even a watcher uploads its result if the lease holder turns out to lie or hoard.
+    if shards.is_some() {
         context.runtime.results.cache.insert_result(context.job, result);
     }
     Ok(TaskOutput::Trace(trace.into(), shards))
-}
-
-/// Removes a job's result from the buffer when the ledger deletes its task.
-struct BufferGuard<'a>(&'a ResultBuffer, JobId);
-
-impl Drop for BufferGuard<'_> {
-    fn drop(&mut self) {
-        self.0.cache.remove_result(self.1);
-    }
 }
 
 /// One round of offers of a buffered result. It gives up its turns as the upload progresses.
@@ -100,7 +88,6 @@ pub(crate) async fn store_result(
     number: EncodingNumber,
 ) -> Result<TaskOutput, WorkerError> {
     let (buffer, job) = (&context.runtime.results, context.job);
-    let _guard = BufferGuard(buffer, job);
     let result_bytes = buffer_result(context).await?;
     let count_turns = |window_bytes: usize| {
         (buffer.thread_count * window_bytes).div_ceil(result_bytes.max(MIN_COUNTED_BYTES))

@@ -57,9 +57,7 @@ impl WorkerHooks for HonestHooks {
 pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerError> {
     let job = context.job;
     let action = match context.task {
-        Task::Execute { is_claimable, leading_trace, .. } => {
-            return execute_job(&context, is_claimable && leading_trace.is_none()).await;
-        }
+        Task::Execute { .. } => return execute_job(&context).await,
         Task::Store { number } => return store_result(&context, number).await,
         Task::Dissect { game } => {
             Action::Dissect { job, game, interior_hashes: context.compute_dissection(game).await? }

@@ -12,6 +12,9 @@ use crate::TaskOutput;
 /// Blocks after which a transaction without effect is sent again. A certified state usually shows
 /// the effect after four, plus one for each censoring leader.
 const RESEND_INTERVAL_BLOCKS: u32 = 8;
+/// The same for a move that has been resent already. It is then almost certainly waiting for block
+/// space, behind thousands of others that would be repeated too. Moves have no deadline (D4).
+const QUEUED_MOVE_RESEND_INTERVAL_BLOCKS: u32 = 48;
 /// The attempt number of every resend. It adds a few random validators, of which one honest one is
 /// enough. A wider fan-out would multiply the traffic just when the ledger is congested.
 pub(crate) const RESEND_ATTEMPT: u32 = 1;
@@ -76,6 +79,18 @@ pub(crate) struct SendRecord {
     pub time: Instant,
 }
 
+impl TaskState {
+    fn get_resend_interval_blocks(&self) -> u32 {
+        let is_move = !matches!(self.task, Task::Execute { .. });
+        let is_resent = self.last_send.is_some_and(|record| record.attempt > 0);
+        if is_move && is_resent {
+            QUEUED_MOVE_RESEND_INTERVAL_BLOCKS
+        } else {
+            RESEND_INTERVAL_BLOCKS
+        }
+    }
+}
+
 impl View {
     pub fn new(capacity: Option<Capacity>, parameters: &Parameters) -> Self {
         Self {
@@ -116,6 +131,19 @@ impl View {
         obsolete_tasks.into_keys().collect()
     }
 
+    /// Whether the worker uploads the result of `job`, or probably will. The block that includes
+    /// the first claim of a trace also creates its upload task (R3).
+    pub fn needs_result(&self, job: JobId) -> bool {
+        match self.tasks.get(&(job, TaskKey::Execute)).map(|state| (&state.task, &state.progress)) {
+            Some((
+                Task::Execute { leading_trace: Some(digest), .. },
+                Progress::Done(TaskOutput::Trace(trace, _)),
+            )) => *digest != trace.compute_digest(),
+            Some(_) => true,
+            None => self.tasks.contains_key(&(job, TaskKey::Store)),
+        }
+    }
+
     /// Returns the record of a send at `self.now`. The long poll reports only changes, so the
     /// ledger may have advanced since `self.height` was read.
     pub fn create_send_record(&self, attempt: u32) -> SendRecord {
@@ -136,22 +164,24 @@ impl View {
         let is_due = if attempt == CHALLENGE_ATTEMPT {
             self.now + 2 * TICK_INTERVAL >= time + Duration::from_millis(MAX_RESEND_INTERVAL_MS)
         } else {
-            self.height >= height + Height::from(RESEND_INTERVAL_BLOCKS)
-                && self.read_time >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
+            let interval_blocks = state.get_resend_interval_blocks();
+            self.height >= height + Height::from(interval_blocks)
+                && self.read_time >= time + self.block_interval * interval_blocks
         };
         is_due.then_some(RESEND_ATTEMPT)
     }
 
     /// Whether a resend may be due before the long poll, which waits for a change, shows it.
     pub fn needs_refresh(&self) -> bool {
-        let may_be_due = |SendRecord { height, time, .. }| {
-            let due_height = height + Height::from(RESEND_INTERVAL_BLOCKS);
+        let may_be_due = |state: &TaskState| {
+            let Some(SendRecord { height, time, .. }) = state.last_send else { return false };
+            let interval_blocks = state.get_resend_interval_blocks();
+            let due_height = height + Height::from(interval_blocks);
             let missing_blocks = due_height.saturating_sub(self.height) as u32;
             let min_delay = self.block_interval * missing_blocks.max(MIN_REFRESH_INTERVAL_BLOCKS);
-            self.now >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
+            self.now >= time + self.block_interval * interval_blocks
                 && self.now >= self.refresh_time.max(self.read_time) + min_delay
         };
-        !self.is_refreshing
-            && self.tasks.values().filter_map(|state| state.last_send).any(may_be_due)
+        !self.is_refreshing && self.tasks.values().any(may_be_due)
     }
 }

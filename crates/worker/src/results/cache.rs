@@ -72,10 +72,14 @@ impl ResultCache {
         false
     }
 
-    pub fn remove_result(&self, job: JobId) {
+    /// Frees the results of the jobs for which `is_needed` is false.
+    pub fn retain_results(&self, is_needed: impl Fn(JobId) -> bool) {
         let Entries { results, files } = &mut *self.entries.lock();
-        results.pop(&job);
-        files.pop(&job);
+        let jobs = results.iter().map(|entry| *entry.0).chain(files.iter().map(|entry| *entry.0));
+        for job in Vec::from_iter(jobs.filter(|&job| !is_needed(job))) {
+            results.pop(&job);
+            files.pop(&job);
+        }
     }
 }
 
@@ -95,7 +99,7 @@ mod tests {
             assert_eq!(cache.find_size(job), Some(expected.len()));
             assert!(cache.append_result(job, &mut output) && cache.append_result(job, &mut output));
             assert!(output == expected.repeat(2));
-            cache.remove_result(job);
+            cache.retain_results(|other_job| other_job != job);
             assert!(!cache.append_result(job, &mut output));
         }
     }
