@@ -6,6 +6,7 @@
 use super::AttackOptions;
 use crate::{adversary::Sybil, bench::BenchNetwork};
 use anyhow::{Context, Result};
+use futures::{StreamExt, stream};
 use gerdt_client::{BatchRequest, Signer, WriteOutcome};
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
@@ -20,6 +21,10 @@ const MIN_ACCOUNT_COUNT: usize = 100;
 const ACCOUNT_BALANCE: Amount = Amount::from_units(10_000_000_000);
 /// Sybils share a client, and with it a home validator, in this many groups.
 const CLIENT_COUNT: usize = 8;
+/// A submission repeats all its pending claims every 3 s (T3), so those in flight are limited to
+/// what a few blocks hold.
+const SUBMISSION_CLAIM_COUNT: usize = 2500;
+const MAX_SUBMISSION_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A batch in which every job has one claim, and funded sybils that have not challenged it yet.
@@ -112,7 +117,10 @@ impl<'a> Attack<'a> {
         let transactions = claims.map(|(signer, action)| {
             Transaction::sign(&client.get_chain_id(), &signer.key, None, None, action)
         });
-        client.submit_transactions(&Vec::from_iter(transactions)).await
+        let transactions = Vec::from_iter(transactions);
+        let chunks = transactions.chunks(SUBMISSION_CLAIM_COUNT);
+        let submissions = Vec::from_iter(chunks.map(|chunk| client.submit_transactions(chunk)));
+        stream::iter(submissions).buffered(MAX_SUBMISSION_COUNT).concat().await
     }
 }
 
