@@ -104,6 +104,8 @@ impl Ledger<'_> {
                 != (outcome.result_root, outcome.result_bytes)
             {
                 self.delete_encoding(number, &encoding)?;
+            } else if self.protocol_version >= 2 && encoding.stored_height.is_none() {
+                self.remove_eliminated_uploaders(number, &encoding, &fee.candidates)?;
             }
         }
         if let (0, Some(recipient)) = (outcome.result_bytes, fee.candidates.first()) {
@@ -113,6 +115,27 @@ impl Ledger<'_> {
             self.put_row::<UnpaidFees>(&job, &fee);
         }
         Ok(())
+    }
+
+    /// A false trace can end in the right result. Nobody should wait for its claimant's upload.
+    fn remove_eliminated_uploaders(
+        &mut self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+        standing_accounts: &[AccountId],
+    ) -> Result<()> {
+        let is_standing = |uploader: &Uploader| standing_accounts.contains(&uploader.account);
+        if is_standing(&encoding.uploaders[0]) {
+            return Ok(());
+        }
+        if !encoding.uploaders.iter().any(is_standing) {
+            return self.delete_encoding(number, encoding);
+        }
+        self.clear_missing_shard_reports(number)?;
+        self.update_encoding(number, |encoding| {
+            encoding.uploaders.retain(is_standing);
+            encoding.is_overdue = false;
+        })
     }
 
     /// Deletes abandoned and expired encodings (R5). Under protocol version 1 it also marks

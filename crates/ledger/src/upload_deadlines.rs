@@ -31,6 +31,16 @@ impl Ledger<'_> {
         Err(Refusal::Duplicate)?
     }
 
+    /// Starts the tally of encoding `number` again, for its next uploader.
+    pub fn clear_missing_shard_reports(&mut self, number: EncodingNumber) -> Result<()> {
+        let group_index = number / GROUP_SIZE;
+        if let Some(mut reports) = self.get_row::<MissingShardReports>(&group_index)? {
+            reports.iter_mut().for_each(|bits| *bits &= !get_group_bit(number));
+            self.put_row::<MissingShardReports>(&group_index, &reports);
+        }
+        Ok(())
+    }
+
     fn load_group_reports(&self, group_index: u64) -> Result<(AcknowledgementGroup, Vec<u64>)> {
         Ok((
             self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default(),

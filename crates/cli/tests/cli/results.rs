@@ -239,6 +239,11 @@ async fn a_watcher_stores_a_badly_encoded_result_again() {
 }
 
 #[tokio::test]
+async fn a_withheld_encoding_does_not_keep_a_stored_result_pending() {
+    assert_watcher_stores_results("corrupt_and_withhold", 2, [false, true]).await;
+}
+
+#[tokio::test]
 async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest() {
     let mut network = TestNetwork::create(create_options()).await;
     for name in ["executor-0", "watcher-0"] {

@@ -6,7 +6,10 @@ use gerdt_types::storage::ResultEncoding;
 use gerdt_types::tables::{Encodings, JobEncodings, Jobs, KeyPart, Table};
 use gerdt_types::{BatchNumber, Height, Job, JobId, KeyRange, TableRow};
 use serde::Serialize;
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 /// Pending encodings that one poll of [`Client::wait_for_results`] reads.
 const POLLED_ENCODING_COUNT: usize = 4096;
@@ -21,7 +24,8 @@ pub enum ResultState {
     Absent,
     /// An encoding awaits 2f+1 acknowledgements.
     Pending,
-    /// Every encoding of the result is stored, so it is retrievable if one uploader is honest.
+    /// Every encoding of the result is stored, withheld ones aside, so it is retrievable if one
+    /// uploader is honest.
     Stored { height: Height, encoding_count: usize },
 }
 
@@ -33,11 +37,19 @@ pub struct ResultCounts {
     pub missing_count: u32,
 }
 
+/// Returns whether the only uploader of `encoding` has missed its deadline (R3).
+fn is_withheld(encoding: &ResultEncoding) -> bool {
+    encoding.stored_height.is_none() && encoding.is_overdue && encoding.uploaders.len() == 1
+}
+
 impl ResultState {
     fn new(job: &Job, encodings: &[ResultEncoding]) -> Self {
         let settlement = job.settlement.as_ref();
+        let has_stored = encodings.iter().any(|encoding| encoding.stored_height.is_some());
         let heights: Option<Vec<_>> =
-            encodings.iter().map(|encoding| encoding.stored_height).collect();
+            (encodings.iter().filter(|encoding| !(has_stored && is_withheld(encoding))))
+                .map(|encoding| encoding.stored_height)
+                .collect();
         match heights.map(|heights| heights.into_iter().max()) {
             _ if settlement.is_some_and(|settlement| settlement.outcome.result_bytes == 0) => {
                 Self::Empty
@@ -122,8 +134,13 @@ impl Client {
 
     /// Waits until no upload of the settled `batch` is pending. The caller sets the timeout.
     pub async fn wait_for_results(&self, batch: BatchNumber) -> Result<(), ClientError> {
-        let list_pending = |rows: Vec<TableRow<Encodings>>| {
-            rows.into_iter().filter(|row| row.1.stored_height.is_none()).map(|row| row.0)
+        let mut stored_jobs = BTreeSet::new();
+        let mut list_pending = |rows: Vec<TableRow<Encodings>>| {
+            let (stored, mut pending): (Vec<_>, _) =
+                rows.into_iter().partition(|row| row.1.stored_height.is_some());
+            stored_jobs.extend(stored.iter().map(|row| row.1.job));
+            pending.retain(|row| !(is_withheld(&row.1) && stored_jobs.contains(&row.1.job)));
+            pending.into_iter().map(|row| row.0)
         };
         let mut numbers = Vec::from_iter(list_pending(self.list_encodings(&batch).await?));
         while !numbers.is_empty() {

@@ -219,6 +219,33 @@ fn finality_deletes_the_encoding_of_a_false_result() {
 }
 
 #[test]
+fn finality_waits_for_no_upload_of_a_liar_whose_result_is_right() {
+    for (verifier_root_byte, number) in [(1, 0), (2, 1)] {
+        let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
+        let mut false_claim = create_storing_claim(&chain, &truth, 1);
+        let Action::Claim { trace: TraceReference::Full(trace), .. } = &mut false_claim else {
+            unreachable!()
+        };
+        let (trace_digest, terminal_state) = (trace.compute_digest(), trace.terminal_state.clone());
+        trace.checkpoints[0] = Hash([9; 32]);
+        chain.apply_action(EXECUTOR, false_claim);
+        chain.apply_action(WATCHER, create_storing_claim(&chain, &truth, verifier_root_byte));
+        chain.report_missing_shards(&[2, 3], 1);
+        chain.advance_blocks(100);
+        let statement =
+            ReplayStatement::Job { job: JOB, trace_digest, terminal_state: terminal_state.into() };
+        for key in [0, 1].map(get_validator) {
+            chain.apply_action(key, Action::Attest(statement.clone()));
+        }
+        assert_eq!(chain.list_tasks(EXECUTOR), []);
+        assert_eq!(chain.list_tasks(WATCHER), [Task::Store { number }]);
+        chain.report_missing_shards(&[3], 1 << number);
+        let encodings = chain.list_rows::<Encodings>(&());
+        assert!(encodings.len() == 1 && encodings[0].1.awaits_first_uploader());
+    }
+}
+
+#[test]
 fn abandoned_and_expired_encodings_leave_no_row_and_no_held_fee() {
     for (validator_indexes, reporter_indexes, expected_count) in
         [(&[0][..], &[2, 3][..], 0), (&[0, 1, 2], &[2, 3], 1), (&[0], &[3], 2)]

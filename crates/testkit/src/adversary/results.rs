@@ -20,14 +20,16 @@ pub enum ResultPolicy {
     Withhold,
     /// Commits to the shards of other bytes, and has validators store those.
     Corrupt,
+    /// Commits to the shards of other bytes and never uploads them.
+    CorruptAndWithhold,
 }
 
 impl WorkerHooks for ResultPolicy {
     async fn perform_task(&self, context: TaskContext) -> Result<TaskOutput, WorkerError> {
         let client = &context.runtime.client;
         match (self, &context.task) {
-            (Self::Withhold, Task::Store { .. }) => pending().await,
-            (Self::Corrupt, Task::Execute { .. }) => {
+            (Self::Withhold | Self::CorruptAndWithhold, Task::Store { .. }) => pending().await,
+            (Self::Corrupt | Self::CorruptAndWithhold, Task::Execute { .. }) => {
                 let JobOutput { trace, result, .. } = compute_corrupt_output(&context).await?;
                 let shards =
                     compute_shard_commitment(&result, client.get_validators().0.len() as u16);
