@@ -89,30 +89,37 @@ fn read_deferral_height(
     Assignment { key: (job, _), terms, requested_height, .. }: Assignment,
 ) -> Result<Option<Height>, StorageError> {
     let Some(record) = state.get_row::<Jobs>(&job)? else { return Ok(None) };
-    let progress_height = match record.status {
-        JobStatus::Disputed => {
-            let events = state.scan_rows::<DisputeEvents>(&job, MAX_EVENT_COUNT)?;
-            let mut events = events.into_iter().map(|(_, event)| event);
-            let event =
-                events.rfind(|event| matches!(event.kind, DisputeEventKind::Selected { .. }));
-            event.map(|event| event.height)
-        }
-        // One trace stands, so the job settles when its window closes (C7).
-        _ => record.last_elimination_height,
-    };
-    let end_height = progress_height
-        .map(|height| compute_deferral_height(requested_height, height, terms.game_blocks));
-    Ok(end_height.filter(|&height| height > state.get_height()))
+    let events = state.scan_rows::<DisputeEvents>(&job, MAX_EVENT_COUNT)?;
+    let events = Vec::from_iter(events.into_iter().map(|(_, event)| event));
+    let progress = JobProgress { height: state.get_height(), status: record.status, events };
+    Ok(progress.compute_deferral_height(requested_height, terms.game_blocks))
 }
 
-/// A game counts as stopped after G / 2 blocks without a selection.
-fn compute_deferral_height(
-    requested_height: Height,
-    progress_height: Height,
-    game_blocks: u64,
-) -> Height {
-    (progress_height + game_blocks / 2)
-        .min(requested_height + MAX_DEFERRED_GAME_COUNT * game_blocks)
+/// What the state at `height` shows of a challenged job.
+struct JobProgress {
+    height: Height,
+    status: JobStatus,
+    events: Vec<DisputeEvent>,
+}
+
+impl JobProgress {
+    /// A game counts as stopped after G / 2 blocks without a selection.
+    fn compute_deferral_height(
+        &self,
+        requested_height: Height,
+        game_blocks: u64,
+    ) -> Option<Height> {
+        let is_selection =
+            |event: &&DisputeEvent| matches!(event.kind, DisputeEventKind::Selected { .. });
+        let progress_height = match self.status {
+            JobStatus::Disputed => self.events.iter().rfind(is_selection)?.height,
+            // At most one trace stands, so the job needs only its window to close (C7).
+            _ => self.height,
+        };
+        let max_height = requested_height + MAX_DEFERRED_GAME_COUNT * game_blocks;
+        Some(max_height.min(progress_height + game_blocks / 2))
+            .filter(|&height| height > self.height)
+    }
 }
 
 #[cfg(test)]
@@ -122,8 +129,24 @@ mod tests {
 
     #[test]
     fn moves_defer_a_replay_by_at_most_twice_the_game_duration() {
-        for (progress_height, expected) in [(990, 1040), (1100, 1150), (1199, 1200), (5000, 1200)] {
-            assert_eq!(compute_deferral_height(1000, progress_height, 100), expected);
+        use JobStatus::{Claimed, Disputed};
+        for (height, status, selection_heights, expected) in [
+            (1000, Disputed, vec![], None),
+            (1000, Disputed, vec![910, 990], Some(1040)),
+            (1040, Disputed, vec![910, 990], None),
+            (1199, Disputed, vec![1199], Some(1200)),
+            (1200, Disputed, vec![1200], None),
+            (1100, Claimed, vec![], Some(1150)),
+            (1200, Claimed, vec![], None),
+        ] {
+            let interval = Interval { start: 0, end: 1 };
+            let mut events = Vec::from_iter(selection_heights.into_iter().map(|height| {
+                DisputeEvent { height, kind: DisputeEventKind::Selected { claim: 1, interval } }
+            }));
+            let kind = DisputeEventKind::ReplayRequested { target: ReplayTarget::Job };
+            events.push(DisputeEvent { height, kind });
+            let progress = JobProgress { height, status, events };
+            assert_eq!(progress.compute_deferral_height(1000, 100), expected);
         }
     }
 

@@ -70,6 +70,14 @@ impl<'a> Attack<'a> {
 
     /// Sends every challenge, and plays the games until the batch is settled or timed out.
     pub async fn play_until_settled(&self) -> Result<()> {
+        for outcome in self
+            .submit_claims((0..self.challenge_count).map(|index| self.create_challenge(index)))
+            .await
+        {
+            outcome.context("a sybil's challenge was not included")?;
+        }
+        info!("all challenges are on the ledger");
+        // Earlier moves would end the first games before the last have begun.
         let mut players = JoinSet::new();
         for group in self.sybils.chunks(self.sybils.len().div_ceil(CLIENT_COUNT)) {
             let client = self.network.devnet.create_client()?;
@@ -78,13 +86,6 @@ impl<'a> Attack<'a> {
                 players.spawn(sybil.clone().play_games(runtime.clone()));
             }
         }
-        for outcome in self
-            .submit_claims((0..self.challenge_count).map(|index| self.create_challenge(index)))
-            .await
-        {
-            outcome.context("a sybil's challenge was not included")?;
-        }
-        info!("all challenges are on the ledger");
         let verifications = self.traces.iter().map(|&((job, digest), _)| {
             (
                 &self.verifier,
