@@ -24,7 +24,7 @@ from a child.
 
 ## Timing
 
-`clients/python/benchmark.py`: jobs of 1,000 steps with empty results; 4 validators, 4 executors and
+The first version of `clients/python/benchmark.py`: jobs of 1,000 steps with empty results; 4 validators, 4 executors and
 2 watchers with `slot_count = 1024`. Development builds, on 32 cores shared with other work at a load
 average of 40 to 120. Wall times in seconds, as the range of four runs of 40 jobs and three of 40,000.
 
