@@ -2,6 +2,7 @@
 
 mod commands;
 mod context;
+mod heap;
 mod json_file;
 mod metrics_server;
 mod output;

@@ -1,7 +1,7 @@
 //! `gerdt executor` and `gerdt watcher`
 
 use super::worker_metrics::start_worker_metrics;
-use crate::context::Context;
+use crate::{context::Context, heap::start_heap_trimming};
 use anyhow::{Context as _, Result};
 use gerdt_client::files::load_config;
 use gerdt_testkit::adversary::run_adversarial_worker;
@@ -22,6 +22,7 @@ impl Command {
     pub async fn run(self, context: &Context, role: Role) -> Result<()> {
         let config = load_config(context.get_config_path()?)?;
         start_worker_metrics(&config, None).await?;
+        start_heap_trimming();
         match self {
             Self::Run { behavior: None } => Ok(run_worker(config, role, HonestHooks).await?),
             Self::Run { behavior: Some(json) } => {
