@@ -40,6 +40,8 @@ pub(super) struct SyncClient {
     /// The bytes that the last two rounds fetched, latest first. Cleared on catching up.
     round_bytes: [Option<u64>; 2],
     total_fetched_bytes: u64,
+    /// Whether a download was left for an offer with more peers. Cleared on catching up.
+    has_switched_offer: bool,
 }
 
 impl SyncClient {
@@ -52,6 +54,7 @@ impl SyncClient {
             idle_status: None,
             round_bytes: [None; 2],
             total_fetched_bytes: 0,
+            has_switched_offer: false,
         }
     }
 
@@ -78,7 +81,7 @@ impl SyncClient {
             let required_count = self.refresh_offers(context.current());
             let is_caught_up = self.node.get_consensus().is_caught_up();
             if is_caught_up {
-                self.round_bytes = [None; 2];
+                (self.round_bytes, self.has_switched_offer) = ([None; 2], false);
             }
             let min_height = self.get_executed_height() + self.get_min_lag_blocks();
             if let Some(offer) = self.offers.select_offer(min_height, required_count) {
@@ -152,6 +155,12 @@ impl SyncClient {
                 }
                 () = &mut poll_timer => {
                     if self.is_obsolete(&download.offer, context.current()) {
+                        break;
+                    }
+                    // Peers that connected late retain only later states. Switching only once keeps
+                    // faulty peers from restarting the download at every new state.
+                    if !self.has_switched_offer && self.offers.has_better_offer(&download.offer) {
+                        self.has_switched_offer = true;
                         break;
                     }
                     self.request_offers(height);

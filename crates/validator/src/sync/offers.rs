@@ -49,6 +49,12 @@ impl OfferTable {
             .collect()
     }
 
+    /// Returns whether a newer offer has over an eighth more peers than `offer`.
+    pub fn has_better_offer(&self, offer: &Offer) -> bool {
+        let peer_count = self.list_peers(offer).len();
+        self.select_offer(offer.state.height + 1, peer_count + peer_count / 8 + 1).is_some()
+    }
+
     /// Returns the highest offer from `min_height` on that `required_count` peers make.
     pub fn select_offer(&self, min_height: Height, required_count: usize) -> Option<&Offer> {
         let mut tallies = BTreeMap::new();
@@ -73,6 +79,19 @@ mod tests {
     fn create_offer(height: Height) -> Offer {
         let state = StateCommitment { height, root: Hash([1; 32]) };
         Offer { state, size_bytes: 1, manifest_hashes: vec![Hash([2; 32])] }
+    }
+
+    #[test]
+    fn a_newer_offer_is_better_only_with_more_peers() {
+        let mut table = OfferTable::default();
+        for index in 0..8 {
+            table.record_offers(PublicKey([index; 32]), [64, 72].map(create_offer).into(), START);
+        }
+        let outcomes = [8, 9].map(|index| {
+            table.record_offers(PublicKey([index; 32]), vec![create_offer(72)], START);
+            [64, 72].map(|height| table.has_better_offer(&create_offer(height)))
+        });
+        assert_eq!(outcomes, [[false, false], [true, false]]);
     }
 
     #[test]
