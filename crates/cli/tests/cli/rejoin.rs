@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use gerdt_testkit::adversary::{SyncPolicy, ValidatorBehavior};
-use gerdt_testkit::devnet::{Devnet, DevnetOptions, Node, NodeRole};
+use gerdt_testkit::devnet::{Devnet, DevnetOptions, Node, NodeRole, Signal};
 use gerdt_types::{Parameters, PublicKey, api::NodeStatus, hash_value};
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
 use serde_json::Value;
@@ -204,4 +204,39 @@ async fn rejoin_benchmark_fetches_the_history_under_load_despite_a_liar() {
     assert!(report["block_rate_loss_percent"].is_f64(), "{report}");
     let log = fs::read_to_string(network.devnet.get_node(REJOINING).unwrap().get_log_path());
     assert!(log.unwrap().contains("a peer sent an invalid part of the state"));
+}
+
+#[tokio::test]
+async fn download_continues_from_a_newer_state_after_every_peer_drops_its_own() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..create_options() };
+    let mut network = TestNetwork::create(options).await;
+    network.run_command("bench prepare-rejoin --network . --history-mb 250").await;
+    fs::remove_dir_all(&network.devnet.get_node(REJOINING).unwrap().data_dir).unwrap();
+    // At its rate limit, the only peer that serves chunks needs six seconds for this history.
+    let behavior = ValidatorBehavior { sync_policy: SyncPolicy::Stall, ..Default::default() };
+    for name in [FAULTY, "validator-3"] {
+        network.devnet.set_behavior(name, &behavior).unwrap();
+    }
+    network.devnet.start_nodes(|node| !is_rejoining(node)).unwrap();
+    wait_for_status(&network, HONEST, |status| status.executed_height > 32).await;
+    wait_for_pruning(&network).await;
+
+    network.devnet.start_nodes(is_rejoining).unwrap();
+    let has_chunks =
+        |text: &String| text.starts_with("syncing") && parse_number_after(text, "peers:") > 0;
+    wait_for_status(&network, REJOINING, |status| {
+        status.components.get("state_sync").is_some_and(has_chunks)
+    })
+    .await;
+    let node = network.devnet.get_node(REJOINING).unwrap().clone();
+    node.send_signal(Signal::STOP);
+    network.devnet.kill_nodes(|node| !is_rejoining(node)).unwrap();
+    network.devnet.start_nodes(|_| true).unwrap();
+    node.send_signal(Signal::CONT);
+    rejoin_by_sync(&mut network).await;
+
+    let log = fs::read_to_string(node.get_log_path()).unwrap();
+    let (before_install, after_install) = log.split_once("finished a state sync").unwrap();
+    assert!(before_install.matches("started a state sync").count() > 1, "{log}");
+    assert!(!after_install.lines().next().unwrap().ends_with("reused_bytes=0"), "{log}");
 }

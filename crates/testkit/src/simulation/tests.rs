@@ -126,3 +126,13 @@ fn each_planted_bug_fails_its_check() {
         );
     }
 }
+
+/// A run ends at its first violation, so few seeds show a lost receipt. None may pass, though.
+#[test]
+fn ignored_syncs_fail_the_power_loss_scenario_with_every_seed() {
+    for seed in 0..8 {
+        let planted_bug = Some(PlantedBug::IgnoredSyncs);
+        let scenario = Scenario { seed, planted_bug, ..create_scenario(&[TotalPowerLoss], 3) };
+        assert!(!run_scenario(&scenario).violations.is_empty(), "seed {seed}");
+    }
+}
