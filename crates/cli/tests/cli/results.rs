@@ -188,6 +188,24 @@ async fn deleted_and_damaged_shards_are_repaired() {
 }
 
 #[tokio::test]
+async fn an_encoding_that_no_validators_can_rebuild_is_reported_as_lost() {
+    let mut network = TestNetwork::start(create_options()).await;
+    network.submit_jobs("night", 1, STEP_COUNT).await;
+    network.wait_until_stored().await;
+    network.devnet.kill_nodes(|_| true).unwrap();
+    let wiped_names = ["validator-0", "validator-1", "validator-2"];
+    for name in wiped_names {
+        network.restart_without_files(name, "shards");
+    }
+    network
+        .wait_for_component("validator-0", "results", "repairing; 0 shards held, 1 missing")
+        .await;
+    network.devnet.start_nodes(|node| node.name == "validator-3").unwrap();
+    let expected = "complete; 0 shards held, 0 missing, 0 repaired, 0 badly encoded, 1 lost";
+    network.wait_for_component("validator-0", "results", expected).await;
+}
+
+#[tokio::test]
 async fn a_frozen_and_then_a_wiped_validator_repair_all_their_shards() {
     // The chance that the frozen validator is the first disperser of no result is below 1%.
     const RESULT_COUNT: usize = 20;

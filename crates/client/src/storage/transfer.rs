@@ -22,7 +22,7 @@ const MAX_ERROR_BYTES: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DownloadError {
     #[error("the validators served {valid_count} valid shards, but {required_count} are required")]
-    TooFewShards { valid_count: usize, required_count: usize },
+    TooFewShards { valid_count: usize, required_count: usize, have_all_replied: bool },
     #[error("the stored shards do not decode to result_root")]
     BadEncoding,
 }
@@ -112,7 +112,9 @@ impl StorageClient {
                 .unwrap_or(0),
         };
         let mut collected = vec![BTreeMap::new(); encodings.len()];
+        let mut reply_count = 0;
         self.collect_replies(request, |reply| {
+            reply_count += 1;
             let mut lists = decode::<Vec<Vec<Shard>>>(reply).unwrap_or_default().into_iter();
             let mut missing_count = 0;
             for (encoding, shards) in encodings.iter().zip(&mut collected) {
@@ -128,11 +130,16 @@ impl StorageClient {
             missing_count
         })
         .await;
+        let have_all_replied = reply_count == self.urls.len();
         let decode_shards = |(encoding, shards): (&ResultEncoding, BTreeMap<_, _>)| {
             let (valid_count, required_count) =
                 (shards.len(), encoding.shards.get_required_count());
             if valid_count < required_count {
-                return Err(DownloadError::TooFewShards { valid_count, required_count });
+                return Err(DownloadError::TooFewShards {
+                    valid_count,
+                    required_count,
+                    have_all_replied,
+                });
             }
             decode_result(encoding, shards).ok_or(DownloadError::BadEncoding)
         };

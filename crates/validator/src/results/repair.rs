@@ -10,12 +10,14 @@ use gerdt_types::{StorageError, TableRead};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, atomic::Ordering};
 use std::{convert::Infallible, pin::pin, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const STATUS_COMPONENT: &str = "results";
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval doubles up to this while passes download and fail.
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(16);
+/// How often lost encodings are tried again. A validator that is catching up serves no shards yet.
+const LOST_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 /// A shard may still be in its disperser's queue for this long after the result is stored.
 const GRACE_BLOCKS: u64 = 16;
 
@@ -27,6 +29,9 @@ struct Repair<'a> {
     next_number: EncodingNumber,
     /// The encodings that may lack a shard.
     incomplete_numbers: BTreeSet<EncodingNumber>,
+    /// The encodings of which all validators together served too few shards, and when. A bad
+    /// encoding ends so, because nobody can rebuild its shards.
+    loss_times: BTreeMap<EncodingNumber, Instant>,
     repaired_count: u64,
     /// Encodings whose uploader committed to shards of something other than the result.
     bad_encoding_count: u64,
@@ -60,6 +65,7 @@ impl<'a> Repair<'a> {
             holders,
             next_number: 0,
             incomplete_numbers,
+            loss_times: BTreeMap::new(),
             repaired_count: 0,
             bad_encoding_count: 0,
         }
@@ -73,6 +79,8 @@ impl<'a> Repair<'a> {
         self.service.run_blocking(move |service| service.shards.prune_shards(first_number)).await?;
         self.incomplete_numbers.extend(self.next_number.max(first_number)..end_number);
         self.incomplete_numbers.append(&mut self.service.damaged_numbers.lock());
+        let losses = self.loss_times.extract_if(.., |_, time| time.elapsed() > LOST_RETRY_INTERVAL);
+        self.incomplete_numbers.extend(losses.map(|(number, _)| number));
         self.next_number = end_number;
 
         let (mut missing_count, due_numbers) = self.find_missing_shards(state).await?;
@@ -85,6 +93,9 @@ impl<'a> Repair<'a> {
                 match outcome {
                     Ok(()) => self.repaired_count += 1,
                     Err(DownloadError::BadEncoding) => self.bad_encoding_count += 1,
+                    Err(DownloadError::TooFewShards { have_all_replied: true, .. }) => {
+                        self.loss_times.insert(number, Instant::now());
+                    }
                     Err(DownloadError::TooFewShards { .. }) => {
                         is_successful = false;
                         continue;
@@ -130,11 +141,12 @@ impl<'a> Repair<'a> {
     fn publish_status(&self, missing_count: usize) -> std::io::Result<()> {
         let summary = if missing_count == 0 { "complete" } else { "repairing" };
         let description = format!(
-            "{}; {} shards held, {missing_count} missing, {} repaired, {} badly encoded, {} results dispersed",
+            "{}; {} shards held, {missing_count} missing, {} repaired, {} badly encoded, {} lost, {} results dispersed",
             self.service.find_disk_shortage()?.as_deref().unwrap_or(summary),
             self.service.shards.count_shards(),
             self.repaired_count,
             self.bad_encoding_count,
+            self.loss_times.len(),
             self.service.dispersal_count.load(Ordering::Relaxed),
         );
         self.service.node.set_component_status(STATUS_COMPONENT, description);
