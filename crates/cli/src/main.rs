@@ -1,5 +1,6 @@
 //! The `gerdt` command. Data goes to stdout; progress, logs and errors go to stderr.
 
+mod allocator;
 mod commands;
 mod context;
 mod heap;
@@ -11,11 +12,6 @@ mod progress;
 use clap::Parser;
 use context::Context;
 use std::process::ExitCode;
-
-/// State tree nodes are allocated and freed on many threads. With glibc's per-thread arenas a loaded
-/// validator took up to 2.5 GB instead of 0.7 GB, and half as much CPU again (journal/state-tree.md).
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Settles heavy deterministic computations on a Byzantine fault tolerant ledger.
 #[derive(Parser)]

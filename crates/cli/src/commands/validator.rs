@@ -23,6 +23,7 @@ impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
             Self::Run { behavior } => {
+                crate::allocator::apply_validator_options()?;
                 let hooks = behavior.map(ValidatorBehavior::into_hooks);
                 gerdt_validator::run_validator(load_config(context.get_config_path()?)?, hooks)
             }

@@ -1,0 +1,34 @@
+//! The memory allocator, and its options for a validator (journal/state-tree.md).
+
+use anyhow::{Context, Result};
+use std::{env, os::unix::process::CommandExt, process::Command};
+
+/// State tree nodes are allocated and freed on many threads. With glibc's per-thread arenas a loaded
+/// validator took up to 2.5 GB instead of 0.7 GB, and half as much CPU again.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// They save a loaded validator 95% of its page faults. Other roles have small heaps, which huge
+/// pages would only inflate.
+const VALIDATOR_OPTIONS: [(&str, &str); 3] = [
+    // Transparent huge pages, which a purge does not split.
+    ("MIMALLOC_ALLOW_THP", "2"),
+    // Milliseconds. What a checkpoint frees is needed again before the next one.
+    ("MIMALLOC_PURGE_DELAY", "15000"),
+    // A thread that frees a block leaves its page to all threads.
+    ("MIMALLOC_PAGE_RECLAIM_ON_FREE", "-1"),
+];
+
+/// Executes this command again, in the same process, with those of [`VALIDATOR_OPTIONS`] that the
+/// environment lacks. The allocator reads them before `main`.
+pub fn apply_validator_options() -> Result<()> {
+    let options = VALIDATOR_OPTIONS.into_iter().filter(|(name, _)| env::var_os(name).is_none());
+    let (options, mut arguments) = (Vec::from_iter(options), env::args_os());
+    if options.is_empty() {
+        return Ok(());
+    }
+    let path = env::current_exe().context("cannot find the path of this executable")?;
+    let name = arguments.next().unwrap_or_default();
+    let error = Command::new(&path).arg0(name).args(arguments).envs(options).exec();
+    Err(error).with_context(|| format!("cannot execute {} with allocator options", path.display()))
+}
