@@ -17,6 +17,7 @@ mod error;
 mod log;
 mod node;
 mod pages;
+mod prefetch;
 mod rows;
 mod segments;
 mod snapshot;
