@@ -1,7 +1,6 @@
 //! Blocks and the envelope of a transaction: size, expiry, authority, fee and receipt.
 
 use crate::ledger::*;
-use crate::prefetch::PREFETCH_COUNT;
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
 use gerdt_types::tables::{Authorizations, Receipts};
 use gerdt_types::*;
@@ -23,13 +22,10 @@ pub struct Classification {
 pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> Result<Changes> {
     let chain_id = std::cell::LazyCell::new(|| genesis.compute_chain_id());
     let mut executor = BlockExecutor::new(genesis, state, block.header.height)?;
-    for transactions in block.transactions.chunks(PREFETCH_COUNT) {
-        executor.ledger.prefetch_transactions(transactions);
-        for transaction in transactions {
-            let id = transaction.body.compute_id(&chain_id);
-            if let Err(refusal) = executor.apply_transaction(transaction, &id)? {
-                executor.ledger.record_refusal(&transaction.body, &id, refusal)?;
-            }
+    for transaction in &block.transactions {
+        let id = transaction.body.compute_id(&chain_id);
+        if let Err(refusal) = executor.apply_transaction(transaction, &id)? {
+            executor.ledger.record_refusal(&transaction.body, &id, refusal)?;
         }
     }
     executor.finish_block(block)

@@ -100,10 +100,6 @@ impl<'a> Overlay<'a> {
 }
 
 impl StateRead for Overlay<'_> {
-    fn prefetch_rows(&self, keys: &[Vec<u8>]) {
-        self.base.prefetch_rows(keys);
-    }
-
     fn get_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         Ok(self.read_bytes(key.to_vec())?.map(Cow::into_owned))
     }

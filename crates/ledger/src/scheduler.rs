@@ -6,7 +6,6 @@
 
 use crate::job::JobEntry;
 use crate::ledger::*;
-use crate::prefetch::{LEASE_TABLE_IDS, PREFETCH_COUNT};
 use crate::schema::{AvailableWorkers, PoolOrder, QueuedJobs, QueuedPools};
 use crate::workers::{WorkerRank, compute_rank};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -268,17 +267,9 @@ impl Ledger<'_> {
         }
         let max_wait_steps = self.rules.prefetch_steps;
         let mut lease_count = 0;
-        let rows = self.scan_round::<QueuedJobs>(job_range)?;
-        let job_ids = rows.iter().map(|&((_, _, id), ())| id);
-        for job_id in job_ids.clone() {
+        for ((_, _, job_id), ()) in self.scan_round::<QueuedJobs>(job_range)? {
             if workers.first().is_none_or(|((wait_steps, ..), _)| *wait_steps > max_wait_steps) {
                 break;
-            }
-            if lease_count % PREFETCH_COUNT == 0 {
-                self.prefetch_jobs(
-                    job_ids.clone().skip(lease_count).take(PREFETCH_COUNT),
-                    LEASE_TABLE_IDS,
-                );
             }
             let job = self.load_job(job_id)?;
             let (rank, id) = self.choose_worker(&job, &workers)?;

@@ -1,7 +1,6 @@
 //! Deadlines. Each queue has its own budget per block, so a burst in one delays no other (T5).
 
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::prefetch::{PREFETCH_COUNT, TIMER_TABLE_IDS};
 use crate::schema::Timers;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{KeyPart, Table};
@@ -94,14 +93,11 @@ impl Ledger<'_> {
             let end_height = lane_heights.min().unwrap_or(self.height + 1);
             let range = get_key_range::<Timers>(&(queue as u8), &(queue as u8, end_height));
             let mut work_count = 0;
-            for rows in self.state.scan_bytes(&range, QUEUE_BUDGET)?.chunks(PREFETCH_COUNT) {
-                let timers = rows.iter().map(Timers::decode_row).collect::<Result<Vec<_>, _>>()?;
-                self.prefetch_jobs(timers.iter().map(|(timer, ())| timer.job), TIMER_TABLE_IDS);
-                for (timer, ()) in timers {
-                    // An earlier timer of this block may have cancelled this one.
-                    if work_count < QUEUE_BUDGET && self.has_row::<Timers>(&timer)? {
-                        work_count += self.fire_timer(timer)?;
-                    }
+            for row in self.state.scan_bytes(&range, QUEUE_BUDGET)? {
+                let (timer, ()) = Timers::decode_row(&row)?;
+                // An earlier timer of this block may have cancelled this one.
+                if work_count < QUEUE_BUDGET && self.has_row::<Timers>(&timer)? {
+                    work_count += self.fire_timer(timer)?;
                 }
             }
         }

@@ -17,7 +17,6 @@ mod error;
 mod log;
 mod node;
 mod pages;
-mod prefetch;
 mod rows;
 mod segments;
 mod snapshot;

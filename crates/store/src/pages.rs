@@ -133,13 +133,9 @@ impl PageReader {
         }
     }
 
-    pub fn find_cached_page(&self, location: &PageLocation) -> Option<Arc<Node>> {
-        self.cache.get(&get_cache_key(location))
-    }
-
     /// Returns the subtree of `node`, which is stored at `location`.
     pub fn load_page(&self, node: &Node, location: &PageLocation) -> Result<Arc<Node>> {
-        if let Some(root) = self.find_cached_page(location) {
+        if let Some(root) = self.cache.get(&get_cache_key(location)) {
             return Ok(root);
         }
         let root = self.read_checked_page(node, location)?;

@@ -14,7 +14,6 @@ use crate::{
     error::Result,
     node::{Body, Content, Node, Tree, find_critical_bit, get_bit, get_root, get_row_bytes},
     pages::{PageReader, split_rows},
-    prefetch::prefetch_paths,
     rows::list_rows,
     update::apply_changes,
 };
@@ -157,12 +156,6 @@ impl Snapshot {
 }
 
 impl StateRead for Snapshot {
-    fn prefetch_rows(&self, keys: &[Vec<u8>]) {
-        if let Some(root) = &self.tree {
-            prefetch_paths(&self.pages, keys.iter().map(|key| (&**root, &key[..])).collect());
-        }
-    }
-
     fn get_bytes(&self, key: &[u8]) -> std::result::Result<Option<Vec<u8>>, StorageError> {
         Ok(self.tree.as_ref().map_or(Ok(None), |root| self.find_value(root, key))?)
     }

@@ -56,9 +56,6 @@ pub trait StateRead {
 
     /// Returns the first `max_rows` rows of `range` in key order.
     fn scan_bytes(&self, range: &KeyRange, max_rows: usize) -> Result<Vec<Row>, StorageError>;
-
-    /// Hints that the first row at or after each of `keys` is read soon. It changes no result.
-    fn prefetch_rows(&self, _keys: &[Vec<u8>]) {}
 }
 
 /// Typed reads, available on every [`StateRead`].

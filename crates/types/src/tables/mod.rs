@@ -34,8 +34,7 @@ pub trait Table {
     }
 }
 
-/// Returns the start of the keys of table `table_id` that begin with `prefix`.
-pub fn encode_prefix(table_id: u8, prefix: &impl KeyPart) -> Vec<u8> {
+fn encode_prefix(table_id: u8, prefix: &impl KeyPart) -> Vec<u8> {
     let mut output = Vec::with_capacity(1 + size_of_val(prefix));
     output.push(table_id);
     prefix.write_key(&mut output);
