@@ -23,6 +23,8 @@ const MAX_SPECULATIVE_BLOCK_COUNT: u64 = 4;
 /// How long a leader waits for its parent's state. It leaves the rest of the payload timeout for
 /// the selection.
 const PARENT_STATE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A voter may compute a root this much later than its leader and still vote well within the view.
+const TOLERATED_VOTE_DELAY: Duration = Duration::from_millis(500);
 /// Fewer signatures than this are not worth another thread.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
@@ -106,7 +108,7 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         let (state, now) = (self.node.get_executed_state(), self.context.current());
         let commitment = StateCommitment { height: state.get_height(), root: state.get_root() };
         let execution_time = now.duration_since(start_time).unwrap_or_default();
-        let hold_time = execution_time.saturating_sub(PARENT_STATE_TIMEOUT);
+        let hold_time = execution_time.saturating_sub(TOLERATED_VOTE_DELAY);
         self.commitments.lock().push_commitment(commitment, now, hold_time);
         Ok(())
     }

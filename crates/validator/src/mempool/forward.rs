@@ -17,12 +17,12 @@ use gerdt_types::limits::MAX_BLOCK_BYTES;
 use gerdt_types::{Lane, ValidatorSet, encode};
 use std::time::Duration;
 
-/// The current leader may have proposed already, and the next may be down or may censor.
-const LEADER_COUNT: usize = 3;
+/// The current leader has usually proposed already, and the next may be full, down or censoring.
+const LEADER_COUNT: usize = 4;
 /// The pause after each forwarding, in which further transactions accumulate into a batch.
 const BATCH_DELAY: Duration = Duration::from_millis(40);
 /// The new bodies that all validators together may send to one leader in a tick without a request.
-const LEADER_PUSH_BYTES: usize = 4 * MAX_BLOCK_BYTES;
+const LEADER_PUSH_BYTES: usize = 8 * MAX_BLOCK_BYTES;
 /// The same for overdue bodies, which the leader mostly has.
 const LEADER_OVERDUE_PUSH_BYTES: usize = MAX_BLOCK_BYTES / 2;
 /// The overdue transactions of a lane that all validators together offer to one leader in a tick

@@ -13,9 +13,8 @@ use gerdt_types::{Action, Block, Hash, Lane, StorageError, Transaction};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-/// The estimated execution time of a block, as a share of the interval, at which the `dispute` and
-/// `general` lanes get no more spare space.
-const BLOCK_COST_PERCENT: u64 = 60;
+/// The estimated execution time of one lane's part of a block, as a share of the interval.
+const LANE_COST_PERCENT: u64 = 60;
 /// For each lane, the most unexecuted ancestors behind which a leader that has not applied them
 /// still serves it. Shedding load in this order lets execution catch up.
 const MAX_UNCHECKED_LAG_BLOCKS: [(Lane, usize); 4] =
@@ -65,15 +64,13 @@ impl Mempool {
         let mut lanes = list_candidates(pool, checker, &included_ids, ancestors)?;
 
         let parameters = &self.genesis.parameters;
-        let block_cost_us = self.tick_interval.as_micros() as u64 * BLOCK_COST_PERCENT / 100;
-        let mut free = Budget { size_bytes: MAX_BLOCK_BYTES, cost_us: block_cost_us };
-        for &lane in served_lanes {
-            let cost_us = block_cost_us / Lane::ALL.len() as u64;
-            let reserved = Budget { size_bytes: LANE_RESERVED_BYTES, cost_us };
-            free.subtract(lanes[lane as usize].fill_budget(lane, checker, reserved)?);
-        }
-        for &lane in served_lanes {
-            free.subtract(lanes[lane as usize].fill_budget(lane, checker, free)?);
+        let max_cost_us = self.tick_interval.as_micros() as u64 * LANE_COST_PERCENT / 100;
+        let mut free_bytes = MAX_BLOCK_BYTES;
+        for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
+            for &lane in served_lanes {
+                let limit_bytes = free_bytes.min(lane_limit_bytes);
+                free_bytes -= lanes[lane as usize].fill_space(checker, limit_bytes, max_cost_us)?;
+            }
         }
 
         let max_lag_blocks = TOLERATED_LAG_BLOCKS.max(parameters.base_window_blocks / 2);
@@ -97,20 +94,6 @@ impl Mempool {
     }
 }
 
-/// Block space and estimated execution time.
-#[derive(Clone, Copy, Default)]
-struct Budget {
-    size_bytes: usize,
-    cost_us: u64,
-}
-
-impl Budget {
-    fn subtract(&mut self, used: Self) {
-        self.size_bytes -= used.size_bytes;
-        self.cost_us = self.cost_us.saturating_sub(used.cost_us);
-    }
-}
-
 struct Candidate<'a> {
     entry: &'a Entry,
     /// The lane after the ancestors. It is unknown for a claim on a job on which an unapplied
@@ -123,24 +106,24 @@ struct Candidate<'a> {
 struct LaneCandidates<'a> {
     selected: Vec<&'a Entry>,
     remaining: Vec<Candidate<'a>>,
+    /// The estimated execution time of `selected`.
+    cost_us: u64,
 }
 
 impl LaneCandidates<'_> {
-    /// Selects the valid candidates that fit in `limit`, and returns what they use. The last may
-    /// exceed the cost, so that no transaction is too costly for every block.
-    fn fill_budget(
+    /// Selects the valid candidates that fit in `limit_bytes`, and returns their size. The last may
+    /// exceed `max_cost_us`, so that no transaction is too costly for every block.
+    fn fill_space(
         &mut self,
-        lane: Lane,
         checker: Option<&Checker>,
-        limit: Budget,
-    ) -> Result<Budget, StorageError> {
-        // A backlog in these lanes would hold windows and leases open (T4).
-        let is_cost_exempt = checker.is_some() && matches!(lane, Lane::Claim | Lane::Challenge);
-        let mut used = Budget::default();
+        limit_bytes: usize,
+        max_cost_us: u64,
+    ) -> Result<usize, StorageError> {
+        let mut used_bytes = 0;
         for candidate in std::mem::take(&mut self.remaining) {
             let Entry { transaction, item, .. } = candidate.entry;
-            let has_room = used.size_bytes + item.size_bytes <= limit.size_bytes
-                && (is_cost_exempt || used.cost_us < limit.cost_us);
+            let has_room =
+                used_bytes + item.size_bytes <= limit_bytes && self.cost_us < max_cost_us;
             // One valid transaction without room clears the bit; the others need no check.
             if let Some(checker) = checker.filter(|_| has_room || self.remaining.is_empty())
                 && checker.check_transaction(transaction, &item.id)?.is_err()
@@ -148,14 +131,14 @@ impl LaneCandidates<'_> {
                 continue;
             }
             if has_room {
-                used.size_bytes += item.size_bytes;
-                used.cost_us += estimate_cost_us(&transaction.body.action);
+                used_bytes += item.size_bytes;
+                self.cost_us += estimate_cost_us(&transaction.body.action);
                 self.selected.push(candidate.entry);
             } else {
                 self.remaining.push(candidate);
             }
         }
-        Ok(used)
+        Ok(used_bytes)
     }
 }
 

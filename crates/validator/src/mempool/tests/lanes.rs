@@ -145,7 +145,7 @@ fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit(
 }
 
 #[test]
-fn the_cost_budget_limits_the_general_lane_only() {
+fn each_lane_has_its_own_cost_budget() {
     let mut chain = TestChain::new(LANE_CAPACITY_BYTES);
     let transfers = (0..6500).map(|salt| sign_transfer(&chain.genesis, 3, salt, Amount(1)));
     let transactions = Vec::from_iter(transfers.chain([chain.sign_claim(LEASE_HOLDER, 0)]));
