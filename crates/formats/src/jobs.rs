@@ -11,7 +11,7 @@ use gerdt_engine::{
 use gerdt_types::{
     Amount, Hash, JobSpec, hash_program,
     limits::{MAX_BATCH_JOB_COUNT, MAX_RESULT_BYTES, MAX_STEP_LIMIT},
-    validate_name,
+    validate_csv_name, validate_name,
 };
 use gerdt_vm::{ConfigError, DataCommitment};
 use std::{collections::HashMap, ops::RangeInclusive, sync::Arc};
@@ -84,7 +84,8 @@ pub fn read_jobs(
 
 /// Accepts only text that stays text in a terminal, an XML file and a spreadsheet.
 pub(crate) fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
-    validate_name("the value", text).map(|()| text.to_owned())
+    validate_name("the value", text)?;
+    validate_csv_name(text).map(|()| text.to_owned())
 }
 
 fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec, TableError> {

@@ -206,8 +206,8 @@ pub(crate) fn read_table(
 
 /// Writes `header` and `rows`, whose fields are in the header's order.
 ///
-/// Text fields must have passed [`gerdt_types::validate_name`], which excludes everything that a
-/// spreadsheet evaluates as a formula.
+/// Text fields must have passed [`gerdt_types::validate_name`] and
+/// [`gerdt_types::validate_csv_name`], which exclude what a spreadsheet evaluates as a formula.
 pub fn write_csv(
     output: impl Write,
     header: &[&str],

@@ -121,6 +121,7 @@ impl Ledger<'_> {
         self.validate_expiry(body, id)?;
         if self.protocol_version >= 2 {
             body.validate_key_orders()?;
+            body.action.validate_csv_names()?;
         }
         self.validate_authority(body)?;
         let plan = self.plan_action(body, id)?;

@@ -99,6 +99,8 @@ wire_types! {
         ProposerOnly,
         #[error("{0} is a small-order Ed25519 key, for which anyone can sign")]
         SmallOrderKey(PublicKey),
+        #[error("{0:?} has one of = + - @ after a semicolon, where a spreadsheet may start a formula")]
+        EmbeddedFormula(String),
     }
 }
 
@@ -133,24 +135,4 @@ pub fn validate_range(field: &str, value: u64, range: RangeInclusive<u64>) -> Re
         return Ok(());
     }
     Err(Refusal::OutOfRange { field: field.into(), value, min: *range.start(), max: *range.end() })
-}
-
-/// Refuses a `name` that a terminal, XML file or spreadsheet would not show as plain text. Names
-/// are permanent, so one bad name would otherwise break every later export of its batch.
-pub fn validate_name(field: &str, name: &str) -> Result<(), Refusal> {
-    if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
-        let field = format!("the byte length of {field}");
-        return validate_range(&field, name.len() as u64, 1..=MAX_NAME_BYTES as u64);
-    }
-    // Line separators, bidirectional overrides, and the two code points that XML excludes.
-    let is_forbidden = |character: char| {
-        character.is_control()
-            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-            || matches!(character, '\u{fffe}' | '\u{ffff}')
-    };
-    if name.contains(is_forbidden) || name.trim() != name || name.starts_with(['=', '+', '-', '@'])
-    {
-        return Err(Refusal::InvalidName { field: field.into(), name: name.into() });
-    }
-    Ok(())
 }

@@ -9,7 +9,7 @@ use gerdt_types::{
     get_encoded_length, hash_value,
     limits::MAX_BATCH_JOB_COUNT,
     tables::{AccountWorkers, Accounts, JobNames, Programs, Workers},
-    validate_name,
+    validate_csv_name, validate_name,
 };
 use serde::Serialize;
 use std::collections::HashSet;
@@ -50,9 +50,13 @@ impl BatchRequest {
         if let Some(job) = self.jobs.iter().find(|job| !names.insert(&job.name)) {
             return Err(format!("job {:?} occurs twice", job.name));
         }
-        validate_name("batch id", &self.name).map_err(|error| error.to_string())?;
+        validate_name("batch id", &self.name)
+            .and(validate_csv_name(&self.name))
+            .map_err(|error| error.to_string())?;
         for job in &self.jobs {
-            job.validate().map_err(|error| format!("job {:?}: {error}", job.name))?;
+            job.validate()
+                .and(job.validate_csv_names())
+                .map_err(|error| format!("job {:?}: {error}", job.name))?;
         }
         let total_limit = (self.jobs.iter())
             .try_fold(Amount::ZERO, |total, job| total.checked_add(job.limit))

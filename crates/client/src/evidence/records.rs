@@ -25,7 +25,7 @@ pub struct BatchEvidence {
     /// By job index.
     pub payments: Vec<Payment>,
     /// Oldest first.
-    runs: Vec<TableRow<PaymentRuns>>,
+    pub runs: Vec<TableRow<PaymentRuns>>,
     /// The claims that the ledger had not pruned at the export.
     pub claims: Vec<TableRow<Claims>>,
     /// The dispute events that the ledger had not pruned at the export.

@@ -141,7 +141,7 @@ async fn of_two_different_batches_with_one_id_exactly_one_is_accepted() {
 #[tokio::test]
 async fn an_invalid_request_creates_no_batch() {
     type Mutation = fn(&mut BatchRequest);
-    let cases: [(Mutation, &str); 7] = [
+    let cases: [(Mutation, &str); 8] = [
         (
             |request| request.verifiers = vec![create_signer(0).get_account()],
             "no registered watcher",
@@ -150,6 +150,7 @@ async fn an_invalid_request_creates_no_batch() {
         (|request| request.jobs[2].limit = Amount(u64::MAX), "the sum of its limits"),
         (|request| request.jobs[2].name = "job-0".into(), "occurs twice"),
         (|request| request.jobs[2].beneficiary = "=1+1".into(), "leading ="),
+        (|request| request.jobs[2].beneficiary = "a;=1".into(), "after a semicolon"),
         (|request| request.jobs[2].memory_bytes = 4096, "memory_bytes is 4096"),
         (|request| request.jobs[2].program = Hash([0; 32]), "not on the ledger"),
     ];

@@ -47,6 +47,7 @@ fn a_bad_row_is_named_by_line_and_column() {
         ("j3,b,1.234,,", "line 5, column 3 (limit): \"1.234\": the separator may be"),
         ("j3,b,,,", "line 5, column 3 (limit): a value is required"),
         ("j2,b,1,,", "line 5, column 1 (job_id): \"j2\" is a duplicate of line 3"),
+        ("j3,a;=A1,1,,", "line 5, column 2 (beneficiary)"),
         ("j3,=A1,1,,", "line 5, column 2 (beneficiary)"),
         ("j3,\"a\nb\",1,,", "line 5, column 2 (beneficiary)"),
         ("j3,b,1,0,", "line 5, column 4 (steps): \"0\": expected 1 to"),

@@ -1,8 +1,10 @@
 //! Bank details and payment files.
 
-use gerdt_client::{Payment, PaymentExport, PaymentState};
-use gerdt_formats::{BankDetails, PaymentFile};
-use gerdt_types::{Amount, MAX_RUN_TIMESTAMP_S, PaymentRun, limits::MAX_NAME_BYTES};
+use gerdt_client::{BatchEvidence, EvidenceSummary, Payment, PaymentExport, PaymentState};
+use gerdt_formats::{BankDetails, PaymentFile, reconcile_payments};
+use gerdt_types::{
+    Amount, Hash, MAX_RUN_TIMESTAMP_S, PaymentRun, PublicKey, limits::MAX_NAME_BYTES,
+};
 
 const BANK_DETAILS: &str = "Beneficiary;Name;IBAN;BIC
 a;Müller & <Söhne>, KG;de89 3704 0044 0532 0130 00;cobadeffxxx
@@ -78,6 +80,7 @@ fn invalid_bank_details_are_named_by_line_and_column() {
     for (row, expected) in [
         ("c;C;DE88370400440532013000;", "line 4, column 3 (iban)"),
         ("c;C;DE89370400440532013000;COBA12FF", "line 4, column 4 (bic)"),
+        ("c;\"C;=1\";DE89370400440532013000;", "line 4, column 2 (name)"),
         ("c;=cmd();DE89370400440532013000;", "line 4, column 2 (name)"),
         ("a;C;DE89370400440532013000;", "line 4, column 1 (beneficiary)"),
     ] {
@@ -118,4 +121,50 @@ fn fuzzed_bank_details_are_refused_or_plain_text() {
         assert!(!text.contains(char::is_control) && !text.starts_with('='), "{text:?}");
         result.is_ok()
     });
+}
+
+/// Returns the evidence of a batch whose only run is that of `export`.
+fn create_evidence(export: PaymentExport) -> BatchEvidence {
+    let summary = EvidenceSummary {
+        chain_id: Hash([1; 32]),
+        owner: PublicKey([2; 32]),
+        batch_id: "night".into(),
+        height: export.run.end_height,
+        job_count: export.payments.len(),
+        failed_count: 0,
+        unverified_count: 0,
+        fraud_count: 0,
+        pruned_claim_count: 0,
+        total_payout: export.payments.iter().map(|payment| payment.payout).sum(),
+        unexported_payout: Amount::ZERO,
+        currency: export.currency,
+        runs: Vec::new(),
+    };
+    let (jobs, claims, events, programs, data_files) = Default::default();
+    let (payments, runs) = (export.payments, vec![((0, Hash([3; 32])), export.run)]);
+    BatchEvidence { summary, jobs, payments, runs, claims, events, programs, data_files }
+}
+
+#[test]
+fn fuzzed_payment_files_are_refused_or_keep_their_amounts_and_accounts() {
+    let details = BankDetails::from_csv(BANK_DETAILS.as_bytes()).unwrap();
+    let evidence = create_evidence(create_export(1_800_000_000));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let is_accepted = |bytes: &[u8]| {
+        std::fs::write(&file, bytes).unwrap();
+        reconcile_payments(&[file.path().into()], &evidence, Some(&details)).is_ok()
+    };
+    for sample in write_files(&evidence.create_export("am").unwrap(), Some("b")).unwrap() {
+        assert!(is_accepted(sample.as_bytes()));
+        gerdt_fuzz::run_seeds(5000, |rng| {
+            let bytes = gerdt_fuzz::mutate_bytes(rng, sample.as_bytes());
+            if is_accepted(&bytes) {
+                let text = String::from_utf8(bytes).unwrap().to_uppercase();
+                for field in ["1234.50", "0.07", "EUR", "DE89370400440532013000", "COBADEFFXXX"] {
+                    let expected_count = sample.matches(field).count();
+                    assert_eq!(text.matches(field).count(), expected_count, "{field} in {text}");
+                }
+            }
+        });
+    }
 }

@@ -1,4 +1,4 @@
-//! Activation of a protocol version (U1-U4), and the keys that version 2 refuses.
+//! Activation of a protocol version (U1-U4), and the keys and names that version 2 refuses.
 
 use super::formats::record_versioned_scenario;
 use super::support::*;
@@ -111,5 +111,31 @@ fn only_a_version_2_genesis_refuses_small_order_keys() {
     for genesis in candidates {
         assert_eq!(validate_genesis(&genesis), expected);
         assert_ne!(validate_genesis(&Genesis { protocol_version: 1, ..genesis }), expected);
+    }
+}
+
+#[test]
+fn only_version_2_refuses_a_formula_after_a_semicolon() {
+    let create_transfer = |name: &str| Action::NamedTransfer {
+        name: name.into(),
+        recipient: WATCHER,
+        amount: Amount(1),
+    };
+    for name in ["a;=1", "a;b; +1", "a;\"-1", ";@a"] {
+        let mut chain = create_version_1_chain();
+        chain.apply_action(EXECUTOR, create_transfer(name));
+        chain.activate_protocol(2);
+        chain.apply_action(SUBMITTER, create_transfer("a=1; b-2;"));
+        let job = create_job_spec(0, Hash([1; 32]), 1);
+        let create_addition = |job| Action::AddJobs { batch: 0, first_index: 0, jobs: vec![job] };
+        for action in [
+            create_transfer(name),
+            Action::CreateBatch(create_batch_spec(name, &[], &[])),
+            Action::RecordPaymentRun { batch: 0, name: name.into(), timestamp_s: 1 },
+            create_addition(JobSpec { name: name.into(), ..job.clone() }),
+            create_addition(JobSpec { beneficiary: name.into(), ..job }),
+        ] {
+            chain.assert_refused(SUBMITTER, action, Refusal::EmbeddedFormula(name.into()));
+        }
     }
 }
