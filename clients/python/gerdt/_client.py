@@ -22,6 +22,7 @@ from gerdt._records import (
     ReportRow,
     SettledBatch,
     SubmittedBatch,
+    create_record,
 )
 from gerdt.errors import InvalidInputError
 
@@ -53,7 +54,7 @@ class Client:
 
     def fetch_status(self) -> NetworkStatus:
         """Return the certified height and whether blocks are becoming final."""
-        return NetworkStatus(**decode_json(self._native.fetch_status()))
+        return create_record(NetworkStatus, decode_json(self._native.fetch_status()))
 
     def submit_batch(
         self,
@@ -77,11 +78,11 @@ class Client:
                 challenges it.
         """
         reply = self._native.submit_batch(batch_id, create_table(jobs, program, data), no_verifier)
-        return SubmittedBatch(**decode_json(reply))
+        return create_record(SubmittedBatch, decode_json(reply))
 
     def cancel_batch(self, batch_id: str) -> CancelledBatch:
         """Release the escrow of the jobs that an interrupted submission has not added."""
-        return CancelledBatch(**decode_json(self._native.cancel_batch(batch_id)))
+        return create_record(CancelledBatch, decode_json(self._native.cancel_batch(batch_id)))
 
     def wait_for_batch(
         self, batch_id: str, *, timeout_s: float = math.inf, include_results: bool = False
@@ -102,7 +103,10 @@ class Client:
 
     def fetch_report(self, batch_id: str) -> list[ReportRow]:
         """Return every job in submission order. Range proofs show that none is missing."""
-        return [ReportRow(**row) for row in decode_json(self._native.fetch_report(batch_id))]
+        return [
+            create_record(ReportRow, row)
+            for row in decode_json(self._native.fetch_report(batch_id))
+        ]
 
     def fetch_result(self, batch_id: str, job_id: str) -> bytes:
         """Download a settled job's result, checked against its `result_root`."""
@@ -110,7 +114,10 @@ class Client:
 
     def fetch_payments(self, batch_id: str) -> list[Payment]:
         """Return every job's payment state and run, in submission order."""
-        return [Payment(**row) for row in decode_json(self._native.fetch_payments(batch_id))]
+        return [
+            create_record(Payment, row)
+            for row in decode_json(self._native.fetch_payments(batch_id))
+        ]
 
     def export_payments(
         self,
@@ -147,7 +154,7 @@ class Client:
             "execution_date": execution_date and execution_date.isoformat(),
         }
         reply = self._native.export_payments(json.dumps(request, default=os.fspath))
-        return ExportSummary(**decode_json(reply))
+        return create_record(ExportSummary, decode_json(reply))
 
     def hold_payments(self, batch_id: str, job_ids: Sequence[str]) -> DecisionSummary:
         """Keep payments out of future runs. The jobs need not be final yet."""
@@ -162,13 +169,15 @@ class Client:
 
     def release_all_unverified(self, batch_id: str) -> DecisionSummary:
         """Release every final, unverified payment that is not held."""
-        return DecisionSummary(**decode_json(self._native.release_all_unverified(batch_id)))
+        return create_record(
+            DecisionSummary, decode_json(self._native.release_all_unverified(batch_id))
+        )
 
     def _decide_payments(
         self, batch_id: str, job_ids: Sequence[str], decision: str
     ) -> DecisionSummary:
         reply = self._native.decide_payments(batch_id, job_ids, json.dumps(decision))
-        return DecisionSummary(**decode_json(reply))
+        return create_record(DecisionSummary, decode_json(reply))
 
     def export_evidence(self, batch_id: str) -> bytes:
         """Return the evidence bundle of a settled batch, for `verify_evidence`."""
@@ -190,5 +199,6 @@ def verify_evidence(
     """
     reply = _native.verify_evidence(bundle, Path(genesis_path), payment_paths, bank_details_path)
     summary, rows = decode_json(reply)
-    summary["runs"] = [PaymentRun(**run) for run in summary["runs"]]
-    return Evidence(**summary, rows=[ReportRow(**row) for row in rows])
+    summary["runs"] = [create_record(PaymentRun, run) for run in summary["runs"]]
+    summary["rows"] = [create_record(ReportRow, row) for row in rows]
+    return create_record(Evidence, summary)

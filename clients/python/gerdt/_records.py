@@ -2,10 +2,16 @@
 
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import Literal
+from typing import Any, Literal, TypeVar
 
 JobStatus = Literal["queued", "leased", "claimed", "disputed", "final", "failed"]
 PaymentState = Literal["unsettled", "no_payout", "held", "unverified", "payable", "exported"]
+Record = TypeVar("Record")
+
+
+def create_record(record_type: type[Record], values: dict[str, Any]) -> Record:
+    """Create a record from decoded JSON, ignoring the keys that `record_type` does not declare."""
+    return record_type(*[values[name] for name in record_type.__annotations__])
 
 
 @dataclass(frozen=True, slots=True)
