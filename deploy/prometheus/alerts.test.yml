@@ -27,8 +27,10 @@ tests:
       - {series: gerdt_worker_active, values: 0x120}
       - {series: gerdt_worker_slashed_cents, values: 0x100 5x20}
       - {series: gerdt_worker_penalties_cents, values: 0x100 5x20}
+      - {series: 'gerdt_watch_jobs{state="missed"}', values: 0x100 1x20}
+      - {series: 'gerdt_watch_jobs{state="contradicted"}', values: 0x100 1x20}
       - {series: 'up{job="gerdt-monitor"}', values: 0x120}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
-        exp_samples: [{value: 12}]
+        exp_samples: [{value: 14}]

@@ -75,6 +75,16 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A lease of the worker's account expired}
 
+      - alert: GerdtWatchMissed
+        expr: delta(gerdt_watch_jobs{state="missed"}[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: A job settled before the independent watcher had executed it}
+
+      - alert: GerdtWatchContradicted
+        expr: gerdt_watch_jobs{state="contradicted"} > 0
+        labels: {severity: critical}
+        annotations: {summary: A job settled on a trace that differs from the independent watcher's}
+
       - alert: GerdtTargetDown
         expr: up{job=~"gerdt-.+"} == 0
         for: 2m

@@ -235,7 +235,10 @@ impl Watcher {
                 tracing::error!(job = %id, name = spec.name, "the job settled on another trace");
                 self.settled.contradicted_count += 1;
             }
-            None => self.settled.missed_count += 1,
+            None => {
+                tracing::warn!(job = %id, name = spec.name, "the job settled before its check");
+                self.settled.missed_count += 1;
+            }
         }
     }
 

@@ -12,6 +12,27 @@ async fn scrape_metrics(url: &str) -> String {
     http.get(url).send().await.unwrap().text().await.unwrap()
 }
 
+fn find_metrics_url(log: &str) -> Option<&str> {
+    log.split(['"', '=', '\n']).find(|text| text.ends_with("/metrics"))
+}
+
+/// Runs an independent watcher that selects no job, and returns its metrics.
+async fn scrape_independent_watcher(network: &TestNetwork) -> String {
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let mut command =
+        network.create_command(&format!("watch --owner {owner} --beneficiary none --config"));
+    command.arg(network.devnet.get_node("executor-0").unwrap().get_config_path());
+    let mut watcher = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut stderr, mut log) = (BufReader::new(watcher.stderr.take().unwrap()), String::new());
+    while find_metrics_url(&log).is_none() {
+        assert_ne!(stderr.read_line(&mut log).await.unwrap(), 0, "{log}");
+    }
+    let url = find_metrics_url(&log).unwrap();
+    let has_coverage = async || scrape_metrics(url).await.contains("{state=\"missed\"} 0");
+    wait_until("the watcher reports its coverage", has_coverage).await;
+    scrape_metrics(url).await
+}
+
 #[tokio::test]
 async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
     let options = DevnetOptions {
@@ -28,7 +49,7 @@ async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
     let log =
         std::fs::read_to_string(network.devnet.get_node("executor-0").unwrap().get_log_path())
             .unwrap();
-    let worker_url = log.split(['"', '=', '\n']).find(|text| text.ends_with("/metrics")).unwrap();
+    let worker_url = find_metrics_url(&log).unwrap();
     let mut command = network.create_command("monitor --listen 127.0.0.1:0 --interval 1");
     let mut monitor = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let url =
@@ -52,7 +73,8 @@ async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
     let validator_url = network.devnet.get_node("validator-0").unwrap().rpc_url.clone().unwrap();
     let text = scrape_metrics(&url).await
         + &scrape_metrics(&(validator_url + "/metrics")).await
-        + &scrape_metrics(worker_url).await;
+        + &scrape_metrics(worker_url).await
+        + &scrape_independent_watcher(&network).await;
     assert!(text.contains("\ngerdt_validator_voting 1"), "{text}");
     let rules = std::fs::read_to_string(format!("{RULE_DIRECTORY}/alerts.yml")).unwrap();
     let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
