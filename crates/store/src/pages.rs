@@ -197,3 +197,39 @@ fn create_corruption_error(location: &PageLocation, reason: &'static str) -> Sto
     let file_name = format_segment_name(location.segment_id);
     StoreError::Corrupt { file_name, offset: location.offset.into(), reason }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::write_row;
+
+    #[test]
+    fn fuzzed_pages_are_refused_or_canonical() {
+        let location = PageLocation {
+            segment_id: 1,
+            offset: 2,
+            length_bytes: 3,
+            checksum: 4,
+            oldest_segment_id: 0,
+        };
+        let mut page = 3u32.to_le_bytes().to_vec();
+        write_row(&mut page, b"first", b"value");
+        let child = build_tree(&page[size_of::<u32>()..]).unwrap();
+        write_child_entry(&mut page, &child.summary, &location).unwrap();
+        write_row(&mut page, b"last", b"");
+        gerdt_fuzz::fuzz_decoder(20_000, &[page], |bytes| {
+            let Ok(entries) = decode_page(bytes, &location) else { return false };
+            let mut encoding = (entries.len() as u32).to_le_bytes().to_vec();
+            for entry in entries {
+                match entry {
+                    PageEntry::EncodedRow(row) => encoding.extend_from_slice(row),
+                    PageEntry::Child(PageReference { summary, location }) => {
+                        write_child_entry(&mut encoding, &summary, &location).unwrap();
+                    }
+                }
+            }
+            assert_eq!(encoding, bytes);
+            true
+        });
+    }
+}

@@ -1,6 +1,5 @@
 //! The reasons for which the ledger refuses a transaction.
 
-use crate::limits::MAX_NAME_BYTES;
 use crate::{AccountId, Amount, BatchNumber, Hash, Height, JobId, PublicKey};
 use std::ops::RangeInclusive;
 

@@ -96,6 +96,18 @@ async fn altered_missing_repeated_and_stale_records_are_rejected() {
 }
 
 #[tokio::test]
+async fn fuzzed_bundles_are_rejected() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    settle_batch(&client).await;
+    let original = export_bundle(&client).await.unwrap();
+    gerdt_fuzz::fuzz_decoder(300, &[original], |bytes| {
+        assert!(verify_evidence(bytes, client.get_genesis()).is_err());
+        decode::<Bundle>(bytes).is_ok()
+    });
+}
+
+#[tokio::test]
 async fn invalid_certificate_of_a_cached_header_is_not_exported() {
     let network = Network::start().await;
     let client = network.create_client();

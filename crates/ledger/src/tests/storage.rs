@@ -137,6 +137,34 @@ fn an_acknowledgement_withdraws_and_excludes_a_report() {
     assert!(!chain.get_row::<Encodings>(&0).is_overdue);
 }
 
+/// Every block is audited, which checks the supply and the indexes.
+#[test]
+fn fuzzed_reports_and_acknowledgements_leave_no_row_and_no_held_fee() {
+    use rand::RngExt;
+    let chains = [(1, 1), (1, 2), (2, 1), (2, 2)]
+        .map(|(protocol_version, root_byte)| start_versioned_job(protocol_version, root_byte));
+    gerdt_fuzz::run_seeds(100, |rng| {
+        let mut chain = chains[rng.random_range(0..chains.len())].clone();
+        let activation_index = rng.random_range(0..40);
+        for index in 0..40 {
+            if index == activation_index {
+                chain.activate_protocol(2);
+            }
+            let create_action = [create_report, create_acknowledgement][rng.random_range(0..2)];
+            let mut action = create_action(rng.random_range(1..4));
+            if rng.random() {
+                action = decode(&gerdt_fuzz::mutate_bytes(rng, &encode(&action))).unwrap_or(action);
+            }
+            let signer = get_validator(rng.random_range(0..4));
+            let transactions = vec![chain.create_transaction(signer, signer, action)];
+            chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions);
+            chain.advance_blocks(rng.random_range(0..8));
+        }
+        chain.advance_blocks(260);
+        chain.assert_no_storage_rows();
+    });
+}
+
 #[test]
 fn the_report_of_a_removed_validator_does_not_count() {
     let mut chain = start_claimed_job(1);

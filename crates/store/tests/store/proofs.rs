@@ -1,7 +1,7 @@
 //! Soundness: a proof that verifies states the truth, however it was produced.
 
 use gerdt_store::Snapshot;
-use gerdt_types::{Hash, KeyRange, StateRead, proof::*};
+use gerdt_types::{Hash, KeyRange, StateRead, decode, encode, proof::*};
 use proptest::prelude::*;
 
 use crate::fixtures::*;
@@ -107,6 +107,19 @@ fn altering_any_field_or_node_invalidates_the_proof() {
             assert!(forged.verify(&snapshot.get_root(), &range).is_err(), "{forged:?}");
         }
     }
+}
+
+#[test]
+fn fuzzed_proofs_are_refused_or_sound() {
+    let model = create_even_key_model();
+    let snapshot = create_snapshot(&model);
+    let ranges = [(0, Some(5)), (21, Some(22)), (21, Some(29)), (70, None)]
+        .map(|(start, end)| KeyRange { start: vec![start], end: end.map(|end| vec![end]) });
+    let samples = ranges.each_ref().map(|range| encode(&(range, prove_all(&snapshot, range))));
+    gerdt_fuzz::fuzz_decoder(20_000, &samples, |bytes| {
+        decode::<(KeyRange, RangeProof)>(bytes)
+            .is_ok_and(|(range, proof)| assert_sound(&proof, &snapshot.get_root(), &range, &model))
+    });
 }
 
 #[test]
