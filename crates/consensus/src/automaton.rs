@@ -120,9 +120,11 @@ impl<A: Application> BlockRules<A> {
         }
         self.shared.wait_until(|| self.shared.get_status().is_execution_current()).await;
         let ancestors = self.collect_ancestors(ancestry).await?;
-        if !self.application.verify(block.inner().get_block(), ancestors.clone()).await
-            || header.next_validators
-                != self.get_next_validators(header.height, header.state.height, ancestors).await
+        // The application applies the block while it verifies it, so the header must be valid first.
+        let next_validators =
+            self.get_next_validators(header.height, header.state.height, ancestors.clone()).await;
+        if header.next_validators != next_validators
+            || !self.application.verify(block.inner().get_block(), ancestors).await
         {
             return Some(false);
         }

@@ -55,6 +55,9 @@ impl Application for TestApplication {
 
     async fn verify(&self, block: Arc<Block>, mut ancestors: Vec<Arc<Block>>) -> bool {
         assert!(ancestors[0].header.height <= self.get_executed_height() + 1);
+        if block.header.next_validators.is_some() {
+            assert_eq!(block.header.next_validators, self.0.lock().approved_validators);
+        }
         ancestors.push(block.clone());
         for [parent, child] in ancestors.array_windows() {
             assert_eq!(child.header.parent, parent.header.compute_hash());
