@@ -47,9 +47,17 @@ impl Mempool {
         &self,
         ancestors: &[Arc<Block>],
     ) -> Result<Selection, StorageError> {
+        let transactions = ancestors.iter().flat_map(|block| &block.transactions);
+        let backlog_us: u64 =
+            transactions.map(|transaction| estimate_cost_us(&transaction.body.action)).sum();
         let lanes = (MAX_UNCHECKED_LAG_BLOCKS.into_iter())
-            .filter_map(|(lane, max_blocks)| (ancestors.len() <= max_blocks).then_some(lane));
+            .filter_map(|(lane, max_blocks)| (ancestors.len() <= max_blocks).then_some(lane))
+            .filter(|lane| *lane != Lane::General || backlog_us < self.get_max_lane_cost_us());
         self.fill_block(ancestors, None, &Vec::from_iter(lanes))
+    }
+
+    fn get_max_lane_cost_us(&self) -> u64 {
+        self.tick_interval.as_micros() as u64 * LANE_COST_PERCENT / 100
     }
 
     fn fill_block(
@@ -64,7 +72,7 @@ impl Mempool {
         let mut lanes = list_candidates(pool, checker, &included_ids, ancestors)?;
 
         let parameters = &self.genesis.parameters;
-        let max_cost_us = self.tick_interval.as_micros() as u64 * LANE_COST_PERCENT / 100;
+        let max_cost_us = self.get_max_lane_cost_us();
         let mut free_bytes = MAX_BLOCK_BYTES;
         for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
             for &lane in served_lanes {

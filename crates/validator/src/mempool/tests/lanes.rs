@@ -145,7 +145,7 @@ fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit(
 }
 
 #[test]
-fn each_lane_has_its_own_cost_budget() {
+fn each_lane_has_a_cost_budget_and_a_costly_backlog_sheds_the_general_lane() {
     let mut chain = TestChain::new(LANE_CAPACITY_BYTES);
     let transfers = (0..6500).map(|salt| sign_transfer(&chain.genesis, 3, salt, Amount(1)));
     let transactions = Vec::from_iter(transfers.chain([chain.sign_claim(LEASE_HOLDER, 0)]));
@@ -154,4 +154,8 @@ fn each_lane_has_its_own_cost_budget() {
     assert_eq!(chain.select_transactions(&[]).drained, [true; 4]);
     chain.executor.mempool.tick_interval = Duration::from_millis(1);
     assert_eq!(chain.select_transactions(&[]).drained, [true, true, true, false]);
+
+    let parent = chain.create_block(chain.select_transactions(&[]).transactions);
+    let selection = chain.get_mempool().select_unchecked_transactions(&[parent]).unwrap();
+    assert_eq!((selection.transactions.len(), selection.drained), (0, [true, true, true, false]));
 }
