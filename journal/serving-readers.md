@@ -24,6 +24,13 @@ That is about 1% of a core.
 Unsent replies share 128 MiB. Refusing requests when that is exhausted would let 32 stalled
 connections deny service, so replies shrink to 40 KiB instead, and stalled connections close after 10 s.
 
+## Sharing among addresses
+
+A fixed rate per address cannot fit both one worker and 2,000 behind one address. So addresses take turns in each
+thread's queue, and only the number of requests in progress is limited. Turns are not weighted by cost, so replies
+above 256 KiB have their own queue. Waiting ranges are looked up on the execution thread, where 8,192 queries of 256
+ranges would be two million lookups a block; beyond 32,768 a wide query simply waits for the next block.
+
 ## Which state a header commits to
 
 The parent's state gives the shortest delay: an effect is provable one block after its own. But a
@@ -41,6 +48,8 @@ harmful: at 16,000 transfers/s on four validators, with a load average near 80, 
 and 11,730/s, against 13,734, 10,203 and 13,062/s without. Three earlier pairs, with load averages
 from 90 to 355, had suggested the opposite twice. The wait is now skipped behind a block that is
 three quarters full. Its gain on a wide-area network is unmeasured.
+
+Both waits were later replaced by [applying proposals during the vote](latency.md).
 
 ## Throughput
 
