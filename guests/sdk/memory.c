@@ -6,29 +6,65 @@
 
 #define SIZE_CLASS_BYTES 16
 #define SIZE_CLASS_COUNT 64
+#define ADDRESS_RANGE_BYTES (64u << 10)
+#define LISTS_PER_SIZE_CLASS 64
 
 /* Volatile, so that the compiler does not turn the loops below into calls to themselves. */
 typedef volatile uint64_t __attribute__((may_alias)) word;
+typedef volatile uint32_t __attribute__((may_alias)) half_word;
 typedef volatile uint8_t byte;
 
-void *memmove(void *destination, const void *source, size_t byte_count) {
-    byte *output = destination, *end = output + byte_count;
-    const byte *input = source;
+#define BLOCK_BYTES 32
+
+/* Copies one to two elements of `type`. The two accesses overlap, which saves a loop over the last
+ * bytes whose exit the host would mispredict. */
+#define COPY_ENDS(type, output, input, byte_count)                                            \
+    do {                                                                                      \
+        uint64_t first = *(const type *)(input), last = ((const type *)(input + byte_count))[-1]; \
+        *(type *)(output) = first;                                                            \
+        ((type *)(output + byte_count))[-1] = last;                                           \
+    } while (0)
+
+/* Copies more than 16 bytes. It is separate, so that the engine can inline the short cases alone. */
+__attribute__((noinline)) static void *copy_words(void *destination, const byte *input, size_t byte_count) {
+    byte *output = destination;
     if ((uintptr_t)output - (uintptr_t)input < byte_count) {
-        for (input += byte_count; end - output >= 8; end -= 8, input -= 8)
-            *(word *)(end - 8) = *(const word *)(input - 8);
-        while (end != output)
-            *--end = *--input;
+        uint64_t first = *(const word *)input;
+        for (; byte_count > 8; byte_count -= 8)
+            ((word *)(output + byte_count))[-1] = ((const word *)(input + byte_count))[-1];
+        *(word *)output = first;
         return destination;
     }
-    for (; output != end - byte_count % 32; output += 32, input += 32)
+    const word *input_tail = (const word *)(input + byte_count) - 2;
+    uint64_t tail_words[2] = {input_tail[0], input_tail[1]};
+    byte *tail = output + byte_count - 16;
+    for (; (uintptr_t)output < (uintptr_t)tail - 16; output += BLOCK_BYTES, input += BLOCK_BYTES)
 #pragma GCC unroll 4
         for (int index = 0; index < 4; index++)
             ((word *)output)[index] = ((const word *)input)[index];
-    for (; output != end - byte_count % 8; output += 8, input += 8)
-        *(word *)output = *(const word *)input;
-    while (output != end)
-        *output++ = *input++;
+    if (output < tail) {
+        ((word *)output)[0] = ((const word *)input)[0];
+        ((word *)output)[1] = ((const word *)input)[1];
+    }
+    ((word *)tail)[0] = tail_words[0];
+    ((word *)tail)[1] = tail_words[1];
+    return destination;
+}
+
+void *memmove(void *destination, const void *source, size_t byte_count) {
+    byte *output = destination;
+    const byte *input = source;
+    if (byte_count > 16)
+        return copy_words(destination, input, byte_count);
+    if (byte_count >= 8) {
+        COPY_ENDS(word, output, input, byte_count);
+    } else if (byte_count >= 4) {
+        COPY_ENDS(half_word, output, input, byte_count);
+    } else if (byte_count) {
+        uint8_t middle = input[byte_count / 2];
+        COPY_ENDS(byte, output, input, byte_count);
+        output[byte_count / 2] = middle;
+    }
     return destination;
 }
 
@@ -37,32 +73,61 @@ void *memcpy(void *, const void *, size_t) __attribute__((alias("memmove")));
 void *memset(void *destination, int value, size_t byte_count) {
     byte *output = destination, *end = output + byte_count;
     uint64_t pattern = (uint8_t)value * 0x0101010101010101u;
-    for (; output != end - byte_count % 32; output += 32)
+    if (byte_count >= 8) {
+        for (byte *block_end = end - byte_count % BLOCK_BYTES; output != block_end; output += BLOCK_BYTES)
 #pragma GCC unroll 4
-        for (int index = 0; index < 4; index++)
-            ((word *)output)[index] = pattern;
-    for (; output != end - byte_count % 8; output += 8)
-        *(word *)output = pattern;
-    while (output != end)
-        *output++ = value;
+            for (int index = 0; index < 4; index++)
+                ((word *)output)[index] = pattern;
+        for (; output < end - 8; output += 8)
+            *(word *)output = pattern;
+        ((word *)end)[-1] = pattern;
+    } else if (byte_count >= 4) {
+        *(half_word *)output = pattern;
+        ((half_word *)end)[-1] = pattern;
+    } else if (byte_count) {
+        output[0] = value;
+        output[byte_count / 2] = value;
+        end[-1] = value;
+    }
     return destination;
 }
 
-/* The linker's --wrap option routes malloc(), calloc() and free() here. Small blocks are kept in one
- * list per size, and never return to picolibc. */
+int memcmp(const void *left, const void *right, size_t byte_count) {
+    const byte *left_bytes = left, *right_bytes = right, *end = left_bytes + byte_count;
+    while (end - left_bytes >= 8 && *(const word *)left_bytes == *(const word *)right_bytes)
+        left_bytes += 8, right_bytes += 8;
+    while (left_bytes != end) {
+        int difference = *left_bytes++ - *right_bytes++;
+        if (difference)
+            return difference;
+    }
+    return 0;
+}
+
+/* The linker's --wrap option routes malloc(), calloc() and free() here. Small blocks never return to
+ * picolibc. Each size has one free list per range of addresses, so that consecutive allocations are
+ * close together whatever the order in which they were freed. */
 void *__real_malloc(size_t size_bytes);
 void __real_free(void *block);
 
-static void *free_lists[SIZE_CLASS_COUNT + 1];
+struct free_list {
+    void **first_block;
+    struct free_list *next_nonempty_list;
+};
+
+static struct free_list free_lists[LISTS_PER_SIZE_CLASS][SIZE_CLASS_COUNT + 1], *nonempty_lists[SIZE_CLASS_COUNT + 1];
 
 void *__wrap_malloc(size_t size_bytes) {
     if (size_bytes > SIZE_CLASS_COUNT * SIZE_CLASS_BYTES)
         return __real_malloc(size_bytes);
     size_t size_class = (size_bytes + SIZE_CLASS_BYTES - 1 + !size_bytes) / SIZE_CLASS_BYTES;
-    void **block = free_lists[size_class];
-    if (!block)
+    struct free_list *list = nonempty_lists[size_class];
+    if (!list)
         return __real_malloc(size_class * SIZE_CLASS_BYTES);
-    free_lists[size_class] = *block;
+    void **block = list->first_block;
+    list->first_block = *block;
+    if (!list->first_block)
+        nonempty_lists[size_class] = list->next_nonempty_list;
     return block;
 }
 
@@ -70,10 +135,15 @@ void __wrap_free(void *block) {
     size_t size_class = block ? malloc_usable_size(block) / SIZE_CLASS_BYTES : 0;
     if (size_class == 0 || size_class > SIZE_CLASS_COUNT) {
         __real_free(block);
-    } else {
-        *(void **)block = free_lists[size_class];
-        free_lists[size_class] = block;
+        return;
     }
+    struct free_list *list = &free_lists[(uintptr_t)block / ADDRESS_RANGE_BYTES % LISTS_PER_SIZE_CLASS][size_class];
+    if (!list->first_block) {
+        list->next_nonempty_list = nonempty_lists[size_class];
+        nonempty_lists[size_class] = list;
+    }
+    *(void **)block = list->first_block;
+    list->first_block = block;
 }
 
 /* picolibc's calloc() relies on its own malloc() to zero the block. */

@@ -13,6 +13,12 @@ use crate::support::{FLOOD_ELF, create_execution, run_workload};
 
 const GUESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
 
+fn compile_native(sources: &[&str], binary: &Path) {
+    let mut compiler = Command::new("cc");
+    compiler.args(["-O2", "-Isdk"]).args(sources).args(["-lm", "-o"]).arg(binary);
+    assert!(compiler.current_dir(GUESTS_DIRECTORY).status().unwrap().success());
+}
+
 /// Returns the payout and the result of a native build of `source`.
 fn run_native(source: &str, input: &[u8], data: &[u8]) -> (u64, Vec<u8>) {
     let directory = tempfile::tempdir().unwrap();
@@ -20,9 +26,7 @@ fn run_native(source: &str, input: &[u8], data: &[u8]) -> (u64, Vec<u8>) {
         ["model", "input", "data"].map(|name| directory.path().join(name));
     std::fs::write(&input_path, input).unwrap();
     std::fs::write(&data_path, data).unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.args(["-O2", "-Isdk", source, "sdk/native.c", "-lm", "-o"]).arg(&binary);
-    assert!(compiler.current_dir(GUESTS_DIRECTORY).status().unwrap().success());
+    compile_native(&[source, "sdk/native.c"], &binary);
     let mut model = Command::new(binary);
     model.env("GERDT_DATA_FILE", data_path).stdin(File::open(input_path).unwrap());
     let output = model.output().unwrap();
@@ -55,6 +59,14 @@ fn kernels_equal_their_native_builds() {
         );
         assert_eq!((output.trace.terminal_state.payout, output.result), expected);
     }
+}
+
+#[test]
+fn double_arithmetic_equals_the_hosts() {
+    let directory = tempfile::tempdir().unwrap();
+    let binary = directory.path().join("float_check");
+    compile_native(&[concat!(env!("CARGO_MANIFEST_DIR"), "/tests/engine/float_check.c")], &binary);
+    assert!(Command::new(binary).arg("10000000").status().unwrap().success());
 }
 
 #[test]
@@ -102,7 +114,15 @@ fn runtime_supports_the_c_library() {
                     }
                 }
             for (volatile int shift = 0; shift < 64; shift++)
-                assert(__builtin_ctzl(0xabcdef01ul << shift) == shift);
+                assert(__builtin_ctzl(0xabcdef01ul << shift) == shift
+                    && __builtin_clzl(0x8000000000000100ul >> shift) == shift);
+            for (int length = 0; length < 20; length++)
+                for (int index = 0; index < 20; index++) {
+                    memset(block, 1, 100);
+                    block[index] = 200;
+                    assert((memcmp(block, block + 51, length) > 0) == (index < length));
+                    assert((memcmp(block + 51, block, length) == 0) == (index >= length));
+                }
             gerdt_set_payout(initialized + global[0] + global[1] + zeroed[39]);
             exit(0);
         }"#;
