@@ -22,6 +22,17 @@ struct DecodedInstruction {
     immediate: i32,
 }
 
+/// One completed step, by instruction indices.
+#[derive(Clone, Copy)]
+#[cfg_attr(not(all(target_arch = "x86_64", target_os = "linux")), allow(dead_code))]
+pub(crate) struct Observation {
+    pub index: usize,
+    /// It may lie outside the code.
+    pub next_index: usize,
+    /// The values of `rs1` and `rs2` before the step.
+    pub operands: [u64; 2],
+}
+
 /// A program's decoded code.
 pub(crate) struct Interpreter {
     instructions: Vec<DecodedInstruction>,
@@ -148,14 +159,45 @@ impl Interpreter {
         while step_count > 0 && cpu.status == Status::Running {
             let available_steps = step_count.min(cpu.step_limit.saturating_sub(cpu.step_count));
             step_count -=
-                self.run_ordinary_steps(cpu, memory, available_steps.saturating_sub(1)) + 1;
+                self.run_ordinary_steps(cpu, memory, available_steps.saturating_sub(1), |_, _| {
+                    false
+                }) + 1;
             execute_step(cpu, memory);
         }
     }
 
-    /// Runs up to `max_steps`, stops before a step that needs [`execute_step`], and returns the count.
+    /// Runs 1 to `max_steps` steps, fewer than remain to the step limit, and replaces `observations` by them.
+    /// It stops once `should_stop` holds for a step and the registers after it.
+    #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+    pub fn observe_steps(
+        &self,
+        cpu: &mut Cpu,
+        memory: &mut GuestMemory,
+        max_steps: u64,
+        observations: &mut Vec<Observation>,
+        mut should_stop: impl FnMut(Observation, &[u64]) -> bool,
+    ) {
+        observations.clear();
+        let step_count =
+            self.run_ordinary_steps(cpu, memory, max_steps, |observation, registers| {
+                observations.push(observation);
+                should_stop(observation, registers)
+            });
+        if step_count == 0 {
+            execute_step(cpu, memory);
+        }
+    }
+
+    /// Runs up to `max_steps` and returns the count. It stops before a step that needs [`execute_step`],
+    /// and after one for which `observe_step` returns true.
     #[inline(never)]
-    fn run_ordinary_steps(&self, cpu: &mut Cpu, memory: &mut GuestMemory, max_steps: u64) -> u64 {
+    fn run_ordinary_steps(
+        &self,
+        cpu: &mut Cpu,
+        memory: &mut GuestMemory,
+        max_steps: u64,
+        mut observe_step: impl FnMut(Observation, &[u64]) -> bool,
+    ) -> u64 {
         let Some(mut index) = get_instruction_index(cpu.pc) else { return 0 };
         // With 256 elements, a `u8` index needs no bounds check.
         let mut registers = [0; 256];
@@ -163,10 +205,16 @@ impl Interpreter {
         let (instructions, mut remaining_steps) = (self.instructions.as_slice(), max_steps);
         while remaining_steps > 0
             && let Some(instruction) = instructions.get(index)
+            && let operands =
+                [instruction.rs1, instruction.rs2].map(|source| registers[source as usize])
             && let Some(next_index) =
                 execute_instruction(instruction, index, &mut registers, cpu, memory)
         {
+            let observation = Observation { index, next_index, operands };
             (index, remaining_steps) = (next_index, remaining_steps - 1);
+            if observe_step(observation, &registers) {
+                break;
+            }
         }
         cpu.registers[1..].copy_from_slice(&registers[1..32]);
         cpu.pc = get_pc(index);

@@ -54,7 +54,7 @@ impl LoadedProgram {
         let image = Arc::new(Program::from_elf(elf)?);
         let interpreter = Interpreter::new(image.get_code());
         let translator =
-            (engine == Engine::Translator).then(|| Translator::new(&image)).transpose()?.flatten();
+            (engine == Engine::Translator).then(|| Translator::new(&image)).transpose()?;
         Ok(Arc::new(Self { image, interpreter, translator, data_file: Mutex::default() }))
     }
 

@@ -1,131 +1,176 @@
-//! The calling convention of translated code.
+//! The interface between the host and translated code.
 //!
-//! The trampoline copies a [`Frame`] to the top of the host stack and back. In between `rsp` points
-//! to that copy, `rax` is scratch, [`BUDGET`] counts steps and the GS base is guest address 0.
+//! `rbp` points into the frame, [`BUDGET`] counts steps and the GS base is guest address 0. In
+//! ascending order the frame has the constants, the fields below, the guest registers' slots and the
+//! slots of other spilled values. The host stack holds only the return addresses of guest calls.
 
-use std::mem::offset_of;
+use std::collections::HashMap;
 
-use gerdt_vm::instruction::Register;
+use gerdt_vm::instruction::register::RA;
 
-use super::allocation::{MAPPED_REGISTER_COUNT, RegisterMap};
+use super::conventions::Convention;
+use super::ir::{PC, REGISTER_COUNT};
+use super::layout::{Ending, Layout};
+use super::x86::Source::Immediate;
 use super::x86::{
-    Arithmetic, Assembler, HostRegister, Label, Location, RAX, RDI, RSP, Source, Unary,
+    Assembler, HostRegister, Label, Location, MemoryOperand, RAX, RBP, RDI, RDX, RSP, Unary,
 };
 
 pub const BUDGET: HostRegister = HostRegister(15);
-/// The host register of each element of a [`RegisterMap`]. Multiplication and division borrow
-/// `rdx`, so it comes last and holds the least used guest register.
-pub const HOST_REGISTERS: [u8; MAPPED_REGISTER_COUNT] =
-    [1, 3, 6, 7, 5, 8, 9, 10, 11, 14, 13, 12, 2];
+pub const ALLOCATABLE_REGISTERS: [HostRegister; 13] = {
+    use HostRegister as R;
+    [RAX, RDX, R(1), R(3), R(6), R(7), R(8), R(9), R(10), R(11), R(12), R(13), R(14)]
+};
 const CALLEE_SAVED_REGISTERS: [u8; 6] = [3, 5, 12, 13, 14, 15];
+/// A call beyond this depth exits, which empties the host stack.
+const MAX_STACK_BYTES: i32 = 32 << 10;
 
-pub const SAVED_RDX: Location = locate_field(offset_of!(Frame, scratch));
-pub const SAVED_OPERAND: Location = locate_field(offset_of!(Frame, scratch) + 8);
-pub const JUMP_TABLE: Location = locate_field(offset_of!(Frame, jump_table_word_address));
+/// Puts all guest registers' slots within an 8-bit displacement.
+const FIRST_SLOT_OFFSET: i32 = -128;
+pub const SCRATCH: Location = locate_field(0);
+pub const STACK_LIMIT: Location = locate_field(1);
+const HOST_STACK_POINTER: Location = locate_field(2);
+pub const SAVED_BUDGET: Location = locate_field(3);
+pub const ENTRY_ADDRESS: Location = locate_field(4);
+/// An exit along an edge that the profile lacks stores the jump's instruction index here.
+pub const EXIT_SOURCE: Location = locate_field(5);
+/// The index of the latest indirect call.
+pub const CALL_SOURCE: Location = locate_field(6);
+const FIRST_REGISTER_FIELD: usize = 7;
+const FIELD_COUNT: usize = FIRST_REGISTER_FIELD + 16;
 
-/// [`Frame::exit_value`] is the index of a block that was charged but has not run.
-pub const EXIT_AT_BLOCK: u64 = 0;
-/// [`Frame::exit_value`] is the target's offset in the code, rotated right by 2 bits.
-pub const EXIT_AT_INDIRECT_JUMP: u64 = 1;
-/// Only [`Frame::budget`] is meaningful.
-pub const EXIT_AT_FAULT: u64 = 2;
+const fn locate_field(index: usize) -> Location {
+    Location::from_offset(RBP, FIRST_SLOT_OFFSET - 8 * (index as i32 + 1))
+}
 
-#[repr(C)]
+pub fn locate_slot(index: usize) -> Location {
+    Location::from_offset(RBP, FIRST_SLOT_OFFSET + 8 * index as i32)
+}
+
+/// Returns the field from which the trampoline loads `register`.
+pub fn locate_initial_value(register: HostRegister) -> Location {
+    locate_field(FIRST_REGISTER_FIELD + usize::from(register.0))
+}
+
+/// The variable parts of a translation's frame.
 #[derive(Default)]
+pub struct FrameLayout {
+    constants: HashMap<u64, Location>,
+    pub slot_count: usize,
+}
+
+/// One thread's working memory for one translation.
 pub struct Frame {
-    /// The first word also receives the return address of each host `call`.
-    scratch: [u64; 2],
-    /// `x31` to `x1`. The high registers are unmapped most often, so they get the 8-bit displacements.
-    unmapped_registers: [u64; 31],
-    mapped_registers: [u64; MAPPED_REGISTER_COUNT],
-    pub budget: i64,
-    /// The jump table's address divided by 8.
-    pub jump_table_word_address: usize,
-    pub entry_address: usize,
-    pub exit_reason: u64,
-    pub exit_value: u64,
+    words: Vec<u64>,
+    /// The word that `rbp` points to.
+    base_index: usize,
+}
+
+impl FrameLayout {
+    pub fn locate_constant(&mut self, constant: u64) -> Location {
+        let next_location = locate_field(FIELD_COUNT + self.constants.len());
+        *self.constants.entry(constant).or_insert(next_location)
+    }
+
+    pub fn create_frame(&self) -> Frame {
+        let field_count = FIELD_COUNT + self.constants.len();
+        let words = vec![0; field_count + self.slot_count.max(REGISTER_COUNT)];
+        let mut frame =
+            Frame { words, base_index: field_count + (-FIRST_SLOT_OFFSET / 8) as usize };
+        self.constants
+            .iter()
+            .for_each(|(&constant, &location)| *frame.get_word(location) = constant);
+        frame
+    }
 }
 
 impl Frame {
-    /// Copies `x1` to `x31` to where a block with `map` expects them.
-    pub fn store_registers(&mut self, registers: &[u64; 32], map: &RegisterMap) {
-        self.unmapped_registers = std::array::from_fn(|index| registers[31 - index]);
-        self.mapped_registers = map.map(|register| registers[register as usize]);
+    /// Returns the field or slot at `location`.
+    pub fn get_word(&mut self, location: Location) -> &mut u64 {
+        let Location::Memory(operand) = location else { unreachable!("the frame is in memory") };
+        &mut self.words[self.base_index.wrapping_add_signed(operand.offset as isize / 8)]
     }
 
-    /// Inverts [`Self::store_registers`].
-    pub fn load_registers(&self, registers: &mut [u64; 32], map: &RegisterMap) {
-        let unmapped = (1..32).rev().zip(self.unmapped_registers);
-        for (register, value) in unmapped.chain(map.iter().copied().zip(self.mapped_registers)) {
-            registers[register as usize] = value;
-        }
+    pub fn get_base_pointer(&mut self) -> *mut u64 {
+        self.words.as_mut_ptr().wrapping_add(self.base_index)
     }
 }
 
-const fn locate_field(offset: usize) -> Location {
-    Location::from_offset(RSP, offset as i32)
-}
-
-/// Returns where `register`, which is not 0, lives while it is unmapped.
-pub fn locate_slot(register: Register) -> Location {
-    assert!((1..32).contains(&register));
-    locate_field(offset_of!(Frame, unmapped_registers) + 8 * (31 - register as usize))
-}
-
-/// Returns where `register`, which is not 0, lives under `map`.
-pub fn locate_register(map: &RegisterMap, register: Register) -> Location {
-    match map.iter().position(|&mapped| mapped == register) {
-        Some(index) => HostRegister(HOST_REGISTERS[index]).into(),
-        None => locate_slot(register),
-    }
-}
-
-/// Where translated code jumps to leave, with [`Frame::exit_value`] in `rax`.
+/// Where translated code jumps to leave.
 #[derive(Clone, Copy)]
-pub struct Exits {
-    pub block: Label,
-    pub indirect_jump: Label,
-    /// The same, after the jump table's address was added to `rax`.
-    pub jump_table_miss: Label,
-    pub fault: Label,
+pub struct Trampoline {
+    /// An `extern "sysv64" fn(base_pointer) -> bool`, which returns whether the guest's memory access faulted.
+    pub entry: Label,
+    /// Expects [`Convention::SLOTS`].
+    pub exit: Label,
+    /// Expects [`Convention::STANDARD`].
+    pub call_exit: Label,
+    /// The same, and reports [`CALL_SOURCE`].
+    pub unknown_callee_exit: Label,
+    /// Expects [`Convention::STANDARD`] with the pc in `ra`.
+    pub return_exit: Label,
+    /// Only saves the budget.
+    pub fault_exit: Label,
 }
 
-/// Emits an `extern "sysv64" fn(&mut Frame)`.
-pub fn emit_trampoline(assembler: &mut Assembler) -> Exits {
-    let word_offsets = (0..size_of::<Frame>() as i32).step_by(8);
-    let live_registers = (HOST_REGISTERS.into_iter().map(HostRegister))
-        .zip((offset_of!(Frame, mapped_registers)..).step_by(8))
-        .chain([(BUDGET, offset_of!(Frame, budget))]);
-    let saved_registers = CALLEE_SAVED_REGISTERS.into_iter().map(HostRegister).chain([RDI]);
-    let stack_words = (saved_registers.map(Location::from))
-        .chain(word_offsets.rev().map(|offset| Location::from_offset(RDI, offset)));
+/// `continuations` has the label for a return to each instruction index, for when the host stack is empty.
+pub fn emit_trampoline(layout: &mut Layout, continuations: Vec<(usize, Label)>) -> Trampoline {
+    let [entry, exit, call_exit, unknown_callee_exit, return_exit, fault_exit, stack_bottom] =
+        [(); _].map(|()| layout.create_label());
+    let return_address =
+        Convention::STANDARD.registers[usize::from(RA)].expect("ra has a host register");
+    layout.define_fragment(entry, 0.0, emit_prologue(), Ending::Jump(stack_bottom));
+    layout.define_fragment(exit, 0.0, emit_epilogue(false), Ending::Indirect);
+    layout.define_fragment(fault_exit, 0.0, emit_epilogue(true), Ending::Indirect);
 
-    stack_words.clone().for_each(|word| assembler.emit_unary(Unary::Push, 8, word));
-    live_registers
-        .clone()
-        .for_each(|(register, offset)| assembler.emit_move(8, register, locate_field(offset)));
-    assembler.emit_unary(Unary::Jmp, 8, locate_field(offset_of!(Frame, entry_address)));
+    let mut assembler = Assembler::default();
+    let table = layout.add_table(continuations, return_exit);
+    let target = table.emit_lookup(&mut assembler, return_address, RDX);
+    assembler.emit_unary(Unary::Call, 4, target);
+    layout.define_fragment(stack_bottom, 0.0, assembler, Ending::Jump(stack_bottom));
 
-    let epilogue = assembler.bind_new_label();
-    for (register, offset) in live_registers.chain([(RAX, offset_of!(Frame, exit_value))]) {
-        assembler.emit_move(8, locate_field(offset), register);
+    let mut assembler = Assembler::default();
+    assembler.emit_move(8, RAX, return_address);
+    layout.define_fragment(return_exit, 0.0, assembler, Ending::Jump(call_exit));
+
+    let mut assembler = Assembler::default();
+    for (register, host) in (PC..).zip(Convention::STANDARD.registers) {
+        host.into_iter().for_each(|host| assembler.emit_move(8, locate_slot(register), host));
     }
-    assembler.emit_move(8, RDI, locate_field(size_of::<Frame>()));
-    stack_words.rev().for_each(|word| assembler.emit_unary(Unary::Pop, 8, word));
-    assembler.emit_return();
+    layout.define_fragment(call_exit, 0.0, assembler, Ending::Jump(exit));
 
-    let jump_table_miss = assembler.bind_new_label();
-    assembler.emit_arithmetic(Arithmetic::Sub, 8, RAX, JUMP_TABLE);
-    let [indirect_jump, block, fault] =
-        [EXIT_AT_INDIRECT_JUMP, EXIT_AT_BLOCK, EXIT_AT_FAULT].map(|reason| {
-            let label = assembler.bind_new_label();
-            assembler.emit_move(
-                8,
-                locate_field(offset_of!(Frame, exit_reason)),
-                Source::Immediate(reason as i32),
-            );
-            assembler.emit_jump(epilogue);
-            label
-        });
-    Exits { block, indirect_jump, jump_table_miss, fault }
+    let mut assembler = Assembler::default();
+    assembler.emit_move(8, RDX, CALL_SOURCE);
+    assembler.emit_move(8, EXIT_SOURCE, RDX);
+    layout.define_fragment(unknown_callee_exit, 0.0, assembler, Ending::Jump(call_exit));
+    Trampoline { entry, exit, call_exit, unknown_callee_exit, return_exit, fault_exit }
+}
+
+fn emit_prologue() -> Assembler {
+    let mut assembler = Assembler::default();
+    for register in CALLEE_SAVED_REGISTERS {
+        assembler.emit_unary(Unary::Push, 4, HostRegister(register));
+    }
+    assembler.emit_move(8, RBP, RDI);
+    assembler.emit_move(8, HOST_STACK_POINTER, RSP);
+    assembler.emit_lea(8, RAX, MemoryOperand::from_offset(RSP, -MAX_STACK_BYTES));
+    assembler.emit_move(8, STACK_LIMIT, RAX);
+    assembler.emit_move(8, BUDGET, SAVED_BUDGET);
+    for register in ALLOCATABLE_REGISTERS {
+        assembler.emit_move(8, register, locate_initial_value(register));
+    }
+    assembler.emit_unary(Unary::Call, 4, ENTRY_ADDRESS);
+    assembler
+}
+
+fn emit_epilogue(is_fault: bool) -> Assembler {
+    let mut assembler = Assembler::default();
+    assembler.emit_move(8, SAVED_BUDGET, BUDGET);
+    assembler.emit_move(8, RSP, HOST_STACK_POINTER);
+    assembler.emit_move(8, RAX, Immediate(is_fault.into()));
+    for register in CALLEE_SAVED_REGISTERS.into_iter().rev() {
+        assembler.emit_unary(Unary::Pop, 4, HostRegister(register));
+    }
+    assembler.emit_return();
+    assembler
 }

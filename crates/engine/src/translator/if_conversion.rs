@@ -1,66 +1,63 @@
 //! Finds the branches to replace by conditional moves.
 //!
 //! RV64IM has no conditional move, so its compilers express a minimum or an absolute value as a
-//! branch around an instruction or two. Such branches are often unpredictable.
+//! branch around a few instructions. Such branches are often unpredictable.
 
-use gerdt_vm::instruction::Operation;
+use gerdt_vm::Instruction;
+use gerdt_vm::instruction::Operation::*;
 
-use super::allocation::RegisterMap;
-use super::ir::{Block, Expression, Terminator, list_registers};
+use super::graph::get_target_index;
+use super::profile::Profile;
 
-pub const MAX_ARM_STEPS: u32 = 3;
-/// A branch stays if the profile shows one of its directions less than once in this many times.
-const MIN_PREDICTABLE_RATIO: u32 = 12;
+pub const MAX_ARM_STEPS: usize = 6;
+/// A branch stays unless its rarer direction has this share, per instruction of both arms and one more.
+const MIN_SHARE_PER_STEP: f32 = 0.05;
 
-/// A branch with one successor, the arm, that only computes values and continues at the other, the join.
-#[derive(Clone, Copy)]
-pub struct Conversion {
-    pub arm: usize,
-    pub join: usize,
+/// Two paths from a branch that only compute values and then meet.
+#[derive(Clone)]
+pub struct Diamond {
+    /// The instruction indices of the taken path and of the other.
+    pub arms: [Vec<usize>; 2],
+    pub join_index: usize,
 }
 
-/// Returns the conversion of the branch that ends the block at `index`, which has `map`.
-pub fn find_conversion(blocks: &[Block], index: usize, map: &RegisterMap) -> Option<Conversion> {
-    let block = &blocks[index];
-    let Terminator::Branch { target, .. } = block.terminator else { return None };
-    // A comparison of two unmapped registers needs `rax`, which holds the arm's first value.
-    if list_registers(block.terminator.get_source_mask())
-        .filter(|register| !map.contains(register))
-        .count()
-        > 1
-    {
+/// Returns the diamond of the branch by `offset` at `index`, if conditional moves are probably faster.
+pub fn find_diamond(
+    code: &[Instruction],
+    profile: &Profile,
+    index: usize,
+    offset: i32,
+) -> Option<Diamond> {
+    let [untaken_count, taken_count] = profile.get_edge_counts(index);
+    let minority_share = untaken_count.min(taken_count) / (untaken_count + taken_count);
+    if minority_share < MIN_SHARE_PER_STEP {
         return None;
     }
-    let candidates =
-        [Conversion { arm: index + 1, join: target }, Conversion { arm: target, join: index + 1 }];
-    candidates.into_iter().find(|&Conversion { arm, join }| {
-        let arm_count = blocks[arm].execution_count;
-        let minority_count = arm_count.min(block.execution_count.saturating_sub(arm_count));
-        is_convertible(&blocks[arm], map)
-            && blocks[arm].terminator.list_successors(arm).eq([join])
-            && minority_count * MIN_PREDICTABLE_RATIO >= block.execution_count
-    })
+    let mut arms =
+        [get_target_index(index, offset), index + 1].map(|start| trace_arm(code, profile, start));
+    let join_index = *arms[0].iter().find(|index| arms[1].contains(index))?;
+    for arm in &mut arms {
+        arm.truncate(arm.iter().position(|&index| index == join_index)?);
+    }
+    let computations =
+        arms.iter().flatten().filter(|&&index| !matches!(code[index], Instruction::Jal { .. }));
+    (minority_share >= MIN_SHARE_PER_STEP * (computations.count() + 1) as f32)
+        .then_some(Diamond { arms, join_index })
 }
 
-/// The first value is computed before the comparison. The others must leave the flags unchanged.
-fn is_convertible(arm: &Block, map: &RegisterMap) -> bool {
-    use Operation::*;
-    let is_cheap = |(position, expression)| match expression {
-        Expression::Load { .. } | Expression::Store { .. } => false,
-        Expression::Binary {
-            operation: Div | Divu | Rem | Remu | Divw | Divuw | Remw | Remuw,
-            ..
-        } => false,
-        Expression::Binary { .. } => position == 0,
-        Expression::Sum { sum, .. } => {
-            position == 0
-                || [sum.base, sum.index].iter().any(|term| *term == 0 || map.contains(term))
-        }
-        Expression::Constant(_) | Expression::Extend { .. } | Expression::RotateRight { .. } => {
-            true
-        }
-    };
-    arm.step_count <= MAX_ARM_STEPS
-        && arm.terminator.get_link() == 0
-        && arm.statements.iter().map(|statement| statement.expression).enumerate().all(is_cheap)
+/// Returns the path from `start_index`. All its instructions but the last are cheap and cannot fault.
+fn trace_arm(code: &[Instruction], profile: &Profile, start_index: usize) -> Vec<usize> {
+    let get_successor =
+        |&index: &usize| match code.get(index).filter(|_| profile.get_count(index) > 0.0)? {
+            Instruction::Op {
+                operation: Div | Divu | Rem | Remu | Divw | Divuw | Remw | Remuw,
+                ..
+            } => None,
+            Instruction::Op { .. } | Instruction::OpImm { .. } | Instruction::Lui { .. } => {
+                Some(index + 1)
+            }
+            Instruction::Jal { rd: 0, offset } => Some(get_target_index(index, *offset)),
+            _ => None,
+        };
+    std::iter::successors(Some(start_index), get_successor).take(MAX_ARM_STEPS + 1).collect()
 }

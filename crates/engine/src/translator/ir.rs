@@ -1,178 +1,365 @@
-//! The intermediate representation: RISC-V operations on guest registers, plus the x86 forms that
-//! replace several of them. Register 0 reads as zero, so it also stands for an absent operand.
+//! The intermediate representation: trees of blocks in static single assignment form.
+//!
+//! A tree is entered only at its root, with one parameter per guest register. No other value crosses
+//! from one tree to another, so the host can enter any tree. A `width` is 4 or 8 bytes, and an
+//! operation of width 4 zero-extends its result, as on x86.
 
-use gerdt_vm::instruction::{Condition, Operation, Register};
+use std::ops::{Index, IndexMut};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Operand {
-    /// Never register 0.
-    Register(Register),
-    Immediate(i32),
+use gerdt_vm::instruction::{Condition, Operation};
+
+pub const REGISTER_COUNT: usize = 32;
+/// The pc has the index of `x0`, which needs no storage. Its lowest bit is ignored.
+pub const PC: usize = 0;
+/// One bit per guest register.
+pub type RegisterMask = u32;
+/// One bit per block of a tree.
+pub type BlockMask = u128;
+
+/// An index into [`Tree::expressions`]. The first [`REGISTER_COUNT`] are the parameters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Value(pub u16);
+
+impl<T> Index<Value> for Vec<T> {
+    type Output = T;
+
+    fn index(&self, value: Value) -> &T {
+        &self[usize::from(value.0)]
+    }
+}
+
+impl<T> IndexMut<Value> for Vec<T> {
+    fn index_mut(&mut self, value: Value) -> &mut T {
+        &mut self[usize::from(value.0)]
+    }
 }
 
 /// `base + (index << shift) + offset`, with `shift <= 3`: an x86 effective address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sum {
-    pub base: Register,
-    pub index: Register,
+    pub base: Option<Value>,
+    pub index: Option<Value>,
     pub shift: u8,
     pub offset: i32,
 }
 
-/// With `is_word`, the low 32 bits of the value are sign-extended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Comparison {
+    pub condition: Condition,
+    pub width: u8,
+    pub left: Value,
+    pub right: Value,
+    /// Compares `left & right` with zero instead. The condition is `Eq` or `Ne`.
+    pub is_bit_test: bool,
+}
+
+/// Shifts mask their amount to the operand's width, on x86 as on RISC-V.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operator {
+    Sub,
+    And,
+    Or,
+    Xor,
+    Mul,
+    Shl,
+    Shr,
+    Sar,
+    /// The amount is a constant.
+    RotateRight,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expression {
+    Parameter,
     Constant(u64),
-    Sum { sum: Sum, is_word: bool },
-    Binary { operation: Operation, left: Operand, right: Operand },
-    Extend { source: Register, byte_count: u8, is_signed: bool },
-    RotateRight { source: Register, amount: u8, is_word: bool },
-    Load { address: Sum, byte_count: u8, is_signed: bool },
-    Store { address: Sum, byte_count: u8, value: Operand },
+    Sum {
+        sum: Sum,
+        width: u8,
+    },
+    Binary {
+        operator: Operator,
+        width: u8,
+        left: Value,
+        right: Value,
+    },
+    /// A high product or a division. A 32-bit division leaves the upper half undefined.
+    Wide {
+        operation: Operation,
+        left: Value,
+        right: Value,
+        expected_divisor: Option<i32>,
+    },
+    Extract {
+        source: Value,
+        byte_offset: u8,
+        byte_count: u8,
+        is_signed: bool,
+    },
+    SwapBytes {
+        source: Value,
+        width: u8,
+    },
+    /// 1 if the comparison holds, and otherwise 0.
+    Flag(Comparison),
+    /// `left` if the comparison holds, and otherwise `right`.
+    Select {
+        comparison: Comparison,
+        left: Value,
+        right: Value,
+    },
+    /// `left + right`, plus 1 if the comparison holds. Its condition is `Ltu`.
+    AddCarry {
+        comparison: Comparison,
+        left: Value,
+        right: Value,
+    },
+    Load {
+        address: Sum,
+        byte_count: u8,
+        is_signed: bool,
+    },
+    Store {
+        address: Sum,
+        byte_count: u8,
+        source: Value,
+    },
+    /// Counts `step_count` further steps if the comparison holds.
+    Charge {
+        comparison: Comparison,
+        step_count: u8,
+    },
 }
 
+/// What is known of a value's bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Statement {
-    /// 0 discards the value.
-    pub destination: Register,
-    pub expression: Expression,
-    /// Otherwise the destination's upper 32 bits may get any value.
-    pub needs_upper_half: bool,
-    /// The divisor, at least 2, that the profile predicts for a division. The code checks it.
-    pub expected_divisor: Option<i32>,
+pub struct KnownBits {
+    /// The bits that can be 1.
+    pub mask: u64,
+    /// Whether the value is the sign extension of its lower half.
+    pub is_word: bool,
 }
 
-/// The end of a block. A `target` is a block index; a `link` register receives the return address.
+/// Trees are named by their index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Tree(usize),
+    /// Without a `callee`, the pc selects it.
+    Call {
+        callee: Option<usize>,
+        continuation: usize,
+    },
+    /// Continues at the address in `ra`.
+    Return,
+    /// Continues in the interpreter.
+    Exit,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Edge {
+    pub target: Target,
+    pub weight: f32,
+    /// The steps since the tree's root, without those of [`Expression::Charge`].
+    pub step_count: i32,
+    /// The jump that an exit on this edge reports to the profile.
+    pub source_index: Option<usize>,
+    /// By guest register. `None` if the target does not need it.
+    pub arguments: [Option<Value>; REGISTER_COUNT],
+}
+
+#[derive(Clone, Debug, Default)]
 pub enum Terminator {
-    FallThrough,
-    Branch {
-        condition: Condition,
-        left: Operand,
-        right: Operand,
-        target: usize,
-    },
-    Jump {
-        link: Register,
-        target: usize,
-    },
-    IndirectJump {
-        link: Register,
-        base: Register,
-        offset: i32,
-    },
-    /// The whole block is left to the interpreter, because it runs into an exit or a trap.
-    Interpret,
+    /// Takes the only edge.
+    #[default]
+    Jump,
+    /// Continues in the first child if the comparison holds, and otherwise in the second.
+    Branch(Comparison),
+    /// Ends an empty root. Each edge to it continues in the first child if the budget is exhausted, and otherwise
+    /// in the second.
+    CheckBudget,
+    /// Takes the edge whose element of `instruction_indices` is at `pc`, or else continues in the only child.
+    Switch { pc: Value, instruction_indices: Vec<usize> },
 }
 
-/// Straight-line code that is entered only at its start. Blocks are indexed in address order.
-#[derive(Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Block {
-    /// The index of the first instruction.
-    pub start_index: usize,
-    pub step_count: u32,
-    pub statements: Vec<Statement>,
+    /// The estimated execution count.
+    pub weight: f32,
+    /// In execution order, without parameters and constants.
+    pub values: Vec<Value>,
     pub terminator: Terminator,
-    /// Whether an indirect jump probably leads here.
-    pub is_indirect_target: bool,
-    /// How often the profile has seen the block.
-    pub execution_count: u32,
+    pub parent: Option<usize>,
+    /// Block indices, which exceed this block's.
+    pub children: Vec<usize>,
+    pub edges: Vec<Edge>,
 }
 
-impl Operand {
-    pub fn from_register(register: Register) -> Self {
-        if register == 0 { Self::Immediate(0) } else { Self::Register(register) }
-    }
+/// An unreachable tree has no blocks.
+#[derive(Debug, Default)]
+pub struct Tree {
+    pub expressions: Vec<Expression>,
+    pub known_bits: Vec<KnownBits>,
+    /// By value: a cheaper one with the same lower half, other than the source of an extension.
+    pub lower_halves: Vec<Option<Value>>,
+    pub blocks: Vec<Block>,
+}
 
-    fn get_mask(self) -> u32 {
-        match self {
-            Self::Register(register) => 1 << register,
-            Self::Immediate(_) => 0,
-        }
+impl std::ops::Not for Comparison {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        use Condition::*;
+        let condition = match self.condition {
+            Eq => Ne,
+            Ne => Eq,
+            Lt => Ge,
+            Ge => Lt,
+            Ltu => Geu,
+            Geu => Ltu,
+        };
+        Self { condition, ..self }
     }
 }
 
-impl Sum {
-    fn get_mask(self) -> u32 {
-        (1 << self.base | 1 << self.index) & !1
+impl Operator {
+    pub fn is_commutative(self) -> bool {
+        matches!(self, Self::And | Self::Or | Self::Xor | Self::Mul)
     }
 }
 
 impl Expression {
-    /// Returns the set of registers read, as a bit mask.
-    pub fn get_source_mask(self) -> u32 {
-        match self {
-            Self::Constant(_) => 0,
-            Self::Sum { sum, .. } | Self::Load { address: sum, .. } => sum.get_mask(),
-            Self::Binary { left, right, .. } => left.get_mask() | right.get_mask(),
-            Self::Extend { source, .. } | Self::RotateRight { source, .. } => 1 << source,
-            Self::Store { address, value, .. } => address.get_mask() | value.get_mask(),
-        }
+    /// Yields first the operand that a two-address instruction overwrites.
+    pub fn list_operands(self) -> impl Iterator<Item = Value> + Clone {
+        let operands = match self {
+            Self::Parameter | Self::Constant(_) => [None; 4],
+            Self::Sum { sum, .. } | Self::Load { address: sum, .. } => {
+                [sum.base, sum.index, None, None]
+            }
+            Self::Store { address, source, .. } => {
+                [address.base, address.index, Some(source), None]
+            }
+            Self::Extract { source, .. } | Self::SwapBytes { source, .. } => {
+                [Some(source), None, None, None]
+            }
+            Self::Binary { left, right, .. }
+            | Self::Wide { left, right, .. }
+            | Self::Flag(Comparison { left, right, .. })
+            | Self::Charge { comparison: Comparison { left, right, .. }, .. } => {
+                [Some(left), Some(right), None, None]
+            }
+            Self::Select { comparison, left, right }
+            | Self::AddCarry { comparison, left, right } => {
+                [left, right, comparison.left, comparison.right].map(Some)
+            }
+        };
+        operands.into_iter().flatten()
     }
 
-    /// Whether the expression can fault, and so must run even if its value is unused.
-    pub fn accesses_memory(&self) -> bool {
-        matches!(self, Self::Load { .. } | Self::Store { .. })
-    }
-}
-
-impl Statement {
-    /// A statement without effect, which dead-code elimination removes.
-    pub const EMPTY: Self = Self::new(0, Expression::Constant(0));
-
-    pub const fn new(destination: Register, expression: Expression) -> Self {
-        Self { destination, expression, needs_upper_half: true, expected_divisor: None }
-    }
-
-    pub fn reads_register(&self, register: Register) -> bool {
-        self.expression.get_source_mask() >> register & 1 != 0
+    /// Whether it must run in its position even if its value is unused. A load can fault.
+    pub fn has_effect(self) -> bool {
+        matches!(self, Self::Load { .. } | Self::Store { .. } | Self::Charge { .. })
     }
 }
 
 impl Terminator {
-    /// Returns the set of registers read, as a bit mask.
-    pub fn get_source_mask(self) -> u32 {
-        match self {
-            Self::Branch { left, right, .. } => left.get_mask() | right.get_mask(),
-            Self::IndirectJump { base, .. } => Operand::from_register(base).get_mask(),
-            _ => 0,
-        }
-    }
-
-    /// Returns the link register, which is 0 unless this is a call.
-    pub fn get_link(&self) -> Register {
-        match *self {
-            Self::Jump { link, .. } | Self::IndirectJump { link, .. } => link,
-            _ => 0,
-        }
-    }
-
-    /// Yields the statically known successors of the block at `block_index`, the jump target first.
-    pub fn list_successors(
-        &self,
-        block_index: usize,
-    ) -> impl Iterator<Item = usize> + Clone + use<> {
-        let successors = match *self {
-            Self::FallThrough => [None, Some(block_index + 1)],
-            Self::Branch { target, .. } => [Some(target), Some(block_index + 1)],
-            Self::Jump { target, .. } => [Some(target), None],
-            Self::IndirectJump { .. } | Self::Interpret => [None, None],
+    pub fn list_operands(&self) -> impl Iterator<Item = Value> + use<> {
+        let operands = match *self {
+            Self::Jump | Self::CheckBudget => [None; 2],
+            Self::Branch(comparison) => [comparison.left, comparison.right].map(Some),
+            Self::Switch { pc, .. } => [Some(pc), None],
         };
-        successors.into_iter().flatten()
+        operands.into_iter().flatten()
     }
 }
 
-/// Yields the registers in the bit `mask`.
-pub fn list_registers(mut mask: u32) -> impl Iterator<Item = Register> {
+impl Block {
+    /// Yields the values that the terminator and the edges read.
+    pub fn list_outputs(&self) -> impl Iterator<Item = Value> {
+        let arguments = self.edges.iter().flat_map(Edge::list_arguments).map(|(_, value)| value);
+        self.terminator.list_operands().chain(arguments)
+    }
+}
+
+impl Edge {
+    /// Yields each guest register that the target needs, with its value.
+    pub fn list_arguments(&self) -> impl Iterator<Item = (usize, Value)> {
+        self.arguments
+            .iter()
+            .enumerate()
+            .filter_map(|(register, value)| Some((register, (*value)?)))
+    }
+
+    pub fn retain_arguments(&mut self, mask: RegisterMask) {
+        list_bits(!mask).for_each(|register| self.arguments[register] = None);
+    }
+}
+
+impl Tree {
+    pub fn get_constant(&self, value: Value) -> Option<u64> {
+        match self.expressions[value] {
+            Expression::Constant(constant) => Some(constant),
+            _ => None,
+        }
+    }
+
+    /// Returns the cheapest value with the same low `byte_count` bytes as `value`.
+    pub fn narrow_value(&self, value: Value, byte_count: u8) -> Value {
+        let get_source = |&value: &Value| match self.expressions[value] {
+            Expression::Extract { source, byte_offset: 0, byte_count: kept_count, .. } => {
+                (kept_count >= byte_count).then_some(source)
+            }
+            _ => self.lower_halves[value].filter(|_| byte_count <= 4),
+        };
+        std::iter::successors(get_source(&value), get_source).last().unwrap_or(value)
+    }
+
+    /// Whether the lower half of `value` costs less than all of it.
+    pub fn can_narrow(&self, value: Value) -> bool {
+        self.narrow_value(value, 4) != value
+    }
+
+    /// Returns the source and the amount if `value` applies `operator` with a constant at `width`.
+    pub fn match_shift(&self, value: Value, operator: Operator, width: u8) -> Option<(Value, u8)> {
+        match self.expressions[value] {
+            Expression::Binary { operator: actual, width: actual_width, left, right }
+                if (actual, actual_width) == (operator, width) =>
+            {
+                Some((left, self.get_constant(right)? as u8))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn list_edges(&self) -> impl Iterator<Item = &Edge> {
+        self.blocks.iter().flat_map(|block| &block.edges)
+    }
+
+    /// Yields the edges that lead directly to a tree, with its index.
+    pub fn list_jumps(&self) -> impl Iterator<Item = (usize, &Edge)> {
+        self.list_edges().filter_map(|edge| match edge.target {
+            Target::Tree(target) => Some((target, edge)),
+            _ => None,
+        })
+    }
+
+    /// Returns the share of the executions of `block` that continue along a child or an edge of `weight`.
+    pub fn compute_probability(&self, block: &Block) -> impl Fn(f32) -> f32 + use<> {
+        let child_weights = block.children.iter().map(|&child| self.blocks[child].weight);
+        let total: f32 = child_weights.chain(block.edges.iter().map(|edge| edge.weight)).sum();
+        move |weight| if total > 0.0 { weight / total } else { 0.0 }
+    }
+}
+
+/// Yields the indices of the set bits of `mask` in ascending order.
+pub fn list_bits(mask: impl Into<u128>) -> impl Iterator<Item = usize> {
+    let mut mask = mask.into();
     std::iter::from_fn(move || {
-        let register = mask.checked_ilog2()?;
-        mask ^= 1 << register;
-        Some(register as Register)
+        let index = (mask != 0).then(|| mask.trailing_zeros())?;
+        mask &= mask - 1;
+        Some(index as usize)
     })
 }
 
-/// Whether `operation` reads 32-bit operands and sign-extends its result.
-pub fn is_word_operation(operation: Operation) -> bool {
-    use Operation::*;
-    matches!(operation, Addw | Subw | Sllw | Srlw | Sraw | Mulw | Divw | Divuw | Remw | Remuw)
+/// Returns the mask of the low 1 to 8 bytes.
+pub fn get_byte_mask(byte_count: u8) -> u64 {
+    u64::MAX >> (64 - 8 * byte_count)
 }

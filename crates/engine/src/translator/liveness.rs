@@ -1,117 +1,107 @@
-//! Finds the register halves whose values do not matter.
+//! Finds the registers whose values do not matter.
 //!
-//! A state hash covers every register, so a value that is never read still matters. Here a value is
-//! dead only if its effect is overwritten within [`CONVERGENCE_STEPS`] on every path. Translated code
-//! may corrupt dead values: after the interpreter has run that many further steps, the state is exact.
+//! A state hash covers every register, so a value that is never read still matters. Where translated
+//! code exits, a register is dead only if every path overwrites it within [`CONVERGENCE_STEPS`] without
+//! reading it. It may then hold anything: after that many further steps, the state is exact.
 
-use gerdt_vm::instruction::{Operation, Register};
+use std::collections::BTreeSet;
 
-use super::blocks::MAX_BLOCK_STEPS;
-use super::ir::{Block, Expression, Operand, Statement, Terminator, is_word_operation};
+use gerdt_vm::Instruction;
 
-/// The number of blocks that the analysis looks ahead.
-const ROUND_COUNT: u32 = 12;
+use super::graph::get_target_index;
+use super::ir::{PC, REGISTER_COUNT, RegisterMask, Target, Tree, list_bits};
+
+const ROUND_COUNT: usize = 16;
+/// One round looks at most this many consecutive instructions further ahead.
+const ROUND_STEPS: usize = 128;
 /// Steps after which no dead value has any effect left.
-pub const CONVERGENCE_STEPS: u64 = (ROUND_COUNT * MAX_BLOCK_STEPS) as u64;
+pub const CONVERGENCE_STEPS: u64 = (ROUND_COUNT * ROUND_STEPS) as u64;
 
-/// Bit masks of registers. `upper` is a subset of `lower`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LiveSet {
-    lower: u32,
-    upper: u32,
-}
-
-impl LiveSet {
-    pub const ALL: Self = Self { lower: !1, upper: !1 };
-
-    pub fn contains_register(self, register: Register) -> bool {
-        self.lower >> register & 1 != 0
-    }
-
-    pub fn contains_upper_half(self, register: Register) -> bool {
-        self.upper >> register & 1 != 0
-    }
-
-    fn merge_set(self, other: Self) -> Self {
-        Self { lower: self.lower | other.lower, upper: self.upper | other.upper }
-    }
-
-    fn remove_register(self, register: Register) -> Self {
-        Self { lower: self.lower & !(1 << register), upper: self.upper & !(1 << register) }
-    }
-
-    /// Returns the set before `terminator`, given this set after it.
-    fn undo_terminator(self, terminator: Terminator) -> Self {
-        let sources = terminator.get_source_mask();
-        self.remove_register(terminator.get_link())
-            .merge_set(Self { lower: sources, upper: sources })
-    }
-
-    /// Returns the set before `statement`, given this set after it.
-    fn undo_statement(self, statement: &Statement) -> Self {
-        let Statement { destination, expression, .. } = *statement;
-        if !self.contains_register(destination) && !expression.accesses_memory() {
-            return self;
-        }
-        let upper = get_upper_source_mask(expression, self.contains_upper_half(destination));
-        self.remove_register(destination)
-            .merge_set(Self { lower: expression.get_source_mask(), upper })
-    }
-}
-
-/// Returns the registers whose upper halves affect the needed part of `expression`.
-fn get_upper_source_mask(expression: Expression, needs_upper_half: bool) -> u32 {
-    use Operation::*;
-    let reads_upper_halves = match expression {
-        Expression::Store { byte_count: 8, value: Operand::Register(register), .. } => {
-            return 1 << register;
-        }
-        Expression::Constant(_)
-        | Expression::Extend { .. }
-        | Expression::Load { .. }
-        | Expression::Store { .. } => false,
-        Expression::Sum { is_word, .. } => needs_upper_half && !is_word,
-        Expression::RotateRight { is_word, .. } => !is_word,
-        Expression::Binary { operation, right, .. } => match (operation, right) {
-            (And, Operand::Immediate(0..)) | (Sll, Operand::Immediate(32..64)) => false,
-            (Add | Sub | And | Or | Xor | Mul | Sll, _) => needs_upper_half,
-            _ => !is_word_operation(operation),
-        },
-    };
-    if reads_upper_halves { expression.get_source_mask() } else { 0 }
-}
-
-/// Returns the live set at the start of each block.
-pub fn compute_live_inputs(blocks: &[Block]) -> Vec<LiveSet> {
-    let mut live_inputs = vec![LiveSet::ALL; blocks.len()];
-    let mut live_outputs = vec![None; blocks.len()];
-    // Each round reads only the previous round's sets, so that it extends the horizon by one block.
+/// Returns the registers that must be exact at an exit before each instruction of `code`.
+pub fn compute_exit_masks(code: &[Instruction]) -> Vec<RegisterMask> {
+    let mut masks = vec![RegisterMask::MAX; code.len()];
     for _ in 0..ROUND_COUNT {
-        let previous_inputs = live_inputs.clone();
-        for (index, block) in blocks.iter().enumerate() {
-            let live = get_live_output(block, index, &previous_inputs);
-            if live_outputs[index].replace(live) != Some(live) {
-                let live = live.undo_terminator(block.terminator);
-                live_inputs[index] = block.statements.iter().rfold(live, LiveSet::undo_statement);
+        let previous_masks = masks.clone();
+        let mut live = RegisterMask::MAX;
+        for (index, &instruction) in code.iter().enumerate().rev() {
+            let get_mask = |offset: i32| {
+                let mask = previous_masks.get(get_target_index(index, offset));
+                *mask.filter(|_| offset % 4 == 0).unwrap_or(&RegisterMask::MAX)
+            };
+            if index % ROUND_STEPS == 0 {
+                live = get_mask(4);
+            }
+            live = undo_instruction(instruction, live, get_mask) | 1 << PC;
+            masks[index] = live;
+        }
+    }
+    masks
+}
+
+/// Returns the live registers before `instruction`, given those before the next one and at each offset.
+fn undo_instruction(
+    instruction: Instruction,
+    live: RegisterMask,
+    get_mask: impl Fn(i32) -> RegisterMask,
+) -> RegisterMask {
+    use Instruction::*;
+    match instruction {
+        Lui { rd, .. } | Auipc { rd, .. } => live & !(1 << rd),
+        Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => live & !(1 << rd) | 1 << rs1,
+        Op { rd, rs1, rs2, .. } => live & !(1 << rd) | 1 << rs1 | 1 << rs2,
+        Store { rs1, rs2, .. } => live | 1 << rs1 | 1 << rs2,
+        Branch { rs1, rs2, offset, .. } => live | get_mask(offset) | 1 << rs1 | 1 << rs2,
+        Jal { rd, offset } => get_mask(offset) & !(1 << rd),
+        Fence => live,
+        Jalr { .. } | Ecall | Ebreak | Illegal => RegisterMask::MAX,
+    }
+}
+
+/// Removes the arguments on which no exit, memory access or branch depends.
+pub fn remove_dead_arguments(trees: &mut [Tree]) {
+    let mut predecessors = vec![Vec::new(); trees.len()];
+    for (index, tree) in trees.iter().enumerate() {
+        tree.list_jumps().for_each(|(target, edge)| predecessors[target].push((index, edge)));
+    }
+    let (dependencies, mut masks): (Vec<_>, Vec<_>) = trees.iter().map(find_dependencies).unzip();
+    let mut pending_indices = BTreeSet::from_iter(0..trees.len());
+    while let Some(target) = pending_indices.pop_last() {
+        for &(index, edge) in &predecessors[target] {
+            let arguments =
+                list_bits(masks[target]).filter_map(|register| edge.arguments[register]);
+            let mask =
+                arguments.fold(masks[index], |mask, value| mask | dependencies[index][value]);
+            if std::mem::replace(&mut masks[index], mask) != mask {
+                pending_indices.insert(index);
             }
         }
     }
-    live_inputs
-}
-
-/// Returns the live set at the end of the `block` at `index`.
-pub fn get_live_output(block: &Block, index: usize, live_inputs: &[LiveSet]) -> LiveSet {
-    let sets = block.terminator.list_successors(index).map(|successor| live_inputs[successor]);
-    sets.reduce(LiveSet::merge_set).unwrap_or(LiveSet::ALL)
-}
-
-/// Returns the live set after each statement of `block`.
-pub fn compute_statement_outputs(block: &Block, live_output: LiveSet) -> Vec<LiveSet> {
-    let mut live = live_output.undo_terminator(block.terminator);
-    let mut outputs = vec![live; block.statements.len()];
-    for (output, statement) in outputs.iter_mut().zip(&block.statements).rev() {
-        *output = live;
-        live = live.undo_statement(statement);
+    for edge in
+        trees.iter_mut().flat_map(|tree| &mut tree.blocks).flat_map(|block| &mut block.edges)
+    {
+        if let Target::Tree(target) = edge.target {
+            edge.retain_arguments(masks[target]);
+        }
     }
-    outputs
+}
+
+/// Returns the parameters on which each value depends, and those that `tree` needs whatever other trees need.
+fn find_dependencies(tree: &Tree) -> (Vec<RegisterMask>, RegisterMask) {
+    let mut masks: Vec<RegisterMask> = (0..REGISTER_COUNT).map(|register| 1 << register).collect();
+    masks.resize(tree.expressions.len(), 0);
+    let mut required_mask = 0;
+    for block in &tree.blocks {
+        for &value in &block.values {
+            let expression = tree.expressions[value];
+            masks[value] =
+                expression.list_operands().fold(0, |mask, operand| mask | masks[operand]);
+            required_mask |= if expression.has_effect() { masks[value] } else { 0 };
+        }
+        let edges = block.edges.iter().filter(|edge| !matches!(edge.target, Target::Tree(_)));
+        let arguments = edges.flat_map(|edge| edge.list_arguments().map(|(_, value)| value));
+        for value in block.terminator.list_operands().chain(arguments) {
+            required_mask |= masks[value];
+        }
+    }
+    (masks, required_mask)
 }

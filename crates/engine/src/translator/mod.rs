@@ -1,84 +1,108 @@
-//! Ahead-of-time translation of RV64IM to x86-64.
+//! Profile-guided translation of RV64IM to x86-64.
 //!
-//! The passes run in this order, each in time linear in the program's size: [`blocks`], [`liveness`],
-//! [`optimizer`], [`allocation`] over [`loops`], [`if_conversion`], [`metering`], and
-//! [`block_emitter`] with [`statement_emitter`].
+//! The interpreter runs new code and samples the rest into a [`profile`], and [`tiering`] decides when
+//! to translate all that it has seen. The passes run in this order, each in time linear in that code:
+//!
+//! 1. [`graph`], with [`inlining`], [`if_conversion`] and [`duplication`], and its [`partition`];
+//! 2. [`lowering`] to the [`ir`] through the [`simplifier`], until the [`signatures`] are stable;
+//! 3. [`liveness`], [`addressing`], [`sinking`], [`metering`] and [`usage`];
+//! 4. the [`emitter`], with [`selection`], the [`allocator`] and [`conventions`], and the [`layout`].
 //!
 //! Translated code never produces a state that is hashed. It stops a few thousand steps early, and the
 //! interpreter executes the last steps, every exit and every trap.
-//!
-//! A program is translated again from a sampled [`profile`], at geometrically growing intervals.
 
-mod allocation;
-mod block_emitter;
-mod blocks;
+mod addressing;
+mod allocator;
+mod byte_fusion;
+mod constant_division;
+mod conventions;
+mod duplication;
+mod edge_emitter;
+mod emitter;
 mod frame;
+mod graph;
+mod hints;
 mod if_conversion;
+mod inlining;
 mod ir;
+mod known_bits;
+mod layout;
 mod liveness;
-mod loops;
+mod lowering;
 mod metering;
-mod optimizer;
+mod partition;
+mod plan;
 mod profile;
 #[allow(unsafe_code)]
 mod sandbox;
-mod statement_emitter;
+mod selection;
+mod signatures;
+mod simplifier;
+mod sinking;
+mod tiering;
 #[allow(unsafe_code)]
 mod translation;
+mod usage;
 mod wide_arithmetic;
 mod x86;
 
 use std::sync::Arc;
 
-use gerdt_vm::{Cpu, Program, Status, Trap, execute_step};
+use gerdt_vm::instruction::register::RA;
+use gerdt_vm::{Cpu, Instruction, Program, Status, Trap, decode_instruction};
 use parking_lot::Mutex;
 
-use self::block_emitter::Plan;
-use self::liveness::{CONVERGENCE_STEPS, get_live_output};
-use self::metering::MAX_OVERRUN_STEPS;
-use self::profile::{Observation, Profile, SAMPLE_STEPS};
-use self::translation::Translation;
-use crate::instance::{RunEnd, SLICE_STEPS};
-use crate::interpreter::Interpreter;
+use self::ir::RegisterMask;
+use self::liveness::CONVERGENCE_STEPS;
+use self::partition::MAX_OVERRUN_STEPS;
+use self::plan::Plan;
+use self::profile::Profile;
+use self::sandbox::Sandbox;
+use self::tiering::{SAMPLE_STEPS, Tiering};
+use self::translation::{Activation, Translation};
+use crate::instance::RunEnd;
+use crate::interpreter::{Interpreter, Observation, get_instruction_index};
 use crate::memory::GuestMemory;
 use crate::{Cancellation, EngineError};
 
-/// Samples between two translations.
-const ROUND_SAMPLE_COUNT: u64 = 1024;
-/// The first sampling interval per translated instruction. It makes the first round several times
-/// as long as a translation.
-const SAMPLE_INTERVAL_PER_INSTRUCTION: u64 = 16;
-const MIN_SAMPLE_INTERVAL: u64 = 16 << 10;
-/// The factor by which each round is longer than the previous one.
-const ROUND_GROWTH: u64 = 16;
+/// These interpreted steps take about as long as leaving and entering translated code.
+const MIN_MISS_STEPS: u64 = 24;
+/// The interpreter reports to [`Tiering`] after this many steps. Entry points are closer together.
+const MAX_MISS_STEPS: u64 = 4 * MAX_OVERRUN_STEPS;
+/// Translated code has a budget that ends this many steps before the run does.
+const MARGIN_STEPS: u64 = MAX_OVERRUN_STEPS + CONVERGENCE_STEPS;
+const _: () = assert!(SAMPLE_STEPS < CONVERGENCE_STEPS, "a sample must end before the run does");
 
 /// The translation of one program, shared by all threads that run it.
 pub(crate) struct Translator {
+    code: Code,
+    tiering: Mutex<Tiering>,
+}
+
+/// What does not depend on the profile.
+struct Code {
     program: Arc<Program>,
-    state: Mutex<TranslatorState>,
+    instructions: Vec<Instruction>,
+    exit_masks: Vec<RegisterMask>,
 }
 
-struct TranslatorState {
-    translation: Arc<Translation>,
-    profile: Profile,
-    sample_count: u64,
-    sample_interval: u64,
-    steps_until_sample: u64,
+/// One call of [`Translator::run_until`].
+struct Run<'a, 'b> {
+    translator: &'a Translator,
+    interpreter: &'a Interpreter,
+    sandbox: &'a mut Sandbox<'b>,
+    cpu: &'a mut Cpu,
+    activation: Option<Activation>,
+    observations: Vec<Observation>,
+    /// The step count at which translated code last stopped.
+    exit_step: u64,
 }
 
-fn plan_translation(program: &Program, profile: &Profile) -> Option<Plan> {
-    let mut blocks = blocks::build_blocks(program, profile)?;
-    let live_inputs = liveness::compute_live_inputs(&blocks);
-    for (index, block) in blocks.iter_mut().enumerate() {
-        optimizer::optimize_block(block, get_live_output(block, index, &live_inputs));
+impl Code {
+    /// Returns the registers that must be exact at an exit to the instruction at `index`, or to any.
+    fn get_exit_mask(&self, index: Option<usize>) -> RegisterMask {
+        *index.and_then(|index| self.exit_masks.get(index)).unwrap_or(&RegisterMask::MAX)
     }
-    let allocation = allocation::allocate_registers(&blocks);
-    let conversions: Vec<_> = (allocation.block_maps.iter().enumerate())
-        .map(|(index, map)| if_conversion::find_conversion(&blocks, index, map))
-        .collect();
-    let metering = metering::plan_metering(&blocks, &conversions);
-    let instruction_count = program.get_code().len();
-    Some(Plan { instruction_count, blocks, live_inputs, allocation, conversions, metering })
 }
 
 impl Translator {
@@ -86,26 +110,15 @@ impl Translator {
         is_x86_feature_detected!("bmi2")
     }
 
-    /// Returns `None` if `program` has too many blocks, and so must be interpreted.
-    pub fn new(program: &Arc<Program>) -> Result<Option<Self>, EngineError> {
+    pub fn new(program: &Arc<Program>) -> Result<Self, EngineError> {
         if !Self::is_supported() {
             return Err(EngineError::UnsupportedHost);
         }
-        let profile = Profile::new(program.get_code());
-        let Some(plan) = plan_translation(program, &profile) else { return Ok(None) };
-        let translated_count: u64 =
-            plan.blocks.iter().map(|block| u64::from(block.step_count)).sum();
-        let sample_interval =
-            MIN_SAMPLE_INTERVAL.max(translated_count * SAMPLE_INTERVAL_PER_INSTRUCTION);
-        let translation = Translation::new(&plan)?.into();
-        let state = TranslatorState {
-            translation,
-            profile,
-            sample_count: 0,
-            sample_interval,
-            steps_until_sample: sample_interval,
-        };
-        Ok(Some(Self { program: program.clone(), state: state.into() }))
+        let instructions: Vec<_> =
+            program.get_code().iter().copied().map(decode_instruction).collect();
+        let tiering = Tiering::new(Profile::new(instructions.len())).into();
+        let exit_masks = liveness::compute_exit_masks(&instructions);
+        Ok(Self { code: Code { program: program.clone(), instructions, exit_masks }, tiering })
     }
 
     /// Runs until `cpu.step_count` is `end_step` or the step limit, or the state is terminal.
@@ -120,23 +133,29 @@ impl Translator {
         let requested_steps = end_step - cpu.step_count;
         // A fabricated step count can exceed the limit.
         let end_step = end_step.min(cpu.step_limit).max(cpu.step_count);
-        let translated_end = end_step.saturating_sub(MAX_OVERRUN_STEPS + CONVERGENCE_STEPS);
+        let translated_end = end_step.saturating_sub(MARGIN_STEPS);
+        if let Some(index) = self.find_instruction(cpu.pc) {
+            self.tiering.lock().profile.record_start(index);
+        }
         sandbox::run_sandboxed(memory, requested_steps, |sandbox| {
-            let mut exit_step = cpu.step_count;
-            while cpu.status == Status::Running && cpu.step_count < translated_end {
-                cancellation.ensure_active()?;
-                let (translation, step_count, needs_sample) =
-                    self.state.lock().start_slice(translated_end - cpu.step_count);
+            let (exit_step, observations) = (cpu.step_count, Vec::new());
+            let mut run = Run {
+                translator: self,
+                interpreter,
+                sandbox,
+                cpu,
+                activation: None,
+                observations,
+                exit_step,
+            };
+            while run.cpu.status == Status::Running && run.cpu.step_count < translated_end {
                 if let fault @ RunEnd::MemoryFault { .. } =
-                    translation.run_slice(sandbox, cpu, step_count)
+                    run.run_slice(translated_end, cancellation)?
                 {
                     return Ok(fault);
                 }
-                exit_step = cpu.step_count;
-                if needs_sample {
-                    self.take_sample(cpu, sandbox.memory)?;
-                }
             }
+            let exit_step = run.exit_step;
             interpreter.run_steps(cpu, sandbox.memory, end_step - cpu.step_count);
             // Liveness assumes that memory accesses succeed, so such a trap can expose a dead register.
             let is_memory_fault =
@@ -148,36 +167,110 @@ impl Translator {
         })?
     }
 
-    /// Executes and records [`SAMPLE_STEPS`] steps, and translates again at the end of a round.
-    fn take_sample(&self, cpu: &mut Cpu, memory: &mut GuestMemory) -> Result<(), EngineError> {
-        let observations = [(); SAMPLE_STEPS].map(|()| {
-            let observation = Observation::new(self.program.get_code(), cpu);
-            execute_step(cpu, memory);
-            observation
-        });
-        let mut state = self.state.lock();
-        state.profile.record_sample(observations.into_iter().flatten());
-        state.sample_count += 1;
-        if state.sample_count.is_multiple_of(ROUND_SAMPLE_COUNT) {
-            state.sample_interval = state.sample_interval.saturating_mul(ROUND_GROWTH);
-            let profile = state.profile.clone();
-            drop(state);
-            if let Some(plan) = plan_translation(&self.program, &profile) {
-                let translation = Translation::new(&plan)?;
-                self.state.lock().translation = translation.into();
-            }
-        }
-        Ok(())
+    fn record_steps(&self, steps: &[Observation], weight: u64) {
+        self.tiering.lock().profile.record_steps(&self.code.instructions, steps, weight);
+    }
+
+    fn find_instruction(&self, pc: u64) -> Option<usize> {
+        get_instruction_index(pc).filter(|&index| index < self.code.instructions.len())
     }
 }
 
-impl TranslatorState {
-    /// Returns the code to run, a step count of at most `max_steps`, and whether a sample follows.
-    fn start_slice(&mut self, max_steps: u64) -> (Arc<Translation>, u64, bool) {
-        let step_count = max_steps.min(SLICE_STEPS).min(self.steps_until_sample);
-        let needs_sample = step_count == self.steps_until_sample;
-        self.steps_until_sample =
-            if needs_sample { self.sample_interval } else { self.steps_until_sample - step_count };
-        (self.translation.clone(), step_count, needs_sample)
+impl Run<'_, '_> {
+    /// Runs some steps towards `end_step`, and ends less than [`MARGIN_STEPS`] after it.
+    fn run_slice(
+        &mut self,
+        end_step: u64,
+        cancellation: &Cancellation,
+    ) -> Result<RunEnd, EngineError> {
+        let (step_count, sample_weight) =
+            self.translator.tiering.lock().start_slice(end_step - self.cpu.step_count);
+        let end_step = self.cpu.step_count + step_count;
+        while self.cpu.status == Status::Running && self.cpu.step_count < end_step {
+            cancellation.ensure_active()?;
+            self.update_activation()?;
+            if let Some(activation) = &mut self.activation {
+                let budget = end_step - self.cpu.step_count;
+                if let fault @ RunEnd::MemoryFault { .. } =
+                    activation.run_steps(self.sandbox, self.cpu, budget)
+                {
+                    return Ok(fault);
+                }
+                self.exit_step = self.cpu.step_count;
+                if let Some((index, next_index)) =
+                    activation.get_exit_source().zip(get_instruction_index(self.cpu.pc))
+                {
+                    self.translator
+                        .record_steps(&[Observation { index, next_index, operands: [0; 2] }], 1);
+                }
+            }
+            if self.cpu.step_count < end_step {
+                self.interpret_miss(MAX_MISS_STEPS.min(end_step - self.cpu.step_count));
+            }
+        }
+        if let Some(weight) = sample_weight.filter(|_| self.cpu.status == Status::Running) {
+            self.interpreter.observe_steps(
+                self.cpu,
+                self.sandbox.memory,
+                SAMPLE_STEPS,
+                &mut self.observations,
+                |_, _| false,
+            );
+            self.translator.record_steps(&self.observations, weight);
+        }
+        Ok(RunEnd::Completed)
+    }
+
+    /// Interprets 1 to `max_steps` steps, up to the next entry point.
+    fn interpret_miss(&mut self, max_steps: u64) {
+        let translation = self.activation.as_ref().map(|activation| &*activation.translation);
+        let (mut call_depth, mut step_count) = (0u32, 0);
+        let can_enter = |step: Observation, registers: &[u64]| {
+            step_count += 1;
+            call_depth = match self.translator.code.instructions[step.index] {
+                Instruction::Jal { rd: RA, .. } | Instruction::Jalr { rd: RA, .. } => {
+                    call_depth + 1
+                }
+                graph::RETURN => call_depth.saturating_sub(1),
+                _ => call_depth,
+            };
+            // A caller that has inlined its callee has no code for that callee to return to. Entering
+            // at every call would so leave the caller to the interpreter for ever.
+            (call_depth == 0 && step_count >= MIN_MISS_STEPS || step_count > MAX_OVERRUN_STEPS)
+                && translation.is_some_and(|code| code.can_enter(step.next_index, registers))
+        };
+        let start_index = self.translator.find_instruction(self.cpu.pc);
+        self.interpreter.observe_steps(
+            self.cpu,
+            self.sandbox.memory,
+            max_steps,
+            &mut self.observations,
+            can_enter,
+        );
+        self.translator.record_steps(&self.observations, 1);
+        self.translator
+            .tiering
+            .lock()
+            .record_miss(step_count, start_index.filter(|_| step_count > MAX_OVERRUN_STEPS));
+    }
+
+    /// Translates the program if that is due, and switches to the latest translation.
+    fn update_activation(&mut self) -> Result<(), EngineError> {
+        let mut tiering = self.translator.tiering.lock();
+        if let Some(profile) = tiering.start_translation() {
+            drop(tiering);
+            let translation = Translation::new(&Plan::new(&self.translator.code, &profile));
+            tiering = self.translator.tiering.lock();
+            tiering.finish_translation(translation)?;
+        }
+        if let Some(latest) = &tiering.translation
+            && self
+                .activation
+                .as_ref()
+                .is_none_or(|activation| !Arc::ptr_eq(&activation.translation, latest))
+        {
+            self.activation = Some(Activation::new(latest.clone()));
+        }
+        Ok(())
     }
 }

@@ -1,89 +1,121 @@
-//! Samples of where a program runs. They guide the next translation and never affect a result.
+//! What the interpreter has seen of a program. It selects the code to translate and never affects a result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use gerdt_vm::Instruction;
 use gerdt_vm::instruction::Operation;
-use gerdt_vm::{Cpu, Instruction, decode_instruction};
 
-use crate::interpreter::get_instruction_index;
+use super::graph::RETURN;
+use crate::interpreter::Observation;
 
-/// Consecutive steps in one sample.
-pub const SAMPLE_STEPS: usize = 64;
 /// Fewer executions do not show that a divisor is constant.
-const MIN_DIVISION_COUNT: u32 = 8;
+const MIN_DIVISION_COUNT: f32 = 8.0;
+/// After this many steps, the time to translate copied code no longer matters.
+const MIN_AMORTIZATION_STEPS: u64 = 1 << 24;
 
-/// One sampled step.
-pub struct Observation {
-    instruction_index: usize,
-    instruction: Instruction,
-    operands: [u64; 2],
-}
-
-impl Observation {
-    /// Describes the next step of `cpu`, unless its pc is outside `code`.
-    pub fn new(code: &[u32], cpu: &Cpu) -> Option<Self> {
-        let instruction_index = get_instruction_index(cpu.pc)?;
-        let instruction = decode_instruction(*code.get(instruction_index)?);
-        let operands = match instruction {
-            Instruction::Op { rs1, rs2, .. } => {
-                [rs1, rs2].map(|source| cpu.registers[source as usize])
-            }
-            _ => [0; 2],
-        };
-        Some(Self { instruction_index, instruction, operands })
-    }
-
-    /// Returns a division's dividend and divisor, read as signed.
-    fn get_division_operands(&self) -> Option<[i64; 2]> {
-        use Operation::*;
-        let Instruction::Op { operation, .. } = self.instruction else { return None };
-        match operation {
-            Div | Divu | Rem | Remu => Some(self.operands.map(|value| value as i64)),
-            Divw | Divuw | Remw | Remuw => Some(self.operands.map(|value| (value as i32).into())),
-            _ => None,
-        }
-    }
-}
-
-/// Both vectors are indexed by instruction, and have one more element for the end of the code.
-#[derive(Clone)]
+/// The counts are estimates, because a sampled step stands for many. All keys are instruction indices.
+#[derive(Clone, Default)]
 pub struct Profile {
-    pub execution_counts: Vec<u32>,
-    pub is_indirect_target: Vec<bool>,
-    /// By instruction. `None` if the divisor has varied or an operand was out of range.
+    /// How often each instruction continued at the next one, and how often elsewhere.
+    edge_counts: Vec<[u64; 2]>,
+    /// The target counts of each indirect jump.
+    pub indirect_targets: BTreeMap<usize, BTreeMap<usize, u64>>,
+    /// Where execution began without a recorded predecessor.
+    pub root_indices: BTreeSet<usize>,
+    /// `None` if the divisor has varied or an operand was out of range.
     divisors: BTreeMap<usize, Option<i32>>,
+    /// The number of distinct edges, which is slightly more than that of the executed instructions.
+    pub edge_count: u64,
+    pub step_count: u64,
 }
 
 impl Profile {
-    pub fn new(code: &[u32]) -> Self {
-        Self {
-            execution_counts: vec![0; code.len() + 1],
-            is_indirect_target: vec![false; code.len() + 1],
-            divisors: BTreeMap::new(),
+    pub fn new(instruction_count: usize) -> Self {
+        Self { edge_counts: vec![[0; 2]; instruction_count], ..Self::default() }
+    }
+
+    /// Records that a run starts at the instruction at `index`.
+    pub fn record_start(&mut self, index: usize) {
+        if self.get_count(index) == 0.0 {
+            self.root_indices.insert(index);
         }
     }
 
-    /// Records consecutive steps.
-    pub fn record_sample(&mut self, observations: impl Iterator<Item = Observation>) {
-        let mut follows_indirect_jump = false;
-        for observation in observations {
-            let index = observation.instruction_index;
-            self.execution_counts[index] += 1;
-            self.is_indirect_target[index] |= follows_indirect_jump;
-            follows_indirect_jump = matches!(observation.instruction, Instruction::Jalr { .. });
-            if let Some([dividend, divisor]) = observation.get_division_operands() {
-                let divisor =
-                    i32::try_from(divisor).ok().filter(|&divisor| divisor >= 2 && dividend >= 0);
-                self.divisors
-                    .entry(index)
-                    .or_insert(divisor)
-                    .take_if(|known| Some(*known) != divisor);
+    /// Records consecutive steps, each of which stands for `weight` steps.
+    pub fn record_steps(&mut self, code: &[Instruction], steps: &[Observation], weight: u64) {
+        self.step_count = self.step_count.saturating_add(weight * steps.len() as u64);
+        for &Observation { index, next_index, operands } in steps {
+            let count = &mut self.edge_counts[index][usize::from(next_index != index + 1)];
+            self.edge_count += add_weight(count, weight);
+            match code[index] {
+                // A run that starts from a snapshot returns from calls that it has not made.
+                RETURN if self.get_count(next_index.wrapping_sub(1)) == 0.0 => {
+                    self.root_indices.extend((next_index < code.len()).then_some(next_index));
+                }
+                RETURN => {}
+                Instruction::Jalr { .. } if next_index < code.len() => {
+                    self.record_target(index, next_index, weight);
+                }
+                Instruction::Op { operation, .. } => {
+                    self.record_operands(index, operation, operands)
+                }
+                _ => {}
             }
         }
+    }
+
+    fn record_target(&mut self, index: usize, target: usize, weight: u64) {
+        // The number of pairs could otherwise be quadratic in the program's size.
+        let has_capacity = self.edge_count < 3 * self.edge_counts.len() as u64;
+        let targets = self.indirect_targets.entry(index).or_default();
+        if has_capacity || targets.contains_key(&target) {
+            self.edge_count += add_weight(targets.entry(target).or_default(), weight);
+        }
+    }
+
+    fn record_operands(&mut self, index: usize, operation: Operation, operands: [u64; 2]) {
+        use Operation::*;
+        let [dividend, divisor] = match operation {
+            Div | Divu | Rem | Remu => operands.map(|value| value as i64),
+            Divw | Divuw | Remw | Remuw => operands.map(|value| (value as i32).into()),
+            _ => return,
+        };
+        let divisor = i32::try_from(divisor).ok().filter(|&divisor| divisor >= 2 && dividend >= 0);
+        self.divisors.entry(index).or_insert(divisor).take_if(|known| Some(*known) != divisor);
+    }
+
+    /// Returns how often the instruction at `index` fell through, and how often it jumped.
+    pub fn get_edge_counts(&self, index: usize) -> [f32; 2] {
+        self.edge_counts.get(index).map_or([0.0; 2], |counts| counts.map(|count| count as f32))
+    }
+
+    /// Returns how often the instruction at `index` completed. Exits and traps do not complete.
+    pub fn get_count(&self, index: usize) -> f32 {
+        self.get_edge_counts(index).iter().sum()
+    }
+
+    /// Returns the targets of the indirect jump at `index` with their counts, the most frequent first.
+    pub fn list_targets(&self, index: usize) -> Vec<(usize, f32)> {
+        let targets = self.indirect_targets.get(&index).into_iter().flatten();
+        let mut targets: Vec<_> = targets.map(|(&target, &count)| (target, count as f32)).collect();
+        targets.sort_by(|left, right| right.1.total_cmp(&left.1));
+        targets
+    }
+
+    /// Returns how many instructions are worth copying for an edge of `weight`: one for each time that it runs
+    /// in `steps_per_instruction` steps, but fewer while the program has not run long enough to repay them.
+    pub fn compute_copy_limit(&self, weight: f32, steps_per_instruction: f32) -> usize {
+        (weight * steps_per_instruction / self.step_count.max(MIN_AMORTIZATION_STEPS) as f32)
+            as usize
     }
 
     /// Returns the divisor, at least 2, by which the instruction at `index` has always divided.
     pub fn predict_divisor(&self, index: usize) -> Option<i32> {
-        self.divisors.get(&index)?.filter(|_| self.execution_counts[index] >= MIN_DIVISION_COUNT)
+        self.divisors.get(&index)?.filter(|_| self.get_count(index) >= MIN_DIVISION_COUNT)
     }
+}
+
+/// Adds `weight` to an edge's `count`. Returns 1 if the edge is new, and otherwise 0.
+fn add_weight(count: &mut u64, weight: u64) -> u64 {
+    (std::mem::replace(count, count.saturating_add(weight)) == 0).into()
 }

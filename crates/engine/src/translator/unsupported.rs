@@ -16,7 +16,7 @@ impl Translator {
         false
     }
 
-    pub fn new(_: &Arc<Program>) -> Result<Option<Self>, EngineError> {
+    pub fn new(_: &Arc<Program>) -> Result<Self, EngineError> {
         Err(EngineError::UnsupportedHost)
     }
 

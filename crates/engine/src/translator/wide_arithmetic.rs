@@ -1,136 +1,154 @@
-//! High products and divisions, which x86 computes in `rdx:rax`. Each leaves its value in `rax`.
+//! High products and divisions, which x86 computes in `rdx` and `rax`.
 
-use gerdt_vm::instruction::Operation;
+use gerdt_vm::instruction::Operation::{self, *};
 
-use super::frame::{SAVED_OPERAND, SAVED_RDX};
-use super::statement_emitter::StatementEmitter;
+use super::allocator::BlockEmitter;
+use super::ir::Value;
+use super::simplifier::get_width;
 use super::x86::Source::Immediate;
 use super::x86::{
-    Arithmetic, ConditionCode, HostRegister, Location, RAX, RDX, Shift, Source, Unary,
+    Arithmetic, Assembler, ConditionCode, HostRegister, Location, RAX, RDX, Shift, Source, Unary,
 };
 
-impl StatementEmitter<'_> {
-    /// Loads `left` into `rax`, saves `rdx`, and returns a location of `right` other than these two.
-    fn prepare_wide_operands(&mut self, left: Source, right: Source) -> Location {
-        self.assembler.emit_move(8, SAVED_RDX, RDX);
-        self.assembler.emit_move(8, RAX, left);
-        match right {
-            Source::Location(Location::Register(RDX)) => SAVED_RDX,
-            Source::Location(location) => location,
-            Immediate(_) => {
-                self.assembler.emit_move(8, SAVED_OPERAND, right);
-                SAVED_OPERAND
-            }
-        }
-    }
+/// Neither operand is in `rax` or `rdx`. Each case expects a copy of the dividend in `rax` and leaves its result there.
+#[derive(Clone, Copy)]
+struct Division {
+    width: u8,
+    is_signed: bool,
+    is_remainder: bool,
+    dividend: Source,
+    divisor: Location,
+}
 
-    pub fn emit_high_product(
+impl BlockEmitter<'_> {
+    /// Returns the register that holds the result. `expected_divisor` is a prediction, and at least 2.
+    pub fn emit_wide(
         &mut self,
         operation: Operation,
-        left: Source,
-        right: Source,
-    ) -> HostRegister {
-        let right = self.prepare_wide_operands(left, right);
-        self.assembler.emit_unary(
-            if operation == Operation::Mulh { Unary::Imul } else { Unary::Mul },
-            8,
-            right,
-        );
-        if operation == Operation::Mulhsu {
-            // Read as unsigned, a negative `left` is 2^64 too large, which adds `right` to the high half.
-            self.assembler.emit_move(8, RAX, locate_saved_operand(left));
-            self.assembler.emit_shift(Shift::Sar, 8, RAX, 63);
-            self.assembler.emit_arithmetic(Arithmetic::And, 8, RAX, right);
-            self.assembler.emit_arithmetic(Arithmetic::Sub, 8, RDX, RAX);
-        }
-        self.assembler.emit_move(8, RAX, RDX);
-        self.assembler.emit_move(8, RDX, SAVED_RDX);
-        RAX
-    }
-
-    /// Divides the non-negative `left`, which is also in `rax`, by `divisor >= 2`. It overwrites `rdx`.
-    ///
-    /// With `b = ceil(log2(divisor))`, `ceil(2^(63 + b) / divisor)` fits 64 bits. Its rounding adds less
-    /// than `2^-b <= 1 / divisor` to the quotient of a 63-bit dividend, so the floor is exact.
-    fn emit_reciprocal_division(
-        &mut self,
-        width: u8,
-        left: Source,
-        divisor: i32,
-        is_remainder: bool,
-    ) {
-        let (assembler, bit_count) = (&mut *self.assembler, (divisor - 1).ilog2() + 1);
-        if width == 4 {
-            assembler.emit_extension(4, false, RAX, RAX);
-        }
-        assembler.emit_constant(RDX, (1u128 << (63 + bit_count)).div_ceil(divisor as u128) as u64);
-        assembler.emit_unary(Unary::Mul, 8, RDX);
-        assembler.emit_shift(Shift::Shr, 8, RDX, bit_count as u8 - 1);
-        if is_remainder {
-            assembler.emit_multiplication(8, RDX, Immediate(divisor));
-            assembler.emit_move(8, RAX, locate_saved_operand(left));
-            assembler.emit_arithmetic(Arithmetic::Sub, 8, RAX, RDX);
-        } else {
-            assembler.emit_move(8, RAX, RDX);
-        }
-    }
-
-    pub fn emit_division(
-        &mut self,
-        operation: Operation,
-        width: u8,
-        [left, right]: [Source; 2],
+        left: Value,
+        right: Value,
         expected_divisor: Option<i32>,
     ) -> HostRegister {
-        use Operation::*;
-        let is_remainder = matches!(operation, Rem | Remu | Remw | Remuw);
-        let is_signed = matches!(operation, Div | Rem | Divw | Remw);
-        let divisor = self.prepare_wide_operands(left, right);
-        let [general_case, special_case, end] = [(); 3].map(|()| self.assembler.create_label());
-        if let Some(expected) = expected_divisor {
-            self.assembler.emit_arithmetic(Arithmetic::Cmp, width, divisor, Immediate(expected));
-            self.assembler.emit_branch(!ConditionCode::EQUAL, general_case);
-            self.assembler.emit_arithmetic(Arithmetic::Cmp, width, RAX, Immediate(0));
-            self.assembler.emit_branch(ConditionCode::LESS, general_case);
-            self.emit_reciprocal_division(width, left, expected, is_remainder);
-            self.assembler.emit_move(8, RDX, SAVED_RDX);
-            self.assembler.emit_jump(end);
+        if operation == Mulhu {
+            return self.emit_unsigned_high_product(left, right);
         }
-        let assembler = &mut *self.assembler;
-        assembler.bind_label(general_case);
-        // x86 raises an exception for a divisor of 0, and for -1 with the smallest signed dividend.
-        for special_divisor in -i32::from(is_signed)..=0 {
-            assembler.emit_arithmetic(Arithmetic::Cmp, width, divisor, Immediate(special_divisor));
-            assembler.emit_branch(ConditionCode::EQUAL, special_case);
+        self.reserve_registers(&[RAX, RDX]);
+        let (right, left) = (self.prepare_location(right), self.locate_value(left, 8));
+        let assembler = &mut self.assembler;
+        assembler.emit_copy(RAX, left);
+        if matches!(operation, Mulh | Mulhsu) {
+            assembler.emit_unary(
+                if operation == Mulh { Unary::Imul } else { Unary::Mul },
+                8,
+                right,
+            );
+            if operation == Mulhsu {
+                // Read as unsigned, a negative `left` is 2^64 too large, which adds `right` to the high half.
+                assembler.emit_copy(RAX, left);
+                assembler.emit_shift(Shift::Sar, 8, RAX, 63);
+                assembler.emit_arithmetic(Arithmetic::And, 8, RAX, right);
+                assembler.emit_arithmetic(Arithmetic::Sub, 8, RDX, RAX);
+            }
+            return RDX;
         }
-        match is_signed {
-            true => assembler.emit_dividend_extension(width),
-            false => assembler.emit_arithmetic(Arithmetic::Xor, 4, RDX, RDX),
-        }
-        assembler.emit_unary(if is_signed { Unary::Idiv } else { Unary::Div }, width, divisor);
-        if is_remainder {
-            assembler.emit_move(8, RAX, RDX);
-        }
-        assembler.emit_move(8, RDX, SAVED_RDX);
-        assembler.emit_jump(end);
-
-        assembler.bind_label(special_case);
-        if is_remainder {
-            // `left & !divisor` is `left` for 0, and 0 for -1.
-            assembler.emit_arithmetic(Arithmetic::Or, width, RAX, divisor);
-            assembler.emit_arithmetic(Arithmetic::Xor, width, RAX, divisor);
-        } else {
-            // `!((left - 1) & divisor)` is -1 for 0, and `-left` for -1.
-            assembler.emit_arithmetic(Arithmetic::Sub, width, RAX, Immediate(1));
-            assembler.emit_arithmetic(Arithmetic::And, width, RAX, divisor);
-            assembler.emit_unary(Unary::Not, width, RAX);
-        }
-        assembler.bind_label(end);
+        let division = Division {
+            width: get_width(operation),
+            is_signed: matches!(operation, Div | Rem | Divw | Remw),
+            is_remainder: matches!(operation, Rem | Remu | Remw | Remuw),
+            dividend: left,
+            divisor: right,
+        };
+        assembler.append_code(&division.emit_cases(expected_divisor));
         RAX
+    }
+
+    fn emit_unsigned_high_product(&mut self, mut left: Value, mut right: Value) -> HostRegister {
+        if self.find_register(right) == Some(RDX) {
+            (left, right) = (right, left);
+        }
+        self.prepare_fixed_register(left, RDX);
+        let source = self.prepare_location(right);
+        let result = self.allocate_result(None, 0);
+        self.assembler.emit_wide_multiplication(result, result, source);
+        result
     }
 }
 
-/// Returns where `source` is while `rdx` is borrowed.
-fn locate_saved_operand(source: Source) -> Source {
-    if source == RDX.into() { SAVED_RDX.into() } else { source }
+impl Division {
+    fn emit_cases(&self, expected_divisor: Option<i32>) -> Assembler {
+        let mut code = self.emit_general_case();
+        // x86 raises an exception for a divisor of 0, and for -1 with the smallest signed dividend.
+        for special_divisor in -i32::from(self.is_signed)..=0 {
+            let other_cases = std::mem::take(&mut code);
+            code.emit_arithmetic(
+                Arithmetic::Cmp,
+                self.width,
+                self.divisor,
+                Immediate(special_divisor),
+            );
+            code.emit_alternatives(!ConditionCode::EQUAL, &other_cases, &self.emit_special_case());
+        }
+        if let Some(divisor) = expected_divisor {
+            let other_cases = std::mem::take(&mut code);
+            // A negative dividend turns the compared value into -1.
+            code.emit_dividend_extension(self.width);
+            code.emit_arithmetic(Arithmetic::Or, self.width, RDX, self.divisor);
+            code.emit_arithmetic(Arithmetic::Cmp, self.width, RDX, Immediate(divisor));
+            code.emit_alternatives(
+                ConditionCode::EQUAL,
+                &self.emit_reciprocal_case(divisor),
+                &other_cases,
+            );
+        }
+        code
+    }
+
+    fn emit_general_case(&self) -> Assembler {
+        let mut code = Assembler::default();
+        match self.is_signed {
+            true => code.emit_dividend_extension(self.width),
+            false => code.emit_arithmetic(Arithmetic::Xor, 4, RDX, RDX),
+        }
+        code.emit_unary(
+            if self.is_signed { Unary::Idiv } else { Unary::Div },
+            self.width,
+            self.divisor,
+        );
+        code.emit_copy(RAX, if self.is_remainder { RDX } else { RAX }.into());
+        code
+    }
+
+    fn emit_special_case(&self) -> Assembler {
+        let (mut code, Self { width, divisor, .. }) = (Assembler::default(), *self);
+        if self.is_remainder {
+            // `dividend & !divisor` is the dividend for 0, and 0 for -1.
+            code.emit_arithmetic(Arithmetic::Or, width, RAX, divisor);
+            code.emit_arithmetic(Arithmetic::Xor, width, RAX, divisor);
+        } else {
+            // `!((dividend - 1) & divisor)` is -1 for 0, and `-dividend` for -1.
+            code.emit_arithmetic(Arithmetic::Sub, width, RAX, Immediate(1));
+            code.emit_arithmetic(Arithmetic::And, width, RAX, divisor);
+            code.emit_unary(Unary::Not, width, RAX);
+        }
+        code
+    }
+
+    /// Divides a non-negative dividend by `divisor >= 2`.
+    ///
+    /// With `b = ceil(log2(divisor))`, `ceil(2^(63 + b) / divisor)` fits 64 bits. Its rounding adds less
+    /// than `2^-b <= 1 / divisor` to the quotient of a 63-bit dividend, so the floor is exact.
+    fn emit_reciprocal_case(&self, divisor: i32) -> Assembler {
+        let (mut code, bit_count) = (Assembler::default(), (divisor - 1).ilog2() + 1);
+        if self.width == 4 {
+            code.emit_extension(4, false, RAX, RAX);
+        }
+        code.emit_constant(RDX, (1u128 << (63 + bit_count)).div_ceil(divisor as u128) as u64);
+        code.emit_wide_multiplication(RAX, RAX, RAX.into());
+        code.emit_shift(Shift::Shr, 8, RAX, bit_count as u8 - 1);
+        if self.is_remainder {
+            code.emit_constant_multiplication(8, RAX, RAX.into(), -divisor);
+            code.emit_arithmetic(Arithmetic::Add, 8, RAX, self.dividend);
+        }
+        code
+    }
 }

@@ -7,6 +7,7 @@ pub struct HostRegister(pub u8);
 pub const RAX: HostRegister = HostRegister(0);
 pub const RDX: HostRegister = HostRegister(2);
 pub const RSP: HostRegister = HostRegister(4);
+pub const RBP: HostRegister = HostRegister(5);
 pub const RDI: HostRegister = HostRegister(7);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,15 +33,34 @@ pub enum Source {
     Immediate(i32),
 }
 
+impl HostRegister {
+    pub fn get_mask(self) -> u16 {
+        1 << self.0
+    }
+}
+
+impl MemoryOperand {
+    pub const fn from_offset(base: HostRegister, offset: i32) -> Self {
+        Self { base: Some(base), index: None, shift: 0, offset, is_guest: false }
+    }
+}
+
 impl Location {
     pub const fn from_offset(base: HostRegister, offset: i32) -> Self {
-        Self::Memory(MemoryOperand {
-            base: Some(base),
-            index: None,
-            shift: 0,
-            offset,
-            is_guest: false,
-        })
+        Self::Memory(MemoryOperand::from_offset(base, offset))
+    }
+}
+
+impl Source {
+    /// Returns the registers that reading this operand uses.
+    pub fn get_register_mask(self) -> u16 {
+        match self {
+            Self::Immediate(_) => 0,
+            Self::Location(Location::Register(register)) => register.get_mask(),
+            Self::Location(Location::Memory(MemoryOperand { base, index, .. })) => {
+                base.map_or(0, HostRegister::get_mask) | index.map_or(0, HostRegister::get_mask)
+            }
+        }
     }
 }
 
@@ -61,6 +81,7 @@ impl<T: Into<Location>> From<T> for Source {
 pub enum Arithmetic {
     Add = 0,
     Or = 1,
+    AddCarry = 2,
     And = 4,
     Sub = 5,
     Xor = 6,
@@ -80,6 +101,7 @@ pub enum Shift {
 pub enum Unary {
     Pop = 0x8f0,
     Not = 0xf72,
+    Neg = 0xf73,
     Mul = 0xf74,
     Imul = 0xf75,
     Div = 0xf76,
@@ -96,7 +118,7 @@ impl ConditionCode {
     pub const BELOW: Self = Self(2);
     pub const EQUAL: Self = Self(4);
     pub const ABOVE: Self = Self(7);
-    pub const SIGN: Self = Self(8);
+
     pub const LESS: Self = Self(12);
     pub const GREATER: Self = Self(15);
 }
@@ -109,46 +131,52 @@ impl std::ops::Not for ConditionCode {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct Label(u32);
+/// The index of a fragment of code or of a jump table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label(pub usize);
 
-#[derive(Default)]
+/// A displacement of `width` bytes that ends at offset `end`, as its instruction does.
+#[derive(Clone, Copy)]
+struct Relocation {
+    end: usize,
+    width: u8,
+    target: Label,
+    addend: i32,
+}
+
+/// Position-independent code.
+#[derive(Clone, Default)]
 pub struct Assembler {
     bytes: Vec<u8>,
-
-    label_offsets: Vec<Option<u32>>,
-    /// The end of each 32-bit displacement, and its target.
-    relocations: Vec<(u32, Label)>,
+    relocations: Vec<Relocation>,
 }
 
 impl Assembler {
-    pub fn create_label(&mut self) -> Label {
-        self.label_offsets.push(None);
-        Label(self.label_offsets.len() as u32 - 1)
+    pub fn get_size_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
-    pub fn bind_label(&mut self, label: Label) {
-        self.label_offsets[label.0 as usize] = Some(self.bytes.len() as u32);
+    pub fn append_code(&mut self, code: &Self) {
+        let move_relocation = |&relocation: &Relocation| Relocation {
+            end: self.bytes.len() + relocation.end,
+            ..relocation
+        };
+        self.relocations.extend(code.relocations.iter().map(move_relocation));
+        self.bytes.extend(&code.bytes);
     }
 
-    /// Returns a new label for the next instruction.
-    pub fn bind_new_label(&mut self) -> Label {
-        let label = self.create_label();
-        self.bind_label(label);
-        label
-    }
-
-    pub fn get_label_offset(&self, label: Label) -> u32 {
-        self.label_offsets[label.0 as usize].expect("every label in use is bound")
-    }
-
-    /// Resolves all jumps and returns the code.
-    pub fn link_code(&mut self) -> &[u8] {
-        for (end, label) in std::mem::take(&mut self.relocations) {
-            let displacement = self.get_label_offset(label).wrapping_sub(end);
-            self.bytes[end as usize - 4..end as usize].copy_from_slice(&displacement.to_le_bytes());
+    /// Returns the code, given the offset of each label from its start.
+    pub fn link_code(mut self, label_offsets: &[usize]) -> Vec<u8> {
+        for Relocation { end, width, target, addend } in self.relocations {
+            let displacement = label_offsets[target.0] as i32 - end as i32 + addend;
+            assert!(
+                width == 4 || i8::try_from(displacement).is_ok(),
+                "a short jump reaches its target"
+            );
+            self.bytes[end - usize::from(width)..end]
+                .copy_from_slice(&displacement.to_le_bytes()[..width.into()]);
         }
-        &self.bytes
+        self.bytes
     }
 
     /// Emits prefixes, `opcode` and the operands. `field` is a register or an opcode extension.
@@ -161,7 +189,10 @@ impl Assembler {
         }
         let rex = u8::from(width == 8) << 3 | get_extension_bits(field, location);
         // Without REX, byte registers 4 to 7 would be AH to BH.
-        if rex != 0 || width == 1 {
+        if rex != 0
+            || width == 1
+                && (field >= 4 || matches!(location, Location::Register(HostRegister(4..))))
+        {
             self.bytes.push(0x40 | rex);
         }
         self.bytes.extend(opcode);
@@ -229,6 +260,9 @@ impl Assembler {
     ) {
         let size_bit = u8::from(width > 1);
         match (destination.into(), source.into()) {
+            (Location::Register(register), Source::Immediate(value @ 0..)) => {
+                self.emit_constant(register, value as u64)
+            }
             (destination, Source::Immediate(value)) => {
                 self.emit_instruction(width, &[0xc6 | size_bit], 0, destination);
                 self.emit_immediate(width, value);
@@ -236,6 +270,13 @@ impl Assembler {
             (destination, Source::Location(source)) => {
                 self.emit_two_operands(width, 0x88 | size_bit, destination, source)
             }
+        }
+    }
+
+    /// Emits a 64-bit `mov`, unless `source` is `destination`.
+    pub fn emit_copy(&mut self, destination: HostRegister, source: Source) {
+        if source != destination.into() {
+            self.emit_move(8, destination, source);
         }
     }
 
@@ -263,9 +304,20 @@ impl Assembler {
         if is_wide && let Ok(value) = i32::try_from(value as i64) {
             return self.emit_move(8, destination, Source::Immediate(value));
         }
-        self.bytes
-            .extend([0x40 | u8::from(is_wide) << 3 | destination.0 >> 3, 0xb8 | destination.0 & 7]);
+        self.emit_register_prefix(is_wide, destination);
+        self.bytes.push(0xb8 | destination.0 & 7);
         self.bytes.extend(&value.to_le_bytes()[..if is_wide { 8 } else { 4 }]);
+    }
+
+    /// Emits the REX prefix of an instruction whose opcode includes `register`.
+    fn emit_register_prefix(&mut self, is_wide: bool, register: HostRegister) {
+        let rex = u8::from(is_wide) << 3 | register.0 >> 3;
+        self.bytes.extend((rex != 0).then_some(0x40 | rex));
+    }
+
+    pub fn emit_byte_swap(&mut self, width: u8, register: HostRegister) {
+        self.emit_register_prefix(width == 8, register);
+        self.bytes.extend([0x0f, 0xc8 | register.0 & 7]);
     }
 
     /// Extends `width` bytes of `source` to 64 bits.
@@ -312,16 +364,48 @@ impl Assembler {
         }
     }
 
-    pub fn emit_multiplication(&mut self, width: u8, destination: HostRegister, source: Source) {
-        match source {
-            Source::Immediate(value) => {
-                self.emit_instruction(width, &[0x69], destination.0, destination.into());
+    /// At most one operand is in memory.
+    pub fn emit_test(&mut self, width: u8, left: Location, right: Source) {
+        match (left, right) {
+            (_, Source::Immediate(value)) => {
+                self.emit_instruction(width, &[0xf7], 0, left);
                 self.emit_immediate(4, value);
             }
-            Source::Location(source) => {
-                self.emit_instruction(width, &[0x0f, 0xaf], destination.0, source)
+            (Location::Register(register), Source::Location(other))
+            | (other, Source::Location(Location::Register(register))) => {
+                self.emit_instruction(width, &[0x85], register.0, other)
             }
+            _ => unreachable!("x86 has no instruction with two memory operands"),
         }
+    }
+
+    pub fn emit_exchange(&mut self, left: HostRegister, right: HostRegister) {
+        self.emit_instruction(8, &[0x87], left.0, right.into());
+    }
+
+    pub fn emit_multiplication(&mut self, width: u8, destination: HostRegister, source: Location) {
+        self.emit_instruction(width, &[0x0f, 0xaf], destination.0, source);
+    }
+
+    pub fn emit_constant_multiplication(
+        &mut self,
+        width: u8,
+        destination: HostRegister,
+        source: Location,
+        factor: i32,
+    ) {
+        self.emit_instruction(width, &[0x69], destination.0, source);
+        self.emit_immediate(4, factor);
+    }
+
+    /// Emits `mulx`, the unsigned product of `rdx` and `source`. If `low` is `high`, it gets the high half.
+    pub fn emit_wide_multiplication(
+        &mut self,
+        high: HostRegister,
+        low: HostRegister,
+        source: Location,
+    ) {
+        self.emit_vex_instruction(8, [2, 3, 0xf6], high.0, source, low.0);
     }
 
     pub fn emit_shift(&mut self, kind: Shift, width: u8, destination: HostRegister, amount: u8) {
@@ -385,31 +469,50 @@ impl Assembler {
     }
 
     pub fn emit_call(&mut self, target: Label) {
-        self.emit_near_jump(&[0xe8], target);
+        self.emit_relative(&[0xe8], 4, target, 0);
     }
 
-    pub fn emit_jump(&mut self, target: Label) {
-        self.emit_shortest_jump(0xeb, &[0xe9], target);
-    }
-
-    pub fn emit_branch(&mut self, condition: ConditionCode, target: Label) {
-        self.emit_shortest_jump(0x70 | condition.0, &[0x0f, 0x80 | condition.0], target);
-    }
-
-    fn emit_shortest_jump(&mut self, short_opcode: u8, near_opcode: &[u8], target: Label) {
-        let end = self.bytes.len() as i64 + 2;
-        match self.label_offsets[target.0 as usize]
-            .map(|offset| i8::try_from(i64::from(offset) - end))
-        {
-            Some(Ok(displacement)) => self.bytes.extend([short_opcode, displacement as u8]),
-            _ => self.emit_near_jump(near_opcode, target),
+    /// With `is_short`, the displacement has 8 bits.
+    pub fn emit_jump(&mut self, target: Label, is_short: bool) {
+        match is_short {
+            true => self.emit_relative(&[0xeb], 1, target, 0),
+            false => self.emit_relative(&[0xe9], 4, target, 0),
         }
     }
 
-    fn emit_near_jump(&mut self, opcode: &[u8], target: Label) {
+    /// With `is_short`, the displacement has 8 bits.
+    pub fn emit_branch(&mut self, condition: ConditionCode, target: Label, is_short: bool) {
+        match is_short {
+            true => self.emit_relative(&[0x70 | condition.0], 1, target, 0),
+            false => self.emit_relative(&[0x0f, 0x80 | condition.0], 4, target, 0),
+        }
+    }
+
+    /// Runs `met_code` if `condition` holds, and otherwise `unmet_code`. Both are shorter than 126 bytes.
+    pub fn emit_alternatives(
+        &mut self,
+        condition: ConditionCode,
+        met_code: &Self,
+        unmet_code: &Self,
+    ) {
+        let encode_distance =
+            |size_bytes| i8::try_from(size_bytes).expect("the code is short") as u8;
+        self.bytes.extend([0x70 | condition.0, encode_distance(unmet_code.get_size_bytes() + 2)]);
+        self.append_code(unmet_code);
+        self.bytes.extend([0xeb, encode_distance(met_code.get_size_bytes())]);
+        self.append_code(met_code);
+    }
+
+    /// Emits a `lea` of the address of `label` plus `addend`.
+    pub fn emit_label_address(&mut self, destination: HostRegister, label: Label, addend: i32) {
+        let opcode = [0x48 | destination.0 >> 3 << 2, 0x8d, (destination.0 & 7) << 3 | 5];
+        self.emit_relative(&opcode, 4, label, addend);
+    }
+
+    fn emit_relative(&mut self, opcode: &[u8], width: u8, target: Label, addend: i32) {
         self.bytes.extend(opcode);
-        self.emit_immediate(4, 0);
-        self.relocations.push((self.bytes.len() as u32, target));
+        self.emit_immediate(width, 0);
+        self.relocations.push(Relocation { end: self.bytes.len(), width, target, addend });
     }
 }
 

@@ -9,19 +9,19 @@ use gerdt_engine::workloads::{Kernel, Workload};
 use gerdt_engine::*;
 use gerdt_types::Interval;
 use gerdt_vm::assembler::*;
-use gerdt_vm::layout::{PROGRAM_BASE, RESULT_BASE};
+use gerdt_vm::layout::{OUTPUT_END, PROGRAM_BASE, RESULT_BASE};
 use gerdt_vm::{Instruction, MachineConfig, SharedData, Status, Trap, decode_instruction};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::generator::{MEMORY_BYTES, RAM_BASE, generate_code};
+use crate::generator::{MEMORY_BYTES, RAM_BASE, generate_code, generate_drifting_code};
 use crate::support::{FLOOD_ELF, create_execution, create_job, create_reference};
 
 /// Runs of this length use translated code.
-const LONG_RUN_STEPS: Range<u64> = 140_000..200_000;
+pub const LONG_RUN_STEPS: Range<u64> = 140_000..200_000;
 
-fn for_each_seed(default_count: u64, run_case: impl Fn(&mut ChaCha8Rng)) {
+pub fn for_each_seed(default_count: u64, run_case: impl Fn(&mut ChaCha8Rng)) {
     let range = std::env::var("GERDT_SEEDS").unwrap_or(format!("0..{default_count}"));
     let (start, end) = range.split_once("..").expect("GERDT_SEEDS is START..END");
     for seed in start.parse::<u64>().unwrap()..end.parse().unwrap() {
@@ -114,11 +114,17 @@ fn mutated_compiler_output_agrees() {
 /// The reference is too slow for runs this long, so the interpreter is the oracle.
 #[test]
 fn profile_guided_translations_agree() {
-    for_each_seed(40, |rng| {
-        let jobs = create_jobs(
-            &build_elf(&generate_code(rng, false), &[]),
-            rng.random_range(35_000_000..36_000_000),
+    for_each_seed(400, |rng| {
+        let can_trap = rng.random_ratio(1, 10);
+        let elf = build_elf(
+            &generate_code(rng, can_trap),
+            &Vec::from_iter(rng.random_iter().take(20_000)),
         );
+        let (step_limit, stride) = (
+            if rng.random_ratio(1, 20) { 24_000_000 } else { 3_000_000 },
+            rng.random_range(LONG_RUN_STEPS),
+        );
+        let jobs = create_jobs(&elf, step_limit).map(|job| JobDefinition { stride, ..job });
         let [actual, expected] =
             jobs.map(|job| create_execution(&job).compute_trace(&Cancellation::default()).unwrap());
         assert_eq!(actual, expected);
@@ -285,7 +291,7 @@ fn endless_loops_stop_at_the_exact_step() {
     let loops = [
         vec![jal(ZERO, 0)],
         vec![jal(RA, 0)],
-        // More blocks than the translator accepts.
+        // More code than the translator accepts.
         vec![beq(ZERO, ZERO, 4); 700_000],
         vec![beq(ZERO, ZERO, 0)],
         vec![auipc(RA, 0), jalr(ZERO, RA, 0)],
@@ -344,6 +350,35 @@ fn snapshots_restore_every_state_in_any_order() {
         for (&step, expected) in states {
             assert_eq!(execution.compute_hashes(&[step], &cancellation).unwrap(), [expected]);
         }
+    });
+}
+
+#[test]
+fn load_of_an_unused_value_traps() {
+    // The address is invalid in one iteration only.
+    let body = vec![
+        addi(A0, A0, -1),
+        sltu(A1, ZERO, A0),
+        slli(A1, A1, 16),
+        ld(ZERO, A1, 0),
+        jal(ZERO, -16),
+    ];
+    let elf = build_elf(&[load_immediate(A0, 20_000), body].concat(), &[]);
+    for_each_seed(1, |rng| compare_at_random_steps(&elf, rng));
+}
+
+/// Accesses that succeed until they are translated, and then cross the edge of a memory range.
+#[test]
+fn faults_in_translated_code_agree() {
+    for_each_seed(60, |rng| {
+        let (edge, stride) =
+            [(RAM_BASE, -1), (RAM_BASE + MEMORY_BYTES, 1), (OUTPUT_END, 1)][rng.random_range(0..3)];
+        let code = generate_drifting_code(
+            rng,
+            edge.wrapping_add_signed(-12_000 * i64::from(stride)),
+            stride * 64,
+        );
+        compare_at_random_steps(&build_elf(&code, &[]), rng)
     });
 }
 

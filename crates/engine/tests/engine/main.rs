@@ -5,4 +5,5 @@ mod execution;
 mod generator;
 mod guests;
 mod support;
+mod translation;
 mod workloads;

@@ -4,12 +4,17 @@
 //! random loops, branches, calls and computed jumps. A checksum register accumulates random registers
 //! and drives the control flow.
 
+mod functions;
+mod idioms;
+
 use gerdt_vm::assembler::*;
 use gerdt_vm::instruction::Register;
 use gerdt_vm::layout::*;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
+
+use self::functions::{FUNCTION_COUNT, link_calls};
 
 type Encoder<T> = fn(Register, Register, T) -> u32;
 
@@ -36,27 +41,52 @@ struct Generator<'a> {
     checksum: Register,
     /// Its low half points to writable memory.
     pointer: Register,
+    stack: Register,
     registers: Vec<Register>,
+    /// The functions generated so far.
+    function_count: usize,
     can_trap: bool,
 }
 
 /// Generates an endless loop. If `can_trap`, it rarely accesses the edge of a memory range.
 pub fn generate_code(rng: &mut ChaCha8Rng, can_trap: bool) -> Vec<u32> {
+    let address = *[RAM_BASE + 0x4000, REGION_BOUNDARY, RESULT_BASE + 0x4000].choose(rng).unwrap();
+    generate_program(rng, can_trap, address, 0)
+}
+
+/// Generates an endless loop that accesses memory near `address`, which moves by `drift` in each iteration.
+pub fn generate_drifting_code(rng: &mut ChaCha8Rng, address: u64, drift: i32) -> Vec<u32> {
+    generate_program(rng, false, address, drift)
+}
+
+fn generate_program(rng: &mut ChaCha8Rng, can_trap: bool, address: u64, drift: i32) -> Vec<u32> {
     let mut registers: Vec<Register> = (2..32).collect();
     registers.shuffle(rng);
-    let [checksum, pointer] = [registers.pop().unwrap(), registers.pop().unwrap()];
-    registers.truncate(*[2, 6, 28, 28].choose(rng).unwrap());
+    let [checksum, pointer, stack] = [(); _].map(|()| registers.pop().unwrap());
+    registers.truncate(*[2, 6, 12, 27, 27].choose(rng).unwrap());
     registers.extend([ZERO, RA]);
-    let address = *[RAM_BASE + 0x4000, REGION_BOUNDARY, RESULT_BASE + 0x4000].choose(rng).unwrap();
-    let mut code = load_immediate(pointer, address | rng.random::<u64>() << 32);
-    let mut generator = Generator { rng, checksum, pointer, registers, can_trap };
+    let prologue = [
+        load_immediate(pointer, address | rng.random::<u64>() << 32),
+        load_immediate(stack, RAM_BASE + MEMORY_BYTES / 2),
+    ];
+    let mut generator =
+        Generator { rng, checksum, pointer, stack, registers, function_count: 0, can_trap };
+    let (mut code, mut function_starts) = (vec![0; 1 + FUNCTION_COUNT], Vec::new());
+    for _ in 0..FUNCTION_COUNT {
+        function_starts.push(code.len());
+        code.extend(generator.generate_function());
+    }
+    code[0] = jal(ZERO, get_size(&code));
+    code.extend(prologue.concat());
     let body = [
         generator.generate_sequence(3),
         generator.generate_sequence(3),
         generator.generate_checksum(),
+        vec![addi(pointer, pointer, drift)],
     ]
     .concat();
     code.extend(body.iter().chain([&jal(ZERO, -get_size(&body))]));
+    link_calls(&mut code, &function_starts);
     code.resize(CODE_WORD_COUNT, 0);
     code
 }
@@ -88,12 +118,15 @@ impl Generator<'_> {
     fn generate_sequence(&mut self, depth: u32) -> Vec<u32> {
         let mut code = Vec::new();
         for _ in 0..self.choose_item(&[1, 2, 5, 12, 40]) {
-            let part = match self.rng.random_range(0..if depth == 0 { 12 } else { 16 }) {
+            let part = match self.rng.random_range(0..if depth == 0 { 16 } else { 24 }) {
                 0..4 => vec![self.generate_arithmetic()],
                 4..6 => self.generate_checksum(),
                 6 => load_immediate(self.choose_nonzero_register(), self.choose_item(&EDGE_VALUES)),
                 7..10 => self.generate_idiom(),
                 10..12 => self.generate_access(),
+                12..16 => self.generate_long_idiom(),
+                16..18 => self.generate_function_call(),
+                18 => self.generate_switch(),
                 _ => self.generate_control_flow(depth - 1),
             };
             if code.len() + part.len() < 1000 {
@@ -220,8 +253,17 @@ impl Generator<'_> {
         let ([left, right], register) = (self.choose_registers(), self.choose_nonzero_register());
         let body = self.generate_sequence(depth);
         let size = get_size(&body);
-        match self.rng.random_range(0..8) {
+        match self.rng.random_range(0..10) {
             0..2 => [vec![self.choose_item(&BRANCHES)(left, right, size + 4)], body].concat(),
+            // A rare path is an exit at first.
+            8.. => [
+                vec![
+                    srli(register, self.checksum, self.rng.random_range(54..64)),
+                    bne(register, ZERO, size + 4),
+                ],
+                body,
+            ]
+            .concat(),
             2 => self.generate_call(),
             // The target lies inside a block unless the skipped instruction is the first.
             3 => {
@@ -277,7 +319,8 @@ impl Generator<'_> {
         let body = match self.rng.random_range(0..8) {
             0 => exit_program(0),
             1 => vec![self.choose_item(&[0, ebreak(), jal(value, 2), beq(ZERO, ZERO, 6)])],
-            _ => [load_immediate(register, self.choose_item(&EDGES)), vec![access]].concat(),
+            _ => [load_immediate(register, self.choose_item(&EDGES)), vec![access, lui(value, 1)]]
+                .concat(),
         };
         [vec![srli(register, self.checksum, 56), bne(register, ZERO, get_size(&body) + 4)], body]
             .concat()

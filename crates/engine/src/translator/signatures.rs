@@ -1,0 +1,148 @@
+//! Propagates constants and known bits between trees, by lowering each until its signature is stable.
+
+use std::collections::BTreeSet;
+
+use super::ir::{KnownBits, REGISTER_COUNT, RegisterMask, Target, Tree, Value};
+use super::lowering::{Lowering, lower_tree};
+
+/// After this many lowerings of a tree, a mask that grows becomes unknown at once.
+const MAX_PRECISE_LOWERING_COUNT: u32 = 3;
+/// After this many, the whole signature does, which keeps the analysis linear.
+const MAX_LOWERING_COUNT: u32 = 12;
+const WIDENED_MASKS: [u64; 3] = [0xffff, 0x7fff_ffff, 0xffff_ffff];
+
+/// What holds for a guest register whenever a tree is entered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fact {
+    /// The register is not passed at all.
+    Constant(u64),
+    Bits(KnownBits),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Signature {
+    pub facts: [Fact; REGISTER_COUNT],
+    /// The words of which only the lower half is passed. The tree extends them where it must.
+    pub unextended_mask: RegisterMask,
+}
+
+impl Fact {
+    fn from_value(tree: &Tree, value: Value) -> Self {
+        tree.get_constant(value).map_or(Self::Bits(tree.known_bits[value]), Self::Constant)
+    }
+
+    fn get_bits(self) -> KnownBits {
+        match self {
+            Self::Constant(constant) => KnownBits::from_constant(constant),
+            Self::Bits(bits) => bits,
+        }
+    }
+
+    pub fn admits_value(self, value: u64) -> bool {
+        match self {
+            Self::Constant(constant) => constant == value,
+            Self::Bits(bits) => bits.merge_bits(KnownBits::from_constant(value)) == bits,
+        }
+    }
+
+    /// Returns a fact that both imply. A changed mask becomes one of `widened_masks`, or unknown.
+    fn merge_fact(self, other: Self, widened_masks: &[u64]) -> Self {
+        let bits = self.get_bits().merge_bits(other.get_bits());
+        if self == other || self == Self::Bits(bits) {
+            return self;
+        }
+        let mask = widened_masks.iter().copied().find(|&mask| mask >= bits.mask);
+        Self::Bits(KnownBits { mask: mask.unwrap_or(u64::MAX), ..bits })
+    }
+}
+
+impl Signature {
+    const UNKNOWN: Self = Self { facts: [Fact::Bits(KnownBits::UNKNOWN); _], unextended_mask: 0 };
+}
+
+#[derive(Clone, Default)]
+struct RootState {
+    /// `None` while no edge leads here.
+    facts: Option<[Fact; REGISTER_COUNT]>,
+    /// By guest register, the weight of the edges that would have to extend it.
+    extension_weights: [f32; REGISTER_COUNT],
+    lowering_count: u32,
+}
+
+impl RootState {
+    fn create_signature(&self, weight: f32) -> Signature {
+        let Some(facts) = self.facts.filter(|_| self.lowering_count < MAX_LOWERING_COUNT) else {
+            return Signature::UNKNOWN;
+        };
+        let registers = (0..REGISTER_COUNT)
+            .filter(|&register| matches!(facts[register], Fact::Bits(bits) if bits.is_word))
+            .filter(|&register| self.extension_weights[register] > weight / 3.0);
+        Signature { facts, unextended_mask: registers.map(|register| 1 << register).sum() }
+    }
+}
+
+/// Returns every tree with the signature that it assumes.
+pub fn lower_trees(lowering: &Lowering) -> (Vec<Tree>, Vec<Signature>) {
+    let roots = &lowering.partition.roots;
+    let mut trees: Vec<_> = roots.iter().map(|_| Tree::default()).collect();
+    let mut signatures = vec![Signature::UNKNOWN; roots.len()];
+    let mut states = vec![RootState::default(); roots.len()];
+    let is_boundary = |&index: &usize| lowering.nodes[roots[index].node_index].boundary.is_some();
+    let mut pending_indices: BTreeSet<_> = (0..roots.len()).filter(is_boundary).collect();
+    let mut cursor = 0;
+    while let Some(&index) = pending_indices.range(cursor..).next().or(pending_indices.first()) {
+        pending_indices.remove(&index);
+        cursor = index;
+        let signature = states[index].create_signature(roots[index].weight);
+        if states[index].lowering_count > 0 && signature == signatures[index] {
+            continue;
+        }
+        add_extension_weights(&trees[index], -1.0, &mut states);
+        (trees[index], signatures[index]) = (lower_tree(lowering, index, &signature), signature);
+        add_extension_weights(&trees[index], 1.0, &mut states);
+        states[index].lowering_count += 1;
+        merge_facts(&trees[index], &mut states);
+        pending_indices.extend(trees[index].list_jumps().map(|(target, _)| target));
+    }
+    trees.iter_mut().for_each(|tree| adapt_arguments(tree, &signatures));
+    (trees, signatures)
+}
+
+fn add_extension_weights(tree: &Tree, factor: f32, states: &mut [RootState]) {
+    for (target, edge) in tree.list_jumps() {
+        for (register, _) in edge.list_arguments().filter(|(_, value)| tree.can_narrow(*value)) {
+            states[target].extension_weights[register] += factor * edge.weight;
+        }
+    }
+}
+
+fn merge_facts(tree: &Tree, states: &mut [RootState]) {
+    for (target, edge) in tree.list_jumps() {
+        let state = &mut states[target];
+        let facts = edge
+            .arguments
+            .map(|value| Fact::from_value(tree, value.expect("a new jump has all arguments")));
+        let masks: &[u64] =
+            if state.lowering_count > MAX_PRECISE_LOWERING_COUNT { &[] } else { &WIDENED_MASKS };
+        for (known, fact) in state.facts.get_or_insert(facts).iter_mut().zip(facts) {
+            *known = known.merge_fact(fact, masks);
+        }
+    }
+}
+
+/// Removes the constants and the extensions that the targets of `tree` do not expect.
+fn adapt_arguments(tree: &mut Tree, signatures: &[Signature]) {
+    let mut blocks = std::mem::take(&mut tree.blocks);
+    for edge in blocks.iter_mut().flat_map(|block| &mut block.edges) {
+        let Target::Tree(target) = edge.target else { continue };
+        let Signature { facts, unextended_mask } = &signatures[target];
+        for (register, argument) in edge.arguments.iter_mut().enumerate() {
+            if matches!(facts[register], Fact::Constant(_)) {
+                *argument = None;
+            } else if unextended_mask >> register & 1 != 0 {
+                *argument = argument.map(|value| tree.narrow_value(value, 4));
+            }
+        }
+    }
+    tree.blocks = blocks;
+}

@@ -1,0 +1,138 @@
+//! Programs at the translator's limits, and compiler output, against the interpreter.
+
+use gerdt_engine::*;
+use gerdt_vm::assembler::*;
+use gerdt_vm::layout::PROGRAM_BASE;
+use gerdt_vm::{MachineConfig, Status};
+use rand::RngExt;
+
+use crate::differential::{LONG_RUN_STEPS, for_each_seed};
+use crate::generator::generate_code;
+use crate::support::create_execution;
+
+fn create_job(elf: &[u8], engine: Engine, step_limit: u64, stride: u64) -> JobDefinition {
+    let program = LoadedProgram::load(elf, engine).unwrap();
+    // The benchmarks read an iteration count, a seed and the size of the result.
+    let input = [u64::MAX, stride, 0].map(u64::to_le_bytes).concat();
+    let config = MachineConfig {
+        step_limit,
+        memory_bytes: program.get_default_memory_bytes(),
+        input,
+        data: None,
+    };
+    JobDefinition { program, config, data: None, stride }
+}
+
+/// Compares the state after every `stride` steps, and a replay from one of them without a profile.
+fn compare_traces(elf: &[u8], segment_count: u64, stride: u64) {
+    let (create_job, cancellation) =
+        (|engine| create_job(elf, engine, segment_count * stride, stride), Cancellation::default());
+    let executions = [Engine::default(), Engine::Interpreter]
+        .map(|engine| create_execution(&create_job(engine)));
+    let [actual, expected] =
+        executions.each_ref().map(|execution| execution.compute_trace(&cancellation).unwrap());
+    assert_eq!((actual.cpu.status, &actual), (Status::StepLimit, &expected));
+
+    let (checkpoints, index) = (expected.trace.checkpoints, segment_count * 3 / 4);
+    let state = executions[0].export_state(index * stride, &cancellation).unwrap();
+    let step_count = (segment_count - 1 - index) * stride;
+    let hash = replay_segment(
+        &create_job(Engine::default()),
+        &state,
+        checkpoints[index as usize - 1],
+        step_count,
+        &cancellation,
+    );
+    assert_eq!(hash.ok().as_ref(), checkpoints.last());
+}
+
+/// `GERDT_PROGRAMS=DIRECTORY` replaces the bundled benchmarks, and runs each for longer.
+#[test]
+fn compiled_programs_agree() {
+    let (directory, segment_count) = match std::env::var("GERDT_PROGRAMS") {
+        Ok(directory) => (directory, 1000),
+        Err(_) => (concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests/elf").into(), 30),
+    };
+    let mut paths: Vec<_> =
+        std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    // The examples, which read another input, have no build from clang.
+    paths.retain(|path| {
+        path.extension() == Some("elf".as_ref())
+            && path.with_extension("").with_extension("clang.elf").exists()
+    });
+    assert!(!paths.is_empty());
+    for path in paths {
+        println!("{}", path.display());
+        let elf = std::fs::read(path).unwrap();
+        for_each_seed(1, |rng| {
+            compare_traces(&elf, segment_count, rng.random_range(LONG_RUN_STEPS.start..1 << 20))
+        });
+    }
+}
+
+#[test]
+fn recursion_beyond_the_host_stack_agrees() {
+    let function = [
+        vec![beq(A0, ZERO, 32), addi(SP, SP, -8), sd(RA, SP, 0), addi(A0, A0, -1), jal(RA, -16)],
+        vec![add(A1, A1, SP), ld(RA, SP, 0), addi(SP, SP, 8), jalr(ZERO, RA, 0)],
+    ];
+    let code = [vec![lui(A0, 400), jal(RA, 8), jal(ZERO, -8)], function.concat()].concat();
+    // Samples empty the host stack, so the run must last until they are rare.
+    compare_traces(&build_elf(&code, &[]), 24, 4_000_001);
+}
+
+/// One jump, call or return has more targets than the graph can hold.
+#[test]
+fn indirect_jumps_with_many_targets_agree() {
+    const TARGET_BITS: u32 = 17;
+    for jump in [jalr(ZERO, A1, 0), jalr(RA, A1, 0), jalr(ZERO, RA, 0)] {
+        let mut code = vec![lui(S0, PROGRAM_BASE as u32 >> 12), addi(A0, A0, 1)];
+        code.extend([
+            slli(A1, A0, (64 - TARGET_BITS) as _),
+            srli(A1, A1, (62 - TARGET_BITS) as _),
+            add(A1, A1, S0),
+        ]);
+        code.extend([addi(A1, A1, 32), addi(RA, A1, 0), jump]);
+        code.extend((8..8 + (1 << TARGET_BITS)).map(|index| jal(A2, -4 * index)));
+        compare_traces(&build_elf(&code, &[]), 8, 400_001);
+    }
+}
+
+/// Each instruction becomes as many values as any can.
+#[test]
+fn largest_trees_agree() {
+    for division_count in [4, 15, 2000] {
+        let block = [
+            vec![addi(A1, ZERO, 7)],
+            vec![remu(A2, A0, A1); division_count],
+            vec![beq(A2, A1, 8), add(A0, A0, A2)],
+        ]
+        .concat();
+        let mut code = [vec![addi(A0, A0, -1)], block.repeat(4000 / division_count)].concat();
+        code.push(jal(ZERO, -4 * code.len() as i32));
+        compare_traces(&build_elf(&code, &[]), 8, 200_001);
+    }
+}
+
+/// Each thread enters code that was translated from the others' states.
+#[test]
+fn threads_that_share_a_translation_agree() {
+    for_each_seed(10, |rng| {
+        let elf = build_elf(&generate_code(rng, false), &[]);
+        let shared_program = LoadedProgram::load(&elf, Engine::default()).unwrap();
+        let compute_output =
+            |job| create_execution(&job).compute_trace(&Cancellation::default()).unwrap();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                let job = create_job(
+                    &elf,
+                    Engine::Interpreter,
+                    3_000_000,
+                    rng.random_range(LONG_RUN_STEPS),
+                );
+                let shared_job = JobDefinition { program: shared_program.clone(), ..job.clone() };
+                scope.spawn(move || assert_eq!(compute_output(shared_job), compute_output(job)));
+            }
+        });
+    });
+}
