@@ -128,20 +128,24 @@ async fn read_body(
 ) -> Result<Vec<u8>, ApiError> {
     let declared_bytes = max_bytes.min(body.size_hint().lower() as usize);
     let (mut chunks, mut buffer, mut size_bytes) = (body.into_data_stream(), Some(Vec::new()), 0);
+    let mut capacity_bytes = 0;
     while let Some(chunk) = chunks.try_next().await.map_err(ApiError::from_bad_request)? {
         size_bytes += chunk.len();
         if size_bytes > max_bytes {
             let reason = format!("the body exceeds the limit of {max_bytes} bytes");
             return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, reason));
         }
-        buffer = buffer.filter(|_| reservation.try_resize(size_bytes));
+        if capacity_bytes < size_bytes {
+            // A small body must stay unmetered even without a declared length.
+            let limits = [declared_bytes, UNMETERED_BYTES].into_iter();
+            let limit_bytes =
+                limits.filter(|&limit| limit >= size_bytes).min().unwrap_or(max_bytes);
+            capacity_bytes = limit_bytes.min(GROWTH_FACTOR * size_bytes);
+        }
+        buffer = buffer.filter(|_| reservation.try_resize(capacity_bytes));
         match &mut buffer {
             Some(buffer) => {
-                if buffer.capacity() < size_bytes && size_bytes <= declared_bytes {
-                    buffer.reserve_exact(
-                        declared_bytes.min(GROWTH_FACTOR * size_bytes) - buffer.len(),
-                    );
-                }
+                buffer.reserve_exact(capacity_bytes - buffer.len());
                 buffer.extend_from_slice(&chunk);
             }
             None => _ = reservation.try_resize(0),
@@ -152,4 +156,26 @@ async fn read_body(
             "the validator is overloaded and accepts only bodies of up to {UNMETERED_BYTES} bytes"
         ))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_budget_covers_the_capacity_of_a_buffer() {
+        for (size_kib, budget_bytes, is_accepted) in
+            [(40, 0, true), (41, 1 << 10, false), (41, 1 << 20, true), (1024, 1 << 20, true)]
+        {
+            let chunks = (0..size_kib).map(|_| std::io::Result::Ok(vec![7u8; 1 << 10]));
+            let body = Body::from_stream(futures::stream::iter(chunks));
+            let mut reservation = MemoryBudget::new(budget_bytes).create_reservation();
+            let result = read_body(body, &mut reservation, 1 << 20).await;
+            assert_eq!(result.is_ok(), is_accepted, "{size_kib} KiB");
+            if let Ok(buffer) = result {
+                assert_eq!(buffer.len(), size_kib << 10);
+                assert!(buffer.capacity() <= UNMETERED_BYTES + reservation.0.num_permits());
+            }
+        }
+    }
 }
