@@ -50,3 +50,22 @@ that the verifier's overlooks, and XML offers more ways: namespace prefixes, a s
 
 A CSV file must now start with the exact header. Neither check would notice a replaced IBAN, which is the more likely
 fraud, so `--bank-details` compares accounts with the auditor's own file.
+
+## Formulas after a semicolon
+
+The rule against a leading `=` assumed that spreadsheets split rows at commas. In a locale with a decimal comma they split
+at semicolons, so the beneficiary `a;=1` starts a new cell with a formula.
+
+| Option | Verdict |
+|---|---|
+| Quote every cell | Not built: to a parser that splits at semicolons, a quote after a comma is ordinary text |
+| Insert an apostrophe, or start with a `sep=,` line | Not built: banks and `evidence verify` read the same file, and old runs must keep their bytes |
+| Refuse such names in clients and, from protocol version 2, on the ledger | Chosen. Names that version 1 admitted stay as they are |
+
+## Assumptions about libraries
+
+| Assumption | Checked against |
+|---|---|
+| The store's batched hash is BLAKE3's keyed mode for one chunk | `IV`, `MSG_SCHEDULE` and the flags in `blake3/src/lib.rs`; a test compares every length below 1,100 bytes |
+| A certificate is fetched only from the named peers, a repeated hint adds peers, and one that sends invalid data is blocked | `hint_finalized` in commonware-consensus's `marshal/core/mailbox.rs` |
+| Storing equivocations is durable and keeps the other keys | `put_sync` in commonware-storage's `metadata/storage.rs` |

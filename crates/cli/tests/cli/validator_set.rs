@@ -97,7 +97,7 @@ impl TestNetwork {
     }
 
     /// Appends `fields` to the generated configuration in `directory`, and runs that validator.
-    fn start_newcomer(&self, directory: &str, fields: &str) -> tokio::process::Child {
+    fn start_new_validator(&self, directory: &str, fields: &str) -> tokio::process::Child {
         let path = self.get_file_path(directory).join("validator.toml");
         fs::write(&path, fs::read_to_string(&path).unwrap() + fields).unwrap();
         let arguments = format!("validator run --config {directory}/validator.toml");
@@ -146,7 +146,7 @@ async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation
     })
     .await;
 
-    // The newcomer swaps the dead validator's two reserved ports, so both of its addresses are new.
+    // The new validator swaps the dead validator's two reserved ports, so both of its addresses are new.
     let (peer_address, rpc_address) =
         (members[0].rpc_url.replace("http://", ""), &members[0].peer_address);
     let addresses = format!("--peer-address {peer_address} --rpc-url http://{rpc_address}");
@@ -156,7 +156,7 @@ async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation
         ))
         .await;
     let listeners = format!("peer_address = '{peer_address}'\nrpc_address = '{rpc_address}'\n");
-    let _newcomer = network.start_newcomer("new", &listeners);
+    let _new_validator = network.start_new_validator("new", &listeners);
     network.change_validators(1, "--remove validator-0 --add new/validator.json").await;
     network.assert_settles_correctly("disputed").await;
     assert_eq!(list_eliminations(&network).await.len(), 1);
@@ -179,7 +179,7 @@ async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation
     network.devnet.start_nodes(|node| node.name == "validator-1").unwrap();
     wait_until_complete(rpc_url, 4).await;
 
-    // From here on every quorum needs both the newcomer and the rotated key.
+    // From here on every quorum needs both the new validator and the rotated key.
     network.devnet.kill_nodes(|node| ["validator-2", "executor-0"].contains(&&*node.name)).unwrap();
     network.devnet.set_behavior("executor-0", &WorkerBehavior::default()).unwrap();
     network.devnet.start_nodes(|node| node.role == NodeRole::Executor).unwrap();
@@ -198,7 +198,7 @@ async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation
     assert_eq!((&status["set_index"], &status["approvals"]), (&json!(2), &json!({})));
 }
 
-/// The last newcomer starts with an empty disk, and no key of the genesis accepts its connections.
+/// The last new validator starts with an empty disk, and no key of the genesis accepts its connections.
 #[tokio::test]
 async fn validator_joins_through_bootstrap_urls_when_no_genesis_validator_remains() {
     let parameters = Parameters { epoch_length_blocks: 20, ..Parameters::for_devnet() };
@@ -208,7 +208,7 @@ async fn validator_joins_through_bootstrap_urls_when_no_genesis_validator_remain
     let urls = Vec::from_iter(members.iter().map(|member| &member.rpc_url));
     let mut key_paths =
         Vec::from_iter(members.iter().map(|member| format!("nodes/{}/node.key", member.name)));
-    let mut newcomers = Vec::new();
+    let mut new_validators = Vec::new();
     for (index, ValidatorInfo { name, peer_address, rpc_url, .. }) in members.iter().enumerate() {
         let identity = format!("--name {name} --peer-address {peer_address} --rpc-url {rpc_url}");
         let command =
@@ -241,7 +241,7 @@ async fn validator_joins_through_bootstrap_urls_when_no_genesis_validator_remain
         let fields = format!(
             "peer_address = '{peer_address}'\nrpc_address = '{rpc_address}'\nbootstrap_urls = {urls:?}"
         );
-        newcomers.push(network.start_newcomer(&index.to_string(), &fields));
+        new_validators.push(network.start_new_validator(&index.to_string(), &fields));
         wait_until_complete(rpc_url, 0).await;
     }
 }
