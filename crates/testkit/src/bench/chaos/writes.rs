@@ -14,6 +14,8 @@ const RUN_ID_COUNT: usize = 4;
 /// The holds that are in force at a time, and so remain at the end.
 const MAX_HOLD_COUNT: usize = 6;
 const MAX_SHORT_LIFETIME_BLOCKS: u64 = 7;
+/// Short, because only its expiry proves the refusal of a decision that no mempool admits.
+const DECISION_LIFETIME_BLOCKS: u64 = 16;
 
 impl RecordingClient {
     /// Sends named, ordinary, nearly expired and unfunded transfers in turn.
@@ -29,12 +31,9 @@ impl RecordingClient {
             let transaction = match transfer % 4 {
                 0 => None,
                 1 => Some(client.sign_action(&load.submitter, action)),
-                _ => {
-                    let height =
-                        client.get_height() + 1 + transfer as u64 % MAX_SHORT_LIFETIME_BLOCKS;
-                    let (key, expiry) = (&load.submitter.key, Some(Expiry { height, salt: 0 }));
-                    Some(Transaction::sign(&client.get_chain_id(), key, None, expiry, action))
-                }
+                _ => Some(
+                    self.sign_expiring(action, 1 + transfer as u64 % MAX_SHORT_LIFETIME_BLOCKS),
+                ),
             };
             let submit_transfer = || async {
                 let outcome = match transaction.as_slice() {
@@ -95,7 +94,7 @@ impl RecordingClient {
             decision: if is_hold { PaymentDecision::Hold } else { PaymentDecision::Release },
             observed_height: self.client.get_height(),
         };
-        let transactions = [self.client.sign_action(&self.load.submitter, action)];
+        let transactions = [self.sign_expiring(action, DECISION_LIFETIME_BLOCKS)];
         self.retry_call("hold or release a payment", || async {
             let outcome = self.client.submit_transactions(&transactions).await.remove(0);
             let saved_height = get_saved_height(outcome)?;
@@ -117,6 +116,12 @@ impl RecordingClient {
             self.retry_call(&request, || self.download_result(batch, job_index)).await;
         }
         Ok(())
+    }
+
+    fn sign_expiring(&self, action: Action, lifetime_blocks: u64) -> Transaction {
+        let height = self.client.get_height() + lifetime_blocks;
+        let (key, expiry) = (&self.load.submitter.key, Some(Expiry { height, salt: 0 }));
+        Transaction::sign(&self.client.get_chain_id(), key, None, expiry, action)
     }
 
     async fn export_run(&self, batch: usize, run_id: &str) {
