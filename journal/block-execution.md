@@ -4,7 +4,7 @@
 
 With 100 validators on 2-core machines, 2,384 workers and 40,000 jobs, a block of about 5,000 new jobs
 and 8,000 leases took 2-3 s, and a validator 920 MB. With 2 MB results, blocks took 7-15 s and a
-validator 1.5-1.75 GB. The goals were a fifth of the CPU time and 200 ms per block. Neither is met.
+validator 1.5-1.75 GB. The goals were a fifth of the CPU time and 200 ms per block. The first round met neither.
 
 ## Measurements
 
@@ -34,9 +34,75 @@ The cause was not profiled. The budget bounds neither new jobs nor claims nor se
 - The storage threads run at niceness 5.
 - A result upload waits while more than one final block awaits execution, and gets HTTP 503 after 2 s.
 
+## Second round
+
+The goals were a third of the CPU time per job, 100 ms per block, and 10,000 transfers a second in a
+quarter of a core.
+
+**The benchmark had hidden more than half of the cost.** It settled the night in 44 huge blocks, whose
+rows share pages, and had no results. It now has 100 validators, random keys, encodings,
+acknowledgements and slot releases, and takes 148 blocks. A job then costs 53 row writes, and cost
+640-680 µs instead of 290.
+
+Thread CPU seconds for 40,000 jobs, in three rounds with the versions side by side. The machine's load
+average was 70 to 150 on 32 cores, so differences below 15% are noise. Checkpoints count as commit time.
+
+| Version | Execution | Commit | Slowest block, ms | Kept |
+|---|---|---|---|---|
+| 0.1.0 | 9.6, 9.7, 10.2 | 15.8, 16.4, 16.9 | 417-443 | |
+| [Packed rows and batched hashing](state-tree.md#packed-rows) | 7.0, 6.3, 7.7 | 6.3, 5.7, 7.1 | 279-349 | Yes |
+| Also writes indexed by table, and lease scans that resume | 6.0, 5.9, 5.5 | 5.0, 5.4, 5.2 | 258-312 | Yes |
+| The same with 2 KiB pages | 5.1, 6.1, 5.5 | 4.6, 6.2, 5.2 | 154-354 | No |
+| The same with thin LTO and one codegen unit | 5.2, 5.2, 6.2 | 4.6, 5.3, 5.8 | 224-393 | No |
+
+That is 270 µs per job, 2.4 times less, with the same final root. The third row includes other
+changes to the rules. Its commit code is that of the second, so the fall in that column shows the
+noise. An earlier pair of runs gave 6.3 s and 5.9 s of execution for its own two changes, which were
+not timed apart.
+
+A transfer fell from 12.4 µs to 7.0 µs (one run of 400,000), or 7% of a core at 10,000 a second,
+without its signature.
+
+| Wrong guess | Result |
+|---|---|
+| Putting a node's hot fields in one cache line, and touching a page's lines before parsing it | 5.7 s against 5.9 s of execution, then 6.1 s against 6.0 s |
+| Descending the tree for 32 jobs' rows in lockstep, so that their misses overlap (d1acd64) | 5.7-6.2 s against 5.9-6.3 s in four runs each. Removed: each rule would have to list its tables |
+| Huge pages, in this single-threaded benchmark | No gain. They do help [a validator](state-tree.md#allocator-options) |
+
+### A real network
+
+Four validators, 200 executors and 200 watchers on an idle 32-core machine; 40,000 `montecarlo` jobs of
+25,000 to 2,500,000 steps with 1,000-byte results; three alternating runs. The newer commit has many
+other changes.
+
+| | 0.1.0 | ac8d7d6 |
+|---|---|---|
+| Night, s | 30.6, 26.9, 27.8 | 21.3, 21.5, 22.3 |
+| Longest gap between blocks, s | 1.94, 1.30, 1.23 | 0.40, 0.38, 0.39 |
+| Submission, s | 8.4, 7.0, 6.2 | 8.8, 8.9, 9.2 |
+| Peak memory of a validator, MiB | 649, 692, 736 | 607, 607, 624 |
+| CPU time of all validators, s | 133, 120, 114 | 135, 134, 141 |
+
+Total CPU time did not fall, and that difference was not profiled. In a similar run on the busy
+machine, applying blocks was 28% of a validator's samples and its HTTP threads 37%. With four
+validators each admits nearly every transaction and serves a quarter of the workers.
+
+### The cost budget
+
+A leader estimates each transaction's cost, and [limits it per lane](../docs/mempool.md). The weights
+are rounded from the figures above and from block logs: adding a job takes about 20 µs, and 60 µs more
+are allowed for its two leases.
+
+The first budget was 150 ms for all lanes together, at 150 µs per job and 200 µs per claim. On 100
+validators claims used it up. The `general` lane then got 250 to 400 jobs per block, and adding the
+jobs took 74 to 91 s, although a block of 550 ms executed in about 100 ms on the validator examined.
+
 ## What remains
 
-The profile is flat: single BLAKE3 compressions 14%, allocating and freeing 13%, `memcmp` 11% (partly
-the benchmark's own map), cache lookups 7%. A job costs 40 row writes. Not tried: fewer index rows per
-job, batched hashing, updating pages without building nodes, a larger `dirty_bytes`, checkpoints off
-the commit path, link-time optimization, and one work budget for transactions, timers and leases.
+Neither the third nor the 100 ms is reached in the benchmark. Timers and leases have only their own
+budgets of 4,096 items.
+
+The profile is flat, and bound by cache misses. A job makes about 40 reads of the tree at about 1 µs
+each, and no table has more than a sixth of them. Longest-first leases scatter a block's jobs over the
+pages of ten tables. Numbering jobs by length would make them dense, but reports and payment
+identifiers rely on the file's order. Fewer index rows per job were not tried.

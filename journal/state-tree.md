@@ -68,12 +68,56 @@ validator allocates nodes on many threads, and glibc keeps an arena for each. Th
 | glibc, `MALLOC_ARENA_MAX=1` | 0.49 | 69-75 |
 | mimalloc without huge pages (chosen) | 0.65-0.70 | 38-42 |
 
-## What misses the goal
+## Packed rows
 
-Scattered updates cost about 45 µs a row, so 10,000 of them do not fit in a block interval. Hashing is
-only 11-13% of the profile. Allocating, freeing and walking nodes is about half. Not tried: keys and
-values as slices of the page's buffer, fewer small rows per page, and writing checkpoints off the
-commit path.
+With a node per row, scattered updates cost about 45 µs a row. In a night's profile, single BLAKE3
+compressions were 16%, allocating and freeing 20%, and cache lookups 7%.
+
+A subtree whose rows fit a page is now one node that holds their bytes, in the encoding of pages and
+sync chunks. An update merges bytes, hashes the whole page again, and allocates only the nodes above
+it. That repeats more hashes, so they are computed 16 at a time, a level at a time. The `blake3` crate's
+batch interface takes only whole 64-byte blocks, so the store has its own kernel, in safe Rust that the
+compiler vectorizes. One cache of nodes replaced the two of bytes and nodes. Roots and files are unchanged.
+
+Commits of [a night](block-execution.md#second-round) fell from 15.8-16.9 s to 5.7-7.1 s, and hashing to
+about 8% of the profile. The packing and the kernel were not timed apart. The `store_benchmark`
+figures above predate both.
+
+Considered but not built: caching a page's leaf hashes, which costs 32 bytes a row, and wide interior
+nodes, each copy of which touches a dozen reference counts.
+
+## Checkpoints beside commits
+
+The limits that trigger a checkpoint depend on the blocks alone, so all validators stopped to write tens
+of megabytes at about the same height. A checkpoint now writes one version while commits continue, and
+then repeats them on its own tree and log. That applies a few blocks twice, but needs no mutable node.
+In one night on the busy machine five checkpoints took 128 to 443 ms each. Its own effect on a night
+was not measured.
+
+A speculated block keeps its tree for the commit. After a checkpoint that tree is built again: it would
+keep the old nodes in memory, and may refer to deleted segments.
+
+## Allocator options
+
+A heap profile of a night with 4,172 disputes showed 198 MB live, of which the store had about 155 MB.
+The rest of a validator's 400 to 600 MiB is mostly the allocator's. On 2-core virtual machines page
+faults were prominent in the profile.
+
+Four validators of one network each had other options, during 40,000 jobs on 8 busy cores. Two runs:
+
+| Options | Page faults | User CPU, s | Peak, MiB | Kept |
+|---|---|---|---|---|
+| None | 178,637; 156,686 | 26.0; 27.2 | 522; 476 | |
+| Purge after 60 s | 135,418 | 25.6 | 530 | |
+| Also huge pages | 4,569 | 23.3 | 669 | |
+| Also no reclaim on free | 7,902; 7,558 | 23.5; 24.7 | 563; 517 | Yes |
+| The same with the default purge delay | 9,137 | 24.6 | 507 | |
+
+mimalloc decides on huge pages before `main`, and 2,000 workers should not get them. So a validator
+executes itself again with these options in its environment.
+
+Without the options, over seven nights of 40,000 jobs with nothing pruned, the median validator had 482,
+540, 552, 565, 550, 562 and 572 MiB, and the highest peak was 677 MiB.
 
 ## Checks
 
@@ -82,3 +126,4 @@ commit path.
   at an existing key.
 - The durability tests fail the disk at every write and then cut the power. Removing each of the six
   syncs in the log and segment code in turn made them fail.
+- Another test commits in the middle of a checkpoint, and fails the disk at every write of both.

@@ -1,0 +1,39 @@
+# The order and pace of a submission
+
+## Problem
+
+The ledger leases the longest queued job first. But 2,000 executors have 32,000 slots, so they take each
+job as it arrives, and the queue orders nothing. A 10^10-step job in the last rows started last, and its
+run and its 23 s window followed everything else. This is from reading the rules; the gain of the fix was
+not measured apart.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Sort the jobs before numbering them | Best for the state tree too, but reports, payment identifiers and a batch's digest follow the file's order |
+| An action that carries an index per job | Needs a protocol version |
+| Order the 64 KiB chunks by their longest job | Useless: nearly every chunk of 500 heavy-tailed jobs has a long one |
+| Send the longest jobs one per transaction, then the ranges between them | Chosen. It works on every chain |
+
+With one job in 32, a batch of 40,000 takes about 2,500 transactions instead of 80, and 6% more bytes.
+They are sent and confirmed in groups. The cost is that cancelling an interrupted batch fills more gaps
+with placeholders.
+
+## Pace
+
+Four validators without workers on a busy machine; one run each.
+
+| Client | Leaders take, per block | 40,000 jobs | Observation |
+|---|--:|--:|---|
+| 24 chunks at once | 1,000 | 11.5 s | Most of the longest jobs arrived ten blocks late, because admission shares its time among requests. Checking the backlog again took 15-30 ms per block |
+| The same, at one job per 150 µs | 1,875 | 7.8 s | The longest jobs are in the first two blocks |
+
+400,000 jobs took 101 s with the first row's settings, and a validator 359 MiB.
+
+Without a budget or pacing, 0.1.0 submits faster on an idle machine: 6.2-8.4 s against 8.8-9.2 s with 400
+workers. It [stalls the chain](block-execution.md#a-real-network) for over a second meanwhile.
+
+A lane's fee rises in each block that has over 128 KiB of it and a clear bit (B3). The second run paid
+835 EUR in fees and the first 68 EUR. Its blocks were larger, and it began in the 6 s after the validators'
+start, when every bit is clear. `batch submit` checks the balance only against the minimum fee.
