@@ -88,4 +88,49 @@ each chunk; it now does so once per file. That change was not measured, nor were
 from holding an upload for the 15 s request timeout.
 
 With 100 validators, repairing 100 results of 2 MB took 27 s, `result get` with 33 frozen took 1.9 to 2.8 s, and submitting a 16 MiB
-data file and its program took 41 s. Repair downloads one batch of at most 8 MiB at a time and waits for f+1 replies, so slow peers keep it below its rate limit.
+data file and its program took 41 s. Repair then downloaded one batch of at most 8 MiB at a time and waited for f+1 replies, so slow peers kept it below its rate limit.
+
+## Cheaper dispersal
+
+On 100 two-core validators, storage took 15% of both cores, HTTP 12% and the network 35%, and block execution starved.
+
+| Change | Evidence |
+|---|---|
+| Shards up to 256 KiB wait 200 ms for others, and 8 consecutive 2 MB results share a disperser. The old limit of 32 KiB excluded every 59 kB shard | `strace` of one of 31 validators on one machine, 620 results: 611 incoming shard requests before, 184 after |
+| An offer precedes the result ([deadline](upload-deadline.md)) | A test counts one transfer while 100 validators are asked. Before, each retry after 24 blocks dispersed again |
+| Synced shards are evicted from the page cache | `post_alloc_hook`, the first touch of a page, was 56% of the storage thread on a fresh virtual machine |
+| A request's buffer grows 16-fold toward its declared length | Not measured alone |
+| Repair skips pending encodings by their bitmap, instead of reading each row every second | Not measured alone |
+| A worker writes results beyond 4 MiB per thread to temporary files | Six executors with a backlog peaked at 176-189 MiB before and 89-101 MiB after |
+
+31 two-core validators in three sites 100 ms apart, 200 executors, 4,000 results of 2 MB, in the order run. CPU seconds are means over
+four validators. The new build also has unrelated changes, which affect the last column most.
+
+| Build | Storage threads | HTTP threads | Whole machine | All stored |
+|---|--:|--:|--:|--:|
+| New | 2.8 | 2.0 | 27.4 | not reported |
+| 0.1.0 | 4.6 | 2.3 | 31.3 | 23.0 s |
+| New | 2.5 | 1.9 | 27.9 | 22.2 s |
+| 0.1.0 | 4.0 | 2.2 | 33.7 | not reported |
+
+The script's 42 s limit ended two benchmarks before their report; their validators had written as many bytes as in the other runs. A
+182 kB shard, received and sent, now costs the two thread groups 1.1 ms instead of 1.6 ms. The eviction's own share is not established:
+8 s profiles of the last two runs had `post_alloc_hook` at 1.5% of the machine with it and 0.25% without. On a machine whose memory has
+been touched, appending 335 MB took 285-302 ms of CPU time, 374-387 ms with eviction, and 99-116 ms with `O_DIRECT`. That would need
+aligned records and a file system that supports it, and was not built.
+
+With the offers and the new deadline, but before the eviction, a full night on 100 validators had no overdue upload, calm or attacked.
+All results were stored after 101 s and 136 s, before the last payout.
+
+### What did not help
+
+- **Copies.** A shard is copied five times outside the kernel: out of the coder, into the request, out of the HTTP buffer, by decoding, and
+  into the log's record. Copying was 12% of the two thread groups' samples, so only the buffer growth was removed. The largest cost is the
+  network, and every byte still crosses it once.
+- **Batching, on loopback.** Six executors with very short jobs stored 620 results in 10.7 s instead of 6.4 s (one run each, one validator
+  under `strace`). The likely cause is that each upload now waits 200 ms within a window of 16 MiB.
+- **Parallel repair, at 31 validators.** Both builds rebuilt 16.3 results a second, against a limit of 16.5. The window is for the 100
+  validators at which single downloads reached under a quarter of the limit, and was not measured there.
+
+The shard index takes 18 MiB for seven nights of 40,000 results, and stayed there over 21 nights of insertions and pruning. That was
+measured on a map of the same types, not on a running validator.
