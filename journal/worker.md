@@ -67,3 +67,14 @@ eliminations by kind of evidence, which is how that showed.
 
 An idle worker of a release build has 11.3 MiB resident, of which 1.5 MiB is private, and one thread. It had
 two connections when sampled: the client also checks its home validator against another one every 10 s.
+
+That figure hid what a worker keeps after its jobs. Resident MiB without a snapshot cache, after about 60 short jobs with 2 MB
+results, one run each:
+
+| Allocator setting | Before any job | Executor | Watcher |
+|---|--:|--:|--:|
+| mimalloc's default | 17 | 58 | 39 |
+| Purge at every free | 15 | 24 | 24 |
+| Trim every 3 s (kept, because a busy worker still reuses its buffers) | 15 | 24 | 24 |
+
+The resend rules above were later [bounded further](attacked-night.md).

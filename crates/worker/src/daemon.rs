@@ -22,6 +22,7 @@ enum Event {
     Registered(Result<Option<Height>, WorkerError>),
     FetchedSpecs(Result<Vec<(JobId, Arc<JobSpec>)>, ClientError>),
     FinishedTask(TaskId, TaskOutput),
+    Sent,
     DrainRequested,
 }
 
@@ -125,6 +126,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     .entry(id)
                     .and_modify(|state| state.progress = Progress::Done(output));
             }
+            Event::Sent => self.view.active_send_count -= 1,
             Event::DrainRequested => self.view.is_draining = true,
         }
         Ok(())
@@ -179,8 +181,8 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             }
         }
         for (attempt, actions) in actions_by_attempt {
-            self.futures
-                .push(send_actions(client, signer, actions, attempt).map(|()| None).boxed());
+            self.view.active_send_count += 1;
+            self.push_future(send_actions(client, signer, actions, attempt).map(|()| Event::Sent));
         }
     }
 

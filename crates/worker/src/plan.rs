@@ -11,6 +11,10 @@ use gerdt_types::{Action, JobId, Role, Task, TraceReference, limits::MAX_SLOT_CO
 use crate::view::{CHALLENGE_ATTEMPT, Progress, TaskId, TaskState, View};
 use crate::{Capacity, TaskOutput};
 
+/// Further transactions wait and then share a request, so slow validators get fewer requests
+/// instead of more. A challenge never waits (T3).
+const MAX_ACTIVE_SEND_COUNT: usize = 4;
+
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Plan {
     Act(Vec<Effect>),
@@ -50,15 +54,7 @@ pub(crate) fn plan_actions(view: &View) -> Plan {
     let mut effects = Vec::from_iter(plan_registration(view));
     effects.extend(plan_spec_fetch(view));
     effects.extend(plan_task_starts(view));
-    effects.extend(view.tasks.iter().filter_map(|(&id, state)| {
-        let attempt = view.get_due_attempt(state)?;
-        let action = create_action(view, id.0, state)?;
-        // A window waits for its verifiers (C6), so a watcher first tries the cheap delivery.
-        let is_verifier = view.capacity.is_some_and(|capacity| capacity.role == Role::Watcher);
-        let needs_broadcast = is_challenge(&state.task, &action) && (attempt > 0 || !is_verifier);
-        let attempt = if needs_broadcast { CHALLENGE_ATTEMPT } else { attempt };
-        Some(Effect::Send { action, tasks: vec![id], attempt })
-    }));
+    effects.extend(view.tasks.iter().filter_map(|(&id, state)| plan_send(view, id, state)));
     effects.extend(view.needs_refresh().then_some(Effect::Refresh));
     effects.extend(plan_slot_release(view));
     if !effects.is_empty() {
@@ -112,6 +108,21 @@ fn plan_task_starts(view: &View) -> impl Iterator<Item = Effect> {
     }));
     starts.sort_unstable();
     starts.into_iter().map(|(_, id)| Effect::StartTask(id))
+}
+
+fn plan_send(view: &View, id: TaskId, state: &TaskState) -> Option<Effect> {
+    let mut attempt = view.get_due_attempt(state)?;
+    let action = create_action(view, id.0, state)?;
+    if is_challenge(&state.task, &action) {
+        // A window waits for its verifiers (C6), so a watcher first tries the cheap delivery.
+        let is_verifier = view.capacity.is_some_and(|capacity| capacity.role == Role::Watcher);
+        if attempt > 0 || !is_verifier {
+            attempt = CHALLENGE_ATTEMPT;
+        }
+    } else if view.active_send_count >= MAX_ACTIVE_SEND_COUNT {
+        return None;
+    }
+    Some(Effect::Send { action, tasks: vec![id], attempt })
 }
 
 fn create_action(view: &View, job: JobId, state: &TaskState) -> Option<Action> {
@@ -179,7 +190,7 @@ fn get_wait_reason(view: &View) -> WaitReason {
         WaitReason::JobSpecs
     } else if has_task(|state| state.progress == Progress::Running) {
         WaitReason::Computation
-    } else if has_task(|state| state.last_send.is_some()) {
+    } else if view.active_send_count > 0 || has_task(|state| state.last_send.is_some()) {
         WaitReason::Inclusion
     } else {
         WaitReason::LeaseHolders

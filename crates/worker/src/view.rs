@@ -49,6 +49,8 @@ pub(crate) struct View {
     pub worker: Option<Worker>,
     pub tasks: BTreeMap<TaskId, TaskState>,
     pub specs: BTreeMap<JobId, Arc<JobSpec>>,
+    /// Calls to validators that have not returned, each with any number of transactions.
+    pub active_send_count: usize,
     pub is_refreshing: bool,
     /// When the latest refresh started.
     pub refresh_time: Instant,
@@ -104,6 +106,7 @@ impl View {
             worker: None,
             tasks: BTreeMap::new(),
             specs: BTreeMap::new(),
+            active_send_count: 0,
             is_refreshing: false,
             refresh_time: Instant::now(),
             is_fetching_specs: false,

@@ -190,6 +190,19 @@ fn result_is_kept_until_another_claim_has_its_trace() {
 }
 
 #[test]
+fn only_a_challenge_exceeds_the_limit_on_active_sends() {
+    let challenge = create_claim_plan(TraceReference::Full(create_trace()), 0);
+    for (leading_trace, expected) in
+        [(None, Plan::Wait(WaitReason::Inclusion)), (Some(Hash([9; 32])), challenge)]
+    {
+        let mut view = create_view([create_lease(1, true, leading_trace)]);
+        finish_execution(&mut view, 0);
+        view.active_send_count = MAX_ACTIVE_SEND_COUNT;
+        assert_eq!(plan_actions(&view), expected);
+    }
+}
+
+#[test]
 fn resend_needs_both_blocks_and_time() {
     let resend = || create_claim_plan(TraceReference::Full(create_trace()), 1);
     for (block_count, interval_count, expected) in [
