@@ -52,7 +52,8 @@ That commit also has cheaper execution, which these gains include.
   and the backlog took four blocks to clear. Since then roots are held only beyond 500 ms, and transactions go to four leaders.
 - **The binary game** took about six blocks per move, where an ordinary claim took three. Every header certified its parent, no
   gap exceeded 0.35 s, and the profiled validator was 77% idle. So the rest is outside the ledger: the one-core defender or the one
-  process of 500 sybils. We did not separate those two.
+  process of 500 sybils. The defender is the likelier: on one busy machine, with four validators and no censors, no game had ended
+  when replays decided them after 86 s, and the two executors had used 45 s of CPU.
 - **A storm** of 5,000 disputes on short jobs, with 200 defenders on 16 cores, had blocks of 255 ms at the median and 320 ms at p90.
   Publishing a state to the long polls took under 1 ms at p90 and at most 7 ms.
 
