@@ -63,7 +63,7 @@ In a backlog every committee has widened to 2f+1 before its turn comes, which co
 a supplier's first round goes only to the first f+1 members, and a member serves its own first committees
 before those that it joined by widening. At 100 disputes this made no measurable difference (2.06 GB and
 127 s without, 2.04 GB and 124 s with; 300 completed replays in both). We kept it for the long queues of
-a full-size storm, where its gain is still unmeasured.
+a full-size storm.
 
 ## 5,000 disputes on one machine
 
@@ -80,3 +80,50 @@ every sybil lost, with no wrong payout, stuck job or slashed honest bond.
 
 Games and replays race, and the first evidence counts: some prompt games outlasted G, and over half of the
 stalled ones ended before the replay queue reached them.
+
+## Sharing the backlog
+
+With 100 validators and 33 censors the silent storm was stopped after 640 s. One validator had replayed 2,856 whole jobs, and we
+blamed R, which expires whatever the backlog. That was mostly wrong: by D6 a job that is shorter than a segment with its state is
+replayed whole at once, and most of these jobs are. And a censor drops its own attestations, so an honest validator's share is
+5,000 x 34 / 67 = 2,537, not 1,700.
+
+The waste was among the backups. All served their queue in one order, so 33 of them executed a replay that lacked one attestation.
+And where a widened committee held all censors, each of its honest members had to attest. We simulated the queues with equal
+replays and a ledger lag of ten replays. Each cell is the storm's duration in replays:
+
+| Backups | No censors | 10 | 33 |
+|---|--:|--:|--:|
+| One common order (0.1.0) | 1,710 | 2,276 | 3,410 |
+| Each has its own pseudorandom order | 1,710 | 2,041 | 3,410 |
+| Validators outside the committee join too | 1,710 | 2,295 | 3,490 |
+| Both (kept) | 1,710 | 1,933 | 2,584 |
+| Lower bound | 1,700 | 1,888 | 2,537 |
+
+With 33 censors neither change helps without the other. `replay/assignment/tests.rs` holds the shipped order to within 5% of the
+bound. No rule changed, because any validator's attestation has always counted.
+
+Two smaller changes were not timed apart. Recomputation, relays and a whole replay behind a pending segment now wait for an idle
+thread. And a supplier's later rounds go only to as many members as attestations are missing.
+
+At dc2af18, with 100 two-core validators 100 ms apart, 33 censors and 500 executors, the storm took 407 s, with 136 GB of states.
+Ordinary jobs were final 2.2 s later than when calm at p99, and 7 s later at worst. That is one run, and it had ten times the
+suppliers of the earlier one.
+
+## 50,000 disputes
+
+`gerdt bench storm --jobs FILE --sybils N` with 4 validators, 16 executors and playing sybils, on Monte Carlo jobs of 10^5 to 10^6
+steps. Single runs at a load average of 50 to 130, where the 5,000 took 10 to 31 s.
+
+| Disputes | Commit | At once | Resolution | Validators' CPU | Executors' CPU | Largest validator |
+|--:|---|--:|--:|--:|--:|--:|
+| 5,000 | 0747abc | 5,000 | 15 s | 55 s | 41 s | 410 MiB |
+| 50,000 | 0747abc | 35,904 | 249 s | 987 s | 401 s | 1,154 MiB |
+| 5,000 | a657dc7 | 5,000 | 10 s | 43 s | 34 s | 341 MiB |
+| 50,000 | a657dc7 | 50,000 | 153 s | 846 s | 321 s | 969 MiB |
+
+The second pair has [bounded resends and sends](attacked-night.md). Without the limit on concurrent sends, 50,000 simultaneous
+games exhausted each validator's 4,096 requests per address, and the benchmark failed.
+
+Ten times the disputes cost executors 9.6 times the CPU, but validators 20 times. The games outlast G, so validators also
+escalate them, and a third ended by replay. Point reads and tree updates lead the profile; we did not separate the causes.
