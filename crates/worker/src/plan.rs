@@ -150,16 +150,21 @@ fn is_challenge(task: &Task, action: &Action) -> bool {
         && matches!(action, Action::Claim { trace: TraceReference::Full(_), .. })
 }
 
+/// Limits how far a watcher runs ahead of the executors. Each poll proves all of its tasks, so
+/// without a limit a batch's cost is quadratic in its size (journal/block-execution.md).
+const MAX_RELEASED_JOBS_PER_SLOT: u32 = 8;
+
 /// Frees the slots of executed jobs that may not be claimed yet, so that a slow lease holder does
 /// not idle the watcher. A claim frees its slot without this extra transaction, so the release
 /// waits until the remaining backlog is short, or a lease is on its way to expiry.
 fn plan_slot_release(view: &View) -> Option<Effect> {
     let (mut tasks, mut attempt, mut backlog_count) = (Vec::new(), 0, 0);
-    let mut is_expiring = false;
+    let (mut is_expiring, mut released_count) = (false, 0);
     for (&id, state) in &view.tasks {
         let Task::Execute { assigned_height, is_claimable, occupies_slot, .. } = state.task else {
             continue;
         };
+        released_count += u32::from(!occupies_slot);
         if !matches!(state.progress, Progress::Done(_)) {
             backlog_count += 1;
         } else if occupies_slot
@@ -172,7 +177,9 @@ fn plan_slot_release(view: &View) -> Option<Effect> {
         }
     }
     let min_backlog_count = tasks.len().max(2 * view.capacity?.core_count as usize);
-    if tasks.is_empty() || (backlog_count > min_backlog_count && !is_expiring) {
+    let needs_jobs = backlog_count <= min_backlog_count
+        && released_count < MAX_RELEASED_JOBS_PER_SLOT * view.capacity?.slot_count;
+    if tasks.is_empty() || !(needs_jobs || is_expiring) {
         return None;
     }
     tasks.truncate(MAX_SLOT_COUNT as usize);

@@ -250,6 +250,28 @@ fn watcher_releases_slots_once_its_backlog_is_short() {
 }
 
 #[test]
+fn watcher_far_ahead_of_the_executors_releases_only_expiring_slots() {
+    let limit = MAX_RELEASED_JOBS_PER_SLOT as usize;
+    for (released_count, is_expiring, expected) in
+        [(limit - 1, false, true), (limit, false, false), (limit, true, true)]
+    {
+        let released = Task::Execute {
+            assigned_height: 1,
+            is_claimable: false,
+            occupies_slot: false,
+            leading_trace: None,
+        };
+        let mut view = create_view(
+            [vec![create_lease(1, false, None)], vec![released; released_count]].concat(),
+        );
+        view.capacity = Some(Capacity { slot_count: 1, ..CAPACITY });
+        (0..=released_count).for_each(|index| finish_execution(&mut view, index as _));
+        view.height = if is_expiring { view.base_lease_blocks / 2 } else { 1 };
+        assert_eq!(plan_slot_release(&view).is_some(), expected);
+    }
+}
+
+#[test]
 fn busy_watcher_releases_a_slot_before_its_lease_expires() {
     let mut view = create_view(vec![create_lease(1, false, None); 8]);
     view.tasks.values_mut().for_each(|state| state.progress = Progress::Running);
