@@ -85,3 +85,15 @@ and as slow natively, and round 2 hashes 5,190 x 16 MiB, which is 12 s at 7 GB/s
 
 LRU would keep only the end of a long run. GreedyDual-Size evicts the snapshot that saves the fewest steps per byte, which thins
 them. This choice was reasoned, not measured.
+
+## Third look
+
+Nothing here was changed, and all three targets remain open.
+
+- **Commitments.** A 512-bit instruction took 0.11 ns at best, which bounds the kernel at about 8.5 GB/s; it ran at 5.6 GB/s
+  at that moment. Even the bound would take 4% of a stencil segment. We measured 6.5%, and 15% in one run on a second machine (13.5% for 0.1.0).
+  Skipping the ancestors of unchanged pages was dropped, because looking up their old hashes took about 1% of Lua's time.
+- **Set-up.** The minimal job took 5.4 to 9.0 ms here and 10.3 to 14.9 ms on the second machine (9.6 to 10.7 for 0.1.0), before
+  3 to 5 ms of erasure coding.
+- **Scatter.** The defender took 98 to 133 s, while one run took 4 to 11 s. In a profile, half of the time is the five replays, 30% is
+  BLAKE3, and nothing else exceeds 5%.

@@ -1,5 +1,7 @@
 # Translating RV64IM to x86-64
 
+This entry describes the first translator. [engine-trees.md](engine-trees.md) describes its replacement.
+
 ## Problem
 
 Execution is almost all of a night. The baseline ran on the reference interpreter at 50 to 80 million steps/s, about
