@@ -1,12 +1,20 @@
 //! A concurrency limit that admits uploads oldest first instead of in order of arrival.
 
 use gerdt_types::storage::EncodingNumber;
-use std::collections::BTreeSet;
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::sync::Notify;
 
-/// The numbers of the uploads that have a turn or wait for one.
+/// The uploads that have a turn or wait for one.
 #[derive(Default)]
-pub struct TurnQueue(watch::Sender<BTreeSet<EncodingNumber>>);
+pub struct TurnQueue(Mutex<QueueState>);
+
+#[derive(Default)]
+struct QueueState {
+    signals: BTreeMap<EncodingNumber, Arc<Notify>>,
+    /// No upload with this many older ones can have a turn.
+    max_turn_count: usize,
+}
 
 /// Leaves the queue when it is dropped.
 pub struct Turn<'a>(&'a TurnQueue, EncodingNumber);
@@ -15,31 +23,37 @@ impl TurnQueue {
     /// Waits until fewer than `turn_count` uploads are older than `number`. Newer ones never delay
     /// it, even if they have a turn.
     pub async fn wait_for_turn(&self, number: EncodingNumber, turn_count: usize) -> Turn<'_> {
-        // An insertion gives nobody a turn, so it notifies nobody.
-        self.0.send_if_modified(|numbers| {
-            numbers.insert(number);
-            false
-        });
         let turn = Turn(self, number);
-        let has_turn = |numbers: &BTreeSet<EncodingNumber>| {
-            numbers.range(..number).nth(turn_count - 1).is_none()
-        };
-        self.0.subscribe().wait_for(has_turn).await.expect("`self` holds the sender");
+        loop {
+            let signal = {
+                let mut state = self.0.lock();
+                state.max_turn_count = state.max_turn_count.max(turn_count);
+                let signal = state.signals.entry(number).or_default().clone();
+                if state.signals.range(..number).nth(turn_count - 1).is_none() {
+                    break;
+                }
+                signal
+            };
+            signal.notified().await;
+        }
         turn
     }
 }
 
 impl Drop for Turn<'_> {
+    /// Waking every upload would make a backlog cost quadratic time.
     fn drop(&mut self) {
-        self.0.0.send_if_modified(|numbers| numbers.remove(&self.1));
+        let mut state = self.0.0.lock();
+        state.signals.remove(&self.1);
+        state.signals.values().take(state.max_turn_count).for_each(|signal| signal.notify_one());
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::FutureExt;
-    use std::pin::pin;
+    use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+    use std::{cell::Cell, future::poll_fn, pin::pin};
 
     #[test]
     fn only_an_older_upload_delays_another() {
@@ -54,5 +68,22 @@ mod tests {
         assert!(third.as_mut().now_or_never().is_none());
         assert!(second.now_or_never().is_some());
         assert!(third.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_backlog_drains_with_a_linear_number_of_polls() {
+        let (queue, poll_count) = (&TurnQueue::default(), &Cell::new(0));
+        let mut uploads = FuturesUnordered::from_iter((0..2000).map(|number| {
+            let mut upload = Box::pin(async move {
+                let _turn = queue.wait_for_turn(number, 4).await;
+                tokio::task::yield_now().await;
+            });
+            poll_fn(move |context| {
+                poll_count.update(|count| count + 1);
+                upload.poll_unpin(context)
+            })
+        }));
+        while uploads.next().await.is_some() {}
+        assert!(poll_count.get() < 20 * 2000, "{} polls", poll_count.get());
     }
 }
