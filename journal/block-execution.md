@@ -97,6 +97,23 @@ The first budget was 150 ms for all lanes together, at 150 µs per job and 200 �
 validators claims used it up. The `general` lane then got 250 to 400 jobs per block, and adding the
 jobs took 74 to 91 s, although a block of 550 ms executed in about 100 ms on the validator examined.
 
+### 400,000 jobs
+
+Four validators, 100 executors and 100 watchers shared 8 busy cores; one run each, and neither was
+left to finish.
+
+| Version | Progress |
+|---|---|
+| Watchers release slots without limit | Changed rows per 100 blocks fell from 700,000 to 250,000. The submission was incomplete after 9 minutes |
+| No early release with 8 released jobs per slot | 347,386 jobs settled in 10 minutes: about 700 a second in the first half and 400 in the second. Peak memory 863 MiB |
+
+Watchers had run ahead of the executors, and those examined held 2,500 to 2,900 tasks each. Every poll
+proved all of them, which took CPU time from the executors and widened the lead.
+
+The cost per job still depends on the batch's size. With 400,000 jobs and the same workers the ledger
+benchmark took 167 s of execution and 184 s of commits, or 880 µs per job instead of 270 (one run, which
+also prunes). The likely cause is that the rows in use no longer fit the 96 MiB cache.
+
 ## What remains
 
 Neither the third nor the 100 ms is reached in the benchmark. Timers and leases have only their own
