@@ -11,6 +11,8 @@ use gerdt_validator::ValidatorConfig;
 use std::sync::atomic::Ordering;
 use tokio::time::sleep;
 
+const RETIRED_STATUS: &str = "keys are not in the validator set";
+
 impl RecordingClient {
     /// Changes the set until the load has ended and `spare` is a member. `rotates_keys` requires
     /// an injector, which restarts `spare`.
@@ -41,6 +43,9 @@ impl RecordingClient {
             let start_ms = read_time_ms();
             self.approve_validators(&operators, set_index, &validators).await;
             load.is_change_pending.store(true, Ordering::Relaxed);
+            if let Some(key) = &new_key {
+                self.install_key(&spare, key).await?;
+            }
             set_index += 1;
             let Verified { height, value: (_, active) } =
                 self.wait_for_validator_set(set_index).await;
@@ -48,12 +53,6 @@ impl RecordingClient {
             let reply = Observation::ValidatorChange { change, is_approved: active == validators };
             load.history.record_event(&self.name, "change validators", start_ms, Ok(reply));
 
-            if let Some(key) = &new_key {
-                let temporary_path = spare.get_file_path("rotated.key");
-                files::write_consensus_key(&temporary_path, key)?;
-                std::fs::rename(temporary_path, load_config(&spare)?.consensus_key_file)?;
-                load.restart_request.notify_one();
-            }
             // The manual requires repair to finish between changes.
             for node in load.list_honest_validators() {
                 if validators.find_index(&node.account).is_some() {
@@ -61,6 +60,21 @@ impl RecordingClient {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Replaces the key once `spare` reports that it is retired. A proven read could deadlock:
+    /// the block that proves the change may need a vote with the new key.
+    async fn install_key(&self, spare: &Node, key: &ConsensusKey) -> Result<()> {
+        while !self.load.fetch_status(spare).await.is_ok_and(|status| {
+            status.components.get("consensus").is_some_and(|text| text.ends_with(RETIRED_STATUS))
+        }) {
+            sleep(POLL_INTERVAL).await;
+        }
+        let temporary_path = spare.get_file_path("rotated.key");
+        files::write_consensus_key(&temporary_path, key)?;
+        std::fs::rename(temporary_path, load_config(spare)?.consensus_key_file)?;
+        self.load.restart_request.notify_one();
         Ok(())
     }
 

@@ -160,7 +160,7 @@ impl Load {
         }
     }
 
-    async fn fetch_status(&self, validator: &Node) -> Result<NodeStatus> {
+    pub async fn fetch_status(&self, validator: &Node) -> Result<NodeStatus> {
         let request = self.http.get(format_url(validator, STATUS_PATH)?).timeout(MAX_CALL_TIMEOUT);
         Ok(request.send().await?.error_for_status()?.json().await?)
     }
