@@ -32,8 +32,29 @@ f+1 reports contain only one honest one, which puts four demands on the rest of 
 
 ## Cost
 
-A withheld result reaches the verifier after at least 3 x `base_lease_blocks` instead of one, and not at all during congestion. Payouts
+A withheld result reaches the verifier after at least 3 x `base_lease_blocks` instead of one, and after 30 during congestion. Payouts
 do not wait for it (C8).
+
+## The backstop
+
+At first the reports decided both who may upload and who earns the fee. That was a regression against 0.1.0: whoever suppresses the
+reports keeps the verifier from ever storing a withheld result. One 16-byte offer with an unreachable `min_height` per validator and period
+does so, and so does one bad encoding that f validators keep pending. Reports that came after `verification_blocks` even deleted the
+encoding in the block after the verifier got its task.
+
+| Option | Verdict |
+|---|---|
+| Count only signed or costly refusals as congestion | The withholder is a claimant and can sign. It adds a signature check per offer, and misses the bad encoding |
+| A plain-height deadline that also moves the fee | The verifier is usually the submitter, and would earn fees by causing congestion |
+| A plain-height backstop that moves only the task | Chosen. A withholder that suppresses reports is paid, for a correct execution whose result does get stored |
+
+The backstop is 30 minutes because the attacked night at 177a5a3 took 554 s, and a duplicate upload would add to such a load. It
+includes the job's run time because the reports' deadline now does too, for a restarted worker; otherwise every withholder of a long job
+would be paid. It reuses the encoding's timer row, so an upload that is stored before the backstop reads and writes as many rows as before.
+
+Having the task is not enough: repeated offers can keep all capacity reserved, so that the verifier's offers mostly time out. Accepting
+offers without a reservation would let a stalled validator accept hundreds at once. Instead the uploader sends one unannounced result per
+four complete rounds, which an upload that succeeds never reaches. This was not measured on 100 validators.
 
 ## Not fixed
 

@@ -7,7 +7,7 @@ use crate::schema::{EncodingTimers, UnpaidFees};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_RESULT_BYTES, MAX_VERIFIER_COUNT};
 use gerdt_types::storage::*;
-use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, Table, Tasks};
+use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, JobSpecs, Table, Tasks};
 use gerdt_types::*;
 use gerdt_vm::{Outcome, TerminalState};
 
@@ -25,31 +25,6 @@ pub struct UnpaidFee {
     pub owner: AccountId,
     /// The lease holder and the verifiers that stand on the final trace, in that order.
     pub candidates: Vec<AccountId>,
-}
-
-/// Returns the encoding's own row, its index entry, its timer and its upload tasks.
-fn derive_encoding_rows(
-    number: EncodingNumber,
-    encoding: &ResultEncoding,
-    timer_height: Height,
-) -> Vec<Row> {
-    let task_count = match encoding.stored_height {
-        Some(_) => 0,
-        None if encoding.is_overdue => usize::MAX,
-        None => 1,
-    };
-    let mut rows = vec![
-        encode_row::<Encodings>(&number, encoding),
-        encode_row::<JobEncodings>(&(encoding.job, number), &()),
-        encode_row::<EncodingTimers>(&(timer_height, number), &()),
-    ];
-    rows.extend(encoding.uploaders.iter().take(task_count).map(|uploader| {
-        encode_row::<Tasks>(
-            &(uploader.worker, encoding.job, TaskKey::Store),
-            &Task::Store { number },
-        )
-    }));
-    rows
 }
 
 impl Ledger<'_> {
@@ -138,18 +113,18 @@ impl Ledger<'_> {
         })
     }
 
-    /// Deletes abandoned and expired encodings (R5). Under protocol version 1 it also marks
-    /// uploads as overdue, by plain height.
+    /// Moves each due timer to its next height, and deletes the encoding after the last (R3, R5).
+    /// Under protocol version 1 it also marks uploads as overdue, by plain height.
     pub fn fire_encoding_timers(&mut self) -> Result<()> {
         let range = get_key_range::<EncodingTimers>(&(), &self.height);
         for row in self.state.scan_bytes(&range, TIMER_BUDGET)? {
             let ((timer_height, number), ()) = EncodingTimers::decode_row(&row)?;
             let encoding = self.get_existing_row::<Encodings>(&number)?;
-            let due_height = self.compute_timer_height(&encoding);
-            if timer_height < due_height {
-                // Version 1 set this timer.
-                self.delete_row::<EncodingTimers>(&(timer_height, number));
-                self.put_row::<EncodingTimers>(&(due_height, number), &());
+            let heights = self.list_timer_heights(&encoding)?;
+            if let Some(next_height) = heights.into_iter().find(|&height| height > timer_height) {
+                let [old_rows, new_rows] = [timer_height, next_height]
+                    .map(|height| self.derive_encoding_rows(number, &encoding, height));
+                self.replace_rows(old_rows, new_rows);
             } else if self.protocol_version == 1 && encoding.awaits_first_uploader() {
                 self.update_encoding(number, |encoding| encoding.is_overdue = true)?;
             } else {
@@ -159,30 +134,99 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    fn compute_timer_height(&self, encoding: &ResultEncoding) -> Height {
+    /// Returns the height to which every change of `encoding` resets its timer. It reads no row.
+    fn compute_first_timer_height(&self, encoding: &ResultEncoding) -> Height {
         let rules = self.rules;
-        let abandonment_blocks = rules.base_lease_blocks + rules.verification_blocks;
-        let lifetime_blocks = match encoding.stored_height {
+        let age_blocks = match encoding.stored_height {
             Some(_) => rules.result_retention_blocks,
-            None if encoding.is_overdue => abandonment_blocks,
+            None if encoding.is_overdue => rules.base_lease_blocks + rules.verification_blocks,
             None if self.protocol_version == 1 => rules.base_lease_blocks,
-            None => abandonment_blocks.max(rules.result_retention_blocks),
+            None => rules.compute_backstop_blocks(0),
         };
-        encoding.created_height + lifetime_blocks
+        encoding.created_height + age_blocks
     }
 
-    /// Returns the rows that `encoding` has in the state. Its timer may date from version 1.
+    /// Returns the last height of the timer of a pending encoding. It exceeds every backstop.
+    fn compute_expiry_height(&self, encoding: &ResultEncoding) -> Height {
+        let abandonment_blocks = self.rules.base_lease_blocks + self.rules.verification_blocks;
+        encoding.created_height + abandonment_blocks.max(self.rules.result_retention_blocks)
+    }
+
+    /// Returns the successive heights of the timer of `encoding`, ascending.
+    fn list_timer_heights(&self, encoding: &ResultEncoding) -> Result<Vec<Height>> {
+        let mut heights = vec![self.compute_first_timer_height(encoding)];
+        if self.protocol_version == 1 || encoding.stored_height.is_some() {
+            return Ok(heights);
+        }
+        if !encoding.is_overdue {
+            let spec = self.get_existing_row::<JobSpecs>(&encoding.job)?;
+            let run_blocks = self.genesis.compute_job_run_blocks(&spec);
+            heights.push(encoding.created_height + self.rules.compute_backstop_blocks(run_blocks));
+        }
+        // Late reports against the first uploader must not delete the tasks of the others.
+        if !encoding.is_overdue || encoding.uploaders.len() > 1 {
+            heights.push(self.compute_expiry_height(encoding));
+        }
+        Ok(heights)
+    }
+
+    /// Returns the height that the timer of `encoding` has in the state. It may date from version 1.
+    fn find_timer_height(
+        &self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+    ) -> Result<Height> {
+        let old_height = encoding.created_height + self.rules.base_lease_blocks;
+        if self.genesis.protocol_version == 1
+            && self.has_row::<EncodingTimers>(&(old_height, number))?
+        {
+            return Ok(old_height);
+        }
+        let first_height = self.compute_first_timer_height(encoding);
+        if self.height >= first_height {
+            for height in self.list_timer_heights(encoding)?.into_iter().skip(1) {
+                if self.has_row::<EncodingTimers>(&(height, number))? {
+                    return Ok(height);
+                }
+            }
+        }
+        Ok(first_height)
+    }
+
+    /// Returns the encoding's own row, its index entry, its timer and its upload tasks.
+    fn derive_encoding_rows(
+        &self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+        timer_height: Height,
+    ) -> Vec<Row> {
+        let is_past_backstop = timer_height == self.compute_expiry_height(encoding);
+        let task_count = match encoding.stored_height {
+            Some(_) => 0,
+            None if encoding.is_overdue || is_past_backstop => usize::MAX,
+            None => 1,
+        };
+        let mut rows = vec![
+            encode_row::<Encodings>(&number, encoding),
+            encode_row::<JobEncodings>(&(encoding.job, number), &()),
+            encode_row::<EncodingTimers>(&(timer_height, number), &()),
+        ];
+        rows.extend(encoding.uploaders.iter().take(task_count).map(|uploader| {
+            encode_row::<Tasks>(
+                &(uploader.worker, encoding.job, TaskKey::Store),
+                &Task::Store { number },
+            )
+        }));
+        rows
+    }
+
+    /// Returns the rows that `encoding` has in the state.
     fn list_encoding_rows(
         &self,
         number: EncodingNumber,
         encoding: &ResultEncoding,
     ) -> Result<Vec<Row>> {
-        let old_height = encoding.created_height + self.rules.base_lease_blocks;
-        let has_old_timer = self.genesis.protocol_version == 1
-            && self.has_row::<EncodingTimers>(&(old_height, number))?;
-        let timer_height =
-            if has_old_timer { old_height } else { self.compute_timer_height(encoding) };
-        Ok(derive_encoding_rows(number, encoding, timer_height))
+        Ok(self.derive_encoding_rows(number, encoding, self.find_timer_height(number, encoding)?))
     }
 
     fn save_encoding(
@@ -191,8 +235,8 @@ impl Ledger<'_> {
         encoding: &ResultEncoding,
         old_rows: Vec<Row>,
     ) {
-        let timer_height = self.compute_timer_height(encoding);
-        self.replace_rows(old_rows, derive_encoding_rows(number, encoding, timer_height));
+        let timer_height = self.compute_first_timer_height(encoding);
+        self.replace_rows(old_rows, self.derive_encoding_rows(number, encoding, timer_height));
     }
 
     pub fn update_encoding(

@@ -57,7 +57,7 @@ define_tables! {
 }
 
 define_tables! {
-    /// The height at which each encoding becomes overdue, is abandoned or expires.
+    /// The height at which each encoding becomes every claimant's task, is abandoned or expires.
     EncodingTimers = 170: (Height, storage::EncodingNumber) => ();
     /// The execution fees that wait for a result to be stored (B4).
     UnpaidFees = 171: JobId => crate::results::UnpaidFee;

@@ -3,7 +3,8 @@
 //! The ledger holds a commitment to every byte that a validator stores. Shards and chunks are
 //! checked against it, so the storage endpoints need no signature and accept any sender.
 
-use crate::{AccountId, Amount, Hash, Height, JobId, Parameters, PublicKey, WorkerId, hash_value};
+use crate::{AccountId, Amount, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
+use crate::{Genesis, JobSpec, Parameters};
 use gerdt_vm::{DataCommitment, SharedData};
 
 /// `POST` [`ResultOffer`], returns an [`OfferReply`].
@@ -34,6 +35,9 @@ pub const DATA_UPLOAD_BLOCKS: u64 = 16_384;
 /// A chunk of a data file costs as much as this many KiB of transactions.
 const CHUNK_FEE_KIB: u64 = 64;
 
+/// The upload backstop, in `base_lease_blocks`: ten upload periods, by default 30 minutes.
+const BACKSTOP_LEASE_COUNT: u64 = 30;
+
 /// Encodings are numbered in order of creation.
 pub type EncodingNumber = u64;
 
@@ -60,7 +64,8 @@ wire_types! {
         pub result_bytes: u64,
         pub shards: ShardCommitment,
         pub created_height: Height,
-        /// In order of their claims. All but the first upload only once `is_overdue` (R3).
+        /// In order of their claims. All but the first upload only once `is_overdue`, or after
+        /// [`Parameters::compute_backstop_blocks`] (R3).
         pub uploaders: Vec<Uploader>,
         pub is_overdue: bool,
         /// The height at which 2f+1 validators had acknowledged their shards (R2).
@@ -219,10 +224,24 @@ pub fn hash_data_commitment(commitment: &DataCommitment) -> Hash {
 }
 
 impl Parameters {
+    /// Returns the age at which every claimant uploads a pending encoding, even without reports
+    /// (R3). `run_blocks` is the job's run time. The cap leaves half of the retention for the upload.
+    pub fn compute_backstop_blocks(&self, run_blocks: u64) -> u64 {
+        let max_blocks = BACKSTOP_LEASE_COUNT * self.base_lease_blocks + run_blocks;
+        (self.result_retention_blocks / 2).clamp(self.base_lease_blocks, max_blocks)
+    }
+
     /// Returns the fee for registering a data file of `length_bytes` (R7).
     pub fn compute_data_fee(&self, length_bytes: u64) -> Amount {
         let chunk_count = length_bytes.div_ceil(DATA_CHUNK_BYTES as u64).max(1);
         Amount(self.min_fee_per_kib.0.saturating_mul(chunk_count * CHUNK_FEE_KIB))
+    }
+}
+
+impl Genesis {
+    /// Returns the blocks that a restarted worker gets to recompute the result of `spec` (R3).
+    pub fn compute_job_run_blocks(&self, spec: &JobSpec) -> u64 {
+        self.parameters.compute_run_blocks(self.compute_job_terms(spec).run_steps)
     }
 }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, task::JoinSet};
 
 const LEASE_BLOCKS: u64 = 20;
 /// The blocks with room after which a validator reports a missing shard.
@@ -42,6 +42,24 @@ impl TestNetwork {
         let client = self.devnet.create_client().unwrap();
         let encoding = client.get_row::<Encodings>(&0).await.unwrap().value.unwrap();
         (client, encoding)
+    }
+
+    /// Sends each of `offers` to each of four validators in a loop, until the tasks are dropped.
+    fn repeat_offers(&self, offers: &[ResultOffer]) -> JoinSet<()> {
+        let storage = self.devnet.create_client().unwrap().create_storage_client();
+        let mut tasks = JoinSet::new();
+        for (index, offer) in
+            (0..4).flat_map(|index| offers.iter().map(move |offer| (index, offer)))
+        {
+            let (storage, body) = (storage.clone(), encode(offer));
+            tasks.spawn(async move {
+                loop {
+                    _ = storage.post_upload(index, RESULT_OFFER_PATH, body.clone().into()).await;
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            });
+        }
+        tasks
     }
 
     async fn assert_executor_keeps_fees(&self) {
@@ -87,6 +105,46 @@ async fn an_executor_keeps_its_fee_when_dispersers_discard_its_results() {
     network.devnet.start_network().await.unwrap();
     network.submit_results(&[4 << 20; 24]).await;
     network.assert_executor_keeps_fees().await;
+}
+
+#[tokio::test]
+async fn the_second_claimant_stores_withheld_results_although_offers_mimic_congestion() {
+    // Five reservations of this size fill a validator's capacity.
+    const RESULT_SIZES: [u64; 8] = [4 << 20; 8];
+    let parameters = Parameters {
+        base_lease_blocks: LEASE_BLOCKS,
+        block_interval_ms: 100,
+        ..Parameters::for_devnet()
+    };
+    let backstop_blocks = parameters.compute_backstop_blocks(0);
+    let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
+    let worker_names = ["executor-0", "watcher-0"];
+    for name in worker_names {
+        network.devnet.set_behavior(name, &json!({ "result_policy": "withhold" })).unwrap();
+    }
+    network.devnet.start_network().await.unwrap();
+    let mut offers = vec![ResultOffer { min_height: u64::MAX, number: 0 }];
+    offers
+        .extend((0..RESULT_SIZES.len() as u64).map(|number| ResultOffer { min_height: 0, number }));
+    let _offer_tasks = network.repeat_offers(&offers);
+    network.submit_results(&RESULT_SIZES).await;
+    network.run_command("batch wait night").await;
+
+    // Either worker may claim first. The last claimant restarts as an honest one.
+    let client = network.devnet.create_client().unwrap();
+    let fetch_encoding = async || client.get_row::<Encodings>(&0).await.unwrap().value.unwrap();
+    let account = fetch_encoding().await.uploaders.last().unwrap().account;
+    let has_account = |name: &&str| network.devnet.get_node(name).unwrap().account == account;
+    let honest_name = worker_names.into_iter().find(has_account).unwrap();
+    network.devnet.kill_nodes(|node| node.name == honest_name).unwrap();
+    network.devnet.set_behavior(honest_name, &json!({})).unwrap();
+    network.devnet.start_nodes(|node| node.name == honest_name).unwrap();
+
+    network.wait_until_stored().await;
+    let encoding = fetch_encoding().await;
+    assert!(!encoding.is_overdue);
+    assert!(encoding.stored_height > Some(encoding.created_height + backstop_blocks));
+    network.assert_results("shards").await;
 }
 
 #[tokio::test]

@@ -1,12 +1,14 @@
 //! The genesis ceremony and changes of the validator set.
 
 use crate::disputes::{UNREACHED_BLOCKS, create_network, list_eliminations, scan_table};
+use crate::results::create_options;
 use crate::support::{self, TestNetwork, wait_until};
 use gerdt_client::ReportRow;
 use gerdt_testkit::adversary::{Strategy, WorkerBehavior};
-use gerdt_testkit::devnet::NodeRole;
+use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_types::storage::{SHARD_DOWNLOAD_PATH, Shard};
 use gerdt_types::tables::{ActiveValidators, Replays};
-use gerdt_types::{Genesis, Parameters, ValidatorInfo, api};
+use gerdt_types::{Genesis, Parameters, ValidatorInfo, api, decode, encode};
 use serde_json::{Value, json};
 use std::{fs, process::Stdio};
 
@@ -244,4 +246,32 @@ async fn validator_joins_through_bootstrap_urls_when_no_genesis_validator_remain
         new_validators.push(network.start_new_validator(&index.to_string(), &fields));
         wait_until_complete(rpc_url, 0).await;
     }
+}
+
+/// A longer reply would exceed the downloader's limit, which then discards all of it (R6).
+#[tokio::test]
+async fn a_holder_serves_one_shard_after_the_set_shrinks_and_grows_again() {
+    let parameters = Parameters { epoch_length_blocks: 40, ..Parameters::for_devnet() };
+    let options = DevnetOptions { validator_count: 5, parameters, ..create_options() };
+    let network = TestNetwork::start(options).await;
+    network.submit_results(&[100_000]).await;
+    let client = network.wait_until_stored().await;
+    let members = client.get_genesis().validators.0.clone();
+    let download_indexes = async || {
+        let body = encode(&vec![0u64]).into();
+        let reply = client.post_bytes(&members[0].rpc_url, SHARD_DOWNLOAD_PATH, body, 1 << 20);
+        let lists: Vec<Vec<Shard>> = decode(&reply.await.unwrap()).unwrap();
+        Vec::from_iter(lists[0].iter().map(|shard| shard.index))
+    };
+    // A set of five needs a fourth approval.
+    network.run_command("validator-set propose --remove validator-4 --output first.json").await;
+    let key = "--operator-key-file nodes/validator-0/node.key";
+    network.run_command(&format!("validator-set approve first.json {key}")).await;
+    network.change_validators(1, "--remove validator-4").await;
+    wait_until("holder 0 serves two shards", async || download_indexes().await == [0, 4]).await;
+
+    fs::write(network.get_file_path("removed.json"), json!(members[4]).to_string()).unwrap();
+    network.change_validators(2, "--add removed.json").await;
+    wait_until("holder 0 serves one shard", async || download_indexes().await == [0]).await;
+    network.assert_results("shards").await;
 }

@@ -97,8 +97,10 @@ impl StorageClient {
     ) -> Vec<Result<Vec<u8>, DownloadError>> {
         let (numbers, encodings): (Vec<_>, Vec<_>) =
             encodings.iter().map(|row| (row.0, &row.1)).unzip();
-        // Either list may be out of date, and fewer holders serve more shards each.
-        let holder_count = self.urls.len().min(self.client.get_validators().0.len());
+        // Either list may be out of date, and fewer holders serve more shards each. A holder's own
+        // list may be one change ahead or behind.
+        let known_count = self.urls.len().min(self.client.get_validators().0.len());
+        let holder_count = known_count.saturating_sub(1).max(1);
         let get_max_bytes = |encoding: &&_| compute_max_holder_bytes(encoding, holder_count);
         let request = Download {
             path: SHARD_DOWNLOAD_PATH,

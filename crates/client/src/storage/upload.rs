@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_types::storage::*;
 use gerdt_types::{Hash, decode, encode, hash_value};
+use rand::seq::IteratorRandom;
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,10 @@ const MAX_DISPERSER_RUN_COUNT: usize = 256;
 const FIRST_DOUBLING_DIVISOR: u64 = 5;
 /// The same for later doublings. The fan-out reaches 128 after half of `base_lease_blocks`.
 const DOUBLING_DIVISOR: u64 = 20;
+
+/// One in this many rounds ends with a transfer to a validator that refused its offer. Unused
+/// reservations can starve offers, but not a result, which waits longer than they last.
+const ROUNDS_PER_FORCED_TRANSFER: usize = 4;
 
 /// Supplies the bytes of a result when a validator has accepted it.
 pub trait ResultSource: Send {
@@ -48,6 +53,7 @@ pub struct ResultSender {
     seed: Hash,
     /// The validators that have replied [`OfferReply::Held`].
     holder_indexes: BTreeSet<usize>,
+    completed_round_count: usize,
 }
 
 impl ResultSender {
@@ -60,6 +66,7 @@ impl ResultSender {
             result_bytes,
             seed: hash_value("disperser", &(number / run_count as u64)),
             holder_indexes: BTreeSet::new(),
+            completed_round_count: 0,
         }
     }
 
@@ -74,7 +81,7 @@ impl ResultSender {
         let mut timer = pin!(start_timer(FIRST_DOUBLING_DIVISOR));
         let (mut candidates, mut requests) = (self.list_candidates(None), FuturesUnordered::new());
         let (mut fan_out, mut held_count, mut has_disperser) = (1usize, 0, false);
-        let mut body = None;
+        let (mut body, mut refusing_indexes) = (None, BTreeSet::from_iter(candidates.clone()));
         while !(candidates.is_empty() && requests.is_empty()) {
             while requests.len() + held_count < fan_out
                 && let Some(index) = candidates.pop()
@@ -89,6 +96,9 @@ impl ResultSender {
                     continue;
                 }
             };
+            if reply.is_some() {
+                refusing_indexes.remove(&index);
+            }
             match reply {
                 Some(OfferReply::Accepted) => {
                     // A search that widened under congestion must not end in several transfers.
@@ -111,6 +121,14 @@ impl ResultSender {
                 }
                 None => {}
             }
+        }
+        self.completed_round_count += 1;
+        let forced_index = refusing_indexes.into_iter().choose(&mut rand::rng());
+        if let Some(index) = forced_index
+            && self.completed_round_count.is_multiple_of(ROUNDS_PER_FORCED_TRANSFER)
+        {
+            let Some(body) = body.or_else(|| self.create_body(source)) else { return false };
+            storage.send_offer_or_result(index, number, Some(body)).await;
         }
         true
     }

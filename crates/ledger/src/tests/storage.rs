@@ -109,7 +109,6 @@ fn a_late_upload_keeps_its_fee_unless_an_honest_validator_had_room() {
     chain.assert_refused(get_validator(1), create_report(2), Refusal::Duplicate);
     chain.assert_refused(WATCHER, create_report(1), Refusal::NotValidator(WATCHER));
     chain.advance_blocks(10 * chain.genesis.parameters.base_lease_blocks);
-    assert_eq!(chain.list_tasks(WATCHER), []);
     chain.acknowledge_shards(&[1, 2, 3], 1);
     assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
     assert_eq!(chain.list_rows::<MissingShardReports>(&()), []);
@@ -124,6 +123,60 @@ fn a_withheld_result_becomes_the_task_and_the_fee_of_the_verifier() {
     chain.report_missing_shards(&[2, 3], 1);
     assert_eq!(chain.list_tasks(WATCHER), [Task::Store { number: 0 }]);
     chain.acknowledge_shards(&[2], 1);
+    assert_eq!(chain.list_earnings(), [Amount::ZERO, chain.get_terms().execution_fee]);
+}
+
+/// Mimicked congestion, or an older encoding that stays pending, suppresses all honest reports.
+#[test]
+fn the_backstop_gives_the_verifier_the_task_without_reports_and_moves_no_fee() {
+    // The longer retention outlasts the pruning of the job's traces.
+    for (protocol_version, retention_blocks) in [(1, 2000), (2, 2000), (1, 250), (2, 250)] {
+        let mut genesis = Genesis { protocol_version, ..create_genesis(4) };
+        genesis.parameters.result_retention_blocks = retention_blocks;
+        genesis.parameters.steps_per_block = 100;
+        let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
+        for account in [EXECUTOR, WATCHER] {
+            chain.apply_action(account, create_storing_claim(&chain, &truth, 1));
+        }
+        chain.activate_protocol(2);
+        let fee = chain.get_terms().execution_fee;
+        let run_blocks = chain.genesis.compute_job_run_blocks(&chain.get_row::<JobSpecs>(&JOB));
+        assert!(run_blocks > 1);
+        let backstop_blocks = (30 * 20 + run_blocks).min(retention_blocks / 2);
+        let backstop_height = chain.get_row::<Encodings>(&0).created_height + backstop_blocks;
+        chain.advance_to_height(backstop_height);
+        assert_eq!(chain.list_tasks(WATCHER), []);
+        chain.advance_blocks(2);
+        for account in [EXECUTOR, WATCHER] {
+            assert_eq!(chain.list_tasks(account), [Task::Store { number: 0 }]);
+        }
+        chain.acknowledge_shards(&[1, 2, 3], 1);
+        assert_eq!(chain.list_earnings(), [fee, Amount::ZERO]);
+        chain.advance_blocks(retention_blocks);
+        chain.assert_no_storage_rows();
+    }
+}
+
+#[test]
+fn a_verifier_that_claims_after_the_backstop_gets_the_task() {
+    let mut genesis = create_genesis(4);
+    genesis.parameters.result_retention_blocks = 250;
+    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
+    chain.apply_action(EXECUTOR, create_storing_claim(&chain, &truth, 1));
+    chain.advance_blocks(130);
+    chain.apply_action(WATCHER, create_storing_claim(&chain, &truth, 1));
+    chain.advance_blocks(2);
+    assert_eq!(chain.list_tasks(WATCHER), [Task::Store { number: 0 }]);
+}
+
+#[test]
+fn reports_after_the_abandonment_height_do_not_delete_the_task_of_the_verifier() {
+    let mut chain = start_claimed_job(1);
+    chain.advance_blocks(230);
+    chain.report_missing_shards(&[2, 3], 1);
+    chain.advance_blocks(10);
+    assert_eq!(chain.list_tasks(WATCHER), [Task::Store { number: 0 }]);
+    chain.acknowledge_shards(&[1, 2, 3], 1);
     assert_eq!(chain.list_earnings(), [Amount::ZERO, chain.get_terms().execution_fee]);
 }
 

@@ -7,8 +7,8 @@ use super::{Service, dispersal::Holders, rebuild::rebuild_shards};
 use futures::TryStreamExt;
 use gerdt_store::Snapshot;
 use gerdt_types::storage::*;
-use gerdt_types::tables::{AcknowledgementGroups, Encodings, MissingShardReports};
-use gerdt_types::{Action, StorageError, TableRead, WorkerId};
+use gerdt_types::tables::{AcknowledgementGroups, Encodings, JobSpecs, MissingShardReports};
+use gerdt_types::{Action, Genesis, StorageError, TableRead, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{convert::Infallible, pin::pin, sync::Arc};
 use tokio::time::{Duration, Instant, sleep};
@@ -46,8 +46,13 @@ struct UploadPeriod {
 struct UploadPeriods(BTreeMap<WorkerId, UploadPeriod>);
 
 impl UploadPeriods {
-    /// Counts one pass, and returns the encodings that have been missing for a whole period.
-    fn count_pass(&mut self, backlogs: Backlogs) -> BTreeSet<EncodingNumber> {
+    /// Counts one pass, and returns the encodings that have been missing for a whole period plus
+    /// `count_run_passes` of the worker's oldest, in which a restarted worker recomputes that one.
+    fn count_pass(
+        &mut self,
+        backlogs: Backlogs,
+        count_run_passes: impl Fn(EncodingNumber) -> Result<u64, StorageError>,
+    ) -> Result<BTreeSet<EncodingNumber>, StorageError> {
         let (mut old_periods, mut expired_numbers) = (std::mem::take(&mut self.0), BTreeSet::new());
         for (worker, Backlog { missing_numbers: numbers, first_held_number }) in backlogs {
             let Some((&oldest_number, &newest_number)) = numbers.first().zip(numbers.last()) else {
@@ -62,30 +67,47 @@ impl UploadPeriods {
                 }
                 _ => UploadPeriod { oldest_number, newest_number, pass_count: 0 },
             };
-            if period.pass_count >= PASSES_PER_PERIOD {
+            if let Some(extra_count) = period.pass_count.checked_sub(PASSES_PER_PERIOD)
+                && extra_count >= count_run_passes(oldest_number)?
+            {
                 expired_numbers
                     .extend(numbers.into_iter().filter(|&number| number <= period.newest_number));
             }
             self.0.insert(worker, period);
         }
-        expired_numbers
+        Ok(expired_numbers)
     }
+}
+
+/// Returns the run time, in blocks, of the job of encoding `number`.
+fn load_run_blocks(
+    genesis: &Genesis,
+    state: &Snapshot,
+    number: EncodingNumber,
+) -> Result<u64, StorageError> {
+    let Some(encoding) = state.get_row::<Encodings>(&number)? else { return Ok(0) };
+    let spec = state.get_row::<JobSpecs>(&encoding.job)?;
+    Ok(spec.map_or(0, |spec| genesis.compute_job_run_blocks(&spec)))
 }
 
 pub(super) async fn run_deadlines(service: &Arc<Service>) -> anyhow::Result<Infallible> {
     let genesis = service.node.get_genesis();
     let period_blocks = PERIOD_LEASE_COUNT * genesis.parameters.base_lease_blocks;
+    let pass_blocks = period_blocks.div_ceil(PASSES_PER_PERIOD);
     let mut periods = UploadPeriods::default();
     loop {
-        let had_room = observe_blocks(service, period_blocks.div_ceil(PASSES_PER_PERIOD)).await?;
+        let had_room = observe_blocks(service, pass_blocks).await?;
         let state = service.node.get_executed_state();
         let is_counted = had_room && genesis.load_protocol_version(&state)? >= 2;
         let Some(holders) = service.load_holders(&state)?.filter(|_| is_counted) else {
             periods = UploadPeriods::default();
             continue;
         };
-        let (backlogs, rebuildable_numbers) = list_backlogs(service, &holders, state).await?;
-        let mut expired_numbers = periods.count_pass(backlogs);
+        let (backlogs, rebuildable_numbers) = list_backlogs(service, &holders, &state).await?;
+        let mut expired_numbers = periods.count_pass(backlogs, |number| {
+            Ok(load_run_blocks(genesis, &state, number)?.div_ceil(pass_blocks))
+        })?;
+        drop(state);
         // Otherwise an encoding that too few validators lack could be neither stored nor overdue.
         let numbers = expired_numbers.intersection(&rebuildable_numbers).copied().collect();
         let mut batches = pin!(rebuild_shards(service, &holders, numbers));
@@ -123,7 +145,7 @@ async fn observe_blocks(service: &Service, block_count: u64) -> std::io::Result<
 async fn list_backlogs(
     service: &Service,
     holders: &Holders,
-    state: Snapshot,
+    state: &Snapshot,
 ) -> Result<(Backlogs, BTreeSet<EncodingNumber>), StorageError> {
     let (mut backlogs, mut rebuildable_numbers) = (Backlogs::new(), BTreeSet::new());
     for (group_index, group) in state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)? {
@@ -180,8 +202,21 @@ mod tests {
                 (WITHHOLDER, create_backlog(100..102 + pass_index, Some(200))),
             ];
             let expected = if pass_index < PASSES_PER_PERIOD { vec![] } else { vec![100, 101] };
-            assert_eq!(Vec::from_iter(periods.count_pass(backlogs.into())), expected);
+            let expired_numbers = periods.count_pass(backlogs.into(), |_| Ok(0)).unwrap();
+            assert_eq!(Vec::from_iter(expired_numbers), expected);
         }
+    }
+
+    #[test]
+    fn the_deadline_includes_the_run_time_of_the_oldest_result() {
+        const RUN_PASS_COUNT: u64 = 100;
+        let mut periods = UploadPeriods::default();
+        let expiry_index = (0..1000).find(|_| {
+            let backlogs = [(SLOW_WORKER, create_backlog(0..2, None))];
+            let count_run_passes = |number| Ok(if number == 0 { RUN_PASS_COUNT } else { 0 });
+            !periods.count_pass(backlogs.into(), count_run_passes).unwrap().is_empty()
+        });
+        assert_eq!(expiry_index, Some(PASSES_PER_PERIOD + RUN_PASS_COUNT));
     }
 
     #[test]
@@ -189,7 +224,7 @@ mod tests {
         let mut periods = UploadPeriods::default();
         for _ in 0..5 * PASSES_PER_PERIOD {
             let backlogs = [(SLOW_WORKER, create_backlog(1..10, Some(0)))];
-            assert_eq!(periods.count_pass(backlogs.into()), BTreeSet::new());
+            assert_eq!(periods.count_pass(backlogs.into(), |_| Ok(0)).unwrap(), BTreeSet::new());
         }
     }
 }

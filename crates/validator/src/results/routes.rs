@@ -5,7 +5,10 @@
 use super::uploads::{
     handle_chunk_upload, handle_result_offer, handle_result_upload, handle_shard_upload,
 };
-use super::{Service, dispersal::BATCH_BYTES};
+use super::{
+    Service,
+    dispersal::{BATCH_BYTES, Holders},
+};
 use crate::rpc::{ApiError, Encoding, MemoryBudget, decode_limited_request};
 use axum::routing::{MethodRouter, post};
 use axum::{
@@ -111,14 +114,34 @@ async fn handle_shard_download(
         return Err(create_refusal(StatusCode::BAD_REQUEST, reason));
     }
     let _permit = service.read_permits.acquire().await?;
-    let read_lists = |service: &Service| {
-        let read_list = |(number, encoding): (_, Option<_>)| {
-            encoding
-                .map_or(Ok(Vec::new()), |encoding| read_verified_shards(service, number, &encoding))
+    let holders = service.load_holders(&state)?;
+    let read_lists = move |service: &Service| {
+        let read_list = |(number, encoding): (_, Option<ResultEncoding>)| {
+            let Some(encoding) = encoding else { return Ok(Vec::new()) };
+            let shards = read_verified_shards(service, number, &encoding)?;
+            Ok(select_served_shards(shards, encoding.shards, holders.as_deref()))
         };
         numbers.into_iter().zip(encodings).map(read_list).collect()
     };
     service.run_blocking(read_lists).await
+}
+
+/// Caps `shards` at the count that a downloader accepts from one holder, assigned ones first. A
+/// validator also retains those that earlier validator sets assigned to it (R6).
+fn select_served_shards(
+    mut shards: Vec<Shard>,
+    commitment: ShardCommitment,
+    holders: Option<&Holders>,
+) -> Vec<Shard> {
+    let mut max_count = 1;
+    if let Some(holders) = holders {
+        let is_assigned =
+            |shard: &Shard| holders.list_own_indexes(commitment).any(|index| index == shard.index);
+        shards.sort_by_key(|shard| !is_assigned(shard));
+        max_count = usize::from(commitment.shard_count).div_ceil(holders.members.len());
+    }
+    shards.truncate(max_count);
+    shards
 }
 
 /// Returns the intact shards of an encoding, and has damaged ones repaired.
