@@ -35,6 +35,16 @@ impl Lookahead {
     }
 }
 
+/// Returns, in ascending order, the interior steps of as many rounds on `interval` as together
+/// make at most [`MAX_LOOKAHEAD_ARITY`] parts, and of at least one round.
+pub(crate) fn list_nested_steps(interval: Interval, arity: u32) -> Vec<u64> {
+    let mut parts = interval.split_parts(arity);
+    for _ in 1..MAX_LOOKAHEAD_ARITY.checked_ilog(arity as usize).unwrap_or(0) {
+        parts = parts.iter().flat_map(|part| part.split_parts(arity)).collect();
+    }
+    parts.iter().skip(1).map(|part| part.start).collect()
+}
+
 /// Returns an interval around the one that the interior `steps` dissect (D2), if it is short.
 pub(crate) fn infer_short_interval(steps: &[u64]) -> Option<Interval> {
     let &[first, .., last] = steps else { return None };

@@ -9,7 +9,7 @@ use gerdt_types::{Interval, Trace};
 use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
 use parking_lot::Mutex;
 
-use crate::dissection::{Lookahead, infer_short_interval};
+use crate::dissection::{Lookahead, infer_short_interval, list_nested_steps};
 use crate::instance::Instance;
 use crate::partial_snapshot::PartialSnapshot;
 use crate::snapshot::CHUNK_BYTES;
@@ -129,6 +129,28 @@ impl Execution {
             .collect())
     }
 
+    /// Computes the interior hashes of the dissection of `interval` into `arity` parts (D2).
+    ///
+    /// Each round of a flood replays nearly the whole job, whatever the number of hashes. So at a
+    /// low `arity` the same pass also computes and caches the next rounds' hashes.
+    pub fn compute_dissection(
+        &self,
+        interval: Interval,
+        arity: u32,
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
+        let steps = interval.get_interior_steps(arity);
+        let nested_steps = list_nested_steps(interval, arity);
+        if nested_steps == steps || self.alteration.is_some() {
+            return self.compute_hashes(&steps, cancellation);
+        }
+        if let Some(hashes) = self.run.find_cached_hashes(&steps) {
+            return Ok(hashes);
+        }
+        let hashes = self.run.compute_hashes(&nested_steps, cancellation)?;
+        Ok(self.run.cache_hashes(nested_steps, hashes, &steps))
+    }
+
     /// Creates the witness that leads from the state at `step` to the next one (D3).
     pub fn create_witness(
         &self,
@@ -192,10 +214,7 @@ impl Run {
         steps: &[u64],
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
-        if let Some(snapshot) = self.snapshots.find_partial_snapshot(steps) {
-            return Ok(snapshot.compute_hashes(steps));
-        }
-        if let Some(hashes) = self.snapshots.find_hashes(steps) {
+        if let Some(hashes) = self.find_cached_hashes(steps) {
             return Ok(hashes);
         }
         if let Some(interval) = infer_short_interval(steps) {
@@ -213,6 +232,12 @@ impl Run {
             self.snapshots.insert_instance(instance);
         }
         Ok(hashes)
+    }
+
+    /// Returns the hashes at `steps` if they need no machine.
+    fn find_cached_hashes(&self, steps: &[u64]) -> Option<Vec<Hash>> {
+        (self.snapshots.find_hashes(steps))
+            .or_else(|| Some(self.snapshots.find_partial_snapshot(steps)?.compute_hashes(steps)))
     }
 
     /// Computes the hashes at `steps`, and keeps a partial snapshot of their `interval` if it fits one.
@@ -246,9 +271,19 @@ impl Run {
         }
         let hashes =
             self.compute_nearby_hashes(&snapshot, instance, &lookahead.steps, cancellation)?;
-        let states = lookahead.steps.into_iter().zip(hashes);
+        Ok(self.cache_hashes(lookahead.steps, hashes, steps))
+    }
+
+    /// Caches the `hashes` at the ascending `steps`, and returns those at `requested_steps`.
+    fn cache_hashes(
+        &self,
+        steps: Vec<u64>,
+        hashes: Vec<Hash>,
+        requested_steps: &[u64],
+    ) -> Vec<Hash> {
+        let states = steps.into_iter().zip(hashes);
         self.snapshots.insert_hashes(states.clone().collect());
-        Ok(states.filter(|(step, _)| steps.contains(step)).map(|(_, hash)| hash).collect())
+        states.filter(|(step, _)| requested_steps.contains(step)).map(|(_, hash)| hash).collect()
     }
 
     /// Computes the hashes at the ascending `steps`, first from `snapshot` and then from the `instance`

@@ -128,9 +128,8 @@ impl TaskContext {
 
     async fn compute_dissection(&self, game: Game) -> Result<Vec<Hash>, EngineError> {
         let arity = self.runtime.client.get_genesis().parameters.dissection_arity;
-        let steps = game.interval.get_interior_steps(arity);
         self.run_engine(move |execution, cancellation| {
-            execution.compute_hashes(&steps, cancellation)
+            execution.compute_dissection(game.interval, arity, cancellation)
         })
         .await
     }

@@ -245,7 +245,7 @@ fn compare_bisection(elf: &[u8], job: &JobDefinition, rng: &mut ChaCha8Rng) {
             machine.compute_hash()
         };
         let expected: Vec<_> = steps.iter().map(compute_hash).collect();
-        assert_eq!(execution.compute_hashes(&steps, &cancellation).unwrap(), expected);
+        assert_eq!(execution.compute_dissection(interval, arity, &cancellation).unwrap(), expected);
         interval = interval.split_parts(arity)[rng.random_range(0..=steps.len())];
         reference.run_until(interval.start);
     }
