@@ -39,7 +39,7 @@ pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
 
 use gerdt_types::{ChainId, Genesis, Height};
 use parking_lot::Mutex;
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 /// Optional settings of a [`Client`].
 #[derive(Clone, Debug)]
@@ -79,7 +79,8 @@ struct SharedState {
     certificates: Mutex<finality::CertificateCache>,
     floor: height::HeightFloor,
     /// When a storage request to each URL last timed out.
-    storage_timeouts: Mutex<std::collections::BTreeMap<String, tokio::time::Instant>>,
+    storage_timeouts: Mutex<BTreeMap<String, tokio::time::Instant>>,
+    move_delivery_permits: Mutex<BTreeMap<transport::RpcUrl, Arc<tokio::sync::Semaphore>>>,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
 }
 
@@ -100,6 +101,7 @@ impl Client {
             floor: height::HeightFloor::open(height_file)?,
             last_cross_check: Mutex::default(),
             storage_timeouts: Mutex::default(),
+            move_delivery_permits: Mutex::default(),
             genesis,
             chain_id,
             timeout,

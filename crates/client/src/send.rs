@@ -3,14 +3,15 @@
 use crate::{Client, ReplyError, query::HEDGE_DELAY, transport::RpcUrl};
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use gerdt_types::{
-    Refusal, Transaction,
+    Action, Refusal, Transaction,
     api::{Admission, MAX_RESEND_INTERVAL_MS, Submission, TRANSACTIONS_PATH},
     decode, encode, get_encoded_length,
     limits::{MAX_BLOCK_BYTES, MAX_SUBMISSION_TRANSACTION_COUNT},
 };
 use std::{sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Each attempt reaches this many times as many validators as the one before.
@@ -19,6 +20,9 @@ const FAN_OUT_FACTOR: usize = 10;
 /// censoring, about one client in 30 starts without an honest one among them.
 const JOB_TARGET_COUNT: usize = 3;
 const MAX_REPLY_BYTES: usize = 1 << 20;
+/// The limit per validator. Each call returns with the fastest reply, so without it a storm's moves
+/// accumulate at a slower validator until it refuses every request of this address.
+const MAX_DETACHED_MOVE_DELIVERY_COUNT: usize = 32;
 
 /// What validators said about one transaction. It is a hint, not a receipt.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -70,16 +74,14 @@ impl Client {
         let (targets, mut target_count) = self.choose_targets(transactions, attempt);
         let mut targets = targets.into_iter();
         let mut tasks = FuturesUnordered::new();
+        let are_moves = transactions.iter().all(is_move);
         let mut has_reply = false;
         while !has_reply && (targets.len() > 0 || !tasks.is_empty()) {
-            // Spawned, so that a slow validator still receives its copy after this call returns.
-            tasks.extend(targets.by_ref().take(target_count).map(|url| {
-                let future = self.clone().post_requests(url, requests.clone());
-                tokio::spawn(timeout(self.shared.timeout, future))
-            }));
+            let urls = targets.by_ref().take(target_count);
+            tasks.extend(urls.map(|url| self.start_delivery(url, requests.clone(), are_moves)));
             let deadline = Instant::now() + HEDGE_DELAY;
             while let Ok(Some(result)) = timeout_at(deadline, tasks.next()).await {
-                if let Ok(Ok(Ok(admissions))) = result {
+                if let Some(admissions) = result {
                     record_admissions(&mut deliveries, admissions);
                     has_reply = true;
                 }
@@ -122,6 +124,26 @@ impl Client {
             .collect()
     }
 
+    /// Posts `requests` in a detached task, so that a slow validator still receives its copy after
+    /// the caller returns. Beyond [`MAX_DETACHED_MOVE_DELIVERY_COUNT`], dropping the returned future
+    /// cancels a delivery of moves. Moves have no deadline (D4), and their sender repeats them.
+    fn start_delivery(
+        &self,
+        url: RpcUrl,
+        requests: Arc<[Request]>,
+        are_moves: bool,
+    ) -> BoxFuture<'static, Option<Vec<Admission>>> {
+        let permit = are_moves.then(|| {
+            let mut permits = self.shared.move_delivery_permits.lock();
+            let create_permits = || Arc::new(Semaphore::new(MAX_DETACHED_MOVE_DELIVERY_COUNT));
+            permits.entry(url.clone()).or_insert_with(create_permits).clone().try_acquire_owned()
+        });
+        let delivery = timeout(self.shared.timeout, self.clone().post_requests(url, requests))
+            .map(|result| result.ok()?.ok());
+        let Ok(permit) = permit.transpose() else { return delivery.boxed() };
+        tokio::spawn(delivery.inspect(move |_| drop(permit))).map(|result| result.ok()?).boxed()
+    }
+
     async fn post_requests(
         self,
         url: RpcUrl,
@@ -140,6 +162,13 @@ impl Client {
         }
         Ok(admissions)
     }
+}
+
+fn is_move(transaction: &Transaction) -> bool {
+    matches!(
+        transaction.body.action,
+        Action::Dissect { .. } | Action::Select { .. } | Action::Prove { .. }
+    )
 }
 
 /// A Byzantine validator chooses the strings of its refusal, which reach terminals and logs.
