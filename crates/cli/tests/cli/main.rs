@@ -6,6 +6,7 @@ mod browser;
 mod byzantine;
 mod chaos;
 mod dashboard;
+mod deferral;
 mod demo;
 mod devnet;
 mod disputes;
