@@ -191,11 +191,17 @@ type CappedLink = Arc<Mutex<Duration>>;
 
 async fn relay_bytes(
     link: &CappedLink,
+    drops_offers: bool,
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
 ) -> std::io::Result<()> {
     let mut buffer = [0; 4096];
     while let byte_count @ 1.. = reader.read(&mut buffer).await? {
+        if drops_offers
+            && String::from_utf8_lossy(&buffer[..byte_count]).contains(RESULT_OFFER_PATH)
+        {
+            return Err(std::io::ErrorKind::ConnectionAborted.into());
+        }
         let byte_time = link.lock().await;
         if !byte_time.is_zero() {
             tokio::time::sleep(*byte_time * byte_count as u32).await;
@@ -207,7 +213,8 @@ async fn relay_bytes(
 }
 
 /// Moves the HTTP port of the stopped validator `name` behind `link`, until the test ends.
-async fn start_proxy(network: &TestNetwork, name: &str, link: CappedLink) {
+/// With `drops_offers`, an offer closes its connection.
+async fn start_proxy(network: &TestNetwork, name: &str, link: CappedLink, drops_offers: bool) {
     let config_path = network.devnet.get_node(name).unwrap().get_config_path();
     let mut config: ValidatorConfig = files::load_config(&config_path).unwrap();
     let listener = TcpListener::bind(config.rpc_address).await.unwrap();
@@ -218,8 +225,8 @@ async fn start_proxy(network: &TestNetwork, name: &str, link: CappedLink) {
         let mut outbound = TcpStream::connect(backend).await?;
         let (source, target) = (inbound.split(), outbound.split());
         tokio::try_join!(
-            relay_bytes(&link, source.0, target.1),
-            relay_bytes(&link, target.0, source.1)
+            relay_bytes(&link, drops_offers, source.0, target.1),
+            relay_bytes(&link, drops_offers, target.0, source.1)
         )
     };
     tokio::spawn(async move {
@@ -236,7 +243,7 @@ async fn a_capped_link_blocks_neither_consensus_nor_other_holders() {
     const RESULT_COUNT: usize = 40;
     let link = Arc::new(Mutex::new(Duration::from_secs(1) / 16_000));
     let mut network = TestNetwork::create(create_options()).await;
-    start_proxy(&network, "validator-0", link.clone()).await;
+    start_proxy(&network, "validator-0", link.clone(), false).await;
     network.devnet.start_network().await.unwrap();
     network.submit_results(&[2_000_000; RESULT_COUNT]).await;
     network.assert_executor_keeps_fees().await;
@@ -250,4 +257,16 @@ async fn a_capped_link_blocks_neither_consensus_nor_other_holders() {
     wait_for_blocks(&network.devnet.create_client().unwrap(), 10).await;
     *link.lock().await = Duration::ZERO;
     network.wait_for_component("validator-0", "results", &held_status).await;
+}
+
+#[tokio::test]
+async fn a_result_is_stored_although_every_offer_fails() {
+    let mut network = TestNetwork::create(create_options()).await;
+    for index in 0..4 {
+        start_proxy(&network, &format!("validator-{index}"), CappedLink::default(), true).await;
+    }
+    network.devnet.start_network().await.unwrap();
+    network.submit_results(&[100_000]).await;
+    network.wait_until_stored().await;
+    network.assert_results("shards").await;
 }
