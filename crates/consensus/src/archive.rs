@@ -4,6 +4,7 @@ mod stores;
 
 use crate::block_relay::create_block_relay;
 use crate::network::{Channel, MAILBOX_SIZE, Oracle};
+use crate::peer_set::PeerSet;
 use crate::wire::{Digest, WireBlock};
 use crate::{ConsensusError, Runtime, delivery::DeliveryQueue};
 use crate::{guard::scheme::Scheme, handle::SchemeProvider, handle::SharedState};
@@ -43,6 +44,7 @@ pub(crate) fn create_page_cache() -> CacheRef {
 pub(crate) struct ArchiveConfig<E: Runtime> {
     pub shared: Arc<SharedState>,
     pub oracle: Oracle,
+    pub peers: PeerSet,
     pub block_channel: Channel<E>,
     pub request_channel: Channel<E>,
     pub delivery_queue: DeliveryQueue,
@@ -87,7 +89,7 @@ pub(crate) async fn start_archive<E: Runtime>(
         deque_size: 1,
         priority: true,
         codec_config: (),
-        peer_provider: config.oracle.clone(),
+        peer_provider: config.peers.clone(),
         strategy: Sequential,
     };
     let (broadcast, buffer) = buffered::Engine::new(context.child("broadcast"), broadcast_config);
@@ -95,7 +97,7 @@ pub(crate) async fn start_archive<E: Runtime>(
 
     let resolver_config = marshal::resolver::p2p::Config {
         public_key: local_key,
-        peer_provider: config.oracle.clone(),
+        peer_provider: config.peers,
         blocker: config.oracle,
         mailbox_size: MAILBOX_SIZE,
         fetch_timeout: NZDuration!(FETCH_TIMEOUT),

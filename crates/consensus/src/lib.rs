@@ -35,6 +35,7 @@ mod node;
 mod observer;
 mod pacer;
 mod peer_channel;
+mod peer_set;
 pub mod runtime;
 pub mod simulation;
 mod status;

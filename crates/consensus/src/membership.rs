@@ -1,7 +1,7 @@
 //! The durable record of which chain a data directory holds, how its validator set changed, and
 //! which validators have equivocated.
 
-use crate::network::{Oracle, set_peers};
+use crate::peer_set::PeerSet;
 use crate::{ConsensusError, Runtime, committee::PeerKey, handle::SharedState};
 use bytes::Bytes;
 use commonware_p2p::Blocker;
@@ -25,8 +25,8 @@ pub(crate) struct Membership<E: Runtime> {
     shared: Arc<SharedState>,
     /// `None` after a failed write.
     metadata: tokio::sync::Mutex<Option<Metadata<E, U64, Bytes>>>,
-    /// The network's peer list and its version.
-    peers: parking_lot::Mutex<(Oracle, u64)>,
+    /// The lock orders updates, so that an older validator set never replaces a newer one.
+    peers: parking_lot::Mutex<PeerSet>,
 }
 
 impl<E: Runtime> Membership<E> {
@@ -34,7 +34,7 @@ impl<E: Runtime> Membership<E> {
     pub async fn open(
         context: E,
         shared: Arc<SharedState>,
-        oracle: Oracle,
+        peers: PeerSet,
     ) -> Result<Self, ConsensusError> {
         let config = Config { partition: "chain".into(), codec_config: (..).into() };
         let mut metadata: Metadata<_, _, Bytes> =
@@ -57,7 +57,7 @@ impl<E: Runtime> Membership<E> {
             let equivocations = decode(encoding).map_err(ConsensusError::from_storage)?;
             shared.update_status(|status| status.equivocations = equivocations);
         }
-        Ok(Self { shared, metadata: Some(metadata).into(), peers: (oracle, 0).into() })
+        Ok(Self { shared, metadata: Some(metadata).into(), peers: peers.into() })
     }
 
     /// Stores and adopts `proof` if it proves the next unknown change; otherwise ignores it. A
@@ -76,7 +76,8 @@ impl<E: Runtime> Membership<E> {
         }
         if let Err(error) = verifier.add_change(proof) {
             let sender = sender.ok_or_else(|| ConsensusError::from_storage(&error))?;
-            commonware_p2p::block!(self.peers.lock().0, sender, %error, "invalid set change");
+            let mut oracle = self.peers.lock().get_oracle();
+            commonware_p2p::block!(oracle, sender, %error, "invalid set change");
             return Ok(());
         }
         write_entry(&mut slot, CHANGES_KEY, encode(&verifier.get_changes())).await?;
@@ -98,14 +99,13 @@ impl<E: Runtime> Membership<E> {
     /// Connects to the latest known validators and to those of the previous epoch, who may still
     /// need its last block.
     pub fn update_peers(&self) {
-        let (oracle, version) = &mut *self.peers.lock();
+        let peers = self.peers.lock();
         let verifier = self.shared.get_verifier();
         let previous_epoch = self.shared.get_status().epoch.saturating_sub(1);
         let latest = verifier.get_validators();
         let former_members = (verifier.get_epoch_validators(previous_epoch).1.0.iter())
             .filter(|validator| latest.find_index(&validator.operator_key).is_none());
-        *version += 1;
-        set_peers(oracle, *version, latest.0.iter().chain(former_members));
+        peers.set_peers(latest.0.iter().chain(former_members));
     }
 }
 

@@ -4,12 +4,11 @@ use crate::committee::{PeerKey, decode_key};
 use crate::runtime::{Runtime, SOCKET_TIMEOUT};
 use crate::{ConsensusConfig, MAX_PEER_MESSAGE_BYTES};
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
-use commonware_p2p::{Address, AddressableManager, Ingress, authenticated::lookup};
+use commonware_p2p::authenticated::lookup;
 use commonware_runtime::Quota;
 use commonware_stream::{SakeCups, cups, sake};
-use commonware_utils::{NZU32, NZUsize, ordered::Map};
-use gerdt_types::{ChainId, MAX_VALIDATOR_COUNT, ValidatorInfo};
-use std::net::{Ipv4Addr, SocketAddr};
+use commonware_utils::{NZU32, NZUsize};
+use gerdt_types::{ChainId, MAX_VALIDATOR_COUNT};
 use std::{num::NonZeroUsize, time::Duration};
 
 pub(crate) type Network<E> = lookup::Network<E, SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>>;
@@ -21,7 +20,7 @@ pub(crate) type Channel<E> = (Sender<E>, Receiver);
 /// The capacity of the library's internal queues, including each peer's send queue.
 pub(crate) const MAILBOX_SIZE: NonZeroUsize = NZUsize!(512);
 /// A full validator set, and room for validators that have just left it.
-const MAX_PEER_COUNT: usize = MAX_VALIDATOR_COUNT + 16;
+pub(crate) const MAX_PEER_COUNT: usize = MAX_VALIDATOR_COUNT + 16;
 /// The clock difference between two validators above which they refuse each other's handshakes
 /// and delay each other's blocks.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
@@ -94,28 +93,4 @@ pub(crate) fn create_network<E: Runtime>(
         block_duration: Duration::from_secs(30),
     };
     Network::new(context, network_config)
-}
-
-/// Connects to `peers` and disconnects from all others. `version` must rise with each call.
-pub(crate) fn set_peers<'a>(
-    oracle: &mut Oracle,
-    version: u64,
-    peers: impl Iterator<Item = &'a ValidatorInfo>,
-) {
-    let addresses = (peers.take(MAX_PEER_COUNT))
-        .map(|peer| (decode_key::<PeerKey>(&peer.operator_key.0), parse_address(peer)));
-    let _ = oracle.track(version, Map::from_iter_dedup(addresses));
-}
-
-fn parse_address(peer: &ValidatorInfo) -> Address {
-    if let Ok(address) = peer.peer_address.parse::<SocketAddr>() {
-        return address.into();
-    }
-    let (host, port) = peer.split_dns_address().expect("the validator set is validated");
-    let host = host.try_into().expect("both libraries accept the same host names");
-    // The egress address is unused with `bypass_ip_check`.
-    Address::Asymmetric {
-        ingress: Ingress::Dns { host, port },
-        egress: (Ipv4Addr::UNSPECIFIED, 0).into(),
-    }
 }

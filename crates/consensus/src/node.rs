@@ -4,8 +4,9 @@ use crate::archive::{ArchiveConfig, start_archive};
 use crate::delivery::{Delivery, DeliveryQueue};
 use crate::guard::{survey::Surveyor, tip::Tip};
 use crate::hooks::{ConsensusHooks, HonestHooks};
-use crate::network::{ChannelKind, Network, Oracle, create_network, register_channel};
+use crate::network::{ChannelKind, Network, create_network, register_channel};
 use crate::peer_channel::{PeerReceiver, PeerSender, start_peer_channel};
+use crate::peer_set::PeerSet;
 use crate::timeouts::{TimeoutScale, ViewTimeouts};
 use crate::{Application, ConsensusError, ConsensusHandle, Runtime};
 use crate::{committee::decode_key, engine::EngineFactory, handle::SharedState};
@@ -39,7 +40,7 @@ pub struct Consensus<E: Runtime> {
     config: ConsensusConfig,
     shared: Arc<SharedState>,
     network: Network<E>,
-    oracle: Oracle,
+    peers: PeerSet,
     hooks: Arc<dyn ConsensusHooks>,
     retained_block_count: u64,
 }
@@ -51,7 +52,8 @@ impl<E: Runtime> Consensus<E> {
         let shared = Arc::new(SharedState::new(&config.genesis, local_key)?);
         let (network, oracle) = create_network(context.child("network"), &shared.chain_id, &config);
         let (hooks, retained_block_count) = (Arc::new(HonestHooks), DEFAULT_RETAINED_BLOCK_COUNT);
-        Ok(Self { context, config, shared, network, oracle, hooks, retained_block_count })
+        let peers = PeerSet::new(shared.local_key.clone(), oracle);
+        Ok(Self { context, config, shared, network, peers, hooks, retained_block_count })
     }
 
     /// Replaces [`DEFAULT_RETAINED_BLOCK_COUNT`].
@@ -95,14 +97,15 @@ impl<E: Runtime> Consensus<E> {
         application: Arc<impl Application>,
     ) -> Result<Infallible, ConsensusError> {
         let membership = Arc::new(self.recover_state(application.get_executed_height()).await?);
-        let Self { context, config, shared, mut network, oracle, hooks, retained_block_count } =
+        let Self { context, config, shared, mut network, peers, hooks, retained_block_count } =
             self;
         let mut open_channel = |kind| register_channel(&mut network, kind);
 
         let (sender, receiver) = mpsc::unbounded_channel();
         let archive_config = ArchiveConfig {
             shared: shared.clone(),
-            oracle: oracle.clone(),
+            oracle: peers.get_oracle(),
+            peers: peers.clone(),
             block_channel: open_channel(ChannelKind::Blocks),
             request_channel: open_channel(ChannelKind::BlockRequests),
             delivery_queue: DeliveryQueue { shared: shared.clone(), sender },
@@ -132,7 +135,7 @@ impl<E: Runtime> Consensus<E> {
                 application,
                 shared,
                 marshal,
-                oracle,
+                oracle: peers.get_oracle(),
                 hooks,
                 timeouts,
                 timeout_scale,
@@ -146,6 +149,7 @@ impl<E: Runtime> Consensus<E> {
 
         let (task_name, result) = select! {
             _ = network.start() => ("network", Ok(Ok(()))),
+            _ = peers.run_dialing_cycle(&context) => ("dialing", Ok(Ok(()))),
             result = context.child("delivery").spawn(|_| delivery.run()) => ("delivery", result),
             result = context.child("survey").spawn(|_| survey) => ("survey", result),
             result = context.child("epochs").spawn(|_| epochs.run(unrouted_votes)) => {
@@ -169,7 +173,7 @@ impl<E: Runtime> Consensus<E> {
         let epoch = shared.get_next_block_epoch();
         shared.update_status(|status| status.epoch = epoch);
         let membership =
-            Membership::open(context.child("membership"), shared.clone(), self.oracle.clone())
+            Membership::open(context.child("membership"), shared.clone(), self.peers.clone())
                 .await?;
         for change in &self.config.validator_changes {
             membership.add_change(change.clone(), None).await?;

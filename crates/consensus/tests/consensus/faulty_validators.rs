@@ -104,9 +104,6 @@ fn killing_the_next_f_leaders_delays_a_block_by_at_most_three_seconds() {
         let mut genesis = create_genesis(16, 1000);
         genesis.parameters.block_interval_ms = block_interval_ms;
         run_cluster(5, genesis, async |cluster| {
-            // The survivors are exactly a quorum, so a missing connection between two of them would
-            // be one fault more than f. Validators that start together need seconds to connect.
-            cluster.sleep_ms(15_000).await;
             cluster.wait_for_blocks(3).await;
             cluster.sleep_ms(crash_delay_ms).await;
             for leader in &cluster.nodes[0].get_handle().get_upcoming_leaders(6)[1..] {

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod cluster;
+mod connections;
 mod faulty_validators;
 mod ordering;
 mod pruning;
