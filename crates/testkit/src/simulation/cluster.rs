@@ -124,6 +124,24 @@ impl Cluster {
         self.wait_for_receipt().await;
     }
 
+    /// Requires each correct validator to answer from a state that must hold every known receipt.
+    ///
+    /// It runs after a violation too: a chain that lost blocks first shows as a stale reply, and
+    /// the absence of a receipt is provable only once the chain is back at the receipt's height.
+    pub async fn read_back_receipts(&mut self) {
+        let receipt_heights = self.checker.receipts.values().map(|receipt| receipt.height);
+        let Some(receipt_height) = receipt_heights.max() else { return };
+        self.machines.iter_mut().for_each(|machine| machine.served_height = 0);
+        let is_read_back = |cluster: &Self| {
+            let machines = &cluster.machines[cluster.correct_indices.clone()];
+            machines.iter().all(|machine| machine.served_height >= receipt_height)
+        };
+        if !self.run_until(PROGRESS_TIMEOUT, is_read_back).await {
+            let description = format!("a correct validator did not serve height {receipt_height}");
+            self.checker.record_violation(Violation::NoProgress, description);
+        }
+    }
+
     /// Waits for `condition`, unless the run has already failed.
     pub async fn require_progress(&mut self, condition: impl Fn(&Self) -> bool) {
         let is_finished = |cluster: &Self| cluster.checker.has_violation() || condition(cluster);

@@ -7,6 +7,8 @@ const MAX_FAULT_DURATION_MS: u64 = 4000;
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// Enough for connections to move and for each validator to lead a view.
 const MIN_PARTITION_DURATION: Duration = Duration::from_secs(4);
+/// Enough for a twin that was cut off to reconnect, catch up and finalize blocks on its own side.
+const MIN_TWIN_PARTITION_DURATION: Duration = Duration::from_secs(12);
 const LONG_ISOLATION_DURATION: Duration = Duration::from_secs(35);
 
 /// A kind of fault. Those that lose synced data need a faulty validator that is not a twin.
@@ -102,11 +104,18 @@ async fn partition_network(cluster: &mut Cluster) {
     // follow the chain and propose different blocks in the same view.
     let shared_bit = if !twins.is_empty() && cluster.sample_index(0..2) == 0 { 4 } else { 0 };
     for (index, machine) in validators.iter().enumerate() {
-        let mask = [1, 1, 2, 2, 3][cluster.sample_index(0..5)] | shared_bit;
+        // A fork needs a validator without a twin on each side.
+        let side_mask = match index.checked_sub(twins.len()) {
+            Some(side @ 0..2) if !twins.is_empty() => 1 << side,
+            _ => [1, 1, 2, 2, 3][cluster.sample_index(0..5)],
+        };
+        let mask = side_mask | shared_bit;
         machine.host.set_partition_mask(if index < twins.len() { 1 } else { mask });
     }
     twins.iter().for_each(|machine| machine.host.set_partition_mask(2));
-    cluster.run_until(MIN_PARTITION_DURATION, |_| false).await;
+    let duration =
+        if twins.is_empty() { MIN_PARTITION_DURATION } else { MIN_TWIN_PARTITION_DURATION };
+    cluster.run_until(duration, |_| false).await;
 }
 
 fn damage_file(cluster: &mut Cluster, index: usize) {

@@ -63,6 +63,7 @@ pub fn run_scenario(scenario: &Scenario) -> Report {
             faults::inject_fault(&mut cluster, fault).await;
         }
         cluster.settle_with_quorum().await;
+        cluster.read_back_receipts().await;
         Report { injected_faults, ..cluster.into_report() }
     })
 }

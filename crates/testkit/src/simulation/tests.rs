@@ -42,14 +42,10 @@ fn assert_no_violation(scenario: Scenario) -> usize {
     equivocation_count
 }
 
-/// Only some schedules expose a bug, and any change of timing draws new ones.
 fn assert_violation(scenario: Scenario, expected: Violation) {
-    let is_detected = |seed| {
-        let report = run_scenario(&Scenario { seed, ..scenario });
-        println!("seed {seed}: {} receipts, {:?}", report.receipt_count, report.violations.keys());
-        report.violations.contains_key(&expected)
-    };
-    assert!((0..40).any(is_detected), "no seed shows {expected:?} in {scenario:?}");
+    let is_detected =
+        |seed| run_scenario(&Scenario { seed, ..scenario }).violations.contains_key(&expected);
+    assert!((0..8).any(is_detected), "no seed shows {expected:?} in {scenario:?}");
 }
 
 #[test]
@@ -127,12 +123,12 @@ fn each_planted_bug_fails_its_check() {
     }
 }
 
-/// A run ends at its first violation, so few seeds show a lost receipt. None may pass, though.
 #[test]
-fn ignored_syncs_fail_the_power_loss_scenario_with_every_seed() {
+fn ignored_syncs_lose_a_receipt_with_every_seed() {
     for seed in 0..8 {
         let planted_bug = Some(PlantedBug::IgnoredSyncs);
         let scenario = Scenario { seed, planted_bug, ..create_scenario(&[TotalPowerLoss], 3) };
-        assert!(!run_scenario(&scenario).violations.is_empty(), "seed {seed}");
+        let violations = run_scenario(&scenario).violations;
+        assert!(violations.contains_key(&Violation::LostReceipt), "seed {seed}: {violations:?}");
     }
 }
