@@ -82,9 +82,23 @@ In an attacked night with this rule, the `challenge` bit was set in all but one 
 
 - A validator that had synced its state but not a set change checked a certificate against the wrong set, and disconnected the only peer
   that could tell it the change, again after every reconnection. It now asks only peers that have no change for it.
-- The test that kills f leaders failed at 3,005 ms. Its logs show connections still forming: simultaneous dials reject each other.
-  With exactly a quorum left, a missing link is one more fault, and the library then stops skipping silent leaders. The test now starts
-  from a connected network and has two more cases.
+- The test that kills f leaders failed at 3,005 ms, because validators [refused each other's connections](peer-connections.md).
+
+## From inclusion to a proven receipt
+
+The two p99 figures are 0.85 s apart. We read the client's and the benchmark's path for a wasted round trip or poll, and changed
+nothing. This section is from the code, not from a new measurement.
+
+- A write is one send, one immediate read and then a long poll. The first two take two round trips, about 200 ms, and overlap the wait
+  for inclusion. The validator answers the long poll when it publishes the state, with rows and certificate in one reply.
+- The 500 ms retry delay applies only to a failed poll or one without a new height.
+- Inclusion counts until the transaction's block is final. A receipt needs a later header that commits to that block's state: one
+  interval, 410 ms, or two if a leader holds back the root. The gap is consistent with two, and a root was held in that run's tail.
+- A receipt's time is that of the slowest of its request's 50 transfers.
+- The immediate read proves 50 absent keys. That costs CPU time but is not on the critical path, and it is how a repeated submission
+  finds its receipt at once.
+
+Even with no held root, 1.57 s plus one interval and the reply is about 2.0 s. The target needs faster inclusion or shorter blocks.
 
 ## Not tried
 
