@@ -5,7 +5,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use gerdt_types::{
-    Action, Refusal, Transaction,
+    Refusal, Transaction,
     api::{Admission, MAX_RESEND_INTERVAL_MS, Submission, TRANSACTIONS_PATH},
     decode, encode, get_encoded_length,
     limits::{MAX_BLOCK_BYTES, MAX_SUBMISSION_TRANSACTION_COUNT},
@@ -74,7 +74,7 @@ impl Client {
         let (targets, mut target_count) = self.choose_targets(transactions, attempt);
         let mut targets = targets.into_iter();
         let mut tasks = FuturesUnordered::new();
-        let are_moves = transactions.iter().all(is_move);
+        let are_moves = transactions.iter().all(|transaction| transaction.body.action.is_move());
         let mut has_reply = false;
         while !has_reply && (targets.len() > 0 || !tasks.is_empty()) {
             let urls = targets.by_ref().take(target_count);
@@ -162,13 +162,6 @@ impl Client {
         }
         Ok(admissions)
     }
-}
-
-fn is_move(transaction: &Transaction) -> bool {
-    matches!(
-        transaction.body.action,
-        Action::Dissect { .. } | Action::Select { .. } | Action::Prove { .. }
-    )
 }
 
 /// A Byzantine validator chooses the strings of its refusal, which reach terminals and logs.

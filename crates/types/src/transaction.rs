@@ -132,6 +132,11 @@ impl Action {
         )
     }
 
+    /// Returns whether this is a move of a game (D2, D3). Its lane is always `dispute`.
+    pub fn is_move(&self) -> bool {
+        matches!(self, Self::Dissect { .. } | Self::Select { .. } | Self::Prove { .. })
+    }
+
     /// Returns the job of a claim, move or attestation.
     pub fn get_job(&self) -> Option<JobId> {
         match self {

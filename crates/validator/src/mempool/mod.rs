@@ -140,8 +140,19 @@ impl Mempool {
         let ids = self.compute_ids(&transactions);
         let mut unknown: Vec<_> = ids.into_iter().zip(transactions).zip(&mut admissions).collect();
         let state = {
-            let contents = self.contents.lock();
+            let mut contents = self.contents.lock();
             unknown.retain(|((id, _), _)| contents.pool.get_entry(id).is_none());
+            // A storm has more moves than the lane holds, and peers offer the excess again and
+            // again. A move's lane is fixed, so it is refused without reading the state.
+            let mut move_bytes = 0;
+            unknown.retain_mut(|((id, transaction), admission)| {
+                let is_full = transaction.body.action.is_move()
+                    && contents.pool.refuse_excess_move(*id, transaction, &mut move_bytes);
+                if is_full {
+                    **admission = Admission::Overloaded(Lane::Dispute);
+                }
+                !is_full
+            });
             contents.state.clone()
         };
 

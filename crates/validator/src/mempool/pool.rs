@@ -143,8 +143,30 @@ impl Pool {
     /// Returns whether `lane` has no room for `transaction`, and if so records the loss (T3). The
     /// signature may be unchecked: a full lane's bit is clear anyway.
     pub fn refuse_if_full(&mut self, id: Hash, transaction: &Transaction, lane: Lane) -> bool {
-        let item = self.create_item(id, transaction, lane);
-        let is_full = self.lanes[lane as usize].would_refuse(&item, self.lane_capacity_bytes);
+        self.refuse_item(&self.create_item(id, transaction, lane), lane, self.lane_capacity_bytes)
+    }
+
+    /// Like [`Self::refuse_if_full`], for an unchecked move. `batch_bytes` accumulates the memory
+    /// of the batch's earlier moves. Those may be invalid, so they count for at most a quarter of
+    /// the capacity: only a lane that is otherwise three quarters full refuses because of them.
+    pub fn refuse_excess_move(
+        &mut self,
+        id: Hash,
+        transaction: &Transaction,
+        batch_bytes: &mut usize,
+    ) -> bool {
+        let item = self.create_item(id, transaction, Lane::Dispute);
+        let reserved_bytes = (*batch_bytes).min(self.lane_capacity_bytes / 4);
+        let is_full =
+            self.refuse_item(&item, Lane::Dispute, self.lane_capacity_bytes - reserved_bytes);
+        if !is_full {
+            *batch_bytes += item.get_memory_bytes();
+        }
+        is_full
+    }
+
+    fn refuse_item(&mut self, item: &QueueItem, lane: Lane, capacity_bytes: usize) -> bool {
+        let is_full = self.lanes[lane as usize].would_refuse(item, capacity_bytes);
         if is_full {
             self.lane_syncs[lane as usize] = LaneSync::Lost { tick: self.tick };
         }

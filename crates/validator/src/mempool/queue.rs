@@ -4,7 +4,7 @@ use gerdt_types::{AccountId, Action, Hash, JobId, Lane, PublicKey, TransactionBo
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// The memory of a decoded transaction and its index entries, beyond its encoded size.
-const ENTRY_OVERHEAD_BYTES: usize = 768;
+pub const ENTRY_OVERHEAD_BYTES: usize = 768;
 
 /// The unit of fairness: groups get equal shares of a lane's block space and memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,7 +37,7 @@ pub struct QueueItem {
 }
 
 impl QueueItem {
-    fn get_memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         self.size_bytes + ENTRY_OVERHEAD_BYTES
     }
 }

@@ -73,3 +73,35 @@ fn a_new_pool_sets_no_bit() {
     chain.get_mempool().contents.lock().pool = Pool::new(LANE_CAPACITY_BYTES);
     assert_eq!(chain.select_transactions(&[]).drained, [false; 4]);
 }
+
+#[test]
+fn excess_moves_are_refused_unchecked_only_if_the_lane_is_three_quarters_full() {
+    let genesis = TestChain::new(LANE_CAPACITY_BYTES).genesis;
+    let (chain_id, key) = (genesis.compute_chain_id(), SecretKey::from_seed([1; 32]));
+    let game = Game { defender: 0, interval: Interval { start: 0, end: 2 } };
+    let sign_invalid_move = |index| {
+        let action =
+            Action::Dissect { job: JobId { batch: 9, index }, game, interior_hashes: Vec::new() };
+        Transaction::sign(&chain_id, &key, None, None, action)
+    };
+    let move_bytes = get_encoded_length(&sign_invalid_move(0)) + queue::ENTRY_OVERHEAD_BYTES;
+    for (pending_count, expected_checked_count) in [(0, 200), (74, 200), (90, 10), (100, 0)] {
+        let chain = TestChain::new(LANE_CAPACITY_BYTES);
+        let mut pool = Pool::new(100 * move_bytes);
+        pool.lane_syncs.fill(LaneSync::Synced);
+        for transaction in (0..pending_count).map(sign_invalid_move) {
+            let (id, cost) = (transaction.body.compute_id(&chain_id), Amount::ZERO);
+            let verdict = Verdict { lane: Lane::Dispute, turn: id, cost, balance: cost };
+            assert_eq!(pool.admit_transaction(id, transaction, verdict), Admission::Pending);
+        }
+        let mempool = chain.get_mempool();
+        mempool.contents.lock().pool = pool;
+        let moves = (100..300).map(sign_invalid_move).collect();
+        let admissions = mempool.admit_transactions(moves, Origin::Peer).unwrap();
+        let (checked, unchecked) = admissions.split_at(expected_checked_count);
+        assert!(checked.iter().all(|admission| matches!(admission, Admission::Refused(_))));
+        assert_eq!(unchecked, vec![Admission::Overloaded(Lane::Dispute); unchecked.len()]);
+        let status = &mempool.get_lane_statuses()[Lane::Dispute as usize];
+        assert_eq!(status.is_synced, unchecked.is_empty());
+    }
+}
