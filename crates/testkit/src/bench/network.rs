@@ -3,7 +3,7 @@
 use super::Distribution;
 use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use anyhow::Result;
-use gerdt_client::{BatchRequest, Client, Signer};
+use gerdt_client::{BatchError, BatchRequest, Client, Signer, WriteError};
 use gerdt_formats::JobList;
 use gerdt_types::{AccountId, BatchNumber, tables::Workers};
 use std::{
@@ -98,7 +98,15 @@ impl BenchNetwork {
             programs: list.programs,
             verifiers: vec![self.submitter.get_account()],
         };
-        Ok(self.client.submit_batch(&self.submitter, &request, drop).await?.number)
+        let deadline = Instant::now() + self.timeout;
+        loop {
+            match self.client.submit_batch(&self.submitter, &request, drop).await {
+                Err(BatchError::Write(WriteError::Unknown(error))) if Instant::now() < deadline => {
+                    info!("submitting again: {error}");
+                }
+                result => return Ok(result?.number),
+            }
+        }
     }
 
     /// Waits until the batch is settled or the timeout has passed, logging progress.

@@ -71,9 +71,10 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Replaces the file atomically, because scripts read it while nodes restart.
+    /// Replaces the file atomically, because scripts read it while nodes restart and several
+    /// benchmarks may use one network.
     pub(super) fn save(&self, directory: &Path) -> Result<()> {
-        let temporary_path = directory.join(format!("{MANIFEST_FILE}.tmp"));
+        let temporary_path = directory.join(format!("{MANIFEST_FILE}.{}.tmp", std::process::id()));
         fs::write(&temporary_path, serde_json::to_vec_pretty(self)?)?;
         Ok(fs::rename(temporary_path, directory.join(MANIFEST_FILE))?)
     }

@@ -26,6 +26,8 @@ use std::{
 
 const CLIENT_CONFIG_FILE: &str = "client.toml";
 const GENESIS_FILE: &str = "genesis.json";
+/// With more nodes than this, workers run at the lowest priority, or they would starve consensus.
+const MAX_NODES_PER_CORE: usize = 16;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -138,10 +140,14 @@ impl Devnet {
     /// Starts the selected nodes that are not running.
     pub fn start_nodes(&mut self, is_selected: impl Fn(&Node) -> bool) -> Result<()> {
         let parent_pipe = self.parent_pipe.as_ref().map(|(reader, _)| reader);
+        let is_oversubscribed = self.manifest.nodes.iter().filter(|node| is_selected(node)).count()
+            > MAX_NODES_PER_CORE * std::thread::available_parallelism()?.get();
         let result = (self.manifest.nodes.iter_mut())
             .filter(|node| is_selected(node) && !node.is_running())
             .try_for_each(|node| {
-                node.spawn_process(&self.binary, parent_pipe).map(|child| self.children.push(child))
+                let has_low_priority = is_oversubscribed && node.role != NodeRole::Validator;
+                node.spawn_process(&self.binary, parent_pipe, has_low_priority)
+                    .map(|child| self.children.push(child))
             });
         self.save_manifest().and(result)
     }

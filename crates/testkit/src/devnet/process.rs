@@ -28,9 +28,13 @@ impl Node {
         &mut self,
         binary: &Path,
         parent_pipe: Option<&PipeReader>,
+        has_low_priority: bool,
     ) -> Result<Child> {
         let log = File::options().create(true).append(true).open(self.get_log_path())?;
-        let mut command = Command::new(binary);
+        let mut command = Command::new(if has_low_priority { Path::new("nice") } else { binary });
+        if has_low_priority {
+            command.args(["-n", "19"]).arg(binary);
+        }
         command.args([&self.role.to_string(), "run", "--config"]).arg(self.get_config_path());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         if let Some(behavior) = &self.behavior {
