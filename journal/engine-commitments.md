@@ -81,6 +81,21 @@ The stencil went from 18.2 to 15.5 s. With huge pages, at a moment when the firs
 The 30 s target is out of this design's reach. Five rounds each replay nearly the whole job, which is bound by memory latency
 and as slow natively, and round 2 hashes 5,190 x 16 MiB, which is 12 s at 7 GB/s. One snapshot per game would need 8 GiB.
 
+## Binary games
+
+At arity 2 a request has one step, from which the engine could infer no interval. So it left no partial snapshot, and each of the
+28 rounds replayed nearly the whole job. The cache size was not the cause: the defender used 89 s of CPU with 256 MiB and 79 s with
+1 GiB. The worker now passes the interval, and the engine computes four rounds as one dissection into 16 parts.
+
+`gerdt bench flood --arity 2 --executors 1 --game-blocks 2000 --snapshot-cache-mib 256`, two pairs of runs on busy machines:
+
+| | Resolution | Defender's CPU |
+|---|--:|--:|
+| One round per pass | 218 s, 116 s | 100 s, 120 s |
+| Four rounds per pass | 90 s, 57 s | 33 s, 37 s |
+
+Computing the next pass while the defender waits for selections was not tried.
+
 ## Eviction
 
 LRU would keep only the end of a long run. GreedyDual-Size evicts the snapshot that saves the fewest steps per byte, which thins

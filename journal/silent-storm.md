@@ -126,4 +126,4 @@ The second pair has [bounded resends and sends](attacked-night.md). Without the 
 games exhausted each validator's 4,096 requests per address, and the benchmark failed.
 
 Ten times the disputes cost executors 9.6 times the CPU, but validators 20 times. The games outlast G, so validators also
-escalate them, and a third ended by replay. Point reads and tree updates lead the profile; we did not separate the causes.
+escalate them, and a third ended by replay. [Large storms](large-storms.md) separates the causes.
