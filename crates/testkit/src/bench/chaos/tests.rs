@@ -232,6 +232,8 @@ fn each_planted_bug_fails_exactly_its_check() {
         (NoEquivocation, vec![create_status(HONEST, true, 6)]),
         (NoCrash, vec![Exit { log_tail: String::new() }]),
         (Liveness, vec![Timeout]),
+        (Liveness, vec![create_evidence(10, 5, Some("unconfirmed")), Timeout]),
+        (Evidence, vec![create_evidence(10, 5, Some("unconfirmed"))]),
         (Liveness, vec![create_submission(1)]),
     ] {
         assert_eq!(list_failed_checks(&planted), [expected], "{planted:?}");

@@ -62,6 +62,8 @@ impl Checker<'_> {
             }
         }
         let (expected_rows, final_rows) = (self.collect_expected_rows(), self.collect_final_rows());
+        let has_timeout =
+            self.list_replies().any(|(_, reply)| matches!(reply, Observation::Timeout));
         for (event, reply) in self.list_replies() {
             let is_wrong_verdict = matches!(reply, Observation::WrongVerdict(_));
             self.require_condition(Check::Evidence, event, !is_wrong_verdict);
@@ -79,7 +81,10 @@ impl Checker<'_> {
                 })
                 .map(|(payment, _)| payment.clone())
                 .collect();
-            let is_equal = has_outcomes && *payments == expected_payments;
+            // Only a timeout, which fails `Liveness`, leaves the outcome of an export unknown.
+            let known_payments = (payments.iter())
+                .filter(|payment| !has_timeout || runs.contains(&(batch, &payment.0)));
+            let is_equal = has_outcomes && known_payments.eq(&expected_payments);
             self.require_condition(Check::Evidence, event, is_equal);
         }
     }
