@@ -12,8 +12,8 @@ gerdt bench storm --jobs jobs.csv --sybils 50000
 
 ## Profile
 
-We suspected long polls, which prove every task of a worker again, and the replays of games that outlast G. Both guesses were
-wrong. With `--game-blocks 2000` nothing is replayed, and the storm still cost 933 s. These are 3,190 samples of all four
+We suspected long polls, which prove every task of a worker again, and the replays of games that outlast G. Neither is the
+whole cause. With `--game-blocks 2000` nothing is replayed, and the storm still cost 933 s. These are 3,190 samples of all four
 validators in that run, taken while the `dispute` lane was full, at a load average above 400:
 
 | Work | Share |
@@ -41,3 +41,20 @@ Concurrent single runs with `--game-blocks 2000`, at load averages of 50 to 520:
 We kept two changes. A move that would overfill the lane is refused before any state is read. And a client leaves at most 32
 unanswered deliveries of moves at one validator. A send returns with the fastest reply, so requests accumulated at the slower
 validators, and one run failed when all four had reached their limit of 4,096 requests per address.
+
+## Result
+
+Single runs at 9495f53 with `--executors 48`, on a 32-core machine that ran nothing else. The small storm overlapped the large
+one's set-up.
+
+| Disputes | Resolution | Validators' CPU | Ended by replay | Ordinary inclusion, p99 | Largest validator |
+|--:|--:|--:|--:|--:|--:|
+| 5,000 | 10.0 s | 42 s | 0 | 0.54 s | 336 MiB |
+| 50,000 | 107 s | 1,145 s | 30,476 | 1.55 s | 957 MiB |
+
+The time is nearly linear, but the CPU is not, and it exceeds the 846 s that we measured earlier with 16 executors on another
+machine. The paired runs before and after the two changes hit their timeouts, so no gain of either is shown.
+
+Validators replayed 116,739 jobs, 3.8 for each certificate where 2 suffice. We infer that the deferral ends at one height for all
+of them, after the committee has widened. Not tried: delaying backups again after a deferral, extending the deferral while the
+`dispute` lane is not drained, and a larger lane.
