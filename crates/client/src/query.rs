@@ -25,7 +25,9 @@ const MAX_REPLY_BYTES: usize = 4 * MAX_QUERY_BYTES;
 /// A reply is stale when it is this many blocks old.
 const MAX_LAG_BLOCKS: u32 = 10;
 /// Validators asked for their height after a stale reply.
-pub(crate) const STALE_PROBE_COUNT: usize = 4;
+const STALE_PROBE_COUNT: usize = 4;
+/// The fresher states on which a failed validation is repeated.
+const MAX_REFRESH_COUNT: usize = 3;
 /// When the whole ledger lags, every client probes at this interval, and adds to the load.
 const STALE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// The period of the cross-check that does not depend on the local clock being right.
@@ -61,6 +63,22 @@ impl Page {
 }
 
 impl Client {
+    /// Calls `validate`, and repeats it after a failure while another validator proves a greater
+    /// height. A home that lags by a few blocks lacks another client's recent deposit or
+    /// authorization.
+    pub async fn validate_with_refresh<E: From<ClientError>, F: Future<Output = Result<(), E>>>(
+        &self,
+        validate: impl Fn() -> F,
+    ) -> Result<(), E> {
+        for _ in 0..MAX_REFRESH_COUNT {
+            let Err(error) = validate().await else { return Ok(()) };
+            if !self.cross_check_height(self.get_height(), STALE_PROBE_COUNT).await? {
+                return Err(error);
+            }
+        }
+        validate().await
+    }
+
     /// Returns a verified reply whose height is at least that of every earlier reply.
     pub(crate) async fn query_page(
         &self,

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use gerdt_client::files;
 use gerdt_types::tables::{Accounts, Authorizations};
 use gerdt_types::{AccountId, Refusal};
-use gerdt_worker::{Coverage, JobSelection, WorkerConfig, run_independent_watcher};
+use gerdt_worker::{Coverage, JobSelection, run_independent_watcher};
 use std::io::{self, Write};
 
 #[derive(clap::Args)]
@@ -25,7 +25,8 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = files::load_config(context.get_config_path()?)?;
-        self.validate_accounts(&config).await?;
+        let reader = WorkerReader::new(&config)?;
+        reader.client.validate_with_refresh(|| self.validate_accounts(&reader)).await?;
         let (coverage_sender, coverage_receiver) = tokio::sync::watch::channel(Coverage::default());
         start_worker_metrics(&config, Some(coverage_receiver)).await?;
         let selection = JobSelection {
@@ -50,9 +51,8 @@ impl Arguments {
     }
 
     /// Fails now if a challenge would be refused later.
-    async fn validate_accounts(&self, config: &WorkerConfig) -> Result<()> {
-        let (WorkerReader { client, signer, account }, owner) =
-            (WorkerReader::new(config)?, self.owner);
+    async fn validate_accounts(&self, reader: &WorkerReader) -> Result<()> {
+        let (&WorkerReader { ref client, signer, account }, owner) = (reader, self.owner);
         ensure!(
             client.get_row::<Accounts>(&owner).await?.value.is_some(),
             "--owner {owner} is not on the ledger"

@@ -2,7 +2,7 @@
 
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, validate_complete};
-use crate::{Client, Signer, query::STALE_PROBE_COUNT};
+use crate::{Client, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
     AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobSpec, Role,
@@ -117,13 +117,7 @@ impl Client {
             }
             self.validate_funds(signer.get_account(), &request.jobs, spec).await
         };
-        if let Err(error) = validate_accounts().await {
-            // A home that lags by a few blocks lacks a recent registration or deposit.
-            if !self.cross_check_height(self.get_height(), STALE_PROBE_COUNT).await? {
-                return Err(error);
-            }
-            validate_accounts().await?;
-        }
+        self.validate_with_refresh(validate_accounts).await?;
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
         self.validate_jobs(&request.jobs).await?;
         let outcome = self.submit_action(signer, Action::CreateBatch(spec.clone())).await;
