@@ -202,6 +202,22 @@ async fn rejoin_benchmark_fetches_the_history_under_load_despite_a_liar() {
     assert!(fetched_mb >= 20, "{report}");
     assert!(report["shards_complete_s"].as_f64() >= Some(report["rejoin_s"].as_f64().unwrap()));
     assert!(report["block_rate_loss_percent"].is_f64(), "{report}");
+}
+
+/// An offer needs f+1 peers and only two are running, so the download has to ask the liar.
+#[tokio::test]
+async fn corrupt_parts_are_detected_and_fetched_from_the_only_honest_peer() {
+    let mut network = TestNetwork::create(create_options()).await;
+    network.run_command("bench prepare-rejoin --network . --history-mb 20").await;
+    let behavior = ValidatorBehavior { sync_policy: SyncPolicy::Corrupt, ..Default::default() };
+    network.devnet.set_behavior(FAULTY, &behavior).unwrap();
+    network.devnet.start_network().await.unwrap();
+    network.devnet.kill_nodes(is_rejoining).unwrap();
+    fs::remove_dir_all(&network.devnet.get_node(REJOINING).unwrap().data_dir).unwrap();
+    let pruned_height = 4 * MIN_RETAINED_BLOCK_COUNT;
+    wait_for_status(&network, HONEST, |status| status.executed_height > pruned_height).await;
+    network.devnet.kill_nodes(|node| node.name == HONEST).unwrap();
+    rejoin_by_sync(&mut network).await;
     let log = fs::read_to_string(network.devnet.get_node(REJOINING).unwrap().get_log_path());
     assert!(log.unwrap().contains("a peer sent an invalid part of the state"));
 }
