@@ -115,3 +115,10 @@ timeout ends.
   executor now records the states itself, and eight of eight runs passed.
 - States were first retained at all times. Each can hold 64 MiB, so they are now retained only while a
   peer is behind.
+
+## Silent peers could prevent a sync
+
+On two cores, the test in which peers drop a state hung: the download restarted about once a second and then stopped. The manifest
+was requested from one peer at a time, in key order and a second apart. A peer that is not asked drops a state after 32 blocks,
+so silent peers with the lowest keys could outlast every offer. At 400 ms blocks, 13 of them would suffice. The first manifest
+page now goes to every peer at once.

@@ -88,7 +88,10 @@ impl Download {
                 let Some(&(time, id)) = due_parts.find(|(_, id)| !requests.contains_key(id)) else {
                     break;
                 };
-                let next_time = now + DUPLICATE_REQUEST_DELAY;
+                // A peer keeps an old state only once it is asked for a part. If silent peers were
+                // asked one by one, the honest ones would drop the state before their turn.
+                let is_first_part = id == PartId::ManifestPage(0);
+                let next_time = if is_first_part { time } else { now + DUPLICATE_REQUEST_DELAY };
                 self.schedule.remove(&(time, id));
                 self.schedule.insert((next_time, id));
                 self.missing_parts.entry(id).and_modify(|(_, time)| *time = next_time);
@@ -207,6 +210,17 @@ mod tests {
                 "{faulty_reply:?}: {duration:?}"
             );
         }
+    }
+
+    #[test]
+    fn the_first_manifest_page_is_requested_from_every_peer_at_once() {
+        let state = StateCommitment { height: 1, root: Hash([0; 32]) };
+        let mut download =
+            Download::new(Offer { state, size_bytes: 0, manifest_hashes: vec![state.root] });
+        let peers = Vec::from_iter((0..99).map(|index| PublicKey([index; 32])));
+        let expected = Vec::from_iter(peers.iter().map(|&peer| (peer, PartId::ManifestPage(0))));
+        assert_eq!(download.plan_requests(&peers, SystemTime::UNIX_EPOCH), expected);
+        assert_eq!(download.plan_requests(&peers, SystemTime::UNIX_EPOCH + TICK), []);
     }
 
     #[test]
