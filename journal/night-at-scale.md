@@ -62,7 +62,56 @@ executors were honest. The upload deadline should count only blocks in which val
   pending after 640 s. Those counts include the preceding storm, which overlapped it by about a minute. With committees of f+1 its
   share of 5,000 is 1,700. The likely waste is that committees widen after a fixed time, whatever the backlog.
 
-## Not tried
+## After 0.1.0
 
-Widening a committee only when its members are idle; leaving the challenge lane's bit set in a fallback block when that lane is
-empty; delaying dispersal until a batch's claims are in.
+Seed 11 served for tuning and seed 12 for the published runs. The expected outcomes came from the 0.1.0 binary, so every night
+also compares the new translator with the old. The changes were not timed apart on these machines; their own entries have what
+was measured alone.
+
+| Commit | New since the row above | Worker cores | Night | Adding the jobs |
+|---|---|--:|--:|--:|
+| 177a5a3 | | 384 | 166 s, attacked 554 s | 80 s |
+| 5f4af03 | [Packed rows](block-execution.md), [bits from lagging leaders](latency.md), [offers before uploads](upload-deadline.md), [deferred replays](attacked-night.md) | 384 | 126 s, attacked 161 s | 74 s, 91 s |
+| 26f7c96 | A cost budget per lane, huge pages for the heap | 899, on 1,000 machines | 100 s | 68 s |
+| e137c1d | [The new translator](engine-trees.md) | 192 | 167 s | 13 s |
+| 02f4541 | [One dialer per pair](peer-connections.md); links capped at 1 Gbit/s | 384 | 110 s, attacked 147 s | 19 s, 27 s |
+
+At 5f4af03 we first blamed execution, at 10 to 15 µs per changed row. But validators were only 50 to 85% busy: claims used up
+the block's shared cost budget and left 250 to 400 new jobs per block. On 1,000 machines adding was still slow for another
+reason. Claims came back at once and have priority, and the validator that we sampled was 85 to 94% busy, moving 37 MB/s in and
+30 MB/s out. One validator's machine lost its links during that run.
+
+The other published runs: the silent storm at dc2af18; the floods of arity 16, the storms with censors, the rejoin, the 400,000
+jobs and the seven nights at e137c1d; the rest at 02f4541. The playing, silent and one-staller floods ran at the same time.
+
+### A floor that flattered us
+
+With 192 cores the benchmark printed a floor of 144 s, by which 167 s meets the target. The client's machine had taken 61 s of CPU
+for a sample on which the median worker took 42 s. Running the batch once on the workers' machines gave 110 s, and 57 s for 384
+cores. We publish those. The earlier floors in this entry are the client's estimates.
+
+### The remaining misses
+
+| Miss | Cause | Attempts |
+|---|---|---|
+| Calm, 384 cores | 99% of the jobs were checked after 81 s, but the slowest was claimed 80 s after its lease, on a core that six processes share. Its window and f+1 leaders followed | Longest-first submission. Not tried: 2,384 real cores, or leases that follow a worker's measured speed |
+| Calm, 192 cores | Checks ended after about 160 s. The floor leaves out commitments, snapshots, erasure coding and cache contention among 11 processes per core; we did not measure their shares | None |
+| Gap with 33 killed | Each long gap spans two to four views: dead leaders in a row, and a quorum that needs the slowest of 67 saturated validators. The client saw 3.6 s with none killed. The 2.8 s of 0.1.0 was under a tenth of this load | One dialer per pair cut the simulated gap from 3.5 to 2.5 s |
+| Ordinary jobs beside a playing storm | Their claims are included in time, so the delay is in the window. We suspect the 5,000 first challenges, which keep that lane's bit clear, but did not count the bits | A budget per lane: 13.7 to 10.6 s, with other changes |
+| Flood of arity 2 | 57 moves in series need about 50 s | [Four rounds per pass](large-storms.md): 92 to 75 s |
+| Linear cost | The state of 400,000 jobs probably outgrows the page cache, and 50,000 disputes [outgrow their lane](large-storms.md) | Watchers that ran ahead without bound made it quadratic; they no longer do |
+
+## On one machine
+
+The first attempt with 100 validators and 2,000 executors ended when no block became final for 21 s. The likely cause was 2,000
+compute threads at the validators' priority. A devnet with over 16 nodes per core now starts its workers at the lowest priority, and
+the benchmark repeats a submission whose outcome is unknown. The second attempt took 888 s with a longest gap of 17 s. Validators
+used 8,665 s of CPU, executors 6,923 s and watchers 4,999 s, for 5,105 s of work. The other kernels and 2 MB results would need about
+90 MB for each of 2,000 executors, which the machine lacks.
+
+## Long jobs
+
+At 5f4af03, with production rules, a liar on a 10^12-step `scatter` job lost in 138 s. A flood of 500 playing sybils on another such
+job was far slower. After 45 minutes the one-core defender was 40% through the third round, because each early round replays much of
+the job. It would probably have outlasted G (69 minutes) and been replayed. We did not see that: another experiment stalled the disk
+for over 20 s, and the benchmark exited on an unproven write. It now repeats batch submissions.
