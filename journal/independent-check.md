@@ -72,7 +72,76 @@ The defects below came from reading code. The runs cannot reach them, because th
 A wrong guess: `the referenced row is absent` errors in the histories looked like a defect. They come from the harness, which gives a
 stale client a batch number that another client obtained.
 
+## Second pass: attacks, validator changes and money
+
+The promises were listed again from the manual. Two were missing from the guarantees: money and evidence. The load lacked floods,
+storms, set changes, data files and holds. This pass was written from the manual, public types and signatures, and the adversaries.
+The shard download and repair code was read later, to diagnose the third failure below.
+
+| Question | Options | Choice |
+|---|---|---|
+| Making faults coincide with load | Long random runs; phases that wait for a state of the load | Waiting phases, with the overlaps counted from the history rather than from the schedule |
+| Set changes | Replace arbitrary validators; one spare that leaves and returns | A spare, because f and the budget for wipes then stay fixed. Each change rotates the order, so every index moves |
+| Conservation | The ledger's own audit and its burn counter; sums over public rows | Public rows, which is what an outsider can check. The sum is exact per node account, and in total up to the execution fees, 0.01 a job |
+| An honest fee | Read `is_overdue`; recompute earnings | Both. Shares of slashed bonds are thousands of times a fee, so they are computed to the cent too |
+
+The unit test has 21 more alterations of a history. These bugs were planted in a temporary build, around public functions. The
+first five ran together and failed exactly these five checks.
+
+| Bug | Failed check |
+|---|---|
+| The payable height ignores holds | `payment_runs` |
+| Validators price the execution fee at zero | `honest_fees` |
+| The client signs an approval of a reordered set | `validator_sets` |
+| Verification of an altered bundle returns the previous valid one | `evidence` |
+| Harness: sybils claim the trace that they read | `slashing` |
+| On validators, a large subtraction leaves one cent | `conservation` |
+
+### Failures
+
+Each failed `liveness`. No run had a wrong payout, lost data or a slashed honest bond.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 102, 105 | A silent liar's false trace had the right `result_root`. A set change gave the verifier another encoding, which was stored. The liar's stayed pending, so waiting for the batch's results would have taken a day | Finality passes on or deletes an eliminated claimant's upload, and an overdue encoding no longer keeps a stored job pending |
+| 103, 300 | Nobody can rebuild a shard of a bad encoding, so successive wipes left fewer than f+1. Repair never reported `complete`, which the next validator change requires | Such an encoding counts as lost once every validator has replied |
+| 301 | After the set went from 5 to 4 to 5, a holder still served its extra shard. That exceeded the downloader's size limit, so an honest validator's whole reply was discarded, for good | A holder serves a bounded number of shards, and the limit allows for one change |
+| 202 | All validators restarted at a key rotation, beside an equivocator. The manual said to install the key after the change, but the block that proves the change needed that key. The chain halted | The manual and the harness install it when the node itself reports that its key is retired |
+
+The halt had shown earlier as gaps of 24 to 103 s, whenever a validator was down at a rotation. Those gaps ended with the fault, so no
+check failed: `liveness` is judged only after healing.
+
+Four more runs (seeds 202, 207, 301 and 305) timed out together when a benchmark with 2,100 processes raised the machine's load
+average to 3,100, and their chains slowed to about 0.5 blocks/s. In three of them `evidence` failed too, wrongly: the bundle held a
+run whose export had timed out. The checker now ignores such a run, but only in a history that has already failed `liveness`.
+
+Five more (305 and 601 to 604) timed out in a second overload of that machine, during which all five chains nearly stopped for the
+same 200 s. They were repeated on idle machines with the same limits.
+
+### Runs on e6950ee
+
+Release builds. Later changes to the client's queries and to state sync are not covered by these runs.
+
+| Network | Validators/Byzantine: seeds | Result |
+|---|---|---|
+| One idle 4-core machine each, 300 s | 4/0: 601, 606; 4/1: 602, 607; 5/0: 608; 7/0: 305, 610; 7/1: 603, 609 | Passed, 73 to 147 s after healing |
+| The same | 7/2: 604 | **Failed `liveness`; not fixed** |
+| 11 machines in two sites 60 ms apart, 270 s | 8/1: 701 | Passed, 153 s after the load ended |
+
+The nine passing runs had 283 faults, 401 batches, 76 floods, 104 validator changes of which 30 rotated a key, 74 rejoins during a
+storm, 46 kills of all validators mid-dispute, 17 wipes across a validator change and 114 exports during a partition.
+
+The run on 11 machines had five power losses on all validators, three of them with 2 to 54 open disputes. Blocks resumed 2.0 to 4.6 s
+after each restart. It also had a power loss on all workers, two wipes across a validator change, three rejoins during a storm, two
+pauses, and three partitions with four exports.
+
+In seed 604, a sybil challenged a job of the executor that withholds results, and a replay of the whole job (D6) made it final
+before the verifier had claimed. The payout was right. But the withholder was the only claimant, so nobody else got the upload, and
+the job was still `upload pending` 1,290 blocks later. The guarantees now state this assumption. A fix would give the verifiers the
+upload of a job that D6 settles without them. The check is unchanged, so any run that reaches this case fails.
+
 ## Not covered
 
-Validator set changes, users' programs, data files, payment holds and floods have their own tests but are not in the chaos load.
-No test moves results over a link with capped bandwidth. Kills overlap with block pruning only by chance.
+Batches without a verifier, cancellations, protocol upgrades, the expiry of retention and the replacement of a validator's machine are
+not in the chaos load. No check bounds the gap between blocks while faults are in force. Kills overlap with block pruning only by
+chance. A rotated validator counts as down until its operator restarts it; it cannot hold the next key in advance.
