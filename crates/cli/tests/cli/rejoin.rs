@@ -190,6 +190,7 @@ async fn rejoin_benchmark_fetches_the_history_under_load_despite_a_liar() {
     let directory = network.get_file_path(".");
     let open_devnet = || Devnet::open(Path::new(BINARY), &directory).unwrap();
     let liar_behavior = open_devnet().get_node(FAULTY).unwrap().behavior.clone().unwrap();
+    assert_eq!(liar_behavior["sync_policy"], "corrupt");
     network.devnet.set_behavior(FAULTY, &liar_behavior).unwrap();
     network.devnet.start_network().await.unwrap();
     // The benchmark leaves the validator that it has restarted running.
