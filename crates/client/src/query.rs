@@ -116,7 +116,7 @@ impl Client {
 
     /// Asks `probe_count` other validators for their height. The first that proves one above
     /// `threshold` becomes the home. Returns whether any did.
-    pub(crate) async fn cross_check_height(
+    async fn cross_check_height(
         &self,
         threshold: Height,
         probe_count: usize,

@@ -98,9 +98,14 @@ impl BenchNetwork {
             programs: list.programs,
             verifiers: vec![self.submitter.get_account()],
         };
+        self.submit_batch(&request).await
+    }
+
+    /// Submits `request`, and repeats that until the timeout while its outcome is unknown.
+    pub async fn submit_batch(&self, request: &BatchRequest) -> Result<BatchNumber> {
         let deadline = Instant::now() + self.timeout;
         loop {
-            match self.client.submit_batch(&self.submitter, &request, drop).await {
+            match self.client.submit_batch(&self.submitter, request, drop).await {
                 Err(BatchError::Write(WriteError::Unknown(error))) if Instant::now() < deadline => {
                     info!("submitting again: {error}");
                 }

@@ -159,7 +159,7 @@ async fn submit_batch(
         programs: list.programs,
         verifiers: vec![verifier.get_account()],
     };
-    Ok(network.client.submit_batch(&network.submitter, &request, drop).await?.number)
+    network.submit_batch(&request).await
 }
 
 async fn wait_for_traces(
