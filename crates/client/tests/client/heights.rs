@@ -77,3 +77,27 @@ async fn first_read_bypasses_a_frozen_home() {
     network.set_home_fault(&client, create_lag_fault(|_| 0));
     assert!(client.get_row::<Accounts>(&RECIPIENT).await.unwrap().value.is_some());
 }
+
+#[tokio::test]
+async fn a_validation_that_fails_on_a_lagging_home_is_repeated_on_a_later_state() {
+    let network = Network::start().await;
+    network.create_client().submit_action(&create_signer(0), TRANSFER).await.unwrap();
+    let client = network.create_client();
+    // A current timestamp keeps the client from leaving its home merely because the state is old.
+    network.chain.lock().states[0].0.timestamp_ms += 3_600_000;
+    network.set_home_fault(&client, create_lag_fault(|_| 0));
+    let call_count = AtomicU64::new(0);
+    let require_account = async |account| {
+        call_count.fetch_add(1, SeqCst);
+        let row = client.get_rows::<Accounts>(&[account]).await?.value.remove(0);
+        row.map(drop).ok_or(ClientError::InvalidConfig("no account".into()))
+    };
+    assert_eq!(client.validate_with_refresh(|| require_account(RECIPIENT)).await, Ok(()));
+    assert_eq!(call_count.load(SeqCst), 2);
+
+    let absent_account = create_signer(50).get_account();
+    assert_eq!(
+        client.validate_with_refresh(|| require_account(absent_account)).await,
+        Err(ClientError::InvalidConfig("no account".into()))
+    );
+}
