@@ -2,7 +2,7 @@
 
 use super::Distribution;
 use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use gerdt_client::{BatchError, BatchRequest, Client, Signer, WriteError};
 use gerdt_formats::JobList;
 use gerdt_types::{AccountId, BatchNumber, tables::Workers};
@@ -103,15 +103,10 @@ impl BenchNetwork {
 
     /// Submits `request`, and repeats that until the timeout while its outcome is unknown.
     pub async fn submit_batch(&self, request: &BatchRequest) -> Result<BatchNumber> {
-        let deadline = Instant::now() + self.timeout;
-        loop {
-            match self.client.submit_batch(&self.submitter, request, drop).await {
-                Err(BatchError::Write(WriteError::Unknown(error))) if Instant::now() < deadline => {
-                    info!("submitting again: {error}");
-                }
-                result => return Ok(result?.number),
-            }
-        }
+        let submission = submit_until_decided(&self.client, &self.submitter, request);
+        tokio::time::timeout(self.timeout, submission)
+            .await
+            .context("the batch was not added within --timeout")?
     }
 
     /// Waits until the batch is settled or the timeout has passed, logging progress.
@@ -170,5 +165,21 @@ impl BenchNetwork {
             .into_iter()
             .filter_map(summarize_role)
             .collect()
+    }
+}
+
+/// Submits `request`, and repeats that while its outcome is unknown.
+pub(super) async fn submit_until_decided(
+    client: &Client,
+    signer: &Signer,
+    request: &BatchRequest,
+) -> Result<BatchNumber> {
+    loop {
+        match client.submit_batch(signer, request, drop).await {
+            Err(BatchError::Write(WriteError::Unknown(error))) => {
+                info!("submitting again: {error}");
+            }
+            result => return Ok(result?.number),
+        }
     }
 }

@@ -2,9 +2,9 @@
 
 use super::{Devnet, LOCAL_HOST, Node, NodeRole};
 use anyhow::{Error, Result, anyhow, bail};
-use gerdt_client::{Client, files};
+use gerdt_client::{Client, Signer, UnknownCause, WriteError, files};
 use gerdt_types::{
-    Action, WorkerId,
+    AccountId, Action, WorkerId,
     tables::{Authorizations, Workers},
 };
 use gerdt_worker::WorkerConfig;
@@ -59,14 +59,15 @@ impl Devnet {
         let keys = (self.list_nodes(NodeRole::Watcher))
             .map(|node| Ok((node.account, read_worker_id(node)?)))
             .collect::<Result<Vec<_>>>()?;
-        let rows = client.get_rows::<Authorizations>(&keys).await?.value;
-        let actions = (keys.iter().zip(rows))
-            .filter(|(_, row)| row.is_none())
-            .map(|(&(_, worker), _)| Action::AuthorizeWorker { worker, is_authorized: true });
-        for outcome in client.submit_actions(&submitter, actions.collect()).await {
-            outcome?;
+        loop {
+            match authorize_missing_keys(client, &submitter, &keys).await {
+                Err(WriteError::Unknown(UnknownCause::Read(error))) => {
+                    tracing::info!("authorizing again: {error}");
+                }
+                result => return Ok(result?),
+            }
+            sleep(POLL_INTERVAL).await;
         }
-        Ok(())
     }
 
     async fn wait_for_workers(&self, client: &Client) -> Result<()> {
@@ -81,6 +82,19 @@ impl Devnet {
         }
         Ok(())
     }
+}
+
+async fn authorize_missing_keys(
+    client: &Client,
+    submitter: &Signer,
+    keys: &[(AccountId, WorkerId)],
+) -> Result<(), WriteError> {
+    let rows = client.get_rows::<Authorizations>(keys).await?.value;
+    let actions = (keys.iter().zip(rows))
+        .filter(|(_, row)| row.is_none())
+        .map(|(&(_, worker), _)| Action::AuthorizeWorker { worker, is_authorized: true });
+    let outcomes = client.submit_actions(submitter, actions.collect()).await;
+    outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))
 }
 
 async fn wait_for_new_block(client: &Client) {

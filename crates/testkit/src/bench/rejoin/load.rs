@@ -1,7 +1,7 @@
 //! The traffic that continues while the validator returns.
 
 use super::{RejoinOptions, compute_expected_rows};
-use crate::bench::{BenchNetwork, JobOptions, Violations};
+use crate::bench::{BenchNetwork, JobOptions, Violations, network::submit_until_decided};
 use crate::devnet::Devnet;
 use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -107,7 +107,7 @@ impl Load {
             programs: self.list.programs.clone(),
             verifiers: vec![self.signer.get_account()],
         };
-        let number = self.client.submit_batch(&self.signer, &request, drop).await?.number;
+        let number = submit_until_decided(&self.client, &self.signer, &request).await?;
         self.progress.send_modify(|progress| progress.added_batches.push(number));
         if self.flood_job_count.is_none() {
             self.client.wait_for_batch(number, |_| ()).await?;
