@@ -142,8 +142,13 @@ fn version_1_matches_the_golden_digests_of_release_0_1_0() {
 }
 
 #[test]
-fn version_2_matches_its_golden_digests() {
+fn version_2_matches_the_golden_digests_of_release_0_2_0() {
     assert_golden_digests(2, SUBMITTER, include_str!("golden_digests_v2.txt"));
+}
+
+#[test]
+fn version_3_matches_its_golden_digests() {
+    assert_golden_digests(3, SUBMITTER, include_str!("golden_digests_v3.txt"));
 }
 
 fn assert_golden_digests(protocol_version: u32, submitter: AccountId, expected: &str) {

@@ -32,7 +32,7 @@ fn only_a_block_activates_a_version_and_none_lowers_it() {
     let mut chain = create_version_1_chain();
     let transaction = chain.create_activation(2);
     assert_eq!(chain.submit_transaction(&transaction), Err(Refusal::ProposerOnly));
-    for (version, expected) in [(0, 1), (1, 1), (2, 2), (2, 2), (1, 2)] {
+    for (version, expected) in [(0, 1), (1, 1), (2, 2), (2, 2), (1, 2), (3, 3), (2, 3)] {
         chain.activate_protocol(version);
         assert_eq!(chain.get_protocol_version(), expected);
     }
@@ -53,21 +53,36 @@ fn a_later_version_stops_execution() {
 /// Every block is audited, so this also checks the supply and the indexes across the activation.
 #[test]
 fn activation_at_any_height_of_a_dispute_keeps_its_outcome() {
-    let (initial_chain, blocks) = record_versioned_scenario(1, SUBMITTER);
+    for old_version in 1..PROTOCOL_VERSION {
+        for new_version in old_version + 1..=PROTOCOL_VERSION {
+            assert_activation_keeps_outcome(old_version, new_version);
+        }
+    }
+}
+
+fn assert_activation_keeps_outcome(old_version: u32, new_version: u32) {
+    let (initial_chain, blocks) = record_versioned_scenario(old_version, SUBMITTER);
     let compute_outcome = |activation_index: Option<usize>| {
         let mut chain = initial_chain.clone();
         for (index, mut transactions) in blocks.iter().cloned().enumerate() {
             if Some(index) == activation_index {
-                transactions.push(chain.create_activation(2));
+                transactions.push(chain.create_activation(new_version));
             }
             chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions);
         }
-        assert_eq!(chain.get_protocol_version(), if activation_index.is_some() { 2 } else { 1 });
+        assert_eq!(
+            chain.get_protocol_version(),
+            activation_index.map_or(old_version, |_| new_version)
+        );
         (chain.wait_for_settlement().payout, chain.list_eliminations())
     };
     let expected = compute_outcome(None);
     for index in 0..blocks.len() {
-        assert_eq!(compute_outcome(Some(index)), expected, "activation in block {index}");
+        assert_eq!(
+            compute_outcome(Some(index)),
+            expected,
+            "version {old_version} to {new_version} in block {index}"
+        );
     }
 }
 
