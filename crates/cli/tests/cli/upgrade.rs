@@ -5,23 +5,33 @@ use gerdt_testkit::devnet::NodeRole;
 use gerdt_types::{Amount, PROTOCOL_VERSION, tables::Accounts};
 use std::{fs, net::UdpSocket};
 
-/// The fixture's genesis fixes its addresses, so concurrent test processes use this as a lock.
-const LOCK_ADDRESS: &str = "127.71.0.1:9000";
-
 #[tokio::test]
 async fn chain_that_release_0_1_0_left_in_a_dispute_continues() {
+    assert_chain_continues(include_bytes!("../fixtures/devnet-0.1.0.tar.zst"), "127.71.0.1", 1)
+        .await;
+}
+
+#[tokio::test]
+async fn chain_that_release_0_2_0_left_in_a_dispute_continues() {
+    assert_chain_continues(include_bytes!("../fixtures/devnet-0.2.0.tar.zst"), "127.71.0.2", 2)
+        .await;
+}
+
+/// Starts the devnet in `archive`, whose validators listen on `host`.
+async fn assert_chain_continues(archive: &[u8], host: &str, genesis_version: u32) {
+    // The genesis fixes the addresses, so concurrent test processes use a socket as a lock.
     let mut lock = None;
     wait_until("the fixture's addresses are free", async || {
-        lock = UdpSocket::bind(LOCK_ADDRESS).ok();
+        lock = UdpSocket::bind((host, 9000)).ok();
         lock.is_some()
     })
     .await;
-    let mut network = TestNetwork::unpack(include_bytes!("../fixtures/devnet-0.1.0.tar.zst")).await;
+    let mut network = TestNetwork::unpack(archive).await;
     let config = gerdt_client::ClientConfig::load(&network.devnet.get_client_config_path());
     let client = config.unwrap().create_client().unwrap();
     let stored_height = client.get_height();
     assert!(stored_height > 0, "the height file was not read");
-    assert_eq!(client.get_genesis().protocol_version, 1);
+    assert_eq!(client.get_genesis().protocol_version, genesis_version);
 
     network.devnet.start_network().await.unwrap();
     let rows = network.assert_settles_correctly("pending").await;
