@@ -42,7 +42,13 @@ impl Ledger<'_> {
         reference: &'t TraceReference,
         shards: Option<ShardCommitment>,
     ) -> PlanResult<'t> {
-        let job = self.load_unsettled_job(id)?;
+        let job = match self.load_unsettled_job(id) {
+            Err(PlanError::Refused(Refusal::JobSettled(_))) => {
+                let uploader = Uploader { account, worker };
+                return self.plan_late_commitment(uploader, id, reference, shards);
+            }
+            result => result?,
+        };
         require_condition(!self.has_row::<AccountClaims>(&(id, account))?, Refusal::Duplicate)?;
         require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
         let (trace_digest, trace) = match reference {

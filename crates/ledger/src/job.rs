@@ -8,7 +8,7 @@ use crate::schema::{JobStates, QueuedJobs, Timers};
 use crate::timers::{Timer, TimerEvent, TimerQueue};
 use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::{DisputeEvents, Jobs, Tasks};
+use gerdt_types::tables::{Batches, DisputeEvents, JobSpecs, Jobs, ResultRuns, Tasks};
 use gerdt_types::*;
 use std::collections::BTreeMap;
 
@@ -85,8 +85,6 @@ impl JobEntry {
 
 impl Ledger<'_> {
     pub fn create_job(&mut self, id: JobId, spec: &JobSpec, verifiers: &[AccountId]) -> Result<()> {
-        let pools =
-            [Pool::Executors].into_iter().chain(verifiers.iter().copied().map(Pool::Watchers));
         let record = Job {
             status: JobStatus::Queued,
             added_height: self.height,
@@ -101,7 +99,14 @@ impl Ledger<'_> {
             eliminated_claim_count: 0,
             settlement: None,
         };
-        let state = JobState {
+        let state = self.create_job_state(spec, verifiers);
+        self.save_job(JobEntry { id, record, state, stored: None })
+    }
+
+    fn create_job_state(&self, spec: &JobSpec, verifiers: &[AccountId]) -> JobState {
+        let pools =
+            [Pool::Executors].into_iter().chain(verifiers.iter().copied().map(Pool::Watchers));
+        JobState {
             terms: self.genesis.compute_job_terms(spec),
             step_limit: spec.step_limit,
             runs: pools.map(Run::new).collect(),
@@ -119,8 +124,16 @@ impl Ledger<'_> {
             signer_reward: Amount::ZERO,
             claimant_reward: Amount::ZERO,
             event_count: 0,
-        };
-        self.save_job(JobEntry { id, record, state, stored: None })
+        }
+    }
+
+    /// Gives a pruned job a new state with idle runs, so that it can be leased again (R8).
+    pub fn restore_pruned_job(&self, id: JobId, record: Job) -> Result<JobEntry> {
+        let verifiers = self.get_existing_row::<Batches>(&id.batch)?.spec.verifiers;
+        let mut state = self.create_job_state(&self.get_existing_row::<JobSpecs>(&id)?, &verifiers);
+        state.is_claimable = true;
+        state.end_runs(&[]);
+        Ok(JobEntry { id, record, state, stored: None })
     }
 
     /// Loads a job that a timer or queue entry refers to.
@@ -169,8 +182,13 @@ impl Ledger<'_> {
 
     /// Returns the job's queue entries, execution tasks and timers.
     fn derive_job_rows(&self, id: JobId, record: &Job, state: &JobState) -> Vec<Row> {
+        let final_digest = record.settlement.as_ref().map(|settlement| settlement.trace_digest);
         let run_rows = state.runs.iter().filter_map(|run| match run.stage {
             RunStage::Idle => None,
+            // No payout waits for a settled job, so it goes to the back (R8).
+            RunStage::Queued if final_digest.is_some() => {
+                Some(encode_row::<QueuedJobs>(&(run.pool, u64::MAX, id), &()))
+            }
             RunStage::Queued => {
                 // Longest first, except that a job that is late already goes to the front.
                 let is_late = run.expiry_count > 0 || record.first_challenge_height.is_some();
@@ -182,12 +200,15 @@ impl Ledger<'_> {
                     assigned_height: assignment.height,
                     is_claimable: state.is_claimable || run.pool == Pool::Executors,
                     occupies_slot: assignment.occupies_slot,
-                    leading_trace: state.get_leading_digest(),
+                    leading_trace: final_digest.or(state.get_leading_digest()),
                 };
                 Some(encode_row::<Tasks>(&(assignment.worker, id, TaskKey::Execute), &task))
             }
         });
         let mut rows: Vec<Row> = run_rows.collect();
+        if final_digest.is_some() && state.has_open_run() {
+            rows.push(encode_row::<ResultRuns>(&id, &()));
+        }
         self.visit_job_timers(record, state, |queue, height, event| {
             rows.push(encode_row::<Timers>(&Timer { queue, height, job: id, event }, &()));
         });
@@ -203,13 +224,6 @@ impl Ledger<'_> {
         if let Some(review) = state.review {
             visit(TimerQueue::Review, review.height, TimerEvent::Review);
         }
-        if let Some(settlement) = &record.settlement {
-            if state.review.is_none() {
-                let height = settlement.height + self.rules.retention_blocks;
-                visit(TimerQueue::Pruning, height, TimerEvent::Pruning);
-            }
-            return;
-        }
         // A challenged job also waits for the dispute lane, until past its first challenge (T4).
         let (window_queue, lease_queue, min_height) = match record.first_challenge_height {
             None => (TimerQueue::Window, TimerQueue::Lease, 0),
@@ -222,6 +236,16 @@ impl Ledger<'_> {
                 let height = assignment.deadline_height.max(min_height);
                 visit(lease_queue, height, TimerEvent::Lease(index));
             }
+        }
+        if let Some(settlement) = &record.settlement {
+            if state.review.is_none() {
+                let height = match state.has_open_run() {
+                    true => self.compute_result_end_height(record),
+                    false => settlement.height + self.rules.retention_blocks,
+                };
+                visit(TimerQueue::Pruning, height, TimerEvent::Pruning);
+            }
+            return;
         }
         let Some((window_height, first_claim_height)) =
             record.window_deadline_height.zip(record.first_claim_height)

@@ -29,6 +29,7 @@ mod payments;
 mod programs;
 mod pruning;
 mod replays;
+mod result_runs;
 mod results;
 mod review;
 mod scheduler;

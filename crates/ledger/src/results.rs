@@ -10,6 +10,7 @@ use gerdt_types::storage::*;
 use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, JobSpecs, Table, Tasks};
 use gerdt_types::*;
 use gerdt_vm::{Outcome, TerminalState};
+use std::ops::RangeInclusive;
 
 /// The uploaders of one job from which a further lease holder's commitment is ignored. Verifiers
 /// are exempt, so a series of lying lease holders cannot exclude them.
@@ -38,24 +39,71 @@ impl Ledger<'_> {
         &TerminalState { result_root, result_bytes, .. }: &TerminalState,
         shards: ShardCommitment,
     ) -> Result<()> {
-        // The tolerance admits a claim that was signed before a change of the validator set.
-        let validator_count = self.validators.0.len();
-        let shard_counts =
-            validator_count.div_ceil(2)..=MAX_VALIDATOR_COUNT.min(2 * validator_count);
         let encodings = self.list_encodings(job)?;
         let uploader_count: usize = encodings.iter().map(|row| row.1.uploaders.len()).sum();
         if !(1..=MAX_RESULT_BYTES).contains(&result_bytes)
-            || !shard_counts.contains(&shards.shard_count.into())
+            || !self.compute_shard_counts().contains(&shards.shard_count.into())
             || (!is_verifier && uploader_count >= MAX_LEASE_UPLOADER_COUNT)
         {
             return Ok(());
         }
-        let content = (result_root, result_bytes, shards);
+        self.add_uploader(job, encodings, uploader, (result_root, result_bytes, shards))
+    }
+
+    /// Records a verifier's commitment to the final result, in place of its earlier one (R8).
+    pub fn commit_final_result(
+        &mut self,
+        job: JobId,
+        uploader: Uploader,
+        outcome: &Outcome,
+        shards: ShardCommitment,
+    ) -> Result<()> {
+        if let Some(mut fee) = self.get_row::<UnpaidFees>(&job)?
+            && !fee.candidates.contains(&uploader.account)
+        {
+            fee.candidates.push(uploader.account);
+            self.put_row::<UnpaidFees>(&job, &fee);
+        }
+        for (number, encoding) in self.list_encodings(job)? {
+            let mut uploaders = encoding.uploaders.iter();
+            let Some(index) = uploaders.position(|old| old.account == uploader.account) else {
+                continue;
+            };
+            if encoding.stored_height.is_some() {
+                return Ok(());
+            } else if encoding.shards == shards {
+                return self
+                    .update_encoding(number, |encoding| encoding.uploaders[index] = uploader);
+            } else if encoding.uploaders.len() == 1 {
+                self.delete_encoding(number, &encoding)?;
+            } else {
+                self.update_encoding(number, |encoding| _ = encoding.uploaders.remove(index))?;
+            }
+        }
+        let content = (outcome.result_root, outcome.result_bytes, shards);
+        self.add_uploader(job, self.list_encodings(job)?, uploader, content)
+    }
+
+    /// The tolerance admits a claim that was signed before a change of the validator set.
+    pub fn compute_shard_counts(&self) -> RangeInclusive<u64> {
+        let validator_count = self.validators.0.len() as u64;
+        validator_count.div_ceil(2)..=(MAX_VALIDATOR_COUNT as u64).min(2 * validator_count)
+    }
+
+    /// Adds `uploader` to the one of the job's `encodings` that has `content`, or to a new one.
+    fn add_uploader(
+        &mut self,
+        job: JobId,
+        encodings: Vec<TableRow<Encodings>>,
+        uploader: Uploader,
+        content: (Hash, u64, ShardCommitment),
+    ) -> Result<()> {
         for (number, encoding) in encodings {
             if (encoding.result_root, encoding.result_bytes, encoding.shards) == content {
                 return self.update_encoding(number, |encoding| encoding.uploaders.push(uploader));
             }
         }
+        let (result_root, result_bytes, shards) = content;
         let encoding = ResultEncoding {
             job,
             result_root,
@@ -72,24 +120,34 @@ impl Ledger<'_> {
         self.set_pending_bit(number, true)
     }
 
-    /// Deletes the encodings of results other than the final one, and pays or holds `fee`.
-    pub fn settle_result(&mut self, job: JobId, outcome: &Outcome, fee: UnpaidFee) -> Result<()> {
+    /// Deletes the encodings of results other than the final one, and pays or holds `fee`. Returns
+    /// the uploaders of the remaining encodings that stand on the final trace.
+    pub fn settle_result(
+        &mut self,
+        job: JobId,
+        outcome: &Outcome,
+        fee: UnpaidFee,
+    ) -> Result<Vec<Uploader>> {
+        let mut uploaders = Vec::new();
         for (number, encoding) in self.list_encodings(job)? {
             if (encoding.result_root, encoding.result_bytes)
                 != (outcome.result_root, outcome.result_bytes)
             {
                 self.delete_encoding(number, &encoding)?;
-            } else if self.protocol_version >= 2 && encoding.stored_height.is_none() {
+                continue;
+            }
+            if self.protocol_version >= 2 && encoding.stored_height.is_none() {
                 self.remove_eliminated_uploaders(number, &encoding, &fee.candidates)?;
             }
+            uploaders.extend(encoding.uploaders);
         }
+        uploaders.retain(|uploader| fee.candidates.contains(&uploader.account));
         if let (0, Some(recipient)) = (outcome.result_bytes, fee.candidates.first()) {
-            return self.pay_earnings(recipient, fee.amount);
-        }
-        if !self.try_release_fee(job, &fee)? {
+            self.pay_earnings(recipient, fee.amount)?;
+        } else if !self.try_release_fee(job, &fee)? {
             self.put_row::<UnpaidFees>(&job, &fee);
         }
-        Ok(())
+        Ok(uploaders)
     }
 
     /// A false trace can end in the right result. Nobody should wait for its claimant's upload.
@@ -125,13 +183,16 @@ impl Ledger<'_> {
                 let [old_rows, new_rows] = [timer_height, next_height]
                     .map(|height| self.derive_encoding_rows(number, &encoding, height));
                 self.replace_rows(old_rows, new_rows);
+                self.schedule_reassignment(number, &encoding)?;
             } else if self.protocol_version == 1 && encoding.awaits_first_uploader() {
                 self.update_encoding(number, |encoding| encoding.is_overdue = true)?;
             } else {
                 self.delete_encoding(number, &encoding)?;
+                self.reassign_uploads(number, &encoding)?;
             }
         }
-        Ok(())
+        self.fire_reassignment_timers()?;
+        self.continue_result_sweep()
     }
 
     /// Returns the height to which every change of `encoding` resets its timer. It reads no row.
@@ -147,7 +208,7 @@ impl Ledger<'_> {
     }
 
     /// Returns the last height of the timer of a pending encoding. It exceeds every backstop.
-    fn compute_expiry_height(&self, encoding: &ResultEncoding) -> Height {
+    pub fn compute_expiry_height(&self, encoding: &ResultEncoding) -> Height {
         let abandonment_blocks = self.rules.base_lease_blocks + self.rules.verification_blocks;
         encoding.created_height + abandonment_blocks.max(self.rules.result_retention_blocks)
     }
@@ -259,7 +320,7 @@ impl Ledger<'_> {
         self.review_unpaid_fee(encoding.job)
     }
 
-    fn list_encodings(&self, job: JobId) -> Result<Vec<TableRow<Encodings>>> {
+    pub fn list_encodings(&self, job: JobId) -> Result<Vec<TableRow<Encodings>>> {
         let max_rows = MAX_LEASE_UPLOADER_COUNT + MAX_VERIFIER_COUNT;
         let rows = self.state.scan_rows::<JobEncodings>(&job, max_rows)?.into_iter();
         rows.map(|((_, number), ())| Ok((number, self.get_existing_row::<Encodings>(&number)?)))

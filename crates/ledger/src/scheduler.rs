@@ -87,9 +87,12 @@ impl RunStage {
 
 impl JobEntry {
     /// Queues the runs that the job needs and ends those that can no longer claim. A job with no
-    /// standing trace is leased again (C7).
+    /// standing trace is leased again (C7). The runs of a settled job follow R8 instead.
     pub fn update_runs(&mut self) {
-        let is_open = self.record.settlement.is_none() && !self.state.is_window_closed();
+        if self.record.settlement.is_some() {
+            return;
+        }
+        let is_open = !self.state.is_window_closed();
         let has_leader = self.state.leader.is_some();
         for run in &mut self.state.runs {
             let is_needed = match run.pool {
@@ -177,7 +180,7 @@ impl Ledger<'_> {
     fn end_lease(&self, job: &mut JobEntry, run_index: usize) {
         let run = &mut job.state.runs[run_index];
         run.expiry_count = (run.expiry_count + 1).min(MAX_LEASE_DOUBLING_COUNT);
-        run.stage = RunStage::Idle;
+        run.stage = RunStage::Queued;
         if run.pool == Pool::Executors {
             self.open_claims(job);
         }
@@ -330,8 +333,8 @@ impl Ledger<'_> {
             height + ((self.rules.base_lease_blocks + run_blocks) << run.expiry_count);
         run.stage =
             RunStage::Assigned(Assignment { worker, height, deadline_height, occupies_slot: true });
-        run.claim = None;
         if pool == Pool::Executors {
+            run.claim = None;
             let account = self.get_existing_row::<Workers>(&worker)?.account;
             job.record.lease =
                 Some(Lease { account, worker, start_height: height, deadline_height });

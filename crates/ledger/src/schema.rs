@@ -63,4 +63,8 @@ define_tables! {
     UnpaidFees = 171: JobId => crate::results::UnpaidFee;
     /// The height at which each pending data file is abandoned.
     DataUploadTimers = 172: (Height, Hash) => ();
+    /// The height at which the verifiers' uploads of a delayed encoding are reassigned (R8).
+    ReassignmentTimers = 173: (Height, storage::EncodingNumber) => ();
+    /// The next job of the sweep that follows the activation of version 3.
+    ResultSweepCursor = 174: () => JobId;
 }

@@ -47,11 +47,14 @@ impl Ledger<'_> {
         }
         let run_claims = self.find_run_claims(job, trace_digest)?;
         let is_verified = is_replayed || (run_claims.len() > 1 && !run_claims[1..].contains(&None));
-        let fee_candidates = run_claims.iter().flatten().map(|(_, account)| *account).collect();
-        let payout = self.release_escrow(job, &outcome, fee_candidates)?;
+        let (payout, owner) = self.release_escrow(job, &outcome)?;
+        let candidates = run_claims.iter().flatten().map(|(_, account)| *account).collect();
+        let fee = UnpaidFee { amount: job.state.terms.execution_fee, owner, candidates };
+        let uploaders = self.settle_result(job.id, &outcome, fee)?;
         let height = self.height;
         job.record.settlement =
             Some(Settlement { height, trace_digest, outcome, payout, is_verified });
+        self.settle_runs(job, &uploaders);
         if job.state.is_job_replay_requested {
             self.delete_row::<Replays>(&(job.id, ReplayTarget::Job));
         }
@@ -74,14 +77,9 @@ impl Ledger<'_> {
         job.state.runs.iter().map(|run| find_claim(run.claim)).collect()
     }
 
-    /// Pays the beneficiary, sets the execution fee aside, and returns the rest of the job's escrow
-    /// to the batch's owner. Returns the payout, capped at the limit (C2, B4).
-    fn release_escrow(
-        &mut self,
-        job: &JobEntry,
-        outcome: &Outcome,
-        fee_candidates: Vec<AccountId>,
-    ) -> Result<Amount> {
+    /// Pays the beneficiary, and refunds the rest of the job's escrow but the execution fee (B4).
+    /// Returns the payout, capped at the limit (C2), and the batch's owner.
+    fn release_escrow(&mut self, job: &JobEntry, outcome: &Outcome) -> Result<(Amount, AccountId)> {
         let spec = self.get_existing_row::<JobSpecs>(&job.id)?;
         let (payout, fee) = (Amount(outcome.payout).min(spec.limit), job.state.terms.execution_fee);
         let mut batch = self.get_existing_row::<Batches>(&job.id.batch)?;
@@ -94,11 +92,9 @@ impl Ledger<'_> {
         let total = self.get_row::<BeneficiaryPayouts>(&key)?.unwrap_or_default() + payout;
         self.put_row::<BeneficiaryPayouts>(&key, &total);
 
-        let fee = UnpaidFee { amount: fee, owner: batch.owner, candidates: fee_candidates };
-        self.settle_result(job.id, outcome, fee)?;
         let refund = spec.limit - payout;
         self.update_account(&batch.owner, |account| account.balance += refund)?;
-        Ok(payout)
+        Ok((payout, batch.owner))
     }
 
     /// Shares out the slashed bonds of a settled job whose claims are all closed (B2).

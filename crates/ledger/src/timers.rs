@@ -37,6 +37,7 @@ pub enum TimerEvent {
     /// The job is not final G + R blocks after its window's nominal close (D6).
     JobReplay,
     Review,
+    /// Ends the runs of a settled job (R8) or, if it has none, deletes its rows (T7).
     Pruning,
 }
 
@@ -123,6 +124,7 @@ impl Ledger<'_> {
                     review.height = self.height + 1;
                 }
             }
+            TimerEvent::Pruning if job.state.has_open_run() => job.state.end_runs(&[]),
             TimerEvent::Pruning => return self.prune_job(&timer, JOB_BUDGET),
         }
         self.save_job(job)?;

@@ -1,6 +1,7 @@
 //! Activation of a protocol version (U2, U4).
 
 use crate::ledger::*;
+use crate::schema::ResultSweepCursor;
 use gerdt_types::tables::ActiveProtocolVersion;
 use gerdt_types::*;
 
@@ -10,6 +11,9 @@ impl Ledger<'_> {
         if version > self.protocol_version {
             validate_protocol_version(version)?;
             self.put_row::<ActiveProtocolVersion>(&(), &version);
+            if self.protocol_version < 3 && version >= 3 {
+                self.put_row::<ResultSweepCursor>(&(), &JobId { batch: 0, index: 0 });
+            }
         }
         Ok(())
     }

@@ -6,7 +6,7 @@
 
 use crate::ledger::*;
 use gerdt_types::storage::*;
-use gerdt_types::tables::{AcknowledgementGroups, MissingShardReports};
+use gerdt_types::tables::{AcknowledgementGroups, Encodings, MissingShardReports};
 use gerdt_types::*;
 
 impl Ledger<'_> {
@@ -64,6 +64,7 @@ impl Ledger<'_> {
             });
             if standing_reports.count() == self.validators.get_max_faulty_count() + 1 {
                 self.update_encoding(number, |encoding| encoding.is_overdue = true)?;
+                self.schedule_reassignment(number, &self.get_existing_row::<Encodings>(&number)?)?;
             }
         }
         Ok(())

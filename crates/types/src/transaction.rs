@@ -40,7 +40,8 @@ wire_types! {
         AddJobs { batch: BatchNumber, first_index: u32, jobs: Vec<JobSpec> },
         /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5).
         ReleaseSlots { jobs: Vec<JobId> },
-        /// `shards` entitles a lease holder or verifier to store the result (R1).
+        /// `shards` entitles a lease holder or verifier to store the result (R1). On a settled
+        /// job, only the watcher that leases it may claim, and only `shards` takes effect (R8).
         Claim { job: JobId, trace: TraceReference, shards: Option<ShardCommitment> },
         Dissect { job: JobId, game: Game, interior_hashes: Vec<Hash> },
         Select { job: JobId, game: Game, dissection_hash: Hash, part_index: u32 },

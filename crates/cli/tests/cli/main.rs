@@ -16,6 +16,7 @@ mod outage;
 mod payments;
 mod rejoin;
 mod replays;
+mod result_runs;
 mod results;
 mod settlement;
 mod support;

@@ -50,11 +50,8 @@ impl TestNetwork {
     pub async fn wait_until_stored(&self) -> Client {
         self.run_command("batch wait night").await;
         let client = self.devnet.create_client().unwrap();
-        tokio::time::timeout(crate::support::TIMEOUT, client.wait_for_results(0))
-            .await
-            .unwrap()
-            .unwrap();
-        let counts = client.count_stored_results(0).await.unwrap();
+        let storage = tokio::time::timeout(crate::support::TIMEOUT, client.wait_for_results(0));
+        let counts = storage.await.unwrap().unwrap();
         assert_eq!((counts.pending_count, counts.missing_count), (0, 0));
         client
     }

@@ -2,6 +2,7 @@
 
 mod coding;
 mod data;
+mod result_state;
 mod results;
 mod transfer;
 mod upload;
@@ -9,7 +10,7 @@ mod upload;
 pub use coding::{
     compute_max_encoded_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
 };
-pub use results::{ResultCounts, ResultState};
+pub use result_state::{ResultCounts, ResultState};
 pub use transfer::{DownloadError, StorageClient};
 pub use upload::{ResultSender, ResultSource};
 

@@ -13,6 +13,8 @@ mod model;
 mod night;
 mod overlay;
 mod replays;
+mod result_runs;
+mod result_simulation;
 mod scale;
 mod scheduler;
 mod simulation;

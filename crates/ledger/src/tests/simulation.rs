@@ -41,7 +41,7 @@ impl Simulation {
         genesis.parameters.min_stride_steps = *[1, 7, 16].choose(&mut random).unwrap();
         genesis.parameters.retention_blocks = random.random_range(1..30);
         let (mut chain, elf) =
-            (TestChain::new(genesis), create_program(random.random_range(1..70)));
+            (TestChain::new(genesis), create_result_program(random.random_range(1..70)));
         let specs: Vec<_> = (0..JOB_COUNT)
             .map(|index| create_job_spec(index, hash_program(&elf), 50 + 8 * index as u64))
             .collect();
@@ -90,7 +90,7 @@ impl Simulation {
         for (id, job) in self.chain.list_rows::<Jobs>(&()) {
             let (truth, true_digest) =
                 (&self.histories[id.index as usize][0], self.get_true_digest(id));
-            let claim = create_claim(id, &self.chain.create_trace(truth));
+            let claim = create_shard_claim(id, &self.chain.create_trace(truth), 7, 0);
             let mut claims = self.chain.list_rows::<Claims>(&id).into_iter();
             if self.is_verifier
                 || claims.any(|(_, claim)| {

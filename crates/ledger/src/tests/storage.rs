@@ -1,7 +1,7 @@
 //! Encodings, acknowledgements, the execution fee and data files (R1-R7, B4, C1, C8).
 
 use super::support::*;
-use crate::schema::{EncodingTimers, UnpaidFees};
+use crate::schema::{EncodingTimers, ReassignmentTimers, UnpaidFees};
 use gerdt_types::storage::*;
 use gerdt_vm::SharedData;
 
@@ -9,8 +9,7 @@ use gerdt_vm::SharedData;
 fn create_storing_claim(chain: &TestChain, truth: &History, root_byte: u8) -> Action {
     let mut trace = chain.create_trace(truth);
     trace.terminal_state.result_bytes = 100;
-    let shards = Some(ShardCommitment { shard_count: 4, root: Hash([root_byte; 32]) });
-    Action::Claim { job: JOB, trace: TraceReference::Full(trace.into()), shards }
+    create_shard_claim(JOB, &trace, 4, root_byte)
 }
 
 /// Starts a job whose executor commits to root 1, and whose verifier to `verifier_root_byte`.
@@ -36,13 +35,13 @@ fn create_report(bits: u64) -> Action {
 }
 
 impl TestChain {
-    fn report_missing_shards(&mut self, validator_indexes: &[usize], bits: u64) {
+    pub fn report_missing_shards(&mut self, validator_indexes: &[usize], bits: u64) {
         for &index in validator_indexes {
             self.apply_action(get_validator(index), create_report(bits));
         }
     }
 
-    fn assert_no_storage_rows(&self) {
+    pub fn assert_no_storage_rows(&self) {
         let table_ids = [
             Encodings::ID,
             JobEncodings::ID,
@@ -50,22 +49,24 @@ impl TestChain {
             MissingShardReports::ID,
             EncodingTimers::ID,
             UnpaidFees::ID,
+            ResultRuns::ID,
+            ReassignmentTimers::ID,
             Tasks::ID,
         ];
         assert_eq!(self.state.keys().find(|key| table_ids.contains(&key[0])), None);
     }
 
-    fn acknowledge_shards(&mut self, validator_indexes: &[usize], bits: u64) {
+    pub fn acknowledge_shards(&mut self, validator_indexes: &[usize], bits: u64) {
         for &index in validator_indexes {
             self.apply_action(get_validator(index), create_acknowledgement(bits));
         }
     }
 
-    fn is_stored(&self, number: EncodingNumber) -> bool {
+    pub fn is_stored(&self, number: EncodingNumber) -> bool {
         self.get_row::<Encodings>(&number).stored_height.is_some()
     }
 
-    fn list_earnings(&self) -> [Amount; 2] {
+    pub fn list_earnings(&self) -> [Amount; 2] {
         [EXECUTOR, WATCHER].map(|account| self.get_account(account).earnings)
     }
 }

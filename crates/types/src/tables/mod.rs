@@ -122,6 +122,8 @@ define_tables! {
     DataFiles = 56: Hash => storage::DataManifest;
     /// The reports of missing shards by group index: one bitmap per holder index.
     MissingShardReports = 57: u64 => Vec<u64>;
+    /// The settled jobs that a verifier still has to run, in order to store their result (R8).
+    ResultRuns = 58: JobId => ();
 }
 
 define_tables! {

@@ -1,16 +1,17 @@
 //! `gerdt batch wait`
 
 use super::BatchArgument;
-use crate::{context::Context, progress::Progress};
-use anyhow::{Result, bail};
-use gerdt_client::{BatchError, Client};
+use crate::{context::Context, output::print_message, progress::Progress};
+use anyhow::{Result, bail, ensure};
+use gerdt_client::{BatchError, Client, ClientError, ResultCounts};
 use gerdt_types::{AccountId, Batch};
 use serde_json::json;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Bounds the search for the cause of a timeout.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,6 +20,9 @@ pub struct Arguments {
     /// Fail after this long; the default is to wait through any outage
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     timeout: Option<u64>,
+    /// Also wait until validators store every result, and fail if one is absent or overdue
+    #[arg(long)]
+    results: bool,
 }
 
 impl Arguments {
@@ -26,7 +30,13 @@ impl Arguments {
         let config = context.load_client_config()?;
         let (client, owner) = (config.create_client()?, config.resolve_batch_owner()?);
         let (batch_id, timeout_s) = (&self.batch.batch_id, self.timeout.unwrap_or(u64::MAX));
-        let settlement = wait_for_settlement(&client, owner, batch_id);
+        let settlement = async {
+            let batch = wait_for_settlement(&client, owner, batch_id).await?;
+            if self.results {
+                wait_for_storage(&client, owner, batch_id).await?;
+            }
+            anyhow::Ok(batch)
+        };
         let Ok(result) = timeout(Duration::from_secs(timeout_s), settlement).await else {
             let cause =
                 match timeout(DIAGNOSIS_TIMEOUT, describe_delay(&client, owner, batch_id)).await {
@@ -62,12 +72,38 @@ async fn wait_for_settlement(client: &Client, owner: AccountId, batch_id: &str) 
     Ok(batch.await?)
 }
 
+async fn wait_for_storage(client: &Client, owner: AccountId, batch_id: &str) -> Result<()> {
+    let wait_for_counts = async || -> Result<_, BatchError> {
+        Ok(client.wait_for_results(client.find_batch(owner, batch_id).await?).await?)
+    };
+    let ResultCounts { stored_count, pending_count, missing_count } = loop {
+        match wait_for_counts().await {
+            Err(BatchError::Read(
+                error @ (ClientError::Unavailable { .. } | ClientError::NoQuorum { .. }),
+            )) => print_message(format_args!("waiting: {error}")),
+            result => break result?,
+        }
+        sleep(RETRY_DELAY).await;
+    };
+    ensure!(
+        pending_count + missing_count == 0,
+        "batch {batch_id} is settled and its payouts are final, but only {stored_count} results are \
+         stored: {pending_count} uploads are overdue, and {missing_count} results were never \
+         uploaded or have expired; `gerdt result get` recomputes them"
+    );
+    Ok(())
+}
+
 async fn describe_delay(client: &Client, owner: AccountId, batch_id: &str) -> Result<String> {
-    let batch = client.fetch_batch(client.find_batch(owner, batch_id).await?).await?;
+    let number = client.find_batch(owner, batch_id).await?;
+    let batch = client.fetch_batch(number).await?;
     let (added_count, job_count) = (batch.added_count, batch.spec.job_count);
     let mut cause = format!("{} of {job_count} jobs are settled", batch.settled_count);
     if added_count < job_count {
         cause += &format!("; {}", BatchError::Incomplete { added_count, job_count });
+    } else if batch.settled_count == job_count {
+        let stored_count = client.count_stored_results(number).await?.stored_count;
+        cause += &format!("; {stored_count} results are stored");
     }
     let status = client.fetch_status().await?;
     if !status.has_quorum {

@@ -2,6 +2,7 @@
 
 use super::*;
 use gerdt_vm::assembler::*;
+use gerdt_vm::layout::{PAYOUT_ADDRESS, RESULT_LENGTH_ADDRESS};
 use gerdt_vm::{Machine, Program, Status, TerminalState, Witness};
 use std::collections::BTreeMap;
 
@@ -15,6 +16,19 @@ pub fn create_program(step_count: u64) -> Vec<u8> {
         _ => [vec![addi(A1, ZERO, PAYOUT.0 as i32)], store_payout(A1), exit_program(0)].concat(),
     };
     build_elf(&[vec![addi(A2, A2, 1); step_count as usize - ending.len()], ending].concat(), &[])
+}
+
+/// Like [`create_program`], but from 7 steps on the result has as many bytes as [`PAYOUT`] has
+/// minor units.
+pub fn create_result_program(step_count: u64) -> Vec<u8> {
+    let Some(filler_count) = (step_count as usize).checked_sub(7) else {
+        return create_program(step_count);
+    };
+    let length_offset = (RESULT_LENGTH_ADDRESS - PAYOUT_ADDRESS) as i32;
+    let mut code = vec![addi(A2, A2, 1); filler_count];
+    code.push(addi(A1, ZERO, PAYOUT.0 as i32));
+    code.extend([store_payout(A1), vec![sd(A1, T6, length_offset)], exit_program(0)].concat());
+    build_elf(&code, &[])
 }
 
 /// What one player asserts about an execution.

@@ -1,6 +1,7 @@
 //! What must hold after every block.
 
 use super::*;
+use crate::scheduler::{Pool, RunStage};
 use crate::schema::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,16 +13,54 @@ impl TestChain {
             jobs.iter().filter(|(_, job)| job.settlement.is_none()).map(|(id, _)| *id).collect();
         self.assert_escrow(&unsettled);
         self.assert_slots();
+        if self.genesis.load_protocol_version(&self.state).unwrap() >= 3
+            && self.find_row::<ResultSweepCursor>(&()).is_none()
+        {
+            jobs.iter().for_each(|(id, job)| self.assert_verifiers_cover_result(*id, job));
+        }
         let states = self.list_rows::<JobStates>(&());
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
             self.assert_bonds(&unsettled);
             self.assert_no_orphan_rows(&unsettled);
             for (id, _) in states {
                 let claims = self.list_rows::<Claims>(&id);
+                // A job that is leased again after its pruning has a state but no claims (R8).
+                if claims.is_empty() && !unsettled.contains(&id) {
+                    continue;
+                }
                 let count =
                     claims.iter().filter(|(_, claim)| claim.eliminated_by.is_some()).count();
                 assert_eq!(self.get_row::<Jobs>(&id).eliminated_claim_count as usize, count);
             }
+        }
+    }
+
+    /// R8: each verifier of a final result has an encoding of it, or a run that will create one.
+    fn assert_verifiers_cover_result(&self, id: JobId, job: &Job) {
+        let Some(settlement) = &job.settlement else { return };
+        let end_height =
+            job.first_claim_height.unwrap() + self.genesis.parameters.result_retention_blocks;
+        if settlement.outcome.result_bytes == 0 {
+            return assert_eq!(self.find_row::<ResultRuns>(&id), None);
+        }
+        let runs = self.find_row::<JobStates>(&id).map_or(Vec::new(), |state| state.runs);
+        let open_runs = runs.iter().filter(|run| run.stage != RunStage::Idle);
+        let mut pools = Vec::from_iter(open_runs.map(|run| run.pool));
+        assert!(!pools.contains(&Pool::Executors));
+        assert_eq!(self.find_row::<ResultRuns>(&id).is_none(), pools.is_empty());
+        for ((_, number), ()) in self.list_rows::<JobEncodings>(&id) {
+            let uploaders = self.get_row::<Encodings>(&number).uploaders;
+            pools.extend(uploaders.iter().map(|uploader| Pool::Watchers(uploader.account)));
+        }
+        // The result of a lie cannot be computed.
+        if self.height > end_height || settlement.outcome.payout != PAYOUT.0 {
+            return;
+        }
+        for verifier in self.get_row::<Batches>(&id.batch).spec.verifiers {
+            assert!(
+                pools.contains(&Pool::Watchers(verifier)),
+                "verifier {verifier} has neither an encoding nor a run of final job {id}"
+            );
         }
     }
 
@@ -67,12 +106,18 @@ impl TestChain {
     fn assert_no_orphan_rows(&self, unsettled: &BTreeSet<JobId>) {
         let mut ids = BTreeSet::new();
         let task_keys = self.list_rows::<Tasks>(&()).into_iter().map(|(key, _)| key);
-        // An upload may outlast finality (C8).
-        ids.extend(task_keys.filter(|key| key.2 != TaskKey::Store).map(|key| key.1));
+        // An upload and a verifier's run may outlast finality (C8, R8).
+        let lacks_result_run = |id: &JobId| self.find_row::<ResultRuns>(id).is_none();
+        ids.extend(task_keys.filter_map(|(_, id, key)| match key {
+            TaskKey::Store => None,
+            TaskKey::Execute => Some(id).filter(lacks_result_run),
+            _ => Some(id),
+        }));
         ids.extend(self.list_rows::<Replays>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<Challenges>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<SegmentRequests>(&()).iter().map(|(key, _)| key.0));
-        ids.extend(self.list_rows::<QueuedJobs>(&()).iter().map(|(key, _)| key.2));
+        let queued_ids = self.list_rows::<QueuedJobs>(&()).into_iter().map(|(key, _)| key.2);
+        ids.extend(queued_ids.filter(lacks_result_run));
         assert!(ids.is_subset(unsettled), "settled jobs have pending rows: {:?}", &ids - unsettled);
     }
 }

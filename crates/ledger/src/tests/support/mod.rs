@@ -137,6 +137,12 @@ pub fn create_claim(job: JobId, trace: &Trace) -> Action {
     Action::Claim { job, trace: TraceReference::Full(Box::new(trace.clone())), shards: None }
 }
 
+/// Returns a claim that commits to `shard_count` shards whose root consists of `root_byte`.
+pub fn create_shard_claim(job: JobId, trace: &Trace, shard_count: u16, root_byte: u8) -> Action {
+    let shards = Some(storage::ShardCommitment { shard_count, root: Hash([root_byte; 32]) });
+    Action::Claim { job, trace: TraceReference::Full(Box::new(trace.clone())), shards }
+}
+
 pub fn create_range_refusal(field: &str, value: u64, min: u64, max: u64) -> Refusal {
     Refusal::OutOfRange { field: field.into(), value, min, max }
 }

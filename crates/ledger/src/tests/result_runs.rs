@@ -1,0 +1,281 @@
+//! Each way in which a job becomes final while its verifier owes no upload (R8).
+
+use super::support::*;
+use crate::schema::{JobStates, ResultSweepCursor};
+
+const RESULT_RETENTION_BLOCKS: u64 = 4000;
+/// Twice the backstop of the default job.
+const REASSIGNMENT_BLOCKS: u64 = 2 * (30 * 20 + 1);
+const GOOD_ROOT: u8 = 1;
+const BAD_ROOT: u8 = 2;
+
+/// One job with a result, and [`WATCHER`] as its verifier.
+struct Scenario {
+    chain: TestChain,
+    truth: History,
+}
+
+impl Scenario {
+    fn new(protocol_version: u32) -> Self {
+        let mut genesis = Genesis { protocol_version, ..create_genesis(2) };
+        genesis.parameters.result_retention_blocks = RESULT_RETENTION_BLOCKS;
+        let (chain, truth) = TestChain::with_job(genesis, &create_result_program(300), &[WATCHER]);
+        Self { chain, truth }
+    }
+
+    fn create_claim(&self, root_byte: u8) -> Action {
+        create_shard_claim(JOB, &self.chain.create_trace(&self.truth), 4, root_byte)
+    }
+
+    fn claim_as_executor(&mut self, root_byte: u8) {
+        self.chain.apply_action(EXECUTOR, self.create_claim(root_byte));
+    }
+
+    fn claim_as_watcher(&mut self, index: usize) -> Result<crate::Classification, Refusal> {
+        self.chain.submit_worker_action(WATCHER, get_worker(index), self.create_claim(GOOD_ROOT))
+    }
+
+    fn start_watcher(&mut self, index: usize) {
+        self.chain.add_worker(WATCHER, get_worker(index), create_registration(Role::Watcher, 1, 1));
+        self.chain.advance_blocks(1);
+    }
+
+    /// Has a sybil challenge the job, and validators replay all of it (D6).
+    fn settle_by_replay(&mut self) {
+        self.chain.claim_history(get_sybil(0), &self.truth.forge_run(10, 300, 0));
+        self.chain.advance_blocks(70);
+        let statement = self.chain.create_statement(&self.truth, ReplayTarget::Job).unwrap();
+        self.chain.certify_statement(&statement);
+        self.chain.advance_blocks(1);
+    }
+
+    /// Asserts that watcher `index` is told to run the job, and then to upload encoding `number`.
+    #[track_caller]
+    fn assert_watcher_stores(&mut self, index: usize, number: u64) {
+        let (record, worker) = (self.chain.get_job(), get_worker(index));
+        let final_digest = record.settlement.as_ref().unwrap().trace_digest;
+        let task = self.chain.get_row::<Tasks>(&(worker, JOB, TaskKey::Execute));
+        let Task::Execute { is_claimable: true, leading_trace, .. } = task else {
+            panic!("{task:?}")
+        };
+        assert_eq!(leading_trace, Some(final_digest));
+        assert_eq!(self.claim_as_watcher(index).unwrap().lane, Lane::Claim);
+        assert_eq!(self.claim_as_watcher(index), Err(Refusal::JobSettled(JOB)));
+        self.chain.advance_blocks(2);
+        assert_eq!(self.chain.list_tasks(worker), [Task::Store { number }]);
+        self.chain.acknowledge_shards(&[0, 1, 2], 1 << number);
+        assert!(self.chain.is_stored(number));
+        self.assert_rows_expire();
+        assert_eq!(self.chain.get_job(), record);
+    }
+
+    fn assert_rows_expire(&mut self) {
+        self.chain.advance_blocks(RESULT_RETENTION_BLOCKS + 2);
+        self.chain.assert_no_storage_rows();
+        assert!(self.chain.find_row::<JobStates>(&JOB).is_none());
+    }
+}
+
+#[test]
+fn a_replay_before_the_claim_of_the_verifier_leaves_it_the_withheld_upload_and_its_fee() {
+    let mut scenario = Scenario::new(3);
+    let fee = scenario.chain.get_terms().execution_fee;
+    scenario.claim_as_executor(GOOD_ROOT);
+    scenario.settle_by_replay();
+    let [executor_reward, _] = scenario.chain.list_earnings();
+    scenario.chain.report_missing_shards(&[2, 3], 1);
+    scenario.start_watcher(0);
+    scenario.assert_watcher_stores(0, 0);
+    assert_eq!(scenario.chain.list_earnings(), [executor_reward, fee]);
+}
+
+#[test]
+fn a_late_verifier_takes_no_fee_from_an_executor_that_uploads() {
+    let mut scenario = Scenario::new(3);
+    scenario.claim_as_executor(GOOD_ROOT);
+    scenario.chain.wait_for_settlement();
+    scenario.start_watcher(0);
+    scenario.claim_as_watcher(0).unwrap();
+    let chain = &mut scenario.chain;
+    assert_eq!(chain.list_tasks(get_worker(0)), []);
+    chain.acknowledge_shards(&[0, 1, 2], 1);
+    assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
+    assert!(!chain.wait_for_settlement().is_verified);
+}
+
+#[test]
+fn a_verifier_without_funds_for_a_bond_replaces_a_bad_encoding_after_its_deadline() {
+    let mut scenario = Scenario::new(3);
+    let amount = scenario.chain.get_account(WATCHER).balance - Amount(100);
+    scenario.chain.apply_action(WATCHER, Action::Transfer { recipient: SUBMITTER, amount });
+    scenario.claim_as_executor(BAD_ROOT);
+    scenario.chain.acknowledge_shards(&[0, 1, 2], 1);
+    scenario.start_watcher(0);
+    assert!(matches!(scenario.claim_as_watcher(0), Err(Refusal::InsufficientFunds { .. })));
+    scenario.chain.wait_for_settlement();
+    scenario.start_watcher(0);
+    scenario.assert_watcher_stores(0, 1);
+}
+
+#[test]
+fn another_watcher_stores_the_result_when_a_replay_eliminates_every_claim() {
+    let mut scenario = Scenario::new(3);
+    let lie = scenario.chain.create_trace(&scenario.truth.forge_run(100, 300, 1));
+    let false_claim = create_shard_claim(JOB, &lie, 4, GOOD_ROOT);
+    scenario.start_watcher(0);
+    scenario.chain.apply_action(EXECUTOR, false_claim.clone());
+    scenario.chain.submit_worker_action(WATCHER, get_worker(0), false_claim).unwrap();
+    scenario.settle_by_replay();
+    assert_eq!(scenario.chain.list_eliminations(), [Some(Evidence::JobReplay); 3]);
+    scenario.start_watcher(1);
+    scenario.assert_watcher_stores(1, 1);
+}
+
+#[test]
+fn a_verifier_whose_claim_had_no_usable_commitment_runs_the_job_again() {
+    for shard_count in [None, Some(100)] {
+        let mut scenario = Scenario::new(3);
+        let trace = scenario.chain.create_trace(&scenario.truth);
+        let claim = shard_count.map(|count| create_shard_claim(JOB, &trace, count, GOOD_ROOT));
+        scenario.claim_as_executor(BAD_ROOT);
+        scenario.chain.apply_action(WATCHER, claim.unwrap_or(create_claim(JOB, &trace)));
+        assert!(scenario.chain.wait_for_settlement().is_verified);
+        scenario.start_watcher(0);
+        scenario.assert_watcher_stores(0, 1);
+    }
+}
+
+#[test]
+fn the_upload_of_a_dead_watcher_passes_to_another_after_the_job_is_pruned() {
+    // The last encoding is the watcher's own, and is abandoned before the first reassignment.
+    for (executor_root, reported_bits, delay_blocks, number) in [
+        (GOOD_ROOT, 0, REASSIGNMENT_BLOCKS, 0),
+        (GOOD_ROOT, 0b01, REASSIGNMENT_BLOCKS, 0),
+        (BAD_ROOT, 0b10, 220, 2),
+    ] {
+        let mut scenario = Scenario::new(3);
+        scenario.start_watcher(0);
+        let due_height = scenario.chain.height + delay_blocks;
+        scenario.claim_as_executor(executor_root);
+        scenario.claim_as_watcher(0).unwrap();
+        if reported_bits != 0 {
+            scenario.chain.report_missing_shards(&[2, 3], reported_bits);
+        }
+        scenario.start_watcher(1);
+        scenario.chain.advance_to_height(due_height);
+        assert_eq!(scenario.chain.list_tasks(get_worker(1)), []);
+        scenario.chain.advance_blocks(3);
+        // Anyone can send the dead watcher's claim again.
+        assert_eq!(scenario.claim_as_watcher(0), Err(Refusal::JobSettled(JOB)));
+        scenario.assert_watcher_stores(1, number);
+    }
+}
+
+#[test]
+fn repeated_commitments_leave_a_verifier_one_encoding() {
+    let mut scenario = Scenario::new(3);
+    scenario.claim_as_executor(GOOD_ROOT);
+    for root_byte in 1..=3 {
+        scenario.start_watcher(0);
+        let claim = scenario.create_claim(root_byte);
+        scenario.chain.submit_worker_action(WATCHER, get_worker(0), claim).unwrap();
+        scenario.chain.advance_blocks(REASSIGNMENT_BLOCKS + 3);
+    }
+    let encodings = scenario.chain.list_rows::<Encodings>(&());
+    let counts = encodings.iter().map(|(number, encoding)| (*number, encoding.uploaders.len()));
+    assert_eq!(Vec::from_iter(counts), [(0, 1), (2, 1)]);
+    scenario.assert_rows_expire();
+}
+
+#[test]
+fn only_the_leasing_watcher_commits_and_only_to_the_final_trace() {
+    let mut scenario = Scenario::new(3);
+    scenario.claim_as_executor(BAD_ROOT);
+    scenario.settle_by_replay();
+    scenario.start_watcher(0);
+    scenario.start_watcher(1);
+    let (claim, worker, sybil) = (scenario.create_claim(GOOD_ROOT), get_worker(0), get_sybil(1));
+    let Scenario { chain, truth } = &mut scenario;
+    chain.apply_action(sybil, Action::AuthorizeWorker { worker, is_authorized: true });
+    for (account, signer) in
+        [(sybil, sybil), (sybil, worker), (EXECUTOR, EXECUTOR), (WATCHER, get_worker(1))]
+    {
+        let outcome = chain.submit_worker_action(account, signer, claim.clone());
+        assert_eq!(outcome, Err(Refusal::JobSettled(JOB)));
+    }
+    let outcome =
+        chain.submit_worker_action(WATCHER, worker, create_claim(JOB, &chain.create_trace(truth)));
+    assert_eq!(outcome, Err(create_range_refusal("shard_count", 0, 2, 8)));
+
+    let lie = chain.create_trace(&truth.forge_run(100, 300, 1));
+    chain.submit_worker_action(WATCHER, worker, create_shard_claim(JOB, &lie, 4, 3)).unwrap();
+    assert_eq!(chain.list_tasks(worker), []);
+    assert_eq!(chain.list_rows::<Encodings>(&()).len(), 1);
+    assert_eq!(chain.get_account(WATCHER).bonded, Amount::ZERO);
+}
+
+#[test]
+fn a_settled_job_is_leased_after_unsettled_ones_and_again_when_its_lease_expires() {
+    let mut scenario = Scenario::new(3);
+    scenario.claim_as_executor(BAD_ROOT);
+    scenario.settle_by_replay();
+    let program = scenario.chain.get_row::<JobSpecs>(&JOB).program;
+    let mut busy_chain = scenario.chain.clone();
+    busy_chain.submit_batch(&[create_job_spec(0, program, 1)], &[WATCHER]);
+    busy_chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+    busy_chain.advance_blocks(1);
+    assert_eq!(busy_chain.list_rows::<Tasks>(&WATCHER)[0].0.1.batch, 1);
+
+    scenario.start_watcher(0);
+    scenario.start_watcher(1);
+    scenario.chain.advance_blocks(25);
+    scenario.assert_watcher_stores(1, 1);
+}
+
+#[test]
+fn the_run_of_a_verifier_without_watchers_ends_with_the_retention() {
+    let mut scenario = Scenario::new(3);
+    scenario.claim_as_executor(GOOD_ROOT);
+    scenario.chain.advance_blocks(RESULT_RETENTION_BLOCKS);
+    assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), Some(()));
+    scenario.chain.advance_blocks(2);
+    scenario.chain.assert_no_storage_rows();
+    assert!(scenario.chain.find_row::<JobStates>(&JOB).is_none());
+}
+
+#[test]
+fn activation_starts_the_run_of_a_job_that_earlier_rules_settled() {
+    for protocol_version in [1, 2] {
+        let mut scenario = Scenario::new(protocol_version);
+        scenario.claim_as_executor(BAD_ROOT);
+        scenario.settle_by_replay();
+        scenario.start_watcher(0);
+        assert_eq!(scenario.claim_as_watcher(0), Err(Refusal::JobSettled(JOB)));
+        scenario.chain.activate_protocol(3);
+        scenario.chain.advance_blocks(2);
+        scenario.assert_watcher_stores(0, 1);
+    }
+}
+
+#[test]
+fn the_sweep_after_activation_spreads_over_blocks_and_misses_no_job() {
+    const JOB_COUNT: usize = 600;
+    let Scenario { mut chain, truth } = Scenario::new(2);
+    let program = chain.get_row::<JobSpecs>(&JOB).program;
+    let specs = Vec::from_iter((0..JOB_COUNT).map(|index| create_job_spec(index, program, 1000)));
+    chain.is_audited = false;
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1000, 1000));
+    chain.submit_batch(&specs, &[WATCHER]);
+    chain.advance_blocks(1);
+    for (id, _) in chain.list_rows::<Jobs>(&()) {
+        chain.apply_action(EXECUTOR, create_claim(id, &chain.create_trace(&truth)));
+    }
+    chain.wait_for_settlement();
+    chain.activate_protocol(3);
+    for expected_count in [256, 512, JOB_COUNT + 1] {
+        chain.advance_blocks(1);
+        assert_eq!(chain.list_rows::<ResultRuns>(&()).len(), expected_count);
+    }
+    assert_eq!(chain.find_row::<ResultSweepCursor>(&()), None);
+    chain.assert_invariants();
+}

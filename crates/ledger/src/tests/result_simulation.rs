@@ -1,0 +1,222 @@
+//! Seeded random runs in which only the verifier stores results, and it is unreliable at first (R8).
+//!
+//! Executors lie, withhold and encode badly, and sybils force replays of whole jobs. Until
+//! [`HEALING_HEIGHT`] the verifier's watchers pause, die and lack funds, and the validator set
+//! changes. Watchers act only on their tasks. `GERDT_SEED` selects the first seed and
+//! `GERDT_SEED_COUNT` their number.
+
+use super::support::*;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeSet;
+
+const JOB_COUNT: usize = 4;
+const HEALING_HEIGHT: Height = 400;
+/// Covers the reassignment of an upload whose watcher died just before [`HEALING_HEIGHT`].
+const RECOVERY_BLOCKS: u64 = 1600;
+/// Each dead watcher that is still registered can take one more lease, of at most this length (S3).
+const MAX_LEASE_BLOCKS: u64 = 64 * 7;
+/// The first byte of the root of a right encoding, of a bad one, and of a bad one that is withheld.
+const GOOD_ROOT: u8 = 0;
+const BAD_ROOT: u8 = 1;
+const WITHHELD_ROOT: u8 = 2;
+
+struct Simulation {
+    chain: TestChain,
+    random: ChaCha8Rng,
+    /// The history of every job.
+    truth: History,
+    /// The version that is activated, and the height of that block.
+    activation: (u32, Height),
+    /// The only live watcher. Those with a lower index are dead.
+    watcher_index: usize,
+    is_watcher_paused: bool,
+    are_reports_suppressed: bool,
+    transactions: Vec<Transaction>,
+}
+
+impl Simulation {
+    fn new(seed: u64, last_version: u32) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let protocol_version = random.random_range(1..=4).min(last_version);
+        let mut genesis = Genesis { protocol_version, ..create_genesis(8) };
+        genesis.parameters.base_lease_blocks = 5;
+        genesis.parameters.verification_blocks = *[30, 200].choose(&mut random).unwrap();
+        genesis.parameters.retention_blocks = *[5, 300].choose(&mut random).unwrap();
+        // Activation does not reach the jobs that are already pruned.
+        let activation_height = random.random_range(1..=genesis.parameters.retention_blocks);
+        let (mut chain, elf) = (TestChain::new(genesis), create_result_program(100));
+        let create_spec = |index| create_job_spec(index, hash_program(&elf), 1000);
+        let specs = Vec::from_iter((0..JOB_COUNT).map(create_spec));
+        chain.apply_action(SUBMITTER, create_upload(&elf));
+        chain.submit_batch(&specs, &[WATCHER]);
+        Self {
+            chain,
+            truth: History::execute_job(&elf, &specs[0]),
+            activation: (last_version, activation_height),
+            watcher_index: 0,
+            is_watcher_paused: random.random(),
+            are_reports_suppressed: random.random(),
+            random,
+            transactions: Vec::new(),
+        }
+    }
+
+    fn send_action(&mut self, account: AccountId, signer: PublicKey, action: Action) {
+        self.transactions.push(self.chain.create_transaction(account, signer, action));
+    }
+
+    fn count_validators(&self) -> usize {
+        self.chain.genesis.validators.0.len()
+    }
+
+    fn send_validator_actions(&mut self, action: Action) {
+        for key in (0..self.count_validators()).map(get_validator) {
+            if self.random.random_ratio(1, 3) {
+                self.send_action(key, key, action.clone());
+            }
+        }
+    }
+
+    fn inject_fault(&mut self) {
+        match self.random.random_range(0..200) {
+            0..3 => self.is_watcher_paused ^= true,
+            3..9 => self.watcher_index += 1,
+            9..11 => {
+                let amount = Amount(self.chain.get_account(WATCHER).balance.0.saturating_sub(5000));
+                self.send_action(
+                    WATCHER,
+                    WATCHER,
+                    Action::Transfer { recipient: SUBMITTER, amount },
+                );
+            }
+            11..13 => {
+                let validators = create_validators(self.random.random_range(4..=10));
+                std::sync::Arc::make_mut(&mut self.chain.genesis).validators = validators;
+            }
+            _ => {}
+        }
+    }
+
+    fn run_adversary(&mut self) {
+        let sybil = get_sybil(self.random.random_range(0..8));
+        self.send_action(sybil, sybil, create_registration(Role::Executor, 1, 1));
+        for (id, job) in self.chain.list_rows::<Jobs>(&()) {
+            let holder = job.lease.filter(|_| job.status == JobStatus::Leased);
+            if job.settlement.is_some() || (holder.is_none() && self.random.random_ratio(29, 30)) {
+                continue;
+            }
+            let trace = match self.random.random_range(0..4) {
+                salt @ 0..2 => self.chain.create_trace(&self.truth.forge_run(10, 100, salt)),
+                _ => self.chain.create_trace(&self.truth),
+            };
+            let root_byte = self.random.random_range(GOOD_ROOT..=WITHHELD_ROOT);
+            let shard_count = *[0, 4, 4, 4].choose(&mut self.random).unwrap();
+            let account = holder.map_or(sybil, |lease| lease.account);
+            self.send_action(
+                account,
+                account,
+                create_shard_claim(id, &trace, shard_count, root_byte),
+            );
+        }
+    }
+
+    fn run_watcher(&mut self) {
+        let worker = get_worker(self.watcher_index);
+        if self.chain.find_row::<Workers>(&worker).is_none_or(|worker| worker.is_suspended) {
+            let authorization = Action::AuthorizeWorker { worker, is_authorized: true };
+            self.send_action(WATCHER, WATCHER, authorization);
+            self.send_action(WATCHER, worker, create_registration(Role::Watcher, 2, 1));
+        }
+        for ((_, id, _), task) in self.chain.list_rows::<Tasks>(&worker) {
+            match task {
+                Task::Execute { is_claimable: true, .. } if self.random.random() => {
+                    let trace = self.chain.create_trace(&self.truth);
+                    let shard_count = self.count_validators() as u16;
+                    let claim = create_shard_claim(id, &trace, shard_count, GOOD_ROOT);
+                    self.send_action(WATCHER, worker, claim);
+                }
+                Task::Store { number } => self.upload_result(number),
+                _ => {}
+            }
+        }
+    }
+
+    fn upload_result(&mut self, number: u64) {
+        self.send_validator_actions(Action::AcknowledgeShards { groups: vec![(0, 1 << number)] });
+    }
+
+    fn run_validators(&mut self) {
+        for ((id, target), _) in self.chain.list_rows::<Replays>(&()) {
+            if target == ReplayTarget::Job {
+                let stride = self.chain.genesis.parameters.min_stride_steps;
+                let statement = self.truth.replay_target(id, target, stride).unwrap();
+                self.send_validator_actions(Action::Attest(statement));
+            }
+        }
+        for (number, encoding) in self.chain.list_rows::<Encodings>(&()) {
+            if encoding.stored_height.is_none() && encoding.shards.root.0[0] == BAD_ROOT {
+                self.upload_result(number);
+            } else if encoding.awaits_first_uploader() && !self.are_reports_suppressed {
+                let groups = vec![(0, 1 << number)];
+                self.send_validator_actions(Action::ReportMissingShards { groups });
+            }
+        }
+    }
+
+    fn run_block(&mut self) {
+        match self.chain.height < HEALING_HEIGHT {
+            true => self.inject_fault(),
+            false => self.is_watcher_paused = false,
+        }
+        if self.chain.height == self.activation.1 {
+            let action = Action::ActivateProtocol { version: self.activation.0 };
+            self.send_action(get_validator(0), get_validator(0), action);
+        }
+        self.run_adversary();
+        self.run_validators();
+        if !self.is_watcher_paused {
+            self.run_watcher();
+        }
+        self.transactions.shuffle(&mut self.random);
+        let transactions = std::mem::take(&mut self.transactions);
+        self.chain.end_block(self.chain.get_proposer(), ALL_DRAINED, transactions);
+    }
+
+    /// Returns whether every job gets a right stored encoding. A lie that became final while the
+    /// verifier was absent is exempt, because nobody can compute its result.
+    fn stores_every_result(mut self) -> bool {
+        let true_digest = self.chain.create_trace(&self.truth).compute_digest();
+        (0..HEALING_HEIGHT).for_each(|_| self.run_block());
+        (0..RECOVERY_BLOCKS + self.watcher_index as u64 * MAX_LEASE_BLOCKS).any(|_| {
+            self.run_block();
+            let mut encodings = self.chain.list_rows::<Encodings>(&());
+            encodings.retain(|(_, encoding)| {
+                encoding.stored_height.is_some() && encoding.shards.root.0[0] == GOOD_ROOT
+            });
+            let stored_ids = BTreeSet::from_iter(encodings.iter().map(|row| row.1.job));
+            self.chain.list_rows::<Jobs>(&()).into_iter().all(|(id, job)| {
+                job.settlement.is_some_and(|settlement| {
+                    stored_ids.contains(&id) || settlement.trace_digest != true_digest
+                })
+            })
+        })
+    }
+}
+
+#[test]
+fn a_verifier_that_recovers_stores_every_result() {
+    let first_seed = read_setting("GERDT_SEED", 0);
+    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 100) {
+        println!(
+            "to replay: GERDT_SEED={seed} GERDT_SEED_COUNT=1 cargo test -p gerdt-ledger a_verifier_that_recovers"
+        );
+        assert!(Simulation::new(seed, PROTOCOL_VERSION).stores_every_result());
+    }
+}
+
+#[test]
+fn the_simulation_finds_an_unstored_result_under_version_2() {
+    assert!((0..100).any(|seed| !Simulation::new(seed, 2).stores_every_result()));
+}
