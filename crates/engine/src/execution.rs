@@ -9,19 +9,16 @@ use gerdt_types::{Interval, Trace};
 use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
 use parking_lot::Mutex;
 
-use crate::dissection::{Lookahead, infer_short_interval, list_nested_steps};
+use crate::dissection::{MAX_LOGGED_STEPS, MAX_PARTIAL_SNAPSHOT_STEPS, list_nested_steps};
 use crate::instance::Instance;
-use crate::partial_snapshot::PartialSnapshot;
 use crate::snapshot::CHUNK_BYTES;
-use crate::snapshot_cache::CachePartition;
+use crate::snapshot_cache::{CachePartition, SnapshotOrigin};
 use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache};
 
 /// Steps between snapshots, per byte of snapshot, in a job's first run. Most jobs are never disputed.
 const TRACE_STEPS_PER_BYTE: u64 = 256;
 /// The same when a state is requested, which predicts requests for nearby states.
-const DISPUTE_STEPS_PER_BYTE: u64 = 16;
-/// The same for the steps of one seek, which each later round of a game would repeat.
-const SEEK_STEPS_PER_BYTE: u64 = 3;
+const DISPUTE_STEPS_PER_BYTE: u64 = 4;
 
 /// Everything that determines a job's trace (C1).
 #[derive(Clone, Debug)]
@@ -131,8 +128,7 @@ impl Execution {
 
     /// Computes the interior hashes of the dissection of `interval` into `arity` parts (D2).
     ///
-    /// Each round of a flood replays nearly the whole job, whatever the number of hashes. So at a
-    /// low `arity` the same pass also computes and caches the next rounds' hashes.
+    /// It also caches what later rounds of the game need, as far as that is cheap.
     pub fn compute_dissection(
         &self,
         interval: Interval,
@@ -140,15 +136,40 @@ impl Execution {
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
         let steps = interval.get_interior_steps(arity);
-        let nested_steps = list_nested_steps(interval, arity);
-        if nested_steps == steps || self.alteration.is_some() {
+        if self.alteration.is_some() || self.has_cached_move(interval, arity) {
             return self.compute_hashes(&steps, cancellation);
         }
-        if let Some(hashes) = self.run.find_cached_hashes(&steps) {
+        let mut instance = self.run.seek_step(None, interval.start, cancellation)?;
+        self.run.offer_snapshot(&mut instance, SnapshotOrigin::Dispute);
+        if interval.get_step_count() <= MAX_PARTIAL_SNAPSHOT_STEPS {
+            return self.run.dissect_short_interval(instance, interval, &steps, cancellation);
+        }
+        let nested_steps = list_nested_steps(interval, arity);
+        let hashes = self.run.execute_to_hashes(Some(instance), &nested_steps, cancellation)?;
+        if nested_steps == steps {
             return Ok(hashes);
         }
-        let hashes = self.run.compute_hashes(&nested_steps, cancellation)?;
-        Ok(self.run.cache_hashes(nested_steps, hashes, &steps))
+        let states = nested_steps.into_iter().zip(hashes);
+        self.run.snapshots.insert_hashes(states.clone().collect());
+        Ok(states.filter(|(step, _)| steps.contains(step)).map(|(_, hash)| hash).collect())
+    }
+
+    /// Whether the dissection of `interval`, or its witness if it has one step, needs no machine.
+    pub fn has_cached_move(&self, interval: Interval, arity: u32) -> bool {
+        let snapshots = &self.run.snapshots;
+        match interval.get_interior_steps(arity).as_slice() {
+            [] => snapshots.find_partial_snapshot(&[interval.start]).is_some(),
+            steps => {
+                snapshots.find_hashes(steps).is_some()
+                    || snapshots.find_partial_snapshot(steps).is_some()
+            }
+        }
+    }
+
+    /// Announces a request for `step`. Returns whether a snapshot precedes `step` in its segment,
+    /// and defers that snapshot's eviction.
+    pub fn protect_snapshot(&self, step: u64) -> bool {
+        self.run.snapshots.protect_snapshot(step - step % self.run.job.stride..=step)
     }
 
     /// Creates the witness that leads from the state at `step` to the next one (D3).
@@ -197,9 +218,7 @@ impl Run {
             let terminal_state = instance.create_terminal_state();
             if terminal_state.is_none() {
                 checkpoints.push(instance.compute_hash());
-                self.offer_snapshot(&mut instance, |saved_steps| {
-                    saved_steps / TRACE_STEPS_PER_BYTE
-                });
+                self.offer_snapshot(&mut instance, SnapshotOrigin::Trace);
             }
             *self.commitment_time.lock() += start_time.elapsed();
             if let Some(state) = terminal_state {
@@ -214,98 +233,58 @@ impl Run {
         steps: &[u64],
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
-        if let Some(hashes) = self.find_cached_hashes(steps) {
+        if let Some(hashes) = self.snapshots.find_hashes(steps) {
             return Ok(hashes);
         }
-        if let Some(interval) = infer_short_interval(steps) {
-            return self.dissect_short_interval(interval, steps, cancellation);
+        match self.snapshots.find_partial_snapshot(steps) {
+            Some(snapshot) => Ok(snapshot.compute_hashes(steps)),
+            None => self.execute_to_hashes(None, steps, cancellation),
         }
-        if let Some(lookahead) = Lookahead::from_steps(steps) {
-            return self.dissect_with_lookahead(lookahead, steps, cancellation);
+    }
+
+    /// Computes the hashes at `steps` on a machine, reusing `instance` if possible.
+    fn execute_to_hashes(
+        &self,
+        instance: Option<Instance>,
+        steps: &[u64],
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
+        let Some((&first, &last)) = steps.first().zip(steps.last()) else { return Ok(Vec::new()) };
+        let (mut instance, mut hashes) =
+            (self.seek_step(instance, first, cancellation)?, Vec::new());
+        if steps.is_sorted() && (1..=MAX_LOGGED_STEPS).contains(&(last - first)) {
+            hashes = instance.compute_logged_hashes(steps, cancellation)?;
+        } else {
+            for (index, &step) in steps.iter().enumerate() {
+                instance = self.seek_step(Some(instance), step, cancellation)?;
+                hashes.push(instance.compute_hash());
+                // More snapshots per game would let the cache hold those of fewer games.
+                if index == steps.len() / 2 {
+                    self.offer_snapshot(&mut instance, SnapshotOrigin::Dispute);
+                }
+            }
         }
-        let (mut instance, mut hashes) = (None, Vec::new());
-        for &step in steps {
-            let next_instance = self.seek_step(instance.take(), step, cancellation)?;
-            hashes.push(instance.insert(next_instance).compute_hash());
-        }
-        if let Some(instance) = instance {
-            self.snapshots.insert_instance(instance);
-        }
+        self.snapshots.insert_instance(instance);
         Ok(hashes)
     }
 
-    /// Returns the hashes at `steps` if they need no machine.
-    fn find_cached_hashes(&self, steps: &[u64]) -> Option<Vec<Hash>> {
-        (self.snapshots.find_hashes(steps))
-            .or_else(|| Some(self.snapshots.find_partial_snapshot(steps)?.compute_hashes(steps)))
-    }
-
-    /// Computes the hashes at `steps`, and keeps a partial snapshot of their `interval` if it fits one.
+    /// Computes the hashes at the interior `steps` of `interval`, at whose start `instance` is, and
+    /// keeps a partial snapshot if they fit one.
     fn dissect_short_interval(
         &self,
+        mut instance: Instance,
         interval: Interval,
         steps: &[u64],
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
-        let mut instance = self.seek_step(None, interval.start, cancellation)?;
         let snapshot = instance.record_partial_snapshot(interval.get_step_count());
-        let hashes = self.compute_nearby_hashes(&snapshot, instance, steps, cancellation)?;
-        if snapshot.covers_steps(steps) {
-            self.snapshots.insert_partial_snapshot(snapshot);
-        }
-        Ok(hashes)
-    }
-
-    /// Computes the hashes at `steps`. If the first part fits no partial snapshot, it also precomputes
-    /// every part's dissection, which costs less than running up to one of them again.
-    fn dissect_with_lookahead(
-        &self,
-        lookahead: Lookahead,
-        steps: &[u64],
-        cancellation: &Cancellation,
-    ) -> Result<Vec<Hash>, EngineError> {
-        let mut instance = self.seek_step(None, lookahead.start_step, cancellation)?;
-        let snapshot = instance.record_partial_snapshot(steps[0] - lookahead.start_step + 1);
-        if snapshot.covers_steps(&steps[..1]) {
-            return self.compute_nearby_hashes(&snapshot, instance, steps, cancellation);
-        }
-        let hashes =
-            self.compute_nearby_hashes(&snapshot, instance, &lookahead.steps, cancellation)?;
-        Ok(self.cache_hashes(lookahead.steps, hashes, steps))
-    }
-
-    /// Caches the `hashes` at the ascending `steps`, and returns those at `requested_steps`.
-    fn cache_hashes(
-        &self,
-        steps: Vec<u64>,
-        hashes: Vec<Hash>,
-        requested_steps: &[u64],
-    ) -> Vec<Hash> {
-        let states = steps.into_iter().zip(hashes);
-        self.snapshots.insert_hashes(states.clone().collect());
-        states.filter(|(step, _)| requested_steps.contains(step)).map(|(_, hash)| hash).collect()
-    }
-
-    /// Computes the hashes at the ascending `steps`, first from `snapshot` and then from the `instance`
-    /// that has just recorded it.
-    fn compute_nearby_hashes(
-        &self,
-        snapshot: &PartialSnapshot,
-        mut instance: Instance,
-        steps: &[u64],
-        cancellation: &Cancellation,
-    ) -> Result<Vec<Hash>, EngineError> {
+        self.snapshots.insert_instance(instance);
         let covered_count = steps.partition_point(|&step| snapshot.covers_steps(&[step]));
         let mut hashes = snapshot.compute_hashes(&steps[..covered_count]);
-        for &step in &steps[covered_count..] {
-            match step.checked_sub(instance.get_cpu().step_count) {
-                Some(step_count) => self.run_steps(&mut instance, step_count, cancellation)?,
-                // Recording has executed the job's last step, which no partial snapshot covers.
-                None => instance = self.seek_step(None, step, cancellation)?,
-            }
-            hashes.push(instance.compute_hash());
+        hashes.extend(self.execute_to_hashes(None, &steps[covered_count..], cancellation)?);
+        if covered_count == steps.len() {
+            self.snapshots.insert_partial_snapshot(snapshot);
         }
-        self.snapshots.insert_instance(instance);
         Ok(hashes)
     }
 
@@ -317,6 +296,7 @@ impl Run {
     ) -> Result<T, EngineError> {
         let mut instance = self.seek_step(None, step, cancellation)?;
         let value = inspect(&mut instance);
+        self.offer_snapshot(&mut instance, SnapshotOrigin::Dispute);
         self.snapshots.insert_instance(instance);
         Ok(value)
     }
@@ -333,9 +313,6 @@ impl Run {
             self.restore_instance(instance.or_else(|| self.snapshots.take_instance(step)), step)?;
         let step_count = step - instance.get_cpu().step_count;
         self.run_steps(&mut instance, step_count, cancellation)?;
-        self.offer_snapshot(&mut instance, |saved_steps| {
-            (saved_steps / DISPUTE_STEPS_PER_BYTE).max(step_count / SEEK_STEPS_PER_BYTE)
-        });
         Ok(instance)
     }
 
@@ -364,18 +341,21 @@ impl Run {
         instance.run_steps(step_count, cancellation, || self.restore_instance(None, start_step))
     }
 
-    /// Takes a snapshot if it copies less than `compute_max_bytes` of the steps that it saves.
-    fn offer_snapshot(&self, instance: &mut Instance, compute_max_bytes: impl Fn(u64) -> u64) {
+    /// Takes a snapshot if it saves enough steps per copied byte.
+    fn offer_snapshot(&self, instance: &mut Instance, origin: SnapshotOrigin) {
+        let min_steps_per_byte = match origin {
+            SnapshotOrigin::Trace => TRACE_STEPS_PER_BYTE,
+            SnapshotOrigin::Dispute => DISPUTE_STEPS_PER_BYTE,
+        };
         let step = instance.get_cpu().step_count;
         let previous = self.snapshots.find_snapshot(step);
-        let max_bytes = compute_max_bytes(
-            step - previous.as_ref().map_or(0, |snapshot| snapshot.cpu.step_count),
-        );
+        let saved_steps = step - previous.as_ref().map_or(0, |snapshot| snapshot.cpu.step_count);
+        let max_bytes = saved_steps / min_steps_per_byte;
         if max_bytes > CHUNK_BYTES
             && max_bytes > instance.compute_snapshot_bytes(previous.as_deref())
             && self.snapshots.can_hold(instance.compute_snapshot_bytes(None))
         {
-            self.snapshots.insert_snapshot(instance.create_snapshot(previous.as_deref()));
+            self.snapshots.insert_snapshot(instance.create_snapshot(previous.as_deref()), origin);
         }
     }
 }

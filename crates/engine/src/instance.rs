@@ -13,7 +13,7 @@ use crate::{Cancellation, EngineError, JobDefinition, LoadedProgram};
 
 /// Steps between two checks of the cancellation flag.
 pub(crate) const SLICE_STEPS: u64 = 1 << 22;
-/// Shorter runs are interpreted. The interpreter tracks writes by leaf and the translator by region,
+/// Shorter runs are interpreted. The interpreter tracks writes by page and the translator by region,
 /// so the hash that follows would cost more than translated code saves.
 const MIN_TRANSLATED_STEPS: u64 = 1 << 17;
 
@@ -53,8 +53,7 @@ impl Instance {
         // An omitted leaf is zero, even where the program has static data.
         let image_addresses = job.program.image.get_pages().map(|(index, _)| index * PAGE_BYTES);
         for address in image_addresses.filter(|address| *address >= state.cpu.code_end) {
-            instance.memory.space.write_bytes(address, &ZERO_PAGE);
-            instance.memory.mark_range_dirty(address..address + PAGE_BYTES);
+            instance.memory.write_bytes(address, &ZERO_PAGE);
         }
         for (address, leaf) in state.leaves {
             instance.memory.write_bytes(address, leaf);
@@ -126,6 +125,26 @@ impl Instance {
         gerdt_vm::compute_state_hash(&self.cpu, self.memory.update_tree())
     }
 
+    /// Interprets up to each of the ascending `steps`, none of which is past, and returns their hashes.
+    pub fn compute_logged_hashes(
+        &mut self,
+        steps: &[u64],
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
+        let mut running_count = 0;
+        for &step in steps {
+            self.interpret_steps(step - self.cpu.step_count, cancellation)?;
+            self.memory.undo_log.get_or_insert_default().record_state(&self.cpu);
+            running_count += usize::from(self.cpu.status == Status::Running);
+        }
+        let mut hashes = self.memory.compute_logged_hashes();
+        if running_count < steps.len() {
+            // A terminal state's hash also covers the result (C3).
+            hashes[running_count..].fill(self.compute_hash());
+        }
+        Ok(hashes)
+    }
+
     pub fn create_terminal_state(&mut self) -> Option<TerminalState> {
         gerdt_vm::create_terminal_state(&self.cpu, self.memory.update_tree())
     }
@@ -142,14 +161,9 @@ impl Instance {
         gerdt_vm::export_state(&self.cpu, self.memory.update_tree())
     }
 
-    /// Returns the memory that a snapshot needs in addition to `previous`.
-    pub fn compute_snapshot_bytes(&mut self, previous: Option<&Snapshot>) -> u64 {
-        Snapshot::compute_copy_bytes(self.memory.update_tree(), previous)
-    }
-
-    /// Returns the memory that this machine occupies in addition to its job.
-    pub fn compute_size_bytes(&mut self) -> u64 {
-        self.compute_snapshot_bytes(None) + self.memory.page_trees.get_size_bytes()
+    /// Returns an upper bound on the memory that a snapshot needs in addition to `previous`.
+    pub fn compute_snapshot_bytes(&self, previous: Option<&Snapshot>) -> u64 {
+        Snapshot::compute_copy_bytes(&self.memory, previous)
     }
 
     pub fn create_snapshot(&mut self, previous: Option<&Snapshot>) -> Snapshot {

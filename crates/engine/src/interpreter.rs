@@ -92,7 +92,7 @@ macro_rules! define_opcodes {
                 $(Opcode::$load => <$load_type>::from_le_bytes(*memory.space.get_bytes(address)?) as u64,)*
                 $(Opcode::$store => {
                     let bytes = (get_right() as $store_type).to_le_bytes();
-                    cpu.can_store(address, bytes.len() as u64).then(|| memory.write_bytes(address, &bytes))?;
+                    cpu.can_store(address, bytes.len() as u64).then(|| memory.store_bytes(address, &bytes))?;
                     return Some(next_index);
                 })*
                 Opcode::Auipc => get_pc(index).wrapping_add(immediate),

@@ -34,7 +34,6 @@ mod interpreter;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory;
-mod page_trees;
 mod partial_snapshot;
 mod pool;
 mod program;
@@ -46,6 +45,8 @@ mod snapshot_cache;
     path = "translator/unsupported.rs"
 )]
 mod translator;
+mod tree_level;
+mod undo_log;
 pub mod workloads;
 
 pub use alteration::Alteration;

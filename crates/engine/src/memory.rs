@@ -4,11 +4,11 @@ use std::io;
 use std::ops::Range;
 
 use gerdt_vm::layout::{INPUT_BASE, LEAF_BYTES, OUTPUT_END, PAGE_BYTES, PARAMETERS_BASE};
-use gerdt_vm::merkle::{NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, hash_pages};
-use gerdt_vm::{Hash, InitialMemory, Memory, MemoryTree, Program};
+use gerdt_vm::merkle::{Leaf, LeafTree, NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, hash_pages};
+use gerdt_vm::{Hash, InitialMemory, Memory, MemoryTree, Program, split_access};
 
 use crate::address_space::{AddressSpace, DataFile};
-use crate::page_trees::{DirtyPage, LEAVES_PER_PAGE, LeafMask, MAX_TREE_COUNT, PageTrees};
+use crate::undo_log::UndoLog;
 
 /// Whether short runs of translated code change most pages of the regions that they mark as dirty.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,10 +24,11 @@ pub(crate) struct GuestMemory {
     pub initial: InitialMemory,
     /// Up to date except for the dirty pages.
     pub nodes: NodeCache,
-    pub page_trees: PageTrees,
+    /// If present, it records the calls of [`Self::store_bytes`]. Translated code bypasses it.
+    pub undo_log: Option<UndoLog>,
     pub write_density: WriteDensity,
     /// By page index.
-    dirty_leaf_masks: Vec<LeafMask>,
+    is_page_dirty: Vec<bool>,
     dirty_page_indices: Vec<u64>,
 }
 
@@ -46,75 +47,103 @@ impl GuestMemory {
         {
             space.write_bytes(index * PAGE_BYTES, page);
         }
-        let dirty_leaf_masks = vec![0; (OUTPUT_END / PAGE_BYTES) as usize];
+        let is_page_dirty = vec![false; (OUTPUT_END / PAGE_BYTES) as usize];
         Ok(Self {
             space,
             initial,
             nodes: NodeCache::default(),
-            page_trees: PageTrees::default(),
+            undo_log: None,
             write_density: WriteDensity::Dense,
-            dirty_leaf_masks,
+            is_page_dirty,
             dirty_page_indices: Vec::new(),
         })
     }
 
-    /// Writes 1 to [`LEAF_BYTES`] `bytes` at the writable `address`.
+    /// Writes 1 to 8 `bytes` at the writable `address`.
     #[inline(always)]
-    pub fn write_bytes(&mut self, address: u64, bytes: &[u8]) {
-        assert!(bytes.len() as u64 <= LEAF_BYTES);
+    pub fn store_bytes(&mut self, address: u64, bytes: &[u8]) {
+        if let Some(log) = &mut self.undo_log {
+            let space = &self.space;
+            let read_word = |address| *space.get_bytes(address).expect("address is writable");
+            log.record_store(address, bytes.len(), read_word);
+        }
         self.space.write_bytes(address, bytes);
-        self.mark_leaf_dirty(address / LEAF_BYTES);
-        if address % LEAF_BYTES + bytes.len() as u64 > LEAF_BYTES {
-            self.mark_leaf_dirty(address / LEAF_BYTES + 1);
+        self.mark_page_dirty(address / PAGE_BYTES);
+        if address % PAGE_BYTES + bytes.len() as u64 > PAGE_BYTES {
+            self.mark_page_dirty(address / PAGE_BYTES + 1);
         }
     }
 
-    /// Records that the page-aligned, writable `addresses` may have changed.
+    /// Writes `bytes` at the writable `address`, bypassing the undo log.
+    pub fn write_bytes(&mut self, address: u64, bytes: &[u8]) {
+        self.space.write_bytes(address, bytes);
+        self.mark_range_dirty(address..address + bytes.len() as u64);
+    }
+
+    /// Records that the writable `addresses` may have changed.
     pub fn mark_range_dirty(&mut self, addresses: Range<u64>) {
-        (addresses.start / PAGE_BYTES..addresses.end / PAGE_BYTES)
-            .for_each(|index| self.mark_page_dirty(index, LeafMask::MAX));
+        (addresses.start / PAGE_BYTES..addresses.end.div_ceil(PAGE_BYTES))
+            .for_each(|index| self.mark_page_dirty(index));
     }
 
     #[inline(always)]
-    fn mark_leaf_dirty(&mut self, leaf_index: u64) {
-        let leaf_count = LEAVES_PER_PAGE as u64;
-        self.mark_page_dirty(leaf_index / leaf_count, 1 << (leaf_index % leaf_count));
-    }
-
-    #[inline(always)]
-    fn mark_page_dirty(&mut self, page_index: u64, leaf_mask: LeafMask) {
-        let dirty_mask = &mut self.dirty_leaf_masks[page_index as usize];
-        if *dirty_mask & leaf_mask != leaf_mask {
+    fn mark_page_dirty(&mut self, page_index: u64) {
+        let is_dirty = &mut self.is_page_dirty[page_index as usize];
+        if !*is_dirty {
             std::hint::cold_path();
-            if *dirty_mask == 0 {
-                self.dirty_page_indices.push(page_index);
-            }
-            *dirty_mask |= leaf_mask;
+            *is_dirty = true;
+            self.dirty_page_indices.push(page_index);
         }
     }
 
-    /// Rehashes the dirty leaves and returns the up-to-date tree.
+    /// Whether the nodes above any of the writable `page_indices` are stale.
+    pub fn has_dirty_page(&self, page_indices: &Range<u64>) -> bool {
+        self.is_page_dirty[page_indices.start as usize..page_indices.end as usize].contains(&true)
+    }
+
+    /// Replaces the tree by `nodes`, which are those of the current bytes.
+    pub fn replace_tree(&mut self, nodes: NodeCache) {
+        self.nodes = nodes;
+        for index in self.dirty_page_indices.drain(..) {
+            self.is_page_dirty[index as usize] = false;
+        }
+    }
+
+    /// Rehashes the dirty pages and returns the up-to-date tree.
     pub fn update_tree(&mut self) -> &Self {
-        let take_page = |page_index| DirtyPage {
-            page_index,
-            bytes: read_page(&self.space, page_index),
-            leaf_mask: std::mem::take(&mut self.dirty_leaf_masks[page_index as usize]),
-        };
-        let pages: Vec<_> = self.dirty_page_indices.drain(..).map(take_page).collect();
-        let leaf_count: usize = pages.iter().map(|page| page.leaf_mask.count_ones() as usize).sum();
-        let is_sparse = 2 * leaf_count <= pages.len() * LEAVES_PER_PAGE;
-        let hashes = if is_sparse && pages.len() <= MAX_TREE_COUNT {
-            self.page_trees.hash_pages(&pages)
-        } else {
-            self.page_trees.clear();
-            hash_pages(&pages.iter().map(|page| page.bytes).collect::<Vec<_>>())
-        };
-        let nodes: Vec<_> = pages.iter().map(|page| page.page_index).zip(hashes).collect();
-        if !is_sparse && self.write_density == WriteDensity::Measuring {
+        self.update_other_pages(&[]);
+        self
+    }
+
+    /// Updates every node that is not above one of the dirty pages `skipped_indices`.
+    fn update_other_pages(&mut self, skipped_indices: &[u64]) {
+        skipped_indices.iter().for_each(|&index| self.is_page_dirty[index as usize] = false);
+        let mut indices = std::mem::take(&mut self.dirty_page_indices);
+        indices.retain(|&index| std::mem::take(&mut self.is_page_dirty[index as usize]));
+        skipped_indices.iter().for_each(|&index| self.mark_page_dirty(index));
+
+        let hashes = hash_pages(&Vec::from_iter(indices.iter().map(|&index| self.get_page(index))));
+        let nodes = Vec::from_iter(indices.into_iter().zip(hashes));
+        if self.write_density == WriteDensity::Measuring && skipped_indices.is_empty() {
             self.write_density = self.measure_density(&nodes);
         }
         self.nodes.update_nodes(PAGE_LEVEL, nodes, &self.initial);
-        self
+    }
+
+    /// Ends the undo log, whose last state is the current one, and returns the hashes of its states.
+    pub fn compute_logged_hashes(&mut self) -> Vec<Hash> {
+        let log = self.undo_log.take().unwrap_or_default().sort_entries();
+        let page_indices = log.list_page_indices();
+        self.update_other_pages(&page_indices);
+        let get_sibling = |level, index: u32| self.get_node(level, index.into());
+        log.compute_hashes(self.list_leaves(&page_indices), get_sibling)
+    }
+
+    /// Yields every leaf of the pages at `page_indices`, with its index.
+    pub fn list_leaves(&self, page_indices: &[u64]) -> impl Iterator<Item = (u32, &Leaf)> {
+        page_indices.iter().flat_map(|&index| {
+            ((index as u32) << PAGE_LEVEL..).zip(self.get_page(index).as_chunks().0)
+        })
     }
 
     /// Compares a sample of the dirty pages' new `nodes` with their old ones.
@@ -127,14 +156,10 @@ impl GuestMemory {
     }
 }
 
-fn read_page(space: &AddressSpace, page_index: u64) -> &Page {
-    space.get_bytes(page_index * PAGE_BYTES).unwrap_or(&ZERO_PAGE)
-}
-
 /// The nodes are current only after [`GuestMemory::update_tree`].
 impl MemoryTree for GuestMemory {
     fn get_page(&self, page_index: u64) -> &Page {
-        read_page(&self.space, page_index)
+        self.space.get_bytes(page_index * PAGE_BYTES).unwrap_or(&ZERO_PAGE)
     }
 
     fn get_node(&self, level: u32, index: u64) -> Hash {
@@ -142,22 +167,26 @@ impl MemoryTree for GuestMemory {
     }
 }
 
-/// Implements [`Memory::load`] on the pages of `tree`.
-pub(crate) fn load_value(tree: &impl MemoryTree, address: u64, byte_count: usize) -> u64 {
-    let (page_index, offset) = (address / PAGE_BYTES, (address % PAGE_BYTES) as usize);
-    let bytes = &tree.get_page(page_index)[offset..];
-    let next_bytes: &[u8] =
-        if bytes.len() < byte_count { tree.get_page(page_index + 1) } else { &[] };
-    (bytes.iter().chain(next_bytes).zip(0..byte_count))
-        .fold(0, |value, (&byte, index)| value | u64::from(byte) << (8 * index))
+/// Implements [`Memory::load`] on the leaves that `get_leaf` returns by index.
+pub(crate) fn load_value<'a>(
+    address: u64,
+    byte_count: usize,
+    get_leaf: impl Fn(u64) -> &'a Leaf,
+) -> u64 {
+    let mut bytes = [0; 8];
+    for (index, offset, range) in split_access(address, byte_count, LEAF_BYTES) {
+        let source = &get_leaf(index)[offset..][..range.len()];
+        bytes[range].copy_from_slice(source);
+    }
+    u64::from_le_bytes(bytes)
 }
 
 impl Memory for GuestMemory {
     fn load(&mut self, address: u64, byte_count: usize) -> u64 {
-        load_value(self, address, byte_count)
+        load_value(address, byte_count, |index| self.get_leaf(index))
     }
 
     fn store(&mut self, address: u64, byte_count: usize, value: u64) {
-        self.write_bytes(address, &value.to_le_bytes()[..byte_count]);
+        self.store_bytes(address, &value.to_le_bytes()[..byte_count]);
     }
 }

@@ -41,11 +41,14 @@ fn list_chunks(cpu: &Cpu) -> impl Iterator<Item = (u64, Range<u64>)> + use<> {
     })
 }
 
-/// Yields the chunks of the up-to-date `memory` that differ from the initial memory, with their hashes.
+/// Yields the chunks of `memory` that are dirty or differ from the initial memory, with their cached hashes.
 fn list_changed_chunks(memory: &GuestMemory) -> impl Iterator<Item = (u64, Range<u64>, Hash)> {
     list_chunks(memory.initial.get_cpu())
         .map(|(index, page_indices)| (index, page_indices, memory.get_node(CHUNK_LEVEL, index)))
-        .filter(|(index, _, hash)| *hash != memory.initial.get_node(CHUNK_LEVEL, *index))
+        .filter(|(index, page_indices, hash)| {
+            memory.has_dirty_page(page_indices)
+                || *hash != memory.initial.get_node(CHUNK_LEVEL, *index)
+        })
 }
 
 fn find_chunk(snapshot: Option<&Snapshot>, index: u64, hash: Hash) -> Option<&Arc<Chunk>> {
@@ -65,10 +68,11 @@ impl Snapshot {
         Self { cpu: cpu.clone(), nodes: memory.nodes.clone(), chunks: chunks.collect() }
     }
 
-    /// Returns the number of bytes that [`Self::new`] would copy.
+    /// Returns the number of bytes that [`Self::new`] would copy if every dirty page has changed.
     pub fn compute_copy_bytes(memory: &GuestMemory, previous: Option<&Self>) -> u64 {
-        let copies = list_changed_chunks(memory)
-            .filter(|(index, _, hash)| find_chunk(previous, *index, *hash).is_none());
+        let copies = list_changed_chunks(memory).filter(|(index, page_indices, hash)| {
+            memory.has_dirty_page(page_indices) || find_chunk(previous, *index, *hash).is_none()
+        });
         copies.count() as u64 * CHUNK_BYTES + memory.nodes.get_size_bytes()
     }
 
@@ -79,10 +83,10 @@ impl Snapshot {
 
     /// Makes `memory`, which belongs to the same job, equal to the saved one.
     pub fn restore_memory(&self, memory: &mut GuestMemory) {
-        memory.update_tree();
         for (index, page_indices) in list_chunks(&self.cpu) {
-            if memory.get_node(CHUNK_LEVEL, index)
-                == self.nodes.get_node(CHUNK_LEVEL, index, &memory.initial)
+            if !memory.has_dirty_page(&page_indices)
+                && memory.get_node(CHUNK_LEVEL, index)
+                    == self.nodes.get_node(CHUNK_LEVEL, index, &memory.initial)
             {
                 continue;
             }
@@ -95,7 +99,6 @@ impl Snapshot {
                 memory.space.write_bytes(page_index * PAGE_BYTES, page);
             }
         }
-        memory.page_trees.clear();
-        memory.nodes = self.nodes.clone();
+        memory.replace_tree(self.nodes.clone());
     }
 }

@@ -3,12 +3,15 @@
 //! Eviction is GreedyDual-Size: a snapshot's priority is the number of steps that it saves per byte,
 //! plus the priority of the last victim at the time of its last use. The first term thins a long job's
 //! snapshots evenly, where LRU would keep only the end of the run. The second ages out idle jobs.
+//! The snapshots that games have used last, about half of the capacity, are evicted after all others.
+//! They save few steps each, but without them the next round runs the whole job again.
 //!
 //! The cache also keeps the machines of the latest requests, so that ascending requests need no restore.
-//! They may fill half of the capacity, and partial snapshots and precomputed hashes a quarter.
+//! They may fill half of the capacity, and partial snapshots and precomputed hashes the other half.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use gerdt_vm::Hash;
@@ -30,6 +33,13 @@ pub struct SnapshotCache {
 /// The partition's number and the snapshot's step count.
 type Key = (u64, u64);
 
+/// The kind of run that takes a snapshot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SnapshotOrigin {
+    Trace,
+    Dispute,
+}
+
 #[derive(Default)]
 struct CacheState {
     entries: BTreeMap<Key, Entry>,
@@ -43,6 +53,8 @@ struct CacheState {
     metadata_bytes: u64,
     partition_count: u64,
     victim_priority: f64,
+    /// The total size of all snapshots that disputes have ever inserted.
+    dispute_bytes: u64,
 }
 
 struct Entry {
@@ -50,6 +62,8 @@ struct Entry {
     /// The bytes that inserting the snapshot added.
     size_bytes: u64,
     base_priority: f64,
+    /// The value of [`CacheState::dispute_bytes`] when a game last needed the snapshot.
+    last_dispute_use: Option<u64>,
 }
 
 /// Answers a game's later requests without a machine.
@@ -109,7 +123,7 @@ impl CacheState {
             + self.record_bytes
     }
 
-    fn insert_entry(&mut self, key: Key, snapshot: Snapshot) {
+    fn insert_entry(&mut self, key: Key, snapshot: Snapshot, origin: SnapshotOrigin) {
         self.remove_entry(key);
         let previous_bytes = self.get_size_bytes();
         self.metadata_bytes += snapshot.get_metadata_bytes();
@@ -118,7 +132,12 @@ impl CacheState {
         }
         let (size_bytes, base_priority) =
             (self.get_size_bytes() - previous_bytes, self.victim_priority);
-        self.entries.insert(key, Entry { snapshot: snapshot.into(), size_bytes, base_priority });
+        let last_dispute_use = (origin == SnapshotOrigin::Dispute).then(|| {
+            self.dispute_bytes += size_bytes;
+            self.dispute_bytes
+        });
+        let snapshot = snapshot.into();
+        self.entries.insert(key, Entry { snapshot, size_bytes, base_priority, last_dispute_use });
     }
 
     fn remove_entry(&mut self, key: Key) {
@@ -137,24 +156,28 @@ impl CacheState {
         {
             self.idle_instances.remove(0);
         }
-        while self.record_bytes > capacity_bytes / 4
+        while self.record_bytes > capacity_bytes / 2
             && let Some((_, record)) = self.dispute_records.pop_front()
         {
             self.record_bytes -= record.get_size_bytes();
         }
         while self.get_size_bytes() > capacity_bytes {
-            self.evict_entry();
+            self.evict_entry(capacity_bytes / 2);
         }
     }
 
-    fn evict_entry(&mut self) {
+    fn evict_entry(&mut self, protected_bytes: u64) {
         let mut previous_key = (0, 0);
         let priorities = self.entries.iter().map(|(&key, entry)| {
             let (partition, step) = std::mem::replace(&mut previous_key, key);
             let saved_steps = if partition == key.0 { key.1 - step } else { key.1 };
-            (entry.base_priority + saved_steps as f64 / entry.size_bytes as f64, key)
+            let is_protected = (entry.last_dispute_use)
+                .is_some_and(|last_use| self.dispute_bytes - last_use < protected_bytes);
+            (is_protected, entry.base_priority + saved_steps as f64 / entry.size_bytes as f64, key)
         });
-        if let Some((priority, key)) = priorities.min_by(|left, right| left.0.total_cmp(&right.0)) {
+        let victim =
+            priorities.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+        if let Some((_, priority, key)) = victim {
             self.victim_priority = self.victim_priority.max(priority);
             self.remove_entry(key);
         }
@@ -185,14 +208,23 @@ impl CachePartition {
         Some(entry.snapshot.clone())
     }
 
+    /// Protects the latest snapshot within `steps` from eviction, and returns whether there is one.
+    pub fn protect_snapshot(&self, steps: RangeInclusive<u64>) -> bool {
+        let state = &mut *self.cache.state.lock();
+        let keys = (self.number, *steps.start())..=(self.number, *steps.end());
+        let Some((_, entry)) = state.entries.range_mut(keys).next_back() else { return false };
+        entry.last_dispute_use = Some(state.dispute_bytes);
+        true
+    }
+
     /// Whether a snapshot of `size_bytes` fits the cache.
     pub fn can_hold(&self, size_bytes: u64) -> bool {
         size_bytes <= self.cache.capacity_bytes
     }
 
-    pub fn insert_snapshot(&self, snapshot: Snapshot) {
+    pub fn insert_snapshot(&self, snapshot: Snapshot, origin: SnapshotOrigin) {
         let mut state = self.cache.state.lock();
-        state.insert_entry((self.number, snapshot.cpu.step_count), snapshot);
+        state.insert_entry((self.number, snapshot.cpu.step_count), snapshot, origin);
         state.evict_excess(self.cache.capacity_bytes);
     }
 
@@ -246,8 +278,8 @@ impl CachePartition {
         Some(idle_instances.remove(index).instance)
     }
 
-    pub fn insert_instance(&self, mut instance: Instance) {
-        let size_bytes = instance.compute_size_bytes();
+    pub fn insert_instance(&self, instance: Instance) {
+        let size_bytes = instance.compute_snapshot_bytes(None);
         let mut state = self.cache.state.lock();
         state.idle_instances.push(IdleInstance {
             partition_number: self.number,

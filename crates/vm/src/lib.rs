@@ -59,7 +59,7 @@ pub use output::{compute_result_root, compute_state_hash, create_terminal_state,
 pub use program::{Program, ProgramCommitment};
 pub use proof::LeafProof;
 pub use state::{Cpu, Outcome, OutcomeError, Status, TerminalState, Trap};
-pub use step::{EXIT_SYSCALL, Memory, execute_step};
+pub use step::{EXIT_SYSCALL, Memory, execute_step, split_access};
 pub use transfer::{
     ImportedState, StateError, compute_max_state_bytes, export_state, import_state,
 };

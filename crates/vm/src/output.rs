@@ -2,7 +2,9 @@
 
 use crate::hash::{DomainKey, create_domain_key, hash_value};
 use crate::layout::*;
-use crate::merkle::{MemoryTree, NodeCache, ROOT_LEVEL, get_level, get_zero_hash, pad_to_pages};
+use crate::merkle::{
+    LeafTree, MemoryTree, NodeCache, ROOT_LEVEL, get_level, get_zero_hash, pad_to_pages,
+};
 use crate::proof::{LeafProof, PartialMemory};
 use crate::{Cpu, Hash, Memory, Status, TerminalState};
 
@@ -28,7 +30,7 @@ pub fn compute_state_hash(cpu: &Cpu, tree: &impl MemoryTree) -> Hash {
 }
 
 /// Returns the preimage of the state hash, unless the machine is running.
-pub fn create_terminal_state(cpu: &Cpu, tree: &impl MemoryTree) -> Option<TerminalState> {
+pub fn create_terminal_state(cpu: &Cpu, tree: &impl LeafTree) -> Option<TerminalState> {
     open_tree(tree).create_terminal_state(cpu)
 }
 
@@ -42,8 +44,8 @@ pub fn read_result(cpu: &Cpu, tree: &impl MemoryTree) -> Vec<u8> {
     result
 }
 
-fn open_tree(tree: &impl MemoryTree) -> PartialMemory<impl FnMut(u64) -> LeafProof> {
-    PartialMemory::new(tree.get_node(ROOT_LEVEL, 0), move |index| LeafProof::new(tree, index))
+fn open_tree(tree: &impl LeafTree) -> PartialMemory<impl FnMut(u64) -> LeafProof> {
+    PartialMemory::new(tree.compute_node(ROOT_LEVEL, 0), move |index| LeafProof::new(tree, index))
 }
 
 impl<F: FnMut(u64) -> LeafProof> PartialMemory<F> {

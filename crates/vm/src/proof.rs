@@ -7,9 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Hash;
 use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES};
-use crate::merkle::{
-    Leaf, MemoryTree, PAGE_LEVEL, ROOT_LEVEL, hash_leaf, hash_node, hash_with_sibling,
-};
+use crate::merkle::{Leaf, LeafTree, ROOT_LEVEL, hash_leaf, hash_with_sibling};
 use crate::step::{Memory, split_access};
 
 /// A leaf and its Merkle path.
@@ -37,10 +35,10 @@ pub struct LeafProof {
 
 impl LeafProof {
     /// Proves the leaf at `index` of `tree`.
-    pub(crate) fn new(tree: &impl MemoryTree, index: u64) -> Self {
+    pub(crate) fn new(tree: &impl LeafTree, index: u64) -> Self {
         let siblings =
-            std::array::from_fn(|level| compute_node(tree, level as u32, (index >> level) ^ 1));
-        Self { index, bytes: *get_leaf(tree, index), siblings }
+            std::array::from_fn(|level| tree.compute_node(level as u32, (index >> level) ^ 1));
+        Self { index, bytes: *tree.get_leaf(index), siblings }
     }
 
     /// Whether the leaf is at `index` under `root`.
@@ -56,22 +54,6 @@ impl LeafProof {
             path[level + 1] = hash_with_sibling(self.index >> level, &path[level], sibling);
         }
         path
-    }
-}
-
-pub(crate) fn get_leaf(tree: &impl MemoryTree, index: u64) -> &Leaf {
-    let leaves = tree.get_page(index >> PAGE_LEVEL).as_chunks().0;
-    &leaves[index as usize % leaves.len()]
-}
-
-fn compute_node(tree: &impl MemoryTree, level: u32, index: u64) -> Hash {
-    match level {
-        0 => hash_leaf(get_leaf(tree, index)),
-        PAGE_LEVEL.. => tree.get_node(level, index),
-        _ => hash_node(
-            &compute_node(tree, level - 1, 2 * index),
-            &compute_node(tree, level - 1, 2 * index + 1),
-        ),
     }
 }
 

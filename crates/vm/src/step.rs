@@ -31,7 +31,8 @@ pub trait Memory {
 
 /// Splits `byte_count` bytes at `address` at multiples of `block_bytes`.
 /// Yields the block's index, the offset in the block, and the range within the access.
-pub(crate) fn split_access(
+#[inline]
+pub fn split_access(
     address: u64,
     byte_count: usize,
     block_bytes: u64,

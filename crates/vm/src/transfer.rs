@@ -7,8 +7,7 @@ use borsh::BorshDeserialize;
 
 use crate::Cpu;
 use crate::layout::{LEAF_BYTES, OUTPUT_END, PAGE_BYTES, RESULT_BASE};
-use crate::merkle::{Leaf, MemoryTree, PAGE_LEVEL, get_zero_hash};
-use crate::proof::get_leaf;
+use crate::merkle::{Leaf, LeafTree, MemoryTree, PAGE_LEVEL, get_zero_hash};
 
 const FORMAT_VERSION: u32 = 1;
 /// The version, the largest [`Cpu`] and the leaf count.
@@ -53,7 +52,7 @@ pub fn export_state(cpu: &Cpu, tree: &impl MemoryTree) -> Vec<u8> {
         .flat_map(|range| range.start / PAGE_BYTES..range.end / PAGE_BYTES)
         .filter(|&page_index| tree.get_node(PAGE_LEVEL, page_index) != get_zero_hash(PAGE_LEVEL))
         .flat_map(|page_index| page_index << PAGE_LEVEL..(page_index + 1) << PAGE_LEVEL)
-        .map(|index| (index as u32, get_leaf(tree, index)))
+        .map(|index| (index as u32, tree.get_leaf(index)))
         .filter(|(_, leaf)| **leaf != ZERO_LEAF)
         .collect();
     borsh::to_vec(&(FORMAT_VERSION, cpu, leaves)).expect("writing to a Vec cannot fail")

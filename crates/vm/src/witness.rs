@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::LEAF_BYTES;
-use crate::merkle::{MemoryTree, ROOT_LEVEL};
+use crate::merkle::{LeafTree, ROOT_LEVEL};
 use crate::proof::{LeafProof, PartialMemory};
 use crate::{
     Cpu, Hash, Instruction, Status, TerminalState, create_terminal_state, decode_instruction,
@@ -79,11 +79,11 @@ impl Witness {
 }
 
 /// Creates the witness for the next step of the state that `cpu` and `tree` form.
-pub fn create_witness(cpu: &Cpu, tree: &impl MemoryTree) -> Witness {
+pub fn create_witness(cpu: &Cpu, tree: &impl LeafTree) -> Witness {
     if let Some(state) = create_terminal_state(cpu, tree) {
         return Witness::Terminal(state);
     }
-    let memory_root = tree.get_node(ROOT_LEVEL, 0);
+    let memory_root = tree.compute_node(ROOT_LEVEL, 0);
     let mut proofs = Vec::new();
     compute_post_state(cpu, memory_root, |index| {
         let proof = LeafProof::new(tree, index);

@@ -8,6 +8,7 @@ use gerdt_types::storage::ShardCommitment;
 use gerdt_types::{Action, Game, Hash, JobId, JobSpec, ReplayTarget, Task, Trace, hash_dissection};
 
 use crate::results::{execute_job, store_result};
+use crate::sweep::{get_prepared_rank, is_move_prepared};
 use crate::{WorkerError, WorkerRuntime, supply_state};
 
 /// Everything that one task needs.
@@ -106,7 +107,11 @@ impl TaskContext {
             Task::Execute { assigned_height, .. } => Priority::Background([assigned_height, 0, 0]),
             Task::Store { .. } => Priority::Background([self.runtime.client.get_height(), 0, 0]),
             Task::Dissect { game } | Task::Select { game, .. } | Task::Prove { game } => {
-                rank_step(game.interval.start)
+                match is_move_prepared(&self.execution, &self.spec, game.interval, self.get_arity())
+                {
+                    true => Priority::Urgent(get_prepared_rank(game.interval.start)),
+                    false => rank_step(game.interval.start),
+                }
             }
             Task::SupplyState { segment_index, .. } => {
                 rank_step(self.get_start_step(segment_index))
@@ -122,12 +127,16 @@ impl TaskContext {
         self.runtime.pool.run_work(priority, work).await
     }
 
+    fn get_arity(&self) -> u32 {
+        self.runtime.client.get_genesis().parameters.dissection_arity
+    }
+
     fn get_start_step(&self, segment_index: u32) -> u64 {
         u64::from(segment_index) * self.execution.get_job().stride
     }
 
     async fn compute_dissection(&self, game: Game) -> Result<Vec<Hash>, EngineError> {
-        let arity = self.runtime.client.get_genesis().parameters.dissection_arity;
+        let arity = self.get_arity();
         self.run_engine(move |execution, cancellation| {
             execution.compute_dissection(game.interval, arity, cancellation)
         })

@@ -2,6 +2,7 @@
 
 mod differential;
 mod execution;
+mod games;
 mod generator;
 mod guests;
 mod support;

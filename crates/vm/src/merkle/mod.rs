@@ -47,6 +47,32 @@ pub trait MemoryTree {
     fn get_node(&self, level: u32, index: u64) -> Hash;
 }
 
+/// What a proof reads: the leaves that a step accesses, and their paths. The rest may be missing.
+pub trait LeafTree {
+    /// Returns the leaf at address `index * LEAF_BYTES`.
+    fn get_leaf(&self, index: u64) -> &Leaf;
+    /// Returns the node at `index` of `level <= ROOT_LEVEL`.
+    fn compute_node(&self, level: u32, index: u64) -> Hash;
+}
+
+impl<T: MemoryTree> LeafTree for T {
+    fn get_leaf(&self, index: u64) -> &Leaf {
+        let leaves = self.get_page(index >> PAGE_LEVEL).as_chunks().0;
+        &leaves[index as usize % leaves.len()]
+    }
+
+    fn compute_node(&self, level: u32, index: u64) -> Hash {
+        match level {
+            0 => hash_leaf(self.get_leaf(index)),
+            PAGE_LEVEL.. => self.get_node(level, index),
+            _ => hash_node(
+                &self.compute_node(level - 1, 2 * index),
+                &self.compute_node(level - 1, 2 * index + 1),
+            ),
+        }
+    }
+}
+
 /// Returns the level of a node that covers `byte_count` bytes, a power of two.
 pub const fn get_level(byte_count: u64) -> u32 {
     (byte_count / LEAF_BYTES).ilog2()

@@ -65,11 +65,11 @@ impl VmBench {
         let mut dissection_count = 0;
         while !intervals.is_empty() {
             intervals.retain(|interval| interval.get_step_count() > 1 && is_disputed(interval));
-            for steps in
-                intervals.iter().map(|interval| interval.get_interior_steps(DISSECTION_ARITY))
-            {
+            for &interval in &intervals {
+                let dissection =
+                    execution.compute_dissection(interval, DISSECTION_ARITY, cancellation)?;
                 hashes.extend(
-                    steps.iter().copied().zip(execution.compute_hashes(&steps, cancellation)?),
+                    interval.get_interior_steps(DISSECTION_ARITY).into_iter().zip(dissection),
                 );
             }
             tracing::debug!(cpu_time = ?start_time.elapsed(), "dissected {} intervals", intervals.len());
