@@ -133,6 +133,11 @@ impl Instance {
     ) -> Result<Vec<Hash>, EngineError> {
         let mut running_count = 0;
         for &step in steps {
+            if let LoadedProgram { translator: Some(translator), interpreter, .. } = &*self.program
+            {
+                let step_count = step - self.cpu.step_count;
+                translator.prefetch_steps(interpreter, &mut self.cpu, &mut self.memory, step_count);
+            }
             self.interpret_steps(step - self.cpu.step_count, cancellation)?;
             self.memory.undo_log.get_or_insert_default().record_state(&self.cpu);
             running_count += usize::from(self.cpu.status == Status::Running);

@@ -35,6 +35,21 @@ impl Mapping {
         Ok(Self { allocation, start, size_bytes })
     }
 
+    /// Maps `size_bytes` of code that `write_code` fills. It is never writable and executable at once.
+    #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+    pub fn from_code(size_bytes: usize, write_code: impl FnOnce(&mut [u8])) -> io::Result<Self> {
+        let mapping =
+            Self::new((size_bytes as u64).next_multiple_of(gerdt_vm::layout::PAGE_BYTES))?;
+        let offsets = 0..mapping.size_bytes;
+        // SAFETY: Nothing else refers to the new mapping, which has at least `size_bytes`.
+        unsafe {
+            mapping.protect_range(offsets.clone(), MprotectFlags::READ | MprotectFlags::WRITE)?;
+            write_code(std::slice::from_raw_parts_mut(mapping.start, size_bytes));
+            mapping.protect_range(offsets, MprotectFlags::READ | MprotectFlags::EXEC)?;
+        }
+        Ok(mapping)
+    }
+
     #[inline(always)]
     pub fn get_pointer(&self, offset: u64) -> *mut u8 {
         self.start.wrapping_add(offset as usize)

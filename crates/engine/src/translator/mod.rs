@@ -32,6 +32,7 @@ mod lowering;
 mod metering;
 mod partition;
 mod plan;
+mod prefetcher;
 mod profile;
 #[allow(unsafe_code)]
 mod sandbox;
@@ -56,6 +57,7 @@ use self::ir::RegisterMask;
 use self::liveness::CONVERGENCE_STEPS;
 use self::partition::MAX_OVERRUN_STEPS;
 use self::plan::Plan;
+use self::prefetcher::Prefetcher;
 use self::profile::Profile;
 use self::sandbox::Sandbox;
 use self::tiering::{SAMPLE_STEPS, Tiering};
@@ -77,6 +79,7 @@ const _: () = assert!(SAMPLE_STEPS < CONVERGENCE_STEPS, "a sample must end befor
 pub(crate) struct Translator {
     code: Code,
     tiering: Mutex<Tiering>,
+    prefetcher: Prefetcher,
 }
 
 /// What does not depend on the profile.
@@ -118,7 +121,11 @@ impl Translator {
             program.get_code().iter().copied().map(decode_instruction).collect();
         let tiering = Tiering::new(Profile::new(instructions.len())).into();
         let exit_masks = liveness::compute_exit_masks(&instructions);
-        Ok(Self { code: Code { program: program.clone(), instructions, exit_masks }, tiering })
+        Ok(Self {
+            code: Code { program: program.clone(), instructions, exit_masks },
+            tiering,
+            prefetcher: Prefetcher::default(),
+        })
     }
 
     /// Runs until `cpu.step_count` is `end_step` or the step limit, or the state is terminal.
@@ -171,6 +178,17 @@ impl Translator {
         self.tiering.lock().profile.record_steps(&self.code.instructions, steps, weight);
     }
 
+    /// Prepares the interpretation of `step_count` steps, of which it runs the first few.
+    pub fn prefetch_steps(
+        &self,
+        interpreter: &Interpreter,
+        cpu: &mut Cpu,
+        memory: &mut GuestMemory,
+        step_count: u64,
+    ) {
+        self.prefetcher.prefetch_steps(interpreter, cpu, memory, step_count);
+    }
+
     fn find_instruction(&self, pc: u64) -> Option<usize> {
         get_instruction_index(pc).filter(|&index| index < self.code.instructions.len())
     }
@@ -191,8 +209,10 @@ impl Run<'_, '_> {
             self.update_activation()?;
             if let Some(activation) = &mut self.activation {
                 let budget = end_step - self.cpu.step_count;
-                if let fault @ RunEnd::MemoryFault { .. } =
-                    activation.run_steps(self.sandbox, self.cpu, budget)
+                if let fault @ RunEnd::MemoryFault { .. } = self
+                    .translator
+                    .prefetcher
+                    .run_translated(activation, self.sandbox, self.cpu, budget)
                 {
                     return Ok(fault);
                 }
@@ -209,6 +229,7 @@ impl Run<'_, '_> {
             }
         }
         if let Some(weight) = sample_weight.filter(|_| self.cpu.status == Status::Running) {
+            let follows_exit = self.exit_step == self.cpu.step_count;
             self.interpreter.observe_steps(
                 self.cpu,
                 self.sandbox.memory,
@@ -217,6 +238,10 @@ impl Run<'_, '_> {
                 |_, _| false,
             );
             self.translator.record_steps(&self.observations, weight);
+            if follows_exit {
+                let Translator { code, prefetcher, .. } = self.translator;
+                prefetcher.record_sample(&code.instructions, &self.observations)?;
+            }
         }
         Ok(RunEnd::Completed)
     }

@@ -20,6 +20,10 @@ impl Translator {
         Err(EngineError::UnsupportedHost)
     }
 
+    pub fn prefetch_steps(&self, _: &Interpreter, _: &mut Cpu, _: &mut GuestMemory, _: u64) {
+        match *self {}
+    }
+
     pub fn run_until(
         &self,
         _: &Interpreter,

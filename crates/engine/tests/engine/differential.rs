@@ -219,7 +219,7 @@ fn scattered_stores_agree() {
 }
 
 #[test]
-fn restoring_a_snapshot_discards_cached_leaf_hashes() {
+fn restoring_a_snapshot_overwrites_dirty_pages() {
     // Stores to one leaf continually, and to another leaf of that page every 2^16 iterations.
     let body =
         [addi(A0, A0, 1), sd(A0, S0, 0), slli(A1, A0, 48), bne(A1, ZERO, -12), sd(A0, S0, 256)];
@@ -227,11 +227,11 @@ fn restoring_a_snapshot_discards_cached_leaf_hashes() {
     let elf = build_elf(&code, &[]);
     let [job, _] = create_jobs(&elf, 1 << 24);
     let (execution, mut reference) = (create_execution(&job), create_reference(&elf, &job));
-    // The first step leaves a snapshot, which the third restores over the second's machine.
-    let steps = [5_000_000, 100, 5_000_100];
-    reference.run_until(steps[2]);
-    let hashes = execution.compute_hashes(&steps, &Cancellation::default()).unwrap();
-    assert_eq!(hashes[2], reference.compute_hash());
+    // The first request leaves a snapshot, which the third restores over the second's machine.
+    let [.., hashes] = [&[5_000_000][..], &[100, 200], &[5_000_100]]
+        .map(|steps| execution.compute_hashes(steps, &Cancellation::default()).unwrap());
+    reference.run_until(5_000_100);
+    assert_eq!(hashes, [reference.compute_hash()]);
 }
 
 fn compare_bisection(elf: &[u8], job: &JobDefinition, rng: &mut ChaCha8Rng) {
@@ -396,4 +396,27 @@ fn trap_in_the_last_steps_of_a_run_shows_dead_registers() {
         let hashes = create_execution(&job).compute_hashes(&[step], &Cancellation::default());
         assert_eq!(hashes.unwrap(), [reference.compute_hash()], "step {step}");
     }
+}
+
+/// The run is long enough for several trials, each of which prefetches.
+#[test]
+fn prefetched_loop_agrees_up_to_its_memory_fault() {
+    // The stores are scattered over 1 MiB, and drift towards the end of RAM.
+    let body = vec![
+        mul(A0, A0, S1),
+        addi(A0, A0, 1),
+        srli(A1, A0, 44),
+        add(A1, A1, S0),
+        sd(A0, A1, 0),
+        addi(S0, S0, 1),
+        jal(ZERO, -24),
+    ];
+    let code = [load_immediate(S0, RAM_BASE), load_immediate(S1, 0x41c6_4e6d), body].concat();
+    let [actual, expected] = create_jobs(&build_elf(&code, &[]), 1 << 28).map(|job| {
+        let config = MachineConfig { memory_bytes: 8 << 20, ..job.config };
+        let execution = create_execution(&JobDefinition { config, stride: 3_000_001, ..job });
+        execution.compute_trace(&Cancellation::default()).unwrap()
+    });
+    assert_eq!(expected.cpu.status, Status::Trapped(Trap::StoreFault));
+    assert_eq!(actual, expected);
 }

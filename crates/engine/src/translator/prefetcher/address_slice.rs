@@ -1,0 +1,210 @@
+//! Extracts, from a sample of a loop, the arithmetic that computes its scattered addresses.
+//!
+//! It assumes that every iteration computes them as the sample's first one does.
+
+use gerdt_vm::Instruction;
+use gerdt_vm::instruction::{Operation, Register};
+
+use crate::interpreter::{Observation, get_pc};
+
+const MIN_ITERATION_COUNT: usize = 4;
+/// An access is scattered if it usually moves this far between iterations. Nearer ones hit the L2 cache.
+const MIN_DISTANCE_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operand {
+    Register(Register),
+    Constant(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Statement {
+    Assign { destination: Register, operation: Operation, operands: [Operand; 2] },
+    Prefetch { base: Register, offset: i32 },
+}
+
+pub struct AddressSlice {
+    /// One iteration. No statement names register 0.
+    pub statements: Vec<Statement>,
+    /// The number of prefetches in `statements`, at least 1.
+    pub access_count: u64,
+    /// The mean length of an iteration of the whole loop.
+    pub iteration_steps: u64,
+}
+
+impl Statement {
+    /// Returns one bit per register that the statement reads.
+    pub fn get_source_mask(self) -> u32 {
+        let get_mask = |operand| match operand {
+            Operand::Register(register) => 1 << register,
+            Operand::Constant(_) => 0,
+        };
+        match self {
+            Self::Assign { operands: [left, right], .. } => get_mask(left) | get_mask(right),
+            Self::Prefetch { base, .. } => 1 << base,
+        }
+    }
+
+    /// Returns the bit of the register that the statement writes, if any.
+    pub fn get_destination_mask(self) -> u32 {
+        match self {
+            Self::Assign { destination, .. } => 1 << destination,
+            Self::Prefetch { .. } => 0,
+        }
+    }
+}
+
+impl AddressSlice {
+    /// Returns `None` unless `sample` repeats its first step and has a predictable, scattered access.
+    pub fn from_sample(code: &[Instruction], sample: &[Observation]) -> Option<Self> {
+        let start_index = sample.first()?.index;
+        let mut iterations = Vec::from_iter(sample.chunk_by(|_, next| next.index != start_index));
+        // The last one is incomplete.
+        iterations.pop();
+        if iterations.len() < MIN_ITERATION_COUNT {
+            return None;
+        }
+        let statements = remove_dead_statements(&list_statements(code, &iterations));
+        let accesses = statements.iter().filter(|statement| statement.get_destination_mask() == 0);
+        let access_count = accesses.count() as u64;
+        let step_count: usize = iterations.iter().map(|steps| steps.len()).sum();
+        let iteration_steps = (step_count / iterations.len()) as u64;
+        (access_count > 0).then_some(Self { statements, access_count, iteration_steps })
+    }
+}
+
+/// Applies `extend_mask` until it adds no register to the mask, and returns its last other output.
+fn find_fixed_point<T>(extend_mask: impl Fn(u32) -> (u32, T)) -> T {
+    let mut mask = 0;
+    loop {
+        let (next_mask, output) = extend_mask(mask);
+        if next_mask & !mask == 0 {
+            return output;
+        }
+        mask |= next_mask;
+    }
+}
+
+/// Lists the first iteration's arithmetic and scattered accesses, as far as they depend on no load.
+fn list_statements(code: &[Instruction], iterations: &[&[Observation]]) -> Vec<Statement> {
+    let convert_step = |step: &Observation| match code[step.index] {
+        Instruction::Load { rs1: base, offset, .. }
+        | Instruction::Store { rs1: base, offset, .. } => {
+            is_scattered(step.index, iterations).then_some(Statement::Prefetch { base, offset })
+        }
+        instruction => convert_arithmetic(instruction, get_pc(step.index)),
+    };
+    let candidates = Vec::from_iter(iterations[0].iter().map(convert_step));
+    find_fixed_point(|mut loaded_mask| {
+        let (mut statements, mut addresses) = (Vec::new(), Vec::<u64>::new());
+        for (step, &candidate) in iterations[0].iter().zip(&candidates) {
+            match candidate {
+                Some(statement) if statement.get_source_mask() & loaded_mask != 0 => {
+                    loaded_mask |= statement.get_destination_mask();
+                }
+                Some(statement @ Statement::Prefetch { offset, .. }) => {
+                    const LINE_BYTES: u64 = 64;
+                    let address = step.operands[0].wrapping_add(offset as u64);
+                    if addresses.iter().all(|known| known.abs_diff(address) >= LINE_BYTES) {
+                        addresses.push(address);
+                        statements.push(statement);
+                    }
+                }
+                Some(statement) => {
+                    loaded_mask &= !statement.get_destination_mask();
+                    statements.push(statement);
+                }
+                None => {}
+            }
+            if let Instruction::Load { rd, .. } = code[step.index] {
+                loaded_mask |= 1 << rd;
+            }
+        }
+        (loaded_mask, statements)
+    })
+}
+
+fn convert_arithmetic(instruction: Instruction, pc: u64) -> Option<Statement> {
+    use Operand::Constant;
+    let read = |register| if register == 0 { Constant(0) } else { Operand::Register(register) };
+    let (destination, operation, operands) = match instruction {
+        Instruction::Op { operation, rd, rs1, rs2 } => (rd, operation, [read(rs1), read(rs2)]),
+        Instruction::OpImm { operation, rd, rs1, immediate } => {
+            (rd, operation, [read(rs1), Constant(immediate as u64)])
+        }
+        Instruction::Lui { rd, immediate } => {
+            (rd, Operation::Add, [immediate as u64, 0].map(Constant))
+        }
+        Instruction::Auipc { rd, immediate } => {
+            (rd, Operation::Add, [immediate as u64, pc].map(Constant))
+        }
+        _ => return None,
+    };
+    (destination != 0).then_some(Statement::Assign { destination, operation, operands })
+}
+
+/// Whether the access at instruction `index` moves far in at least half of `iterations`.
+fn is_scattered(index: usize, iterations: &[&[Observation]]) -> bool {
+    let find_base = |steps: &&[Observation]| {
+        steps.iter().find(|step| step.index == index).map(|step| step.operands[0])
+    };
+    let bases = Vec::from_iter(iterations.iter().filter_map(find_base));
+    let far_moves = bases.windows(2).filter(|pair| pair[0].abs_diff(pair[1]) >= MIN_DISTANCE_BYTES);
+    2 * far_moves.count() >= iterations.len()
+}
+
+/// Keeps the prefetches, and the assignments on which they depend in this or a later iteration.
+fn remove_dead_statements(statements: &[Statement]) -> Vec<Statement> {
+    find_fixed_point(|mut live_mask| {
+        let mut live_statements = Vec::new();
+        for &statement in statements.iter().rev() {
+            let destination_mask = statement.get_destination_mask();
+            if destination_mask & !live_mask == 0 {
+                live_mask = live_mask & !destination_mask | statement.get_source_mask();
+                live_statements.push(statement);
+            }
+        }
+        live_statements.reverse();
+        (live_mask, live_statements)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use gerdt_vm::assembler::*;
+    use gerdt_vm::decode_instruction;
+
+    use super::*;
+
+    /// Every base register advances by `distance_bytes` per iteration of `body`.
+    fn slice_loop(body: &[u32], distance_bytes: u64) -> Option<Vec<Statement>> {
+        let code = Vec::from_iter(body.iter().copied().map(decode_instruction));
+        let sample = Vec::from_iter((0..10 * body.len()).map(|step| Observation {
+            index: step % body.len(),
+            next_index: (step + 1) % body.len(),
+            operands: [(step / body.len()) as u64 * distance_bytes, 0],
+        }));
+        Some(AddressSlice::from_sample(&code, &sample)?.statements)
+    }
+
+    #[test]
+    fn slice_has_only_the_address_recurrence_and_one_prefetch_per_line() {
+        let body =
+            [ld(A1, A0, 8), add(A2, A2, A1), addi(A3, A3, 1), sd(A2, A0, 16), mul(A0, A0, S0)];
+        let operands = [A0, S0].map(Operand::Register);
+        let expected = vec![
+            Statement::Prefetch { base: A0, offset: 8 },
+            Statement::Assign { destination: A0, operation: Operation::Mul, operands },
+        ];
+        assert_eq!(slice_loop(&body, 1 << 20), Some(expected));
+        assert_eq!(slice_loop(&body, 4096), None);
+    }
+
+    #[test]
+    fn address_from_an_earlier_iterations_load_is_not_predicted() {
+        let body = [sd(ZERO, A0, 0), add(A0, A1, S0), addi(A1, A2, 1), ld(A2, ZERO, 0)];
+        let is_store =
+            |statement: &Statement| *statement == Statement::Prefetch { base: A0, offset: 0 };
+        assert!(!slice_loop(&body, 1 << 20).unwrap_or_default().iter().any(is_store));
+    }
+}

@@ -1,0 +1,192 @@
+//! Prefetches for loops whose addresses are scattered but do not depend on memory, such as table
+//! accesses indexed by a random generator or by a hash of a counter.
+//!
+//! The processor overlaps only the few cache misses that fit its instruction window. So a [`routine`]
+//! first runs the [`address_slice`] of the next iterations on a copy of the registers, and translated
+//! code then finds their lines in the cache. A wrong prediction only costs time. So does a right one
+//! if the lines were cached anyway, so each loop is timed both ways at intervals.
+
+mod address_slice;
+#[allow(unsafe_code)]
+mod routine;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use cpu_time::ThreadTime;
+use gerdt_vm::{Cpu, Instruction};
+use parking_lot::Mutex;
+
+use self::address_slice::AddressSlice;
+use self::routine::Routine;
+use super::sandbox::Sandbox;
+use super::translation::Activation;
+use crate::instance::RunEnd;
+use crate::interpreter::{Interpreter, Observation, get_pc};
+use crate::memory::GuestMemory;
+
+const MAX_LOOP_COUNT: usize = 64;
+/// The interpreter looks this far for the start of an iteration.
+const MAX_SEARCH_STEPS: u64 = 64;
+/// The lines that one call of a routine prefetches. They fit the L2 cache and the TLB.
+const BURST_ACCESS_COUNT: u64 = 1024;
+/// The length of each half of a trial.
+const TRIAL_STEPS: u64 = 1 << 16;
+const STEPS_BETWEEN_TRIALS: u64 = 1 << 24;
+/// After a series of equal trials, this many opposite ones reverse the choice.
+const MAX_SCORE: i32 = 3;
+
+/// The loops of one program that can be prefetched, by the pc at which an iteration starts.
+#[derive(Default)]
+pub struct Prefetcher(Mutex<BTreeMap<u64, Arc<PrefetchedLoop>>>);
+
+struct PrefetchedLoop {
+    start_pc: u64,
+    routine: Routine,
+    iteration_steps: u64,
+    burst_iteration_count: u64,
+    trials: Mutex<Trials>,
+}
+
+#[derive(Default)]
+struct Trials {
+    /// Positive if prefetching has won the latest trials.
+    score: i32,
+    steps_until_trial: u64,
+}
+
+impl Prefetcher {
+    /// Adds the loop, if it is suitable, at whose start translated code stopped before `sample`.
+    pub fn record_sample(&self, code: &[Instruction], sample: &[Observation]) -> io::Result<()> {
+        let Some(start_pc) = sample.first().map(|step| get_pc(step.index)) else { return Ok(()) };
+        let mut loops = self.0.lock();
+        if loops.len() < MAX_LOOP_COUNT
+            && !loops.contains_key(&start_pc)
+            && let Some(slice) = AddressSlice::from_sample(code, sample)
+            && let Some(routine) = Routine::compile(&slice.statements)?
+        {
+            let prefetched_loop = PrefetchedLoop {
+                start_pc,
+                routine,
+                iteration_steps: slice.iteration_steps,
+                burst_iteration_count: BURST_ACCESS_COUNT.div_ceil(slice.access_count),
+                trials: Mutex::default(),
+            };
+            loops.insert(start_pc, prefetched_loop.into());
+        }
+        Ok(())
+    }
+
+    /// Acts like [`Activation::run_steps`], but may stop early.
+    pub fn run_translated(
+        &self,
+        activation: &mut Activation,
+        sandbox: &mut Sandbox,
+        cpu: &mut Cpu,
+        budget: u64,
+    ) -> RunEnd {
+        let Some(target) = self.find_loop(cpu.pc) else {
+            return activation.run_steps(sandbox, cpu, budget);
+        };
+        let end_step = cpu.step_count + budget;
+        let mut run = LoopRun { target: &target, activation, sandbox, cpu };
+        run.run_with_trial(end_step).err().unwrap_or(RunEnd::Completed)
+    }
+
+    /// Prepares the interpretation of `step_count` steps, of which it runs the first few.
+    pub fn prefetch_steps(
+        &self,
+        interpreter: &Interpreter,
+        cpu: &mut Cpu,
+        memory: &mut GuestMemory,
+        step_count: u64,
+    ) {
+        let loops = self.0.lock();
+        let search_steps = if loops.is_empty() { 0 } else { step_count.min(MAX_SEARCH_STEPS) };
+        let target = (0..search_steps).find_map(|_| {
+            interpreter.run_steps(cpu, memory, 1);
+            loops.get(&cpu.pc).cloned()
+        });
+        drop(loops);
+        if let Some(target) = target {
+            target.prefetch_burst(cpu, memory, step_count);
+        }
+    }
+
+    fn find_loop(&self, pc: u64) -> Option<Arc<PrefetchedLoop>> {
+        self.0.lock().get(&pc).cloned()
+    }
+}
+
+impl PrefetchedLoop {
+    fn is_profitable(&self) -> bool {
+        self.trials.lock().score > 0
+    }
+
+    /// Prefetches for the next 1 to `max_steps` steps, and returns their count.
+    fn prefetch_burst(&self, cpu: &Cpu, memory: &GuestMemory, max_steps: u64) -> u64 {
+        let step_count = max_steps.min(self.burst_iteration_count * self.iteration_steps);
+        let iteration_count = step_count.div_ceil(self.iteration_steps);
+        self.routine.prefetch_lines(&cpu.registers, &memory.space, iteration_count);
+        step_count
+    }
+}
+
+/// Translated code that starts in `target`. Each method returns an error when it has left the loop.
+struct LoopRun<'a, 'b> {
+    target: &'a PrefetchedLoop,
+    activation: &'a mut Activation,
+    sandbox: &'a mut Sandbox<'b>,
+    cpu: &'a mut Cpu,
+}
+
+impl LoopRun<'_, '_> {
+    fn run_with_trial(&mut self, end_step: u64) -> Result<(), RunEnd> {
+        let budget = end_step - self.cpu.step_count;
+        if self.target.trials.lock().count_steps(budget) {
+            // A run starts with the faults of write tracking.
+            self.run_until(self.cpu.step_count + TRIAL_STEPS, self.target.is_profitable())?;
+            let is_faster = self.time_step(true)? < self.time_step(false)?;
+            let score = &mut self.target.trials.lock().score;
+            *score = (*score + if is_faster { 1 } else { -1 }).clamp(1 - MAX_SCORE, MAX_SCORE);
+        }
+        self.run_until(end_step, self.target.is_profitable())
+    }
+
+    /// Runs half of a trial and returns its CPU seconds per step.
+    fn time_step(&mut self, prefetches: bool) -> Result<f64, RunEnd> {
+        let (start_step, start_time) = (self.cpu.step_count, ThreadTime::now());
+        self.run_until(start_step + TRIAL_STEPS, prefetches)?;
+        Ok(start_time.elapsed().as_secs_f64() / (self.cpu.step_count - start_step) as f64)
+    }
+
+    fn run_until(&mut self, end_step: u64, prefetches: bool) -> Result<(), RunEnd> {
+        while self.cpu.step_count < end_step {
+            let mut budget = end_step - self.cpu.step_count;
+            if prefetches {
+                budget = self.target.prefetch_burst(self.cpu, self.sandbox.memory, budget);
+            }
+            let expected_step = self.cpu.step_count + budget;
+            let end = self.activation.run_steps(self.sandbox, self.cpu, budget);
+            // After a fault, `cpu` is unchanged.
+            if self.cpu.step_count < expected_step || self.cpu.pc != self.target.start_pc {
+                return Err(end);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Trials {
+    /// Records a run of `step_count` steps, and returns whether it starts with a trial.
+    fn count_steps(&mut self, step_count: u64) -> bool {
+        // A trial has a warm-up and two halves, each of which can overrun.
+        let is_due = self.steps_until_trial == 0 && step_count >= 4 * TRIAL_STEPS;
+        self.steps_until_trial = match is_due {
+            true => STEPS_BETWEEN_TRIALS,
+            false => self.steps_until_trial.saturating_sub(step_count),
+        };
+        is_due
+    }
+}
