@@ -121,6 +121,8 @@ impl GuestMemory {
         let mut indices = std::mem::take(&mut self.dirty_page_indices);
         indices.retain(|&index| std::mem::take(&mut self.is_page_dirty[index as usize]));
         skipped_indices.iter().for_each(|&index| self.mark_page_dirty(index));
+        // The stable sort merges the long runs that whole regions leave.
+        indices.sort();
 
         let hashes = hash_pages(&Vec::from_iter(indices.iter().map(|&index| self.get_page(index))));
         let nodes = Vec::from_iter(indices.into_iter().zip(hashes));

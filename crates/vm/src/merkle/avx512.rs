@@ -1,4 +1,4 @@
-//! Hashes whole pages with AVX-512. It computes the same BLAKE3 values as the `blake3` crate.
+//! Hashes 32 pages, leaves or nodes with AVX-512. It computes the same BLAKE3 values as the `blake3` crate.
 //!
 //! That crate compresses 16 inputs at a time, and then waits for the latency of its own dependency
 //! chains. This kernel interleaves two such streams, and keeps hashes transposed between tree levels.
@@ -6,11 +6,12 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::{BATCH_PAGE_COUNT, CHUNK_END, CHUNK_START, KEYED_HASH, LEAF_KEY, NODE_KEY, Page, ROOT};
-use crate::layout::LEAF_BYTES;
+use super::{
+    BATCH_INPUT_COUNT, CHUNK_END, CHUNK_START, KEYED_HASH, LEAF_KEY, Leaf, NODE_KEY, Page, ROOT,
+};
+use crate::hash::DomainKey;
 
 const BLOCK_BYTES: usize = 64;
-const BLOCKS_PER_LEAF: usize = LEAF_BYTES as usize / BLOCK_BYTES;
 /// The next pair of pages.
 const PREFETCH_DISTANCE_BYTES: usize = 2 * size_of::<Page>();
 const INITIAL_WORDS: [u32; 4] = [0x6a09_e667, 0xbb67_ae85, 0x3c6e_f372, 0xa54f_f53a];
@@ -28,30 +29,57 @@ const SCHEDULE: [[usize; 16]; 7] = [
 /// `N` words of 32 inputs: element `[stream][word]` has one 32-bit lane per input.
 type Streams<const N: usize> = [[__m512i; N]; 2];
 
+type Hashes = [[u8; 32]; BATCH_INPUT_COUNT];
+
 /// Expands `$body` once per value, so that every array index is a constant.
 macro_rules! unroll_loop {
     ($index:ident in [$($value:literal)*] $body:block) => { $({ let $index: usize = $value; $body })* };
 }
 
-/// Returns the root of each of `pages`, or `None` if the processor lacks AVX-512.
-pub fn hash_pages(pages: &[&Page; BATCH_PAGE_COUNT]) -> Option<Vec<[u8; 32]>> {
-    // SAFETY: The processor has the feature, and a vector is 64 plain bytes.
-    let streams: [[[[u8; 4]; 16]; 8]; 2] =
-        is_x86_feature_detected!("avx512f").then(|| unsafe { transmute(hash_level(pages)) })?;
-    let mut hashes = vec![[0; 32]; BATCH_PAGE_COUNT];
-    for (index, hash) in hashes.iter_mut().enumerate() {
-        for (word, lanes) in hash.as_chunks_mut().0.iter_mut().zip(&streams[index / 16]) {
-            *word = lanes[index % 16];
-        }
+/// Proof that the processor has AVX-512.
+#[derive(Clone, Copy)]
+pub struct Avx512(());
+
+impl Avx512 {
+    pub fn detect_support() -> Option<Self> {
+        is_x86_feature_detected!("avx512f").then_some(Self(()))
     }
-    Some(hashes)
+
+    /// Returns the root of each of `pages`.
+    pub fn hash_pages(self, pages: &[&Page; BATCH_INPUT_COUNT]) -> Hashes {
+        // SAFETY: `self` proves the feature.
+        let hashes = unsafe { interleave_streams(&hash_level(pages)) };
+        std::array::from_fn(|index| hashes[index % 16 * 2 + index / 16])
+    }
+
+    /// Returns the keyed hash of each of `inputs`. `N` is a multiple of 64, at most 1,024.
+    #[inline]
+    pub fn hash_inputs<const N: usize>(
+        self,
+        key: &DomainKey,
+        inputs: &[&[u8; N]; BATCH_INPUT_COUNT],
+    ) -> Hashes {
+        // SAFETY: `self` proves the feature.
+        unsafe { interleave_streams(&hash_streams(key, |stream, lane| inputs[2 * lane + stream])) }
+    }
+}
+
+/// Returns the hashes of both `streams` in turn, lane by lane.
+#[target_feature(enable = "avx512f")]
+fn interleave_streams(streams: &Streams<8>) -> Hashes {
+    let mut lanes = [_mm512_setzero_si512(); 16];
+    transpose_words(|index| streams.as_flattened()[index], &mut lanes);
+    // SAFETY: A vector is 64 plain bytes.
+    unsafe { transmute(lanes) }
 }
 
 /// Computes the level at which `pages`, whose count is a power of two from 2 to 32, have 32 nodes.
 #[target_feature(enable = "avx512f")]
 fn hash_level(pages: &[&Page]) -> Streams<8> {
     if let &[left, right] = pages {
-        return hash_leaves([left, right]);
+        let get_leaf =
+            |stream: usize, lane: usize| -> &Leaf { &[left, right][stream].as_chunks().0[lane] };
+        return hash_streams(&LEAF_KEY, get_leaf);
     }
     let even_lanes = _mm512_setr_epi32(0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30);
     let odd_lanes = _mm512_add_epi32(even_lanes, _mm512_set1_epi32(1));
@@ -74,23 +102,29 @@ fn hash_level(pages: &[&Page]) -> Streams<8> {
     hashes
 }
 
+/// Hashes the 32 inputs that `get_input` returns by stream and lane.
 #[target_feature(enable = "avx512f")]
-fn hash_leaves(pages: [&Page; 2]) -> Streams<8> {
-    let mut hashes = broadcast_key(&LEAF_KEY);
-    let block_flags: [u8; BLOCKS_PER_LEAF] = [CHUNK_START, 0, 0, CHUNK_END | ROOT];
-    let mut messages = [[_mm512_setzero_si512(); 16]; 2];
-    for (block_index, flags) in block_flags.into_iter().enumerate() {
-        for (message, page) in messages.iter_mut().zip(pages) {
-            load_blocks(page, block_index, message);
-        }
-        // Dirty pages are mostly consecutive, and a prefetch cannot fault.
+fn hash_streams<'a, const N: usize>(
+    key: &DomainKey,
+    get_input: impl Fn(usize, usize) -> &'a [u8; N],
+) -> Streams<8> {
+    let (mut hashes, block_count) = (broadcast_key(key), N / BLOCK_BYTES);
+    for block_index in 0..block_count {
+        let mut messages = [[_mm512_setzero_si512(); 16]; 2];
+        unroll_loop!(stream in [0 1] {
+            let load_block = |lane| {
+                let block = &get_input(stream, lane).as_chunks::<BLOCK_BYTES>().0[block_index];
+                // SAFETY: `block` has 64 readable bytes.
+                unsafe { _mm512_loadu_si512(block.as_ptr().cast()) }
+            };
+            transpose_words(load_block, &mut messages[stream]);
+        });
+        let start_flag = if block_index == 0 { CHUNK_START } else { 0 };
+        let end_flags = if block_index + 1 == block_count { CHUNK_END | ROOT } else { 0 };
+        // Inputs are mostly consecutive, and a prefetch cannot fault.
         let prefetch_offset = PREFETCH_DISTANCE_BYTES + block_index * size_of::<Streams<16>>();
-        compress_blocks(
-            &mut hashes,
-            &messages,
-            flags,
-            pages[0].as_ptr().wrapping_add(prefetch_offset),
-        );
+        let prefetch_start = get_input(0, 0).as_ptr().wrapping_add(prefetch_offset);
+        compress_blocks(&mut hashes, &messages, start_flag | end_flags, prefetch_start);
     }
     hashes
 }
@@ -104,15 +138,13 @@ fn broadcast_key(key: &[u8; 32]) -> Streams<8> {
     [words; 2]
 }
 
-/// Transposes the block at `block_index` of each leaf of `page` into `message`.
+/// Transposes the 16 rows of 16 words that `get_row` returns into `columns`.
 #[target_feature(enable = "avx512f")]
-fn load_blocks(page: &Page, block_index: usize, message: &mut [__m512i; 16]) {
-    let blocks = &page.as_chunks::<BLOCK_BYTES>().0[block_index % BLOCKS_PER_LEAF..];
+#[inline]
+fn transpose_words(get_row: impl Fn(usize) -> __m512i, columns: &mut [__m512i; 16]) {
     let mut rows = [_mm512_setzero_si512(); 16];
-    for (leaf_index, row) in rows.iter_mut().enumerate() {
-        let block = blocks[leaf_index * BLOCKS_PER_LEAF].as_ptr();
-        // SAFETY: `block` points to 64 readable bytes.
-        *row = unsafe { _mm512_loadu_si512(block.cast()) };
+    for (index, row) in rows.iter_mut().enumerate() {
+        *row = get_row(index);
     }
     for [first, second, third, fourth] in rows.as_chunks_mut().0 {
         let low = [_mm512_unpacklo_epi32(*first, *second), _mm512_unpacklo_epi32(*third, *fourth)];
@@ -128,8 +160,8 @@ fn load_blocks(page: &Page, block_index: usize, message: &mut [__m512i; 16]) {
     for word in 0..4 {
         let low = split_quarters(rows[word], rows[word + 4]);
         let high = split_quarters(rows[word + 8], rows[word + 12]);
-        (message[word], message[word + 8]) = split_quarters(low.0, high.0);
-        (message[word + 4], message[word + 12]) = split_quarters(low.1, high.1);
+        (columns[word], columns[word + 8]) = split_quarters(low.0, high.0);
+        (columns[word + 4], columns[word + 12]) = split_quarters(low.1, high.1);
     }
 }
 
@@ -160,19 +192,16 @@ fn compress_blocks(
             for line_index in phase * 32 / 28..(phase + 1) * 32 / 28 {
                 _mm_prefetch::<_MM_HINT_T1>(prefetch_start.wrapping_add(line_index * BLOCK_BYTES).cast());
             }
-            let rotations = [[16, 12], [8, 7]][half];
-            unroll_loop!(column in [0 1 2 3] { unroll_loop!(stream in [0 1] {
+            unroll_loop!(stream in [0 1] { unroll_loop!(column in [0 1 2 3] {
                 let state = &mut states[stream];
                 let (a, b) = (column, 4 + (column + skew) % 4);
                 let (c, d) = (8 + (column + 2 * skew) % 4, 12 + (column + 3 * skew) % 4);
                 let word = &messages[stream][SCHEDULE[round][8 * skew + 2 * column + half]];
-                // SAFETY: `word` is a reference. The volatile read keeps it out of the 32 registers,
-                // which the states fill.
-                let word = unsafe { std::ptr::read_volatile(word) };
-                state[a] = _mm512_add_epi32(_mm512_add_epi32(state[a], word), state[b]);
-                state[d] = rotate_xor(state[d], state[a], rotations[0]);
-                state[c] = _mm512_add_epi32(state[c], state[d]);
-                state[b] = rotate_xor(state[b], state[c], rotations[1]);
+                let values = [state[a], state[b], state[c], state[d]];
+                [state[a], state[b], state[c], state[d]] = match half {
+                    0 => mix_word::<16, 12>(values, word),
+                    _ => mix_word::<8, 7>(values, word),
+                };
             }); });
         }); });
     });
@@ -183,8 +212,33 @@ fn compress_blocks(
     }
 }
 
+/// Half of BLAKE3's G function. With intrinsics, the compiler adds `b` before `word`, which
+/// lengthens the dependency chain, and it spills the states, which fill all 32 registers.
 #[target_feature(enable = "avx512f")]
 #[inline]
-fn rotate_xor(left: __m512i, right: __m512i, bit_count: i32) -> __m512i {
-    _mm512_rorv_epi32(_mm512_xor_si512(left, right), _mm512_set1_epi32(bit_count))
+fn mix_word<const D_ROTATION: u8, const B_ROTATION: u8>(
+    [mut a, mut b, mut c, mut d]: [__m512i; 4],
+    word: &__m512i,
+) -> [__m512i; 4] {
+    // SAFETY: The instructions read only `word`, and write only the four registers.
+    unsafe {
+        std::arch::asm!(
+            "vpaddd {a}, {a}, [{word}]",
+            "vpaddd {a}, {a}, {b}",
+            "vpxord {d}, {d}, {a}",
+            "vprord {d}, {d}, {d_rotation}",
+            "vpaddd {c}, {c}, {d}",
+            "vpxord {b}, {b}, {c}",
+            "vprord {b}, {b}, {b_rotation}",
+            a = inout(zmm_reg) a,
+            b = inout(zmm_reg) b,
+            c = inout(zmm_reg) c,
+            d = inout(zmm_reg) d,
+            word = in(reg) word,
+            d_rotation = const D_ROTATION,
+            b_rotation = const B_ROTATION,
+            options(readonly, nostack, preserves_flags),
+        );
+    }
+    [a, b, c, d]
 }

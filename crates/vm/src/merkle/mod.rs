@@ -12,6 +12,8 @@ use std::{collections::BTreeMap, sync::LazyLock};
 
 use blake3::{IncrementCounter, platform};
 
+#[cfg(target_arch = "x86_64")]
+use self::avx512::Avx512;
 use crate::hash::{DomainKey, Hash, create_domain_key};
 use crate::layout::{ADDRESS_SPACE_BYTES, LEAF_BYTES, PAGE_BYTES};
 
@@ -31,8 +33,8 @@ pub const ROOT_LEVEL: u32 = get_level(ADDRESS_SPACE_BYTES);
 /// A page that was never written.
 pub static ZERO_PAGE: Page = [0; PAGE_BYTES as usize];
 
-/// Fills all SIMD lanes at the top level and keeps intermediate hashes in the L1 cache.
-const BATCH_PAGE_COUNT: usize = 32;
+/// Fills all SIMD lanes. The intermediate hashes of so many pages fit the L1 cache.
+const BATCH_INPUT_COUNT: usize = 32;
 // BLAKE3's domain flags.
 const CHUNK_START: u8 = 1;
 const CHUNK_END: u8 = 2;
@@ -116,6 +118,17 @@ pub fn hash_nodes(child_pairs: &[&[u8; 64]], hashes: &mut [[u8; 32]]) {
 /// `hash_many` is outside blake3's stable API: the version is pinned, and a test compares it with `keyed_hash`.
 fn hash_batch<const N: usize>(key: &DomainKey, inputs: &[&[u8; N]], hashes: &mut [[u8; 32]]) {
     assert_eq!(inputs.len(), hashes.len());
+    #[cfg(target_arch = "x86_64")]
+    if inputs.len() >= BATCH_INPUT_COUNT
+        && let Some(kernel) = Avx512::detect_support()
+    {
+        let ((batches, last_inputs), (outputs, last_hashes)) =
+            (inputs.as_chunks(), hashes.as_chunks_mut());
+        for (batch, output) in batches.iter().zip(outputs) {
+            *output = kernel.hash_inputs(key, batch);
+        }
+        return hash_batch(key, last_inputs, last_hashes);
+    }
     platform::Platform::detect().hash_many(
         inputs,
         &platform::words_from_le_bytes_32(key),
@@ -130,8 +143,8 @@ fn hash_batch<const N: usize>(key: &DomainKey, inputs: &[&[u8; N]], hashes: &mut
 
 fn hash_page_batch(batch: &[&Page]) -> Vec<[u8; 32]> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(hashes) = batch.as_array().and_then(avx512::hash_pages) {
-        return hashes;
+    if let Some((kernel, batch)) = Avx512::detect_support().zip(batch.as_array()) {
+        return kernel.hash_pages(batch).into();
     }
     let leaves: Vec<&Leaf> = batch.iter().flat_map(|page| page.as_chunks().0).collect();
     let mut hashes = vec![[0; 32]; leaves.len()];
@@ -147,14 +160,13 @@ fn hash_page_batch(batch: &[&Page]) -> Vec<[u8; 32]> {
 
 /// Computes the node at [`PAGE_LEVEL`] of each of `pages`.
 pub fn hash_pages(pages: &[&Page]) -> Vec<Hash> {
-    let mut hashes = vec![get_zero_hash(PAGE_LEVEL); pages.len()];
-    let mut nonzero_pages =
-        hashes.iter_mut().zip(pages).filter(|(_, page)| ***page != ZERO_PAGE).peekable();
-    while nonzero_pages.peek().is_some() {
-        let (outputs, batch): (Vec<&mut Hash>, Vec<&Page>) =
-            nonzero_pages.by_ref().take(BATCH_PAGE_COUNT).unzip();
-        for (output, hash) in outputs.into_iter().zip(hash_page_batch(&batch)) {
-            *output = Hash(hash);
+    let mut hashes = Vec::with_capacity(pages.len());
+    while let Some(batch) = pages[hashes.len()..].chunks(BATCH_INPUT_COUNT).next() {
+        // A test of every page would wait for cache misses that the hashing can overlap.
+        if *batch[0] == ZERO_PAGE {
+            hashes.push(get_zero_hash(PAGE_LEVEL));
+        } else {
+            hashes.extend(hash_page_batch(batch).into_iter().map(Hash));
         }
     }
     hashes
