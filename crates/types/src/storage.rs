@@ -215,7 +215,12 @@ pub fn get_group_bit(number: EncodingNumber) -> u64 {
 
 /// Hashes a shard or a chunk without copying it.
 pub fn hash_stored_bytes(bytes: &[u8]) -> Hash {
-    Hash(*blake3::keyed_hash(b"gerdt storage 1 shard or chunk  ", bytes).as_bytes())
+    create_stored_bytes_hasher().update(bytes).finalize().into()
+}
+
+/// Starts an incremental [`hash_stored_bytes`].
+pub fn create_stored_bytes_hasher() -> blake3::Hasher {
+    blake3::Hasher::new_keyed(b"gerdt storage 1 shard or chunk  ")
 }
 
 /// Returns the key of a data file in [`crate::tables::DataFiles`].

@@ -1,6 +1,8 @@
 //! Systematic Reed-Solomon shards of a result, and the Merkle tree that commits to them (R1).
 
-use gerdt_types::storage::{ResultEncoding, Shard, ShardCommitment, hash_stored_bytes};
+use gerdt_types::storage::{
+    ResultEncoding, Shard, ShardCommitment, create_stored_bytes_hasher, hash_stored_bytes,
+};
 use gerdt_types::{Hash, MAX_VALIDATOR_COUNT, hash_value};
 use reed_solomon_simd::ReedSolomonEncoder;
 use std::{borrow::Cow, collections::BTreeMap};
@@ -9,6 +11,9 @@ use std::{borrow::Cow, collections::BTreeMap};
 const SHARD_ALIGNMENT_BYTES: usize = 64;
 /// Covers a shard's padding, index, length fields and Merkle path.
 const SHARD_OVERHEAD_BYTES: usize = 320;
+/// The part of every shard that is coded at a time. It bounds the coder's work area, and fills
+/// BLAKE3's 16 SIMD lanes.
+const STRIPE_BYTES: usize = 16 << 10;
 const VALID_GEOMETRY: &str = "the coder supports up to 32,768 equal, aligned, non-empty shards";
 
 fn compute_shard_bytes(result_bytes: usize, required_count: usize) -> usize {
@@ -28,29 +33,55 @@ pub(super) fn compute_max_holder_bytes(encoding: &ResultEncoding, holder_count: 
         * (shard_bytes + SHARD_OVERHEAD_BYTES)
 }
 
-/// Applies `convert` to each of the `shard_count` shards of `result`.
-fn map_shards<T>(result: &[u8], shard_count: u16, convert: impl Fn(&[u8]) -> T) -> Vec<T> {
-    let required_count = ShardCommitment::compute_required_count(shard_count);
-    let shard_bytes = compute_shard_bytes(result.len(), required_count);
-    let mut chunks = result.chunks(shard_bytes);
-    let originals = Vec::from_iter((0..required_count).map(|_| {
-        let mut shard = Cow::Borrowed(chunks.next().unwrap_or_default());
-        if shard.len() < shard_bytes {
-            shard.to_mut().resize(shard_bytes, 0);
-        }
-        shard
-    }));
-    let mut outputs = Vec::from_iter(originals.iter().map(|shard| convert(shard)));
-    let recovery_count = usize::from(shard_count) - required_count;
-    if recovery_count > 0 {
-        let mut encoder = ReedSolomonEncoder::new(required_count, recovery_count, shard_bytes)
-            .expect(VALID_GEOMETRY);
-        for shard in &originals {
-            encoder.add_original_shard(shard).expect(VALID_GEOMETRY);
-        }
-        outputs.extend(encoder.encode().expect(VALID_GEOMETRY).recovery_iter().map(convert));
+/// Returns the `byte_count` bytes of `result` at `offset`, padded with zeros.
+fn get_padded_bytes(result: &[u8], offset: usize, byte_count: usize) -> Cow<'_, [u8]> {
+    let [start, end] = [offset, offset + byte_count].map(|offset| offset.min(result.len()));
+    let mut bytes = Cow::Borrowed(&result[start..end]);
+    if bytes.len() < byte_count {
+        bytes.to_mut().resize(byte_count, 0);
     }
-    outputs
+    bytes
+}
+
+/// Returns the hashes of the `shard_count` shards of `result`. `append_bytes` receives each shard's
+/// index and bytes, in consecutive parts.
+fn hash_shards(
+    result: &[u8],
+    shard_count: u16,
+    mut append_bytes: impl FnMut(usize, &[u8]),
+) -> Vec<Hash> {
+    let required_count = ShardCommitment::compute_required_count(shard_count);
+    let recovery_count = usize::from(shard_count) - required_count;
+    let shard_bytes = compute_shard_bytes(result.len(), required_count);
+    let mut hashers = vec![create_stored_bytes_hasher(); shard_count.into()];
+    let mut emit_part = |index: usize, bytes: &[u8]| {
+        hashers[index].update(bytes);
+        append_bytes(index, bytes);
+    };
+    let mut encoder = (recovery_count > 0).then(|| {
+        ReedSolomonEncoder::new(required_count, recovery_count, STRIPE_BYTES.min(shard_bytes))
+            .expect(VALID_GEOMETRY)
+    });
+    for offset in (0..shard_bytes).step_by(STRIPE_BYTES) {
+        let part_bytes = STRIPE_BYTES.min(shard_bytes - offset);
+        let originals = (0..required_count).map(|index| {
+            (index, get_padded_bytes(result, index * shard_bytes + offset, part_bytes))
+        });
+        let Some(encoder) = &mut encoder else {
+            originals.for_each(|(index, part)| emit_part(index, &part));
+            continue;
+        };
+        encoder.reset(required_count, recovery_count, part_bytes).expect(VALID_GEOMETRY);
+        for (index, part) in originals {
+            encoder.add_original_shard(&part).expect(VALID_GEOMETRY);
+            emit_part(index, &part);
+        }
+        let output = encoder.encode().expect(VALID_GEOMETRY);
+        (required_count..)
+            .zip(output.recovery_iter())
+            .for_each(|(index, part)| emit_part(index, part));
+    }
+    hashers.iter().map(|hasher| hasher.finalize().into()).collect()
 }
 
 fn hash_children(left: Hash, right: Hash) -> Hash {
@@ -78,15 +109,18 @@ fn build_tree(mut level: Vec<Hash>) -> (Hash, Vec<Vec<Hash>>) {
 
 /// Computes the commitment that a claim carries. `shard_count` must be at least 1.
 pub fn compute_shard_commitment(result: &[u8], shard_count: u16) -> ShardCommitment {
-    let (root, _) = build_tree(map_shards(result, shard_count, hash_stored_bytes));
+    let (root, _) = build_tree(hash_shards(result, shard_count, |_, _| {}));
     ShardCommitment { shard_count, root }
 }
 
 /// Returns the shards of `result` in order, or `None` if they do not match `commitment`.
 pub fn encode_result(result: &[u8], commitment: ShardCommitment) -> Option<Vec<Shard>> {
-    let convert = |shard: &[u8]| (hash_stored_bytes(shard), shard.to_vec());
-    let (leaves, shards): (_, Vec<_>) =
-        map_shards(result, commitment.shard_count, convert).into_iter().unzip();
+    let shard_bytes = compute_shard_bytes(result.len(), commitment.get_required_count());
+    let mut shards =
+        Vec::from_iter((0..commitment.shard_count).map(|_| Vec::with_capacity(shard_bytes)));
+    let leaves = hash_shards(result, commitment.shard_count, |index, bytes| {
+        shards[index].extend_from_slice(bytes)
+    });
     let (root, levels) = build_tree(leaves);
     let create_shard = |(index, bytes): (u16, _)| {
         let path = levels.iter().enumerate();
