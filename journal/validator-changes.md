@@ -49,3 +49,18 @@ A failure is only a warning, because after a power loss all validators start at 
 
 `validator-set review` printed a rotation as two equal lines, since it omitted the consensus key. A proof of possession
 is signed by the consensus key alone, so a proposer could have substituted its own unseen. The key is now printed.
+
+## Rotating a key with f validators faulty
+
+The [independent check](independent-check.md) (seed 202) halted at a rotation. With f faulty, the new set's first block needs
+the new key, which the operator could install only after the boundary, with a restart.
+
+| Option | Verdict |
+|---|---|
+| Both keys are valid for one epoch | Not built: it changes certificates and every verifier, and a leaked key stays valid longer |
+| A second key in the configuration | Not built: the restart that loads it pauses a chain with f faulty, and a field that names a moved file would fail the next start |
+| A `.next` file beside the key, read every second | Chosen: no restart and no new field, and one rename retires the old key |
+
+The voting guard needed no change, because its permission and the vote journal are per epoch, as the key is. A key that arrives
+during an epoch starts with a survey. With one of four validators down, 24 simulated seeds cut the power or erase the disk around
+the boundary, and real processes rotate three times, the last with a restart of all validators on each side.

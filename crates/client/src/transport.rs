@@ -146,7 +146,8 @@ impl Client {
         self.fetch_node_status_from(&self.get_home_url()).await
     }
 
-    pub(crate) async fn fetch_node_status_from(&self, url: &str) -> Result<NodeStatus, ReplyError> {
+    /// Returns the unproven report of the validator at `url` about itself.
+    pub async fn fetch_node_status_from(&self, url: &str) -> Result<NodeStatus, ReplyError> {
         let request = self.shared.transport.http.get(join_url(url, STATUS_PATH));
         let body = read_reply(request.timeout(STATUS_TIMEOUT), MAX_STATUS_BYTES).await?;
         serde_json::from_slice(&body).map_err(|error| DecodeError(error.to_string()).into())

@@ -50,16 +50,15 @@ impl Committee {
         Self { chain_id, index, validators: validators.clone().into(), verifier: verifier.into() }
     }
 
-    /// Returns the scheme that signs with `consensus_key`, if the set has that pair of keys.
+    /// Returns the scheme that signs for `operator_key`, if its key is among `consensus_keys`.
     pub fn create_signer(
         &self,
         operator_key: &PublicKey,
-        consensus_key: &ConsensusKey,
+        consensus_keys: &[ConsensusKey],
     ) -> Option<Multisig> {
         let validator = &self.validators.0[usize::from(self.validators.find_index(operator_key)?)];
-        if validator.consensus_key != consensus_key.get_public_key() {
-            return None;
-        }
+        let consensus_key =
+            consensus_keys.iter().find(|key| validator.consensus_key == key.get_public_key())?;
         let namespace = create_vote_namespace(&self.chain_id);
         let private_key = decode_key(&consensus_key.to_scalar());
         Multisig::signer(&namespace, decode_keys(&self.validators), private_key)

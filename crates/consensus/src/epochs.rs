@@ -4,10 +4,11 @@
 //! its turns as leader without a timeout.
 
 use crate::archive::request_finalization;
+use crate::committee::to_public_key;
 use crate::engine::{EngineConfig, EngineFactory, get_vote_partition};
 use crate::epoch_router::{EpochRouter, UnroutedVotes};
 use crate::guard::{VotePermission, scheme::Scheme, survey::Surveyor, tip::Tip};
-use crate::{Application, ConsensusConfig, ConsensusError, Runtime, VotingState};
+use crate::{Application, ConsensusError, Runtime, VotingState};
 use crate::{membership::Membership, observer::Activity, wire::Digest};
 use commonware_consensus::{Heightable, Reporter, Viewable};
 use commonware_consensus::{marshal::core::DigestFallback, simplex::Floor, types::Height};
@@ -21,7 +22,6 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(crate) struct EpochRunner<E: Runtime, A> {
     pub context: E,
-    pub config: ConsensusConfig,
     pub factory: EngineFactory<A>,
     pub router: EpochRouter<E>,
     pub surveyor: Arc<Surveyor<E>>,
@@ -64,14 +64,21 @@ impl<E: Runtime, A: Application> EpochRunner<E, A> {
         epoch: u64,
         permission: &mut Option<VotePermission>,
     ) -> Result<(), ConsensusError> {
-        let ConsensusConfig { operator_key, consensus_key, .. } = &self.config;
-        let committee = self.factory.shared.get_committee(epoch);
-        let Some(multisig) = committee.create_signer(&operator_key.get_public_key(), consensus_key)
-        else {
+        let shared = &self.factory.shared;
+        let (committee, operator_key) =
+            (shared.get_committee(epoch), to_public_key(&shared.local_key));
+        let create_signer =
+            || committee.create_signer(&operator_key, &shared.consensus_keys.lock());
+        let multisig = loop {
+            if let Some(multisig) = create_signer() {
+                break multisig;
+            }
             self.set_voting_state(VotingState::NotMember);
-            loop {
-                self.fetch_final_height(&self.survey_peers(epoch).await).await;
-                self.context.sleep(REQUEST_INTERVAL).await;
+            // A key that arrives during the epoch needs the current view from a survey.
+            *permission = None;
+            select! {
+                _ = shared.wait_until(|| create_signer().is_some()) => {},
+                _ = self.follow_chain(epoch) => {},
             }
         };
         let (granted, tip) = match *permission {
@@ -95,6 +102,14 @@ impl<E: Runtime, A: Application> EpochRunner<E, A> {
         self.set_voting_state(VotingState::Voting);
         let _ = engine.abort_on_drop().join().await;
         Ok(())
+    }
+
+    /// Fetches final blocks without voting, until the future is dropped.
+    async fn follow_chain(&self, epoch: u64) {
+        loop {
+            self.fetch_final_height(&self.survey_peers(epoch).await).await;
+            self.context.sleep(REQUEST_INTERVAL).await;
+        }
     }
 
     /// Learns from a quorum which votes are safe, and executes the blocks that it had finalized.

@@ -1,18 +1,18 @@
-//! The state that consensus tasks share, and the application's read access to it.
+//! The state that consensus tasks share, and the application's access to it.
 
 use crate::committee::{Committee, PeerKey};
 use crate::guard::{scheme::Scheme, tip::Tip};
 use crate::{ConsensusError, ConsensusStatus, VotingState};
 use commonware_consensus::types::{Epoch, FixedEpocher};
 use commonware_cryptography::certificate::{Provider, Scoped};
-use gerdt_types::certificate::FinalityVerifier;
+use gerdt_types::certificate::{ConsensusKey, FinalityVerifier};
 use gerdt_types::{ChainId, Genesis, Height, PublicKey, ValidatorSet};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{num::NonZeroU64, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 
-/// Reads the state of a running [`crate::Consensus`]. Clones are cheap and no method blocks.
+/// Accesses the state of a running [`crate::Consensus`]. Clones are cheap and no method blocks.
 #[derive(Clone)]
 pub struct ConsensusHandle(pub(crate) Arc<SharedState>);
 
@@ -42,6 +42,15 @@ impl ConsensusHandle {
     pub fn get_finality_verifier(&self) -> Arc<FinalityVerifier> {
         self.0.get_verifier()
     }
+
+    /// Lets the validator vote with `key` in any epoch whose validator set names it.
+    pub fn add_consensus_key(&self, key: ConsensusKey) {
+        let mut keys = self.0.consensus_keys.lock();
+        if keys.iter().all(|known| known.to_seed() != key.to_seed()) {
+            keys.push(key);
+            self.0.progress.notify_waiters();
+        }
+    }
 }
 
 /// Gives the block archive the verifier of each epoch.
@@ -62,6 +71,8 @@ pub(crate) struct SharedState {
     pub block_interval: Duration,
     epoch_length_blocks: NonZeroU64,
     pub local_key: PeerKey,
+    /// Each epoch's validator set selects at most one of these.
+    pub consensus_keys: Mutex<Vec<ConsensusKey>>,
     verifier: Mutex<Arc<FinalityVerifier>>,
     /// The decoded form of the validator sets in use, by index.
     committees: Mutex<BTreeMap<u32, Arc<Committee>>>,
@@ -69,7 +80,7 @@ pub(crate) struct SharedState {
     /// The peers whose latest survey reply named no validator set change that this node lacks.
     pub backfill_peers: Mutex<BTreeSet<PeerKey>>,
     status: Mutex<ConsensusStatus>,
-    /// Signals a change of the executed height or of the verifier.
+    /// Signals a change of the executed height, the verifier or the consensus keys.
     progress: Notify,
     /// Signals a new entry in the status's `equivocations`.
     pub equivocation_signal: Notify,
@@ -87,6 +98,7 @@ impl SharedState {
             block_interval: Duration::from_millis(genesis.parameters.block_interval_ms),
             epoch_length_blocks,
             local_key,
+            consensus_keys: Mutex::default(),
             verifier: Mutex::new(FinalityVerifier::new(genesis)?.into()),
             committees: Mutex::default(),
             tip: Mutex::default(),
@@ -144,7 +156,7 @@ impl SharedState {
         update(&mut self.status.lock());
     }
 
-    /// Waits until `condition`, which depends on the executed height or the verifier, holds.
+    /// Waits until `condition`, which depends on the executed height, verifier or keys, holds.
     pub async fn wait_until(&self, condition: impl Fn() -> bool) {
         loop {
             let progress = self.progress.notified();

@@ -26,7 +26,7 @@ pub struct ConsensusConfig {
     pub genesis: Arc<Genesis>,
     /// Authenticates peer connections.
     pub operator_key: SecretKey,
-    /// Signs votes.
+    /// Signs votes. [`ConsensusHandle::add_consensus_key`] adds its successors.
     pub consensus_key: ConsensusKey,
     /// Where this validator accepts connections from the others.
     pub listen_address: SocketAddr,
@@ -50,6 +50,7 @@ impl<E: Runtime> Consensus<E> {
     pub fn new(context: E, config: ConsensusConfig) -> Result<Self, ConsensusError> {
         let local_key = decode_key(&config.operator_key.get_public_key().0);
         let shared = Arc::new(SharedState::new(&config.genesis, local_key)?);
+        shared.consensus_keys.lock().push(config.consensus_key.clone());
         let (network, oracle) = create_network(context.child("network"), &shared.chain_id, &config);
         let (hooks, retained_block_count) = (Arc::new(HonestHooks), DEFAULT_RETAINED_BLOCK_COUNT);
         let peers = PeerSet::new(shared.local_key.clone(), oracle);
@@ -97,8 +98,7 @@ impl<E: Runtime> Consensus<E> {
         application: Arc<impl Application>,
     ) -> Result<Infallible, ConsensusError> {
         let membership = Arc::new(self.recover_state(application.get_executed_height()).await?);
-        let Self { context, config, shared, mut network, peers, hooks, retained_block_count } =
-            self;
+        let Self { context, shared, mut network, peers, hooks, retained_block_count, .. } = self;
         let mut open_channel = |kind| register_channel(&mut network, kind);
 
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -130,7 +130,6 @@ impl<E: Runtime> Consensus<E> {
         let timeout_scale = TimeoutScale::new(&timeouts, context.current()).into();
         let epochs = EpochRunner {
             context: context.child("epochs"),
-            config,
             factory: EngineFactory {
                 application,
                 shared,

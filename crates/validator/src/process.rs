@@ -1,13 +1,15 @@
 //! A validator as an operating system process: files, sockets and threads.
 
 use crate::bootstrap::fetch_validator_changes;
+use crate::next_key::{get_next_key_path, watch_next_key};
 use crate::replay::ReplayService;
 use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
 use crate::{NodeConfig, ValidatorConfig, ValidatorHooks, start_node};
 use anyhow::Context;
 use gerdt_client::files::{load_genesis, read_consensus_key, read_key};
-use gerdt_consensus::{ConsensusConfig, runtime::run_on_tokio};
+use gerdt_consensus::ConsensusConfig;
+use gerdt_consensus::runtime::{Spawner, Supervisor, run_on_tokio};
 use gerdt_store::Store;
 use std::sync::Arc;
 
@@ -52,6 +54,9 @@ pub fn run_validator_until(
 
     run_on_tokio(&data_dir.join("consensus"), async |context| {
         let running = start_node(&context, node_config)?;
+        let (node, key_path) =
+            (running.node.clone(), get_next_key_path(&config.consensus_key_file));
+        context.child("next_key").spawn(|context| watch_next_key(context, node, key_path));
         let storage_routes =
             start_storage(&storage_runtime, &running.node, &data_dir, config.storage)?;
         let replays = ReplayService::new(running.node.clone(), thread_count)?;

@@ -61,7 +61,8 @@ pub struct ValidatorArguments {
     /// Where clients and workers reach it, as http://HOST:PORT
     #[arg(long, value_name = "URL")]
     rpc_url: String,
-    /// Copy this operator key, in order to rotate only the consensus key
+    /// Copy this operator key, in order to rotate only the consensus key. Then copy the new
+    /// consensus.key to the running validator as consensus.key.next
     #[arg(long, value_name = "FILE")]
     operator_key_file: Option<PathBuf>,
 }

@@ -7,6 +7,7 @@ use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
 use gerdt_types::tables::{ActiveValidators, Table, ValidatorApprovals, ValidatorChanges};
 use gerdt_types::*;
+use gerdt_validator::NEXT_KEY_COMPONENT;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::io::{self, Write};
@@ -96,19 +97,22 @@ impl Command {
             }
             Self::Propose(arguments) => {
                 let proposal = arguments.create_proposal(&client, &current)?;
+                current.warn_about_missing_keys(&client, &proposal.validators).await;
                 return current.print_difference(context, &proposal.validators);
             }
             Self::Review { proposal, validators } => {
                 let proposal = current.validate_proposal(&client, read_json(&proposal)?)?;
                 validate_inclusion("the proposal", &proposal.validators, &validators)?;
+                current.warn_about_missing_keys(&client, &proposal.validators).await;
                 return current.print_difference(context, &proposal.validators);
             }
             Self::Approve { proposal, operator } => {
                 (operator, current.validate_proposal(&client, read_json(&proposal)?)?.validators)
             }
-            Self::Withdraw(operator) => (operator, current.validators),
+            Self::Withdraw(operator) => (operator, current.validators.clone()),
         };
         let signer = Signer::from(read_key(&operator.operator_key_file)?);
+        current.warn_about_missing_keys(&client, &validators).await;
         if current.approved.is_none_or(|approved| approved.validators != validators) {
             let action = Action::ApproveValidators { set_index: current.set_index, validators };
             let outcome = client.submit_action(&signer, action).await;
@@ -194,6 +198,29 @@ impl Membership {
             print_message(format_args!("warning: {consequence}"));
         }
         Ok(proposal)
+    }
+
+    /// Warns of each validator that does not report the consensus key that `next` rotates it to.
+    /// The report is unproven, and the validator may be the faulty one, so it refuses nothing.
+    async fn warn_about_missing_keys(&self, client: &Client, next: &ValidatorSet) {
+        let checks = self.validators.0.iter().map(async |member| {
+            let next_key =
+                &next.0[usize::from(next.find_index(&member.operator_key)?)].consensus_key;
+            if *next_key == member.consensus_key {
+                return None;
+            }
+            let status = client.fetch_node_status_from(&member.rpc_url).await.ok();
+            let reported_key =
+                status.and_then(|mut status| status.components.remove(NEXT_KEY_COMPONENT));
+            (reported_key != Some(hex::encode(next_key))).then_some(&member.name)
+        });
+        for name in futures::future::join_all(checks).await.into_iter().flatten() {
+            print_message(format_args!(
+                "warning: validator {name:?} does not report its new consensus key, and cannot vote \
+                 after the change without it; its operator must copy the key to the path of \
+                 consensus_key_file plus \".next\""
+            ));
+        }
     }
 
     fn print_difference(&self, context: &Context, next: &ValidatorSet) -> Result<()> {

@@ -106,6 +106,15 @@ impl TestNetwork {
         self.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap()
     }
 
+    async fn generate_rotated_key(&self, member: &ValidatorInfo, directory: &str) {
+        let ValidatorInfo { name, peer_address, rpc_url, .. } = member;
+        self.run_command(&format!(
+            "key generate validator --dir {directory} --name {name} --peer-address {peer_address} \
+             --rpc-url {rpc_url} --operator-key-file nodes/{name}/node.key"
+        ))
+        .await;
+    }
+
     async fn wait_for_validator_set(&self, set_index: u32) {
         wait_until("the set is active", async || {
             scan_table::<ActiveValidators>(self).await.iter().any(|(_, row)| row.0 == set_index)
@@ -165,13 +174,8 @@ async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation
     let replay = "validator-set approve 1.json --operator-key-file new/operator.key";
     assert!(network.run_failing_command(replay).await.contains("the current set is 1"));
 
-    let (peer_address, rpc_url) = (&members[1].peer_address, &members[1].rpc_url);
-    network
-        .run_command(&format!(
-            "key generate validator --dir rotated --name validator-1 --peer-address {peer_address} \
-         --rpc-url {rpc_url} --operator-key-file nodes/validator-1/node.key"
-        ))
-        .await;
+    let rpc_url = &members[1].rpc_url;
+    network.generate_rotated_key(&members[1], "rotated").await;
     network.change_validators(2, "--remove validator-1 --add rotated/validator.json").await;
     network.devnet.kill_nodes(|node| node.name == "validator-1").unwrap();
     let node = network.devnet.get_node("validator-1").unwrap();
@@ -198,6 +202,65 @@ async fn dispute_results_and_wiped_disk_survive_a_replacement_and_a_key_rotation
     }
     let status: Value = network.run_json("validator-set show").await;
     assert_eq!((&status["set_index"], &status["approvals"]), (&json!(2), &json!({})));
+}
+
+/// Validator 0 is down throughout, so every block needs a vote of the rotating validator.
+#[tokio::test]
+async fn validator_switches_to_its_next_key_with_f_validators_down() {
+    let parameters = Parameters { epoch_length_blocks: 20, ..Parameters::for_devnet() };
+    let mut network = create_network(parameters, &[]).await;
+    network.devnet.start_network().await.unwrap();
+    network.devnet.kill_nodes(|node| node.name == "validator-0").unwrap();
+    let client = network.devnet.create_validator_client("validator-1").unwrap();
+    let member = client.get_validators().0[1].clone();
+    let key_path = network.get_file_path("nodes/validator-1/consensus.key");
+    let next_key_path = network.get_file_path("nodes/validator-1/consensus.key.next");
+    let wait_for_key_status = async |expected: &str| {
+        wait_until(&format!("next_key contains {expected}"), async || {
+            client.fetch_node_status().await.is_ok_and(|status| {
+                status.components.get("next_key").is_some_and(|text| text.contains(expected))
+            })
+        })
+        .await
+    };
+    let restart_validators = async |network: &mut TestNetwork| {
+        network.devnet.kill_nodes(|node| node.role == NodeRole::Validator).unwrap();
+        network.devnet.start_nodes(|node| node.name != "validator-0").unwrap();
+        let mut first_height = None;
+        wait_until("blocks resume", async || {
+            let height = client.fetch_height().await;
+            height.is_ok_and(|height| height > *first_height.get_or_insert(height) + 2)
+        })
+        .await
+    };
+    fs::write(&next_key_path, "truncated").unwrap();
+    wait_for_key_status("64 hexadecimal digits").await;
+
+    for (set_index, directory) in [(1, "first"), (2, "second"), (3, "third")] {
+        network.generate_rotated_key(&member, directory).await;
+        let change = format!("--remove validator-1 --add {directory}/validator.json");
+        let has_warning = async || {
+            let arguments = format!("validator-set propose {change} --output {set_index}.json");
+            let output = network.create_command(&arguments).output().await.unwrap();
+            assert!(output.status.success(), "{output:?}");
+            String::from_utf8_lossy(&output.stderr)
+                .contains("does not report its new consensus key")
+        };
+        assert!(has_warning().await);
+        fs::rename(network.get_file_path(directory).join("consensus.key"), &next_key_path).unwrap();
+        let next_key = gerdt_client::files::read_consensus_key(&next_key_path).unwrap();
+        wait_for_key_status(&hex::encode(next_key.get_public_key())).await;
+        assert!(!has_warning().await);
+        if set_index == 3 {
+            restart_validators(&mut network).await;
+        }
+        network.change_validators(set_index, &change).await;
+        if set_index == 3 {
+            restart_validators(&mut network).await;
+        }
+        fs::rename(&next_key_path, &key_path).unwrap();
+        wait_for_key_status("none").await;
+    }
 }
 
 /// The last new validator starts with an empty disk, and no key of the genesis accepts its connections.

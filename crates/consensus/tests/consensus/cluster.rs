@@ -3,7 +3,7 @@
 use crate::test_application::TestApplication;
 use gerdt_consensus::simulation::{Host, SimulatedIdentity, Simulation, run_simulation};
 use gerdt_consensus::{Application, Consensus, ConsensusHandle, ConsensusHooks};
-use gerdt_types::{Genesis, Header, Height};
+use gerdt_types::{Genesis, Header, Height, certificate::ConsensusKey};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -44,6 +44,8 @@ pub struct Node {
     pub genesis: Arc<Genesis>,
     /// Takes effect at the next restart.
     pub retained_block_count: u64,
+    /// Takes effect at the next restart.
+    pub next_key: Option<ConsensusKey>,
     identity: SimulatedIdentity,
     hooks: Option<Arc<dyn ConsensusHooks>>,
     handle: Arc<Mutex<Option<ConsensusHandle>>>,
@@ -54,6 +56,7 @@ impl Node {
         let config = self.identity.create_config(self.genesis.clone());
         let (application, handle) = (self.application.clone(), self.handle.clone());
         let (hooks, retained_block_count) = (self.hooks.clone(), self.retained_block_count);
+        let next_key = self.next_key.clone();
         self.host.start_process(move |context| async move {
             let consensus = Consensus::new(context, config).and_then(|mut consensus| {
                 consensus.set_retained_block_count(retained_block_count);
@@ -63,6 +66,7 @@ impl Node {
                 Ok(consensus) => consensus,
                 Err(error) => return error.to_string(),
             };
+            next_key.into_iter().for_each(|key| consensus.get_handle().add_consensus_key(key));
             *handle.lock() = Some(consensus.get_handle());
             consensus.run(application).await.to_string()
         });
@@ -95,6 +99,7 @@ impl Cluster {
             application: Arc::default(),
             genesis: self.genesis.clone(),
             retained_block_count: RETAINED_BLOCK_COUNT,
+            next_key: None,
             identity,
             hooks: None,
             handle: Arc::default(),

@@ -1,9 +1,11 @@
 //! Validators join and leave at epoch boundaries, and clients follow from the genesis.
 
 use crate::cluster::{Cluster, create_genesis, create_validator_set, run_cluster};
-use gerdt_consensus::{VotingState, simulation::SimulatedIdentity};
-use gerdt_types::certificate::{FinalityError, FinalityProof, FinalityVerifier};
+use gerdt_consensus::VotingState;
+use gerdt_consensus::simulation::{SimulatedIdentity, VoteRecorder};
+use gerdt_types::certificate::{ConsensusKey, FinalityError, FinalityProof, FinalityVerifier};
 use gerdt_types::{Header, StateCommitment, ValidatorSet};
+use std::sync::Arc;
 
 fn approve_validators(cluster: &Cluster, validators: &ValidatorSet) {
     for node in &cluster.nodes {
@@ -103,4 +105,50 @@ fn an_unapproved_or_invalid_set_never_takes_effect() {
         cluster.wait_for_blocks(6).await;
         assert!(cluster.get_chain().iter().all(|header| header.next_validators.is_none()));
     });
+}
+
+/// Kills validator 3 of 4, approves a new consensus key for validator 0, and returns that key.
+fn approve_rotation_with_f_down(cluster: &mut Cluster) -> ConsensusKey {
+    let (key, mut validators) = (ConsensusKey::from_seed([9; 32]), create_validator_set(0..4));
+    let member = &mut validators.0[0];
+    member.consensus_key = key.get_public_key();
+    member.proof_of_possession = key.create_proof_of_possession(&member.operator_key);
+    approve_validators(cluster, &validators);
+    cluster.nodes[3].host.kill_process();
+    key
+}
+
+#[test]
+fn a_rotation_with_f_down_halts_only_until_the_next_key_is_added() {
+    run_cluster(4, create_genesis(4, 6), async |cluster| {
+        let key = approve_rotation_with_f_down(cluster);
+        cluster.sleep_ms(20_000).await;
+        assert_eq!(cluster.get_max_height(), 5);
+        cluster.nodes[0].get_handle().add_consensus_key(key);
+        cluster.wait_for_blocks(8).await;
+    });
+}
+
+#[test]
+fn a_rotation_with_f_down_survives_a_power_loss_on_either_side_of_the_boundary() {
+    for seed in 0..24 {
+        run_cluster(seed, create_genesis(4, 6), async |cluster| {
+            cluster.nodes[0].next_key = Some(approve_rotation_with_f_down(cluster));
+            let recorder = Arc::new(VoteRecorder::default());
+            cluster.nodes[0].restart_with_hooks(recorder.clone());
+            cluster.wait_until(|| cluster.get_max_height() >= 4 + seed % 3).await;
+            cluster.sleep_ms(cluster.simulation.sample_range(0..400)).await;
+            for node in &mut cluster.nodes[..if seed % 2 == 0 { 1 } else { 3 }] {
+                node.host.cut_power();
+                node.restart();
+            }
+            if seed % 4 == 0 {
+                cluster.nodes[0].erase_data();
+                cluster.nodes[0].restart();
+            }
+            cluster.wait_for_blocks(8).await;
+            assert_eq!(cluster.get_chain().last().unwrap().validator_set_index, 1);
+            assert_eq!(recorder.find_conflict(), None);
+        });
+    }
 }

@@ -1,0 +1,41 @@
+//! Loads the next consensus key before a rotation, without a restart.
+//!
+//! With f validators faulty, the first block of the new validator set needs a vote with the new
+//! key. A validator that holds both keys switches at the epoch boundary.
+
+use crate::Node;
+use gerdt_client::files::read_consensus_key;
+use gerdt_consensus::{Runtime, runtime::run_blocking};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// The status component with the next consensus key in hexadecimal, `none`, or a read error.
+pub const NEXT_KEY_COMPONENT: &str = "next_key";
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the file of the key that follows the one in `consensus_key_file`.
+pub fn get_next_key_path(consensus_key_file: &Path) -> PathBuf {
+    consensus_key_file.with_added_extension("next")
+}
+
+/// Passes each key that appears at `path` to consensus, until the future is dropped.
+pub(crate) async fn watch_next_key(context: impl Runtime, node: Node, path: PathBuf) {
+    loop {
+        let (node, path) = (node.clone(), path.clone());
+        run_blocking(&context, move || load_next_key(&node, &path)).await;
+        context.sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// An unreadable file is not fatal: it may be half copied, and the current key still votes.
+fn load_next_key(node: &Node, path: &Path) {
+    let description = match path.exists().then(|| read_consensus_key(path)) {
+        None => "none".to_owned(),
+        Some(Err(error)) => error.to_string(),
+        Some(Ok(key)) => {
+            node.get_consensus().add_consensus_key(key.clone());
+            hex::encode(key.get_public_key())
+        }
+    };
+    node.set_component_status(NEXT_KEY_COMPONENT, description);
+}
