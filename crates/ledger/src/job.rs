@@ -12,6 +12,10 @@ use gerdt_types::tables::{Batches, DisputeEvents, JobSpecs, Jobs, ResultRuns, Ta
 use gerdt_types::*;
 use std::collections::BTreeMap;
 
+/// Jobs are queued as equally long if a core prefetches at least this many of them. Their order
+/// hardly affects when a batch ends.
+const SHORT_JOBS_PER_PREFETCH: u64 = 16;
+
 /// The part of a job's record that clients do not need. Its size has a constant bound.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct JobState {
@@ -192,7 +196,8 @@ impl Ledger<'_> {
             RunStage::Queued => {
                 // Longest first, except that a job that is late already goes to the front.
                 let is_late = run.expiry_count > 0 || record.first_challenge_height.is_some();
-                let priority = if is_late { 0 } else { u64::MAX - state.terms.run_steps };
+                let priority =
+                    if is_late { 0 } else { u64::MAX - self.get_queue_steps(record, state) };
                 Some(encode_row::<QueuedJobs>(&(run.pool, priority, id), &()))
             }
             RunStage::Assigned(assignment) => {
@@ -213,6 +218,22 @@ impl Ledger<'_> {
             rows.push(encode_row::<Timers>(&Timer { queue, height, job: id, event }, &()));
         });
         rows
+    }
+
+    /// Returns the length by which a job is queued (S1). In whole blocks, jobs of similar length
+    /// keep the order of their indexes, so the jobs of one block share pages of the state tree
+    /// (journal/linear-cost.md). A job keeps the rule under which it was added.
+    fn get_queue_steps(&self, record: &Job, state: &JobState) -> u64 {
+        let (run_steps, rules) = (state.terms.run_steps, self.rules);
+        match self.version_3_height {
+            Some(height) if record.added_height >= height => {
+                let min_steps = rules.prefetch_steps / SHORT_JOBS_PER_PREFETCH;
+                rules
+                    .compute_run_blocks(run_steps.max(min_steps))
+                    .saturating_mul(rules.steps_per_block)
+            }
+            _ => run_steps,
+        }
     }
 
     fn visit_job_timers(

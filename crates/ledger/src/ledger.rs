@@ -2,7 +2,7 @@
 
 use crate::overlay::Overlay;
 use crate::scheduler::Pool;
-use crate::schema::{ChainState, ChainStates};
+use crate::schema::{ChainState, ChainStates, Version3Heights};
 use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::*;
 use std::{borrow::Cow, collections::BTreeSet};
@@ -60,6 +60,8 @@ pub struct Ledger<'a> {
     pub rules: &'a Parameters,
     /// The version of the rules for this block (U1).
     pub protocol_version: u32,
+    /// The first height under the rules of version 3, once that is active.
+    pub version_3_height: Option<Height>,
     pub validators: Cow<'a, ValidatorSet>,
     /// The number of validator set changes so far.
     pub set_index: u32,
@@ -79,6 +81,10 @@ impl<'a> Ledger<'a> {
             genesis,
             rules: &genesis.parameters,
             protocol_version: genesis.load_protocol_version(state)?,
+            version_3_height: match genesis.protocol_version {
+                3.. => Some(0),
+                _ => state.get_row::<Version3Heights>(&())?,
+            },
             validators,
             set_index,
             height,

@@ -54,6 +54,8 @@ define_tables! {
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
+    /// The first height under the rules of protocol version 3, if a block activated them.
+    Version3Heights = 200: () => Height;
 }
 
 define_tables! {

@@ -1,7 +1,7 @@
 //! Activation of a protocol version (U2, U4).
 
 use crate::ledger::*;
-use crate::schema::ResultSweepCursor;
+use crate::schema::{ResultSweepCursor, Version3Heights};
 use gerdt_types::tables::ActiveProtocolVersion;
 use gerdt_types::*;
 
@@ -13,6 +13,7 @@ impl Ledger<'_> {
             self.put_row::<ActiveProtocolVersion>(&(), &version);
             if self.protocol_version < 3 && version >= 3 {
                 self.put_row::<ResultSweepCursor>(&(), &JobId { batch: 0, index: 0 });
+                self.put_row::<Version3Heights>(&(), &(self.height + 1));
             }
         }
         Ok(())

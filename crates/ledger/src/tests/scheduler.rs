@@ -1,11 +1,20 @@
 //! Leases (S1-S4, C5).
 
 use super::support::*;
+use crate::{scheduler::Pool, schema::QueuedJobs};
 
 /// Creates a chain with one batch of jobs of `step_limits`, which [`WATCHER`] verifies.
 fn create_chain(step_limits: &[u64]) -> (TestChain, Trace) {
-    let mut genesis = create_genesis(4);
-    genesis.parameters.prefetch_steps = 10_000;
+    create_versioned_chain(PROTOCOL_VERSION, 10_000, step_limits)
+}
+
+fn create_versioned_chain(
+    protocol_version: u32,
+    prefetch_steps: u64,
+    step_limits: &[u64],
+) -> (TestChain, Trace) {
+    let mut genesis = Genesis { protocol_version, ..create_genesis(4) };
+    genesis.parameters.prefetch_steps = prefetch_steps;
     let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
     let jobs = step_limits.iter().enumerate();
     let jobs: Vec<_> =
@@ -22,7 +31,7 @@ fn list_job_indexes(chain: &TestChain, worker: WorkerId) -> Vec<u32> {
 
 #[test]
 fn both_pools_get_the_longest_jobs_first() {
-    let (mut chain, trace) = create_chain(&[100, 400, 200, 300]);
+    let (mut chain, trace) = create_chain(&[1000, 4000, 2000, 3000]);
     chain.apply_action(EXECUTOR, create_registration(Role::Executor, 2, 2));
     chain.apply_action(WATCHER, create_registration(Role::Watcher, 2, 2));
     chain.apply_action(get_sybil(0), create_registration(Role::Watcher, 2, 2));
@@ -33,6 +42,34 @@ fn both_pools_get_the_longest_jobs_first() {
     chain.apply_action(EXECUTOR, create_claim(get_job_id(3), &trace));
     chain.advance_blocks(1);
     assert_eq!(list_job_indexes(&chain, EXECUTOR), [1, 2]);
+}
+
+fn list_executor_queue(chain: &TestChain) -> Vec<(BatchNumber, u32)> {
+    let rows = chain.list_rows::<QueuedJobs>(&Pool::Executors);
+    rows.iter().map(|((_, _, job), ())| (job.batch, job.index)).collect()
+}
+
+#[test]
+fn version_3_queues_jobs_of_similar_length_by_index() {
+    // A block has 1,000 steps, and a sixteenth of `prefetch_steps` is three blocks.
+    let step_limits = [100, 3000, 3001, 1500, 4000, 4001];
+    for (version, expected) in [(2, [5, 4, 2, 1, 3, 0]), (3, [5, 2, 4, 0, 1, 3])] {
+        let (chain, _) = create_versioned_chain(version, 48_000, &step_limits);
+        assert_eq!(list_executor_queue(&chain), expected.map(|index| (0, index)));
+    }
+}
+
+#[test]
+fn jobs_that_were_added_before_version_3_keep_their_order_and_leave_the_queue() {
+    let (mut chain, _) = create_versioned_chain(2, 10_000, &[1100, 2500, 1200]);
+    chain.activate_protocol(3);
+    let jobs = Vec::from_iter(chain.list_rows::<JobSpecs>(&()).into_iter().map(|row| row.1));
+    chain.submit_batch(&jobs, &[WATCHER]);
+    assert_eq!(list_executor_queue(&chain), [(1, 1), (0, 1), (1, 0), (1, 2), (0, 2), (0, 0)]);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 8));
+    chain.advance_blocks(1);
+    assert_eq!(list_job_indexes(&chain, EXECUTOR), [0, 1, 2, 0, 1, 2]);
+    assert_eq!(list_executor_queue(&chain), []);
 }
 
 #[test]

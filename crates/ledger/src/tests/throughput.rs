@@ -1,5 +1,6 @@
 //! The CPU time of a night and of transfers on the real store (journal/block-execution.md). For
 //! 40,000 jobs: `GERDT_SCALE=20 cargo test --release -p gerdt-ledger throughput -- --nocapture`.
+//! `GERDT_JOB_COUNT` gives the same workers another number of jobs.
 
 use super::support::*;
 use crate::apply_block;
@@ -104,7 +105,11 @@ fn create_worker_transactions(
     let worker = chain.get_row::<Workers>(&id);
     let shards = Some(ShardCommitment { shard_count: VALIDATOR_COUNT as u16, root: Hash([1; 32]) });
     let mut tasks = chain.list_rows::<Tasks>(&id);
-    tasks.sort_by_key(|((_, job, _), _)| u64::MAX - get_step_limit(job.index as usize));
+    // S3.
+    tasks.sort_by_key(|(_, task)| match task {
+        Task::Execute { assigned_height, .. } => Some(*assigned_height),
+        _ => None,
+    });
     let (mut actions, mut released_jobs, mut finished_count) = (Vec::new(), Vec::new(), 0);
     for ((_, job, _), task) in tasks {
         let Task::Execute { is_claimable, occupies_slot, leading_trace, .. } = task else {
@@ -138,7 +143,7 @@ fn create_acknowledgements(chain: &mut TestChain, holder_index: usize) -> Vec<Tr
     actions.map(|action| chain.create_transaction(key, key, action)).collect()
 }
 
-/// Uneven lengths make the order of leases unrelated to the order of rows.
+/// Before protocol version 3, uneven lengths make the order of leases unrelated to the order of rows.
 fn get_step_limit(job_index: usize) -> u64 {
     1000 + job_index as u64 * 7919 % 10_007
 }
@@ -146,6 +151,7 @@ fn get_step_limit(job_index: usize) -> u64 {
 #[test]
 fn store_and_memory_agree_after_a_night() {
     let scale = read_setting("GERDT_SCALE", 1) as usize;
+    let job_count = read_setting("GERDT_JOB_COUNT", 2000 * scale as u64) as usize;
     let (mut chain, workers) = create_chain(120 * scale);
     let (executors, watchers) = workers.split_at(100 * scale);
     for &executor in executors {
@@ -157,7 +163,7 @@ fn store_and_memory_agree_after_a_night() {
     let elf = create_program(300);
     let program = hash_program(&elf);
     let jobs = Vec::from_iter(
-        (0..2000 * scale).map(|index| create_job_spec(index, program, get_step_limit(index))),
+        (0..job_count).map(|index| create_job_spec(index, program, get_step_limit(index))),
     );
     chain.apply_action(SUBMITTER, create_upload(&elf));
     let spec = create_batch_spec("night", &jobs, &[SUBMITTER]);
