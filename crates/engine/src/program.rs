@@ -65,6 +65,11 @@ impl LoadedProgram {
         }
     }
 
+    /// Returns how many translations have failed their equivalence proof. That costs only speed.
+    pub fn get_rejection_count(&self) -> u64 {
+        self.translator.as_ref().map_or(0, Translator::get_rejection_count)
+    }
+
     /// Returns the commitment from which c_0 follows.
     pub fn get_commitment(&self) -> ProgramCommitment {
         self.image.get_commitment()

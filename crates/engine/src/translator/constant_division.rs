@@ -33,13 +33,13 @@ impl Builder {
             Divw | Remw => {
                 let word = self.add_extension(dividend, 4, true);
                 let product = self.apply_constant(Mul, word, compute_factor(31 + bit_count));
-                self.shift_towards_zero(product, 31 + bit_count, word)
+                self.shift_towards_zero(Subw, product, 31 + bit_count, word)
             }
             Div | Rem => {
                 // Read as signed, the factor is 2^64 too small.
                 let high = self.apply_constant(Mulh, dividend, compute_factor(63 + bit_count));
                 let product = self.apply_operation(Add, high, dividend);
-                self.shift_towards_zero(product, bit_count - 1, dividend)
+                self.shift_towards_zero(Sub, product, bit_count - 1, dividend)
             }
             _ => return None,
         };
@@ -53,10 +53,16 @@ impl Builder {
     }
 
     /// The shift rounds down, so the quotient of a negative `dividend` is one more.
-    fn shift_towards_zero(&mut self, product: Value, amount: u64, dividend: Value) -> Value {
+    fn shift_towards_zero(
+        &mut self,
+        subtract: Operation,
+        product: Value,
+        amount: u64,
+        dividend: Value,
+    ) -> Value {
         let (floor, sign) =
             (self.apply_constant(Sra, product, amount), self.apply_constant(Sra, dividend, 63));
-        self.apply_operation(Sub, floor, sign)
+        self.apply_operation(subtract, floor, sign)
     }
 
     fn apply_operation(&mut self, operation: Operation, left: Value, right: Value) -> Value {

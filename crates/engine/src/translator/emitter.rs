@@ -6,6 +6,7 @@
 use super::allocator::{BlockEmitter, HostState};
 use super::conventions::Convention;
 use super::edge_emitter::{PendingEdge, emit_edges, get_exit_label};
+use super::equivalence::Contract;
 use super::frame::{FrameLayout, Trampoline};
 use super::hints::Hints;
 use super::ir::{Block, Edge, Target, Terminator};
@@ -24,7 +25,8 @@ pub struct MachineCode {
     pub image: Image,
     pub trampoline: Trampoline,
     pub frame: FrameLayout,
-    pub conventions: Vec<Option<Convention>>,
+    /// Each reachable tree's index, in ascending order, and what it expects.
+    pub contracts: Vec<(usize, Contract)>,
 }
 
 struct ProgramEmitter<'a> {
@@ -61,7 +63,11 @@ pub fn emit_program(plan: &Plan) -> MachineCode {
     (1..=PASS_COUNT).for_each(|pass| emitter.emit_trees(pass == PASS_COUNT));
     let ProgramEmitter { mut layout, frame, conventions, edges, .. } = emitter;
     let trampoline = emit_edges(plan, &conventions, &edges, &mut layout);
-    MachineCode { image: layout.link_image(), trampoline, frame, conventions }
+    let contracts = plan.list_reachable_trees().map(|index| {
+        let convention = conventions[index].expect("a reachable tree has a convention");
+        (index, Contract::for_tree(plan, index, convention))
+    });
+    MachineCode { image: layout.link_image(), trampoline, frame, contracts: contracts.collect() }
 }
 
 impl ProgramEmitter<'_> {

@@ -4,11 +4,11 @@
 //! ascending order the frame has the constants, the fields below, the guest registers' slots and the
 //! slots of other spilled values. The host stack holds only the return addresses of guest calls.
 
-use std::collections::HashMap;
-
 use gerdt_vm::instruction::register::RA;
+use indexmap::IndexSet;
 
 use super::conventions::Convention;
+use super::equivalence::Hint;
 use super::ir::{PC, REGISTER_COUNT};
 use super::layout::{Ending, Layout};
 use super::x86::Source::Immediate;
@@ -55,8 +55,15 @@ pub fn locate_initial_value(register: HostRegister) -> Location {
 /// The variable parts of a translation's frame.
 #[derive(Default)]
 pub struct FrameLayout {
-    constants: HashMap<u64, Location>,
+    constants: IndexSet<u64>,
     pub slot_count: usize,
+}
+
+/// A word that the code of a tree may access.
+pub enum FrameWord {
+    Constant(u64),
+    /// Has its own small index.
+    Writable(usize),
 }
 
 /// One thread's working memory for one translation.
@@ -68,8 +75,24 @@ pub struct Frame {
 
 impl FrameLayout {
     pub fn locate_constant(&mut self, constant: u64) -> Location {
-        let next_location = locate_field(FIELD_COUNT + self.constants.len());
-        *self.constants.entry(constant).or_insert(next_location)
+        locate_field(FIELD_COUNT + self.constants.insert_full(constant).0)
+    }
+
+    /// Returns the word at `offset` from `rbp`, unless only the trampoline may access it or it does not exist.
+    pub fn classify_word(&self, offset: i32) -> Option<FrameWord> {
+        const WRITABLE_FIELDS: [Location; 3] = [SCRATCH, EXIT_SOURCE, CALL_SOURCE];
+        let location = Location::from_offset(RBP, offset);
+        let distance = offset.abs_diff(FIRST_SLOT_OFFSET) as usize / 8;
+        if offset % 8 != 0 {
+            None
+        } else if offset >= FIRST_SLOT_OFFSET {
+            (distance < self.slot_count.max(REGISTER_COUNT))
+                .then_some(FrameWord::Writable(WRITABLE_FIELDS.len() + distance))
+        } else if distance > FIELD_COUNT {
+            self.constants.get_index(distance - FIELD_COUNT - 1).copied().map(FrameWord::Constant)
+        } else {
+            WRITABLE_FIELDS.iter().position(|&field| field == location).map(FrameWord::Writable)
+        }
     }
 
     pub fn create_frame(&self) -> Frame {
@@ -77,9 +100,9 @@ impl FrameLayout {
         let words = vec![0; field_count + self.slot_count.max(REGISTER_COUNT)];
         let mut frame =
             Frame { words, base_index: field_count + (-FIRST_SLOT_OFFSET / 8) as usize };
-        self.constants
-            .iter()
-            .for_each(|(&constant, &location)| *frame.get_word(location) = constant);
+        for (index, &constant) in (FIELD_COUNT..).zip(&self.constants) {
+            *frame.get_word(locate_field(index)) = constant;
+        }
         frame
     }
 }
@@ -111,6 +134,8 @@ pub struct Trampoline {
     pub return_exit: Label,
     /// Only saves the budget.
     pub fault_exit: Label,
+    /// Follows a return that empties the host stack.
+    pub stack_bottom: Label,
 }
 
 /// `continuations` has the label for a return to each instruction index, for when the host stack is empty.
@@ -143,7 +168,15 @@ pub fn emit_trampoline(layout: &mut Layout, continuations: Vec<(usize, Label)>) 
     assembler.emit_move(8, RDX, CALL_SOURCE);
     assembler.emit_move(8, EXIT_SOURCE, RDX);
     layout.define_fragment(unknown_callee_exit, 0.0, assembler, Ending::Jump(call_exit));
-    Trampoline { entry, exit, call_exit, unknown_callee_exit, return_exit, fault_exit }
+    Trampoline {
+        entry,
+        exit,
+        call_exit,
+        unknown_callee_exit,
+        return_exit,
+        fault_exit,
+        stack_bottom,
+    }
 }
 
 fn emit_prologue() -> Assembler {
@@ -165,6 +198,9 @@ fn emit_prologue() -> Assembler {
 
 fn emit_epilogue(is_fault: bool) -> Assembler {
     let mut assembler = Assembler::default();
+    if !is_fault {
+        assembler.add_hint(Hint::Exit);
+    }
     assembler.emit_move(8, SAVED_BUDGET, BUDGET);
     assembler.emit_move(8, RSP, HOST_STACK_POINTER);
     assembler.emit_move(8, RAX, Immediate(is_fault.into()));

@@ -2,6 +2,7 @@
 
 use petgraph::unionfind::UnionFind;
 
+use super::equivalence::Hint;
 use super::x86::Source::Immediate;
 use super::x86::{Assembler, ConditionCode, HostRegister, Label, Location, MemoryOperand};
 use crate::interpreter::get_pc;
@@ -58,9 +59,11 @@ pub struct Layout {
 
 /// Machine code, followed by jump tables.
 pub struct Image {
-    code: Vec<u8>,
+    pub code: Vec<u8>,
     tables: Vec<(JumpTable, Vec<(usize, Label)>)>,
     offsets: Vec<usize>,
+    /// By offset.
+    pub hints: Vec<(usize, Hint)>,
     pub size_bytes: usize,
 }
 
@@ -73,6 +76,7 @@ impl JumpTable {
         scratch: HostRegister,
     ) -> Location {
         let first_pc = get_pc(self.first_index) as i32;
+        assembler.add_hint(Hint::TableLookup);
         assembler.emit_lea(8, scratch, MemoryOperand::from_offset(pc, -first_pc));
         // One test rejects both a misaligned address and one outside the range.
         assembler.emit_test(8, scratch.into(), Immediate(!(4 * (self.entry_count as i32 - 1))));
@@ -160,12 +164,15 @@ impl Layout {
             let tail = self.follow_jumps(target).map(|(_, fragment)| fragment);
             if weight > 0.0
                 && tail.clone().any(|fragment| matches!(fragment.ending, Ending::Indirect))
-                && tail.clone().map(|fragment| fragment.code.get_size_bytes()).sum::<usize>()
+                && tail.map(|fragment| fragment.code.get_size_bytes()).sum::<usize>()
                     <= MAX_COPIED_BYTES
             {
                 let mut code = code.clone();
                 emit_ending(&mut code, ending, Some(target), |_| false);
-                tail.for_each(|fragment| code.append_code(&fragment.code));
+                for (label, fragment) in self.follow_jumps(target) {
+                    code.add_hint(Hint::Copy(label));
+                    code.append_code(&fragment.code);
+                }
                 self.define_fragment(Label(index), weight, code, Ending::Indirect);
             }
         }
@@ -255,7 +262,14 @@ impl Layout {
             size_bytes += 8 * table.entry_count;
         }
         let offsets: Vec<_> = aliases.iter().map(|alias| offsets[alias.0]).collect();
-        Image { code: assembler.link_code(&offsets), tables: self.tables, offsets, size_bytes }
+        let hints = std::mem::take(&mut assembler.hints);
+        Image {
+            code: assembler.link_code(&offsets),
+            tables: self.tables,
+            offsets,
+            hints,
+            size_bytes,
+        }
     }
 }
 

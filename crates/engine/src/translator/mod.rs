@@ -6,7 +6,8 @@
 //! 1. [`graph`], with [`inlining`], [`if_conversion`] and [`duplication`], and its [`partition`];
 //! 2. [`lowering`] to the [`ir`] through the [`simplifier`], until the [`signatures`] are stable;
 //! 3. [`liveness`], [`addressing`], [`sinking`], [`metering`] and [`usage`];
-//! 4. the [`emitter`], with [`selection`], the [`allocator`] and [`conventions`], and the [`layout`].
+//! 4. the [`emitter`], with [`selection`], the [`allocator`] and [`conventions`], and the [`layout`];
+//! 5. the proof of [`equivalence`], without which no code runs.
 //!
 //! Translated code never produces a state that is hashed. It stops a few thousand steps early, and the
 //! interpreter executes the last steps, every exit and every trap.
@@ -16,9 +17,12 @@ mod allocator;
 mod byte_fusion;
 mod constant_division;
 mod conventions;
+#[cfg(test)]
+mod corruption_tests;
 mod duplication;
 mod edge_emitter;
 mod emitter;
+mod equivalence;
 mod frame;
 mod graph;
 mod hints;
@@ -47,12 +51,14 @@ mod usage;
 mod wide_arithmetic;
 mod x86;
 
+use std::io;
 use std::sync::Arc;
 
 use gerdt_vm::instruction::register::RA;
 use gerdt_vm::{Cpu, Instruction, Program, Status, Trap, decode_instruction};
 use parking_lot::Mutex;
 
+use self::equivalence::Rejection;
 use self::ir::RegisterMask;
 use self::liveness::CONVERGENCE_STEPS;
 use self::partition::MAX_OVERRUN_STEPS;
@@ -63,7 +69,7 @@ use self::sandbox::Sandbox;
 use self::tiering::{SAMPLE_STEPS, Tiering};
 use self::translation::{Activation, Translation};
 use crate::instance::RunEnd;
-use crate::interpreter::{Interpreter, Observation, get_instruction_index};
+use crate::interpreter::{Interpreter, Observation, get_instruction_index, get_pc};
 use crate::memory::GuestMemory;
 use crate::{Cancellation, EngineError};
 
@@ -174,6 +180,41 @@ impl Translator {
         })?
     }
 
+    /// Returns the number of translations that have failed their proof.
+    pub fn get_rejection_count(&self) -> u64 {
+        self.tiering.lock().rejection_count
+    }
+
+    fn translate_profile(&self, profile: &Profile) -> io::Result<()> {
+        let plan = Plan::new(&self.code, profile);
+        let (translation, result) = match Translation::new(&plan) {
+            Ok(outcome) => (
+                outcome.inspect_err(|rejections| self.exclude_trees(&plan, rejections)).ok(),
+                Ok(()),
+            ),
+            Err(error) => (None, Err(error)),
+        };
+        self.tiering.lock().finish_translation(translation, plan.estimate_cost_steps());
+        result
+    }
+
+    /// Leaves the instructions of the trees in `rejections` to the interpreter.
+    fn exclude_trees(&self, plan: &Plan, rejections: &[Rejection]) {
+        let indices = plan.list_instruction_indices(
+            rejections.iter().filter_map(|rejection| rejection.tree_index),
+        );
+        tracing::warn!(
+            program = ?self.code.program,
+            pc = indices.first().map(|&index| format!("{:#x}", get_pc(index))),
+            instruction_count = indices.len(),
+            reason = rejections[0].reason,
+            "translated code failed its equivalence proof and will be interpreted"
+        );
+        let mut tiering = self.tiering.lock();
+        tiering.rejection_count += 1;
+        indices.into_iter().for_each(|index| tiering.profile.exclude_instruction(index));
+    }
+
     fn record_steps(&self, steps: &[Observation], weight: u64) {
         self.tiering.lock().profile.record_steps(&self.code.instructions, steps, weight);
     }
@@ -219,6 +260,8 @@ impl Run<'_, '_> {
                 self.exit_step = self.cpu.step_count;
                 if let Some((index, next_index)) =
                     activation.get_exit_source().zip(get_instruction_index(self.cpu.pc))
+// The proof does not cover this index.
+&& let Some(Instruction::Branch { .. } | Instruction::Jalr { .. }) = self.translator.code.instructions.get(index)
                 {
                     self.translator
                         .record_steps(&[Observation { index, next_index, operands: [0; 2] }], 1);
@@ -281,14 +324,11 @@ impl Run<'_, '_> {
 
     /// Translates the program if that is due, and switches to the latest translation.
     fn update_activation(&mut self) -> Result<(), EngineError> {
-        let mut tiering = self.translator.tiering.lock();
-        if let Some(profile) = tiering.start_translation() {
-            drop(tiering);
-            let translation = Translation::new(&Plan::new(&self.translator.code, &profile));
-            tiering = self.translator.tiering.lock();
-            tiering.finish_translation(translation)?;
+        let profile = self.translator.tiering.lock().start_translation();
+        if let Some(profile) = profile {
+            self.translator.translate_profile(&profile)?;
         }
-        if let Some(latest) = &tiering.translation
+        if let Some(latest) = &self.translator.tiering.lock().translation
             && self
                 .activation
                 .as_ref()

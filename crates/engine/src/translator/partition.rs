@@ -21,6 +21,8 @@ pub struct Root {
     pub weight: f32,
     /// True for the target of every backward edge.
     pub checks_budget: bool,
+    /// Bounds the steps since the last budget check.
+    pub unchecked_steps: usize,
 }
 
 pub struct Partition {
@@ -72,6 +74,7 @@ pub fn partition_graph(nodes: &[Node]) -> Partition {
         let checks_budget = node.boundary.is_none()
             && (arrival.is_loop_header || arrival.unchecked_steps > MAX_UNCHECKED_STEPS);
         let is_checked = checks_budget || node.boundary.is_some();
+        let unchecked_steps = if is_checked { 0 } else { arrival.unchecked_steps };
         if is_checked
             || arrival.edge_count > 1
             || arrival.is_switch_case
@@ -81,15 +84,14 @@ pub fn partition_graph(nodes: &[Node]) -> Partition {
             sizes.push(TreeSize::default());
             partition.tree_indices[node_index] = Some(arrival.tree_index);
             let weight = arrival.weight.max(node.successors.iter().map(|edge| edge.1).sum());
-            partition.roots.push(Root { node_index, weight, checks_budget });
+            partition.roots.push(Root { node_index, weight, checks_budget, unchecked_steps });
         }
         let (step_count, size) = (count_steps(node), &mut sizes[arrival.tree_index]);
         size.node_count += 1;
         size.operation_count += step_count + node.successors.len();
-        let unchecked_steps = step_count + if is_checked { 0 } else { arrival.unchecked_steps };
         for &(successor, _) in &node.successors {
             let next = &mut arrivals[successor];
-            next.unchecked_steps = next.unchecked_steps.max(unchecked_steps);
+            next.unchecked_steps = next.unchecked_steps.max(unchecked_steps + step_count);
             next.tree_index = arrival.tree_index;
         }
     }

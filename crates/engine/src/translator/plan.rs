@@ -1,5 +1,7 @@
 //! Runs the passes that precede register allocation.
 
+use std::collections::HashSet;
+
 use super::graph::{Node, build_graph};
 use super::ir::Tree;
 use super::lowering::Lowering;
@@ -8,6 +10,9 @@ use super::profile::Profile;
 use super::signatures::{Signature, lower_trees};
 use super::usage::{ParameterUsages, estimate_parameter_usages};
 use super::{Code, addressing, duplication, liveness, metering, sinking};
+
+const COST_STEPS_PER_NODE: usize = 200;
+const COST_STEPS_PER_VALUE: usize = 20;
 
 /// All vectors but `nodes` are indexed by tree.
 pub struct Plan<'a> {
@@ -52,6 +57,31 @@ impl<'a> Plan<'a> {
     /// Returns the index of a tree's first instruction, if that is known and lies in the code.
     pub fn get_start_index(&self, tree_index: usize) -> Option<usize> {
         self.get_node(tree_index).start_index.filter(|&index| index < self.code.instructions.len())
+    }
+
+    /// Returns the estimated time of this translation, in interpreted steps.
+    pub fn estimate_cost_steps(&self) -> u64 {
+        let value_count: usize = self.trees.iter().map(|tree| tree.expressions.len()).sum();
+        (COST_STEPS_PER_NODE * self.nodes.len()
+            + COST_STEPS_PER_VALUE * value_count
+            + 3 * self.code.instructions.len()) as u64
+    }
+
+    /// Returns the instructions of the trees at `tree_indices`.
+    pub fn list_instruction_indices(
+        &self,
+        tree_indices: impl Iterator<Item = usize>,
+    ) -> Vec<usize> {
+        let root_indices: HashSet<_> = self.roots.iter().map(|root| root.node_index).collect();
+        let mut pending_nodes: Vec<_> = tree_indices.map(|index| self.get_node(index)).collect();
+        let mut instruction_indices = Vec::new();
+        while let Some(node) = pending_nodes.pop() {
+            instruction_indices.extend(node.instruction_indices.clone());
+            let successors =
+                node.successors.iter().filter(|(index, _)| !root_indices.contains(index));
+            pending_nodes.extend(successors.map(|&(index, _)| &self.nodes[index]));
+        }
+        instruction_indices
     }
 
     pub fn list_reachable_trees(&self) -> impl Iterator<Item = usize> {

@@ -24,6 +24,8 @@ pub struct Profile {
     pub root_indices: BTreeSet<usize>,
     /// `None` if the divisor has varied or an operand was out of range.
     divisors: BTreeMap<usize, Option<i32>>,
+    /// The instructions whose translation has failed its proof. Their counts stay zero.
+    excluded_indices: BTreeSet<usize>,
     /// The number of distinct edges, which is slightly more than that of the executed instructions.
     pub edge_count: u64,
     pub step_count: u64,
@@ -41,10 +43,27 @@ impl Profile {
         }
     }
 
+    /// Leaves the instruction at `index` to the interpreter for good.
+    pub fn exclude_instruction(&mut self, index: usize) {
+        self.edge_counts[index] = [0; 2];
+        self.excluded_indices.insert(index);
+    }
+
+    /// Changes whenever the code to translate does.
+    pub fn get_size(&self) -> u64 {
+        self.edge_count + (self.root_indices.len() + self.excluded_indices.len()) as u64
+    }
+
     /// Records consecutive steps, each of which stands for `weight` steps.
     pub fn record_steps(&mut self, code: &[Instruction], steps: &[Observation], weight: u64) {
         self.step_count = self.step_count.saturating_add(weight * steps.len() as u64);
         for &Observation { index, next_index, operands } in steps {
+            if self.excluded_indices.contains(&index) {
+                let is_root =
+                    next_index < code.len() && !self.excluded_indices.contains(&next_index);
+                self.root_indices.extend(is_root.then_some(next_index));
+                continue;
+            }
             let count = &mut self.edge_counts[index][usize::from(next_index != index + 1)];
             self.edge_count += add_weight(count, weight);
             match code[index] {

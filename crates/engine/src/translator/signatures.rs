@@ -57,7 +57,8 @@ impl Fact {
 }
 
 impl Signature {
-    const UNKNOWN: Self = Self { facts: [Fact::Bits(KnownBits::UNKNOWN); _], unextended_mask: 0 };
+    pub const UNKNOWN: Self =
+        Self { facts: [Fact::Bits(KnownBits::UNKNOWN); _], unextended_mask: 0 };
 }
 
 #[derive(Clone, Default)]

@@ -320,12 +320,8 @@ impl Builder {
             _ => self.create_comparison(condition, left, right),
         };
         if comparison.right == zero
-            && let Expression::Binary {
-                operator: Operator::Sub | Operator::Xor,
-                width,
-                left,
-                right,
-            } = self.tree.expressions[comparison.left]
+            && let Expression::Binary { operator: Operator::Xor, width, left, right } =
+                self.tree.expressions[comparison.left]
         {
             comparison =
                 Comparison { width: width.min(comparison.width), left, right, ..comparison };

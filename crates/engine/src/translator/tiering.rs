@@ -1,6 +1,5 @@
 //! Decides when to sample a program and when to translate it again.
 
-use std::io;
 use std::sync::Arc;
 
 use super::profile::Profile;
@@ -26,10 +25,12 @@ const MISS_LIMIT_DIVISOR: u64 = 48;
 pub struct Tiering {
     pub translation: Option<Arc<Translation>>,
     pub profile: Profile,
+    /// The translations that have failed their proof.
+    pub rejection_count: u64,
     /// Whether a thread is translating. The others carry on meanwhile.
     is_translating: bool,
     /// The profile's size when the last translation began.
-    translated_size: (u64, usize),
+    translated_size: u64,
     /// The steps of untranslated code since then.
     miss_steps: u64,
     /// All steps since then.
@@ -46,8 +47,9 @@ impl Tiering {
         Self {
             translation: None,
             profile,
+            rejection_count: 0,
             is_translating: false,
-            translated_size: (0, 0),
+            translated_size: 0,
             miss_steps: 0,
             slice_steps: 0,
             miss_limit: MIN_MISS_LIMIT,
@@ -88,12 +90,8 @@ impl Tiering {
         self.miss_steps > self.miss_limit
     }
 
-    fn get_profile_size(&self) -> (u64, usize) {
-        (self.profile.edge_count, self.profile.root_indices.len())
-    }
-
     fn has_new_code(&self) -> bool {
-        self.get_profile_size() != self.translated_size
+        self.profile.get_size() != self.translated_size
     }
 
     /// Returns the profile if the caller should translate it now.
@@ -109,18 +107,16 @@ impl Tiering {
             self.sample_count = 0;
             self.sample_interval = MAX_SAMPLE_INTERVAL.min(self.sample_interval * ROUND_GROWTH);
         }
-        (self.is_translating, self.translated_size) = (true, self.get_profile_size());
+        (self.is_translating, self.translated_size) = (true, self.profile.get_size());
 
         Some(self.profile.clone())
     }
 
-    /// Ends what [`Self::start_translation`] began.
-    pub fn finish_translation(&mut self, result: io::Result<Translation>) -> io::Result<()> {
+    /// Ends what [`Self::start_translation`] began. Without a `translation`, the previous one stays.
+    pub fn finish_translation(&mut self, translation: Option<Translation>, cost_steps: u64) {
         (self.is_translating, self.miss_steps, self.slice_steps) = (false, 0, 0);
-        let translation = self.translation.insert(result?.into());
+        self.translation = translation.map(Arc::new).or(self.translation.take());
         self.translation_count += 1;
-        self.miss_limit =
-            MIN_MISS_LIMIT + translation.cost_steps * self.translation_count / MISS_LIMIT_DIVISOR;
-        Ok(())
+        self.miss_limit = MIN_MISS_LIMIT + cost_steps * self.translation_count / MISS_LIMIT_DIVISOR;
     }
 }

@@ -5,19 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use gerdt_vm::Cpu;
-use gerdt_vm::layout::PAGE_BYTES;
-use rustix::mm::MprotectFlags;
 
-use super::conventions::Convention;
 use super::emitter::{MachineCode, emit_program};
+use super::equivalence::{Contract, Rejection, list_rejections};
 use super::frame::{
     ENTRY_ADDRESS, EXIT_SOURCE, Frame, FrameLayout, SAVED_BUDGET, locate_initial_value, locate_slot,
 };
-use super::ir::{PC, REGISTER_COUNT, RegisterMask, list_bits};
-use super::layout::Image;
+use super::ir::{PC, REGISTER_COUNT};
 use super::plan::Plan;
 use super::sandbox::Sandbox;
-use super::signatures::Fact;
 use super::x86::Label;
 use crate::instance::RunEnd;
 use crate::interpreter::get_instruction_index;
@@ -26,19 +22,12 @@ use crate::mapping::Mapping;
 /// Bounds the copies of an inlined instruction whose facts are checked.
 const MAX_CANDIDATE_COUNT: usize = 8;
 
-const COST_STEPS_PER_NODE: usize = 200;
-const COST_STEPS_PER_VALUE: usize = 20;
-
 /// How the host enters a tree.
 struct EntryPoint {
     start_index: usize,
     address: usize,
-    /// The tree is correct only for registers that satisfy them.
-    facts: [Fact; REGISTER_COUNT],
-    /// The others may be wrong after an exit, and the code overwrites them without reading them.
-    live_mask: RegisterMask,
-    convention: Convention,
-    pending_steps: i32,
+    /// The tree is proven only for registers that satisfy its facts.
+    contract: Contract,
 }
 
 pub struct Translation {
@@ -52,8 +41,6 @@ pub struct Translation {
     entry_points: Vec<EntryPoint>,
     /// By instruction index.
     has_entry_point: Vec<bool>,
-    /// The estimated time of this translation, in interpreted steps.
-    pub cost_steps: u64,
 }
 
 /// A translation with one thread's frame for it.
@@ -63,45 +50,34 @@ pub struct Activation {
 }
 
 impl Translation {
-    pub fn new(plan: &Plan) -> io::Result<Self> {
-        let MachineCode { image, trampoline, frame, conventions } = emit_program(plan);
-        let code = map_image(&image)?;
+    /// Returns the translation of `plan` if its machine code is proven, and otherwise the failed proofs.
+    pub fn new(plan: &Plan) -> io::Result<Result<Self, Vec<Rejection>>> {
+        let machine_code = emit_program(plan);
+        let MachineCode { image, trampoline, .. } = &machine_code;
+        let code = Mapping::from_code(image.size_bytes, |bytes| {
+            image.write_bytes(bytes);
+            #[cfg(test)]
+            super::corruption_tests::corrupt_image(&machine_code, bytes);
+        })?;
+        // SAFETY: `from_code` has initialized these bytes and made them read-only.
+        let bytes = unsafe { std::slice::from_raw_parts(code.get_pointer(0), image.size_bytes) };
+        let rejections = list_rejections(plan, &machine_code, bytes);
+        if !rejections.is_empty() {
+            return Ok(Err(rejections));
+        }
         let start_address = code.get_pointer(0).addr();
-        let mut starts: Vec<_> = plan
-            .list_reachable_trees()
-            .filter_map(|index| Some((plan.get_start_index(index)?, index)))
-            .collect();
-        starts.sort_by_key(|&(start_index, index)| {
-            (
-                start_index,
-                plan.get_node(index).boundary.is_none(),
-                std::cmp::Reverse(plan.roots[index].weight as u64),
-            )
-        });
+        let entry_points = list_entry_points(plan, &machine_code, start_address);
         let mut has_entry_point = vec![false; plan.code.instructions.len()];
-        starts.iter().for_each(|&(start_index, _)| has_entry_point[start_index] = true);
-        let entry_points = starts.into_iter().map(|(start_index, index)| EntryPoint {
-            start_index,
-            address: start_address + image.get_offset(Label(index)),
-            facts: plan.signatures[index].facts,
-            live_mask: plan.code.get_exit_mask(Some(start_index)) & !(1 << PC),
-            convention: conventions[index].expect("a reachable tree has a convention"),
-            pending_steps: plan.pending_steps[index],
-        });
-        let value_count: usize = plan.trees.iter().map(|tree| tree.expressions.len()).sum();
-        Ok(Self {
+        entry_points.iter().for_each(|entry| has_entry_point[entry.start_index] = true);
+        Ok(Ok(Self {
             code,
             code_addresses: start_address..start_address + image.size_bytes,
             trampoline_offset: image.get_offset(trampoline.entry),
             fault_exit_address: start_address + image.get_offset(trampoline.fault_exit),
-            frame_layout: frame,
-            entry_points: entry_points.collect(),
+            entry_points,
             has_entry_point,
-            cost_steps: (COST_STEPS_PER_NODE * plan.nodes.len()
-                + COST_STEPS_PER_VALUE * value_count
-                + plan.code.instructions.len()
-                + image.size_bytes / 8) as u64,
-        })
+            frame_layout: machine_code.frame,
+        }))
     }
 
     /// Whether translated code can start at the instruction at `index` with `registers`.
@@ -116,8 +92,8 @@ impl Translation {
         let candidates =
             self.entry_points[first..].iter().take_while(|entry| entry.start_index == index);
         candidates.take(MAX_CANDIDATE_COUNT).find(|entry| {
-            list_bits(entry.live_mask)
-                .all(|register| entry.facts[register].admits_value(registers[register]))
+            let facts = &entry.contract.signature.facts;
+            (1..REGISTER_COUNT).all(|register| facts[register].admits_value(registers[register]))
         })
     }
 }
@@ -140,12 +116,12 @@ impl Activation {
         let entry = get_instruction_index(cpu.pc)
             .and_then(|index| translation.find_entry_point(index, &cpu.registers));
         let Some(entry) = entry else { return RunEnd::Completed };
-        for (register, host) in entry.convention.registers.into_iter().enumerate() {
+        for (register, host) in entry.contract.convention.registers.into_iter().enumerate() {
             let value = if register == PC { cpu.pc } else { cpu.registers[register] };
             *frame.get_word(locate_slot(register)) = value;
             host.into_iter().for_each(|host| *frame.get_word(locate_initial_value(host)) = value);
         }
-        *frame.get_word(SAVED_BUDGET) = budget + entry.pending_steps as u64;
+        *frame.get_word(SAVED_BUDGET) = budget + entry.contract.pending_steps as u64;
         *frame.get_word(ENTRY_ADDRESS) = entry.address as u64;
         sandbox.register_code(translation.code_addresses.clone(), translation.fault_exit_address);
         // SAFETY: The trampoline has this signature. Translated code accesses only its own tables and frame,
@@ -169,14 +145,22 @@ impl Activation {
     }
 }
 
-fn map_image(image: &Image) -> io::Result<Mapping> {
-    let size_bytes = (image.size_bytes as u64).next_multiple_of(PAGE_BYTES);
-    let mapping = Mapping::new(size_bytes)?;
-    // SAFETY: Nothing else refers to the new mapping, which is large enough for `image`.
-    unsafe {
-        mapping.protect_range(0..size_bytes, MprotectFlags::READ | MprotectFlags::WRITE)?;
-        image.write_bytes(std::slice::from_raw_parts_mut(mapping.get_pointer(0), image.size_bytes));
-        mapping.protect_range(0..size_bytes, MprotectFlags::READ | MprotectFlags::EXEC)?;
-    }
-    Ok(mapping)
+fn list_entry_points(
+    plan: &Plan,
+    machine_code: &MachineCode,
+    start_address: usize,
+) -> Vec<EntryPoint> {
+    let mut starts: Vec<_> = (machine_code.contracts.iter())
+        .filter_map(|(index, contract)| Some((plan.get_start_index(*index)?, *index, contract)))
+        .collect();
+    starts.sort_by_key(|&(start_index, index, _)| {
+        let weight = plan.roots[index].weight as u64;
+        (start_index, plan.get_node(index).boundary.is_none(), std::cmp::Reverse(weight))
+    });
+    let entry_points = starts.into_iter().map(|(start_index, index, &contract)| EntryPoint {
+        start_index,
+        address: start_address + machine_code.image.get_offset(Label(index)),
+        contract,
+    });
+    entry_points.collect()
 }

@@ -3,6 +3,7 @@
 use gerdt_vm::instruction::Operation::{self, *};
 
 use super::allocator::BlockEmitter;
+use super::equivalence::{DivisionHint, Hint};
 use super::ir::Value;
 use super::simplifier::get_width;
 use super::x86::Source::Immediate;
@@ -58,7 +59,15 @@ impl BlockEmitter<'_> {
             dividend: left,
             divisor: right,
         };
-        assembler.append_code(&division.emit_cases(expected_divisor));
+        let cases = division.emit_cases(expected_divisor);
+        let size_bytes = cases.get_size_bytes();
+        assembler.add_hint(Hint::Division(DivisionHint {
+            operation,
+            divisor: right,
+            expected_divisor,
+            size_bytes,
+        }));
+        assembler.append_code(&cases);
         RAX
     }
 
@@ -86,7 +95,11 @@ impl Division {
                 self.divisor,
                 Immediate(special_divisor),
             );
-            code.emit_alternatives(!ConditionCode::EQUAL, &other_cases, &self.emit_special_case());
+            code.emit_alternatives(
+                !ConditionCode::EQUAL,
+                &other_cases,
+                &self.emit_special_case(special_divisor),
+            );
         }
         if let Some(divisor) = expected_divisor {
             let other_cases = std::mem::take(&mut code);
@@ -107,7 +120,7 @@ impl Division {
         let mut code = Assembler::default();
         match self.is_signed {
             true => code.emit_dividend_extension(self.width),
-            false => code.emit_arithmetic(Arithmetic::Xor, 4, RDX, RDX),
+            false => code.emit_constant(RDX, 0),
         }
         code.emit_unary(
             if self.is_signed { Unary::Idiv } else { Unary::Div },
@@ -118,31 +131,28 @@ impl Division {
         code
     }
 
-    fn emit_special_case(&self) -> Assembler {
-        let (mut code, Self { width, divisor, .. }) = (Assembler::default(), *self);
-        if self.is_remainder {
-            // `dividend & !divisor` is the dividend for 0, and 0 for -1.
-            code.emit_arithmetic(Arithmetic::Or, width, RAX, divisor);
-            code.emit_arithmetic(Arithmetic::Xor, width, RAX, divisor);
-        } else {
-            // `!((dividend - 1) & divisor)` is -1 for 0, and `-dividend` for -1.
-            code.emit_arithmetic(Arithmetic::Sub, width, RAX, Immediate(1));
-            code.emit_arithmetic(Arithmetic::And, width, RAX, divisor);
-            code.emit_unary(Unary::Not, width, RAX);
+    /// `divisor` is 0 or -1.
+    fn emit_special_case(&self, divisor: i32) -> Assembler {
+        let mut code = Assembler::default();
+        match (self.is_remainder, divisor) {
+            (true, 0) => {}
+            (true, _) => code.emit_constant(RAX, 0),
+            (false, 0) => code.emit_constant(RAX, u64::MAX),
+            (false, _) => code.emit_unary(Unary::Neg, self.width, RAX),
         }
         code
     }
 
     /// Divides a non-negative dividend by `divisor >= 2`.
     ///
-    /// With `b = ceil(log2(divisor))`, `ceil(2^(63 + b) / divisor)` fits 64 bits. Its rounding adds less
-    /// than `2^-b <= 1 / divisor` to the quotient of a 63-bit dividend, so the floor is exact.
+    /// With `b = ceil(log2(divisor))`, `floor(2^(63 + b) / divisor) + 1` fits 64 bits. Its rounding adds
+    /// less than `2^-b <= 1 / divisor` to the quotient of a 63-bit dividend, so the floor is exact.
     fn emit_reciprocal_case(&self, divisor: i32) -> Assembler {
         let (mut code, bit_count) = (Assembler::default(), (divisor - 1).ilog2() + 1);
         if self.width == 4 {
             code.emit_extension(4, false, RAX, RAX);
         }
-        code.emit_constant(RDX, (1u128 << (63 + bit_count)).div_ceil(divisor as u128) as u64);
+        code.emit_constant(RDX, ((1u128 << (63 + bit_count)) / divisor as u128 + 1) as u64);
         code.emit_wide_multiplication(RAX, RAX, RAX.into());
         code.emit_shift(Shift::Shr, 8, RAX, bit_count as u8 - 1);
         if self.is_remainder {

@@ -1,7 +1,9 @@
 //! Encodes the few x86-64 instructions that the translator emits. A `width` is in bytes.
 
+use super::equivalence::Hint;
+
 /// A general-purpose register by its encoding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HostRegister(pub u8);
 
 pub const RAX: HostRegister = HostRegister(0);
@@ -100,7 +102,6 @@ pub enum Shift {
 #[derive(Clone, Copy)]
 pub enum Unary {
     Pop = 0x8f0,
-    Not = 0xf72,
     Neg = 0xf73,
     Mul = 0xf74,
     Imul = 0xf75,
@@ -149,6 +150,8 @@ struct Relocation {
 pub struct Assembler {
     bytes: Vec<u8>,
     relocations: Vec<Relocation>,
+    /// By offset.
+    pub hints: Vec<(usize, Hint)>,
 }
 
 impl Assembler {
@@ -162,7 +165,14 @@ impl Assembler {
             ..relocation
         };
         self.relocations.extend(code.relocations.iter().map(move_relocation));
+        self.hints
+            .extend(code.hints.iter().map(|&(offset, hint)| (self.bytes.len() + offset, hint)));
         self.bytes.extend(&code.bytes);
+    }
+
+    /// Describes the instructions that follow.
+    pub fn add_hint(&mut self, hint: Hint) {
+        self.hints.push((self.bytes.len(), hint));
     }
 
     /// Returns the code, given the offset of each label from its start.

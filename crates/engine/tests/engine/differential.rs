@@ -16,7 +16,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::generator::{MEMORY_BYTES, RAM_BASE, generate_code, generate_drifting_code};
-use crate::support::{FLOOD_ELF, create_execution, create_job, create_reference};
+use crate::support::{
+    FLOOD_ELF, assert_no_rejection, create_execution, create_job, create_reference,
+};
 
 /// Runs of this length use translated code.
 pub const LONG_RUN_STEPS: Range<u64> = 140_000..200_000;
@@ -51,6 +53,12 @@ fn create_jobs(elf: &[u8], step_limit: u64) -> [JobDefinition; 2] {
     })
 }
 
+fn compute_output(job: JobDefinition) -> JobOutput {
+    let output = create_execution(&job).compute_trace(&Cancellation::default()).unwrap();
+    assert_no_rejection(&job);
+    output
+}
+
 fn compare_at_random_steps(elf: &[u8], rng: &mut ChaCha8Rng) {
     let jobs = create_jobs(elf, rng.random_range(450_000..600_000));
     let mut reference = create_reference(elf, &jobs[0]);
@@ -64,6 +72,7 @@ fn compare_at_random_steps(elf: &[u8], rng: &mut ChaCha8Rng) {
         });
         assert_eq!(actual, [reference.compute_hash(); 2], "expected {:?}", reference.get_cpu());
     }
+    assert_no_rejection(&jobs[0]);
 }
 
 #[test]
@@ -125,8 +134,7 @@ fn profile_guided_translations_agree() {
             rng.random_range(LONG_RUN_STEPS),
         );
         let jobs = create_jobs(&elf, step_limit).map(|job| JobDefinition { stride, ..job });
-        let [actual, expected] =
-            jobs.map(|job| create_execution(&job).compute_trace(&Cancellation::default()).unwrap());
+        let [actual, expected] = jobs.map(compute_output);
         assert_eq!(actual, expected);
     });
 }
@@ -153,8 +161,7 @@ fn predicted_divisors_agree() {
         let data: Vec<u8> =
             (0..1024).flat_map(generate_operands).flat_map(u64::to_le_bytes).collect();
         let jobs = create_jobs(&build_elf(&generate_division_loop(rng), &data), 24_000_000);
-        let [actual, expected] =
-            jobs.map(|job| create_execution(&job).compute_trace(&Cancellation::default()).unwrap());
+        let [actual, expected] = jobs.map(compute_output);
         assert_eq!((actual.cpu.status, actual), (Status::StepLimit, expected));
     });
 }

@@ -24,3 +24,8 @@ pub fn run_workload(workload: Workload) -> JobOutput {
     let job = create_job(workload, gerdt_vm::DEFAULT_STRIDE);
     create_execution(&job).compute_trace(&Cancellation::default()).unwrap()
 }
+
+/// A rejected translation is interpreted, which would hide a miscompilation from a comparison of states.
+pub fn assert_no_rejection(job: &JobDefinition) {
+    assert_eq!(job.program.get_rejection_count(), 0, "a translation failed its equivalence proof");
+}

@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use crate::differential::{LONG_RUN_STEPS, for_each_seed};
 use crate::generator::generate_code;
-use crate::support::create_execution;
+use crate::support::{assert_no_rejection, create_execution};
 
 fn create_job(elf: &[u8], engine: Engine, step_limit: u64, stride: u64) -> JobDefinition {
     let program = LoadedProgram::load(elf, engine).unwrap();
@@ -27,11 +27,12 @@ fn create_job(elf: &[u8], engine: Engine, step_limit: u64, stride: u64) -> JobDe
 fn compare_traces(elf: &[u8], segment_count: u64, stride: u64) {
     let (create_job, cancellation) =
         (|engine| create_job(elf, engine, segment_count * stride, stride), Cancellation::default());
-    let executions = [Engine::default(), Engine::Interpreter]
-        .map(|engine| create_execution(&create_job(engine)));
+    let jobs = [Engine::default(), Engine::Interpreter].map(create_job);
+    let executions = jobs.each_ref().map(create_execution);
     let [actual, expected] =
         executions.each_ref().map(|execution| execution.compute_trace(&cancellation).unwrap());
     assert_eq!((actual.cpu.status, &actual), (Status::StepLimit, &expected));
+    assert_no_rejection(&jobs[0]);
 
     let (checkpoints, index) = (expected.trace.checkpoints, segment_count * 3 / 4);
     let state = executions[0].export_state(index * stride, &cancellation).unwrap();

@@ -1,0 +1,131 @@
+//! What a path does besides changing registers: its memory accesses and its step count.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gerdt_vm::layout::PROGRAM_BASE;
+
+use super::sums::LinearForm;
+use super::terms::{Atom, Bit, FALSE, TRUE, Terms, Word, advance_bit};
+use super::{Proof, require};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Access {
+    address: LinearForm,
+    byte_count: u8,
+    /// `None` for a load.
+    stored: Option<Word>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Effects {
+    /// The steps that run under every condition.
+    pub step_count: i64,
+    /// Further steps since the last comparison, each with its condition.
+    conditional_steps: Vec<(Bit, i64)>,
+    /// The accesses since the last comparison.
+    accesses: Vec<Access>,
+    /// The number of sequences of stores that no load or comparison interrupts.
+    memory_version: u32,
+}
+
+impl Effects {
+    pub fn count_steps_if(&mut self, condition: Bit, step_count: i64) {
+        match condition {
+            FALSE => {}
+            TRUE => self.step_count += step_count,
+            _ => self.conditional_steps.push((condition, step_count)),
+        }
+    }
+
+    /// Returns the zero-extended value. `guest_code` is the immutable memory from [`PROGRAM_BASE`].
+    pub fn load_word(
+        &mut self,
+        address: LinearForm,
+        byte_count: u8,
+        guest_code: &[u32],
+        terms: &mut Terms,
+    ) -> Word {
+        let read_code_byte = |index: u64| {
+            let offset = (address.constant + index).checked_sub(PROGRAM_BASE)? as usize;
+            Some(u64::from(guest_code.get(offset / 4)?.to_le_bytes()[offset % 4]) << (8 * index))
+        };
+        if terms.sums.get_summands(address).is_empty()
+            && let Some(value) = (0..byte_count.into()).map(read_code_byte).sum()
+        {
+            return Word::Constant(value);
+        }
+        self.accesses.push(Access { address, byte_count, stored: None });
+        let start = 8 * (address.constant as usize % 8);
+        let end = start + 8 * usize::from(byte_count);
+        let mut bits = [FALSE; 128];
+        for (index, bits) in bits[..end].chunks_mut(64).enumerate() {
+            let address = address.add_constant((8 * index).wrapping_sub(start / 8) as u64);
+            let first = terms.intern_atom(Atom::Memory { address, version: self.memory_version });
+            bits.iter_mut().enumerate().for_each(|(index, bit)| *bit = advance_bit(first, index));
+        }
+        terms.create_word(|index| bits[start + index])
+    }
+
+    pub fn store_word(
+        &mut self,
+        address: LinearForm,
+        byte_count: u8,
+        word: Word,
+        terms: &mut Terms,
+    ) {
+        self.memory_version +=
+            u32::from(self.accesses.last().is_none_or(|last| last.stored.is_none()));
+        let stored = Some(terms.truncate_word(word, 8 * u32::from(byte_count)));
+        self.accesses.push(Access { address, byte_count, stored });
+    }
+
+    /// Proves that both sides have had the same accesses and conditional steps since the last comparison.
+    ///
+    /// By induction, the memory of each version is then the same, and one side faults only if the other does.
+    pub fn prove_equal(&mut self, other: &mut Self, terms: &Terms) -> Proof {
+        require(
+            self.conditional_steps == other.conditional_steps,
+            "conditional step counts differ",
+        )?;
+        require(
+            self.accesses == other.accesses || self.list_phases(terms) == other.list_phases(terms),
+            "memory accesses differ",
+        )?;
+        for effects in [self, other] {
+            effects.conditional_steps.clear();
+            effects.accesses.clear();
+        }
+        Ok(())
+    }
+
+    fn list_phases(&self, terms: &Terms) -> Vec<Phase> {
+        let is_same_phase = |left: &Access, right: &Access| match (left.stored, right.stored) {
+            (None, None) => true,
+            // Addresses with different summands may overlap, so their order matters.
+            (Some(_), Some(_)) => left.address.list_index == right.address.list_index,
+            _ => false,
+        };
+        let create_phase = |accesses: &[Access]| {
+            let mut phase = Phase::default();
+            for &Access { address, byte_count, stored } in accesses {
+                let addresses = (0..byte_count.into())
+                    .map(|index| (address.list_index, address.add_constant(index).constant));
+                match stored.map(|word| terms.get_bits(word)) {
+                    None => phase.loaded_addresses.extend(addresses),
+                    Some(bits) => {
+                        phase.stored_bytes.extend(addresses.zip(bits.as_chunks().0.to_vec()))
+                    }
+                }
+            }
+            phase
+        };
+        self.accesses.chunk_by(is_same_phase).map(create_phase).collect()
+    }
+}
+
+/// Consecutive loads, or consecutive stores at constant distances, split into bytes.
+#[derive(Default, PartialEq, Eq)]
+struct Phase {
+    loaded_addresses: BTreeSet<(u32, u64)>,
+    stored_bytes: BTreeMap<(u32, u64), [Bit; 8]>,
+}

@@ -1,0 +1,181 @@
+//! Executes RV64IM symbolically.
+
+use foldhash::HashMap;
+use gerdt_vm::Instruction;
+use gerdt_vm::instruction::{Operation, Register};
+
+use super::effects::Effects;
+use super::terms::{Bit, FALSE, Gate, TRUE, Terms, Word, ZERO, invert_bit};
+use super::{Proof, require};
+use crate::interpreter::{get_instruction_index, get_pc};
+use crate::translator::Code;
+use crate::translator::if_conversion::MAX_ARM_STEPS;
+use crate::translator::ir::{PC, REGISTER_COUNT};
+
+pub struct GuestCode<'a> {
+    pub code: &'a Code,
+    /// The branches whose two paths are merged, with the instruction index where they meet.
+    pub join_indices: HashMap<usize, usize>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct Guest {
+    /// The lowest bit of the pc is ignored.
+    pub registers: [Word; REGISTER_COUNT],
+    /// Bounds the steps since the budget was last known to be non-negative.
+    pub unchecked_steps: i64,
+    pub effects: Effects,
+}
+
+/// An executed branch whose direction is unknown.
+pub struct Branch {
+    pub condition: Bit,
+    /// The pc if `condition` holds, and the pc otherwise.
+    pub targets: [Word; 2],
+}
+
+impl Guest {
+    /// Returns the index of the next instruction, if the pc is a constant and aligned.
+    pub fn get_index(&self) -> Option<usize> {
+        let Word::Constant(pc) = self.registers[PC] else { return None };
+        get_instruction_index(pc & !1)
+    }
+
+    /// Runs until `step_count` steps have run or the pc is unknown. The caller continues a returned branch.
+    pub fn run_until(
+        &mut self,
+        step_count: i64,
+        code: &GuestCode,
+        terms: &mut Terms,
+    ) -> Proof<Option<Branch>> {
+        while let Some(index) = self.get_index().filter(|_| self.effects.step_count < step_count) {
+            if let Some(branch) = self.execute_instruction(index, code.code, terms)? {
+                let Some(&join_index) = code.join_indices.get(&index) else {
+                    return Ok(Some(branch));
+                };
+                self.merge_arms(branch, join_index, code.code, terms)?;
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_register(&self, register: Register) -> Word {
+        if register == 0 { ZERO } else { self.registers[usize::from(register)] }
+    }
+
+    fn execute_instruction(
+        &mut self,
+        index: usize,
+        code: &Code,
+        terms: &mut Terms,
+    ) -> Proof<Option<Branch>> {
+        let add_to_pc = |offset: i32| Word::Constant(get_pc(index).wrapping_add(offset as u64));
+        self.effects.step_count += 1;
+        self.unchecked_steps += 1;
+        self.registers[PC] = add_to_pc(4);
+        let (rd, word) = match *code
+            .instructions
+            .get(index)
+            .ok_or("the guest's pc leaves the code")?
+        {
+            Instruction::Lui { rd, immediate } => (rd, Word::Constant(immediate as u64)),
+            Instruction::Auipc { rd, immediate } => (rd, add_to_pc(immediate)),
+            Instruction::Jal { rd, offset } => {
+                self.registers[PC] = add_to_pc(offset);
+                (rd, add_to_pc(4))
+            }
+            Instruction::Jalr { rd, rs1, offset } => {
+                self.registers[PC] =
+                    terms.apply_constant(Operation::Add, self.read_register(rs1), offset as u64);
+                (rd, add_to_pc(4))
+            }
+            Instruction::Branch { offset: 4, .. } | Instruction::Fence => return Ok(None),
+            Instruction::Branch { condition, rs1, rs2, offset } => {
+                match terms.test_condition(
+                    condition,
+                    self.read_register(rs1),
+                    self.read_register(rs2),
+                ) {
+                    FALSE => {}
+                    TRUE => self.registers[PC] = add_to_pc(offset),
+                    condition => {
+                        return Ok(Some(Branch { condition, targets: [offset, 4].map(add_to_pc) }));
+                    }
+                }
+                return Ok(None);
+            }
+            Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
+                let address =
+                    terms.linearize_word(self.read_register(rs1), 32).add_constant(offset as u64);
+                let word =
+                    self.effects.load_word(address, byte_count, code.program.get_code(), terms);
+                (
+                    rd,
+                    if is_signed {
+                        terms.extend_sign(word, 8 * u32::from(byte_count))
+                    } else {
+                        word
+                    },
+                )
+            }
+            Instruction::Store { byte_count, rs1, rs2, offset } => {
+                let address =
+                    terms.linearize_word(self.read_register(rs1), 32).add_constant(offset as u64);
+                self.effects.store_word(address, byte_count, self.read_register(rs2), terms);
+                return Ok(None);
+            }
+            Instruction::OpImm { operation, rd, rs1, immediate } => {
+                (rd, terms.apply_constant(operation, self.read_register(rs1), immediate as u64))
+            }
+            Instruction::Op { operation, rd, rs1, rs2 } => (
+                rd,
+                terms.apply_operation(operation, self.read_register(rs1), self.read_register(rs2)),
+            ),
+            Instruction::Ecall | Instruction::Ebreak | Instruction::Illegal => {
+                return Err("the host continues after the guest's exit or trap");
+            }
+        };
+        if rd != 0 {
+            self.registers[usize::from(rd)] = word;
+        }
+        Ok(None)
+    }
+
+    fn merge_arms(
+        &mut self,
+        branch: Branch,
+        join_index: usize,
+        code: &Code,
+        terms: &mut Terms,
+    ) -> Proof {
+        let [taken, untaken] = branch.targets.map(|pc| self.run_arm(pc, join_index, code, terms));
+        let (taken, untaken) = (taken?, untaken?);
+        self.registers =
+            std::array::from_fn(|index| match (taken.registers[index], untaken.registers[index]) {
+                (left, right) if left == right => left,
+                (left, right) => terms.apply_gate(Gate::Select(branch.condition), left, right),
+            });
+        let common_steps = taken.effects.step_count.min(untaken.effects.step_count);
+        self.effects.step_count += common_steps;
+        self.unchecked_steps = taken.unchecked_steps.max(untaken.unchecked_steps);
+        for (arm, condition) in [(taken, branch.condition), (untaken, invert_bit(branch.condition))]
+        {
+            if arm.effects.step_count > common_steps {
+                self.effects.count_steps_if(condition, arm.effects.step_count - common_steps);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs a copy of the registers from `pc` to `join_index`. Its only effect is its step count.
+    fn run_arm(&self, pc: Word, join_index: usize, code: &Code, terms: &mut Terms) -> Proof<Self> {
+        const MESSAGE: &str = "a merged path branches, accesses memory or misses its join";
+        let mut arm = Self { effects: Effects::default(), ..*self };
+        arm.registers[PC] = pc;
+        while arm.get_index() != Some(join_index) {
+            let branch = arm.execute_instruction(arm.get_index().ok_or(MESSAGE)?, code, terms)?;
+            require(branch.is_none() && arm.effects.step_count <= MAX_ARM_STEPS as i64, MESSAGE)?;
+        }
+        arm.effects.prove_equal(&mut Effects::default(), terms).map(|()| arm)
+    }
+}

@@ -1,0 +1,79 @@
+//! Recognizes the instructions that jump or call through a table.
+
+use iced_x86::{Code, OpKind, Register};
+
+use super::host::{Host, HostCode, convert_register};
+use super::{Proof, require};
+use crate::translator::x86::HostRegister;
+
+/// Continues at entry `i` of the table if `pc` holds `first_pc + 4 * i`, and otherwise jumps to `default_address`.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct TableLookup {
+    pub pc: HostRegister,
+    first_pc: u64,
+    table_address: u64,
+    entry_count: usize,
+    pub default_address: u64,
+    /// Whether the entry is called.
+    pub is_call: bool,
+}
+
+impl TableLookup {
+    /// Decodes the following instructions and advances `host` past them.
+    ///
+    /// ```text
+    /// lea  scratch, [pc - first_pc]
+    /// test scratch, !(4 * (entry_count - 1))
+    /// jne  default_address
+    /// lea  scratch, [table_address - 2 * first_pc]
+    /// jmp  [scratch + 2 * pc]                         ; or call
+    /// ```
+    pub fn decode(host: &mut Host, code: &mut HostCode) -> Proof<Self> {
+        let [subtraction, test, branch, base, jump] =
+            [(); _].map(|()| host.fetch_instruction(code));
+        let (subtraction, test, branch, base, jump) = (subtraction?, test?, branch?, base?, jump?);
+        let (pc, scratch) = (subtraction.memory_base(), subtraction.op0_register());
+        let offset_mask = !test.immediate32to64() as u64;
+        let entry_count = (offset_mask / 4 + 1) as usize;
+        let is_lookup = [subtraction, test, branch, base].map(|instruction| instruction.code())
+            == [Code::Lea_r64_m, Code::Test_rm64_imm32, Code::Jne_rel32_64, Code::Lea_r64_m]
+            && matches!(jump.code(), Code::Jmp_rm64 | Code::Call_rm64)
+            && (pc.is_gpr64() && pc != scratch && subtraction.memory_index() == Register::None)
+            && (test.op0_kind() == OpKind::Register && test.op0_register() == scratch)
+            && (offset_mask.is_multiple_of(4) && entry_count.is_power_of_two())
+            && [base.op0_register(), base.memory_base()] == [scratch, Register::RIP]
+            && (jump.op0_kind() == OpKind::Memory && !jump.has_segment_prefix())
+            && (jump.memory_base(), jump.memory_index(), jump.memory_index_scale())
+                == (scratch, pc, 2);
+        require(is_lookup, "a table lookup has unexpected instructions")?;
+        (host[convert_register(scratch)?], host.flags) = (None, None);
+        let first_pc = subtraction.memory_displacement64().wrapping_neg();
+        Ok(Self {
+            pc: convert_register(pc)?,
+            first_pc,
+            table_address: base.memory_displacement64().wrapping_add(first_pc.wrapping_mul(2)),
+            entry_count,
+            default_address: branch.near_branch_target(),
+            is_call: jump.code() == Code::Call_rm64,
+        })
+    }
+
+    fn read_entries<'a>(&self, code: &HostCode<'a>) -> Proof<&'a [[u8; 8]]> {
+        code.read_table(self.table_address, self.entry_count).ok_or("a table leaves the image")
+    }
+
+    /// Returns the host address that `pc` leads to.
+    pub fn find_target(&self, pc: u64, code: &HostCode) -> Proof<u64> {
+        let offset = pc.wrapping_sub(self.first_pc) as usize;
+        let entry = self.read_entries(code)?.get(offset / 4).filter(|_| offset.is_multiple_of(4));
+        Ok(entry.map_or(self.default_address, |&entry| u64::from_le_bytes(entry)))
+    }
+
+    /// Returns each pc that leads to another host address than the default, with that address.
+    pub fn list_targets(&self, code: &HostCode) -> Proof<Vec<(u64, u64)>> {
+        let targets = (0..).zip(self.read_entries(code)?).map(|(index, &entry): (u64, _)| {
+            (self.first_pc.wrapping_add(4 * index), u64::from_le_bytes(entry))
+        });
+        Ok(targets.filter(|&(_, address)| address != self.default_address).collect())
+    }
+}
