@@ -33,3 +33,15 @@ expiry. The ledger instead keeps each transfer under a name that its sender choo
 A higher floor is half wasted, because an attacker on both sides collects the winner's share. The replay price burdens only long
 jobs, and at x 10 changes nothing above a limit of 258,000. At x 100 a verifier would need 1.07 billion to fund a night. The
 attack delays only jobs whose honest workers have all died, which does not justify that.
+
+## Funds for a submission
+
+`batch submit` counted only its `AddJobs` transactions, at the minimum fee. Reading it against the ledger showed four faults. The program,
+the data file and `CreateBatch` were not counted. The data file was paid for before the check. The account's own watchers could bond the
+balance that later jobs needed. And a concurrent submission's escrow could look like a lack of funds.
+
+| Option | Verdict |
+|---|---|
+| Escrow all fees at `CreateBatch` | Changes a stored struct, and transaction fees are not known in advance |
+| Require fees at their cap, 1,024 times the minimum | Refuses submissions that would succeed, and does not stop the bonds |
+| Require the complete minimum, warn below the cap, and wait out bonds and raised fees | Chosen. A submission that still runs out names the amount that completes it |

@@ -103,12 +103,13 @@ impl NativeClient {
             let (JobList { jobs, programs }, data) =
                 table.parse_jobs().map_err(Error::new::<InvalidInputError>)?;
             let signer = config.load_signer()?;
-            if let Some(data) = data {
-                client.upload_data(&signer, &data).await?;
-            }
             let verifiers =
                 if no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
             let request = BatchRequest { name: batch_id, jobs, programs, verifiers };
+            if let Some(data) = data {
+                client.validate_submission(signer.get_account(), &request, Some(&data)).await?;
+                client.upload_data(&signer, &data).await?;
+            }
             Ok(encode_json(&client.submit_batch(&signer, &request, drop).await?))
         })
     }

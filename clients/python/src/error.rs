@@ -61,9 +61,11 @@ impl From<BatchError> for Error {
             }
             ProgramHashMismatch { .. } => Self::new::<VerificationError>(error),
             Incomplete { .. } => Self::new::<NotReadyError>(error),
-            Conflict { .. } | NoWatcher(_) | InsufficientFunds { .. } | PaymentExported(_) => {
-                Self::new::<RefusedError>(error)
-            }
+            Conflict { .. }
+            | NoWatcher(_)
+            | InsufficientFunds { .. }
+            | FundsExhausted { .. }
+            | PaymentExported(_) => Self::new::<RefusedError>(error),
         }
     }
 }

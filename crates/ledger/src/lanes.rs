@@ -2,13 +2,11 @@
 
 use crate::ledger::{Ledger, Result};
 use crate::schema::DrainedHeights;
-use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_TRANSACTION_BYTES};
+use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_FEE_MULTIPLIER, MAX_TRANSACTION_BYTES};
 use gerdt_types::*;
 
 /// A fee moves by this fraction of itself per block.
 const FEE_CHANGE_DIVISOR: u64 = 8;
-/// Without a cap, a flood could price an honest challenge out of its window.
-const MAX_FEE_MULTIPLIER: u64 = 1024;
 
 impl Ledger<'_> {
     /// Moves, attestations and acknowledgements are free, because each turn admits only one (B3).

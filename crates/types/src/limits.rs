@@ -10,6 +10,9 @@ pub const MAX_TRANSACTION_BYTES: usize = 128 << 10;
 pub const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// The block space reserved for each lane (T2).
 pub const LANE_RESERVED_BYTES: usize = MAX_BLOCK_BYTES / crate::Lane::ALL.len();
+/// The cap of a lane's fee over `min_fee_per_kib` (B3). Without it, a flood could price an honest
+/// challenge out of its window.
+pub const MAX_FEE_MULTIPLIER: u64 = 1024;
 /// How far above the current height a transaction's `expiry_height` may be.
 pub const MAX_TRANSACTION_LIFETIME_BLOCKS: u64 = 4096;
 /// How long after its `expiry_height` a transaction's receipt, or its absence, stays provable.

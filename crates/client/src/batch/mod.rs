@@ -1,6 +1,7 @@
 //! Batches: submission, progress, reports and job details.
 
 mod cancel;
+mod funds;
 mod job;
 mod order;
 mod report;
@@ -8,6 +9,7 @@ mod submit;
 mod timeline;
 
 pub use cancel::CancelledBatch;
+pub use funds::FundsEstimate;
 pub use job::JobDetails;
 pub use report::ReportRow;
 pub use submit::{BatchRequest, SubmittedBatch};
@@ -47,6 +49,11 @@ pub enum BatchError {
     NoWatcher(AccountId),
     #[error("the batch's limits, fees and bond need {required}, but the balance is {available}")]
     InsufficientFunds { required: Amount, available: Amount },
+    #[error(
+        "only {added_count} of {job_count} jobs are submitted: the others need at least {required} \
+         in fees, but the balance is {available}; add funds, then submit the batch again or cancel it"
+    )]
+    FundsExhausted { added_count: u32, job_count: u32, required: Amount, available: Amount },
     #[error("a payment run already covers job {0:?}, so it cannot be held or released")]
     PaymentExported(String),
     #[error("only {added_count} of {job_count} jobs are submitted; submit the batch again")]

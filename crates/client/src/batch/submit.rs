@@ -1,21 +1,19 @@
 //! Batch submission. Each step starts from the ledger's state, so an interrupted submission resumes.
 
 use super::order::{list_missing_ranges, plan_index_ranges};
-use super::{BatchError, validate_complete};
+use super::{BatchError, FundsEstimate, validate_complete};
 use crate::{Client, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
-    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobSpec, Role,
-    get_encoded_length, hash_value,
+    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobSpec, Role, hash_value,
     limits::MAX_BATCH_JOB_COUNT,
-    tables::{AccountWorkers, Accounts, JobNames, Programs, Workers},
+    storage::DataManifest,
+    tables::{AccountWorkers, JobNames, Programs, Workers},
     validate_csv_name, validate_name,
 };
+use gerdt_vm::SharedData;
 use serde::Serialize;
-use std::collections::HashSet;
-
-/// A bound on the size of an `AddJobs` transaction without its jobs.
-const ENVELOPE_BYTES: usize = 128;
+use std::{collections::HashSet, sync::OnceLock};
 
 /// A batch to submit.
 #[derive(Clone, Debug)]
@@ -96,11 +94,53 @@ impl Client {
         let batch = self.fetch_batch(number).await?;
         validate_same_spec(&batch, &spec)?;
         if validate_complete(&batch).is_err() {
-            self.add_missing_jobs(signer, number, &request.jobs, &mut on_progress).await?;
+            self.add_jobs_as_funds_allow(signer, number, &request.jobs, &mut on_progress).await?;
         }
         let BatchSpec { name: batch_id, job_count, total_limit, .. } = spec;
         on_progress(job_count);
         Ok(SubmittedBatch { batch_id, number, job_count, total_limit, height: self.get_height() })
+    }
+
+    /// Checks `request`, its verifiers and the funds of `account`, and spends nothing. Call it before
+    /// uploading `data`, whose fee it includes. Returns `None` if the batch exists already.
+    pub async fn validate_submission(
+        &self,
+        account: AccountId,
+        request: &BatchRequest,
+        data: Option<&SharedData>,
+    ) -> Result<Option<FundsEstimate>, BatchError> {
+        let spec = request.create_spec().map_err(BatchError::InvalidBatch)?;
+        self.validate_accounts(account, request, &spec, data.map(DataManifest::new).as_ref()).await
+    }
+
+    async fn validate_accounts(
+        &self,
+        account: AccountId,
+        request: &BatchRequest,
+        spec: &BatchSpec,
+        manifest: Option<&DataManifest>,
+    ) -> Result<Option<FundsEstimate>, BatchError> {
+        let accepted_estimate = OnceLock::new();
+        let validate_state = || async {
+            for verifier in &spec.verifiers {
+                self.validate_verifier(*verifier).await?;
+            }
+            let estimate = self.estimate_funds(account, request, spec, manifest).await?;
+            let FundsEstimate { min_required: required, available, .. } = estimate;
+            if available < required {
+                return Err(BatchError::InsufficientFunds { required, available });
+            }
+            accepted_estimate.get_or_init(|| estimate);
+            Ok(())
+        };
+        let verdict = self.validate_with_refresh(validate_state).await;
+        // An interrupted or concurrent submission may have escrowed the limits just now.
+        match self.find_batch(account, &spec.name).await {
+            Err(BatchError::UnknownBatch { .. }) => {
+                verdict.map(|()| accepted_estimate.into_inner())
+            }
+            number => validate_same_spec(&self.fetch_batch(number?).await?, spec).map(|()| None),
+        }
     }
 
     /// Makes every check before `CreateBatch`, because a batch that cannot be completed would
@@ -111,13 +151,9 @@ impl Client {
         request: &BatchRequest,
         spec: &BatchSpec,
     ) -> Result<BatchNumber, BatchError> {
-        let validate_accounts = || async {
-            for verifier in &spec.verifiers {
-                self.validate_verifier(*verifier).await?;
-            }
-            self.validate_funds(signer.get_account(), &request.jobs, spec).await
-        };
-        self.validate_with_refresh(validate_accounts).await?;
+        if self.validate_accounts(signer.get_account(), request, spec, None).await?.is_none() {
+            return self.find_batch(signer.get_account(), &spec.name).await;
+        }
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
         self.validate_jobs(&request.jobs).await?;
         let outcome = self.submit_action(signer, Action::CreateBatch(spec.clone())).await;
@@ -134,29 +170,6 @@ impl Client {
         has_watcher.then_some(()).ok_or(BatchError::NoWatcher(verifier))
     }
 
-    /// Requires the limits, the execution fees and the minimum transaction fees. An account that
-    /// verifies its own batch also needs one bond, without which no window would close.
-    async fn validate_funds(
-        &self,
-        account: AccountId,
-        jobs: &[JobSpec],
-        spec: &BatchSpec,
-    ) -> Result<(), BatchError> {
-        let genesis = self.get_genesis();
-        let get_kib = |range| (get_encoded_length(&&jobs[range]) + ENVELOPE_BYTES).div_ceil(1024);
-        let size_kib = plan_index_ranges(jobs).into_iter().map(get_kib).sum::<usize>() as u64;
-        let fees = (jobs.iter().map(|job| genesis.compute_job_terms(job).execution_fee.0))
-            .chain([size_kib.saturating_mul(genesis.parameters.min_fee_per_kib.0)]);
-        let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond.0);
-        let bond = bonds.max().filter(|_| spec.verifiers.contains(&account));
-        let required = Amount(fees.chain(bond).fold(spec.total_limit.0, u64::saturating_add));
-        let available = self.get_row::<Accounts>(&account).await?.value.unwrap_or_default().balance;
-        if available < required {
-            return Err(BatchError::InsufficientFunds { required, available });
-        }
-        Ok(())
-    }
-
     async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<(), BatchError> {
         for program in jobs.iter().map(|job| job.program).collect::<HashSet<_>>() {
             let record = self.get_row::<Programs>(&program).await?.value;
@@ -170,18 +183,28 @@ impl Client {
         Ok(())
     }
 
-    async fn add_missing_jobs(
+    /// Returns, for each job index of `batch`, whether the ledger has that job.
+    pub(super) async fn fetch_added_flags(
+        &self,
+        batch: BatchNumber,
+        job_count: usize,
+    ) -> Result<Vec<bool>, BatchError> {
+        let mut is_added = vec![false; job_count];
+        // The smallest rows that list a batch's indexes.
+        for (_, index) in self.scan_rows::<JobNames>(&batch).await?.value {
+            is_added[index as usize] = true;
+        }
+        Ok(is_added)
+    }
+
+    pub(super) async fn add_missing_jobs(
         &self,
         signer: &Signer,
         batch: BatchNumber,
         jobs: &[JobSpec],
         on_progress: &mut impl FnMut(u32),
     ) -> Result<(), BatchError> {
-        let mut is_added = vec![false; jobs.len()];
-        // The smallest rows that list a batch's indexes.
-        for (_, index) in self.scan_rows::<JobNames>(&batch).await?.value {
-            is_added[index as usize] = true;
-        }
+        let is_added = self.fetch_added_flags(batch, jobs.len()).await?;
         let (actions, job_counts): (Vec<_>, Vec<_>) = (plan_index_ranges(jobs).into_iter())
             .flat_map(|range| list_missing_ranges(range, &is_added))
             .map(|range| {

@@ -81,16 +81,7 @@ async fn a_resumed_submission_sends_the_missing_jobs_longest_first() {
     let network = Network::start().await;
     let (client, signer, request) =
         (network.create_client(), create_signer(0), create_uneven_request());
-    client.upload_program(&signer, &request.programs[0]).await.unwrap();
-    let spec = BatchSpec {
-        name: request.name.clone(),
-        machine_version: gerdt_vm::MACHINE_VERSION,
-        job_count: 2000,
-        total_limit: Amount(200_000),
-        jobs_digest: hash_value("jobs", &request.jobs),
-        verifiers: Vec::new(),
-    };
-    client.submit_action(&signer, Action::CreateBatch(spec)).await.unwrap();
+    crate::funds::create_empty_batch(&client, &signer, &request).await;
     // Like those of version 0.1.0, these chunks end between two long jobs.
     for (first_index, jobs) in (0..).step_by(350).zip(request.jobs[..1750].chunks(350)) {
         let action = Action::AddJobs { batch: 0, first_index, jobs: jobs.to_vec() };

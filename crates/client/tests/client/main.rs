@@ -2,6 +2,7 @@
 
 mod batches;
 mod evidence;
+mod funds;
 mod heights;
 mod mock;
 mod payments;

@@ -2,8 +2,8 @@
 
 use super::JobsFileArguments;
 use crate::{context::Context, output::print_message, progress::Progress};
-use anyhow::{Result, anyhow};
-use gerdt_client::{BatchError, BatchRequest, SubmittedBatch};
+use anyhow::{Result, bail};
+use gerdt_client::{BatchError, BatchRequest, FundsEstimate, SubmittedBatch};
 use gerdt_formats::JobList;
 
 #[derive(clap::Args)]
@@ -25,6 +25,21 @@ impl Arguments {
         let (client, signer) = (config.create_client()?, config.load_signer()?);
         let verifiers =
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
+        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers };
+        match client.validate_submission(signer.get_account(), &request, data.as_deref()).await {
+            Err(error @ BatchError::NoWatcher(_)) => {
+                bail!("{error}; start `gerdt watcher run` or pass --no-verifier")
+            }
+            Ok(Some(FundsEstimate { min_required, max_required, available }))
+                if available < max_required =>
+            {
+                print_message(format_args!(
+                    "warning: the batch needs {min_required}, or up to {max_required} if congestion \
+                     raises the fees; a balance of {available} could then run out before the last job"
+                ));
+            }
+            result => _ = result?,
+        }
         if let Some(data) = data {
             print_message(format_args!(
                 "replicating the data file ({} bytes)",
@@ -32,16 +47,10 @@ impl Arguments {
             ));
             client.upload_data(&signer, &data).await?;
         }
-        let progress = Progress::new("jobs saved", jobs.len() as u64);
-        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers };
+        let progress = Progress::new("jobs saved", request.jobs.len() as u64);
         let result =
             client.submit_batch(&signer, &request, move |count| progress.set_count(count.into()));
-        let batch = result.await.map_err(|error| match error {
-            BatchError::NoWatcher(_) => {
-                anyhow!("{error}; start `gerdt watcher run` or pass --no-verifier")
-            }
-            error => error.into(),
-        })?;
+        let batch = result.await?;
         let SubmittedBatch { batch_id, job_count, total_limit, height, .. } = &batch;
         let currency = &client.get_genesis().currency;
         context.print_data(&batch, |stdout| {

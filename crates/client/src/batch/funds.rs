@@ -1,0 +1,163 @@
+//! The funds that a submission needs (B2-B5).
+//!
+//! Only the limits are escrowed at once. Each `AddJobs` transaction pays its own fees, from a
+//! balance that the account's watchers use for bonds meanwhile.
+
+use super::order::{list_missing_ranges, plan_index_ranges};
+use super::{BatchError, BatchRequest};
+use crate::{Client, ClientError, Signer, program::CHUNK_BYTES};
+use gerdt_types::storage::{DataManifest, hash_data_commitment};
+use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
+use gerdt_types::{limits::MAX_FEE_MULTIPLIER, *};
+
+/// A bound on the size of a transaction of a submission without its payload.
+const ENVELOPE_BYTES: usize = 160;
+/// A fee falls from its cap to the minimum within this many blocks that have room (B3).
+const FEE_DECAY_BLOCKS: u64 = 64;
+
+/// The balance that a submission needs, and the balance that the account has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FundsEstimate {
+    /// With transaction fees at their minimum.
+    pub min_required: Amount,
+    /// With transaction fees at their cap.
+    pub max_required: Amount,
+    pub available: Amount,
+}
+
+/// Costs in minor units. They saturate.
+#[derive(Default)]
+struct Costs {
+    fixed: u64,
+    transaction_sizes: Vec<usize>,
+}
+
+impl Costs {
+    /// Returns the costs of adding those of `jobs` that are not `is_added`.
+    fn for_missing_jobs(genesis: &Genesis, jobs: &[JobSpec], is_added: &[bool]) -> Self {
+        let mut costs = Self::default();
+        let ranges = plan_index_ranges(jobs).into_iter();
+        for range in ranges.flat_map(|range| list_missing_ranges(range, is_added)) {
+            let jobs = &jobs[range];
+            costs.transaction_sizes.push(get_encoded_length(&jobs));
+            jobs.iter()
+                .for_each(|job| costs.add_fixed(genesis.compute_job_terms(job).execution_fee));
+        }
+        costs
+    }
+
+    fn add_fixed(&mut self, amount: Amount) {
+        self.fixed = self.fixed.saturating_add(amount.0);
+    }
+
+    /// Returns the total if transactions cost `fee_multiplier` times the minimum fee.
+    fn compute_total(&self, genesis: &Genesis, fee_multiplier: u64) -> Amount {
+        let fee_per_kib = genesis.parameters.min_fee_per_kib.0.saturating_mul(fee_multiplier);
+        let compute_fee = |size: &usize| {
+            fee_per_kib.saturating_mul((size + ENVELOPE_BYTES) as u64).div_ceil(1024)
+        };
+        Amount(self.transaction_sizes.iter().map(compute_fee).fold(self.fixed, u64::saturating_add))
+    }
+}
+
+impl Client {
+    /// Sums the limits and every fee of a new batch, with its missing programs and data file. An
+    /// account that verifies its own batch also needs one bond, without which no window would close.
+    pub(super) async fn estimate_funds(
+        &self,
+        account: AccountId,
+        BatchRequest { jobs, programs, .. }: &BatchRequest,
+        spec: &BatchSpec,
+        manifest: Option<&DataManifest>,
+    ) -> Result<FundsEstimate, ClientError> {
+        let genesis = self.get_genesis();
+        let mut costs = Costs::for_missing_jobs(genesis, jobs, &vec![false; jobs.len()]);
+        costs.add_fixed(spec.total_limit);
+        costs.transaction_sizes.push(get_encoded_length(spec));
+        if spec.verifiers.contains(&account) {
+            let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond);
+            costs.add_fixed(bonds.max().unwrap_or_default());
+        }
+        let available = self.fetch_account(account).await?.balance;
+        for elf in programs {
+            if self.get_row::<Programs>(&hash_program(elf)).await?.value.is_none() {
+                costs.transaction_sizes.extend(elf.chunks(CHUNK_BYTES).map(<[u8]>::len));
+            }
+        }
+        if let Some(manifest @ DataManifest { commitment, .. }) = manifest
+            && self.get_row::<DataUploads>(&manifest.compute_id()).await?.value.is_none()
+            && self.get_row::<DataFiles>(&hash_data_commitment(commitment)).await?.value.is_none()
+        {
+            costs.add_fixed(genesis.parameters.compute_data_fee(commitment.length_bytes));
+            costs.transaction_sizes.push(get_encoded_length(manifest));
+        }
+        Ok(FundsEstimate {
+            min_required: costs.compute_total(genesis, 1),
+            max_required: costs.compute_total(genesis, MAX_FEE_MULTIPLIER),
+            available,
+        })
+    }
+
+    async fn fetch_account(&self, account: AccountId) -> Result<Account, ClientError> {
+        Ok(self.get_row::<Accounts>(&account).await?.value.unwrap_or_default())
+    }
+
+    /// Adds the missing `jobs` to `batch`. It waits out a shortage that ends by itself: a fee above
+    /// the minimum, or bonds that return when their jobs settle.
+    pub(super) async fn add_jobs_as_funds_allow(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        jobs: &[JobSpec],
+        on_progress: &mut impl FnMut(u32),
+    ) -> Result<(), BatchError> {
+        let genesis = self.get_genesis();
+        // The number of added jobs, and the height since which it has not changed.
+        let mut stall = None;
+        loop {
+            let refused_amount = match self.add_missing_jobs(signer, batch, jobs, on_progress).await
+            {
+                Err(BatchError::Write(error)) => match error.get_refusal() {
+                    Some(&Refusal::InsufficientFunds { required, .. }) => required,
+                    _ => return Err(error.into()),
+                },
+                result => return result,
+            };
+            let is_added = self.fetch_added_flags(batch, jobs.len()).await?;
+            let Account { balance, bonded, .. } = self.fetch_account(signer.get_account()).await?;
+            let required =
+                Costs::for_missing_jobs(genesis, jobs, &is_added).compute_total(genesis, 1);
+            let added_count = is_added.iter().filter(|&&is_added| is_added).count() as u32;
+            // A chunk that was included between the two reads would be charged twice.
+            if self.fetch_batch(batch).await?.added_count != added_count {
+                continue;
+            }
+            stall.take_if(|(count, _)| *count != added_count);
+            let (_, start_height) = *stall.get_or_insert((added_count, self.get_height()));
+            if balance + bonded < required
+                || self.get_height() > start_height + compute_max_wait_blocks(genesis, jobs)
+            {
+                return Err(BatchError::FundsExhausted {
+                    added_count,
+                    job_count: jobs.len() as u32,
+                    required: required.max(refused_amount),
+                    available: balance,
+                });
+            }
+            tracing::warn!(
+                "waiting for bonds to return or fees to fall: the next jobs need {refused_amount}, \
+                 the balance is {balance}, and {bonded} is bonded"
+            );
+            tokio::time::sleep(super::RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Returns the blocks within which fees fall and a bond returns, even if its job is disputed (P2).
+fn compute_max_wait_blocks(genesis: &Genesis, jobs: &[JobSpec]) -> u64 {
+    let durations = jobs.iter().map(|job| {
+        let terms = genesis.compute_job_terms(job);
+        terms.window_blocks + terms.game_blocks + terms.replay_blocks
+    });
+    FEE_DECAY_BLOCKS + durations.max().unwrap_or(0)
+}

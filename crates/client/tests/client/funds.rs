@@ -1,0 +1,102 @@
+//! Submissions from an account with little spare balance.
+
+use crate::batches::{create_request, register_worker};
+use crate::mock::*;
+use gerdt_client::{BatchError, BatchRequest, Client, Signer};
+use gerdt_types::*;
+use gerdt_vm::{MACHINE_VERSION, SharedData};
+
+/// Transfers all but `balance` away. The transfer's fee is one minor unit.
+async fn reduce_balance(network: &Network, signer: &Signer, balance: Amount) {
+    let amount = network.get_balance(signer.get_account()) - balance - Amount(1);
+    let transfer = Action::Transfer { recipient: RECIPIENT, amount };
+    network.create_client().submit_action(signer, transfer).await.unwrap();
+}
+
+async fn add_funds(client: &Client, signer: &Signer, amount: Amount) {
+    let transfer = Action::Transfer { recipient: signer.get_account(), amount };
+    client.submit_action(&create_signer(1), transfer).await.unwrap();
+}
+
+/// Uploads the program of `request`, and creates its batch without any job.
+pub async fn create_empty_batch(client: &Client, signer: &Signer, request: &BatchRequest) {
+    client.upload_program(signer, &request.programs[0]).await.unwrap();
+    let spec = BatchSpec {
+        name: request.name.clone(),
+        machine_version: MACHINE_VERSION,
+        job_count: request.jobs.len() as u32,
+        total_limit: request.jobs.iter().map(|job| job.limit).sum(),
+        jobs_digest: hash_value("jobs", &request.jobs),
+        verifiers: Vec::new(),
+    };
+    client.submit_action(signer, Action::CreateBatch(spec)).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_smallest_accepted_balance_completes_the_batch_and_a_smaller_one_spends_nothing() {
+    let network = Network::start().await;
+    let (client, signer, request) =
+        (network.create_client(), create_signer(0), create_request(1000));
+    let account = signer.get_account();
+    let estimate = client.validate_submission(account, &request, None).await.unwrap().unwrap();
+    let (required, data) = (estimate.min_required, SharedData::new(vec![1; 100]).unwrap());
+    let with_data = client.validate_submission(account, &request, Some(&data)).await.unwrap();
+    assert_eq!(with_data.unwrap().min_required, required + Amount(64 + 1));
+    // The program and the jobs have over 300 KiB.
+    assert!(estimate.max_required > required + Amount(1023 * 300));
+
+    let available = required - Amount(1);
+    reduce_balance(&network, &signer, available).await;
+    let outcome = client.submit_batch(&signer, &request, drop).await;
+    assert_eq!(outcome, Err(BatchError::InsufficientFunds { required, available }));
+    assert_eq!(network.get_balance(account), available);
+
+    add_funds(&client, &signer, Amount(1)).await;
+    client.submit_batch(&signer, &request, drop).await.unwrap();
+    assert!(network.get_balance(account) < Amount(5));
+    assert_eq!(client.validate_submission(account, &request, None).await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_submission_whose_funds_were_spent_names_the_amount_that_completes_it() {
+    let network = Network::start().await;
+    let (client, signer, request) =
+        (network.create_client(), create_signer(0), create_request(2000));
+    create_empty_batch(&client, &signer, &request).await;
+    reduce_balance(&network, &signer, Amount(1000)).await;
+    let error = client.submit_batch(&signer, &request, drop).await.unwrap_err();
+    let BatchError::FundsExhausted { added_count: ..1000, job_count: 2000, required, available } =
+        error
+    else {
+        panic!("{error}")
+    };
+    add_funds(&client, &signer, required - available).await;
+    client.submit_batch(&signer, &request, drop).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_submission_waits_for_bonded_funds_but_not_forever() {
+    let network = Network::start().await;
+    let (client, signer, request) =
+        (network.create_client(), create_signer(0), create_request(2000));
+    create_empty_batch(&client, &signer, &request).await;
+    register_worker(&client, &signer, Role::Executor).await;
+    reduce_balance(&network, &signer, Amount(5)).await;
+    let outcome = run_with_timeout(client.submit_batch(&signer, &request, drop)).await;
+    assert!(
+        matches!(outcome, Err(BatchError::FundsExhausted { added_count: 0, .. })),
+        "{outcome:?}"
+    );
+
+    let release_deposit = async {
+        let end_height = client.get_height() + 30;
+        while network.chain.lock().get_height() < end_height {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        let (role, machine_version) = (Role::Executor, MACHINE_VERSION);
+        let action = Action::RegisterWorker { role, slot_count: 0, core_count: 1, machine_version };
+        client.submit_action(&signer, action).await.unwrap();
+    };
+    let (outcome, ()) = tokio::join!(client.submit_batch(&signer, &request, drop), release_deposit);
+    assert_eq!(outcome.unwrap().job_count, 2000);
+}
