@@ -84,6 +84,10 @@ impl DataFileStore {
         self.delete_chunks(|other| other == id).map(|()| None)
     }
 
+    pub(super) fn list_chunk_ids(&self) -> Vec<ChunkId> {
+        self.chunks.lock().keys().copied().collect()
+    }
+
     /// Returns the manifests of which a chunk is on disk.
     pub(super) fn list_manifest_ids(&self) -> BTreeSet<Hash> {
         self.chunks.lock().keys().map(|id| id.manifest_id).collect()

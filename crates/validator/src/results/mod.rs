@@ -17,6 +17,7 @@ mod dispersal;
 mod rebuild;
 mod repair;
 mod routes;
+mod scrub;
 mod shard_log;
 mod uploads;
 
@@ -116,6 +117,7 @@ pub(crate) fn start_storage(
             outcome = deadline::run_deadlines(&service) => outcome,
             outcome = repair::run_repair(&service) => outcome,
             outcome = data_replication::run_replication(&service) => outcome,
+            outcome = scrub::run_scrub(&service) => outcome,
         };
         service.node.report_fault(error.context("result storage failed"));
     });

@@ -15,10 +15,9 @@ use axum::{
     Router, extract::Request, http::StatusCode, middleware::map_response, response::Response,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_client::verify_shard;
 use gerdt_types::storage::*;
 use gerdt_types::tables::Encodings;
-use gerdt_types::{TableRead, decode, get_encoded_length, limits::MAX_RESULT_BYTES};
+use gerdt_types::{TableRead, get_encoded_length, limits::MAX_RESULT_BYTES};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tokio::runtime::Handle;
@@ -118,7 +117,10 @@ async fn handle_shard_download(
     let read_lists = move |service: &Service| {
         let read_list = |(number, encoding): (_, Option<ResultEncoding>)| {
             let Some(encoding) = encoding else { return Ok(Vec::new()) };
-            let shards = read_verified_shards(service, number, &encoding)?;
+            let mut shards = service.read_verified_shards(number, &encoding)?;
+            for shard in &mut shards {
+                service.node.get_hooks().alter_stored_bytes(&mut shard.bytes);
+            }
             Ok(select_served_shards(shards, encoding.shards, holders.as_deref()))
         };
         numbers.into_iter().zip(encodings).map(read_list).collect()
@@ -142,27 +144,6 @@ fn select_served_shards(
     }
     shards.truncate(max_count);
     shards
-}
-
-/// Returns the intact shards of an encoding, and has damaged ones repaired.
-fn read_verified_shards(
-    service: &Service,
-    number: EncodingNumber,
-    encoding: &ResultEncoding,
-) -> Result<Vec<Shard>, HandlerError> {
-    let mut shards = Vec::new();
-    for (key, payload) in service.shards.read_shards(number)? {
-        if let Some(mut shard) = decode(&payload).ok().filter(|shard| verify_shard(encoding, shard))
-        {
-            service.node.get_hooks().alter_stored_bytes(&mut shard.bytes);
-            shards.push(shard);
-        } else {
-            tracing::warn!(number, "a shard is damaged and will be repaired");
-            service.shards.forget_shard(key);
-            service.damaged_numbers.lock().insert(number);
-        }
-    }
-    Ok(shards)
 }
 
 async fn handle_chunk_download(

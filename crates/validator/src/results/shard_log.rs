@@ -19,6 +19,7 @@ const CHECKSUM_BYTES: usize = 6;
 
 /// An encoding and a shard index.
 pub type ShardKey = (EncodingNumber, u16);
+type OpenShard = (ShardKey, Location, Arc<dyn DiskFile>);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Location {
@@ -185,30 +186,39 @@ impl ShardLog {
         Ok(())
     }
 
+    /// Returns the key, location and payload file of every shard of encoding `number`.
+    fn open_shards(&self, number: EncodingNumber) -> io::Result<Vec<OpenShard>> {
+        // Opening under the lock keeps a pruned file from being created again.
+        let (state, keys) = (self.state.lock(), (number, 0)..=(number, u16::MAX));
+        let entries = state.durable.range(keys.clone()).chain(state.unsynced.range(keys));
+        let open_shard = |(&key, &location): (_, &Location)| {
+            Ok((key, location, self.disk.open_file(&get_payload_name(location.segment_number))?))
+        };
+        entries.map(open_shard).collect()
+    }
+
+    /// Frees the page cache of the segments that hold encoding `number`.
+    pub fn evict_cache(&self, number: EncodingNumber) -> io::Result<()> {
+        self.open_shards(number)?.iter().try_for_each(|(_, _, file)| file.evict_cache())
+    }
+
+    /// Returns the encodings that have a durable shard, ascending.
+    pub fn list_numbers(&self) -> Vec<EncodingNumber> {
+        let mut numbers = Vec::from_iter(self.state.lock().durable.keys().map(|key| key.0));
+        numbers.dedup();
+        numbers
+    }
+
     /// Returns the payload of every shard of encoding `number`. A truncated one is empty.
     pub fn read_shards(&self, number: EncodingNumber) -> io::Result<Vec<(ShardKey, Vec<u8>)>> {
-        let mut files = Vec::new();
-        {
-            // Opening under the lock keeps a pruned file from being created again.
-            let (state, keys) = (self.state.lock(), (number, 0)..=(number, u16::MAX));
-            for (&key, &location) in
-                state.durable.range(keys.clone()).chain(state.unsynced.range(keys))
-            {
-                files.push((
-                    key,
-                    location,
-                    self.disk.open_file(&get_payload_name(location.segment_number))?,
-                ));
-            }
-        }
-        let read_payload = |(key, location, file): (_, Location, Arc<dyn DiskFile>)| {
+        let read_payload = |(key, location, file): OpenShard| {
             let mut payload = vec![0; location.length_bytes as usize];
             match file.read_exact_at(&mut payload, location.offset) {
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok((key, Vec::new())),
                 outcome => outcome.map(|()| (key, payload)),
             }
         };
-        files.into_iter().map(read_payload).collect()
+        self.open_shards(number)?.into_iter().map(read_payload).collect()
     }
 
     /// Forgets a damaged shard, so that it can be appended again.

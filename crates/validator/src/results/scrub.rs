@@ -1,0 +1,79 @@
+//! Reads every chunk and shard periodically, so that damage is repaired while other validators
+//! still have intact copies (R6, R7).
+
+use super::Service;
+use gerdt_client::verify_shard;
+use gerdt_types::storage::{ChunkId, EncodingNumber, ResultEncoding, Shard};
+use gerdt_types::{TableRead, decode, tables::Encodings};
+use std::{convert::Infallible, io, sync::Arc};
+use tokio::time::{Duration, Instant, sleep, sleep_until};
+
+const STATUS_COMPONENT: &str = "scrub";
+const PASS_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+/// The scrub reads at `repair_mib_per_s` over this number.
+const RATE_DIVISOR: u32 = 8;
+/// A smaller read counts as this size, which bounds the reads per second.
+const MIN_READ_BYTES: usize = 64 << 10;
+
+/// Starts a pass at once, so that a validator that restarts daily is scrubbed too.
+pub(super) async fn run_scrub(service: &Arc<Service>) -> anyhow::Result<Infallible> {
+    let publish_status = |text: String| service.node.set_component_status(STATUS_COMPONENT, text);
+    let limit_rate = async |size_bytes: usize| {
+        sleep(service.compute_repair_time(size_bytes.max(MIN_READ_BYTES) as u64) * RATE_DIVISOR)
+            .await;
+        service.yield_to_execution().await;
+    };
+    loop {
+        let next_pass_time = Instant::now() + PASS_INTERVAL;
+        let (chunk_ids, numbers) =
+            (service.data_files.list_chunk_ids(), service.shards.list_numbers());
+        let scope = format!("{} chunks, {} results", chunk_ids.len(), numbers.len());
+        publish_status(format!("running; {scope}"));
+        // Data files come first, because nobody can recompute them.
+        for id in chunk_ids {
+            limit_rate(service.run_blocking(move |service| service.scrub_chunk(id)).await?).await;
+        }
+        for number in numbers.into_iter().rev() {
+            limit_rate(service.run_blocking(move |service| service.scrub_shards(number)).await?)
+                .await;
+        }
+        publish_status(format!("complete; {scope}"));
+        sleep_until(next_pass_time).await;
+    }
+}
+
+impl Service {
+    /// Returns the number of intact bytes. Reading deletes a damaged chunk, which starts its repair.
+    fn scrub_chunk(&self, id: ChunkId) -> io::Result<usize> {
+        Ok(self.data_files.read_chunk(id)?.map_or(0, |bytes| bytes.len()))
+    }
+
+    /// Returns the number of intact bytes.
+    fn scrub_shards(&self, number: EncodingNumber) -> anyhow::Result<usize> {
+        let encoding = self.node.get_executed_state().get_row::<Encodings>(&number)?;
+        let Some(encoding) = encoding else { return Ok(0) };
+        let shards = self.read_verified_shards(number, &encoding)?;
+        self.shards.evict_cache(number)?;
+        Ok(shards.iter().map(|shard| shard.bytes.len()).sum())
+    }
+
+    /// Returns the intact shards of an encoding, and has damaged ones repaired.
+    pub(super) fn read_verified_shards(
+        &self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+    ) -> io::Result<Vec<Shard>> {
+        let mut shards = Vec::new();
+        for (key, payload) in self.shards.read_shards(number)? {
+            if let Some(shard) = decode(&payload).ok().filter(|shard| verify_shard(encoding, shard))
+            {
+                shards.push(shard);
+            } else {
+                tracing::warn!(number, "a shard is damaged and will be repaired");
+                self.shards.forget_shard(key);
+                self.damaged_numbers.lock().insert(number);
+            }
+        }
+        Ok(shards)
+    }
+}
