@@ -35,6 +35,9 @@ pub enum Command {
         proposal: PathBuf,
         #[command(flatten)]
         operator: OperatorArgument,
+        /// Approve even if too few of the remaining validators report all their shards and data files
+        #[arg(long)]
+        allow_data_loss: bool,
     },
     /// Withdraw this validator's approval, unless a quorum has been reached
     Withdraw(OperatorArgument),
@@ -106,8 +109,13 @@ impl Command {
                 current.warn_about_missing_keys(&client, &proposal.validators).await;
                 return current.print_difference(context, &proposal.validators);
             }
-            Self::Approve { proposal, operator } => {
-                (operator, current.validate_proposal(&client, read_json(&proposal)?)?.validators)
+            Self::Approve { proposal, operator, allow_data_loss } => {
+                let next = current.validate_proposal(&client, read_json(&proposal)?)?.validators;
+                if !allow_data_loss && current.approved.is_none() {
+                    let verdict = client.validate_storage_after_change(&current.validators, &next);
+                    verdict.await.context("not approved without --allow-data-loss")?;
+                }
+                (operator, next)
             }
             Self::Withdraw(operator) => (operator, current.validators.clone()),
         };

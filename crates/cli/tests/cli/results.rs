@@ -185,6 +185,66 @@ async fn deleted_and_damaged_shards_are_repaired() {
 }
 
 #[tokio::test]
+async fn the_scrub_repairs_damage_that_nobody_reads() {
+    let mut network = TestNetwork::start(create_options()).await;
+    network.submit_model().await;
+    network.wait_until_stored().await;
+    let (name, held_status) = ("validator-0", "complete; 2 shards held, 0 missing");
+    network.wait_for_component(name, "results", held_status).await;
+    network.wait_for_component(name, "data files", "complete; 1 files").await;
+    network
+        .devnet
+        .kill_nodes(|node| node.name == name || node.role != NodeRole::Validator)
+        .unwrap();
+    let damage_file = |path: PathBuf| {
+        let bytes = fs::read(&path).unwrap();
+        fs::write(&path, Vec::from_iter(bytes.iter().map(|byte| !byte))).unwrap();
+        (path, bytes)
+    };
+    let chunks =
+        Vec::from_iter(network.list_stored_files(name, "data_files").into_iter().map(damage_file));
+    for path in network.list_stored_files(name, "shards") {
+        if path.extension().is_some_and(|extension| extension == "shards") {
+            damage_file(path);
+        }
+    }
+    network.devnet.start_nodes(|node| node.name == name).unwrap();
+    network.wait_for_component(name, "scrub", "complete; 3 chunks, 2 results").await;
+    network.wait_for_component(name, "results", &format!("{held_status}, 2 repaired")).await;
+    wait_until("the chunks are restored", async || {
+        chunks.iter().all(|(path, expected)| fs::read(path).is_ok_and(|bytes| bytes == *expected))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_validator_change_that_could_lose_results_is_not_approved() {
+    let mut network = TestNetwork::create(create_options()).await;
+    for name in ["validator-1", "validator-2"] {
+        network.set_min_free_disk(name, u32::MAX);
+    }
+    network.devnet.start_network().await.unwrap();
+    let propose = "validator-set propose --remove validator-3";
+    network.run_command(&format!("{propose} --output three.json")).await;
+    let arguments =
+        format!("{propose} --remove validator-2 --remove validator-1 --output one.json");
+    network.run_command(&arguments).await;
+    let config_path = network.devnet.get_node("validator-0").unwrap().get_config_path();
+    let key_path = config_path.with_file_name("node.key");
+    let approve = format!("validator-set approve --operator-key-file {}", key_path.display());
+    for (file_name, expected) in [
+        ("one.json", "keeps 1 of the current validators, but stored results need 2"),
+        ("three.json", r#""validator-1", "validator-2"] are unreachable or still repairing"#),
+    ] {
+        let message = network.run_failing_command(&format!("{approve} {file_name}")).await;
+        assert!(message.contains(expected), "{message}");
+    }
+    assert!(!network.run_command("validator-set show").await.contains("approvals"));
+    let output = network.run_command(&format!("{approve} three.json --allow-data-loss")).await;
+    assert!(output.contains("approvals   1 of 3"), "{output}");
+}
+
+#[tokio::test]
 async fn an_encoding_that_no_validators_can_rebuild_is_reported_as_lost() {
     let mut network = TestNetwork::start(create_options()).await;
     network.submit_jobs("night", 1, STEP_COUNT).await;

@@ -4,6 +4,7 @@ mod coding;
 mod data;
 mod result_state;
 mod results;
+mod set_change;
 mod transfer;
 mod upload;
 
@@ -41,4 +42,14 @@ pub enum TransferError {
          check their status and submit again"
     )]
     DataNotReplicated { acknowledged_count: usize, quorum_count: usize },
+    #[error(
+        "the change keeps {kept_count} of the current validators, but stored results need \
+         {required_count}; split it into smaller changes"
+    )]
+    TooFewHolders { kept_count: usize, required_count: usize },
+    #[error(
+        "stored results and data files need {required_count} of the {kept_count} remaining \
+         validators, but {names:?} are unreachable or still repairing; try again later"
+    )]
+    RepairIncomplete { kept_count: usize, required_count: usize, names: Vec<String> },
 }
