@@ -107,7 +107,8 @@ impl Ledger<'_> {
     }
 
     /// Schedules the next reassignment of a delayed encoding: at 2, 4, 8, ... times the age of its
-    /// backstop. The heights are fixed, so repeated calls write the same timer.
+    /// backstop. The heights are fixed, so repeated calls write the same timer. The last one is the
+    /// end of its retention, which its own timer exceeds if `verification_blocks` is longer (R5).
     pub fn schedule_reassignment(
         &mut self,
         number: EncodingNumber,
@@ -120,10 +121,9 @@ impl Ledger<'_> {
         let unit_blocks =
             self.rules.compute_backstop_blocks(self.genesis.compute_job_run_blocks(&spec));
         let unit_count = (self.height - encoding.created_height) / unit_blocks + 1;
-        let height = encoding.created_height + unit_blocks * unit_count.next_power_of_two().max(2);
-        if height < self.compute_expiry_height(encoding) {
-            self.put_row::<ReassignmentTimers>(&(height, number), &());
-        }
+        let age_blocks = unit_blocks * unit_count.next_power_of_two().max(2);
+        let height = encoding.created_height + age_blocks.min(self.rules.result_retention_blocks);
+        self.put_row::<ReassignmentTimers>(&(height, number), &());
         Ok(())
     }
 
@@ -132,7 +132,10 @@ impl Ledger<'_> {
         for row in self.state.scan_bytes(&range, JOB_BUDGET)? {
             let ((height, number), ()) = ReassignmentTimers::decode_row(&row)?;
             self.delete_row::<ReassignmentTimers>(&(height, number));
-            if let Some(encoding) = self.get_row::<Encodings>(&number)? {
+            let Some(encoding) = self.get_row::<Encodings>(&number)? else { continue };
+            if self.height > encoding.created_height + self.rules.result_retention_blocks {
+                self.delete_encoding(number, &encoding)?;
+            } else {
                 self.reassign_uploads(number, &encoding)?;
                 self.schedule_reassignment(number, &encoding)?;
             }

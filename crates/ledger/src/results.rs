@@ -208,7 +208,7 @@ impl Ledger<'_> {
     }
 
     /// Returns the last height of the timer of a pending encoding. It exceeds every backstop.
-    pub fn compute_expiry_height(&self, encoding: &ResultEncoding) -> Height {
+    fn compute_expiry_height(&self, encoding: &ResultEncoding) -> Height {
         let abandonment_blocks = self.rules.base_lease_blocks + self.rules.verification_blocks;
         encoding.created_height + abandonment_blocks.max(self.rules.result_retention_blocks)
     }
@@ -312,7 +312,11 @@ impl Ledger<'_> {
         self.review_unpaid_fee(encoding.job)
     }
 
-    fn delete_encoding(&mut self, number: EncodingNumber, encoding: &ResultEncoding) -> Result<()> {
+    pub fn delete_encoding(
+        &mut self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+    ) -> Result<()> {
         self.delete_rows(self.list_encoding_rows(number, encoding)?);
         if encoding.stored_height.is_none() {
             self.set_pending_bit(number, false)?;

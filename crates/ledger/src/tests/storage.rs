@@ -343,6 +343,26 @@ fn abandoned_and_expired_encodings_leave_no_row_and_no_held_fee() {
 }
 
 #[test]
+fn a_pending_encoding_expires_with_a_retention_below_the_verification_deadline() {
+    for (protocol_version, reporter_indexes) in [(2, &[][..]), (2, &[2, 3]), (3, &[]), (3, &[2, 3])]
+    {
+        let mut genesis = Genesis { protocol_version, ..create_genesis(0) };
+        genesis.parameters.result_retention_blocks = 100;
+        let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
+        chain.apply_action(EXECUTOR, create_storing_claim(&chain, &truth, 1));
+        chain.apply_action(WATCHER, create_storing_claim(&chain, &truth, 2));
+        chain.acknowledge_shards(&[0, 1, 2], 0b10);
+        chain.report_missing_shards(reporter_indexes, 1);
+        chain.advance_blocks(70);
+        chain.activate_protocol(3);
+        chain.advance_blocks(30);
+        assert_eq!(chain.list_rows::<Encodings>(&()).len(), 2);
+        chain.advance_blocks(1);
+        chain.assert_no_storage_rows();
+    }
+}
+
+#[test]
 fn a_removed_validator_loses_its_acknowledgement_and_the_others_keep_theirs() {
     let mut chain = start_claimed_job(1);
     chain.acknowledge_shards(&[0, 1], 1);
