@@ -150,16 +150,27 @@ impl Store {
         changes: &Changes,
         local: &Changes,
     ) -> Result<Snapshot, StoreError> {
-        self.write_commit(CommitRecord { height, state: changes, local }, |version| {
+        self.write_commit(changes, local, |version| {
             version.apply_commit(height, changes, local)
         })
+    }
+
+    /// Durably applies `local` to the node-local rows, at whatever height is current. Like any
+    /// commit, an empty one fails after a failed write.
+    pub fn commit_local(&self, local: &Changes) -> Result<(), StoreError> {
+        if local.is_empty() {
+            return self.writer.lock().as_ref().map(drop).ok_or(StoreError::Poisoned);
+        }
+        let state = &Changes::new();
+        self.write_commit(state, local, |version| version.apply_commit(version.height, state, local))
+            .map(drop)
     }
 
     /// Commits the changes of `prepared`. It hashes nothing if that is based on the latest state.
     pub fn commit_prepared(&self, prepared: &PreparedCommit) -> Result<Snapshot, StoreError> {
         let (state, changes, local) =
             (prepared.get_state(), &**prepared.get_changes(), &Changes::new());
-        self.write_commit(CommitRecord { height: state.height, state: changes, local }, |version| {
+        self.write_commit(changes, local, |version| {
             if !prepared.is_based_on(&version.create_snapshot(&version.state)) {
                 return version.apply_commit(state.height, changes, local);
             }
@@ -215,16 +226,18 @@ impl Store {
         self.activate_checkpoint(self.write_pages(&version)?, writer)
     }
 
-    /// Applies `update` to a copy of the current version, logs `record`, and then publishes it.
+    /// Applies `update` to a copy of the current version, logs the changes, and then publishes it.
     fn write_commit(
         &self,
-        record: CommitRecord<&Changes>,
+        state: &Changes,
+        local: &Changes,
         update: impl FnOnce(&mut Version) -> Result<(), StoreError>,
     ) -> Result<Snapshot, StoreError> {
         self.enforce_limits()?;
         let mut writer_slot = self.writer.lock();
         let mut version = self.current.read().clone();
         update(&mut version)?;
+        let record = CommitRecord { height: version.height, state, local };
         let mut writer = writer_slot.take().ok_or(StoreError::Poisoned)?;
         writer.log.append_record(&record)?;
         if let Some(commits) = &mut writer.recent_commits {

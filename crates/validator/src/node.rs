@@ -60,7 +60,7 @@ impl Node {
         let hooks = config.hooks.unwrap_or_else(|| Arc::new(HonestHooks));
         let state = load_state(&config.store, &genesis)?;
         genesis.load_protocol_version(&state)?;
-        let mempool = Mempool::new(genesis.clone(), state.clone(), hooks.clone());
+        let mempool = Mempool::new(genesis.clone(), config.store.clone(), hooks.clone())?;
         Ok(Self(Arc::new(NodeState {
             chain_id: genesis.compute_chain_id(),
             executor: Executor::new(config.store, mempool, state),

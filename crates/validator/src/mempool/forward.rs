@@ -60,6 +60,10 @@ impl Forwarder {
         let node = self.node.clone();
         let validators = node.get_consensus().get_validators();
         let share_count = validators.0.len().max(2);
+        if let Err(error) = node.get_mempool().restore_challenges() {
+            node.report_fault(error);
+            return self;
+        }
         let pool = &mut node.get_mempool().contents.lock().pool;
         pool.tick += 1;
         if !node.get_consensus().is_caught_up() {

@@ -11,6 +11,7 @@ mod pool;
 mod queue;
 mod receive;
 mod resync;
+mod saved;
 mod selection;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ use crate::speculation::BlockApplier;
 use crate::{Node, ValidatorHooks};
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 use gerdt_ledger::BlockExecutor;
-use gerdt_store::Snapshot;
+use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{Admission, LaneStatus, MAX_RESEND_INTERVAL_MS};
 use gerdt_types::tables::Accounts;
 use gerdt_types::{
@@ -31,6 +32,7 @@ use gerdt_types::{
 };
 use parking_lot::Mutex;
 use pool::{Pool, Verdict};
+use saved::SavedChallenges;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 
@@ -38,7 +40,7 @@ use tokio::sync::Notify;
 type Tick = u64;
 
 /// The memory limit of each lane.
-const LANE_CAPACITY_BYTES: usize = 32 << 20;
+const LANE_CAPACITY_BYTES: [usize; 4] = [32 << 20; 4];
 /// The order in which lanes appear in a block and receive its spare space. Transfers come last, so
 /// that they cannot take the funds of a claim in the same block.
 const LANE_PRIORITY: [Lane; 4] = [Lane::Claim, Lane::Challenge, Lane::Dispute, Lane::General];
@@ -49,7 +51,7 @@ const MIN_TICK_INTERVAL_MS: u64 = 100;
 /// Where a transaction came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
-    /// A client or this node. The transaction is forwarded at once.
+    /// A client or this node. The transaction is forwarded at once, and saved if it is a challenge.
     Client,
     /// Another validator. The transaction is forwarded only when it is overdue.
     Peer,
@@ -63,6 +65,7 @@ pub(crate) struct Mempool {
     hooks: Arc<dyn ValidatorHooks>,
     tick_interval: Duration,
     contents: Mutex<Contents>,
+    saved: SavedChallenges,
     /// Signals that `submitted_ids` is not empty.
     submission_signal: Notify,
 }
@@ -115,9 +118,9 @@ impl<'a> Checker<'a> {
 }
 
 impl Mempool {
-    pub fn new(genesis: Arc<Genesis>, state: Snapshot, hooks: Arc<dyn ValidatorHooks>) -> Self {
-        let pool = Pool::new(LANE_CAPACITY_BYTES);
-        Self {
+    pub fn new(genesis: Arc<Genesis>, store: Arc<Store>, hooks: Arc<dyn ValidatorHooks>) -> Result<Self, StorageError> {
+        let (state, pool) = (store.get_snapshot(), Pool::new(LANE_CAPACITY_BYTES));
+        Ok(Self {
             applier: BlockApplier::new(genesis.clone()),
             chain_id: genesis.compute_chain_id(),
             tick_interval: Duration::from_millis(
@@ -126,8 +129,9 @@ impl Mempool {
             genesis,
             hooks,
             contents: Mutex::new(Contents { state, pool, submitted_ids: Vec::new() }),
+            saved: SavedChallenges::load(store)?,
             submission_signal: Notify::new(),
-        }
+        })
     }
 
     /// Checks `transactions`, cheapest test first, and keeps the valid ones.
@@ -139,9 +143,26 @@ impl Mempool {
         let mut admissions = vec![Admission::Pending; transactions.len()];
         let ids = self.compute_ids(&transactions);
         let mut unknown: Vec<_> = ids.into_iter().zip(transactions).zip(&mut admissions).collect();
+        let mut has_challenge = false;
+        let mut confirm_pending = |pool: &mut Pool, id: &Hash| {
+            let entry = pool.get_entry(id).filter(|_| origin == Origin::Client);
+            let Some(entry) = entry.filter(|entry| entry.is_challenge()) else {
+                return Admission::Pending;
+            };
+            let lane = entry.verdict.lane;
+            if !self.saved.add_challenge(entry) {
+                pool.record_loss(lane);
+                return Admission::Overloaded(lane);
+            }
+            has_challenge = true;
+            Admission::Pending
+        };
         let state = {
             let mut contents = self.contents.lock();
-            unknown.retain(|((id, _), _)| contents.pool.get_entry(id).is_none());
+            unknown.retain_mut(|((id, _), admission)| {
+                **admission = confirm_pending(&mut contents.pool, id);
+                contents.pool.get_entry(id).is_none()
+            });
             // A storm has more moves than the lane holds, and peers offer the excess again and
             // again. A move's lane is fixed, so it is refused without reading the state.
             let mut move_bytes = 0;
@@ -178,7 +199,8 @@ impl Mempool {
             candidates.iter().map(|(id, transaction, ..)| to_signed_digest(*id, transaction));
         let signature_verdicts = verify_each_signature(&Vec::from_iter(signatures));
 
-        let Contents { state: current_state, pool, submitted_ids } = &mut *self.contents.lock();
+        let mut contents = self.contents.lock();
+        let Contents { state: current_state, pool, submitted_ids, .. } = &mut *contents;
         // A block that executed during the checks above may have changed a verdict.
         let has_advanced = current_state.get_height() != state.get_height();
         let new_checker = has_advanced.then(|| self.create_checker(current_state)).transpose()?;
@@ -198,7 +220,12 @@ impl Mempool {
             if origin == Origin::Client && *admission == Admission::Pending {
                 submitted_ids.push(id);
                 self.submission_signal.notify_one();
+                *admission = confirm_pending(pool, &id);
             }
+        }
+        drop(contents);
+        if has_challenge {
+            self.saved.write_changes()?;
         }
         Ok(admissions)
     }

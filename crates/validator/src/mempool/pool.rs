@@ -42,7 +42,7 @@ pub struct Pool {
     pub lane_syncs: [LaneSync; 4],
     /// The transactions that peers have fetched. It halves at each tick.
     pub fetched_count: usize,
-    lane_capacity_bytes: usize,
+    lane_capacity_bytes: [usize; 4],
     lanes: [LaneQueue; 4],
     entries: HashMap<Hash, Box<Entry>>,
     /// Every entry by job and sequence number.
@@ -56,7 +56,7 @@ pub struct Pool {
 
 impl Pool {
     /// Creates an empty pool, which has lost whatever it held before a restart.
-    pub fn new(lane_capacity_bytes: usize) -> Self {
+    pub fn new(lane_capacity_bytes: [usize; 4]) -> Self {
         Self {
             tick: 0,
             lane_syncs: Lane::ALL.map(|_| LaneSync::Lost { tick: 0 }),
@@ -143,7 +143,7 @@ impl Pool {
     /// Returns whether `lane` has no room for `transaction`, and if so records the loss (T3). The
     /// signature may be unchecked: a full lane's bit is clear anyway.
     pub fn refuse_if_full(&mut self, id: Hash, transaction: &Transaction, lane: Lane) -> bool {
-        self.refuse_item(&self.create_item(id, transaction, lane), lane, self.lane_capacity_bytes)
+        self.refuse_item(&self.create_item(id, transaction, lane), lane, self.lane_capacity_bytes[lane as usize])
     }
 
     /// Like [`Self::refuse_if_full`], for an unchecked move. `batch_bytes` accumulates the memory
@@ -156,9 +156,10 @@ impl Pool {
         batch_bytes: &mut usize,
     ) -> bool {
         let item = self.create_item(id, transaction, Lane::Dispute);
-        let reserved_bytes = (*batch_bytes).min(self.lane_capacity_bytes / 4);
+        let capacity_bytes = self.lane_capacity_bytes[Lane::Dispute as usize];
+        let reserved_bytes = (*batch_bytes).min(capacity_bytes / 4);
         let is_full =
-            self.refuse_item(&item, Lane::Dispute, self.lane_capacity_bytes - reserved_bytes);
+            self.refuse_item(&item, Lane::Dispute, capacity_bytes - reserved_bytes);
         if !is_full {
             *batch_bytes += item.get_memory_bytes();
         }
@@ -168,9 +169,14 @@ impl Pool {
     fn refuse_item(&mut self, item: &QueueItem, lane: Lane, capacity_bytes: usize) -> bool {
         let is_full = self.lanes[lane as usize].would_refuse(item, capacity_bytes);
         if is_full {
-            self.lane_syncs[lane as usize] = LaneSync::Lost { tick: self.tick };
+            self.record_loss(lane);
         }
         is_full
+    }
+
+    /// Keeps the bit of `lane` clear until the lane is synced again (T3).
+    pub fn record_loss(&mut self, lane: Lane) {
+        self.lane_syncs[lane as usize] = LaneSync::Lost { tick: self.tick };
     }
 
     fn create_item(&self, id: Hash, transaction: &Transaction, lane: Lane) -> QueueItem {
@@ -251,8 +257,8 @@ impl Pool {
         self.lanes[lane as usize].insert_item(item);
         self.entries.insert(item.id, entry);
 
-        while self.lanes[lane as usize].get_memory_bytes() > self.lane_capacity_bytes {
-            self.lane_syncs[lane as usize] = LaneSync::Lost { tick: self.tick };
+        while self.lanes[lane as usize].get_memory_bytes() > self.lane_capacity_bytes[lane as usize] {
+            self.record_loss(lane);
             let evicted_id = self.lanes[lane as usize].select_eviction(&item);
             self.remove_entry(&evicted_id);
             if evicted_id == item.id {

@@ -87,11 +87,21 @@ impl Mempool {
                 .iter()
                 .flat_map(|lane| &lane.remaining)
                 .all(|candidate| candidate.lane.is_some());
-        let drained = std::array::from_fn(|index| {
-            may_set_bits
-                && lanes[index].remaining.is_empty()
-                && pool.lane_syncs[index] == LaneSync::Synced
-        });
+        let mut synced = pool.lane_syncs.each_ref().map(|sync| *sync == LaneSync::Synced);
+        // A lost first challenge belongs to the `dispute` lane once another one is included.
+        synced[Lane::Dispute as usize] &= synced[Lane::Challenge as usize];
+        let remaining = lanes.each_ref().map(|lane| lane.remaining.len());
+        let drained =
+            std::array::from_fn(|index| may_set_bits && remaining[index] == 0 && synced[index]);
+        tracing::debug!(
+            selected = ?lanes.each_ref().map(|lane| lane.selected.len()),
+            ?remaining,
+            ?synced,
+            may_set_bits,
+            lag_blocks = ancestors.len(),
+            is_checked = checker.is_some(),
+            "filled a block"
+        );
         let selected = LANE_PRIORITY.into_iter().flat_map(|lane| &lanes[lane as usize].selected);
         let (ids, transactions): (Vec<_>, Vec<_>) =
             selected.map(|entry| (entry.item.id, entry.transaction.clone())).unzip();

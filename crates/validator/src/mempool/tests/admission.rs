@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn one_transaction_per_turn_is_pending_and_a_conflict_clears_no_bit() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     let claims = [0, 0, 1].map(|trace_seed| chain.sign_trace(LEASE_HOLDER, 0, trace_seed));
     let admissions = claims.each_ref().map(|claim| chain.admit_transaction(claim));
     assert_eq!(admissions, [Admission::Pending, Admission::Pending, Admission::Conflicting]);
@@ -18,7 +18,7 @@ fn one_transaction_per_turn_is_pending_and_a_conflict_clears_no_bit() {
 
 #[test]
 fn funds_stay_reserved_until_the_transaction_leaves_the_pool() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     let sign_percentage = |salt, percent| {
         sign_transfer(&chain.genesis, 5, salt, Amount(INITIAL_BALANCE.0 / 100 * percent))
     };
@@ -32,7 +32,7 @@ fn funds_stay_reserved_until_the_transaction_leaves_the_pool() {
 
 #[test]
 fn a_forged_copy_neither_blocks_a_transaction_nor_inherits_its_verification() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     let valid = sign_transfer(&chain.genesis, 5, 0, Amount(1));
     let forged = Transaction { signature: Signature([1; 64]), ..valid.clone() };
     let admissions =
@@ -46,8 +46,8 @@ fn a_forged_copy_neither_blocks_a_transaction_nor_inherits_its_verification() {
 }
 
 #[test]
-fn a_flood_on_one_job_makes_room_for_another_and_clears_only_its_own_bit() {
-    let chain = TestChain::new(200_000);
+fn a_flood_on_one_job_makes_room_for_another_and_clears_only_the_bits_of_challenges() {
+    let chain = TestChain::with_capacity(200_000);
     chain
         .execute_block((0..2).map(|job_index| chain.sign_claim(LEASE_HOLDER, job_index)).collect());
     let admissions: Vec<_> =
@@ -63,20 +63,21 @@ fn a_flood_on_one_job_makes_room_for_another_and_clears_only_its_own_bit() {
     );
     let selection = chain.select_transactions(&[]);
     assert_eq!((selection.transactions.len(), &selection.transactions[1]), (5, &challenge));
-    // The block holds the whole pool, but not the transactions that the pool lost.
-    assert_eq!(selection.drained, [true, false, true, true]);
+    // The block holds the whole pool, but not the transactions that the pool lost. After
+    // this block those are in the `dispute` lane, which may be full when their senders repeat them.
+    assert_eq!(selection.drained, [true, false, false, true]);
 }
 
 #[test]
 fn a_new_pool_sets_no_bit() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     chain.get_mempool().contents.lock().pool = Pool::new(LANE_CAPACITY_BYTES);
     assert_eq!(chain.select_transactions(&[]).drained, [false; 4]);
 }
 
 #[test]
 fn excess_moves_are_refused_unchecked_only_if_the_lane_is_three_quarters_full() {
-    let genesis = TestChain::new(LANE_CAPACITY_BYTES).genesis;
+    let genesis = TestChain::new().genesis;
     let (chain_id, key) = (genesis.compute_chain_id(), SecretKey::from_seed([1; 32]));
     let game = Game { defender: 0, interval: Interval { start: 0, end: 2 } };
     let sign_invalid_move = |index| {
@@ -86,8 +87,8 @@ fn excess_moves_are_refused_unchecked_only_if_the_lane_is_three_quarters_full() 
     };
     let move_bytes = get_encoded_length(&sign_invalid_move(0)) + queue::ENTRY_OVERHEAD_BYTES;
     for (pending_count, expected_checked_count) in [(0, 200), (74, 200), (90, 10), (100, 0)] {
-        let chain = TestChain::new(LANE_CAPACITY_BYTES);
-        let mut pool = Pool::new(100 * move_bytes);
+        let chain = TestChain::new();
+        let mut pool = Pool::new([100 * move_bytes; 4]);
         pool.lane_syncs.fill(LaneSync::Synced);
         for transaction in (0..pending_count).map(sign_invalid_move) {
             let (id, cost) = (transaction.body.compute_id(&chain_id), Amount::ZERO);

@@ -19,7 +19,7 @@ fn admit_sybil_claims(chain: &TestChain, job_index: u32) {
 
 #[test]
 fn full_dispute_and_general_lanes_delay_no_claim_or_first_challenge() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     let claims = [(LEASE_HOLDER, 0), (2, 0), (LEASE_HOLDER, 1)];
     chain.execute_block(
         claims.map(|(account_index, job_index)| chain.sign_claim(account_index, job_index)).into(),
@@ -47,7 +47,7 @@ fn full_dispute_and_general_lanes_delay_no_claim_or_first_challenge() {
 
 #[test]
 fn lanes_and_validity_follow_the_unexecuted_ancestors() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
     admit_sybil_claims(&chain, 0);
     let first = chain.select_transactions(&[]);
@@ -69,7 +69,7 @@ fn lanes_and_validity_follow_the_unexecuted_ancestors() {
 
 #[test]
 fn transactions_that_an_ancestor_invalidates_clear_no_bit() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
     admit_sybil_claims(&chain, 0);
     let amount = INITIAL_BALANCE - Amount::from_units(1);
@@ -81,7 +81,7 @@ fn transactions_that_an_ancestor_invalidates_clear_no_bit() {
 
 #[test]
 fn a_block_is_applied_once_and_its_sibling_separately() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     let [first, repeated, sibling] = [0, 0, 1].map(|job_index| {
         let block = chain.create_block(vec![chain.sign_claim(LEASE_HOLDER, job_index)]);
         let state = chain.executor.executed_state.borrow();
@@ -93,7 +93,7 @@ fn a_block_is_applied_once_and_its_sibling_separately() {
 
 #[test]
 fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     let claims = [(LEASE_HOLDER, 0), (2, 0), (LEASE_HOLDER, 1)];
     chain.execute_block(
         claims.map(|(account_index, job_index)| chain.sign_claim(account_index, job_index)).into(),
@@ -122,7 +122,7 @@ fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
 
 #[test]
 fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     // The lease expires, so any account may make the first claim (C5).
     let honest_claim = chain.sign_claim(2, 0);
     while chain.admit_transaction(&honest_claim) != Admission::Pending {
@@ -146,7 +146,7 @@ fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit(
 
 #[test]
 fn each_lane_has_a_cost_budget_and_a_costly_backlog_sheds_the_general_lane() {
-    let mut chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let mut chain = TestChain::new();
     let transfers = (0..6500).map(|salt| sign_transfer(&chain.genesis, 3, salt, Amount(1)));
     let transactions = Vec::from_iter(transfers.chain([chain.sign_claim(LEASE_HOLDER, 0)]));
     assert!(sum_bytes(&transactions) < MAX_BLOCK_BYTES);

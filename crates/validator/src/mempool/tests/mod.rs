@@ -3,6 +3,7 @@
 mod admission;
 mod lanes;
 mod peers;
+mod saved;
 
 use super::resync::LaneSync;
 use super::*;
@@ -15,22 +16,36 @@ use gerdt_types::*;
 struct TestChain {
     genesis: Arc<Genesis>,
     executor: Executor,
+    disk: MemoryDisk,
 }
 
 impl TestChain {
     /// Creates a chain whose jobs are leased to [`LEASE_HOLDER`], and a mempool that is synced.
-    fn new(lane_capacity_bytes: usize) -> Self {
+    fn new() -> Self {
         let genesis =
             Arc::new(Genesis { parameters: Parameters::default(), ..create_genesis(&[[1, 2]]) });
-        let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
-        let state = load_state(&store, &genesis).unwrap();
-        let mempool = Mempool::new(genesis.clone(), state.clone(), Arc::new(HonestHooks));
-        let mut pool = Pool::new(lane_capacity_bytes);
-        pool.lane_syncs.fill(LaneSync::Synced);
-        mempool.contents.lock().pool = pool;
-        let chain = Self { executor: Executor::new(store.into(), mempool, state), genesis };
+        let chain = Self::open(genesis, MemoryDisk::default());
+        chain.get_mempool().contents.lock().pool.lane_syncs.fill(LaneSync::Synced);
         chain.lease_jobs();
         chain
+    }
+
+    fn with_capacity(lane_capacity_bytes: usize) -> Self {
+        let (chain, mut pool) = (Self::new(), Pool::new([lane_capacity_bytes; 4]));
+        pool.lane_syncs.fill(LaneSync::Synced);
+        chain.get_mempool().contents.lock().pool = pool;
+        chain
+    }
+
+    fn open(genesis: Arc<Genesis>, disk: MemoryDisk) -> Self {
+        let store = Arc::new(Store::open_on_disk(disk.clone(), StoreConfig::default()).unwrap());
+        let state = load_state(&store, &genesis).unwrap();
+        let mempool = Mempool::new(genesis.clone(), store.clone(), Arc::new(HonestHooks)).unwrap();
+        Self { executor: Executor::new(store, mempool, state), genesis, disk }
+    }
+
+    fn restart_after_power_loss(self) -> Self {
+        Self::open(self.genesis, self.disk.simulate_power_loss(0))
     }
 
     fn lease_jobs(&self) {

@@ -11,7 +11,7 @@ struct TestPeer {
 
 impl TestPeer {
     fn new() -> Self {
-        Self { chain: TestChain::new(LANE_CAPACITY_BYTES), handler: MessageHandler::default() }
+        Self { chain: TestChain::new(), handler: MessageHandler::default() }
     }
 
     /// Delivers `message` from the validator `sender_index`, and returns the reply.
@@ -90,7 +90,7 @@ fn a_peer_that_forwards_an_invalid_signature_is_ignored() {
 
 #[test]
 fn a_long_list_travels_in_parts_and_is_refused_whole() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     let transfers = vec![sign_transfer(&chain.genesis, 5, 0, Amount(1)); 300];
     for transactions in [transfers, vec![chain.sign_claim(LEASE_HOLDER, 0); 5]] {
         let message = Message::Transactions(transactions.clone());
@@ -106,7 +106,7 @@ fn a_long_list_travels_in_parts_and_is_refused_whole() {
 
 #[test]
 fn fuzzed_messages_add_no_transaction() {
-    let chain = TestChain::new(LANE_CAPACITY_BYTES);
+    let chain = TestChain::new();
     let [held, other] = [0, 1].map(|salt| sign_transfer(&chain.genesis, 5, salt, Amount(1)));
     chain.admit_transaction(&held);
     let (lane, ids) =
