@@ -23,6 +23,7 @@ mod status;
 mod storage;
 mod transfer;
 mod transport;
+mod turns;
 mod write;
 
 pub use batch::*;

@@ -150,9 +150,7 @@ impl Store {
         changes: &Changes,
         local: &Changes,
     ) -> Result<Snapshot, StoreError> {
-        self.write_commit(changes, local, |version| {
-            version.apply_commit(height, changes, local)
-        })
+        self.write_commit(changes, local, |version| version.apply_commit(height, changes, local))
     }
 
     /// Durably applies `local` to the node-local rows, at whatever height is current. Like any
@@ -162,8 +160,10 @@ impl Store {
             return self.writer.lock().as_ref().map(drop).ok_or(StoreError::Poisoned);
         }
         let state = &Changes::new();
-        self.write_commit(state, local, |version| version.apply_commit(version.height, state, local))
-            .map(drop)
+        self.write_commit(state, local, |version| {
+            version.apply_commit(version.height, state, local)
+        })
+        .map(drop)
     }
 
     /// Commits the changes of `prepared`. It hashes nothing if that is based on the latest state.

@@ -28,6 +28,7 @@ mod mempool;
 mod metrics;
 mod next_key;
 mod node;
+mod preview;
 mod process;
 mod replay;
 mod results;

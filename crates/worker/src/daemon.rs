@@ -8,7 +8,7 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{Table, Tasks, Workers};
-use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task};
+use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task, api::TurnHints};
 
 use crate::plan::{Effect, Plan, plan_actions};
 use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
@@ -19,6 +19,7 @@ use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerR
 enum Event {
     Polled(RangeWatch, Result<Verified<Vec<Vec<Row>>>, ClientError>),
     Refreshed(Result<Verified<Vec<Vec<Row>>>, ClientError>),
+    PolledHints(Option<TurnHints>),
     Registered(Result<Option<Height>, WorkerError>),
     FetchedSpecs(Result<Vec<(JobId, Arc<JobSpec>)>, ClientError>),
     FinishedTask(TaskId, TaskOutput),
@@ -111,6 +112,10 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 self.view.is_refreshing = false;
                 skip_outage(result)?.map(|update| self.apply_update(update)).transpose()?;
             }
+            Event::PolledHints(hints) => {
+                self.view.hints.is_polling = false;
+                hints.into_iter().for_each(|hints| self.view.add_hints(hints));
+            }
             Event::Registered(result) => {
                 self.view.is_registering = false;
                 self.view.registration_height = result?.or(self.view.registration_height);
@@ -162,6 +167,12 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 Effect::Refresh => {
                     (self.view.is_refreshing, self.view.refresh_time) = (true, self.view.now);
                     self.push_future(client.read_ranges(self.ranges.clone()).map(Event::Refreshed));
+                }
+                Effect::PollHints => {
+                    self.view.hints.is_polling = true;
+                    let poll =
+                        client.poll_turn_hints(signer.key.get_public_key(), self.view.hints.height);
+                    self.push_future(poll.map(Event::PolledHints));
                 }
                 Effect::FetchSpecs(jobs) => {
                     self.view.is_fetching_specs = true;

@@ -9,6 +9,7 @@
 mod config;
 mod daemon;
 mod error;
+mod hints;
 mod independent;
 mod plan;
 mod requests;

@@ -1,10 +1,11 @@
 //! Transactions that wait for a block: admission, selection and dissemination (T2, T3, B3).
 //!
-//! Only a transaction that is valid on the executed state occupies memory, so invalid traffic
+//! Only a valid transaction occupies memory, so invalid traffic
 //! displaces nothing and clears no `drained` bit. A transaction enters the `challenge` or `dispute`
 //! lane only when another one on its job executes, so after each block those jobs are checked
 //! again. A bounded sweep finds what changed for other reasons, such as expiry.
 
+mod checker;
 mod forward;
 mod message;
 mod pool;
@@ -21,17 +22,13 @@ pub(crate) use selection::Selection;
 use crate::signatures::{SignedDigest, to_signed_digest, verify_each_signature};
 use crate::speculation::BlockApplier;
 use crate::{Node, ValidatorHooks};
+use checker::{Checker, PoolChecker, PoolStates};
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
-use gerdt_ledger::BlockExecutor;
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{Admission, LaneStatus, MAX_RESEND_INTERVAL_MS};
-use gerdt_types::tables::Accounts;
-use gerdt_types::{
-    Amount, Block, ChainId, Genesis, Hash, Height, JobId, Lane, Refusal, StateRead, StorageError,
-    TableRead, Transaction,
-};
+use gerdt_types::{Block, ChainId, Genesis, Hash, JobId, Lane, Refusal, StorageError, Transaction};
 use parking_lot::Mutex;
-use pool::{Pool, Verdict};
+use pool::Pool;
 use saved::SavedChallenges;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::sync::Notify;
@@ -78,47 +75,12 @@ struct Contents {
     submitted_ids: Vec<Hash>,
 }
 
-/// Judges transactions as candidates for the block after one state.
-struct Checker<'a> {
-    state: &'a dyn StateRead,
-    executor: BlockExecutor<'a>,
-}
-
-impl<'a> Checker<'a> {
-    fn new(
-        genesis: &'a Genesis,
-        state: &'a dyn StateRead,
-        state_height: Height,
-    ) -> Result<Self, StorageError> {
-        Ok(Self { state, executor: BlockExecutor::new(genesis, state, state_height + 1)? })
-    }
-
-    fn check_transaction(
-        &self,
-        transaction: &Transaction,
-        id: &Hash,
-    ) -> Result<Result<Verdict, Refusal>, StorageError> {
-        let classification = match self.executor.check_transaction(transaction, id)? {
-            Ok(classification) => classification,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        let cost = classification.reserved_funds;
-        let account = match cost {
-            Amount::ZERO => None,
-            _ => self.state.get_row::<Accounts>(&transaction.body.get_account())?,
-        };
-        let balance = account.unwrap_or_default().balance;
-        Ok(Ok(Verdict {
-            lane: classification.lane,
-            turn: classification.conflict_key,
-            cost,
-            balance,
-        }))
-    }
-}
-
 impl Mempool {
-    pub fn new(genesis: Arc<Genesis>, store: Arc<Store>, hooks: Arc<dyn ValidatorHooks>) -> Result<Self, StorageError> {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        store: Arc<Store>,
+        hooks: Arc<dyn ValidatorHooks>,
+    ) -> Result<Self, StorageError> {
         let (state, pool) = (store.get_snapshot(), Pool::new(LANE_CAPACITY_BYTES));
         Ok(Self {
             applier: BlockApplier::new(genesis.clone()),
@@ -157,7 +119,7 @@ impl Mempool {
             has_challenge = true;
             Admission::Pending
         };
-        let state = {
+        let states = {
             let mut contents = self.contents.lock();
             unknown.retain_mut(|((id, _), admission)| {
                 **admission = confirm_pending(&mut contents.pool, id);
@@ -174,10 +136,10 @@ impl Mempool {
                 }
                 !is_full
             });
-            contents.state.clone()
+            self.get_states(&contents.state)
         };
 
-        let checker = self.create_checker(&state)?;
+        let checker = PoolChecker::new(&self.genesis, &states)?;
         let mut candidates = Vec::new();
         for ((id, transaction), admission) in unknown {
             match checker.check_transaction(&transaction, &id)? {
@@ -202,8 +164,10 @@ impl Mempool {
         let mut contents = self.contents.lock();
         let Contents { state: current_state, pool, submitted_ids, .. } = &mut *contents;
         // A block that executed during the checks above may have changed a verdict.
-        let has_advanced = current_state.get_height() != state.get_height();
-        let new_checker = has_advanced.then(|| self.create_checker(current_state)).transpose()?;
+        let has_advanced = current_state.get_height() != states.executed.get_height();
+        let new_states = self.get_states(current_state);
+        let new_checker =
+            has_advanced.then(|| PoolChecker::new(&self.genesis, &new_states)).transpose()?;
         for ((id, transaction, verdict, admission), is_signed) in
             candidates.into_iter().zip(signature_verdicts)
         {
@@ -279,7 +243,8 @@ impl Mempool {
         ids: Vec<Hash>,
     ) -> Result<(), StorageError> {
         contents.state = new_state;
-        let checker = self.create_checker(&contents.state)?;
+        let states = self.get_states(&contents.state);
+        let checker = PoolChecker::new(&self.genesis, &states)?;
         for id in ids {
             if let Some(entry) = contents.pool.get_entry(&id) {
                 let verdict = checker.check_transaction(&entry.transaction, &id)?;
@@ -289,8 +254,9 @@ impl Mempool {
         Ok(())
     }
 
-    fn create_checker<'a>(&'a self, state: &'a Snapshot) -> Result<Checker<'a>, StorageError> {
-        Checker::new(&self.genesis, state, state.get_height())
+    fn get_states(&self, executed: &Snapshot) -> PoolStates {
+        let proposed = self.applier.preview.get_state_above(executed.get_height());
+        PoolStates { executed: executed.clone(), proposed }
     }
 
     fn compute_ids(&self, transactions: &[Transaction]) -> Vec<Hash> {

@@ -143,7 +143,11 @@ impl Pool {
     /// Returns whether `lane` has no room for `transaction`, and if so records the loss (T3). The
     /// signature may be unchecked: a full lane's bit is clear anyway.
     pub fn refuse_if_full(&mut self, id: Hash, transaction: &Transaction, lane: Lane) -> bool {
-        self.refuse_item(&self.create_item(id, transaction, lane), lane, self.lane_capacity_bytes[lane as usize])
+        self.refuse_item(
+            &self.create_item(id, transaction, lane),
+            lane,
+            self.lane_capacity_bytes[lane as usize],
+        )
     }
 
     /// Like [`Self::refuse_if_full`], for an unchecked move. `batch_bytes` accumulates the memory
@@ -158,8 +162,7 @@ impl Pool {
         let item = self.create_item(id, transaction, Lane::Dispute);
         let capacity_bytes = self.lane_capacity_bytes[Lane::Dispute as usize];
         let reserved_bytes = (*batch_bytes).min(capacity_bytes / 4);
-        let is_full =
-            self.refuse_item(&item, Lane::Dispute, capacity_bytes - reserved_bytes);
+        let is_full = self.refuse_item(&item, Lane::Dispute, capacity_bytes - reserved_bytes);
         if !is_full {
             *batch_bytes += item.get_memory_bytes();
         }
@@ -257,7 +260,8 @@ impl Pool {
         self.lanes[lane as usize].insert_item(item);
         self.entries.insert(item.id, entry);
 
-        while self.lanes[lane as usize].get_memory_bytes() > self.lane_capacity_bytes[lane as usize] {
+        while self.lanes[lane as usize].get_memory_bytes() > self.lane_capacity_bytes[lane as usize]
+        {
             self.record_loss(lane);
             let evicted_id = self.lanes[lane as usize].select_eviction(&item);
             self.remove_entry(&evicted_id);

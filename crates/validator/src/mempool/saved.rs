@@ -109,7 +109,8 @@ impl Mempool {
         {
             let (contents, index) = (self.contents.lock(), self.saved.index.lock());
             for (id, (lane, _)) in &index.rows {
-                missing_ids[*lane as usize].extend(contents.pool.get_entry(id).is_none().then_some(id));
+                missing_ids[*lane as usize]
+                    .extend(contents.pool.get_entry(id).is_none().then_some(id));
             }
         }
         for (lane, ids) in Lane::ALL.into_iter().zip(missing_ids) {
@@ -127,7 +128,9 @@ impl Mempool {
     fn restore_page(&self, lane: Lane, ids: &[Hash]) -> Result<bool, StorageError> {
         let mut transactions = Vec::new();
         for id in ids {
-            let Some(value) = self.saved.store.get_local(&encode_key(id))? else { return Ok(false) };
+            let Some(value) = self.saved.store.get_local(&encode_key(id))? else {
+                return Ok(false);
+            };
             transactions.push(decode::<(Lane, Transaction)>(&value)?.1);
         }
         let admissions = self.admit_transactions(transactions, Origin::Peer)?;

@@ -45,6 +45,14 @@ const ENDPOINTS: &[Endpoint] = &[
         reply_description: "One unproven admission per transaction",
     },
     Endpoint {
+        path: TURNS_PATH,
+        operation_id: "wait_for_turns",
+        summary: "Wait for a proposed block that gives a worker a turn in a game",
+        request: Some(describe_either_encoding::<TurnQuery>),
+        reply: describe_either_encoding::<TurnHints>,
+        reply_description: "Unproven turns, which may never become final",
+    },
+    Endpoint {
         path: VALIDATOR_CHANGES_PATH,
         operation_id: "list_validator_changes",
         summary: "List the validator set changes that follow the given number of known ones",

@@ -10,8 +10,8 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use gerdt_client::split_by_size;
 use gerdt_types::api::{
-    NodeStatus, QUERY_PATH, Query, STATUS_PATH, Submission, TRANSACTIONS_PATH,
-    VALIDATOR_CHANGES_PATH,
+    NodeStatus, QUERY_PATH, Query, STATUS_PATH, Submission, TRANSACTIONS_PATH, TURNS_PATH,
+    TurnHints, TurnQuery, VALIDATOR_CHANGES_PATH,
 };
 use gerdt_types::get_encoded_length;
 use gerdt_types::limits::{
@@ -56,6 +56,7 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
     Router::new()
         .route(QUERY_PATH, post(handle_query))
         .route(TRANSACTIONS_PATH, post(handle_submission))
+        .route(TURNS_PATH, post(handle_turn_query))
         .route(VALIDATOR_CHANGES_PATH, post(handle_validator_changes))
         .route(STATUS_PATH, get(handle_status))
         .with_state(Arc::new(state))
@@ -80,6 +81,35 @@ async fn handle_validator_changes(
     let changes = verifier.get_changes().get(known_count as usize..).unwrap_or_default();
     let page = split_by_size(changes, usize::MAX, UNMETERED_BYTES).next().unwrap_or_default();
     Ok(encoding.create_response(&page, reservation))
+}
+
+async fn handle_turn_query(
+    State(api): State<Arc<ApiState>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let (TurnQuery { worker, after_height, wait_ms }, encoding) =
+        decode_request(request, &mut api.request_budget.create_reservation()).await?;
+    let preview = &api.node.get_mempool().applier.preview;
+    let turns = preview.wait_for_turns(
+        worker,
+        after_height,
+        compute_content_bytes(UNMETERED_BYTES, encoding),
+    );
+    let hints = (timeout(limit_wait(wait_ms), turns).await)
+        .unwrap_or(TurnHints { height: after_height, turns: Vec::new() });
+    Ok(encoding.create_response(&hints, api.reply_budget.create_reservation()))
+}
+
+fn limit_wait(wait_ms: u32) -> Duration {
+    Duration::from_millis(wait_ms.min(MAX_QUERY_WAIT_MS).into())
+}
+
+/// Returns the canonical bytes that fit in a reply of `reply_bytes`.
+fn compute_content_bytes(reply_bytes: usize, encoding: Encoding) -> usize {
+    match encoding {
+        Encoding::Binary => reply_bytes,
+        Encoding::Json => reply_bytes / JSON_EXPANSION_FACTOR,
+    }
 }
 
 async fn handle_query(
@@ -113,8 +143,7 @@ async fn wait_for_query(api: &ApiState, mut query: Arc<Query>) {
         let min_height = query.min_height.max(height.saturating_add(1));
         query = Arc::new(Query { ranges: Vec::new(), min_height, changed_after: None, ..*query });
     }
-    let wait = Duration::from_millis(query.wait_ms.min(MAX_QUERY_WAIT_MS).into());
-    let _ = timeout(wait, api.node.wait_for_query(query)).await;
+    let _ = timeout(limit_wait(query.wait_ms), api.node.wait_for_query(query)).await;
 }
 
 /// Returns `None` if a `limit_bytes` below [`MAX_QUERY_BYTES`] truncates the reply.
@@ -130,10 +159,8 @@ async fn prove_query(
     let create_response = move || {
         // While slow readers hold the budget, other clients get smaller pages, not errors.
         let is_reserved = reservation.try_resize(limit_bytes);
-        let mut max_bytes = if is_reserved { limit_bytes } else { UNMETERED_BYTES };
-        if encoding == Encoding::Json {
-            max_bytes /= JSON_EXPANSION_FACTOR;
-        }
+        let reply_bytes = if is_reserved { limit_bytes } else { UNMETERED_BYTES };
+        let max_bytes = compute_content_bytes(reply_bytes, encoding);
         let reply = node.answer_query(&query, max_bytes).map_err(ApiError::from_unavailable)?;
         let needs_more = is_small && is_reserved && get_encoded_length(&reply.proofs) >= max_bytes;
         Ok((!needs_more).then(|| encoding.create_response(&reply, reservation)))

@@ -5,6 +5,7 @@ mod lanes;
 mod peers;
 mod saved;
 
+use super::pool::Verdict;
 use super::resync::LaneSync;
 use super::*;
 use crate::execution::{Executor, load_state};
