@@ -16,6 +16,7 @@ mod saved;
 mod selection;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 pub(crate) use selection::Selection;
 
@@ -31,6 +32,7 @@ use parking_lot::Mutex;
 use pool::Pool;
 use saved::SavedChallenges;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use throttle::Throttle;
 use tokio::sync::Notify;
 
 /// The mempool's clock. It advances about once per block interval, even while the chain is halted.
@@ -71,6 +73,7 @@ struct Contents {
     /// The state on which every entry's lane is current.
     state: Snapshot,
     pool: Pool,
+    throttle: Throttle,
     /// Clients' transactions that have not been forwarded yet.
     submitted_ids: Vec<Hash>,
 }
@@ -82,15 +85,15 @@ impl Mempool {
         hooks: Arc<dyn ValidatorHooks>,
     ) -> Result<Self, StorageError> {
         let (state, pool) = (store.get_snapshot(), Pool::new(LANE_CAPACITY_BYTES));
+        let interval_ms = genesis.parameters.block_interval_ms.max(MIN_TICK_INTERVAL_MS);
+        let throttle = Throttle::new(interval_ms);
         Ok(Self {
             applier: BlockApplier::new(genesis.clone()),
             chain_id: genesis.compute_chain_id(),
-            tick_interval: Duration::from_millis(
-                genesis.parameters.block_interval_ms.max(MIN_TICK_INTERVAL_MS),
-            ),
+            tick_interval: Duration::from_millis(interval_ms),
             genesis,
             hooks,
-            contents: Mutex::new(Contents { state, pool, submitted_ids: Vec::new() }),
+            contents: Mutex::new(Contents { state, pool, throttle, submitted_ids: Vec::new() }),
             saved: SavedChallenges::load(store)?,
             submission_signal: Notify::new(),
         })
@@ -208,6 +211,7 @@ impl Mempool {
     pub fn record_execution(&self, block: &Block, new_state: Snapshot) -> Result<(), StorageError> {
         let included_ids = self.compute_ids(&block.transactions);
         let contents = &mut *self.contents.lock();
+        contents.throttle.record_block(&block.header);
         for id in &included_ids {
             contents.pool.remove_entry(id);
         }

@@ -6,7 +6,7 @@
 
 use super::pool::{Entry, Pool};
 use super::resync::LaneSync;
-use super::{Checker, LANE_PRIORITY, Mempool, collect_jobs};
+use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs};
 use gerdt_store::Snapshot;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
 use gerdt_types::{Action, Block, Hash, Lane, StorageError, Transaction};
@@ -68,16 +68,20 @@ impl Mempool {
     ) -> Result<Selection, StorageError> {
         let ids = ancestors.iter().flat_map(|block| self.compute_ids(&block.transactions));
         let included_ids = HashSet::from_iter(ids);
-        let pool = &mut self.contents.lock().pool;
+        let Contents { pool, throttle, .. } = &mut *self.contents.lock();
         let mut lanes = list_candidates(pool, checker, &included_ids, ancestors)?;
 
         let parameters = &self.genesis.parameters;
-        let max_cost_us = self.get_max_lane_cost_us();
+        let dispute_percent = throttle.get_share_percent();
         let mut free_bytes = MAX_BLOCK_BYTES;
         for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
             for &lane in served_lanes {
-                let limit_bytes = free_bytes.min(lane_limit_bytes);
-                free_bytes -= lanes[lane as usize].fill_space(checker, limit_bytes, max_cost_us)?;
+                let percent = if lane == Lane::Dispute { dispute_percent } else { 100 };
+                let max_cost_us = self.get_max_lane_cost_us() * percent / 100;
+                let max_bytes = lane_limit_bytes.min(MAX_BLOCK_BYTES * percent as usize / 100);
+                let candidates = &mut lanes[lane as usize];
+                let limit_bytes = free_bytes.min(max_bytes - candidates.get_selected_bytes());
+                free_bytes -= candidates.fill_space(checker, limit_bytes, max_cost_us)?;
             }
         }
 
@@ -98,6 +102,7 @@ impl Mempool {
             ?remaining,
             ?synced,
             may_set_bits,
+            dispute_percent,
             lag_blocks = ancestors.len(),
             is_checked = checker.is_some(),
             "filled a block"
@@ -129,6 +134,10 @@ struct LaneCandidates<'a> {
 }
 
 impl LaneCandidates<'_> {
+    fn get_selected_bytes(&self) -> usize {
+        self.selected.iter().map(|entry| entry.item.size_bytes).sum()
+    }
+
     /// Selects the valid candidates that fit in `limit_bytes`, and returns their size. The last may
     /// exceed `max_cost_us`, so that no transaction is too costly for every block.
     fn fill_space(
