@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 /// A player that is further behind finds its turns in a certified state.
 const RETAINED_BLOCK_COUNT: u64 = 3;
+const SMOOTHING_BLOCK_COUNT: usize = 32;
 
 /// The turns that one block assigns.
 type BlockTurns = BTreeMap<WorkerId, Vec<(JobId, Task)>>;
@@ -21,6 +22,8 @@ type BlockTurns = BTreeMap<WorkerId, Vec<(JobId, Task)>>;
 struct RecentBlocks {
     turns: BTreeMap<Height, BlockTurns>,
     state: Option<Snapshot>,
+    /// The turns of all blocks, each with a weight that decays over [`SMOOTHING_BLOCK_COUNT`] blocks.
+    weighted_turn_count: usize,
 }
 
 /// The turns and the state of the most recently applied blocks.
@@ -45,11 +48,18 @@ impl Preview {
         self.0.send_modify(|recent| {
             let retained_heights = (height + 1).saturating_sub(RETAINED_BLOCK_COUNT)..height;
             recent.turns.retain(|height, _| retained_heights.contains(height));
+            recent.weighted_turn_count -= recent.weighted_turn_count / SMOOTHING_BLOCK_COUNT;
+            recent.weighted_turn_count += turns.values().map(Vec::len).sum::<usize>();
             recent.turns.insert(height, turns);
             // The old state is freed outside the lock.
             std::mem::swap(&mut recent.state, &mut state);
         });
         Ok(())
+    }
+
+    /// Returns the mean number of turns that a recent block assigned. Only valid moves add to it.
+    pub fn get_mean_turn_count(&self) -> usize {
+        self.0.borrow().weighted_turn_count / SMOOTHING_BLOCK_COUNT
     }
 
     /// Returns the state after the latest applied block, if that is above `height`.

@@ -30,13 +30,18 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    /// Returns `None` if `operator` is not a validator, or has already attested.
+    /// Returns `None` if `operator` is not a validator, or has already attested. An earlier
+    /// request counts as made at `min_height`.
     pub fn derive(
         genesis: &Genesis,
         operator: &PublicKey,
         state: &impl StateRead,
-        (key, replay): TableRow<Replays>,
+        (key, mut replay): TableRow<Replays>,
+        min_height: Height,
     ) -> Result<Option<Self>, StorageError> {
+        let delay_blocks = min_height.saturating_sub(replay.requested_height);
+        replay.requested_height += delay_blocks;
+        replay.widening_height += delay_blocks;
         let validators = &genesis.load_validators(state)?.1;
         let index = validators.find_index(operator).filter(|_| !replay.has_attested(operator));
         let (Some(index), Some(spec)) = (index, state.get_row::<JobSpecs>(&key.0)?) else {

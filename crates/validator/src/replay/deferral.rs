@@ -20,6 +20,45 @@ const MAX_EVENT_COUNT: usize = 64;
 /// Bounds the wait for a spare core, which a steady stream of urgent work would never end (P2).
 const SPARE_CORE_TIMEOUT_BLOCKS: u64 = 4096;
 
+/// Above this many turns per block, games are waiting for block space. It is a third of what the
+/// throttled `dispute` lane carries, and costs an attacker about 12 bonds per block.
+const MIN_STORM_TURN_COUNT: usize = 192;
+/// Bounds the wait for a storm's games (P2).
+const STORM_TIMEOUT_BLOCKS: u64 = 4096;
+
+/// Holds back every new replay while the ledger is busy with moves. A game that waits for block
+/// space shows no progress, although its players have moved.
+#[derive(Default)]
+pub struct StormDeferral {
+    start_height: Option<Height>,
+    /// The replays that were held back count as requested at this height.
+    pub end_height: Height,
+}
+
+impl StormDeferral {
+    pub fn is_active(&self) -> bool {
+        self.start_height.is_some()
+    }
+
+    /// Starts the deferral if there is a backlog and blocks assign `turn_count` turns on average.
+    pub fn start_if_due(&mut self, height: Height, turn_count: usize, pending_count: usize) {
+        if pending_count > MAX_UNDEFERRED_REPLAY_COUNT
+            && turn_count >= MIN_STORM_TURN_COUNT
+            && height > self.end_height
+        {
+            self.start_height.get_or_insert(height);
+        }
+    }
+
+    /// Returns whether the deferral ends at `height`. The lower threshold keeps it from oscillating.
+    pub fn end_if_due(&mut self, height: Height, turn_count: usize) -> bool {
+        let is_due = |start_height: &mut Height| {
+            turn_count < MIN_STORM_TURN_COUNT / 2 || height >= *start_height + STORM_TIMEOUT_BLOCKS
+        };
+        self.start_height.take_if(is_due).inspect(|_| self.end_height = height).is_some()
+    }
+}
+
 /// Counts the urgent work that runs or waits for a core.
 pub struct UrgentBacklog {
     thread_count: usize,
@@ -69,15 +108,19 @@ impl ReplayService {
 
     /// In a backlog, waits while the job of `assignment` is on its way to settle without a replay.
     pub(super) async fn wait_for_game(&self, assignment: Assignment) -> Result<()> {
-        let mut is_counted = false;
+        let mut is_deferred = false;
         while self.pending_count.load(Ordering::Relaxed) > MAX_UNDEFERRED_REPLAY_COUNT {
             let node = self.node.clone();
             let read_height = move || read_deferral_height(&node.get_executed_state(), assignment);
             let Some(end_height) = spawn_blocking(read_height).await?? else { break };
-            if !std::mem::replace(&mut is_counted, true) {
+            if !std::mem::replace(&mut is_deferred, true) {
                 self.add_to_counter("deferred_replays", 1);
             }
             self.sleep_until_height(end_height).await;
+        }
+        if is_deferred {
+            // The wait ends at one height on all validators, so a backup must let the committee go first.
+            self.sleep_blocks(assignment.start_height - assignment.requested_height).await;
         }
         Ok(())
     }
@@ -147,6 +190,24 @@ mod tests {
             events.push(DisputeEvent { height, kind });
             let progress = JobProgress { height, status, events };
             assert_eq!(progress.compute_deferral_height(1000, 100), expected);
+        }
+    }
+
+    #[test]
+    fn a_storm_defers_a_backlog_until_the_moves_end_or_time_out() {
+        let mut deferral = StormDeferral::default();
+        for (height, turn_count, pending_count, expected) in [
+            (1, 2000, 16, (false, 0)),
+            (2, 100, 5000, (false, 0)),
+            (3, 2000, 17, (true, 0)),
+            (4, 100, 0, (true, 0)),
+            (3 + STORM_TIMEOUT_BLOCKS, 2000, 5000, (false, 4099)),
+            (4100, 2000, 5000, (true, 4099)),
+            (4200, 50, 5000, (false, 4200)),
+        ] {
+            deferral.end_if_due(height, turn_count);
+            deferral.start_if_due(height, turn_count, pending_count);
+            assert_eq!((deferral.is_active(), deferral.end_height), expected, "at {height}");
         }
     }
 

@@ -50,6 +50,7 @@ struct TaskSet {
     /// Each task with its start height.
     tasks: BTreeMap<Vec<u8>, (u64, AbortOnDropHandle<()>)>,
     height: Option<u64>,
+    deferral: deferral::StormDeferral,
 }
 
 impl ReplayService {
@@ -88,7 +89,16 @@ impl ReplayService {
     ) -> Result<TaskSet, StorageError> {
         let genesis = self.node.get_genesis();
         let operator = self.node.get_operator_key().get_public_key();
+        let turn_count = self.node.get_mempool().applier.preview.get_mean_turn_count();
+        if set.deferral.end_if_due(state.get_height(), turn_count) {
+            // Scans the whole table, for the rows that were skipped.
+            set.height = None;
+        }
         for key in list_changed_keys(&set, state)? {
+            set.deferral.start_if_due(state.get_height(), turn_count, set.tasks.len());
+            if set.deferral.is_active() && !set.tasks.contains_key(&key) {
+                continue;
+            }
             let Some(value) = state.snapshot.get_bytes(&key)? else {
                 set.tasks.remove(&key);
                 continue;
@@ -102,6 +112,7 @@ impl ReplayService {
                     &operator,
                     &state.snapshot,
                     Replays::decode_row(&row)?,
+                    set.deferral.end_height,
                 )?
                 && assignment.start_height < old_start_height
             {
