@@ -38,8 +38,8 @@ use tokio::sync::Notify;
 /// The mempool's clock. It advances about once per block interval, even while the chain is halted.
 type Tick = u64;
 
-/// The memory limit of each lane.
-const LANE_CAPACITY_BYTES: [usize; 4] = [32 << 20; 4];
+/// The memory limit of each lane. The `dispute` lane holds a move of each of 70,000 games.
+const LANE_CAPACITY_BYTES: [usize; 4] = [32 << 20, 32 << 20, 96 << 20, 32 << 20];
 /// The order in which lanes appear in a block and receive its spare space. Transfers come last, so
 /// that they cannot take the funds of a claim in the same block.
 const LANE_PRIORITY: [Lane; 4] = [Lane::Claim, Lane::Challenge, Lane::Dispute, Lane::General];

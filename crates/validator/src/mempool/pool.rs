@@ -78,8 +78,12 @@ impl Pool {
 
     /// Returns the entries of `lane` in order of service.
     pub fn list_lane(&self, lane: Lane) -> impl Iterator<Item = &Entry> {
-        let items = self.lanes[lane as usize].list_in_fair_order();
-        items.into_iter().filter_map(|item| self.get_entry(&item.id))
+        let queue = &self.lanes[lane as usize];
+        let items: Box<dyn Iterator<Item = &QueueItem>> = match lane {
+            Lane::Dispute => Box::new(queue.list_in_job_order()),
+            _ => Box::new(queue.list_in_fair_order()),
+        };
+        items.filter_map(|item| self.get_entry(&item.id))
     }
 
     /// Returns the entries of `lane`, oldest first.

@@ -100,20 +100,23 @@ impl LaneQueue {
         self.ids_by_sequence.values()
     }
 
-    /// Returns all items in order of service: round-robin by bytes over the groups, oldest first.
-    pub fn list_in_fair_order(&self) -> Vec<&QueueItem> {
-        let (mut current_group, mut offset_bytes) = (None, 0);
-        let mut ranked = Vec::with_capacity(self.items.len());
-        for item in self.items.values() {
-            if current_group.replace(item.group) != Some(item.group) {
-                offset_bytes = 0;
-            }
-            let is_ordinary = !matches!(item.group, Group::Attester(_));
-            ranked.push(((is_ordinary, offset_bytes, item.sequence), item));
-            offset_bytes += item.size_bytes;
-        }
-        ranked.sort_unstable_by_key(|(rank, _)| *rank);
-        ranked.into_iter().map(|(_, item)| item).collect()
+    /// Returns all items round-robin by bytes over the groups, oldest first.
+    pub fn list_in_fair_order(&self) -> impl Iterator<Item = &QueueItem> {
+        rank_items(self.items.values()).map(|(_, item)| item)
+    }
+
+    /// Returns the attestations in fair order, then each job's first item in the order of the jobs,
+    /// then the others in fair order. In a storm the oldest jobs therefore play their games to the
+    /// end while their rows are in memory, and a prefix costs nothing for the remaining jobs.
+    pub fn list_in_job_order(&self) -> impl Iterator<Item = &QueueItem> {
+        let is_attestation = |item: &&QueueItem| matches!(item.group, Group::Attester(_));
+        let attestations = rank_items(self.items.values().take_while(is_attestation));
+        let (job_items, mut group) = (self.items.values().skip_while(is_attestation), None);
+        let first_items =
+            job_items.clone().filter(move |item| group.replace(item.group) != Some(item.group));
+        let later_items = (std::iter::once(job_items).flat_map(rank_items))
+            .filter_map(|(offset_bytes, item)| (offset_bytes > 0).then_some(item));
+        attestations.map(|(_, item)| item).chain(first_items).chain(later_items)
     }
 
     fn get_group_bytes(&self, group: Group) -> usize {
@@ -129,6 +132,22 @@ impl LaneQueue {
             self.groups_by_bytes.insert((bytes, group));
         }
     }
+}
+
+/// Sorts `items`, which are ordered by group, by the bytes that precede each in its group.
+fn rank_items<'a>(
+    items: impl Iterator<Item = &'a QueueItem>,
+) -> impl Iterator<Item = (usize, &'a QueueItem)> {
+    let (mut group, mut offset_bytes, mut ranked) = (None, 0, Vec::new());
+    for item in items {
+        if group.replace(item.group) != Some(item.group) {
+            offset_bytes = 0;
+        }
+        ranked.push(((offset_bytes, item.sequence), item));
+        offset_bytes += item.size_bytes;
+    }
+    ranked.sort_unstable_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|((offset_bytes, _), item)| (offset_bytes, item))
 }
 
 #[cfg(test)]
@@ -156,8 +175,15 @@ mod tests {
         let attester = Group::Attester(PublicKey([0; 32]));
         let (queue, _) =
             create_queue(&[FIRST_JOB, FIRST_JOB, FIRST_JOB, SECOND_JOB, SECOND_JOB, attester]);
-        let order: Vec<_> = queue.list_in_fair_order().iter().map(|item| item.sequence).collect();
-        assert_eq!(order, [5, 0, 3, 1, 4, 2]);
+        let order: Vec<_> = queue.list_in_job_order().map(|item| item.sequence).collect();
+        assert_eq!(order, [5, 3, 0, 1, 4, 2]);
+    }
+
+    #[test]
+    fn fair_order_is_a_round_robin_by_age() {
+        let (queue, _) = create_queue(&[FIRST_JOB, FIRST_JOB, FIRST_JOB, SECOND_JOB, SECOND_JOB]);
+        let order: Vec<_> = queue.list_in_fair_order().map(|item| item.sequence).collect();
+        assert_eq!(order, [0, 3, 1, 4, 2]);
     }
 
     #[test]

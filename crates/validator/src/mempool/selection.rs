@@ -23,6 +23,9 @@ const MAX_UNCHECKED_LAG_BLOCKS: [(Lane, usize); 4] =
 /// window. It sets no bit if the lag exceeds both this and half of `base_window_blocks`.
 const TOLERATED_LAG_BLOCKS: u64 = 4;
 
+/// A leader considers only this many entries of the `dispute` lane. A block holds fewer.
+const MAX_DISPUTE_CANDIDATE_COUNT: usize = 8192;
+
 /// The mempool's part of a block.
 pub(crate) struct Selection {
     pub transactions: Vec<Transaction>,
@@ -69,7 +72,7 @@ impl Mempool {
         let ids = ancestors.iter().flat_map(|block| self.compute_ids(&block.transactions));
         let included_ids = HashSet::from_iter(ids);
         let Contents { pool, throttle, .. } = &mut *self.contents.lock();
-        let mut lanes = list_candidates(pool, checker, &included_ids, ancestors)?;
+        let (mut lanes, is_truncated) = list_candidates(pool, checker, &included_ids, ancestors)?;
 
         let parameters = &self.genesis.parameters;
         let dispute_percent = throttle.get_share_percent();
@@ -94,7 +97,8 @@ impl Mempool {
         let mut synced = pool.lane_syncs.each_ref().map(|sync| *sync == LaneSync::Synced);
         // A lost first challenge belongs to the `dispute` lane once another one is included.
         synced[Lane::Dispute as usize] &= synced[Lane::Challenge as usize];
-        let remaining = lanes.each_ref().map(|lane| lane.remaining.len());
+        let mut remaining = lanes.each_ref().map(|lane| lane.remaining.len());
+        remaining[Lane::Dispute as usize] += usize::from(is_truncated);
         let drained =
             std::array::from_fn(|index| may_set_bits && remaining[index] == 0 && synced[index]);
         tracing::debug!(
@@ -169,13 +173,14 @@ impl LaneCandidates<'_> {
     }
 }
 
-/// Sorts the pool into lanes as of the last of `ancestors`.
+/// Sorts the pool into lanes as of the last of `ancestors`. Also returns whether it left out entries
+/// of the `dispute` lane.
 fn list_candidates<'a>(
     pool: &'a Pool,
     checker: Option<&Checker>,
     included_ids: &HashSet<Hash>,
     ancestors: &[Arc<Block>],
-) -> Result<[LaneCandidates<'a>; 4], StorageError> {
+) -> Result<([LaneCandidates<'a>; 4], bool), StorageError> {
     let is_pending = |entry: &&Entry| !included_ids.contains(&entry.item.id);
     let jobs =
         BTreeSet::from_iter(ancestors.iter().flat_map(|block| collect_jobs(&block.transactions)));
@@ -195,16 +200,17 @@ fn list_candidates<'a>(
         new_lanes.insert(item.id, lane);
     }
     let mut lanes: [LaneCandidates; 4] = Default::default();
-    // In reverse order, a job's further challenges queue behind the other jobs' moves.
-    for entry in
-        Lane::ALL.into_iter().rev().flat_map(|lane| pool.list_lane(lane)).filter(is_pending)
-    {
+    // In this order, a job's further challenges queue behind the other jobs' moves.
+    let mut disputes = pool.list_lane(Lane::Dispute).filter(is_pending);
+    let others = [Lane::General, Lane::Challenge, Lane::Claim].map(|lane| pool.list_lane(lane));
+    let others = others.into_iter().flatten().filter(is_pending);
+    for entry in disputes.by_ref().take(MAX_DISPUTE_CANDIDATE_COUNT).chain(others) {
         let lane = new_lanes.get(&entry.item.id).copied().unwrap_or(Some(entry.verdict.lane));
         lanes[lane.unwrap_or(entry.verdict.lane) as usize]
             .remaining
             .push(Candidate { entry, lane });
     }
-    Ok(lanes)
+    Ok((lanes, disputes.next().is_some()))
 }
 
 /// Returns the rough time to execute and commit `action`, with the leases that it causes
