@@ -4,8 +4,8 @@
 //! a move names its game, a selection also the dissection that it answers, and the ledger refuses
 //! one whose turn does not exist (D2). If the turn does come, the move is the right one.
 //!
-//! A false hint costs computation. So a hint counts only if it lies inside the interval of a recent
-//! verified turn, and each of those admits as many hints as it has parts.
+//! A false hint costs computation. So a hint counts only if it is one or two rounds after a
+//! recent verified turn, and each of those admits [`HINTS_PER_TURN`] hints on its shorter parts.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -15,6 +15,8 @@ use crate::view::TaskId;
 
 /// How long after a verified turn has ended the game's next one is expected.
 const OPPONENT_TIMEOUT_BLOCKS: u64 = 32;
+/// A Byzantine home can cause this many needless moves per real one.
+const HINTS_PER_TURN: u32 = 2;
 /// Bounds the search for the verified turn that encloses a hint.
 const MAX_CANDIDATE_COUNT: usize = 64;
 
@@ -62,7 +64,7 @@ impl Hints {
         self.height = self.height.max(height);
         for &(job, key) in rows.keys() {
             let TaskKey::Move(game) = key else { continue };
-            let turn = VerifiedTurn { height, remaining_hint_count: self.arity };
+            let turn = VerifiedTurn { height, remaining_hint_count: HINTS_PER_TURN };
             self.verified_turns.entry((job, game)).or_insert(turn).height = height;
         }
         self.verified_turns.retain(|_, turn| turn.height + OPPONENT_TIMEOUT_BLOCKS > height);
@@ -82,9 +84,13 @@ impl Hints {
     ) -> Vec<(TaskId, Task)> {
         self.height = self.height.max(hints.height);
         Vec::from_iter(hints.turns.into_iter().filter_map(|(job, task)| {
-            let (Task::Dissect { game } | Task::Select { game, .. } | Task::Prove { game }) = task
-            else {
-                return None;
+            let is_step = |Interval { start, end }| end.checked_sub(start) == Some(1);
+            let game = match task {
+                Task::Dissect { game } | Task::Select { game, .. } if !is_step(game.interval) => {
+                    game
+                }
+                Task::Prove { game } if is_step(game.interval) => game,
+                _ => return None,
             };
             let id = Some((job, TaskKey::Move(game))).filter(&is_new)?;
             self.find_enclosing_turn(job, game)?.remaining_hint_count -= 1;
@@ -94,14 +100,23 @@ impl Hints {
     }
 
     fn find_enclosing_turn(&mut self, job: JobId, game: Game) -> Option<&mut VerifiedTurn> {
-        let Interval { start, end } = game.interval;
+        let (start, arity) = (game.interval.start, self.arity);
         let create_key = |start, end| (job, Game { interval: Interval { start, end }, ..game });
         let turns = self.verified_turns.range_mut(create_key(0, 0)..=create_key(start, u64::MAX));
         turns.rev().take(MAX_CANDIDATE_COUNT).find_map(|((_, outer), turn)| {
-            let is_inside = start < end && end <= outer.interval.end && *outer != game;
-            (is_inside && turn.remaining_hint_count > 0).then_some(turn)
+            (turn.remaining_hint_count > 0
+                && is_near_descendant(game.interval, outer.interval, arity))
+            .then_some(turn)
         })
     }
+}
+
+/// Returns whether `inner` is a part of `outer`, or a part of a part (D2).
+fn is_near_descendant(inner: Interval, outer: Interval, arity: u32) -> bool {
+    let contains_inner = |part: &Interval| part.start <= inner.start && inner.end <= part.end;
+    let find_part = |parent: &Interval| parent.split_parts(arity).into_iter().find(contains_inner);
+    let outer = Some(outer).filter(|outer| *outer != inner && contains_inner(outer));
+    std::iter::successors(outer, find_part).take(3).any(|part| part == inner)
 }
 
 #[cfg(test)]
@@ -126,12 +141,22 @@ mod tests {
     }
 
     #[test]
-    fn a_verified_turn_admits_as_many_inner_moves_as_it_has_parts() {
+    fn a_verified_turn_admits_only_two_moves_of_its_next_rounds() {
         let mut hints = Hints::new(2);
         merge_rows(&mut hints, 10, &[(8, 16)]);
         assert!(!offer_hint(&mut hints, JOB, Task::Store { number: 0 }));
         assert!(!offer_hint(&mut hints, JobId { index: 1, ..JOB }, create_turn((8, 12)).1));
-        for interval in [(0, 12), (12, 17), (8, 16), (12, 12), (14, 10), (u64::MAX, 0)] {
+        for interval in [
+            (0, 12),
+            (12, 17),
+            (8, 15),
+            (9, 11),
+            (8, 9),
+            (8, 16),
+            (12, 12),
+            (14, 10),
+            (u64::MAX, 0),
+        ] {
             assert!(!offer_hint(&mut hints, JOB, create_turn(interval).1), "{interval:?}");
         }
         let verdicts = [(8, 12), (12, 16), (8, 10)]
@@ -157,7 +182,7 @@ mod tests {
         let mut hints = Hints::new(2);
         merge_rows(&mut hints, 10, &[(8, 16)]);
         let game = Game { defender: 0, interval: Interval { start: 8, end: 12 } };
-        assert!(offer_hint(&mut hints, JOB, Task::Prove { game }));
+        assert!(offer_hint(&mut hints, JOB, Task::Select { game, interior_hashes: Vec::new() }));
         assert_eq!(merge_rows(&mut hints, 11, &[(8, 12)]), [create_turn((8, 12))]);
     }
 }

@@ -6,6 +6,7 @@ mod claims;
 mod clock_attack;
 mod deadlines;
 mod extremes;
+mod false_hints;
 mod floods;
 mod formats;
 mod games;
