@@ -3,7 +3,7 @@
 //! A job can run for twenty minutes, and a dispute move must not wait for it. When every core is
 //! busy, urgent work therefore pauses a background run, which resumes where it stopped.
 //! Background work still gets a quarter of the time, so that a flood of challenges does not make a
-//! defender's leases expire. Each piece of work has its own thread, so an idle pool has none.
+//! defender's leases expire. A thread exits when it finds no work, so an idle pool has none.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -51,6 +51,9 @@ struct Queues {
 
 type Work = Box<dyn FnOnce(&Cancellation) + Send>;
 
+/// Work that has a core and needs a thread.
+type StartedWork = (WorkKey, Work, Cancellation);
+
 /// Cancels submitted work when dropped.
 struct WorkGuard<'a> {
     pool: &'a ComputePool,
@@ -83,39 +86,57 @@ impl ComputePool {
         queues.submission_count += 1;
         let key = (priority, queues.submission_count);
         queues.waiting.insert(key, work);
-        self.schedule_work(&mut queues);
+        self.spawn_threads(self.schedule_work(&mut queues));
         WorkGuard { pool: self, key }
     }
 
-    /// Starts the waiting work that has a core, and pauses the background work that has none.
-    fn schedule_work(&self, queues: &mut Queues) {
+    /// Returns the waiting work that has a core, and pauses the background work that has none.
+    fn schedule_work(&self, queues: &mut Queues) -> Vec<StartedWork> {
         let urgent_count = queues.started.range(..FIRST_BACKGROUND_KEY).count();
-        self.start_work(queues, ..FIRST_BACKGROUND_KEY, urgent_count + queues.yielding_count);
-        self.start_work(queues, FIRST_BACKGROUND_KEY.., queues.started.len());
+        let mut starts =
+            self.start_work(queues, ..FIRST_BACKGROUND_KEY, urgent_count + queues.yielding_count);
+        starts.extend(self.start_work(queues, FIRST_BACKGROUND_KEY.., queues.started.len()));
         for (index, cancellation) in queues.started.values().enumerate() {
             if index < self.thread_count { cancellation.resume() } else { cancellation.pause() }
         }
+        starts
     }
 
-    fn start_work(&self, queues: &mut Queues, class: impl RangeBounds<WorkKey>, busy_count: usize) {
+    fn start_work(
+        &self,
+        queues: &mut Queues,
+        class: impl RangeBounds<WorkKey>,
+        busy_count: usize,
+    ) -> Vec<StartedWork> {
         let free_count = self.thread_count.saturating_sub(busy_count);
-        for (key, work) in queues.waiting.extract_if(class, |_, _| true).take(free_count) {
-            let (pool, cancellation) = (self.clone(), Cancellation::default());
-            queues.started.insert(key, cancellation.clone());
-            let builder = std::thread::Builder::new().name("compute".into());
-            let result = builder.spawn(move || pool.run_thread(key, work, &cancellation));
+        let starts = queues.waiting.extract_if(class, |_, _| true).take(free_count);
+        starts
+            .map(|(key, work)| (key, work, queues.started.entry(key).or_default().clone()))
+            .collect()
+    }
+
+    fn spawn_threads(&self, starts: Vec<StartedWork>) {
+        for start in starts {
+            let (pool, mut next_start) = (self.clone(), Some(start));
+            let result = std::thread::Builder::new().name("compute".into()).spawn(move || {
+                while let Some(start) = next_start {
+                    next_start = pool.finish_work(start);
+                }
+            });
             result.expect("the operating system refused a pool thread");
         }
     }
 
-    fn run_thread(&self, key: WorkKey, work: Work, cancellation: &Cancellation) {
+    /// Runs `work`, and returns the next work of this thread. The kernel would queue a new thread
+    /// behind another job, and leave this core idle until it balances the load.
+    fn finish_work(&self, (key, work, cancellation): StartedWork) -> Option<StartedWork> {
         let start_time = Instant::now();
-        work(cancellation);
+        work(&cancellation);
         let mut queues = self.queues.lock();
         queues.started.remove(&key);
         if key < FIRST_BACKGROUND_KEY {
             queues.yielding_count += 1;
-            self.schedule_work(&mut queues);
+            self.spawn_threads(self.schedule_work(&mut queues));
             let duration = start_time.elapsed() / URGENT_TO_BACKGROUND_RATIO;
             let has_background_work =
                 |queues: &mut Queues| queues.started.range(FIRST_BACKGROUND_KEY..).next().is_some();
@@ -124,7 +145,10 @@ impl ComputePool {
         } else {
             self.background_finished.notify_all();
         }
-        self.schedule_work(&mut queues);
+        let mut starts = self.schedule_work(&mut queues);
+        let next_start = starts.pop();
+        self.spawn_threads(starts);
+        next_start
     }
 }
 
