@@ -130,14 +130,17 @@ impl BenchNetwork {
         Ok(())
     }
 
+    /// Whether the workers run on this machine.
+    pub fn has_local_workers(&self) -> bool {
+        self.devnet.list_nodes(NodeRole::Executor).all(|node| node.host == LOCAL_HOST)
+    }
+
     /// Returns the cores on which workers execute: those that they registered, but on a single
     /// machine no more than it has.
     pub async fn count_worker_cores(&self) -> Result<usize> {
         let workers = self.client.scan_rows::<Workers>(&()).await?.value;
         let core_count: usize = workers.iter().map(|(_, worker)| worker.core_count as usize).sum();
-        let is_local =
-            self.devnet.list_nodes(NodeRole::Executor).all(|node| node.host == LOCAL_HOST);
-        Ok(if is_local {
+        Ok(if self.has_local_workers() {
             core_count.min(std::thread::available_parallelism()?.get())
         } else {
             core_count

@@ -10,11 +10,17 @@ use crate::devnet::{DevnetOptions, NodeRole, Scenario, Signal};
 use crate::reference::{ReferenceRun, execute_jobs};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use gerdt_client::ReportRow;
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
 use gerdt_types::{Batch, BatchNumber, tables::Batches};
-use std::{collections::BTreeMap, num::NonZeroUsize, path::PathBuf, time::Duration};
-use tracing::info;
+use std::{
+    collections::BTreeMap,
+    num::{NonZeroU64, NonZeroUsize},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use tracing::{info, warn};
 
 const FLOOR_SAMPLE_COUNT: usize = 500;
 
@@ -37,10 +43,14 @@ pub struct NightOptions {
     /// Kill this many validators once a quarter of the jobs are settled
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "network")]
     pub killed_validators: usize,
-    /// Take the right outcomes from this output of `batch run-local --json`, and estimate the
-    /// floor from a sample of the jobs
+    /// Take the right outcomes from this output of `batch run-local --json`. Without --work-cpu,
+    /// the floor is then estimated from a sample of the jobs
     #[arg(long, value_name = "FILE")]
     pub expected: Option<PathBuf>,
+    /// The CPU time of `batch run-local` on the workers' machines, for the floor [default: the
+    /// time on this machine]
+    #[arg(long, value_name = "SECONDS", requires_all = ["network", "expected"])]
+    pub work_cpu: Option<NonZeroU64>,
     /// The cores of the workers' machines, for the floor, if several workers share a core
     #[arg(long, value_name = "N", requires = "network")]
     pub worker_cores: Option<NonZeroUsize>,
@@ -87,7 +97,7 @@ pub struct NightFigures {
     pub job_count: usize,
     pub disputed_job_count: usize,
     pub total_steps: u64,
-    /// The CPU time of one local execution of every job.
+    /// The CPU time of one execution of every job: `--work-cpu`, or else measured on this machine.
     pub work_cpu_s: f64,
     /// The longest time that the submission of a batch took.
     pub submission_s: f64,
@@ -103,8 +113,16 @@ pub struct NightFigures {
 pub async fn run_night(options: NightOptions) -> Result<BenchReport<SeriesFigures>> {
     let list = options.jobs.load_jobs(options.network.seed)?;
     let (local_list, expected_path) = (list.clone(), options.expected.clone());
-    let reference =
-        tokio::task::spawn_blocking(move || create_reference(local_list, expected_path)).await??;
+    let reference = match options.expected.as_ref().zip(options.work_cpu) {
+        Some((path, cpu_s)) => ReferenceRun {
+            rows: read_expected_rows(path, &list)?,
+            cpu_time: Duration::from_secs(cpu_s.get()),
+        },
+        None => {
+            tokio::task::spawn_blocking(move || create_reference(local_list, expected_path))
+                .await??
+        }
+    };
     let shape = options.scenario.configure_options(DevnetOptions {
         validator_count: options.network.validators,
         executor_count: options.executors,
@@ -115,6 +133,9 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<SeriesFigure
         options.scenario.configure_nodes(devnet)
     })
     .await?;
+    if options.work_cpu.is_none() && !network.has_local_workers() {
+        warn!("the floor is measured on this machine, not on the workers'; pass --work-cpu");
+    }
     let mut reports = Vec::new();
     while reports.len() < options.nights.get() && !reports.last().is_some_and(has_violations) {
         reports.push(settle_night(&network, &options, &list, &reference).await?);
@@ -227,7 +248,18 @@ pub(super) fn create_reference(
         info!("executing {} jobs locally", list.jobs.len());
         return execute_jobs(&list, Engine::default(), || ());
     };
-    let read_rows = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+    let rows = read_expected_rows(&path, &list)?;
+    let sum_steps =
+        |list: &JobList| list.jobs.iter().map(|job| job.expected_steps as f64).sum::<f64>();
+    let (total_steps, stride) = (sum_steps(&list), list.jobs.len().div_ceil(FLOOR_SAMPLE_COUNT));
+    list.jobs.sort_by_key(|job| (job.program, job.expected_steps));
+    list.jobs = list.jobs.into_iter().skip(stride / 2).step_by(stride).collect();
+    let sample_time = execute_jobs(&list, Engine::default(), || ())?.cpu_time;
+    Ok(ReferenceRun { rows, cpu_time: sample_time.mul_f64(total_steps / sum_steps(&list)) })
+}
+
+fn read_expected_rows(path: &Path, list: &JobList) -> Result<Vec<ReportRow>> {
+    let read_rows = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
     let rows: Vec<_> = read_rows().with_context(|| path.display().to_string())?;
     ensure!(
         rows.len() == list.jobs.len(),
@@ -236,13 +268,7 @@ pub(super) fn create_reference(
         rows.len(),
         list.jobs.len()
     );
-    let sum_steps =
-        |list: &JobList| list.jobs.iter().map(|job| job.expected_steps as f64).sum::<f64>();
-    let (total_steps, stride) = (sum_steps(&list), list.jobs.len().div_ceil(FLOOR_SAMPLE_COUNT));
-    list.jobs.sort_by_key(|job| (job.program, job.expected_steps));
-    list.jobs = list.jobs.into_iter().skip(stride / 2).step_by(stride).collect();
-    let sample_time = execute_jobs(&list, Engine::default(), || ())?.cpu_time;
-    Ok(ReferenceRun { rows, cpu_time: sample_time.mul_f64(total_steps / sum_steps(&list)) })
+    Ok(rows)
 }
 
 /// Kills the last `count` validators, which are not the scenario's censors.
