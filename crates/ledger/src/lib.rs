@@ -28,6 +28,7 @@ mod overlay;
 mod payments;
 mod programs;
 mod pruning;
+mod rebalancing;
 mod replays;
 mod result_runs;
 mod results;

@@ -231,6 +231,12 @@ impl Ledger<'_> {
             }
             let pool_lease_count = self.schedule_pool(pool)?;
             lease_count += pool_lease_count;
+            if self.protocol_version >= 3
+                && pool != Pool::Executors
+                && self.get_first_row::<QueuedJobs>(&pool)?.is_none()
+            {
+                lease_count += self.rebalance_pool(pool, POOL_LEASE_BUDGET - pool_lease_count)?;
+            }
             self.changed_pools.remove(&pool);
             self.delete_row::<PoolOrder>(&(queued_height, pool));
             if pool_lease_count == POOL_LEASE_BUDGET {
@@ -318,7 +324,7 @@ impl Ledger<'_> {
     }
 
     /// S3.
-    fn lease_job(
+    pub fn lease_job(
         &mut self,
         mut job: JobEntry,
         pool: Pool,

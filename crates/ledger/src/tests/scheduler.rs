@@ -227,3 +227,45 @@ fn first_expiry_ends_the_whole_backlog_for_one_penalty() {
     assert_eq!(list_job_indexes(&chain, get_sybil(0)), [0, 1, 2]);
     assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::from_units(1));
 }
+
+/// Leases all jobs to one watcher or executor, then adds an idle one. Returns the jobs of each.
+fn add_idle_worker(chain: &mut TestChain, role: Role) -> [Vec<u32>; 2] {
+    let workers = [get_worker(0), get_worker(1)];
+    for worker in workers {
+        chain.add_worker(WATCHER, worker, create_registration(role, 16, 1));
+        chain.advance_blocks(2);
+    }
+    workers.map(|worker| list_job_indexes(chain, worker))
+}
+
+#[test]
+fn an_idle_watcher_takes_over_the_last_leases_of_a_loaded_one() {
+    let (mut chain, trace) = create_chain(&[1000; 8]);
+    assert_eq!(add_idle_worker(&mut chain, Role::Watcher), [vec![0, 1, 2, 3, 4], vec![5, 6, 7]]);
+
+    // The first watcher may have executed a job before it learns of the move.
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 8));
+    chain.advance_blocks(1);
+    let claim = create_claim(get_job_id(7), &trace);
+    chain.apply_action(EXECUTOR, claim.clone());
+    chain.submit_worker_action(WATCHER, get_worker(0), claim).unwrap();
+    assert_eq!(list_job_indexes(&chain, get_worker(1)), [5, 6]);
+    chain.advance_blocks(1);
+}
+
+#[test]
+fn running_jobs_and_executors_leases_never_move() {
+    let (mut chain, _) = create_chain(&[20_000]);
+    assert_eq!(add_idle_worker(&mut chain, Role::Watcher), [vec![0], vec![]]);
+    let (mut chain, _) = create_chain(&[1000; 8]);
+    assert_eq!(add_idle_worker(&mut chain, Role::Executor), [Vec::from_iter(0..8), vec![]]);
+}
+
+#[test]
+fn a_dead_watcher_loses_the_leases_that_it_took_over() {
+    let (mut chain, _) = create_chain(&[1000; 8]);
+    add_idle_worker(&mut chain, Role::Watcher);
+    chain.advance_blocks(25);
+    assert!(chain.get_row::<Workers>(&get_worker(1)).is_suspended);
+    assert_eq!(chain.list_tasks(get_worker(1)), []);
+}
