@@ -48,7 +48,7 @@ impl ResultBuffer {
 /// Executes the job, and returns the content of its claim.
 pub(crate) async fn execute_job(context: &TaskContext) -> Result<TaskOutput, WorkerError> {
     let shard_count = context.runtime.client.get_validators().0.len() as u16;
-    let run = context.run_engine(move |execution, cancellation| {
+    let run = context.run_lease(move |execution, cancellation| {
         let JobOutput { trace, result, .. } = execution.compute_trace(cancellation)?;
         let shards = (!result.is_empty()).then(|| compute_shard_commitment(&result, shard_count));
         Ok((trace, result, shards))

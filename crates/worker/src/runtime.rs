@@ -14,7 +14,9 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
-use crate::{WorkerError, results::ResultBuffer, sweep::Sweep};
+use crate::{
+    WorkerError, backlog::Backlog, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep,
+};
 
 const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CACHED_DATA_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
@@ -27,6 +29,9 @@ const MAX_SUPPLIED_STATE_COUNT: usize = 2;
 pub struct WorkerRuntime {
     pub client: Client,
     pub pool: ComputePool,
+    pub(crate) thread_count: NonZeroUsize,
+    pub(crate) backlog: Backlog,
+    pub(crate) core_queue: Option<CoreQueue>,
     pub(crate) supply_permits: Semaphore,
     pub(crate) sweep: Sweep,
     engine: Engine,
@@ -44,7 +49,14 @@ impl WorkerRuntime {
         thread_count: NonZeroUsize,
         snapshot_cache_bytes: u64,
     ) -> Arc<Self> {
+        let core_queue = CoreQueue::open_shared().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot open the core queue; jobs will not wait for a free core");
+            None
+        });
         Arc::new(Self {
+            thread_count,
+            backlog: Backlog::default(),
+            core_queue,
             results: ResultBuffer::new(thread_count.get()),
             client,
             pool: ComputePool::new(thread_count),

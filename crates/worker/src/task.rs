@@ -7,9 +7,13 @@ use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
 use gerdt_types::{Action, Game, Hash, JobId, JobSpec, ReplayTarget, Task, Trace, hash_dissection};
 
+use crate::core_queue::read_clock_ms;
 use crate::results::{execute_job, store_result};
 use crate::sweep::{get_prepared_rank, is_move_prepared};
 use crate::{WorkerError, WorkerRuntime, supply_state};
+
+/// A shorter job takes less time than handing a core from one process to the next.
+const MIN_QUEUED_STEPS: u64 = 1 << 25;
 
 /// Everything that one task needs.
 #[derive(Clone)]
@@ -97,6 +101,23 @@ fn find_disputed_part(own_hashes: &[Hash], defender_hashes: &[Hash]) -> u32 {
 }
 
 impl TaskContext {
+    /// Like [`Self::run_engine`], but `work` also waits for a core that no other worker uses.
+    pub(crate) async fn run_lease<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        let (runtime, genesis) = (self.runtime.clone(), self.runtime.client.get_genesis());
+        let run_steps = genesis.compute_job_terms(&self.spec).run_steps;
+        let lease = self.runtime.backlog.add_lease(run_steps, runtime.thread_count.get() as u64);
+        let rank = lease.compute_rank(&genesis.parameters, read_clock_ms());
+        self.run_engine(move |execution, cancellation| {
+            let queue = runtime.core_queue.as_ref().filter(|_| run_steps >= MIN_QUEUED_STEPS);
+            let _core = queue.map(|queue| queue.wait_for_core(rank, cancellation)).transpose()?;
+            work(execution, cancellation)
+        })
+        .await
+    }
+
     /// Runs `work` on a core: executions in order of arrival, and dispute moves ahead of them.
     pub async fn run_engine<T: Send + 'static>(
         &self,
