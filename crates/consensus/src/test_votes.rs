@@ -19,7 +19,7 @@ pub fn create_shared_state(chain_name: &str) -> SharedState {
 pub fn create_signer(committee: &Committee, index: u8) -> Scheme {
     let identity = SimulatedIdentity(index);
     let operator_key = identity.create_operator_key().get_public_key();
-    let multisig = committee.create_signer(&operator_key, &identity.create_consensus_key());
+    let multisig = committee.create_signer(&operator_key, &[identity.create_consensus_key()]);
     Scheme { multisig: multisig.unwrap().into(), permission: VotePermission::Unrestricted }
 }
 
