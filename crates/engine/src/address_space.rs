@@ -71,6 +71,22 @@ impl AddressSpace {
         is_readable(address, N).then(|| unsafe { &*self.mapping.get_pointer(address).cast() })
     }
 
+    /// Starts to load `addresses` into the processor's cache. They need not be readable.
+    #[inline]
+    pub fn prefetch_range(&self, addresses: Range<u64>) {
+        const LINE_BYTES: usize = 64;
+        for _pointer in
+            addresses.step_by(LINE_BYTES).map(|address| self.mapping.get_pointer(address))
+        {
+            // SAFETY: Every x86-64 processor has the instruction, and it never faults.
+            #[cfg(target_arch = "x86_64")]
+            unsafe {
+                use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+                _mm_prefetch::<_MM_HINT_T0>(_pointer.cast());
+            }
+        }
+    }
+
     /// Writes `bytes` at `address`. The caller checks the guest's permissions.
     #[inline(always)]
     pub fn write_bytes(&mut self, address: u64, bytes: &[u8]) {
@@ -120,6 +136,6 @@ fn request_huge_pages(_: &mut Mapping, _: &[Range<u64>]) -> io::Result<()> {
 }
 
 #[inline(always)]
-fn is_readable(address: u64, byte_count: usize) -> bool {
+pub(crate) fn is_readable(address: u64, byte_count: usize) -> bool {
     READABLE_ADDRESSES.contains(&address) && address + byte_count as u64 <= READABLE_ADDRESSES.end
 }

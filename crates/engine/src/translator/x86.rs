@@ -349,9 +349,9 @@ impl Assembler {
         self.emit_instruction(prefix_width, opcode, destination.0, source.into());
     }
 
-    /// Emits `prefetcht1`, which loads a line into the L2 cache.
+    /// Emits `prefetcht0`. `prefetcht1` has no effect on some pages (journal/engine-prefetching.md).
     pub fn emit_prefetch(&mut self, address: MemoryOperand) {
-        self.emit_instruction(4, &[0x0f, 0x18], 2, Location::Memory(address));
+        self.emit_instruction(4, &[0x0f, 0x18], 1, Location::Memory(address));
     }
 
     pub fn emit_lea(&mut self, width: u8, destination: HostRegister, address: MemoryOperand) {

@@ -190,7 +190,7 @@ fn compress_blocks(
             // The 28 phases share the 32 lines.
             let phase = 4 * round + 2 * skew + half;
             for line_index in phase * 32 / 28..(phase + 1) * 32 / 28 {
-                _mm_prefetch::<_MM_HINT_T1>(prefetch_start.wrapping_add(line_index * BLOCK_BYTES).cast());
+                _mm_prefetch::<_MM_HINT_T0>(prefetch_start.wrapping_add(line_index * BLOCK_BYTES).cast());
             }
             unroll_loop!(stream in [0 1] { unroll_loop!(column in [0 1 2 3] {
                 let state = &mut states[stream];

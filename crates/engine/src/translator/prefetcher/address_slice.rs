@@ -19,8 +19,22 @@ pub enum Operand {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Statement {
-    Assign { destination: Register, operation: Operation, operands: [Operand; 2] },
-    Prefetch { base: Register, offset: i32 },
+    Assign {
+        destination: Register,
+        operation: Operation,
+        operands: [Operand; 2],
+    },
+    /// Reads a value that the loop does not change, such as a constant or a spilled variable.
+    Load {
+        destination: Register,
+        address: u32,
+        byte_count: u8,
+        is_signed: bool,
+    },
+    Prefetch {
+        base: Register,
+        offset: i32,
+    },
 }
 
 pub struct AddressSlice {
@@ -41,6 +55,7 @@ impl Statement {
         };
         match self {
             Self::Assign { operands: [left, right], .. } => get_mask(left) | get_mask(right),
+            Self::Load { .. } => 0,
             Self::Prefetch { base, .. } => 1 << base,
         }
     }
@@ -48,7 +63,7 @@ impl Statement {
     /// Returns the bit of the register that the statement writes, if any.
     pub fn get_destination_mask(self) -> u32 {
         match self {
-            Self::Assign { destination, .. } => 1 << destination,
+            Self::Assign { destination, .. } | Self::Load { destination, .. } => 1 << destination,
             Self::Prefetch { .. } => 0,
         }
     }
@@ -85,9 +100,20 @@ fn find_fixed_point<T>(extend_mask: impl Fn(u32) -> (u32, T)) -> T {
     }
 }
 
-/// Lists the first iteration's arithmetic and scattered accesses, as far as they depend on no load.
+/// Lists the first iteration's arithmetic and scattered accesses, as far as they depend on no
+/// varying load.
 fn list_statements(code: &[Instruction], iterations: &[&[Observation]]) -> Vec<Statement> {
     let convert_step = |step: &Observation| match code[step.index] {
+        Instruction::Load { rd: destination @ 1.., offset, byte_count, is_signed, .. }
+            if is_invariant(code, step, offset, iterations) =>
+        {
+            Some(Statement::Load {
+                destination,
+                address: get_address(step, offset),
+                byte_count,
+                is_signed,
+            })
+        }
         Instruction::Load { rs1: base, offset, .. }
         | Instruction::Store { rs1: base, offset, .. } => {
             is_scattered(step.index, iterations).then_some(Statement::Prefetch { base, offset })
@@ -96,15 +122,15 @@ fn list_statements(code: &[Instruction], iterations: &[&[Observation]]) -> Vec<S
     };
     let candidates = Vec::from_iter(iterations[0].iter().map(convert_step));
     find_fixed_point(|mut loaded_mask| {
-        let (mut statements, mut addresses) = (Vec::new(), Vec::<u64>::new());
+        let (mut statements, mut addresses) = (Vec::new(), Vec::<u32>::new());
         for (step, &candidate) in iterations[0].iter().zip(&candidates) {
             match candidate {
                 Some(statement) if statement.get_source_mask() & loaded_mask != 0 => {
                     loaded_mask |= statement.get_destination_mask();
                 }
                 Some(statement @ Statement::Prefetch { offset, .. }) => {
-                    const LINE_BYTES: u64 = 64;
-                    let address = step.operands[0].wrapping_add(offset as u64);
+                    const LINE_BYTES: u32 = 64;
+                    let address = get_address(step, offset);
                     if addresses.iter().all(|known| known.abs_diff(address) >= LINE_BYTES) {
                         addresses.push(address);
                         statements.push(statement);
@@ -116,7 +142,9 @@ fn list_statements(code: &[Instruction], iterations: &[&[Observation]]) -> Vec<S
                 }
                 None => {}
             }
-            if let Instruction::Load { rd, .. } = code[step.index] {
+            if let Instruction::Load { rd, .. } = code[step.index]
+                && !matches!(candidate, Some(Statement::Load { .. }))
+            {
                 loaded_mask |= 1 << rd;
             }
         }
@@ -141,6 +169,24 @@ fn convert_arithmetic(instruction: Instruction, pc: u64) -> Option<Statement> {
         _ => return None,
     };
     (destination != 0).then_some(Statement::Assign { destination, operation, operands })
+}
+
+fn get_address(access: &Observation, offset: i32) -> u32 {
+    (access.operands[0] as u32).wrapping_add_signed(offset)
+}
+
+/// Whether `load` has the same address in all `iterations`, and no store has that address.
+fn is_invariant(
+    code: &[Instruction],
+    load: &Observation,
+    offset: i32,
+    iterations: &[&[Observation]],
+) -> bool {
+    let address = get_address(load, offset);
+    iterations.iter().copied().flatten().all(|step| match code[step.index] {
+        Instruction::Store { offset, .. } => get_address(step, offset) != address,
+        _ => step.index != load.index || step.operands[0] == load.operands[0],
+    })
 }
 
 /// Whether the access at instruction `index` moves far in at least half of `iterations`.
@@ -176,14 +222,18 @@ mod tests {
 
     use super::*;
 
-    /// Every base register advances by `distance_bytes` per iteration of `body`.
+    /// Every base register advances by `distance_bytes` per iteration of `body_length` instructions.
+    fn create_sample(body_length: usize, distance_bytes: u64) -> Vec<Observation> {
+        Vec::from_iter((0..10 * body_length).map(|step| Observation {
+            index: step % body_length,
+            next_index: (step + 1) % body_length,
+            operands: [(step / body_length) as u64 * distance_bytes, 0],
+        }))
+    }
+
     fn slice_loop(body: &[u32], distance_bytes: u64) -> Option<Vec<Statement>> {
         let code = Vec::from_iter(body.iter().copied().map(decode_instruction));
-        let sample = Vec::from_iter((0..10 * body.len()).map(|step| Observation {
-            index: step % body.len(),
-            next_index: (step + 1) % body.len(),
-            operands: [(step / body.len()) as u64 * distance_bytes, 0],
-        }));
+        let sample = create_sample(body.len(), distance_bytes);
         Some(AddressSlice::from_sample(&code, &sample)?.statements)
     }
 
@@ -198,6 +248,17 @@ mod tests {
         ];
         assert_eq!(slice_loop(&body, 1 << 20), Some(expected));
         assert_eq!(slice_loop(&body, 4096), None);
+    }
+
+    #[test]
+    fn load_is_invariant_unless_it_moves_or_the_loop_stores_there() {
+        for (store_offset, distance_bytes, expected) in
+            [(0, 0, true), (8, 0, false), (0, 16, false)]
+        {
+            let code = [ld(A0, SP, 8), sd(A1, SP, store_offset)].map(decode_instruction);
+            let sample = create_sample(code.len(), distance_bytes);
+            assert_eq!(is_invariant(&code, &sample[0], 8, &[&sample]), expected);
+        }
     }
 
     #[test]

@@ -12,6 +12,7 @@ mod routine;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
 use cpu_time::ThreadTime;
@@ -27,8 +28,8 @@ use crate::interpreter::{Interpreter, Observation, get_pc};
 use crate::memory::GuestMemory;
 
 const MAX_LOOP_COUNT: usize = 64;
-/// The interpreter looks this far for the start of an iteration.
-const MAX_SEARCH_STEPS: u64 = 64;
+/// A run that is inside a loop usually meets the start of an iteration within this many steps.
+const SEARCH_STEPS: u64 = 64;
 /// The lines that one call of a routine prefetches. They fit the L2 cache and the TLB.
 const BURST_ACCESS_COUNT: u64 = 1024;
 /// The length of each half of a trial.
@@ -78,7 +79,7 @@ impl Prefetcher {
         Ok(())
     }
 
-    /// Acts like [`Activation::run_steps`], but may stop early.
+    /// Calls [`Activation::run_steps`] in parts, with prefetches between them.
     pub fn run_translated(
         &self,
         activation: &mut Activation,
@@ -86,12 +87,12 @@ impl Prefetcher {
         cpu: &mut Cpu,
         budget: u64,
     ) -> RunEnd {
-        let Some(target) = self.find_loop(cpu.pc) else {
+        if self.0.lock().is_empty() {
             return activation.run_steps(sandbox, cpu, budget);
-        };
+        }
         let end_step = cpu.step_count + budget;
-        let mut run = LoopRun { target: &target, activation, sandbox, cpu };
-        run.run_with_trial(end_step).err().unwrap_or(RunEnd::Completed)
+        let mut run = PrefetchedRun { activation, sandbox, cpu };
+        run.run_until(self, end_step).break_value().unwrap_or(RunEnd::Completed)
     }
 
     /// Prepares the interpretation of `step_count` steps, of which it runs the first few.
@@ -103,7 +104,7 @@ impl Prefetcher {
         step_count: u64,
     ) {
         let loops = self.0.lock();
-        let search_steps = if loops.is_empty() { 0 } else { step_count.min(MAX_SEARCH_STEPS) };
+        let search_steps = if loops.is_empty() { 0 } else { step_count.min(SEARCH_STEPS) };
         let target = (0..search_steps).find_map(|_| {
             interpreter.run_steps(cpu, memory, 1);
             loops.get(&cpu.pc).cloned()
@@ -133,48 +134,74 @@ impl PrefetchedLoop {
     }
 }
 
-/// Translated code that starts in `target`. Each method returns an error when it has left the loop.
-struct LoopRun<'a, 'b> {
-    target: &'a PrefetchedLoop,
+/// Each method breaks when translated code has stopped before the end of its budget.
+struct PrefetchedRun<'a, 'b> {
     activation: &'a mut Activation,
     sandbox: &'a mut Sandbox<'b>,
     cpu: &'a mut Cpu,
 }
 
-impl LoopRun<'_, '_> {
-    fn run_with_trial(&mut self, end_step: u64) -> Result<(), RunEnd> {
-        let budget = end_step - self.cpu.step_count;
-        if self.target.trials.lock().count_steps(budget) {
-            // A run starts with the faults of write tracking.
-            self.run_until(self.cpu.step_count + TRIAL_STEPS, self.target.is_profitable())?;
-            let is_faster = self.time_step(true)? < self.time_step(false)?;
-            let score = &mut self.target.trials.lock().score;
+impl PrefetchedRun<'_, '_> {
+    fn run_until(&mut self, prefetcher: &Prefetcher, end_step: u64) -> ControlFlow<RunEnd> {
+        let mut search_steps = SEARCH_STEPS;
+        while let budget @ 1.. = end_step.saturating_sub(self.cpu.step_count) {
+            if let Some(target) = prefetcher.find_loop(self.cpu.pc) {
+                if target.trials.lock().count_steps(budget) {
+                    self.run_trial(&target)?;
+                }
+                self.run_loop(&target, end_step, target.is_profitable())?;
+            } else {
+                self.run_steps(budget.min(search_steps))?;
+                search_steps = budget.min(4 * search_steps);
+            }
+        }
+        Continue(())
+    }
+
+    fn run_trial(&mut self, target: &PrefetchedLoop) -> ControlFlow<RunEnd> {
+        let mut measure_step_time = |prefetches| {
+            let (start_step, start_time) = (self.cpu.step_count, ThreadTime::now());
+            self.run_loop(target, start_step + TRIAL_STEPS, prefetches)?;
+            Continue(start_time.elapsed().as_secs_f64() / (self.cpu.step_count - start_step) as f64)
+        };
+        // A run starts with the faults of write tracking.
+        measure_step_time(target.is_profitable())?;
+        let is_faster = measure_step_time(true)? < measure_step_time(false)?;
+        if self.cpu.pc == target.start_pc {
+            let score = &mut target.trials.lock().score;
             *score = (*score + if is_faster { 1 } else { -1 }).clamp(1 - MAX_SCORE, MAX_SCORE);
         }
-        self.run_until(end_step, self.target.is_profitable())
+        Continue(())
     }
 
-    /// Runs half of a trial and returns its CPU seconds per step.
-    fn time_step(&mut self, prefetches: bool) -> Result<f64, RunEnd> {
-        let (start_step, start_time) = (self.cpu.step_count, ThreadTime::now());
-        self.run_until(start_step + TRIAL_STEPS, prefetches)?;
-        Ok(start_time.elapsed().as_secs_f64() / (self.cpu.step_count - start_step) as f64)
-    }
-
-    fn run_until(&mut self, end_step: u64, prefetches: bool) -> Result<(), RunEnd> {
-        while self.cpu.step_count < end_step {
+    /// Runs until `end_step`, or until a budget ends outside `target`.
+    fn run_loop(
+        &mut self,
+        target: &PrefetchedLoop,
+        end_step: u64,
+        prefetches: bool,
+    ) -> ControlFlow<RunEnd> {
+        while self.cpu.step_count < end_step && self.cpu.pc == target.start_pc {
             let mut budget = end_step - self.cpu.step_count;
             if prefetches {
-                budget = self.target.prefetch_burst(self.cpu, self.sandbox.memory, budget);
+                budget = target.prefetch_burst(self.cpu, self.sandbox.memory, budget);
             }
-            let expected_step = self.cpu.step_count + budget;
-            let end = self.activation.run_steps(self.sandbox, self.cpu, budget);
-            // After a fault, `cpu` is unchanged.
-            if self.cpu.step_count < expected_step || self.cpu.pc != self.target.start_pc {
-                return Err(end);
-            }
+            self.run_steps(budget)?;
         }
-        Ok(())
+        Continue(())
+    }
+
+    fn run_steps(&mut self, budget: u64) -> ControlFlow<RunEnd> {
+        let end_step = self.cpu.step_count + budget;
+        match self.activation.run_steps(self.sandbox, self.cpu, budget) {
+            RunEnd::Completed
+                if self.cpu.step_count >= end_step
+                    && self.activation.get_exit_source().is_none() =>
+            {
+                Continue(())
+            }
+            end => Break(end),
+        }
     }
 }
 

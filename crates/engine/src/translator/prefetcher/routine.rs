@@ -1,14 +1,14 @@
 //! Native code that repeats the statements of an address slice.
 //!
-//! It cannot change a guest's state: it writes only host registers and its own stack frame, and a
-//! prefetch never faults.
+//! It cannot change a guest's state: it writes only host registers and its own stack frame. It
+//! cannot fault either: its loads have constant, readable addresses, and a prefetch never faults.
 
 use std::io;
 
 use gerdt_vm::instruction::{Operation, Register};
 
 use super::address_slice::{Operand, Statement};
-use crate::address_space::AddressSpace;
+use crate::address_space::{AddressSpace, is_readable};
 use crate::mapping::Mapping;
 use crate::translator::x86::Source::Immediate;
 use crate::translator::x86::*;
@@ -50,7 +50,7 @@ impl Routine {
         space: &AddressSpace,
         iteration_count: u64,
     ) -> u32 {
-        // SAFETY: `emit_loop` produces this signature. The code reads `registers`, restores the
+        // SAFETY: `emit_loop` produces this signature. The code reads `registers` and `space`, restores the
         // callee-saved registers and never divides by 0 or with an overflow.
         unsafe {
             let function: extern "sysv64" fn(&[u64; 32], *const u8, u64) -> u32 =
@@ -94,6 +94,19 @@ impl RoutineEmitter {
 
     fn emit_statement(&mut self, statement: Statement) {
         match statement {
+            Statement::Load { destination, address, byte_count, is_signed } => {
+                assert!(
+                    is_readable(address.into(), byte_count.into()),
+                    "the sampled load completed"
+                );
+                let source = Location::from_offset(RSI, address as i32);
+                self.code.emit_extension(
+                    byte_count,
+                    is_signed,
+                    self.get_host_register(destination),
+                    source,
+                );
+            }
             Statement::Prefetch { base, offset } => {
                 let address = MemoryOperand::from_offset(self.get_host_register(base), offset);
                 self.code.emit_lea(4, RAX, address);
