@@ -352,8 +352,8 @@ impl Run {
         let saved_steps = step - previous.as_ref().map_or(0, |snapshot| snapshot.cpu.step_count);
         let max_bytes = saved_steps / min_steps_per_byte;
         if max_bytes > CHUNK_BYTES
-            && max_bytes > instance.compute_snapshot_bytes(previous.as_deref())
-            && self.snapshots.can_hold(instance.compute_snapshot_bytes(None))
+            && instance.is_snapshot_smaller(previous.as_deref(), max_bytes)
+            && self.snapshots.can_hold(instance.compute_size_bytes())
         {
             self.snapshots.insert_snapshot(instance.create_snapshot(previous.as_deref()), origin);
         }

@@ -166,9 +166,14 @@ impl Instance {
         gerdt_vm::export_state(&self.cpu, self.memory.update_tree())
     }
 
-    /// Returns an upper bound on the memory that a snapshot needs in addition to `previous`.
-    pub fn compute_snapshot_bytes(&self, previous: Option<&Snapshot>) -> u64 {
-        Snapshot::compute_copy_bytes(&self.memory, previous)
+    /// Returns an upper bound on the memory of this machine's written pages, or of its snapshot.
+    pub fn compute_size_bytes(&self) -> u64 {
+        Snapshot::compute_copy_bytes(&self.memory, None, u64::MAX)
+    }
+
+    /// Whether a snapshot would add less than `max_bytes` to `previous`.
+    pub fn is_snapshot_smaller(&self, previous: Option<&Snapshot>, max_bytes: u64) -> bool {
+        Snapshot::compute_copy_bytes(&self.memory, previous, max_bytes) < max_bytes
     }
 
     pub fn create_snapshot(&mut self, previous: Option<&Snapshot>) -> Snapshot {

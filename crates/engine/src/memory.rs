@@ -125,11 +125,10 @@ impl GuestMemory {
         indices.sort();
 
         let hashes = hash_pages(&Vec::from_iter(indices.iter().map(|&index| self.get_page(index))));
-        let nodes = Vec::from_iter(indices.into_iter().zip(hashes));
         if self.write_density == WriteDensity::Measuring && skipped_indices.is_empty() {
-            self.write_density = self.measure_density(&nodes);
+            self.write_density = self.measure_density(&indices, &hashes);
         }
-        self.nodes.update_nodes(PAGE_LEVEL, nodes, &self.initial);
+        self.nodes.update_nodes(PAGE_LEVEL, indices, hashes, &self.initial);
     }
 
     /// Ends the undo log, whose last state is the current one, and returns the hashes of its states.
@@ -143,17 +142,21 @@ impl GuestMemory {
 
     /// Yields every leaf of the pages at `page_indices`, with its index.
     pub fn list_leaves(&self, page_indices: &[u64]) -> impl Iterator<Item = (u32, &Leaf)> {
-        page_indices.iter().flat_map(|&index| {
+        let leaves = page_indices.iter().flat_map(|&index| {
             ((index as u32) << PAGE_LEVEL..).zip(self.get_page(index).as_chunks().0)
+        });
+        leaves.inspect(|&(index, _)| {
+            let address = u64::from(index) * LEAF_BYTES + 2 * PAGE_BYTES;
+            self.space.prefetch_range(address..address + LEAF_BYTES);
         })
     }
 
-    /// Compares a sample of the dirty pages' new `nodes` with their old ones.
-    fn measure_density(&self, nodes: &[(u64, Hash)]) -> WriteDensity {
+    /// Compares a sample of the dirty pages' new `hashes` with their old ones.
+    fn measure_density(&self, indices: &[u64], hashes: &[Hash]) -> WriteDensity {
         const SAMPLE_INTERVAL: usize = 17;
-        let samples = nodes.iter().step_by(SAMPLE_INTERVAL);
+        let samples = indices.iter().zip(hashes).step_by(SAMPLE_INTERVAL);
         let changed =
-            samples.clone().filter(|(index, hash)| self.get_node(PAGE_LEVEL, *index) != *hash);
+            samples.clone().filter(|(index, hash)| self.get_node(PAGE_LEVEL, **index) != **hash);
         if 2 * changed.count() < samples.len() { WriteDensity::Sparse } else { WriteDensity::Dense }
     }
 }

@@ -69,11 +69,17 @@ impl Snapshot {
     }
 
     /// Returns the number of bytes that [`Self::new`] would copy if every dirty page has changed.
-    pub fn compute_copy_bytes(memory: &GuestMemory, previous: Option<&Self>) -> u64 {
+    /// It stops counting at `max_bytes`, and then returns at least that.
+    pub fn compute_copy_bytes(
+        memory: &GuestMemory,
+        previous: Option<&Self>,
+        max_bytes: u64,
+    ) -> u64 {
         let copies = list_changed_chunks(memory).filter(|(index, page_indices, hash)| {
             memory.has_dirty_page(page_indices) || find_chunk(previous, *index, *hash).is_none()
         });
-        copies.count() as u64 * CHUNK_BYTES + memory.nodes.get_size_bytes()
+        let chunk_count = copies.take(max_bytes.div_ceil(CHUNK_BYTES) as usize).count();
+        chunk_count as u64 * CHUNK_BYTES + memory.nodes.get_size_bytes()
     }
 
     /// Returns the size without the chunks.

@@ -279,7 +279,7 @@ impl CachePartition {
     }
 
     pub fn insert_instance(&self, instance: Instance) {
-        let size_bytes = instance.compute_snapshot_bytes(None);
+        let size_bytes = instance.compute_size_bytes();
         let mut state = self.cache.state.lock();
         state.idle_instances.push(IdleInstance {
             partition_number: self.number,

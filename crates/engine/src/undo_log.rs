@@ -4,7 +4,7 @@ use gerdt_vm::layout::{LEAF_BYTES, PAGE_BYTES};
 use gerdt_vm::merkle::{Leaf, ROOT_LEVEL};
 use gerdt_vm::{Cpu, Hash};
 
-use crate::tree_level::{TreeLevel, Version};
+use crate::tree_level::{TreeLevel, VersionList};
 
 pub(crate) type Word = [u8; WORD_BYTES as usize];
 const WORD_BYTES: u64 = 8;
@@ -37,7 +37,7 @@ pub(crate) struct SortedLog(UndoLog);
 /// The versions of the leaves of some subtrees.
 #[derive(Default)]
 struct LeafBatch<'a> {
-    versions: Vec<Version>,
+    versions: VersionList,
     /// The current leaf, or `None` for the next element of `old_leaves`.
     current_leaves: Vec<Option<&'a Leaf>>,
     old_leaves: Vec<Leaf>,
@@ -101,7 +101,7 @@ impl SortedLog {
                 entries.iter().take_while(|entry| entry.get_leaf_index() == index).count();
             batch.push_leaf(index, leaf, &entries[..entry_count], state_count);
             entries = &entries[entry_count..];
-            let is_full = batch.versions.len() >= 1 << BATCH_LEVEL;
+            let is_full = batch.current_leaves.len() >= 1 << BATCH_LEVEL;
             if leaves.peek().is_none_or(|next| is_full && (next.0 ^ index) >> BATCH_LEVEL != 0) {
                 subtree_roots.append_nodes(compute_ancestors(batch.take_level(), BATCH_LEVEL));
             }
@@ -118,7 +118,7 @@ impl SortedLog {
 impl<'a> LeafBatch<'a> {
     /// Adds the current `leaf`, and the older versions that its `entries` restore.
     fn push_leaf(&mut self, index: u32, leaf: &'a Leaf, entries: &[Entry], state_count: u32) {
-        self.versions.push(Version { index, age: 0 });
+        self.versions.push_node(index);
         self.current_leaves.push(Some(leaf));
         let mut age = 0;
         for entry in entries.iter().rev() {
@@ -128,7 +128,7 @@ impl<'a> LeafBatch<'a> {
                     _ => self.old_leaves.extend_from_within(self.old_leaves.len() - 1..),
                 }
                 age = state_count - entry.state_count;
-                self.versions.push(Version { index, age });
+                self.versions.push_version(age);
                 self.current_leaves.push(None);
             }
             let old_leaf = self.old_leaves.last_mut().expect("a state follows every store");
@@ -142,7 +142,8 @@ impl<'a> LeafBatch<'a> {
         let mut old_leaves = self.old_leaves.iter();
         let leaves =
             self.current_leaves.drain(..).filter_map(|leaf| leaf.or_else(|| old_leaves.next()));
-        let level = TreeLevel::from_versions(self.versions.split_off(0), &Vec::from_iter(leaves));
+        let level =
+            TreeLevel::from_versions(std::mem::take(&mut self.versions), &Vec::from_iter(leaves));
         self.old_leaves.clear();
         level
     }

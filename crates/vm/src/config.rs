@@ -140,10 +140,15 @@ impl InitialState {
             input_pages.chain([(PARAMETERS_BASE / PAGE_BYTES, &*parameters)]),
             &ZeroMemory,
         );
-        nodes.update_nodes(get_level(MAX_IMAGE_END), vec![(0, program.image_root)], &ZeroMemory);
+        nodes.update_nodes(
+            get_level(MAX_IMAGE_END),
+            vec![0],
+            vec![program.image_root],
+            &ZeroMemory,
+        );
         if let Some(data) = config.data {
-            let data_root = vec![(DATA_BASE / MAX_DATA_BYTES, data.root)];
-            nodes.update_nodes(get_level(MAX_DATA_BYTES), data_root, &ZeroMemory);
+            let indices = vec![DATA_BASE / MAX_DATA_BYTES];
+            nodes.update_nodes(get_level(MAX_DATA_BYTES), indices, vec![data.root], &ZeroMemory);
         }
         Ok(Self { cpu, input, parameters, nodes })
     }

@@ -207,7 +207,14 @@ pub struct NodeCache {
 }
 
 const GROUP_NODE_COUNT: u64 = 16;
-type NodeGroup = [Option<Hash>; GROUP_NODE_COUNT as usize];
+
+/// Consecutive nodes of one level.
+#[derive(Clone, Debug, Default)]
+struct NodeGroup {
+    /// One bit per element of `hashes` that is set.
+    mask: u16,
+    hashes: [[u8; 32]; GROUP_NODE_COUNT as usize],
+}
 
 impl NodeCache {
     /// Hashes a memory that is zero except for `bytes`, a whole number of pages, at `address`.
@@ -223,7 +230,7 @@ impl NodeCache {
     }
 
     pub(crate) fn find_node(&self, level: u32, index: u64) -> Option<Hash> {
-        self.groups.get(&(level, index / GROUP_NODE_COUNT))?[(index % GROUP_NODE_COUNT) as usize]
+        self.groups.get(&(level, index / GROUP_NODE_COUNT))?.find_node(index)
     }
 
     /// Returns the memory that the nodes occupy.
@@ -236,61 +243,74 @@ impl NodeCache {
         self.get_node(get_level(byte_count), address / byte_count, &ZeroMemory)
     }
 
-    /// Rehashes `pages`, given with their page indices, and their ancestors.
+    /// Rehashes `pages`, given with their distinct page indices, and their ancestors.
     pub fn update_pages<'a>(
         &mut self,
         pages: impl IntoIterator<Item = (u64, &'a Page)>,
         base: &impl MemoryTree,
     ) {
+        let mut pages = Vec::from_iter(pages);
+        pages.sort_by_key(|(index, _)| *index);
         let (indices, pages): (Vec<u64>, Vec<&Page>) = pages.into_iter().unzip();
-        self.update_nodes(PAGE_LEVEL, indices.into_iter().zip(hash_pages(&pages)).collect(), base);
+        self.update_nodes(PAGE_LEVEL, indices, hash_pages(&pages), base);
     }
 
-    /// Replaces the `(index, hash)` nodes of `level` and rehashes their ancestors.
+    /// Replaces the nodes at the ascending `indices` of `level` by `hashes`, and rehashes their ancestors.
     pub fn update_nodes(
         &mut self,
         level: u32,
-        mut nodes: Vec<(u64, Hash)>,
+        mut indices: Vec<u64>,
+        hashes: Vec<Hash>,
         base: &impl MemoryTree,
     ) {
-        nodes.sort_unstable_by_key(|(index, _)| *index);
-        let mut child_pairs = Vec::new();
+        assert!(indices.is_sorted_by(|left, right| left < right) && indices.len() == hashes.len());
+        let mut hashes = Vec::from_iter(hashes.into_iter().map(|hash| hash.0));
+        let mut children = Vec::with_capacity(2 * hashes.len());
         for level in level..=ROOT_LEVEL {
-            child_pairs.clear();
-            for members in nodes.chunk_by(|left, right| left.0 ^ right.0 < GROUP_NODE_COUNT) {
-                self.update_group(level, members, base, &mut child_pairs);
+            let mut start = 0;
+            for members in indices.chunk_by(|left, right| left ^ right < GROUP_NODE_COUNT) {
+                let group = self.groups.entry((level, members[0] / GROUP_NODE_COUNT)).or_default();
+                group.insert_nodes(members, &hashes[start..]);
+                if level < ROOT_LEVEL {
+                    group.append_pairs(members, |index| base.get_node(level, index), &mut children);
+                }
+                start += members.len();
             }
-            let mut parents = vec![[0; 32]; child_pairs.len()];
-            let inputs: Vec<_> =
-                child_pairs.as_flattened().as_flattened().as_chunks().0.iter().collect();
-            hash_nodes(&inputs, &mut parents);
-            nodes.dedup_by_key(|(index, _)| *index / 2);
-            for (node, parent) in nodes.iter_mut().zip(parents) {
-                *node = (node.0 / 2, Hash(parent));
-            }
+            hashes.truncate(children.len() / 2);
+            hash_nodes(&Vec::from_iter(children.as_flattened().as_chunks().0), &mut hashes);
+            children.clear();
+            indices.iter_mut().for_each(|index| *index /= 2);
+            indices.dedup();
+        }
+    }
+}
+
+impl NodeGroup {
+    fn find_node(&self, index: u64) -> Option<Hash> {
+        let offset = index % GROUP_NODE_COUNT;
+        (self.mask >> offset & 1 == 1).then(|| Hash(self.hashes[offset as usize]))
+    }
+
+    fn insert_nodes(&mut self, indices: &[u64], hashes: &[[u8; 32]]) {
+        for (offset, hash) in indices.iter().map(|index| index % GROUP_NODE_COUNT).zip(hashes) {
+            self.hashes[offset as usize] = *hash;
+            self.mask |= 1 << offset;
         }
     }
 
-    /// Stores the sorted `members` of one group, and appends the children of their parents to `child_pairs`.
-    fn update_group(
-        &mut self,
-        level: u32,
-        members: &[(u64, Hash)],
-        base: &impl MemoryTree,
-        child_pairs: &mut Vec<[[u8; 32]; 2]>,
+    /// Appends to `children` both children of each parent of the ascending `indices`.
+    fn append_pairs(
+        &self,
+        indices: &[u64],
+        get_base_node: impl Fn(u64) -> Hash,
+        children: &mut Vec<[u8; 32]>,
     ) {
-        let group = self.groups.entry((level, members[0].0 / GROUP_NODE_COUNT)).or_default();
-        for &(index, hash) in members {
-            group[(index % GROUP_NODE_COUNT) as usize] = Some(hash);
+        if indices.len() == self.hashes.len() {
+            return children.extend_from_slice(&self.hashes);
         }
-        if level < ROOT_LEVEL {
-            let get_child = |index: u64| {
-                group[(index % GROUP_NODE_COUNT) as usize]
-                    .unwrap_or_else(|| base.get_node(level, index))
-                    .0
-            };
-            let siblings = members.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
-            child_pairs.extend(siblings.map(|pair| [pair[0].0 & !1, pair[0].0 | 1].map(get_child)));
+        let get_child = |index| self.find_node(index).unwrap_or_else(|| get_base_node(index)).0;
+        for pair in indices.chunk_by(|left, right| left / 2 == right / 2) {
+            children.extend([pair[0] & !1, pair[0] | 1].map(get_child));
         }
     }
 }
