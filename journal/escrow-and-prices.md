@@ -45,3 +45,9 @@ balance that later jobs needed. And a concurrent submission's escrow could look 
 | Escrow all fees at `CreateBatch` | Changes a stored struct, and transaction fees are not known in advance |
 | Require fees at their cap, 1,024 times the minimum | Refuses submissions that would succeed, and does not stop the bonds |
 | Require the complete minimum, warn below the cap, and wait out bonds and raised fees | Chosen. A submission that still runs out names the amount that completes it |
+
+On a devnet, with 400 jobs of 60 kB that need 740.47 and a balance of 789.99, release 0.2.0 stopped half-way with 300.03 in its watchers'
+bonds. The new client waited three times and finished in 22 s. But raised fees had left 99.28, less than one bond, so it now warns of that too.
+
+That submission raises its own fee: the account paid 647 to 768 in three runs, against a minimum of about 240. Pacing inputs at the lane's
+reserved 256 KiB per block cut that only to 370 to 390, and took 24 s instead of 10 (busy machine). It was not kept.

@@ -22,6 +22,8 @@ pub struct FundsEstimate {
     pub min_required: Amount,
     /// With transaction fees at their cap.
     pub max_required: Amount,
+    /// The part of both that the account's own watchers need for one claim.
+    pub bond: Amount,
     pub available: Amount,
 }
 
@@ -74,10 +76,9 @@ impl Client {
         let mut costs = Costs::for_missing_jobs(genesis, jobs, &vec![false; jobs.len()]);
         costs.add_fixed(spec.total_limit);
         costs.transaction_sizes.push(get_encoded_length(spec));
-        if spec.verifiers.contains(&account) {
-            let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond);
-            costs.add_fixed(bonds.max().unwrap_or_default());
-        }
+        let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond);
+        let bond = bonds.max().filter(|_| spec.verifiers.contains(&account)).unwrap_or_default();
+        costs.add_fixed(bond);
         let available = self.fetch_account(account).await?.balance;
         for elf in programs {
             if self.get_row::<Programs>(&hash_program(elf)).await?.value.is_none() {
@@ -94,6 +95,7 @@ impl Client {
         Ok(FundsEstimate {
             min_required: costs.compute_total(genesis, 1),
             max_required: costs.compute_total(genesis, MAX_FEE_MULTIPLIER),
+            bond,
             available,
         })
     }
