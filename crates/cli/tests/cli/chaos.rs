@@ -7,12 +7,12 @@ use serde_json::{Value, json};
 #[tokio::test]
 async fn every_promise_holds_under_seeded_faults() {
     let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
-    let report: Value =
-        run_json(directory.path(), "bench chaos --duration 80 --job-count 2 --timeout 450").await;
+    let arguments = "bench chaos --duration 80 --job-count 2 --timeout 450 --max-block-gap 120";
+    let report: Value = run_json(directory.path(), arguments).await;
     assert_eq!(report["failed_checks"], json!({}));
     assert_ne!(report["fault_counts"], json!({}));
     let kinds = "submission report saved_transfer payment_run download header evidence funds \
-                 statement validator_change";
+                 statement validator_change submission_without_verifier cancellation";
     for kind in kinds.split(' ') {
         assert!(report["event_counts"][kind].as_u64() > Some(0), "no {kind} in {report}");
     }

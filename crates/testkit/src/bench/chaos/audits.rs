@@ -21,11 +21,27 @@ impl RecordingClient {
         }
     }
 
+    /// Reads what changes with height alone, until it is cancelled.
+    pub async fn audit_deadlines(self) -> Result<()> {
+        loop {
+            self.record_call("read protocol version", self.read_protocol_version()).await;
+            self.record_call("read encodings", self.read_oldest_encoding()).await;
+            tokio::time::sleep(AUDIT_INTERVAL).await;
+        }
+    }
+
+    async fn read_oldest_encoding(&self) -> Result<Observation> {
+        let Verified { height, value } = self.client.scan_rows::<Encodings>(&()).await?;
+        let ages = value.iter().map(|(_, encoding)| height.saturating_sub(encoding.created_height));
+        Ok(Observation::OldestEncoding { age_blocks: ages.max().unwrap_or(0) })
+    }
+
     /// Exports a bundle and verifies it offline, unaltered and with one bit flipped.
     pub async fn read_evidence(&self, batch: usize) -> Result<Observation> {
         let Self { load, client, .. } = self;
-        let mut bundle =
-            client.export_evidence(load.submitter.get_account(), &load.format_name(batch)).await?;
+        let mut bundle = client
+            .export_evidence(load.submitter.get_account(), &load.get_batch(batch).name)
+            .await?;
         let evidence = match verify_evidence(&bundle, &load.genesis) {
             Ok(evidence) => evidence,
             Err(error) => return Ok(Observation::WrongVerdict(error.to_string())),
@@ -47,7 +63,7 @@ impl RecordingClient {
 
     async fn read_funds(&self) -> Result<Observation> {
         let Self { load, client, .. } = self;
-        let ranges = [Accounts::ID, Batches::ID, BeneficiaryPayouts::ID, JobSpecs::ID]
+        let ranges = [Accounts::ID, Batches::ID, BeneficiaryPayouts::ID, JobSpecs::ID, Jobs::ID]
             .map(|table_id| KeyRange::from_prefix(vec![table_id]));
         let Verified { height, value: tables } = client.read_ranges(ranges.into()).await?;
         ensure!(height == client.get_height(), "the pages are from several states");
@@ -68,12 +84,27 @@ impl RecordingClient {
                 funds.unbalanced_accounts.push(id);
             }
         }
-        let escrows = decode_rows::<Batches>(&tables[1])?.into_iter().map(|row| row.1.escrow);
+        let batches = decode_rows::<Batches>(&tables[1])?;
+        let escrows = batches.iter().map(|row| row.1.escrow);
         let payouts = decode_rows::<BeneficiaryPayouts>(&tables[2])?.into_iter().map(|row| row.1);
         funds.spent_fees -= escrows.chain(payouts).map(to_signed).sum::<i128>();
-        funds.escrowed_fees = (decode_rows::<JobSpecs>(&tables[3])?.iter())
-            .map(|(_, spec)| to_signed(load.genesis.compute_job_terms(spec).execution_fee))
-            .sum();
+        // By batch, the limits of its unsettled jobs and the fees of all its jobs.
+        let mut liabilities = BTreeMap::<_, (Amount, Amount)>::new();
+        let jobs = decode_rows::<Jobs>(&tables[4])?;
+        for ((id, spec), (_, job)) in decode_rows::<JobSpecs>(&tables[3])?.iter().zip(jobs) {
+            let (limits, fees) = liabilities.entry(id.batch).or_default();
+            *limits += job.settlement.map_or(spec.limit, |_| Amount::ZERO);
+            *fees += load.genesis.compute_job_terms(spec).execution_fee;
+        }
+        for (number, batch) in batches {
+            let (limits, fees) = liabilities.remove(&number).unwrap_or_default();
+            funds.escrowed_fees += to_signed(fees);
+            if batch.added_count == batch.spec.job_count
+                && !(limits..=limits + fees).contains(&batch.escrow)
+            {
+                funds.unbalanced_escrows.push(number);
+            }
+        }
         Ok(Observation::Funds(funds))
     }
 
@@ -92,6 +123,8 @@ impl RecordingClient {
     pub async fn read_statement(&self, account: AccountId, nodes: &[usize]) -> Result<Observation> {
         let Self { load, client, .. } = self;
         let encodings = client.scan_rows::<Encodings>(&()).await?.value;
+        let retention_blocks = load.genesis.parameters.result_retention_blocks;
+        let expiry_height = client.get_height().checked_sub(retention_blocks);
         let first_encodings: BTreeMap<_, _> =
             encodings.iter().rev().map(|(_, encoding)| (encoding.job, encoding)).collect();
         let mut statement = ObservedStatement { nodes: nodes.into(), ..Default::default() };
@@ -117,7 +150,7 @@ impl RecordingClient {
                     Some(encoding) if encoding.uploaders[0].account != account => {}
                     Some(encoding) if encoding.is_overdue => (statement.overdue_uploads)
                         .push(encoding.created_height..encoding.stored_height.unwrap_or(u64::MAX)),
-                    None if !holds_lease => {}
+                    None if !holds_lease || job.first_claim_height <= expiry_height => {}
                     _ => statement.min_earnings += terms.execution_fee,
                 }
             }

@@ -1,15 +1,15 @@
 //! The batches of a chaos run, and the sybils that attack some of them.
 
 use super::history::Observation;
-use super::load::{POLL_INTERVAL, RecordingClient, join_tasks};
+use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient, join_tasks};
 use crate::adversary::{Strategy, Sybil};
 use crate::{bench::JobOptions, reference::execute_jobs_with_data};
 use anyhow::Result;
-use gerdt_client::{BatchRequest, Client};
+use gerdt_client::{BatchRequest, Client, ReportRow, SubmittedBatch};
 use gerdt_engine::Engine;
 use gerdt_formats::{JobList, ProgramOptions, read_jobs};
 use gerdt_types::tables::{Jobs, Traces};
-use gerdt_types::{Amount, JobSpec, JobStatus, Transaction};
+use gerdt_types::{Action, Amount, JobId, JobStatus, SecretKey, Trace, Transaction};
 use gerdt_vm::SharedData;
 use gerdt_worker::WorkerRuntime;
 use rand::RngExt;
@@ -113,50 +113,73 @@ impl RecordingClient {
     }
 
     pub async fn submit_batches(self, sybils: Arc<[Sybil]>) -> Result<()> {
-        let Self { load, client, .. } = &self;
+        let load = &self.load;
         let (mut rng, mut attacks) = (load.create_rng("jobs"), JoinSet::new());
-        for kind in BatchKind::CYCLE.into_iter().cycle().take_while(|_| load.is_active()) {
+        let kinds = BatchKind::CYCLE.into_iter().cycle().take_while(|_| load.is_active());
+        for (index, kind) in kinds.enumerate() {
             let (list, data) = kind.generate_jobs(load.batch_job_count, &mut rng)?;
             let execute_jobs =
                 || execute_jobs_with_data(&list, data.clone(), Engine::default(), || ());
-            let (batch, rows) = (load.count_batches(), block_in_place(execute_jobs)?.rows);
+            let rows = block_in_place(execute_jobs)?.rows;
             let request = BatchRequest {
-                name: load.format_name(batch),
+                name: load.format_name(index),
                 jobs: list.jobs,
                 programs: list.programs,
                 verifiers: vec![load.submitter.get_account()],
             };
-            let number = OnceLock::new();
-            self.retry_call(&format!("submit batch {batch}"), || async {
-                if let Some(data) = &data {
-                    client.upload_data(&load.submitter, data).await?;
-                }
-                let submitted = client.submit_batch(&load.submitter, &request, drop).await?;
-                number.get_or_init(|| submitted.number);
-                let (height, expected_rows) = (submitted.height, rows.clone());
-                Ok(Observation::Submission { batch, height, expected_rows })
-            })
-            .await;
-            load.batches.lock().extend(number.get().map(|number| (*number, rows.len())));
+            let batch = self.submit_request(&request, data.as_ref(), &rows).await;
             if !kind.select_sybils(0).is_empty() {
                 let attacker = self.clone_as(format!("attacker of batch {batch}"));
-                attacks.spawn(attacker.attack_batch(batch, kind, request.jobs, sybils.clone()));
+                let (load, sybils) = (load.clone(), sybils.clone());
+                attacks.spawn(attacker.challenge_jobs(batch, move |job, trace| {
+                    let spec = &request.jobs[job.index as usize];
+                    let create_challenge = |sybil: &Sybil| {
+                        let action = sybil.create_challenge(&load.genesis, job, spec, trace);
+                        (sybil.signer.key.clone(), action)
+                    };
+                    let sybils = &sybils[kind.select_sybils(job.index as usize)];
+                    sybils.iter().map(create_challenge).collect()
+                }));
             }
             sleep(BATCH_INTERVAL).await;
         }
         join_tasks(&mut attacks).await
     }
 
-    /// Challenges each job once it has a trace, and counts the disputes until all are settled.
-    async fn attack_batch(
+    /// Submits a batch until that succeeds, and returns its index.
+    pub async fn submit_request(
+        &self,
+        request: &BatchRequest,
+        data: Option<&Arc<SharedData>>,
+        expected_rows: &[ReportRow],
+    ) -> usize {
+        let Self { load, client, .. } = self;
+        let index = OnceLock::new();
+        self.retry_call(&format!("submit batch {}", request.name), || async {
+            if let Some(data) = data {
+                client.upload_data(&load.submitter, data).await?;
+            }
+            let SubmittedBatch { batch_id, number, height, .. } =
+                client.submit_batch(&load.submitter, request, drop).await?;
+            let has_verifier = !request.verifiers.is_empty();
+            let (batch, submission) =
+                load.add_batch(batch_id, number, height, expected_rows.into(), has_verifier);
+            index.get_or_init(|| batch);
+            Ok(submission)
+        })
+        .await;
+        index.into_inner().expect("a successful submission sets it")
+    }
+
+    /// Submits the challenges of each job once it has a trace. Until all are settled, it counts the
+    /// disputes of sybils, which attack only batches with a verifier.
+    pub async fn challenge_jobs(
         self,
         batch: usize,
-        kind: BatchKind,
-        specs: Vec<JobSpec>,
-        sybils: Arc<[Sybil]>,
+        create_challenges: impl Fn(JobId, &Trace) -> Vec<(SecretKey, Action)>,
     ) -> Result<()> {
         let Self { load, client, .. } = &self;
-        let number = load.get_batch_number(batch);
+        let ConfirmedBatch { number, has_verifier, .. } = load.get_batch(batch);
         let (mut attacked_jobs, mut challenges) = (BTreeSet::new(), JoinSet::new());
         loop {
             sleep(POLL_INTERVAL).await;
@@ -167,7 +190,7 @@ impl RecordingClient {
                 continue;
             };
             let disputes = jobs.value.iter().filter(|(_, job)| job.status == JobStatus::Disputed);
-            load.dispute_counts.lock().insert(batch, disputes.count());
+            load.dispute_counts.lock().extend(has_verifier.then(|| (batch, disputes.count())));
             if jobs.value.iter().all(|(_, job)| job.settlement.is_some()) {
                 return join_tasks(&mut challenges).await;
             }
@@ -175,11 +198,9 @@ impl RecordingClient {
                 if !attacked_jobs.insert(job) {
                     continue;
                 }
-                let spec = &specs[job.index as usize];
-                for sybil in &sybils[kind.select_sybils(job.index as usize)] {
-                    let action = sybil.create_challenge(&load.genesis, job, spec, &trace);
-                    let (chain_id, key) = (client.get_chain_id(), &sybil.signer.key);
-                    let transaction = Transaction::sign(&chain_id, key, None, None, action);
+                for (key, action) in create_challenges(job, &trace) {
+                    let transaction =
+                        Transaction::sign(&client.get_chain_id(), &key, None, None, action);
                     let sender = self.clone_as(format!("challenger {batch}/{}", challenges.len()));
                     challenges.spawn(sender.submit_challenge(batch, job.index, transaction));
                 }

@@ -2,11 +2,11 @@
 
 use super::{membership::Change, schedule::Fault};
 use gerdt_client::ReportRow;
-use gerdt_types::{Account, AccountId, Amount, ClaimIndex, Hash, Height};
+use gerdt_types::*;
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::time::{Duration, SystemTime};
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeMap, collections::BTreeSet, ops::Range};
 
 /// One call by one client. The calls of a client do not overlap.
 #[derive(Clone, Debug, Serialize)]
@@ -28,6 +28,17 @@ pub enum Observation {
         batch: usize,
         height: Height,
         expected_rows: Vec<ReportRow>,
+        has_verifier: bool,
+    },
+    /// The jobs that one transaction added to a batch, by index. None after a proven refusal.
+    Chunk {
+        number: BatchNumber,
+        job_ids: BTreeMap<usize, String>,
+    },
+    /// The jobs that remain in a cancelled batch, by index, without its placeholders.
+    Cancellation {
+        number: BatchNumber,
+        job_ids: BTreeMap<usize, String>,
     },
     Report {
         batch: usize,
@@ -57,15 +68,16 @@ pub enum Observation {
         run_id: String,
         end_height: Height,
         payouts: Vec<(String, Amount)>,
+        is_repeat: bool,
     },
     /// A hold or a release. `saved_height` is absent after a proven refusal.
     Decision {
         batch: usize,
         job_index: usize,
-        is_hold: bool,
+        decision: PaymentDecision,
         saved_height: Option<Height>,
     },
-    /// A sybil's false claim is in the state at `height`.
+    /// A sybil's or an honest challenger's claim is in the state at `height`.
     Challenge {
         batch: usize,
         job_index: u32,
@@ -95,6 +107,21 @@ pub enum Observation {
         job_index: usize,
         result_root: Hash,
     },
+    /// A final job has no encoding, and its first claim is older than the retention (R5).
+    ExpiredResult,
+    OldestEncoding {
+        age_blocks: u64,
+    },
+    ProtocolVersion {
+        height: Height,
+        version: u32,
+    },
+    /// From now on only `old_nodes` run the earlier release, and `has_quorum` tells whether 2f+1
+    /// validators do not.
+    Upgrade {
+        old_nodes: Vec<usize>,
+        has_quorum: bool,
+    },
     /// An honest validator's raw reply, which no client has filtered.
     Header(ObservedHeader),
     /// An honest validator's report about itself.
@@ -106,6 +133,9 @@ pub enum Observation {
     /// `faults` were in force throughout the event.
     Faults {
         allows_quorum: bool,
+        /// Whether at most f validators were Byzantine, outdated, under a fault or recovering
+        /// from a loss of data.
+        has_healthy_quorum: bool,
         faults: Vec<Fault>,
     },
     /// A process ended without being killed.
@@ -151,6 +181,8 @@ pub struct ObservedFunds {
     pub slashed: i128,
     /// Accounts whose funds differ from the genesis by other than their earnings and losses.
     pub unbalanced_accounts: Vec<AccountId>,
+    /// Complete batches whose escrow is not their unsettled jobs' limits plus some of their fees.
+    pub unbalanced_escrows: Vec<BatchNumber>,
 }
 
 /// An honest worker account after every job is settled and stored.
@@ -169,7 +201,11 @@ pub struct ObservedStatement {
 impl Observation {
     pub fn get_kind(&self) -> &'static str {
         match self {
-            Self::Submission { .. } => "submission",
+            Self::Submission { has_verifier: true, .. } => "submission",
+            Self::Submission { has_verifier: false, .. } => "submission_without_verifier",
+            Self::Chunk { job_ids, .. } if job_ids.is_empty() => "refused_chunk",
+            Self::Chunk { .. } => "saved_chunk",
+            Self::Cancellation { .. } => "cancellation",
             Self::Report { .. } => "report",
             Self::Claims { .. } => "claims",
             Self::Transfer { saved_height: Some(_), .. } => "saved_transfer",
@@ -177,8 +213,9 @@ impl Observation {
             Self::Balances { .. } => "balances",
             Self::PaymentRun { .. } => "payment_run",
             Self::Decision { saved_height: None, .. } => "refused_decision",
-            Self::Decision { is_hold: true, .. } => "hold",
-            Self::Decision { is_hold: false, .. } => "release",
+            Self::Decision { decision: PaymentDecision::Hold, .. } => "hold",
+            Self::Decision { decision: PaymentDecision::Release, .. } => "release",
+            Self::Decision { .. } => "unverified_release",
             Self::Challenge { .. } => "challenge",
             Self::Disputes(_) => "disputes",
             Self::Evidence { .. } | Self::WrongVerdict(_) => "evidence",
@@ -187,6 +224,10 @@ impl Observation {
             Self::ValidatorChange { change: Change::RotateKey, .. } => "key_rotation",
             Self::ValidatorChange { .. } => "validator_change",
             Self::Download { .. } => "download",
+            Self::ExpiredResult => "expired_result",
+            Self::OldestEncoding { .. } => "oldest_encoding",
+            Self::ProtocolVersion { .. } => "protocol_version",
+            Self::Upgrade { .. } => "upgrade",
             Self::Header(_) => "header",
             Self::Status { .. } => "status",
             Self::Faults { allows_quorum: true, .. } => "phase_with_quorum",

@@ -5,11 +5,12 @@ use super::history::{Observation, read_time_ms};
 use super::load::{Load, POLL_INTERVAL};
 use super::proxy::Proxies;
 use super::schedule::{FaultKind, Phase, Schedule, Topology, Trigger};
+use super::upgrade::Upgrade;
 use crate::devnet::{Devnet, Signal};
 use anyhow::Result;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, path::Path, pin::pin, sync::atomic::Ordering, time::Duration};
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 const CLIENT_NAME: &str = "injector";
 const BACKUP_DIRECTORY: &str = "backup";
@@ -17,6 +18,8 @@ const BACKUP_DIRECTORY: &str = "backup";
 const SIGNAL_DELAY: Duration = Duration::from_millis(200);
 /// A phase's own faults can prevent its trigger.
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Part of the message with which an outdated validator exits.
+const UNSUPPORTED_VERSION_TEXT: &str = "but this binary supports";
 
 pub struct Injector<'a> {
     pub devnet: &'a mut Devnet,
@@ -24,6 +27,9 @@ pub struct Injector<'a> {
     pub load: &'a Load,
     pub topology: Topology,
     pub recovery_timeout: Duration,
+    pub upgrade: Upgrade,
+    /// From this time on, each phase starts with the upgrade of one node.
+    pub upgrade_time: Instant,
 }
 
 impl Injector<'_> {
@@ -32,6 +38,7 @@ impl Injector<'_> {
         let mut schedule = Schedule::new(self.topology, self.load.create_rng(CLIENT_NAME));
         let (mut current, mut recovering_nodes) = (Phase::default(), BTreeSet::new());
         let mut counts = BTreeMap::new();
+        self.upgrade_nodes(0);
         while self.load.is_active() {
             let round = schedule.generate_round();
             let damaged_nodes: BTreeSet<_> = (round.iter())
@@ -51,12 +58,15 @@ impl Injector<'_> {
                 for fault in phase.faults.iter().filter(|fault| !current.faults.contains(fault)) {
                     *counts.entry(fault.kind).or_default() += 1;
                 }
-                self.change_phase(&current, &phase, None)?;
-                self.run_in_phase(&phase, record_phase(load, &phase, self.topology)).await?;
+                let upgraded_count = usize::from(Instant::now() >= self.upgrade_time);
+                self.change_phase(&current, &phase, None, upgraded_count)?;
+                let has_healthy_quorum = self.has_healthy_quorum(&phase);
+                let record = record_phase(load, &phase, self.topology, has_healthy_quorum);
+                self.run_in_phase(&phase, record).await?;
                 current = phase;
             }
         }
-        self.change_phase(&current, &Phase::default(), None)?;
+        self.change_phase(&current, &Phase::default(), None, usize::MAX)?;
         Ok(counts)
     }
 
@@ -71,7 +81,7 @@ impl Injector<'_> {
             tokio::select! {
                 output = &mut task => return Ok(output),
                 () = self.load.restart_request.notified() => {
-                    self.change_phase(phase, phase, Some(self.topology.get_spare_index()))?;
+                    self.change_phase(phase, phase, Some(self.topology.get_spare_index()), 0)?;
                 }
             }
         }
@@ -79,6 +89,9 @@ impl Injector<'_> {
 
     async fn wait_for_recovery(&mut self, validators: BTreeSet<usize>) -> Result<bool> {
         let load = self.load;
+        // An outdated validator cannot recover, and the quorum may need it.
+        let outdated_count = self.upgrade.list_outdated_validators(self.topology).len();
+        self.change_phase(&Phase::default(), &Phase::default(), None, outdated_count)?;
         for index in validators {
             let (node, start_ms) = (&load.validators[index], read_time_ms());
             let recovery = timeout(self.recovery_timeout, load.wait_for_recovery(node, 0));
@@ -95,11 +108,43 @@ impl Injector<'_> {
         Ok(true)
     }
 
+    fn has_healthy_quorum(&self, phase: &Phase) -> bool {
+        let Topology { byzantine_count, max_faulty_count, .. } = self.topology;
+        let recovering = self.load.recovering_validators.lock();
+        let outdated = self.upgrade.list_outdated_validators(self.topology);
+        let faulty_validators = self.load.validators.iter().enumerate().filter(|(index, node)| {
+            *index < byzantine_count
+                || phase
+                    .faults
+                    .iter()
+                    .any(|fault| fault.kind.is_outage() && fault.nodes.contains(index))
+                || recovering.contains(&node.account)
+                || outdated.contains(index)
+        });
+        faulty_validators.count() <= max_faulty_count
+    }
+
+    /// Records that up to `count` more nodes are about to run this binary, and returns them.
+    fn upgrade_nodes(&mut self, count: usize) -> Vec<usize> {
+        if self.upgrade.old_nodes.is_empty() {
+            return Vec::new();
+        }
+        let count = count.min(self.upgrade.old_nodes.len());
+        let upgraded_nodes = self.upgrade.old_nodes.drain(..count).collect();
+        let observation = Observation::Upgrade {
+            old_nodes: self.upgrade.old_nodes.clone(),
+            has_quorum: self.upgrade.has_quorum(self.topology),
+        };
+        self.load.history.record_event(CLIENT_NAME, "upgrade", read_time_ms(), Ok(observation));
+        upgraded_nodes
+    }
+
     fn change_phase(
         &mut self,
         previous: &Phase,
         next: &Phase,
         restarted_node: Option<usize>,
+        upgraded_count: usize,
     ) -> Result<()> {
         let nodes = self.devnet.get_manifest().nodes.clone();
         let select_nodes = |kinds: &[_]| [previous, next].map(|phase| phase.select_nodes(kinds));
@@ -108,11 +153,15 @@ impl Injector<'_> {
         let contains_name = |indexes: &BTreeSet<usize>, name: &str| {
             indexes.iter().any(|index| nodes[*index].name == name)
         };
-        self.load.record_exits(nodes.iter().filter(|node| !contains_name(&was_down, &node.name)));
+        let mut outdated = self.upgrade.list_outdated_validators(self.topology);
+        outdated.retain(|index| nodes[*index].read_log_tail().contains(UNSUPPORTED_VERSION_TEXT));
+        let may_be_down = &was_down | &outdated.into_iter().collect();
+        self.load
+            .record_exits(nodes.iter().filter(|node| !contains_name(&may_be_down, &node.name)));
 
         self.proxies.set_cut_links(next.list_cut_links(self.topology));
         let mut killed = &is_down | &(&had_backup ^ &has_backup);
-        killed.extend(restarted_node);
+        killed.extend(restarted_node.into_iter().chain(self.upgrade_nodes(upgraded_count)));
         self.devnet.kill_nodes(|node| contains_name(&killed, &node.name))?;
         for node in has_backup.difference(&had_backup).map(|index| &nodes[*index]) {
             copy_directory(&node.data_dir, &node.get_file_path(BACKUP_DIRECTORY))?;
@@ -125,6 +174,13 @@ impl Injector<'_> {
             fs::remove_dir_all(&nodes[index].data_dir)?;
             fs::create_dir(&nodes[index].data_dir)?;
         }
+        let damaged = &next.select_nodes(&[FaultKind::Wipe]) | &(&had_backup - &has_backup);
+        (self.load.recovering_validators.lock())
+            .extend(damaged.iter().map(|index| nodes[*index].account));
+        let old_nodes = &BTreeSet::from_iter(self.upgrade.old_nodes.clone()) - &is_down;
+        self.devnet.set_binary(&self.upgrade.old_binary);
+        self.devnet.start_nodes(|node| contains_name(&old_nodes, &node.name))?;
+        self.devnet.set_binary(&std::env::current_exe()?);
         self.devnet.start_nodes(|node| !contains_name(&is_down, &node.name))?;
         let paused = next.select_nodes(&[FaultKind::Pause]);
         for (index, node) in self.devnet.get_manifest().nodes.iter().enumerate() {
@@ -134,10 +190,15 @@ impl Injector<'_> {
     }
 }
 
-async fn record_phase(load: &Load, phase: &Phase, topology: Topology) {
+async fn record_phase(load: &Load, phase: &Phase, topology: Topology, has_healthy_quorum: bool) {
     let (Phase { faults, duration, trigger }, allows_quorum) =
         (phase.clone(), phase.allows_quorum(topology));
-    tracing::info!(allows_quorum, ?trigger, "faults for {duration:.1?}: {faults:?}");
+    tracing::info!(
+        allows_quorum,
+        has_healthy_quorum,
+        ?trigger,
+        "faults for {duration:.1?}: {faults:?}"
+    );
     sleep(SIGNAL_DELAY).await;
     let start_ms = read_time_ms();
     let wait_for_end = async {
@@ -145,7 +206,7 @@ async fn record_phase(load: &Load, phase: &Phase, topology: Topology) {
         timeout(TRIGGER_TIMEOUT, wait_for_trigger(load, trigger?)).await.ok()
     };
     timeout_at(load.end_time, wait_for_end).await.ok();
-    let observation = Observation::Faults { allows_quorum, faults };
+    let observation = Observation::Faults { allows_quorum, has_healthy_quorum, faults };
     load.history.record_event(CLIENT_NAME, "inject faults", start_ms, Ok(observation));
 }
 

@@ -5,12 +5,12 @@ use super::history::{History, Observation, read_time_ms};
 use crate::bench::BenchNetwork;
 use crate::devnet::{Node, NodeRole};
 use anyhow::Result;
-use gerdt_client::{Client, ClientOptions, Signer};
+use gerdt_client::{Client, ClientOptions, ReportRow, Signer};
 use gerdt_types::{AccountId, BatchNumber, Genesis, Height, PublicKey, hash_value};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, atomic::AtomicBool, atomic::AtomicUsize};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -20,17 +20,28 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Above the client's own timeout, so that its errors are recorded too.
 pub const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A batch whose submission or cancellation is confirmed.
+#[derive(Clone)]
+pub struct ConfirmedBatch {
+    pub name: String,
+    pub number: BatchNumber,
+    pub job_count: usize,
+    pub has_verifier: bool,
+}
+
 pub struct Load {
     pub history: History,
     pub genesis: Genesis,
     pub http: reqwest::Client,
     pub submitter: Signer,
     pub validators: Vec<Node>,
+    pub honest_accounts: BTreeSet<AccountId>,
     pub batch_job_count: u32,
+    pub has_upgrade: bool,
     /// No new write starts after this time.
     pub end_time: Instant,
-    /// The number and the job count of each confirmed batch, by index.
-    pub batches: Mutex<Vec<(BatchNumber, usize)>>,
+    /// The operator keys of validators that have lost data and not reported a vote since.
+    pub recovering_validators: Mutex<BTreeSet<AccountId>>,
     /// The disputed jobs of each batch that sybils attack.
     pub dispute_counts: Mutex<BTreeMap<usize, usize>>,
     /// Whether an approved validator set change awaits the end of the epoch.
@@ -39,6 +50,7 @@ pub struct Load {
     pub restart_request: Notify,
     /// The transfers that have started.
     pub transfer_count: AtomicUsize,
+    batches: Mutex<Vec<ConfirmedBatch>>,
     seed: u64,
     /// Separates the names and recipients of several runs on one network.
     run_id: u64,
@@ -53,8 +65,11 @@ impl Load {
             http: reqwest::Client::builder().no_proxy().build()?,
             submitter: network.submitter.clone(),
             validators: network.devnet.list_nodes(NodeRole::Validator).cloned().collect(),
+            honest_accounts: network.honest_accounts.clone(),
             batch_job_count: options.job_count,
+            has_upgrade: options.upgrade_from.is_some(),
             end_time: Instant::now() + Duration::from_secs(options.duration.into()),
+            recovering_validators: Mutex::default(),
             batches: Mutex::default(),
             dispute_counts: Mutex::default(),
             is_change_pending: AtomicBool::new(false),
@@ -82,16 +97,35 @@ impl Load {
         PublicKey(hash_value("chaos-recipient", &self.format_name(transfer)).0)
     }
 
+    /// Makes a batch known to the other clients, and returns its index and its record.
+    pub fn add_batch(
+        &self,
+        name: String,
+        number: BatchNumber,
+        height: Height,
+        expected_rows: Vec<ReportRow>,
+        has_verifier: bool,
+    ) -> (usize, Observation) {
+        let mut batches = self.batches.lock();
+        let batch = batches.len();
+        batches.push(ConfirmedBatch { name, number, job_count: expected_rows.len(), has_verifier });
+        (batch, Observation::Submission { batch, height, expected_rows, has_verifier })
+    }
+
+    pub fn get_batch(&self, batch: usize) -> ConfirmedBatch {
+        self.batches.lock()[batch].clone()
+    }
+
     pub fn count_batches(&self) -> usize {
         self.batches.lock().len()
     }
 
     pub fn get_batch_number(&self, batch: usize) -> BatchNumber {
-        self.batches.lock()[batch].0
+        self.batches.lock()[batch].number
     }
 
     pub fn count_jobs(&self, batch: usize) -> usize {
-        self.batches.lock()[batch].1
+        self.batches.lock()[batch].job_count
     }
 
     pub fn list_honest_validators(&self) -> impl Iterator<Item = &Node> {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use gerdt_client::{Signer, Verified, files};
 use gerdt_types::tables::{ActiveValidators, ValidatorChanges};
 use gerdt_types::{Action, ValidatorSet, certificate::ConsensusKey};
-use gerdt_validator::ValidatorConfig;
+use gerdt_validator::{ValidatorConfig, get_next_key_path};
 use std::sync::atomic::Ordering;
 use tokio::time::sleep;
 
@@ -25,7 +25,9 @@ impl RecordingClient {
         let index = validators.find_index(&spare.account);
         let index = index.with_context(|| format!("{} is not in the validator set", spare.name))?;
         let mut entry = validators.0[usize::from(index)].clone();
+        let key_path = load_config(&spare)?.consensus_key_file;
         let changes = [Change::Remove, Change::Add, Change::RotateKey];
+        let mut preloads_key = false;
         for &change in changes[..if rotates_keys { 3 } else { 2 }].iter().cycle() {
             if change != Change::Add && !load.is_active() {
                 break;
@@ -34,6 +36,11 @@ impl RecordingClient {
             if let Some(key) = &new_key {
                 entry.consensus_key = key.get_public_key();
                 entry.proof_of_possession = key.create_proof_of_possession(&spare.account);
+                // Both procedures in turn. An earlier release supports only the restart.
+                preloads_key = !preloads_key && !load.has_upgrade;
+                if preloads_key {
+                    files::write_consensus_key(&get_next_key_path(&key_path), key)?;
+                }
             }
             validators.0.retain(|validator| validator.operator_key != spare.account);
             validators.0.extend((change != Change::Remove).then(|| entry.clone()));
@@ -43,12 +50,17 @@ impl RecordingClient {
             let start_ms = read_time_ms();
             self.approve_validators(&operators, set_index, &validators).await;
             load.is_change_pending.store(true, Ordering::Relaxed);
-            if let Some(key) = &new_key {
+            if let Some(key) = &new_key
+                && !preloads_key
+            {
                 self.install_key(&spare, key).await?;
             }
             set_index += 1;
             let Verified { height, value: (_, active) } =
                 self.wait_for_validator_set(set_index).await;
+            if new_key.is_some() && preloads_key {
+                std::fs::rename(get_next_key_path(&key_path), &key_path)?;
+            }
             load.is_change_pending.store(false, Ordering::Relaxed);
             let reply = Observation::ValidatorChange { change, is_approved: active == validators };
             load.history.record_event(&self.name, "change validators", start_ms, Ok(reply));

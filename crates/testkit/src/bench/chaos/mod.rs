@@ -7,6 +7,7 @@ mod checker;
 mod coverage;
 mod history;
 mod injector;
+mod irregular_batches;
 mod load;
 mod membership;
 mod proxy;
@@ -14,6 +15,7 @@ mod reads;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod writes;
 
 pub use checker::{Check, Failure};
@@ -44,6 +46,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use tracing::info;
+use upgrade::Upgrade;
 
 const LIAR_STRATEGIES: [Strategy; 3] = [Strategy::Play, Strategy::Silent, Strategy::Stall];
 const RESULT_POLICIES: [ResultPolicy; 2] = [ResultPolicy::Withhold, ResultPolicy::Corrupt];
@@ -66,6 +69,15 @@ pub struct ChaosOptions {
     /// Jobs in each batch that sybils do not attack
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub job_count: u32,
+    /// Fail if no block is final for this long while at most f validators are faulty
+    #[arg(long, value_name = "SECONDS", default_value_t = 20, conflicts_with = "network")]
+    pub max_block_gap: u32,
+    /// Delete settled jobs' claims and results after this many blocks [default: not within a run]
+    #[arg(long, value_name = "N", conflicts_with = "network")]
+    pub retention_blocks: Option<u64>,
+    /// Start on this `gerdt` executable of release 0.2.0 or later, and upgrade during the faults
+    #[arg(long, value_name = "FILE", conflicts_with = "network")]
+    pub upgrade_from: Option<PathBuf>,
     /// Write every request, reply and fault to this file, as one JSON object per line
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
@@ -78,6 +90,8 @@ pub struct ChaosFigures {
     /// From the end of the faults until every honest validator had served the final state.
     pub recovery_s: f64,
     pub final_height: u64,
+    /// The longest time without a new block while at most f validators were faulty.
+    pub max_block_gap_s: Option<f64>,
     pub fault_counts: BTreeMap<FaultKind, usize>,
     pub coverage: Coverage,
     /// Events by kind. `unknown` counts the calls that failed or were cancelled.
@@ -127,6 +141,10 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
         load: &load,
         topology,
         recovery_timeout,
+        upgrade: (options.upgrade_from.clone())
+            .map(|binary| Upgrade::new(binary, topology, load.create_rng("upgrade")))
+            .unwrap_or_default(),
+        upgrade_time: start_time + (load.end_time - start_time) / 4,
     });
 
     let (mut fault_counts, mut healing_ms, mut stage) = (BTreeMap::new(), 0, "");
@@ -158,19 +176,35 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
     let events = load.history.take_events();
     history_file.map(|file| write_history(file, &events)).transpose()?;
     let coverage = coverage::measure_coverage(&events, topology);
-    let failed_checks = checker::check_history(&events, &network.honest_accounts);
-    let violations = checker::count_violations(&events, &network.honest_accounts);
+    let rules = create_rules(&load, &options);
+    let failed_checks = checker::check_history(&events, &rules);
+    let violations = checker::count_violations(&events, &rules);
+    let max_gap_ms = checker::list_block_gaps(&events).iter().map(|(gap_ms, _)| *gap_ms).max();
     let heights = events.iter().filter_map(|event| event.reply.as_ref().ok()?.get_read_height());
     let (final_height, event_counts) = (heights.max().unwrap_or(0), count_events(&events));
     let figures = ChaosFigures {
         failed_checks,
         recovery_s,
         final_height,
+        max_block_gap_s: max_gap_ms.map(|gap_ms| gap_ms as f64 / 1000.0),
         fault_counts,
         coverage,
         event_counts,
     };
     Ok(BenchReport { violations, elapsed_s, figures })
+}
+
+fn create_rules(load: &Load, options: &ChaosOptions) -> checker::Rules {
+    let Parameters { block_interval_ms, retention_blocks, result_retention_blocks, .. } =
+        load.genesis.parameters;
+    checker::Rules {
+        honest_accounts: load.honest_accounts.clone(),
+        genesis_version: load.genesis.protocol_version,
+        block_interval_ms,
+        max_block_gap_ms: u64::from(options.max_block_gap) * 1000,
+        retention_blocks,
+        result_retention_blocks,
+    }
 }
 
 /// Returns the network and, unless it was started elsewhere, its proxies.
@@ -182,13 +216,18 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
         byzantine_count <= max_faulty_count,
         "--byzantine-validators is {byzantine_count}, but {validators} validators tolerate {max_faulty_count}"
     );
+    let defaults = Parameters::for_devnet();
     let shape = DevnetOptions {
         executor_count: LIAR_STRATEGIES.len() + RESULT_POLICIES.len() + HONEST_EXECUTOR_COUNT,
         // Faults then overlap with epoch changes, escalations, pruning and state sync.
         parameters: Parameters {
             epoch_length_blocks: 64,
             base_game_blocks: 60,
-            ..Parameters::for_devnet()
+            retention_blocks: options.retention_blocks.unwrap_or(defaults.retention_blocks),
+            result_retention_blocks: options
+                .retention_blocks
+                .unwrap_or(defaults.result_retention_blocks),
+            ..defaults
         },
         retained_block_count: 128,
         ..DevnetOptions::default()
@@ -205,6 +244,9 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
         }
         for index in 0..byzantine_count {
             devnet.set_behavior(&format!("validator-{index}"), &choose_behavior(&mut rng))?;
+        }
+        if let Some(binary) = &options.upgrade_from {
+            upgrade::install_old_release(devnet, binary)?;
         }
         proxies = Some(Proxies::start(devnet)?);
         Ok(())
@@ -243,6 +285,7 @@ async fn spawn_writers(
     let submitter = create_client("submitter")?;
     let sybils = submitter.start_sybils(readers).await?;
     tasks.spawn(submitter.submit_batches(sybils));
+    tasks.spawn(create_client("irregular submitter")?.submit_irregular_batches());
     tasks.spawn(create_client("controller")?.control_payments());
     if let Some(spare) = load.validators.last()
         && has_spare_validator(load.validators.len())
@@ -263,6 +306,7 @@ fn spawn_readers(load: &Arc<Load>) -> Result<JoinSet<Result<()>>> {
     let mut tasks = JoinSet::new();
     tasks.spawn(create_client("restarting reader")?.read_with_restarts());
     tasks.spawn(create_client("continuous auditor")?.audit_continuously());
+    tasks.spawn(create_client("deadline auditor")?.audit_deadlines());
     for index in 0..CLIENT_COUNT {
         tasks.spawn(create_client(&format!("reader-{index}"))?.read_continuously());
         tasks.spawn(create_client(&format!("downloader-{index}"))?.download_continuously());
@@ -321,7 +365,12 @@ async fn complete_load(
     for (account, indexes) in honest_workers {
         auditor.retry_call("read statement", || auditor.read_statement(account, &indexes)).await;
     }
-    join_tasks(&mut tasks).await
+    join_tasks(&mut tasks).await?;
+    if load.has_upgrade {
+        start_stage("the latest protocol version");
+        auditor.wait_for_activation().await;
+    }
+    Ok(())
 }
 
 fn count_events(events: &[Event]) -> BTreeMap<&'static str, usize> {

@@ -4,12 +4,12 @@ use super::history::{Observation, ObservedClaim, ObservedHeader};
 use super::load::{Load, MAX_CALL_TIMEOUT, POLL_INTERVAL, RecordingClient, select_validator};
 use crate::devnet::Node;
 use anyhow::{Context, Result};
-use gerdt_client::{Client, ClientOptions, Verified};
+use gerdt_client::{Client, ClientOptions, TransferError, Verified};
 use gerdt_types::api::{
     NodeStatus, QUERY_PATH, Query, QueryReply, STATUS_PATH, VALIDATOR_CHANGES_PATH,
 };
 use gerdt_types::certificate::{FinalityProof, FinalityVerifier};
-use gerdt_types::tables::{Accounts, Claims, Table};
+use gerdt_types::tables::{Accounts, Claims, Jobs, Table};
 use gerdt_types::{Amount, Height, JobId};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
@@ -120,8 +120,18 @@ impl RecordingClient {
 
     pub async fn download_result(&self, batch: usize, job_index: usize) -> Result<Observation> {
         let job = JobId { batch: self.load.get_batch_number(batch), index: job_index as u32 };
-        let result_root = gerdt_vm::compute_result_root(&self.client.fetch_result(job).await?);
+        let result = self.client.fetch_result(job).await;
+        if matches!(result, Err(TransferError::NoEncoding)) && self.has_result_expired(job).await? {
+            return Ok(Observation::ExpiredResult);
+        }
+        let result_root = gerdt_vm::compute_result_root(&result?);
         Ok(Observation::Download { batch, job_index, result_root })
+    }
+
+    async fn has_result_expired(&self, job: JobId) -> Result<bool> {
+        let Verified { height, value } = self.client.get_row::<Jobs>(&job).await?;
+        let age_blocks = value.and_then(|job| Some(height - job.first_claim_height?));
+        Ok(age_blocks >= Some(self.load.genesis.parameters.result_retention_blocks))
     }
 }
 
@@ -136,6 +146,9 @@ impl Load {
             let read_status = async {
                 let NodeStatus { equivocators, is_voting, executed_height, .. } =
                     self.fetch_status(&validator).await?;
+                if is_voting {
+                    self.recovering_validators.lock().remove(&validator.account);
+                }
                 Ok(Observation::Status { equivocators, is_voting, executed_height })
             };
             self.history.record_call(&name, "read status", MAX_CALL_TIMEOUT, read_status).await;

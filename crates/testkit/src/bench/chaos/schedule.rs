@@ -32,6 +32,13 @@ pub enum FaultKind {
     Rollback,
 }
 
+impl FaultKind {
+    /// Returns whether its nodes are impaired while it is in force, rather than after its end.
+    pub(super) fn is_outage(self) -> bool {
+        self != Self::Rollback
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Target {
     /// 1 to f validators.

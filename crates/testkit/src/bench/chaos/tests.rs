@@ -1,6 +1,6 @@
 //! Each check accepts a correct history, and fails when its bug is planted in that history.
 
-use super::checker::{Check, check_history, count_violations};
+use super::checker::{Check, Rules, check_history, count_violations};
 use super::coverage::{Coverage, measure_coverage};
 use super::history::{Event, Observation, Observation::*, ObservedClaim, ObservedHeader};
 use super::history::{ObservedFunds, ObservedStatement};
@@ -8,9 +8,10 @@ use super::membership::Change;
 use super::schedule::{Fault, FaultKind, Phase, Schedule, Topology};
 use crate::bench::Violations;
 use gerdt_client::ReportRow;
+use gerdt_types::PaymentDecision::{self, *};
 use gerdt_types::{Account, AccountId, Amount, Hash, Height, JobStatus, PublicKey};
 use rand::SeedableRng;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const HONEST: AccountId = PublicKey([1; 32]);
 const LIAR: AccountId = PublicKey([2; 32]);
@@ -22,6 +23,17 @@ const TOPOLOGY: Topology = Topology {
     watcher_count: 1,
     node_count: 10,
 };
+
+fn create_rules() -> Rules {
+    Rules {
+        honest_accounts: [HONEST].into(),
+        genesis_version: 1,
+        block_interval_ms: 10,
+        max_block_gap_ms: 1000,
+        retention_blocks: 100,
+        result_retention_blocks: 200,
+    }
+}
 
 fn create_row(job_id: &str, payout: u64, final_height: Option<Height>) -> ReportRow {
     ReportRow {
@@ -38,7 +50,28 @@ fn create_row(job_id: &str, payout: u64, final_height: Option<Height>) -> Report
 }
 
 fn create_submission(batch: usize) -> Observation {
-    Submission { batch, height: 1, expected_rows: vec![create_row("job", 5, Some(0))] }
+    Submission {
+        batch,
+        height: 1,
+        expected_rows: vec![create_row("job", 5, Some(0))],
+        has_verifier: true,
+    }
+}
+
+/// Batch 1 has no verifier. Its job pays 5 but settles on `payout`, and then `replies` follow.
+fn create_batch_without_verifier(
+    payout: u64,
+    verified: bool,
+    replies: &[Observation],
+) -> Vec<Observation> {
+    let expected_rows = vec![create_row("job", 5, Some(0))];
+    let rows = vec![ReportRow { verified, ..create_row("job", payout, Some(10)) }];
+    let submission = Submission { batch: 1, height: 1, expected_rows, has_verifier: false };
+    [&[submission, Report { batch: 1, height: 10, rows }], replies].concat()
+}
+
+fn create_job_ids(indexes: &[usize]) -> BTreeMap<usize, String> {
+    indexes.iter().map(|index| (*index, format!("job-{index}"))).collect()
 }
 
 fn create_report(
@@ -70,7 +103,7 @@ fn create_balance(transfer: usize, height: Height, balance: u64) -> Observation 
 
 fn create_run(batch: usize, run_id: &str, end_height: Height, payout: Option<u64>) -> Observation {
     let payouts = payout.map(|payout| ("job".into(), Amount(payout))).into_iter().collect();
-    PaymentRun { batch, run_id: run_id.into(), end_height, payouts }
+    PaymentRun { batch, run_id: run_id.into(), end_height, payouts, is_repeat: run_id != "early" }
 }
 
 fn create_header(height: u8) -> ObservedHeader {
@@ -92,8 +125,8 @@ fn create_status(equivocator: AccountId, is_voting: bool, executed_height: Heigh
     Status { equivocators: vec![equivocator], is_voting, executed_height }
 }
 
-fn create_decision(is_hold: bool, saved_height: Option<Height>) -> Observation {
-    Decision { batch: 0, job_index: 0, is_hold, saved_height }
+fn create_decision(decision: PaymentDecision, saved_height: Option<Height>) -> Observation {
+    Decision { batch: 0, job_index: 0, decision, saved_height }
 }
 
 fn create_evidence(height: Height, payout: u64, run_id: Option<&str>) -> Observation {
@@ -123,6 +156,7 @@ fn create_statement(earnings: u64, bonded: u64, node_index: usize) -> Observatio
 fn create_phase(kind: FaultKind, nodes: impl IntoIterator<Item = usize>) -> Observation {
     Faults {
         allows_quorum: false,
+        has_healthy_quorum: false,
         faults: vec![Fault { kind, nodes: nodes.into_iter().collect() }],
     }
 }
@@ -154,21 +188,29 @@ fn create_history(planted: &[Observation]) -> Vec<Event> {
         create_run(0, "late", 11, Some(5)),
         Download { batch: 0, job_index: 0, result_root: RESULT_ROOT },
         Challenge { batch: 0, job_index: 0, account: LIAR, height: 7 },
-        create_decision(true, Some(2)),
-        create_decision(false, Some(3)),
-        create_decision(true, None),
+        create_decision(Hold, Some(2)),
+        create_decision(Release, Some(3)),
+        create_decision(Hold, None),
         create_evidence(10, 5, None),
         create_evidence(11, 5, Some("late")),
         Funds(create_funds(2, 7)),
         create_statement(3, 1, 8),
         ValidatorChange { change: Change::Add, is_approved: true },
+        Chunk { number: 9, job_ids: create_job_ids(&[2, 3]) },
+        Chunk { number: 9, job_ids: create_job_ids(&[]) },
+        Cancellation { number: 9, job_ids: create_job_ids(&[2, 3]) },
+        OldestEncoding { age_blocks: 208 },
+        Upgrade { old_nodes: vec![0], has_quorum: false },
+        ProtocolVersion { height: 5, version: 1 },
+        Upgrade { old_nodes: vec![0], has_quorum: true },
+        ProtocolVersion { height: 7, version: 2 },
     ];
     let events = correct.iter().map(|reply| create_event("first", reply));
     events.chain(planted.iter().map(|reply| create_event("second", reply))).collect()
 }
 
 fn list_failed_checks(planted: &[Observation]) -> Vec<Check> {
-    check_history(&create_history(planted), &[HONEST].into()).into_keys().collect()
+    check_history(&create_history(planted), &create_rules()).into_keys().collect()
 }
 
 #[test]
@@ -207,9 +249,9 @@ fn each_planted_bug_fails_exactly_its_check() {
                 create_run(1, "late", 11, None),
             ],
         ),
-        (PaymentRuns, vec![create_decision(true, Some(9))]),
-        (PaymentRuns, vec![create_decision(true, Some(12))]),
-        (PaymentRuns, vec![create_decision(false, Some(11))]),
+        (PaymentRuns, vec![create_decision(Hold, Some(9))]),
+        (PaymentRuns, vec![create_decision(Hold, Some(12))]),
+        (PaymentRuns, vec![create_decision(Release, Some(11))]),
         (Durability, vec![create_claims(7, &[])]),
         (Slashing, vec![create_claims(10, &[(LIAR, false), (HONEST, false)])]),
         (Evidence, vec![WrongVerdict(String::new())]),
@@ -235,15 +277,92 @@ fn each_planted_bug_fails_exactly_its_check() {
         (Liveness, vec![create_evidence(10, 5, Some("unconfirmed")), Timeout]),
         (Evidence, vec![create_evidence(10, 5, Some("unconfirmed"))]),
         (Liveness, vec![create_submission(1)]),
+        (PaymentRuns, vec![create_run(0, "early", 10, None)]),
+        (Cancellations, vec![Cancellation { number: 9, job_ids: create_job_ids(&[2]) }]),
+        (Cancellations, vec![Cancellation { number: 9, job_ids: create_job_ids(&[1, 2, 3]) }]),
+        (Escrows, vec![Funds(ObservedFunds { unbalanced_escrows: vec![9], ..Default::default() })]),
+        (Durability, vec![create_claims(109, &[])]),
+        (Retention, vec![create_claims(118, &[(LIAR, true), (HONEST, false)])]),
+        (Retention, vec![OldestEncoding { age_blocks: 209 }]),
+        (BlockInterval, vec![Header(create_header(14))]),
+        (ProtocolVersions, vec![ProtocolVersion { height: 8, version: 1 }]),
+        (
+            ProtocolVersions,
+            vec![
+                Upgrade { old_nodes: vec![0], has_quorum: false },
+                ProtocolVersion { height: 6, version: 2 },
+            ],
+        ),
     ] {
         assert_eq!(list_failed_checks(&planted), [expected], "{planted:?}");
     }
 }
 
 #[test]
+fn claims_may_be_pruned_only_after_their_retention() {
+    let claims = [(LIAR, true), (HONEST, false)];
+    assert_eq!(list_failed_checks(&[create_claims(110, &[])]), []);
+    assert_eq!(list_failed_checks(&[create_claims(117, &claims), create_claims(118, &[])]), []);
+}
+
+#[test]
+fn only_a_job_that_nobody_checked_may_be_wrong_and_it_needs_a_release() {
+    use Check::*;
+    let challenge = Challenge { batch: 1, job_index: 0, account: HONEST, height: 7 };
+    let create_release =
+        |decision| Decision { batch: 1, job_index: 0, decision, saved_height: Some(9) };
+    let create_claim = |account| {
+        let claim = ObservedClaim { job_index: 0, claim_index: 0, account, is_eliminated: false };
+        Claims { batch: 1, height: 10, claims: vec![claim] }
+    };
+    let run = create_run(1, "late", 11, Some(6));
+    for (payout, verified, replies, expected) in [
+        (6, false, vec![create_claim(LIAR), create_run(1, "late", 11, None)], None),
+        (6, false, vec![create_release(ReleaseUnverified), run.clone()], None),
+        (6, false, vec![create_release(Release), run], Some(PaymentRuns)),
+        (6, false, vec![challenge], Some(CorrectPayouts)),
+        (6, false, vec![create_claim(HONEST)], Some(CorrectPayouts)),
+        (6, true, vec![], Some(CorrectPayouts)),
+        (5, true, vec![create_claim(HONEST)], Some(Verification)),
+    ] {
+        let planted = create_batch_without_verifier(payout, verified, &replies);
+        assert_eq!(list_failed_checks(&planted), expected.as_slice(), "{planted:?}");
+    }
+    let rows = vec![ReportRow { verified: false, ..create_row("job", 5, Some(10)) }];
+    assert_eq!(list_failed_checks(&[Report { batch: 0, height: 10, rows }]), [Verification]);
+}
+
+#[test]
+fn a_block_gap_counts_only_while_a_healthy_quorum_exists() {
+    for (outage_ms, next_reply, is_too_long) in [
+        (1000..2000, Header(create_header(6)), false),
+        (1001..2000, Header(create_header(6)), true),
+        (1000..1999, Header(create_header(6)), true),
+        (1000..1999, Header(create_header(5)), true),
+    ] {
+        let events = create_timed_events([
+            (0, 0, Header(create_header(5))),
+            (outage_ms.start, outage_ms.end, create_phase(FaultKind::Kill, 0..8)),
+            (0, 3000, next_reply),
+        ]);
+        let failed_checks = Vec::from_iter(check_history(&events, &create_rules()).into_keys());
+        assert_eq!(failed_checks, is_too_long.then_some(Check::BlockGaps).as_slice());
+    }
+}
+
+fn create_timed_events<const N: usize>(events: [(u64, u64, Observation); N]) -> [Event; N] {
+    events.map(|(start_ms, end_ms, reply)| Event {
+        client: String::new(),
+        request: String::new(),
+        start_ms,
+        end_ms,
+        reply: Ok(reply),
+    })
+}
+
+#[test]
 fn violations_count_each_job_and_claim_once() {
-    let count_planted =
-        |planted: &[_]| count_violations(&create_history(planted), &[HONEST].into());
+    let count_planted = |planted: &[_]| count_violations(&create_history(planted), &create_rules());
     assert_eq!(count_planted(&[]), Violations::default());
     let planted = [
         create_submission(1),
@@ -275,13 +394,7 @@ fn coverage_counts_only_faults_that_overlap_with_their_load() {
         (19, 22, create_phase(FaultKind::Partition, [1])),
         (23, 24, create_run(0, "outside", 11, None)),
     ];
-    let events = events.map(|(start_ms, end_ms, reply)| Event {
-        client: String::new(),
-        request: String::new(),
-        start_ms,
-        end_ms,
-        reply: Ok(reply),
-    });
+    let events = create_timed_events(events);
     let expected = Coverage {
         floods: 1,
         peak_disputes: 16,

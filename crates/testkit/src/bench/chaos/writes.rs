@@ -1,9 +1,10 @@
 //! The writers of a chaos run. Each repeats its request until the outcome is proven.
 
 use super::history::Observation;
-use super::load::{POLL_INTERVAL, RecordingClient};
+use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient};
 use anyhow::Result;
-use gerdt_client::{WriteError, WriteOutcome};
+use gerdt_client::{RecordedRun, WriteError, WriteOutcome};
+use gerdt_types::tables::{Claims, Jobs};
 use gerdt_types::{Action, Amount, Expiry, Height, PaymentDecision, Transaction};
 use std::{sync::atomic::Ordering, time::Duration};
 use tokio::time::sleep;
@@ -75,50 +76,80 @@ impl RecordingClient {
             if let Some(batch) = self.choose_batch()
                 && let Some(job_index) = self.choose_index(self.load.count_jobs(batch))
             {
-                self.decide_payment(batch, job_index, true).await;
+                self.decide_payment(batch, job_index, PaymentDecision::Hold).await;
                 held_jobs.push((batch, job_index));
             }
             if held_jobs.len() > MAX_HOLD_COUNT {
                 let (batch, job_index) = held_jobs.remove(0);
-                self.decide_payment(batch, job_index, false).await;
+                let decision = match self.load.get_batch(batch).has_verifier || job_index < 3 {
+                    true => PaymentDecision::Release,
+                    false => PaymentDecision::ReleaseUnverified,
+                };
+                self.decide_payment(batch, job_index, decision).await;
             }
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
     }
 
-    async fn decide_payment(&self, batch: usize, job_index: usize, is_hold: bool) {
+    async fn decide_payment(&self, batch: usize, job_index: usize, decision: PaymentDecision) {
         let action = Action::ControlPayments {
             batch: self.load.get_batch_number(batch),
             job_indexes: vec![job_index as u32],
-            decision: if is_hold { PaymentDecision::Hold } else { PaymentDecision::Release },
+            decision,
             observed_height: self.client.get_height(),
         };
         let transactions = [self.sign_expiring(action, DECISION_LIFETIME_BLOCKS)];
         self.retry_call("hold or release a payment", || async {
             let outcome = self.client.submit_transactions(&transactions).await.remove(0);
             let saved_height = get_saved_height(outcome)?;
-            Ok(Observation::Decision { batch, job_index, is_hold, saved_height })
+            Ok(Observation::Decision { batch, job_index, decision, saved_height })
         })
         .await;
     }
 
     /// Waits until `batch` is settled and stored, exports its remaining payments and its evidence,
-    /// and downloads every result.
+    /// and downloads every result that an honest worker must store.
     pub async fn complete_batch(self, batch: usize) -> Result<()> {
         self.client.wait_for_batch(self.load.get_batch_number(batch), |_| ()).await?;
         self.export_run(batch, "last").await;
         self.retry_call("export evidence", || self.read_evidence(batch)).await;
         self.retry_call("read disputes", || self.read_disputes(batch)).await;
-        self.client.wait_for_results(self.load.get_batch_number(batch)).await?;
-        for job_index in 0..self.load.count_jobs(batch) {
+        for job_index in self.wait_for_stored_results(batch).await? {
             let request = format!("download result {batch}/{job_index}");
             self.retry_call(&request, || self.download_result(batch, job_index)).await;
         }
         Ok(())
     }
 
-    fn sign_expiring(&self, action: Action, lifetime_blocks: u64) -> Transaction {
+    /// Returns the indexes of the jobs that have a verifier or an honest executor's claim.
+    async fn wait_for_stored_results(&self, batch: usize) -> Result<Vec<usize>> {
+        let Self { load, client, .. } = self;
+        let ConfirmedBatch { number, job_count, has_verifier, .. } = load.get_batch(batch);
+        if has_verifier {
+            // The wait ends when a result is overdue (R9), but the verifier must still store it.
+            while client.wait_for_results(number).await?.pending_count > 0 {
+                sleep(POLL_INTERVAL).await;
+            }
+            return Ok((0..job_count).collect());
+        }
+        loop {
+            if let Ok((jobs, claims)) = tokio::try_join!(
+                client.scan_rows::<Jobs>(&number),
+                client.scan_rows::<Claims>(&number)
+            ) {
+                let honest_claims = claims.value.iter().filter(|((job, _), claim)| {
+                    let lease = jobs.value[job.index as usize].1.lease;
+                    lease.is_some_and(|lease| lease.account == claim.account)
+                        && load.honest_accounts.contains(&claim.account)
+                });
+                return Ok(honest_claims.map(|((job, _), _)| job.index as usize).collect());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub fn sign_expiring(&self, action: Action, lifetime_blocks: u64) -> Transaction {
         let height = self.client.get_height() + lifetime_blocks;
         let (key, expiry) = (&self.load.submitter.key, Some(Expiry { height, salt: 0 }));
         Transaction::sign(&self.client.get_chain_id(), key, None, expiry, action)
@@ -127,8 +158,8 @@ impl RecordingClient {
     async fn export_run(&self, batch: usize, run_id: &str) {
         let number = self.load.get_batch_number(batch);
         self.retry_call(&format!("export {run_id} of batch {batch}"), || async {
-            let run =
-                self.client.record_payment_run(&self.load.submitter, number, run_id).await?.run;
+            let RecordedRun { run, is_repeat } =
+                self.client.record_payment_run(&self.load.submitter, number, run_id).await?;
             let export = self.client.fetch_payment_export(number, run).await?;
             let payouts = export
                 .payments
@@ -140,6 +171,7 @@ impl RecordingClient {
                 run_id: run_id.into(),
                 end_height: export.run.end_height,
                 payouts,
+                is_repeat,
             })
         })
         .await;
@@ -147,7 +179,7 @@ impl RecordingClient {
 }
 
 /// Returns `None` for a proven refusal, and an error for an unknown outcome.
-fn get_saved_height(outcome: WriteOutcome) -> Result<Option<Height>> {
+pub fn get_saved_height(outcome: WriteOutcome) -> Result<Option<Height>> {
     match outcome {
         Err(error @ WriteError::Unknown(_)) => Err(error.into()),
         proven => Ok(proven.ok()),

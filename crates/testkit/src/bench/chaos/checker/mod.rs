@@ -1,6 +1,10 @@
 //! Checks a history against the promises of docs/guarantees.md. It uses nothing but the history.
 
+mod batches;
 mod money;
+mod time;
+
+pub use time::list_block_gaps;
 
 use super::history::{Event, Observation, ObservedClaim, list_replies};
 use crate::bench::Violations;
@@ -17,6 +21,7 @@ pub enum Check {
     Finality,
     CorrectPayouts,
     CorrectResults,
+    Verification,
     HonestBonds,
     Durability,
     MonotonicHeights,
@@ -25,11 +30,17 @@ pub enum Check {
     ExactlyOnce,
     FinalRefusals,
     PaymentRuns,
+    Cancellations,
+    Escrows,
+    Retention,
     Evidence,
     Conservation,
     HonestFees,
     Slashing,
     ValidatorSets,
+    ProtocolVersions,
+    BlockInterval,
+    BlockGaps,
     NoEquivocation,
     NoCrash,
     Liveness,
@@ -42,36 +53,49 @@ pub struct Failure {
     pub first_example: String,
 }
 
+/// What the checks know about a run besides its history.
+pub struct Rules {
+    pub honest_accounts: BTreeSet<AccountId>,
+    pub genesis_version: u32,
+    pub block_interval_ms: u64,
+    pub max_block_gap_ms: u64,
+    pub retention_blocks: u64,
+    pub result_retention_blocks: u64,
+}
+
 /// Returns the checks that `events` fail.
-pub fn check_history(
-    events: &[Event],
-    honest_accounts: &BTreeSet<AccountId>,
-) -> BTreeMap<Check, Failure> {
-    let mut checker = Checker { events, failures: BTreeMap::new() };
-    checker.check_nodes(honest_accounts);
+pub fn check_history(events: &[Event], rules: &Rules) -> BTreeMap<Check, Failure> {
+    let mut checker = Checker::new(events, rules);
+    checker.check_nodes();
     checker.check_headers();
     checker.check_heights();
     checker.check_outcomes();
     checker.check_finality();
-    checker.check_claims(honest_accounts);
+    checker.check_claims();
     checker.check_transfers();
     checker.check_payments();
     checker.check_challenges();
     checker.check_evidence();
     checker.check_funds();
+    checker.check_cancellations();
+    checker.check_verification();
+    checker.check_block_interval();
+    checker.check_block_gaps();
+    checker.check_retention();
+    checker.check_protocol_versions();
     checker.failures
 }
 
 /// Counts the distinct jobs and claims of `events` that broke a promise.
-pub fn count_violations(events: &[Event], honest_accounts: &BTreeSet<AccountId>) -> Violations {
-    let checker = Checker { events, failures: BTreeMap::new() };
-    let (final_rows, mut violations) = (checker.collect_final_rows(), Violations::default());
-    for (batch, expected_rows) in checker.collect_expected_rows() {
-        for expected in expected_rows {
-            match final_rows.get(&(batch, &expected.job_id)) {
+pub fn count_violations(events: &[Event], rules: &Rules) -> Violations {
+    let (checker, mut violations) = (Checker::new(events, rules), Violations::default());
+    let honest_accounts = &rules.honest_accounts;
+    for (&batch, expected_rows) in &checker.expected_rows {
+        for job_index in 0..expected_rows.len() {
+            match checker.find_final_row(batch, job_index) {
                 Some(row) => {
                     violations.wrong_payouts +=
-                        usize::from(get_outcome(row) != get_outcome(expected))
+                        usize::from(checker.is_wrong_outcome(batch, job_index, row))
                 }
                 None => violations.stuck_jobs += 1,
             }
@@ -88,10 +112,53 @@ pub fn count_violations(events: &[Event], honest_accounts: &BTreeSet<AccountId>)
 
 struct Checker<'a> {
     events: &'a [Event],
+    rules: &'a Rules,
+    /// The outcomes of local execution by batch.
+    expected_rows: BTreeMap<usize, &'a [ReportRow]>,
+    /// The first settled row that any client saw, by batch and job id.
+    final_rows: BTreeMap<(usize, &'a str), &'a ReportRow>,
+    batches_without_verifier: BTreeSet<usize>,
+    /// The batch and the job index of each honest claim.
+    honest_claims: BTreeSet<(usize, usize)>,
     failures: BTreeMap<Check, Failure>,
 }
 
 impl<'a> Checker<'a> {
+    fn new(events: &'a [Event], rules: &'a Rules) -> Self {
+        let (mut expected_rows, mut final_rows) = (BTreeMap::new(), BTreeMap::new());
+        let (mut batches_without_verifier, mut claimants) = (BTreeSet::new(), BTreeSet::new());
+        for (_, reply) in list_replies(events) {
+            match reply {
+                Observation::Submission { batch, expected_rows: rows, has_verifier, .. } => {
+                    expected_rows.insert(*batch, &rows[..]);
+                    batches_without_verifier.extend((!has_verifier).then_some(*batch));
+                }
+                Observation::Report { batch, rows, .. } => {
+                    for row in rows.iter().filter(|row| row.final_height.is_some()) {
+                        final_rows.entry((*batch, row.job_id.as_str())).or_insert(row);
+                    }
+                }
+                Observation::Claims { batch, claims, .. } => {
+                    claimants.extend(claims.iter().map(|row| (*batch, row.job_index, row.account)));
+                }
+                Observation::Challenge { batch, job_index, account, .. } => {
+                    claimants.insert((*batch, *job_index, *account));
+                }
+                _ => {}
+            }
+        }
+        claimants.retain(|(.., account)| rules.honest_accounts.contains(account));
+        Self {
+            events,
+            rules,
+            expected_rows,
+            final_rows,
+            batches_without_verifier,
+            honest_claims: claimants.iter().map(|claim| (claim.0, claim.1 as usize)).collect(),
+            failures: BTreeMap::new(),
+        }
+    }
+
     fn list_replies(&self) -> impl Iterator<Item = (&'a Event, &'a Observation)> + use<'a> {
         list_replies(self.events)
     }
@@ -103,31 +170,32 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Returns the outcomes of local execution by batch.
-    fn collect_expected_rows(&self) -> BTreeMap<usize, &'a [ReportRow]> {
-        (self.list_replies())
-            .filter_map(|(_, reply)| match reply {
-                Observation::Submission { batch, expected_rows, .. } => {
-                    Some((*batch, &expected_rows[..]))
-                }
-                _ => None,
-            })
-            .collect()
+    fn find_final_row(&self, batch: usize, job_index: usize) -> Option<&'a ReportRow> {
+        let job_id = self.expected_rows[&batch].get(job_index)?.job_id.as_str();
+        self.final_rows.get(&(batch, job_id)).copied()
     }
 
-    /// Returns the first settled row that any client saw, by batch and job id.
-    fn collect_final_rows(&self) -> BTreeMap<(usize, &'a str), &'a ReportRow> {
-        let mut final_rows = BTreeMap::new();
-        for (_, reply) in self.list_replies() {
-            let Observation::Report { batch, rows, .. } = reply else { continue };
-            for row in rows.iter().filter(|row| row.final_height.is_some()) {
-                final_rows.entry((*batch, row.job_id.as_str())).or_insert(row);
-            }
-        }
-        final_rows
+    /// Returns whether nothing promises that the settled `row` equals honest execution (P1, P5).
+    fn is_unchecked(&self, batch: usize, job_index: usize, row: &ReportRow) -> bool {
+        self.batches_without_verifier.contains(&batch)
+            && !self.honest_claims.contains(&(batch, job_index))
+            && !row.verified
     }
 
-    fn check_nodes(&mut self, honest_accounts: &BTreeSet<AccountId>) {
+    fn is_wrong_outcome(&self, batch: usize, job_index: usize, row: &ReportRow) -> bool {
+        get_outcome(row) != get_outcome(&self.expected_rows[&batch][job_index])
+            && !self.is_unchecked(batch, job_index, row)
+    }
+
+    /// Returns whether the retention of a job's claims has expired at `height` (T7).
+    fn may_be_pruned(&self, batch: usize, job_index: u32, height: Height) -> bool {
+        let row = self.find_final_row(batch, job_index as usize);
+        let age_blocks = row.and_then(|row| height.checked_sub(row.final_height?));
+        age_blocks >= Some(self.rules.retention_blocks)
+    }
+
+    fn check_nodes(&mut self) {
+        let honest_accounts = &self.rules.honest_accounts;
         for (event, reply) in self.list_replies() {
             self.require_condition(
                 Check::NoCrash,
@@ -187,31 +255,33 @@ impl<'a> Checker<'a> {
     }
 
     fn check_outcomes(&mut self) {
-        let expected_rows = self.collect_expected_rows();
         for (event, reply) in self.list_replies() {
             if let Observation::Download { batch, job_index, result_root } = reply {
-                let is_equal = expected_rows[batch][*job_index].result_root == Some(*result_root);
+                let expected = (self.find_final_row(*batch, *job_index))
+                    .filter(|row| self.is_unchecked(*batch, *job_index, row))
+                    .unwrap_or(&self.expected_rows[batch][*job_index]);
+                let is_equal = expected.result_root == Some(*result_root);
                 self.require_condition(Check::CorrectResults, event, is_equal);
             }
             let Observation::Report { batch, rows, .. } = reply else { continue };
             let list_names =
                 |rows: &'a [ReportRow]| rows.iter().map(|row| (&row.job_id, &row.beneficiary));
-            let is_complete = list_names(rows).eq(list_names(expected_rows[batch]));
+            let is_complete = list_names(rows).eq(list_names(self.expected_rows[batch]));
             self.require_condition(Check::AuthenticReplies, event, is_complete);
-            for (row, expected) in rows.iter().zip(expected_rows[batch]) {
+            for (job_index, row) in (0..self.expected_rows[batch].len()).zip(rows) {
                 if matches!(row.status, JobStatus::Final | JobStatus::Failed) {
-                    let is_equal = get_outcome(row) == get_outcome(expected);
-                    self.require_condition(Check::CorrectPayouts, event, is_equal);
+                    let is_wrong = self.is_wrong_outcome(*batch, job_index, row);
+                    self.require_condition(Check::CorrectPayouts, event, !is_wrong);
                 }
             }
         }
     }
 
     fn check_finality(&mut self) {
-        let final_rows = self.collect_final_rows();
         for (event, reply) in self.list_replies() {
             if let Observation::Submission { batch, expected_rows, .. } = reply {
-                let is_settled = |row: &ReportRow| final_rows.contains_key(&(*batch, &row.job_id));
+                let is_settled =
+                    |row: &ReportRow| self.final_rows.contains_key(&(*batch, &row.job_id));
                 self.require_condition(
                     Check::Liveness,
                     event,
@@ -220,7 +290,7 @@ impl<'a> Checker<'a> {
             }
             let Observation::Report { batch, height, rows } = reply else { continue };
             for row in rows {
-                if let Some(first) = final_rows.get(&(*batch, &row.job_id))
+                if let Some(first) = self.final_rows.get(&(*batch, &row.job_id))
                     && (first.final_height <= Some(*height) || row.final_height.is_some())
                 {
                     let is_equal = row.final_height == first.final_height
@@ -231,13 +301,15 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// A claim that one state holds is in every later state, and no honest one is eliminated.
-    fn check_claims(&mut self, honest_accounts: &BTreeSet<AccountId>) {
+    /// A claim that one state holds is in every later state within its retention, and no honest
+    /// one is eliminated.
+    fn check_claims(&mut self) {
+        let honest_accounts = &self.rules.honest_accounts;
         let mut replies: Vec<_> = self.list_replies().collect();
         replies.sort_by_key(|(_, reply)| reply.get_read_height());
-        let mut saved_keys = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut saved_keys = BTreeMap::<_, BTreeSet<(u32, _, _)>>::new();
         for (event, reply) in replies {
-            let Observation::Claims { batch, claims, .. } = reply else { continue };
+            let Observation::Claims { batch, height, claims } = reply else { continue };
             let has_lost_bond = claims.iter().any(|claim| is_lost_bond(claim, honest_accounts));
             self.require_condition(Check::HonestBonds, event, !has_lost_bond);
             let keys = claims
@@ -245,6 +317,7 @@ impl<'a> Checker<'a> {
                 .map(|claim| (claim.job_index, claim.claim_index, claim.account))
                 .collect();
             let earlier_keys = saved_keys.entry(batch).or_default();
+            earlier_keys.retain(|key| !self.may_be_pruned(*batch, key.0, *height));
             self.require_condition(Check::Durability, event, earlier_keys.is_subset(&keys));
             *earlier_keys = keys;
         }
@@ -278,7 +351,8 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// A saved false claim is in every later state, and is eliminated once its job is final (B1).
+    /// A saved challenge is in every later state within its retention. A false one is eliminated
+    /// once its job is final (B1).
     fn check_challenges(&mut self) {
         let mut challenges = BTreeMap::<_, Vec<_>>::new();
         for (_, reply) in self.list_replies() {
@@ -286,15 +360,15 @@ impl<'a> Checker<'a> {
                 challenges.entry(batch).or_default().push(((job_index, account), height));
             }
         }
-        let (expected_rows, final_rows) = (self.collect_expected_rows(), self.collect_final_rows());
         for (event, reply) in self.list_replies() {
             let Observation::Claims { batch, height, claims } = reply else { continue };
             for (key, saved_height) in challenges.get(batch).into_iter().flatten() {
-                let job_id = &expected_rows[batch][key.0 as usize].job_id;
-                let is_final = (final_rows.get(&(*batch, job_id)))
+                let is_final = (self.find_final_row(*batch, key.0 as usize))
                     .is_some_and(|row| row.final_height <= Some(*height));
                 let (check, condition) =
                     match claims.iter().find(|claim| (claim.job_index, claim.account) == *key) {
+                        Some(_) if self.rules.honest_accounts.contains(&key.1) => continue,
+                        None if self.may_be_pruned(*batch, key.0, *height) => continue,
                         Some(claim) => (Check::Slashing, claim.is_eliminated || !is_final),
                         None => (Check::Durability, height < saved_height),
                     };

@@ -2,41 +2,50 @@
 
 use super::super::history::{Observation, ObservedStatement, find_header};
 use super::{Check, Checker, get_outcome};
-use gerdt_types::{Amount, Height, JobStatus};
+use gerdt_types::{Amount, Height, JobStatus, PaymentDecision};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 impl Checker<'_> {
     /// A run never changes, and covers exactly the jobs that became payable since the previous one.
     pub(super) fn check_payments(&mut self) {
+        let mut first_exports = BTreeSet::new();
         let (mut runs, mut decisions) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
         for (event, reply) in self.list_replies() {
-            if let Observation::Decision { batch, job_index, is_hold, saved_height } = *reply {
+            if let Observation::Decision { batch, job_index, decision, saved_height } = *reply {
                 decisions
-                    .extend(saved_height.map(|height| ((batch, job_index), (is_hold, height))));
-            } else if let Observation::PaymentRun { batch, run_id, end_height, payouts } = reply {
+                    .extend(saved_height.map(|height| ((batch, job_index), (decision, height))));
+            } else if let Observation::PaymentRun {
+                batch,
+                run_id,
+                end_height,
+                payouts,
+                is_repeat,
+            } = reply
+            {
+                let is_unique = *is_repeat || first_exports.insert((batch, run_id));
                 let run = (*end_height, payouts);
                 let (first_run, _) =
                     *runs.entry(*batch).or_default().entry(run_id).or_insert((run, event));
-                self.require_condition(Check::PaymentRuns, event, run == first_run);
+                self.require_condition(Check::PaymentRuns, event, run == first_run && is_unique);
             }
         }
-        let (expected_rows, final_rows) = (self.collect_expected_rows(), self.collect_final_rows());
         for (batch, runs) in runs {
             // A covered job admits no decision, so its last one determines its run.
             let get_payment = |(job_index, job_id)| {
-                let row = final_rows.get(&(batch, job_id))?;
-                let (is_held, height) = *decisions.get(&(batch, job_index)).unwrap_or(&(false, 0));
+                let row = self.final_rows.get(&(batch, job_id))?;
+                let (decision, height) =
+                    *decisions.get(&(batch, job_index)).unwrap_or(&(PaymentDecision::Release, 0));
                 let (payable_height, payout) = (row.final_height?.max(height), row.payout?);
                 let end_heights = runs.values().map(|((end_height, _), _)| *end_height);
                 let end_height = end_heights.filter(|height| *height > payable_height).min()?;
                 (row.status == JobStatus::Final
-                    && row.verified
+                    && (row.verified || decision == PaymentDecision::ReleaseUnverified)
                     && payout > Amount::ZERO
-                    && !is_held)
+                    && decision != PaymentDecision::Hold)
                     .then_some((end_height, job_id, payout))
             };
-            let job_ids = expected_rows[&batch].iter().map(|row| row.job_id.as_str());
+            let job_ids = self.expected_rows[&batch].iter().map(|row| row.job_id.as_str());
             let mut expected: Vec<_> = job_ids.enumerate().filter_map(get_payment).collect();
             let mut actual = Vec::new();
             for ((end_height, payouts), _) in runs.values() {
@@ -54,25 +63,27 @@ impl Checker<'_> {
     pub(super) fn check_evidence(&mut self) {
         let (mut exports, mut runs) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeSet::new());
         for (_, reply) in self.list_replies() {
-            if let Observation::PaymentRun { batch, run_id, end_height, payouts } = reply
+            if let Observation::PaymentRun { batch, run_id, end_height, payouts, .. } = reply
                 && runs.insert((batch, run_id))
             {
                 let payments = payouts.iter().map(|(id, sum)| (run_id.clone(), id.clone(), *sum));
                 exports.entry(batch).or_default().extend(payments.map(|key| (key, end_height)));
             }
         }
-        let (expected_rows, final_rows) = (self.collect_expected_rows(), self.collect_final_rows());
         let has_timeout =
             self.list_replies().any(|(_, reply)| matches!(reply, Observation::Timeout));
         for (event, reply) in self.list_replies() {
             let is_wrong_verdict = matches!(reply, Observation::WrongVerdict(_));
             self.require_condition(Check::Evidence, event, !is_wrong_verdict);
             let Observation::Evidence { batch, height, rows, payments } = reply else { continue };
-            let has_outcomes = rows.len() == expected_rows[batch].len()
-                && rows.iter().zip(expected_rows[batch]).all(|(row, expected)| {
-                    let first = final_rows.get(&(*batch, &row.job_id));
-                    get_outcome(row) == get_outcome(expected)
-                        && first.is_none_or(|first| first.final_height == row.final_height)
+            let has_outcomes = rows.len() == self.expected_rows[batch].len()
+                && rows.iter().enumerate().all(|(job_index, row)| {
+                    let first = self.final_rows.get(&(*batch, &row.job_id));
+                    !self.is_wrong_outcome(*batch, job_index, row)
+                        && first.is_none_or(|first| {
+                            first.final_height == row.final_height
+                                && get_outcome(first) == get_outcome(row)
+                        })
                 });
             let exported = exports.entry(batch).or_default();
             let expected_payments: BTreeSet<_> = (exported.iter())
