@@ -1,8 +1,10 @@
 //! The client against validators that lie. They serve a real ledger and store over loopback HTTP.
 
 mod batches;
+mod erasure_coder;
 mod evidence;
 mod funds;
+mod fuzzing;
 mod heights;
 mod mock;
 mod payments;

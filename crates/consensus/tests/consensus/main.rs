@@ -4,6 +4,7 @@ mod certificates;
 mod cluster;
 mod connections;
 mod faulty_validators;
+mod library;
 mod ordering;
 mod pruning;
 mod storage;

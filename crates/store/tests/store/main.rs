@@ -2,7 +2,9 @@
 
 mod checkpoints;
 mod durability;
+mod file_system;
 mod fixtures;
+mod fuzzing;
 mod model;
 mod proofs;
 mod staging;

@@ -12,6 +12,8 @@
 
 mod client;
 mod download;
+#[cfg(test)]
+mod fuzzing;
 mod import;
 mod message;
 mod offers;

@@ -1,6 +1,7 @@
 //! Tests of the machine through its public API.
 
 mod abi;
+mod batch_hashing;
 mod conformance;
 mod fabricated_states;
 mod fixtures;

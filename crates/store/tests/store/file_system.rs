@@ -1,0 +1,45 @@
+//! The fault tests run on [`MemoryDisk`], so it must behave like a real directory.
+
+use gerdt_store::{Disk, DiskFile, MemoryDisk, SystemDisk};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use std::{collections::BTreeSet, io, sync::Arc};
+
+const FILE_NAMES: [&str; 3] = ["first", "second", "third"];
+
+/// Applies one operation and returns what it read. `handles` outlive renames and removals.
+fn apply_random_operation(
+    rng: &mut ChaCha8Rng,
+    disk: &dyn Disk,
+    handles: &mut Vec<Arc<dyn DiskFile>>,
+) -> io::Result<Vec<u8>> {
+    let [name, other_name] = [(); 2].map(|()| FILE_NAMES[rng.random_range(0..FILE_NAMES.len())]);
+    let file = handles[rng.random_range(0..handles.len())].clone();
+    let offset = rng.random_range(0..=file.get_length()?);
+    let mut buffer = vec![rng.random(); rng.random_range(1..40)];
+    match rng.random_range(0..10) {
+        0 => handles.push(disk.open_file(name)?),
+        1 => disk.rename_file(name, other_name)?,
+        2 => disk.remove_file(name)?,
+        3 => file.truncate(offset)?,
+        4 => file.evict_cache()?,
+        5 => buffer = String::from_iter(BTreeSet::from_iter(disk.list_files()?)).into(),
+        6 | 7 => file.append(&buffer)?,
+        _ => file.read_exact_at(&mut buffer, offset)?,
+    }
+    Ok(buffer)
+}
+
+#[test]
+fn memory_disk_matches_a_real_directory() {
+    gerdt_fuzz::run_seeds(20, |rng| {
+        let directory = tempfile::tempdir().unwrap();
+        let run_operations = |disk: &dyn Disk| {
+            let (mut rng, mut handles) = (rng.clone(), vec![disk.open_file("first").unwrap()]);
+            let results = (0..200).map(|_| apply_random_operation(&mut rng, disk, &mut handles));
+            Vec::from_iter(results.map(|result| result.map_err(|error| error.kind())))
+        };
+        let expected = run_operations(&SystemDisk::open(directory.path()).unwrap());
+        assert_eq!(run_operations(&MemoryDisk::default()), expected);
+    });
+}
