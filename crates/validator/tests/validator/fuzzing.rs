@@ -32,6 +32,10 @@ fn create_samples(genesis: &Genesis) -> Vec<Request> {
     [
         encode_requests(QUERY_PATH, Query { wait_ms: 0, ..create_query(None) }),
         encode_requests(TRANSACTIONS_PATH, Submission { transactions, min_height }),
+        encode_requests(
+            TURNS_PATH,
+            TurnQuery { worker: PublicKey([1; 32]), after_height: 0, wait_ms: 0 },
+        ),
         encode_requests(VALIDATOR_CHANGES_PATH, 0u32),
         encode_requests(START_STATE_PATH, create_state_chunk(genesis)),
         encode_requests(
