@@ -96,7 +96,9 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
     }
 
     fn start_poll(&self, mut watch: RangeWatch) {
+        let delay = self.view.get_poll_delay();
         self.push_future(async move {
+            tokio::time::sleep(delay).await;
             let result = watch.wait_for_update().await;
             Event::Polled(watch, result)
         });

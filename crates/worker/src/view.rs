@@ -21,6 +21,9 @@ pub(crate) const RESEND_ATTEMPT: u32 = 1;
 /// The attempt number of a challenge that races a window. Its fan-out is all validators.
 pub(crate) const CHALLENGE_ATTEMPT: u32 = u32::MAX;
 const MIN_REFRESH_INTERVAL_BLOCKS: u32 = 4;
+/// Each poll proves all of a worker's tasks. In a storm most turns only wait for block space, and
+/// proving them at every block would make its cost quadratic.
+const MAX_PROVEN_TURNS_PER_BLOCK: usize = 128;
 /// The period of planning while a transaction awaits its effect.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -147,6 +150,16 @@ impl View {
             self.tasks.insert(id, TaskState { task, progress: Progress::New, last_send: None });
             self.specs.extend(self.hints.get_spec(id.0));
         }
+    }
+
+    /// Returns the pause before the next long poll.
+    pub fn get_poll_delay(&self) -> Duration {
+        let moves = self.tasks.iter().filter(|((_, key), _)| matches!(key, TaskKey::Move(_)));
+        let mut jobs =
+            Vec::from_iter(moves.filter_map(|(id, state)| state.last_send.and(Some(id.0))));
+        // The games of a flood advance together, so they count as one.
+        jobs.dedup();
+        self.block_interval * (jobs.len() / MAX_PROVEN_TURNS_PER_BLOCK) as u32
     }
 
     /// Whether the worker uploads the result of `job`, or probably will. The block that includes

@@ -36,6 +36,10 @@ const INCLUSION_TICKS: Tick = 2;
 /// A proposal is normally executed within this many ticks.
 const EXECUTION_TICKS: Tick = 3;
 
+/// What the sweep charges for a move. A waiting move's rows are mostly on disk, and it rarely
+/// becomes invalid without a transaction on its job.
+const SWEPT_MOVE_COST_US: u64 = 640;
+
 /// Pending transactions: bounded per lane, one per turn, with their costs reserved (B3).
 pub struct Pool {
     pub tick: Tick,
@@ -104,7 +108,8 @@ impl Pool {
         while cost_us < max_cost_us
             && let Some((_, id)) = remaining.next()
         {
-            cost_us += estimate_cost_us(&self.entries[id].transaction.body.action);
+            let action = &self.entries[id].transaction.body.action;
+            cost_us += if action.is_move() { SWEPT_MOVE_COST_US } else { estimate_cost_us(action) };
             ids.push(*id);
         }
         self.sweep_cursor = remaining.next().map_or((None, 0), |(key, _)| *key);
