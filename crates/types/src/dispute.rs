@@ -137,11 +137,6 @@ impl Replay {
             .map(|index| index as ValidatorIndex)
             .collect()
     }
-
-    /// Returns the height from which every validator serves this replay (D7).
-    pub fn get_open_height(&self) -> Height {
-        2 * self.widening_height - self.requested_height
-    }
 }
 
 impl ReplayStatement {

@@ -8,6 +8,9 @@ use gerdt_types::ReplayTarget;
 
 use crate::{TaskContext, TaskOutput, WorkerError};
 
+/// The delay between rounds doubles this many times.
+const MAX_DOUBLING_COUNT: u32 = 3;
+
 /// Offers the result of `export_state` to the committee of `target`, in rounds, until the ledger
 /// deletes the task. The state is not kept between rounds: exporting it again costs one snapshot.
 pub async fn supply_state(
@@ -24,7 +27,7 @@ pub async fn supply_state(
     let run_blocks = parameters.compute_run_blocks(context.execution.get_job().stride);
     let base_delay_ms =
         (parameters.base_widening_blocks + run_blocks) * parameters.block_interval_ms;
-    let mut history = OfferHistory::default();
+    let (mut history, mut round_index) = (OfferHistory::default(), 0);
     loop {
         let load_state = async move {
             let result = context.run_engine(export_state).await;
@@ -35,6 +38,7 @@ pub async fn supply_state(
         let replay = (context.job, target);
         client.offer_start_state(&context.signer.key, replay, &mut history, load_state).await?;
         drop(permit);
-        tokio::time::sleep(history.choose_round_delay(Duration::from_millis(base_delay_ms))).await;
+        tokio::time::sleep(Duration::from_millis(base_delay_ms << round_index)).await;
+        round_index = MAX_DOUBLING_COUNT.min(round_index + 1);
     }
 }

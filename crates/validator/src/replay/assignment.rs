@@ -83,7 +83,7 @@ fn compute_schedule(
     } else if is_member_at(widening_height) {
         widening_height
     } else {
-        replay.get_open_height()
+        2 * widening_height - requested_height
     };
     let [low_byte, high_byte, ..] = hash_value("backup order", &(key, index)).0;
     let offset = u64::from(u16::from_le_bytes([low_byte, high_byte])) % BACKUP_DELAY_BLOCKS;
