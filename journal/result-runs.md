@@ -41,9 +41,10 @@ a second time if it then gets the upload.
 - Runs that a timer queued were not leased, because encoding timers fire after the block has scheduled its pools.
 - `bench chaos --retention-blocks 300` (seed 802) found pending encodings 1,942 blocks old: their timer waited for
   `verification_blocks`. The last reassignment timer now deletes them, which leaves the timers that version 2 wrote as they are.
-- The new simulation first had a guessed limit of 2,000 blocks, which seed 37 exceeded. No duty was lost: each dead watcher that is still
-  registered takes one lease, which S3 doubles up to 64 times. The limit now adds that per dead watcher. Seeds 0 to 3,999 pass. Under
-  version 2 the simulation finds an unstored result, which is a test too.
+- Seed 37 of the new simulation exceeded its limit of 2,000 blocks. Each dead watcher that is still registered takes one lease, which S3
+  doubled up to 64 times. Raising the test's limit was the first response, and the wrong one: with 20-minute jobs, a few dead watchers
+  would use up the week of retention. A settled job's lease now doubles to at most 8 times, and the limit is 2,000 again. Seeds 0 to 3,999
+  pass. Under version 2 the simulation finds an unstored result, which is a test too.
 
 ## The other limits of result storage
 

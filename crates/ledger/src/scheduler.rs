@@ -26,6 +26,9 @@ const POOL_BUDGET: usize = 1 << 16;
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// A lease doubles with each expiry, so that a pool of slow workers still finishes the job.
 const MAX_LEASE_DOUBLING_COUNT: u8 = 6;
+/// The same for a settled job (R8), whose retention dead watchers must not use up. It covers twice
+/// the job's step limit.
+const MAX_SETTLED_DOUBLING_COUNT: u8 = 3;
 
 /// The workers that share a queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -335,8 +338,12 @@ impl Ledger<'_> {
         let run = job.state.runs.iter_mut().find(|run| run.pool == pool);
         let run = run.expect("a queue entry is derived from a run");
         let height = self.height;
+        let doubling_count = match job.record.settlement {
+            Some(_) => run.expiry_count.min(MAX_SETTLED_DOUBLING_COUNT),
+            None => run.expiry_count,
+        };
         let deadline_height =
-            height + ((self.rules.base_lease_blocks + run_blocks) << run.expiry_count);
+            height + ((self.rules.base_lease_blocks + run_blocks) << doubling_count);
         run.stage =
             RunStage::Assigned(Assignment { worker, height, deadline_height, occupies_slot: true });
         if pool == Pool::Executors {

@@ -13,10 +13,7 @@ use std::collections::BTreeSet;
 
 const JOB_COUNT: usize = 4;
 const HEALING_HEIGHT: Height = 400;
-/// Covers the reassignment of an upload whose watcher died just before [`HEALING_HEIGHT`].
-const RECOVERY_BLOCKS: u64 = 1600;
-/// Each dead watcher that is still registered can take one more lease, of at most this length (S3).
-const MAX_LEASE_BLOCKS: u64 = 64 * 7;
+const END_HEIGHT: Height = 2000;
 /// The first byte of the root of a right encoding, of a bad one, and of a bad one that is withheld.
 const GOOD_ROOT: u8 = 0;
 const BAD_ROOT: u8 = 1;
@@ -188,8 +185,7 @@ impl Simulation {
     /// verifier was absent is exempt, because nobody can compute its result.
     fn stores_every_result(mut self) -> bool {
         let true_digest = self.chain.create_trace(&self.truth).compute_digest();
-        (0..HEALING_HEIGHT).for_each(|_| self.run_block());
-        (0..RECOVERY_BLOCKS + self.watcher_index as u64 * MAX_LEASE_BLOCKS).any(|_| {
+        (0..END_HEIGHT).any(|_| {
             self.run_block();
             let mut encodings = self.chain.list_rows::<Encodings>(&());
             encodings.retain(|(_, encoding)| {
