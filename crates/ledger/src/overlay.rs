@@ -74,8 +74,10 @@ impl<'a> Overlay<'a> {
     }
 
     pub fn into_changes(self) -> Changes {
-        let tables = self.tables.into_iter().filter(|table| !table.is_empty());
-        tables.flatten().map(|(key, value)| (key.bytes, value)).collect()
+        let mut changes = Vec::with_capacity(self.tables.iter().map(BTreeMap::len).sum());
+        let writes = self.tables.iter().flatten();
+        changes.extend(writes.map(|(key, value)| (&key.bytes[..], value.as_deref())));
+        Changes::from_sorted(&changes)
     }
 
     /// Appends the rows of `range` to `rows` until it has `max_rows`. `page` is all that the base

@@ -3,6 +3,7 @@
 //! `cargo run --release -p gerdt-store --example store_benchmark -- ROW_COUNT ledger|skewed|uniform`
 
 use std::{
+    collections::BTreeMap,
     error::Error,
     fs,
     time::{Duration, Instant},
@@ -35,7 +36,7 @@ fn generate_value(rng: &mut ChaCha8Rng, mean_bytes: usize) -> Option<Vec<u8>> {
 
 /// A fifth each of: updates in a moving window of jobs, worker updates, new receipts, queue pushes and pops.
 fn generate_ledger_block(rng: &mut ChaCha8Rng, height: u64, row_count: u64) -> Changes {
-    let mut changes = Changes::new();
+    let mut changes = BTreeMap::new();
     for sequence in height * ROWS_PER_BLOCK / 5..(height + 1) * ROWS_PER_BLOCK / 5 {
         let job_index = (sequence + rng.random_range(0..40_000)) % row_count;
         let worker_id = [(sequence % WORKER_COUNT).reverse_bits(); 4];
@@ -46,12 +47,12 @@ fn generate_ledger_block(rng: &mut ChaCha8Rng, height: u64, row_count: u64) -> C
         changes.insert(create_key(QUEUE_TABLE, &[sequence + 40_000]), Some(Vec::new()));
         changes.insert(create_key(QUEUE_TABLE, &[sequence]), None);
     }
-    changes
+    Changes::from_iter(changes)
 }
 
 /// Updates rows scattered over the whole table, with Zipf (s = 1) or uniform popularity.
 fn generate_scattered_block(rng: &mut ChaCha8Rng, row_count: u64, is_skewed: bool) -> Changes {
-    let mut changes = Changes::new();
+    let mut changes = BTreeMap::new();
     while (changes.len() as u64) < ROWS_PER_BLOCK.min(row_count / 2) {
         let rank = if is_skewed {
             (row_count as f64).powf(rng.random()) as u64
@@ -63,7 +64,7 @@ fn generate_scattered_block(rng: &mut ChaCha8Rng, row_count: u64, is_skewed: boo
             generate_value(rng, 200),
         );
     }
-    changes
+    Changes::from_iter(changes)
 }
 
 fn read_process_counter(file_name: &str, label: &str) -> f64 {

@@ -66,7 +66,8 @@ impl Log {
 
     /// Appends `record` and makes it durable.
     pub fn append_record(&mut self, record: &impl BorshSerialize) -> Result<()> {
-        let mut bytes = vec![0; HEADER_BYTES];
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + borsh::object_length(record)?);
+        bytes.resize(HEADER_BYTES, 0);
         record.serialize(&mut bytes)?;
         let (header, payload) = bytes.split_at_mut(HEADER_BYTES);
         let length = u32::try_from(payload.len()).map_err(std::io::Error::other)?;

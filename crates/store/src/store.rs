@@ -49,10 +49,12 @@ impl Default for StoreConfig {
     }
 }
 
+type Commit = CommitRecord<Changes>;
+
 struct Writer {
     log: Log,
-    /// During a checkpoint, the encoded commits that it has yet to repeat.
-    recent_commits: Option<Vec<Vec<u8>>>,
+    /// During a checkpoint, the commits that it has yet to repeat.
+    recent_commits: Option<Vec<Commit>>,
 }
 
 /// A log that is not active yet, and the version that it restores.
@@ -62,9 +64,8 @@ struct Checkpoint {
 }
 
 impl Checkpoint {
-    fn repeat_commits(&mut self, encoded_commits: Vec<Vec<u8>>) -> Result<(), StoreError> {
-        let commits = encoded_commits.iter().map(|bytes| borsh::from_slice(bytes));
-        if let Some(commit) = CommitRecord::merge_commits(commits.collect::<Result<_, _>>()?) {
+    fn repeat_commits(&mut self, commits: Vec<Commit>) -> Result<(), StoreError> {
+        if let Some(commit) = CommitRecord::merge_commits(commits) {
             self.version.apply_commit(commit.height, &commit.state, &commit.local)?;
             self.log.append_record(&commit)?;
         }
@@ -73,7 +74,7 @@ impl Checkpoint {
 }
 
 /// Returns the commits since the previous call, and records the following ones.
-fn take_recent_commits(writer: &mut Option<Writer>) -> Result<Vec<Vec<u8>>, StoreError> {
+fn take_recent_commits(writer: &mut Option<Writer>) -> Result<Vec<Commit>, StoreError> {
     let writer = writer.as_mut().ok_or(StoreError::Poisoned)?;
     Ok(writer.recent_commits.replace(Vec::new()).unwrap_or_default())
 }
@@ -107,8 +108,7 @@ impl Store {
         if !disk.list_files()?.iter().any(is_store_file) {
             Log::create(&disk, &CheckpointRecord::default())?.activate_file(&disk)?;
         }
-        let (log, checkpoint, commits) =
-            Log::recover::<CheckpointRecord, CommitRecord<Changes>>(&disk)?;
+        let (log, checkpoint, commits) = Log::recover::<CheckpointRecord, Commit>(&disk)?;
         let pages =
             PageReader::new(open_segments(&disk, &checkpoint.segment_lengths)?, config.cache_bytes);
         let mut version = Version::from_checkpoint(checkpoint, pages);
@@ -241,7 +241,8 @@ impl Store {
         let mut writer = writer_slot.take().ok_or(StoreError::Poisoned)?;
         writer.log.append_record(&record)?;
         if let Some(commits) = &mut writer.recent_commits {
-            commits.push(borsh::to_vec(&record)?);
+            let CommitRecord { height, state, local } = record;
+            commits.push(Commit { height, state: state.clone(), local: local.clone() });
         }
         version.log_bytes = writer_slot.insert(writer).log.length_bytes;
         Ok(self.swap_version(&mut version))

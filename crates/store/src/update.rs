@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gerdt_types::{Changes, limits::MAX_KEY_BYTES};
+use gerdt_types::{Change, Changes, limits::MAX_KEY_BYTES};
 
 use crate::{
     StoreError,
@@ -17,11 +17,9 @@ use crate::{
 /// its old nodes are still in the processor's cache.
 const BATCH_BYTES: usize = 48 << 10;
 
-type Change<'a> = (&'a [u8], Option<&'a [u8]>);
-
 /// Returns `tree` with `changes` applied. The result shares all unchanged subtrees with `tree`.
 pub fn apply_changes(pages: &PageReader, tree: &Tree, changes: &Changes) -> Result<Tree> {
-    let changes = Vec::from_iter(changes.iter().map(|(key, value)| (&key[..], value.as_deref())));
+    let changes = Vec::from_iter(changes.iter());
     if let Some((key, _)) = changes.iter().find(|(key, _)| key.len() > MAX_KEY_BYTES) {
         return Err(StoreError::KeyTooLong { length_bytes: key.len() });
     }

@@ -23,7 +23,7 @@ pub struct CheckpointRecord {
 }
 
 /// Every later record of the log. `C` is [`Changes`] or a reference to it.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct CommitRecord<C> {
     pub height: u64,
     pub state: C,
@@ -34,12 +34,9 @@ impl CommitRecord<Changes> {
     /// Returns one commit with the effect of all `commits`, which hashes each changed node once.
     pub fn merge_commits(commits: Vec<Self>) -> Option<Self> {
         let height = commits.last()?.height;
-        let (state, local): (Vec<_>, Vec<_>) =
-            commits.into_iter().map(|commit| (commit.state, commit.local)).unzip();
-        let mut merged = Self { height, ..Self::default() };
-        merged.state.extend(state.into_iter().flatten());
-        merged.local.extend(local.into_iter().flatten());
-        Some(merged)
+        let state = commits.iter().flat_map(|commit| commit.state.iter()).collect();
+        let local = commits.iter().flat_map(|commit| commit.local.iter()).collect();
+        Some(Self { height, state, local })
     }
 }
 

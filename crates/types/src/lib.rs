@@ -10,6 +10,7 @@ mod amount;
 pub mod api;
 mod block;
 pub mod certificate;
+mod changes;
 mod dispute;
 mod genesis;
 mod ids;
@@ -35,6 +36,7 @@ mod worker;
 
 pub use amount::*;
 pub use block::*;
+pub use changes::*;
 pub use dispute::*;
 pub use encoding::*;
 pub use genesis::*;

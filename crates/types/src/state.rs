@@ -10,8 +10,6 @@ use std::collections::BTreeMap;
 pub type Row = (Vec<u8>, Vec<u8>);
 /// A decoded row of table `T`.
 pub type TableRow<T> = (<T as Table>::Key, <T as Table>::Value);
-/// Writes to the state. `None` deletes the key.
-pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 wire_types! {
     /// The keys from `start` up to but excluding `end`. Without `end` it is unbounded.

@@ -34,11 +34,10 @@ impl Preview {
     /// Records a newly applied block. It replaces any block of its height or above.
     pub fn record_block(&self, commit: &PreparedCommit) -> Result<(), StorageError> {
         let (range, mut turns) = (Tasks::get_prefix_range(&()), BlockTurns::new());
-        let changes = commit.get_changes().range(range.start.clone()..);
-        for (key, value) in changes.take_while(|(key, _)| range.contains(key)) {
+        for (key, value) in commit.get_changes().list_range(&range) {
             if let Some(value) = value
                 && let ((worker, job, TaskKey::Move(_)), task) =
-                    Tasks::decode_row(&(key.clone(), value.clone()))?
+                    Tasks::decode_row(&(key.to_vec(), value.to_vec()))?
             {
                 turns.entry(worker).or_default().push((job, task));
             }

@@ -25,7 +25,7 @@ proptest! {
             overlay.write_bytes(key.clone(), value.clone());
         }
         let mut expected = base.clone();
-        layers.iter().for_each(|changes| commit_changes(&mut expected, changes.clone()));
+        layers.iter().for_each(|changes| commit_changes(&mut expected, Changes::from_iter(changes.clone())));
         prop_assert_eq!(overlay.get_bytes(&start), expected.get_bytes(&start));
         let range = KeyRange { start, end };
         prop_assert_eq!(overlay.scan_bytes(&range, max_rows), expected.scan_bytes(&range, max_rows));

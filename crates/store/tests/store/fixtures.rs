@@ -44,7 +44,7 @@ pub fn generate_range(rng: &mut ChaCha8Rng) -> KeyRange {
 
 /// Returns inserts, updates, deletions of absent keys and deletions of runs of `model`'s rows.
 pub fn generate_changes(rng: &mut ChaCha8Rng, model: &Model) -> Changes {
-    let mut changes = Changes::new();
+    let mut changes = BTreeMap::new();
     for _ in 0..rng.random_range(0..30) {
         let length = *[0, 1, 8, 30, 30, 100, 100, 600, 3000].choose(rng).unwrap();
         changes
@@ -54,14 +54,14 @@ pub fn generate_changes(rng: &mut ChaCha8Rng, model: &Model) -> Changes {
         let deleted_rows = model.range(start.clone()..).take(rng.random_range(0..8));
         changes.extend(deleted_rows.map(|(key, _)| (key.clone(), None)));
     }
-    changes
+    Changes::from_iter(changes)
 }
 
 pub fn apply_to_model(model: &mut Model, changes: &Changes) {
-    for (key, value) in changes.clone() {
+    for (key, value) in changes.iter() {
         match value {
-            Some(value) => model.insert(key, value),
-            None => model.remove(&key),
+            Some(value) => model.insert(key.to_vec(), value.to_vec()),
+            None => model.remove(key),
         };
     }
 }

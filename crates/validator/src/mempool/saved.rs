@@ -36,7 +36,7 @@ struct Index {
     rows: BTreeMap<Hash, (Lane, usize)>,
     lane_bytes: [usize; 4],
     /// A deletion waits here for the next write: a row that outlives it is only refused again.
-    unwritten_changes: Changes,
+    unwritten_changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
 impl Index {
@@ -97,7 +97,7 @@ impl SavedChallenges {
     pub fn write_changes(&self) -> Result<(), StorageError> {
         let _write_guard = self.write_lock.lock();
         let changes = std::mem::take(&mut self.index.lock().unwritten_changes);
-        Ok(self.store.commit_local(&changes)?)
+        Ok(self.store.commit_local(&Changes::from_iter(changes))?)
     }
 }
 

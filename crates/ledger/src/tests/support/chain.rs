@@ -18,11 +18,11 @@ pub fn create_bits(full_lanes: &[Lane]) -> [bool; 4] {
 }
 
 pub fn commit_changes(state: &mut State, changes: Changes) {
-    for (key, value) in changes {
+    for (key, value) in changes.iter() {
         assert!(key.len() <= limits::MAX_KEY_BYTES);
         match value {
-            Some(value) => state.insert(key, value),
-            None => state.remove(&key),
+            Some(value) => state.insert(key.to_vec(), value.to_vec()),
+            None => state.remove(key),
         };
     }
 }
