@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, io, ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quick_cache::{Weighter, sync::Cache};
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 
 use crate::{
     DiskFile, StoreError,
@@ -22,6 +22,9 @@ use crate::{
 pub const MAX_PAGE_BYTES: usize = 1024;
 /// The memory of a cache entry.
 const CACHE_ENTRY_BYTES: u64 = 64;
+/// The share of the cache that pages keep for having been used repeatedly. New pages get the rest:
+/// with the library's 3%, a checkpoint evicted its own pages (journal/linear-cost.md).
+const HOT_CACHE_SHARE: f64 = 0.3;
 /// The byte before a [`PageReference`] in a page.
 const CHILD_TAG: u8 = 1;
 
@@ -90,11 +93,19 @@ impl Deref for LoadedContent<'_> {
 
 impl PageReader {
     pub fn new(files: SegmentFiles, cache_bytes: u64) -> Self {
-        let page_count = cache_bytes as usize / MAX_PAGE_BYTES;
-        Self {
-            files,
-            cache: Cache::with_weighter(page_count, cache_bytes, ResidentBytesWeighter).into(),
-        }
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(cache_bytes as usize / MAX_PAGE_BYTES)
+            .weight_capacity(cache_bytes)
+            .hot_allocation(HOT_CACHE_SHARE)
+            .build()
+            .expect("the capacity is set");
+        let cache = Cache::with_options(
+            options,
+            ResidentBytesWeighter,
+            Default::default(),
+            Default::default(),
+        );
+        Self { files, cache: cache.into() }
     }
 
     /// Caches the page that was just encoded from `root`.
