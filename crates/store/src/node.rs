@@ -131,6 +131,12 @@ impl Node {
     pub fn get_first_key(&self) -> &[u8] {
         &self.summary.first_key
     }
+
+    /// Returns whether `key` has the common prefix of this subtree's keys.
+    #[inline]
+    pub fn shares_prefix(&self, key: &[u8]) -> bool {
+        find_critical_bit(self.get_first_key(), key) >= self.summary.critical_bit
+    }
 }
 
 pub fn get_root(tree: &Tree) -> Hash {

@@ -2,6 +2,7 @@
 //! [`ROW_TAG`], then its key and its value, each after its length as a little-endian `u32`.
 
 const ROW_TAG: u8 = 0;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A row, borrowed from its encoding.
 #[derive(Clone, Copy)]
@@ -37,4 +38,11 @@ fn read_field<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
 
 pub fn list_rows(mut bytes: &[u8]) -> impl Iterator<Item = RowView<'_>> {
     std::iter::from_fn(move || read_row(&mut bytes))
+}
+
+/// Returns the row of `key`. Each row's offset depends on the previous row, so this first loads
+/// every cache line of `bytes`, which lets the misses overlap.
+pub fn find_row<'a>(bytes: &'a [u8], key: &[u8]) -> Option<RowView<'a>> {
+    std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
+    list_rows(bytes).find(|row| row.key == key)
 }

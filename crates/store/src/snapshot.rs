@@ -14,7 +14,7 @@ use crate::{
     error::Result,
     node::{Body, Content, Node, Tree, find_critical_bit, get_bit, get_root, get_row_bytes},
     pages::{PageReader, split_rows},
-    rows::list_rows,
+    rows::{find_row, list_rows},
     update::apply_changes,
 };
 
@@ -113,10 +113,9 @@ impl Snapshot {
                 Body::Loaded(Content::Branch { left, right }) => {
                     node = if get_bit(key, node.summary.critical_bit) { right } else { left };
                 }
+                _ if !node.shares_prefix(key) => return Ok(None),
                 Body::Loaded(Content::Rows(bytes)) => {
-                    return Ok(list_rows(bytes)
-                        .find(|row| row.key == key)
-                        .map(|row| row.value.to_vec()));
+                    return Ok(find_row(bytes, key).map(|row| row.value.to_vec()));
                 }
                 Body::Stored(location) => {
                     return self.find_value(&*self.pages.load_page(node, location)?, key);

@@ -8,7 +8,7 @@ use crate::{
     StoreError,
     builder::TreeBuilder,
     error::Result,
-    node::{Content, Node, Tree, find_critical_bit, get_bit},
+    node::{Content, Node, Tree, get_bit},
     pages::{MAX_PAGE_BYTES, PageReader},
     rows::list_rows,
 };
@@ -107,8 +107,7 @@ impl Merger<'_> {
 /// Returns the changes whose keys precede, have and follow the common prefix of `node`'s keys.
 fn split_at_prefix<'a>(node: &Node, changes: &'a [Change<'a>]) -> [&'a [Change<'a>]; 3] {
     let first_key = node.get_first_key();
-    let is_outside =
-        |(key, _): &&Change| find_critical_bit(first_key, key) < node.summary.critical_bit;
+    let is_outside = |(key, _): &&Change| !node.shares_prefix(key);
     let is_before = |change: &&Change| is_outside(change) && change.0 < first_key;
     let (before, others) = changes.split_at(changes.iter().take_while(is_before).count());
     let (inside, after) =
