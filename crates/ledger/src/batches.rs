@@ -6,7 +6,7 @@ use gerdt_types::limits::{MAX_BATCH_JOB_COUNT, MAX_VERIFIER_COUNT};
 use gerdt_types::tables::*;
 use gerdt_types::*;
 use gerdt_vm::MACHINE_VERSION;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 pub fn validate_machine_version(actual: u32) -> Result<(), Refusal> {
     let refusal = Refusal::WrongMachineVersion { expected: MACHINE_VERSION, actual };
@@ -98,14 +98,15 @@ impl Ledger<'_> {
         let mut batch = self.get_owned_batch(owner, number)?;
         let first_id = JobId { batch: number, index: first_index };
         self.validate_job_indexes(&batch, first_id, specs)?;
-        let unallocated_limit = self.validate_job_specs(number, specs)?;
+        let name_hashes = Vec::from_iter(specs.iter().map(|spec| hash_name(&spec.name)));
+        let unallocated_limit = self.validate_job_specs(number, specs, &name_hashes)?;
         let fees =
             specs.iter().map(|spec| self.genesis.compute_job_terms(spec).execution_fee).sum();
 
         let plan = Plan::new(move |ledger| {
-            for (index, spec) in (first_index..).zip(specs) {
+            for ((index, spec), name_hash) in (first_index..).zip(specs).zip(name_hashes) {
                 let id = JobId { batch: number, index };
-                ledger.put_row::<JobNames>(&(number, hash_name(&spec.name)), &index);
+                ledger.put_row::<JobNames>(&(number, name_hash), &index);
                 ledger.put_row::<JobSpecs>(&id, spec);
                 ledger.create_job(id, spec, &batch.spec.verifiers)?;
             }
@@ -183,14 +184,13 @@ impl Ledger<'_> {
         &self,
         batch: BatchNumber,
         specs: &[JobSpec],
+        name_hashes: &[Hash],
     ) -> Result<Amount, PlanError> {
         let mut unallocated_limit = self.get_existing_row::<UnallocatedLimits>(&batch)?;
-        let mut names = BTreeSet::new();
-        for spec in specs {
-            self.validate_job_spec(spec)?;
-            if !names.insert(&spec.name)
-                || self.has_row::<JobNames>(&(batch, hash_name(&spec.name)))?
-            {
+        let (mut names, mut programs) = (BTreeSet::new(), BTreeMap::new());
+        for (spec, &name_hash) in specs.iter().zip(name_hashes) {
+            self.validate_job_spec(spec, &mut programs)?;
+            if !names.insert(&spec.name) || self.has_row::<JobNames>(&(batch, name_hash))? {
                 Err(create_job_refusal(spec, "another job of the batch has this name"))?;
             }
             unallocated_limit = unallocated_limit.checked_sub(spec.limit).ok_or_else(|| {
@@ -203,10 +203,20 @@ impl Ledger<'_> {
         Ok(unallocated_limit)
     }
 
-    fn validate_job_spec(&self, spec: &JobSpec) -> Result<(), PlanError> {
+    /// `programs` holds the records that the transaction's earlier jobs have loaded.
+    fn validate_job_spec(
+        &self,
+        spec: &JobSpec,
+        programs: &mut BTreeMap<Hash, ProgramRecord>,
+    ) -> Result<(), PlanError> {
         spec.validate()?;
-        let program = self.get_row::<Programs>(&spec.program)?;
-        let program = program.ok_or(Refusal::UnknownProgram(spec.program))?;
+        let program = match programs.entry(spec.program) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let program = self.get_row::<Programs>(&spec.program)?;
+                entry.insert(program.ok_or(Refusal::UnknownProgram(spec.program))?)
+            }
+        };
         spec.to_machine_config()
             .validate_limits(&program.commitment)
             .map_err(|error| create_job_refusal(spec, error))?;
