@@ -1,20 +1,22 @@
 //! The memory allocator, and its options for a validator (journal/state-tree.md).
 
+mod split;
+
 use anyhow::{Context, Result};
 use std::{env, os::unix::process::CommandExt, process::Command};
 
 /// State tree nodes are allocated and freed on many threads. With glibc's per-thread arenas a loaded
 /// validator took up to 2.5 GB instead of 0.7 GB, and half as much CPU again.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: split::SplitAllocator = split::SplitAllocator;
 
-/// They save a loaded validator 95% of its page faults. Other roles have small heaps, which huge
-/// pages would only inflate.
+/// Huge pages save a loaded validator most of its page faults. Other roles have small heaps, which
+/// they would only inflate.
 const VALIDATOR_OPTIONS: [(&str, &str); 3] = [
     // Transparent huge pages, which a purge does not split.
     ("MIMALLOC_ALLOW_THP", "2"),
-    // Milliseconds. What a checkpoint frees is needed again before the next one.
-    ("MIMALLOC_PURGE_DELAY", "15000"),
+    // A quarter of the milliseconds after which free memory returns to the operating system.
+    ("MIMALLOC_PURGE_DELAY", "250"),
     // A thread that frees a block leaves its page to all threads.
     ("MIMALLOC_PAGE_RECLAIM_ON_FREE", "-1"),
 ];
