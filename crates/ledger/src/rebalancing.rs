@@ -61,17 +61,24 @@ impl Ledger<'_> {
             Some((assigned_height, id))
         }));
         leases.sort_unstable();
-        for (_, id) in leases.into_iter().rev() {
-            cost += 1;
-            let job = self.load_job(id)?;
-            let Some(wait_steps) = self.plan_move(&job, donor, receiver)? else { break };
-            self.lease_job(job, pool, receiver, wait_steps)?;
+        for block_leases in leases.chunk_by(|left, right| left.0 == right.0).rev() {
+            cost += block_leases.len();
+            let jobs = block_leases.iter().rev().map(|&(_, id)| self.load_job(id));
+            let mut jobs = jobs.collect::<Result<Vec<_>>>()?;
+            // A worker starts the longest of one block's leases first.
+            jobs.sort_by_key(|job| job.state.terms.run_steps);
+            for job in jobs {
+                let Some(wait_steps) = self.find_shorter_wait(&job, donor, receiver)? else {
+                    return Ok(cost);
+                };
+                self.lease_job(job, pool, receiver, wait_steps)?;
+            }
         }
         Ok(cost)
     }
 
     /// Returns the steps for which `job` would wait at `receiver`, if it should move there.
-    fn plan_move(
+    fn find_shorter_wait(
         &self,
         job: &JobEntry,
         donor: WorkerId,

@@ -257,6 +257,8 @@ fn an_idle_watcher_takes_over_the_last_leases_of_a_loaded_one() {
 fn running_jobs_and_executors_leases_never_move() {
     let (mut chain, _) = create_chain(&[20_000]);
     assert_eq!(add_idle_worker(&mut chain, Role::Watcher), [vec![0], vec![]]);
+    let (mut chain, _) = create_chain(&[3000, 4000]);
+    assert_eq!(add_idle_worker(&mut chain, Role::Watcher), [vec![1], vec![0]]);
     let (mut chain, _) = create_chain(&[1000; 8]);
     assert_eq!(add_idle_worker(&mut chain, Role::Executor), [Vec::from_iter(0..8), vec![]]);
 }
