@@ -1,0 +1,103 @@
+# Workers that share cores
+
+## Problem
+
+With 11 worker processes per core the calm night took 167 s against a floor of 110 s. With six per core it took 110 s against
+57 s. Nobody had measured where the difference went. We suspected commitments, erasure coding and certificate checks.
+
+## Where the time went
+
+One 8-core machine ran 83 executors and 8 watchers on 1/24 of the tuning night, sampled by kernel and length. Validators ran on
+another machine. The floor is twice the CPU time of `batch run-local` on the same cores. Figures are core-seconds from `perf`.
+
+| | 0.2.0 | 14e238a |
+|---|--:|--:|
+| Floor | 880 | 453 |
+| Guest code | 1,058 | 440 |
+| Kernel, on compute threads | 55, of which zeroing 18 | 28, of which zeroing 6 |
+| Merkle hashing, the final roots included | 16 | 13 |
+| Erasure coding and shard hashes | 4 | 2 |
+| Translator, its run loop and the interpreter | 3 | 8 |
+| The rest of the compute threads | 10 | 6 |
+| Certificate checks | 11 | 7 |
+| The rest of the daemons: HTTP, uploads, proofs, signing | 21 | 13 |
+| The machine's network tunnel and memory monitor | 22 | 13 |
+| Idle, stolen by the host, or unattributed | 66 | 40 |
+| **8 cores x the night** | **1,266** | **570** |
+| Night over floor | 158 s, 1.44 | 71 s, 1.26 |
+| Suspensions after an expired lease | 184 executors, 12 watchers | 0 |
+
+The columns differ by more than this entry's changes. The translator's prefetching halved the floor in between, which doubles the
+weight of every fixed cost. The first run had four validators and the second one, so neither encodes 100 shards. The second
+run's leases and windows were 34 blocks longer, to stand in for the f+1 leaders that 100 validators wait for (T4).
+
+Our suspects made up 31 of the 386 core-seconds over the floor. The largest part was guest code, which took a fifth longer than
+under `run-local`, for two reasons:
+
+- Time-slicing. `run-local` on 88 threads instead of 8 took 9 to 26% more CPU in four pairs of runs.
+- Lost runs. On 1/11 of a core a long job outlasts its lease, and is cancelled and started again elsewhere.
+
+With six processes per core fewer leases expired, but the longest jobs were claimed last, and their windows are the longest.
+
+## Options
+
+Three machines of different speeds, each with 42 executors, 8 watchers, 1/48 of the night and the longer leases and windows. The
+options ran in rotated order, once per machine, from one binary without prefetching. Each cell is the night in seconds.
+
+| Option | Slow | Medium | Fast |
+|---|--:|--:|--:|
+| Floor, range over the experiment | 71-73 | 56-58 | 33-37 |
+| Time-slicing, as in 0.2.0 | 105 | 93 | 66 |
+| A nice value of 0 to 12 by job length | 92 | 76 | 69 |
+| A queue for the machine's cores | 89 | 71 | 46 |
+| **The queue, and pool threads that run their next job (chosen)** | 86 | 65 | 43 |
+| The same, admitting one job more than there are cores | | 68 | 45 |
+
+- **Nice values** need no shared state, but save less CPU and did not shorten the night on the fast machine. A niced thread also
+  starves beside other load and cannot raise its priority again.
+- **`SCHED_BATCH` with 100 ms slices** took one night from 67 to 54 s. But `run-local` on 88 threads still took 6 to 17% more CPU
+  than on 8, and long slices order nothing.
+- **Starting a job only when the kernel reports an idle core** was not built. Any unrelated load would delay every job.
+- **The queue** is a file of expiring records with no lock, so a stopped process cannot hold it. A job counts for only its first 5 s.
+  That needs no heartbeat, and 20-minute jobs are time-sliced as before. Polling leaves the cores idle for 1 to 5% of the time
+  while short jobs pass between processes. Admitting one more job lowered that, but gained nothing.
+- **Thread reuse.** With one watcher per core and a new thread per job, the machine was 3 to 4% idle on short jobs. With reuse it is
+  under 1%, and watchers have 12 to 15% fewer page faults.
+
+## The slowest machine's backlog
+
+Every watcher holds 2 x 10^10 steps when the queue runs empty, however slow it is.
+
+| Option | Verdict |
+|---|---|
+| A smaller `prefetch_steps` | Not built. A fast core on a fast kernel would run dry between a claim and its next lease |
+| Workers register again with slots that follow their speed | Not built. It costs transactions, and a slow start in every batch |
+| The ledger measures each worker's speed | Not built. One more row written per claim |
+| Move leases between a verifier's watchers once its queue is empty (S5) | Chosen. It needs no estimate and no new table |
+
+Three machines together, one of them limited to six cores, with 126 executors, 24 watchers and a floor of 63 s. In order of running:
+
+| Workers and rules | Night | 90% checked | All checked |
+|---|--:|--:|--:|
+| As in 0.2.0 | 100 s | 81 s | 88 s |
+| Queue and thread reuse | 85 s | 79 s | 85 s |
+| The same with S5 | 81 s | 79 s | 82 s |
+| Queue and thread reuse | 79 s | 75 s | 80 s |
+| The same with S5 | 75 s | 72 s | 75 s |
+
+The machines became faster from run to run, so S5's own gain is in the last two columns: the last tenth takes 3 s instead of 5 to 6.
+
+At 14e238a, three machines with 11 processes per core had a floor of 60 s. The calm night took 80 s against a target of 89 s. With
+10% liars, 5% hoarders and 5% slow executors, but no censors, it took 105 s against 121 s plus one dispute.
+
+## The floor
+
+`bench night` measured the floor on the client's machine. `--work-cpu` now takes the time of `batch run-local` on the workers'
+machines. We rejected CPU times reported by the workers: they contain the overhead that the floor must exclude. One machine's
+`run-local` time varied by 13% within six minutes, so measure it close to the night.
+
+## Not solved
+
+- A worker still offers the ledger a whole core per thread when it shares that core. On the slow machine above, with the queue,
+  25 suspensions followed expired leases, as many as without it. An executor pays the lease penalty for each.
+- Executors' leases never move, so a slow machine's executors still claim last.
