@@ -11,8 +11,8 @@ use crate::{guard::scheme::Scheme, handle::SchemeProvider, handle::SharedState};
 use commonware_broadcast::buffered;
 use commonware_codec::CodecShared;
 use commonware_consensus::marshal::{self, standard::Standard};
-use commonware_consensus::types::{Height, ViewDelta};
-use commonware_cryptography::certificate::Verifier;
+use commonware_consensus::types::{Epoch, Height, Round, View, ViewDelta};
+use commonware_cryptography::{Digested, certificate::Verifier};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
@@ -59,11 +59,10 @@ pub(crate) async fn start_archive<E: Runtime>(
     let certificates = open_archive(context, "certificates", codec_config).await?;
     let blocks = CheckedBlocks(open_archive(context, "blocks", ()).await?);
     let local_key = config.shared.local_key.clone();
-    let genesis_block = WireBlock::seal(Block::create_genesis(&config.shared.chain_id));
     let marshal_config = marshal::Config {
         epocher: config.shared.create_epocher(),
         provider: SchemeProvider(config.shared.clone()),
-        start: marshal::Start::Genesis(genesis_block.expect("the genesis block is valid")),
+        start: marshal::Start::Genesis(create_genesis_block(&config.shared)),
         partition_prefix: "marshal".into(),
         mailbox_size: MAILBOX_SIZE,
         view_retention: VIEW_RETENTION,
@@ -111,6 +110,19 @@ pub(crate) async fn start_archive<E: Runtime>(
         config.request_channel,
     );
     Ok((marshal, actor.start(config.delivery_queue, buffer, resolver)))
+}
+
+fn create_genesis_block(shared: &SharedState) -> Digested<WireBlock> {
+    WireBlock::seal(Block::create_genesis(&shared.chain_id)).expect("the genesis block is valid")
+}
+
+/// Creates the files for the proposals of `epoch`, by storing a block in the unused view 0. The
+/// library would create them for the first proposal, and on a slow disk each leader in turn would
+/// miss its view for that.
+pub(crate) async fn prepare_proposal_cache(marshal: &Marshal, shared: &SharedState, epoch: u64) {
+    let round = Round::new(Epoch::new(epoch), View::zero());
+    // This fails only if the archive has stopped, which ends the node.
+    let _ = marshal.verified(round, create_genesis_block(shared)).await;
 }
 
 async fn open_archive<E: Runtime, V: CodecShared>(

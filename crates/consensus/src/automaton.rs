@@ -62,7 +62,7 @@ impl<A: Application> BlockRules<A> {
             ..self.derive_header(&view, &parent)
         };
         let build_ms = header.timestamp_ms.saturating_sub(start_ms);
-        debug!(header.height, delay_ms = delay.as_millis(), build_ms, "built a block");
+        debug!(header.height, header.view, delay_ms = delay.as_millis(), build_ms, "built a block");
         let block = WireBlock::seal(Block { header, transactions })
             .inspect_err(|error| error!(%error, "the application built an invalid payload"))
             .ok()?;
@@ -128,12 +128,13 @@ impl<A: Application> BlockRules<A> {
         {
             return Some(false);
         }
+        let checked_ms = context.current().epoch_millis().saturating_sub(header.timestamp_ms);
         self.store_block(&view, &block).await;
         let transit_ms = context.current().epoch_millis().saturating_sub(header.timestamp_ms);
         self.pacer.record_transit_time(Duration::from_millis(transit_ms));
         let delay = self.pacer.get_vote_delay(view.parent.0.get(), context.current());
         let (state_lag, delay_ms) = (header.height - header.state.height, delay.as_millis());
-        debug!(header.height, state_lag, ?header.drained, arrival_ms, transit_ms, delay_ms, "verified a block");
+        debug!(header.height, header.view, state_lag, ?header.drained, arrival_ms, checked_ms, transit_ms, delay_ms, "verified a block");
         context.sleep(self.hooks.adjust_vote_delay(delay)).await;
         self.pacer.record_block(header.view, context.current());
         Some(true)

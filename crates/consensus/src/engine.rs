@@ -6,7 +6,8 @@ use crate::automaton::{Automaton, BlockRules};
 use crate::committee::{Certificate, Committee, PeerKey};
 use crate::guard::outbox::{CertificateInbox, VoteOutbox};
 use crate::hooks::{ConsensusHooks, broadcast_vote};
-use crate::network::{MAILBOX_SIZE, Oracle, Sender};
+use crate::leader_monitor::LeaderMonitor;
+use crate::network::{ConnectionCheck, MAILBOX_SIZE, Oracle, Sender};
 use crate::observer::{ObservedReporter, Observer};
 use crate::timeouts::{TimeoutScale, ViewTimeouts};
 use crate::{Application, Runtime, handle::SharedState, pacer::Pacer, wire::Digest};
@@ -17,7 +18,11 @@ use commonware_p2p::utils::mux::{SubReceiver, SubSender};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NZDuration;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+
+/// [`LeaderMonitor`] replaces the library's rule for silent leaders. The library still skips a
+/// leader that declines, or that has sent nothing since the engine started.
+const INACTIVITY_TIMEOUT: Duration = Duration::from_hours(1);
 
 pub(crate) type EpochChannel<E> = (SubSender<Sender<E>>, SubReceiver<PeerKey>);
 
@@ -34,6 +39,7 @@ pub(crate) struct EngineFactory<A> {
     pub hooks: Arc<dyn ConsensusHooks>,
     pub timeouts: ViewTimeouts,
     pub timeout_scale: Arc<TimeoutScale>,
+    pub is_connected: ConnectionCheck,
 }
 
 /// What is specific to the engine of one epoch.
@@ -67,6 +73,12 @@ impl<A: Application> EngineFactory<A> {
             self.marshal.clone(),
             self.shared.create_epocher(),
         );
+        let [(mut vote_sender, vote_receiver), (certificate_sender, receiver), requests] = channels;
+        let (hooks, signer) = (self.hooks.clone(), scheme.clone());
+        let outbox = VoteOutbox::new(committee.clone(), move |vote| {
+            broadcast_vote(&mut vote_sender, &signer, &*hooks, &vote);
+        });
+        let monitor = self.start_monitor(&context, epoch, committee.clone(), outbox.clone());
         let observer = Observer {
             context: context.child("observer"),
             shared: self.shared.clone(),
@@ -75,12 +87,12 @@ impl<A: Application> EngineFactory<A> {
             timeout_scale: self.timeout_scale.clone(),
         };
         let simplex_config = simplex::Config {
-            scheme: scheme.clone(),
+            scheme,
             elector: committee.create_leader_order(epoch),
             blocker: self.oracle.clone(),
             automaton: automaton.clone(),
             relay: automaton.clone(),
-            reporter: ObservedReporter { observer: observer.into(), inner: automaton },
+            reporter: ObservedReporter { observer: observer.into(), monitor, inner: automaton },
             // Detects a conflicting vote that arrives after the view's certificate.
             track_historical_votes: true,
             strategy: Sequential,
@@ -96,7 +108,7 @@ impl<A: Application> EngineFactory<A> {
             timeout_retry: self.timeouts.nullify_retry,
             view_retention: VIEW_RETENTION,
             skip: SkipPolicy::Enabled {
-                timeout: self.timeouts.inactivity,
+                timeout: self.timeouts.certification + INACTIVITY_TIMEOUT,
                 budget: SkipBudget::Participants,
             },
             fetch_timeout: NZDuration!(FETCH_TIMEOUT),
@@ -106,13 +118,31 @@ impl<A: Application> EngineFactory<A> {
         let context = WrappedContext { inner: context, interceptor: self.timeout_scale.clone() };
         let engine = simplex::Engine::new(context, simplex_config);
 
-        let [(mut vote_sender, vote_receiver), (certificate_sender, receiver), requests] = channels;
-        let hooks = self.hooks.clone();
-        let outbox = VoteOutbox::new(committee, move |vote| {
-            broadcast_vote(&mut vote_sender, &scheme, &*hooks, &vote);
-        });
         let first_message = highest_certificate.map(|value| (self.shared.local_key.clone(), value));
         let inbox = CertificateInbox { receiver, outbox: outbox.clone(), first_message };
         engine.start((outbox.into_sender(), vote_receiver), (certificate_sender, inbox), requests)
+    }
+
+    fn start_monitor(
+        &self,
+        context: &impl Runtime,
+        epoch: u64,
+        committee: Arc<Committee>,
+        outbox: VoteOutbox,
+    ) -> Arc<LeaderMonitor> {
+        let monitor = Arc::new(LeaderMonitor {
+            epoch,
+            committee,
+            local_key: self.shared.local_key.clone(),
+            timeout_scale: self.timeout_scale.clone(),
+            is_connected: self.is_connected.clone(),
+            outbox,
+            views: Default::default(),
+        });
+        let task_monitor = monitor.clone();
+        context
+            .child("leader_monitor")
+            .spawn(|clock| async move { task_monitor.run_checks(&clock).await });
+        monitor
     }
 }

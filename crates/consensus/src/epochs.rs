@@ -3,7 +3,7 @@
 //! No engine runs until the validator has caught up. It is silent until then, so its peers skip
 //! its turns as leader without a timeout.
 
-use crate::archive::request_finalization;
+use crate::archive::{prepare_proposal_cache, request_finalization};
 use crate::committee::to_public_key;
 use crate::engine::{EngineConfig, EngineFactory, get_vote_partition};
 use crate::epoch_router::{EpochRouter, UnroutedVotes};
@@ -97,6 +97,7 @@ impl<E: Runtime, A: Application> EpochRunner<E, A> {
             highest_certificate: tip.certificate,
             channels: self.router.open_channels(epoch).await?,
         };
+        prepare_proposal_cache(&self.factory.marshal, shared, epoch).await;
         let context = self.context.child("engine").with_attribute("epoch", epoch);
         let engine = self.factory.start_engine(context, config);
         self.set_voting_state(VotingState::Voting);

@@ -92,7 +92,9 @@ pub(crate) fn broadcast_vote(
     vote: &Vote,
 ) {
     let mut send_vote = |recipients, vote: &Vote| {
-        hooks.observe_vote(PublishedVote::from_vote(vote));
+        let published = PublishedVote::from_vote(vote);
+        tracing::debug!(view = published.view, kind = ?published.kind, "sent a vote");
+        hooks.observe_vote(published);
         sender.send(recipients, vote.encode(), true);
     };
     if hooks.should_equivocate(vote.view().get())

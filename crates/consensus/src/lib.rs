@@ -29,6 +29,7 @@ mod error;
 mod guard;
 mod handle;
 mod hooks;
+mod leader_monitor;
 mod membership;
 mod network;
 mod node;

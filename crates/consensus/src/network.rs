@@ -4,18 +4,20 @@ use crate::committee::{PeerKey, decode_key};
 use crate::runtime::{Runtime, SOCKET_TIMEOUT};
 use crate::{ConsensusConfig, MAX_PEER_MESSAGE_BYTES};
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
-use commonware_p2p::authenticated::lookup;
+use commonware_p2p::{CheckedSender, LimitedSender, Recipients, authenticated::lookup};
 use commonware_runtime::Quota;
 use commonware_stream::{SakeCups, cups, sake};
 use commonware_utils::{NZU32, NZUsize};
 use gerdt_types::{ChainId, MAX_VALIDATOR_COUNT};
-use std::{num::NonZeroUsize, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 pub(crate) type Network<E> = lookup::Network<E, SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>>;
 pub(crate) type Oracle = lookup::Oracle<PeerKey>;
 pub(crate) type Sender<E> = lookup::Sender<PeerKey, E>;
 pub(crate) type Receiver = lookup::Receiver<PeerKey>;
 pub(crate) type Channel<E> = (Sender<E>, Receiver);
+/// Returns whether a connection to the peer is open.
+pub(crate) type ConnectionCheck = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
 
 /// The capacity of the library's internal queues, including each peer's send queue.
 pub(crate) const MAILBOX_SIZE: NonZeroUsize = NZUsize!(512);
@@ -34,6 +36,8 @@ pub(crate) enum ChannelKind {
     Blocks,
     BlockRequests,
     Survey,
+    /// Carries no messages; see [`create_connection_check`].
+    Connections,
     Application(u8),
 }
 
@@ -49,11 +53,20 @@ pub(crate) fn register_channel<E: Runtime>(
         ChannelKind::Blocks => (3, 200, 4),
         ChannelKind::BlockRequests => (4, 500, 16),
         ChannelKind::Survey => (5, 50, 8),
+        ChannelKind::Connections => (6, 1_000_000_000, 4),
         // An exceeded rate pauses the whole connection, votes included, so these channels are
         // limited by queued bytes instead.
         ChannelKind::Application(id) => (16 + u64::from(id), 1_000_000_000, 16),
     };
     network.register(id, Quota::per_second(NZU32!(rate)).allow_burst(NZU32!(burst)))
+}
+
+/// The library lists its connections only as the recipients of a broadcast. That counts toward a
+/// channel's rate, so the check has its own.
+pub(crate) fn create_connection_check<E: Runtime>((sender, _): Channel<E>) -> ConnectionCheck {
+    Arc::new(move |peer| {
+        sender.clone().check(Recipients::All).ok().is_none_or(|all| all.recipients().contains(peer))
+    })
 }
 
 pub(crate) fn create_network<E: Runtime>(

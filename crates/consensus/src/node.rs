@@ -4,7 +4,9 @@ use crate::archive::{ArchiveConfig, start_archive};
 use crate::delivery::{Delivery, DeliveryQueue};
 use crate::guard::{survey::Surveyor, tip::Tip};
 use crate::hooks::{ConsensusHooks, HonestHooks};
-use crate::network::{ChannelKind, Network, create_network, register_channel};
+use crate::network::{
+    ChannelKind, Network, create_connection_check, create_network, register_channel,
+};
 use crate::peer_channel::{PeerReceiver, PeerSender, start_peer_channel};
 use crate::peer_set::PeerSet;
 use crate::timeouts::{TimeoutScale, ViewTimeouts};
@@ -125,7 +127,7 @@ impl<E: Runtime> Consensus<E> {
         let surveyor = Arc::new(Surveyor::new(shared.clone(), survey_sender));
         let kinds =
             [ChannelKind::Votes, ChannelKind::Certificates, ChannelKind::CertificateRequests];
-        let (router, unrouted_votes) = EpochRouter::start(&context, kinds.map(open_channel));
+        let (router, unrouted_votes) = EpochRouter::start(&context, kinds.map(&mut open_channel));
         let timeouts = ViewTimeouts::new(shared.block_interval);
         let timeout_scale = TimeoutScale::new(&timeouts, context.current()).into();
         let epochs = EpochRunner {
@@ -138,6 +140,7 @@ impl<E: Runtime> Consensus<E> {
                 hooks,
                 timeouts,
                 timeout_scale,
+                is_connected: create_connection_check(open_channel(ChannelKind::Connections)),
             },
             router,
             surveyor: surveyor.clone(),

@@ -2,14 +2,14 @@
 
 use crate::committee::{Certificate, Committee};
 use crate::{Equivocation, Runtime, handle::SharedState, pacer::Pacer, timeouts::TimeoutScale};
-use crate::{guard::scheme::Scheme, wire::Digest};
+use crate::{guard::scheme::Scheme, leader_monitor::LeaderMonitor, wire::Digest};
 use commonware_actor::Feedback;
 use commonware_codec::Encode;
 use commonware_consensus::simplex::{self, types::Attributable};
 use commonware_consensus::{Epochable, Reporter, Viewable, types::Participant};
 use commonware_parallel::Sequential;
 use std::sync::Arc;
-use tracing::error;
+use tracing::{debug, error};
 
 pub(crate) type Activity = simplex::types::Activity<Scheme, Digest>;
 
@@ -47,11 +47,16 @@ impl<E: Runtime> Observer<E> {
     fn record_certificate(&self, certificate: Certificate) {
         let (view, now) = (certificate.view().get(), self.context.current());
         self.shared.tip.lock().add_certificate(certificate.clone());
-        if !matches!(certificate, Certificate::Nullification(_)) {
-            self.pacer.record_block(view, now);
-        }
         let is_finalization = matches!(certificate, Certificate::Finalization(_));
         let timeout_doubling_count = self.timeout_scale.record_certificate(is_finalization, now);
+        let is_nullification = matches!(certificate, Certificate::Nullification(_));
+        debug!(
+            view,
+            is_nullification, is_finalization, timeout_doubling_count, "stored a certificate"
+        );
+        if !is_nullification {
+            self.pacer.record_block(view, now);
+        }
         self.shared.update_status(|status| {
             status.view = status.view.max(view + 1);
             status.timeout_doubling_count = timeout_doubling_count;
@@ -77,15 +82,20 @@ impl<E: Runtime> Observer<E> {
     }
 }
 
-/// Passes each activity to an [`Observer`] and then to `inner`.
+/// Passes each activity to an [`Observer`], to a [`LeaderMonitor`] and then to `inner`.
 pub(crate) struct ObservedReporter<E, R> {
     pub observer: Arc<Observer<E>>,
+    pub monitor: Arc<LeaderMonitor>,
     pub inner: R,
 }
 
 impl<E, R: Clone> Clone for ObservedReporter<E, R> {
     fn clone(&self) -> Self {
-        Self { observer: self.observer.clone(), inner: self.inner.clone() }
+        Self {
+            observer: self.observer.clone(),
+            monitor: self.monitor.clone(),
+            inner: self.inner.clone(),
+        }
     }
 }
 
@@ -94,6 +104,11 @@ impl<E: Runtime, R: Reporter<Activity = Activity>> Reporter for ObservedReporter
 
     fn report(&mut self, activity: Activity) -> Feedback {
         self.observer.observe_activity(&activity);
+        if let Activity::Certification(_) | Activity::Nullification(_) | Activity::Finalization(_) =
+            activity
+        {
+            self.monitor.enter_view(activity.view().get() + 1, self.observer.context.current());
+        }
         self.inner.report(activity)
     }
 }

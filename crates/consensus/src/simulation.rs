@@ -200,6 +200,18 @@ impl Host {
         self.disk.is_full.store(true, Ordering::Relaxed);
     }
 
+    /// Adds `latency` to every sync of the running process from now on.
+    pub fn set_extra_sync_latency(&self, latency: Duration) {
+        *self.disk.extra_sync_latency.lock() = latency;
+    }
+
+    /// Stops the running process for good and leaves its connections open, as a failed link does.
+    pub fn freeze_process(&self) {
+        if let Some((process, _)) = &self.process {
+            let _ = process.exit_message.set("frozen".into());
+        }
+    }
+
     /// Two hosts can communicate while their masks share a bit. Otherwise their connections
     /// break and the bytes in flight are lost.
     pub fn set_partition_mask(&self, mask: u32) {

@@ -18,6 +18,11 @@ pub trait Interceptor: Send + Sync + 'static {
         local_duration
     }
 
+    /// Completes if the local clock jumps to or past `local_time`.
+    fn wait_for_jump(self: Arc<Self>, _local_time: SystemTime) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
+
     fn wrap_task<F: Future + Send>(
         self: Arc<Self>,
         task: F,
@@ -110,9 +115,13 @@ impl<E: Clock, I: Interceptor> Clock for WrappedContext<E, I> {
         // An expired deadline is ready at once. A new zero-length timer might not be, and a loop
         // that creates one for each message would then never time out under load.
         let timer = (!duration.is_zero()).then(|| self.sleep(duration));
+        let interceptor = self.interceptor.clone();
         async move {
             if let Some(timer) = timer {
-                timer.await;
+                commonware_macros::select! {
+                    _ = timer => {},
+                    _ = interceptor.wait_for_jump(time) => {},
+                }
             }
         }
     }

@@ -41,6 +41,12 @@ impl VoteOutbox {
         })))
     }
 
+    /// Returns the view of the highest certificate that `peer` has sent, or 0. It is unverified.
+    pub fn get_certified_view(&self, peer: &PeerKey) -> u64 {
+        let state = self.0.lock();
+        state.committee.find_participant(peer).map_or(0, |index| state.certified_views[index])
+    }
+
     /// Returns the engine's vote sender.
     pub fn into_sender(self) -> BroadcastSender {
         BroadcastSender::new(move |encoding| {

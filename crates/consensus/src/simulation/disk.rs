@@ -25,6 +25,7 @@ pub struct DiskImage(pub BTreeMap<FilePath, Vec<u8>>);
 pub(super) struct Disk {
     files: Mutex<BTreeMap<FilePath, Arc<Mutex<File>>>>,
     pub is_full: AtomicBool,
+    pub extra_sync_latency: Mutex<Duration>,
     /// While present, it receives the outcomes of a crash before each change of the disk.
     pub crash_images: Mutex<Option<BTreeSet<DiskImage>>>,
 }
@@ -105,8 +106,14 @@ impl Storage for HostContext {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(OpenFile, u64, BlobVersion), Error> {
-        let mut files = self.interceptor.disk.files.lock();
-        let file = files.entry((partition.into(), name.into())).or_default();
+        let Process { disk, simulation, .. } = &*self.interceptor;
+        let (path, latency) = ((partition.into(), name.into()), *disk.extra_sync_latency.lock());
+        if !latency.is_zero() && !disk.files.lock().contains_key(&path) {
+            // The library's Tokio storage syncs a new file and two directories.
+            simulation.sleep(3 * latency).await;
+        }
+        let mut files = disk.files.lock();
+        let file = files.entry(path).or_default();
         if Arc::strong_count(file) > 1 {
             return Err(Error::BlobAlreadyOpen(partition.into(), format!("{name:?}")));
         }
@@ -136,7 +143,8 @@ pub struct OpenFile {
 impl OpenFile {
     fn wait_for_sync(&self) -> impl Future<Output = ()> + Send + use<> {
         let simulation = &self.process.simulation;
-        simulation.sleep(Duration::from_millis(simulation.sample_range(SYNC_LATENCY_MS)))
+        let latency = Duration::from_millis(simulation.sample_range(SYNC_LATENCY_MS));
+        simulation.sleep(latency + *self.process.disk.extra_sync_latency.lock())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Validators that crash, hurry, stall, lag or equivocate.
 
 use crate::cluster::{BLOCK_INTERVAL_MS, Cluster, create_genesis, run_cluster};
-use gerdt_consensus::{ConsensusHooks, VotingState};
+use gerdt_consensus::{ConsensusHooks, VotingState, simulation::Host};
 use gerdt_types::{Genesis, limits::MAX_BLOCK_BYTES};
 use std::{sync::Arc, time::Duration};
 
@@ -114,6 +114,50 @@ fn killing_the_next_f_leaders_delays_a_block_by_at_most_three_seconds() {
             assert!(gaps_ms.iter().all(|gap_ms| *gap_ms <= 3000), "{gaps_ms:?}");
         });
     }
+}
+
+/// Stops the next f leaders of 16 validators, and returns the longest gap between blocks.
+fn measure_failover_ms(seed: u64, stop_host: fn(&mut Host)) -> u64 {
+    run_cluster(seed, create_genesis(16, 1000), async |cluster| {
+        cluster.wait_for_blocks(3).await;
+        cluster.sleep_ms(cluster.simulation.sample_range(0..BLOCK_INTERVAL_MS)).await;
+        for leader in &cluster.nodes[0].get_handle().get_upcoming_leaders(6)[1..] {
+            let index = cluster.genesis.validators.find_index(leader).unwrap();
+            stop_host(&mut cluster.nodes[usize::from(index)].host);
+        }
+        measure_gaps_ms(cluster, 4).await.into_iter().max().unwrap()
+    })
+}
+
+#[test]
+fn killed_leaders_cost_no_timeout_and_frozen_ones_cost_one() {
+    for seed in 0..3 {
+        let killed_ms = measure_failover_ms(seed, Host::kill_process);
+        let frozen_ms = measure_failover_ms(seed, |host| host.freeze_process());
+        println!("GAP {killed_ms} {frozen_ms}");
+        assert!(killed_ms < 850 && frozen_ms < 2 * 850, "{killed_ms} ms, {frozen_ms} ms");
+    }
+}
+
+#[test]
+fn timeouts_follow_the_disk_latency_without_abandoned_views() {
+    run_cluster(10, create_genesis(4, 1000), async |cluster| {
+        let set_latency = |latency| {
+            cluster.nodes.iter().for_each(|node| node.host.set_extra_sync_latency(latency));
+        };
+        set_latency(Duration::from_secs(1));
+        for _ in 0..3 {
+            cluster.wait_for_blocks(1).await;
+        }
+        // The voting guard allows no block in views 1 and 2.
+        let views = Vec::from_iter(cluster.get_chain().iter().map(|header| header.view));
+        println!("GAP {views:?} {:?}", cluster.simulation.get_elapsed_time());
+        assert!(views[2] <= 6, "{views:?}");
+
+        set_latency(Duration::ZERO);
+        cluster.wait_for_blocks(3).await;
+        assert_eq!(cluster.nodes[0].get_handle().get_status().timeout_doubling_count, 0);
+    });
 }
 
 #[test]
