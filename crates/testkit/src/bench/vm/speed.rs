@@ -19,8 +19,10 @@ use std::{
 pub struct ProgramFigures {
     pub name: String,
     pub step_count: u64,
-    /// Validation and the first translation.
+    /// Validation and decoding.
     pub load_ms: f64,
+    /// Loading and one job in a process that has never run the program. Its excess over `engine_s` is the warm-up.
+    pub first_job_s: f64,
     pub engine_s: f64,
     pub native_s: f64,
     /// The engine's speed as a fraction of native speed.
@@ -81,11 +83,15 @@ impl VmBench {
             violations.wrong_payouts += usize::from(!is_equal);
             runs.push((guest, native.cpu_s));
         }
+        let start_time = ThreadTime::now();
+        self.run_guest(&LoadedProgram::load(&pair.elf, self.options.engine)?, &input)?;
+        let first_job_s = start_time.elapsed().as_secs_f64();
         let ratios = runs.iter().map(|(guest, native_s)| native_s / guest.cpu_s);
         Ok(ProgramFigures {
             name: pair.name.clone(),
             step_count: runs[0].0.output.cpu.step_count,
             load_ms,
+            first_job_s,
             engine_s: compute_median(runs.iter().map(|(guest, _)| guest.cpu_s))?,
             native_s: compute_median(runs.iter().map(|(_, native_s)| *native_s))?,
             native_ratio: compute_median(ratios.clone())?,
