@@ -65,6 +65,11 @@ impl LoadedProgram {
         }
     }
 
+    /// Optimizes every translation, so that even a short test reaches all of the translator's passes.
+    pub fn skip_drafts(&self) {
+        self.translator.iter().for_each(Translator::skip_drafts);
+    }
+
     /// Returns how many translations have failed their equivalence proof. That costs only speed.
     pub fn get_rejection_count(&self) -> u64 {
         self.translator.as_ref().map_or(0, Translator::get_rejection_count)

@@ -50,7 +50,7 @@ pub struct BlockEmitter<'a> {
     frame: &'a mut FrameLayout,
     /// By value, after the current instruction.
     usages: Vec<Usage>,
-    usage_updates: Vec<(Value, Usage)>,
+    usage_updates: &'a [(Value, Usage)],
     /// The value of the current instruction, and its position in the block.
     current: (Value, usize),
     /// The host registers that hold the current instruction's operands.
@@ -63,9 +63,11 @@ impl<'a> BlockEmitter<'a> {
         hints: &'a Hints,
         frame: &'a mut FrameLayout,
         state: HostState,
-        usages: BlockUsages,
+        block_usages: &'a BlockUsages,
     ) -> Self {
-        let BlockUsages { inputs: usages, updates: usage_updates } = usages;
+        let (mut usages, usage_updates) =
+            (vec![Usage::DEAD; tree.expressions.len()], &block_usages.updates);
+        block_usages.inputs.iter().for_each(|&(value, usage)| usages[value] = usage);
         let (assembler, current) = (Assembler::default(), (Value(0), 0));
         let mut emitter = Self {
             tree,
@@ -87,7 +89,10 @@ impl<'a> BlockEmitter<'a> {
         for (position, &value) in values.iter().enumerate() {
             let expression = self.tree.expressions[value];
             let start = self.usage_updates.len() - expression.list_operands().count() - 1;
-            self.usage_updates.drain(start..).for_each(|(value, usage)| self.usages[value] = usage);
+            self.usage_updates[start..]
+                .iter()
+                .for_each(|&(value, usage)| self.usages[value] = usage);
+            self.usage_updates = &self.usage_updates[..start];
             self.current = (value, position);
             if let Some(register) = self.emit_expression(expression) {
                 self.state.registers[usize::from(register.0)] = Some(value);

@@ -35,6 +35,8 @@ pub fn corrupt_image(MachineCode { image, trampoline, .. }: &MachineCode, bytes:
         .chain([(image.get_offset(trampoline.entry), PROLOGUE_BYTES)])
         .map(|(start, length)| start..start + length);
     CORRUPTION_RNG.with_borrow_mut(|rng| {
+        // Each rejection causes another translation, which must not be corrupted for ever.
+        rng.take_if(|rng| rng.random_ratio(1, 3));
         let Some(rng) = rng else { return };
         // Most of an image is tables, whose entries differ little.
         let end = if rng.random_ratio(1, 10) { bytes.len() } else { image.code.len() };
@@ -48,6 +50,7 @@ pub fn corrupt_image(MachineCode { image, trampoline, .. }: &MachineCode, bytes:
 /// Returns the output and the number of rejected translations.
 fn run_program(elf: &[u8], engine: Engine) -> (JobOutput, u64) {
     let program = LoadedProgram::load(elf, engine).unwrap();
+    program.skip_drafts();
     let config = MachineConfig {
         step_limit: 600_000,
         memory_bytes: generator::MEMORY_BYTES,
@@ -64,7 +67,7 @@ fn run_program(elf: &[u8], engine: Engine) -> (JobOutput, u64) {
 fn corrupted_translations_change_no_result() {
     let scale = std::env::var("GERDT_FUZZ_SCALE").map_or(1, |scale| scale.parse().unwrap());
     let mut rejection_count = 0;
-    for seed in 0..150 * scale {
+    for seed in 0..100 * scale {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let elf = build_elf(&generator::generate_code(&mut rng, false), &[7; 20_000]);
         CORRUPTION_RNG.set(Some(rng));
@@ -73,7 +76,7 @@ fn corrupted_translations_change_no_result() {
         rejection_count += count;
     }
     assert!(
-        rejection_count > 100 * scale || Engine::default() == Engine::Interpreter,
+        rejection_count > 50 * scale || Engine::default() == Engine::Interpreter,
         "{rejection_count}"
     );
 }

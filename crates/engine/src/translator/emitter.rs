@@ -12,8 +12,7 @@ use super::hints::Hints;
 use super::ir::{Block, Edge, Target, Terminator};
 use super::layout::{Ending, Image, Layout};
 use super::plan::Plan;
-use super::usage::estimate_block_usages;
-
+use super::tiering::Tier;
 use super::x86::{Assembler, Label, Unary};
 
 const PASS_COUNT: usize = 3;
@@ -60,7 +59,8 @@ pub fn emit_program(plan: &Plan) -> MachineCode {
         edges: Vec::new(),
         incoming_edges: vec![Vec::new(); plan.trees.len()],
     };
-    (1..=PASS_COUNT).for_each(|pass| emitter.emit_trees(pass == PASS_COUNT));
+    let pass_count = if plan.tier == Tier::Draft { 1 } else { PASS_COUNT };
+    (1..=pass_count).for_each(|pass| emitter.emit_trees(pass == pass_count));
     let ProgramEmitter { mut layout, frame, conventions, edges, .. } = emitter;
     let trampoline = emit_edges(plan, &conventions, &edges, &mut layout);
     let contracts = plan.list_reachable_trees().map(|index| {
@@ -114,7 +114,6 @@ impl ProgramEmitter<'_> {
     fn emit_tree(&mut self, tree_index: usize, is_last_pass: bool) {
         let tree = &self.plan.trees[tree_index];
         let hints = Hints::new(tree, |edge| self.predict_convention(tree_index, edge));
-        let mut usages = estimate_block_usages(tree, &self.plan.usages);
         let convention = self.conventions[tree_index].expect("the convention is chosen first");
         let mut frame = std::mem::take(&mut self.frame);
         let mut pending_blocks = vec![(0, Label(tree_index), HostState::new(tree, &convention))];
@@ -130,7 +129,7 @@ impl ProgramEmitter<'_> {
                 &hints,
                 &mut frame,
                 state,
-                std::mem::take(&mut usages[index]),
+                &self.plan.block_usages[tree_index][index],
             );
             emitter.emit_values(&block.values);
             let children: Vec<_> = block

@@ -10,6 +10,7 @@ use petgraph::unionfind::UnionFind;
 use super::if_conversion::{Diamond, find_diamond};
 use super::inlining::{Inliner, ROOT_CONTEXT};
 use super::profile::Profile;
+use super::tiering::Tier;
 
 pub const RETURN: Instruction = Instruction::Jalr { rd: 0, rs1: RA, offset: 0 };
 pub const MAX_NODE_STEPS: usize = 128;
@@ -65,6 +66,8 @@ pub struct Node {
     /// For an exit or an indirect call: the jump whose edge the profile may lack.
     pub source_index: Option<usize>,
     pub boundary: Option<Boundary>,
+    /// Whether it must start a tree.
+    pub is_isolated: bool,
     pub transfer: Transfer,
     /// Node indices and estimated counts.
     pub successors: Vec<(usize, f32)>,
@@ -75,6 +78,8 @@ struct GraphBuilder<'a> {
     profile: &'a Profile,
     inliner: Inliner<'a>,
     is_jump_target: Vec<bool>,
+    /// By instruction index, whether some node has it.
+    is_covered: Vec<bool>,
     /// Joins each indirect jump with its targets, so that a threaded interpreter gets one switch.
     switch_groups: UnionFind<usize>,
     /// The target counts of each group.
@@ -96,12 +101,13 @@ pub fn get_target_index(index: usize, offset: i32) -> usize {
 }
 
 /// Returns the nodes. Each is reachable from a [`Boundary::Function`].
-pub fn build_graph(code: &[Instruction], profile: &Profile) -> Vec<Node> {
+pub fn build_graph(code: &[Instruction], profile: &Profile, tier: Tier) -> Vec<Node> {
     let mut builder = GraphBuilder {
         code,
         profile,
-        inliner: Inliner::new(code, profile),
+        inliner: Inliner::new(code, profile, tier),
         is_jump_target: vec![false; code.len()],
+        is_covered: vec![false; code.len()],
         switch_groups: UnionFind::new(code.len()),
         switch_targets: HashMap::new(),
         nodes: Vec::new(),
@@ -114,10 +120,11 @@ pub fn build_graph(code: &[Instruction], profile: &Profile) -> Vec<Node> {
     builder.mark_jump_targets();
     builder.group_switches();
     builder.ensure_functions(profile.root_indices.iter().copied());
-    while let Some((_, context, index)) = builder.pending_nodes.pop()
-        && builder.size < MAX_GRAPH_SIZE
-    {
-        builder.expand_node(context, index);
+    builder.expand_pending_nodes();
+    // Hot code that only cold code leads to needs its own entry.
+    for index in (0..code.len()).filter(|&index| profile.get_count(index) > 0.0) {
+        builder.ensure_functions((!builder.is_covered[index]).then_some(index).into_iter());
+        builder.expand_pending_nodes();
     }
     builder.nodes
 }
@@ -134,7 +141,8 @@ impl GraphBuilder<'_> {
                 _ => None,
             });
         let indirect_targets = self.profile.indirect_targets.values().flat_map(BTreeMap::keys);
-        let targets = direct_targets.chain(indirect_targets.copied());
+        let targets =
+            direct_targets.chain(indirect_targets.chain(&self.profile.isolated_indices).copied());
         targets
             .filter(|&index| index < self.code.len())
             .for_each(|index| self.is_jump_target[index] = true);
@@ -204,6 +212,14 @@ impl GraphBuilder<'_> {
         }
     }
 
+    fn expand_pending_nodes(&mut self) {
+        while let Some((_, context, index)) = self.pending_nodes.pop()
+            && self.size < MAX_GRAPH_SIZE
+        {
+            self.expand_node(context, index);
+        }
+    }
+
     fn expand_node(&mut self, context: usize, start_index: usize) {
         use Instruction::{Branch, Jal, Jalr};
         let mut index = start_index;
@@ -214,9 +230,11 @@ impl GraphBuilder<'_> {
         {
             index += 1;
         }
+        self.is_covered[start_index..=index].fill(true);
         let (transfer, successors) = self.create_transfer(context, index);
         self.size += index + 1 - start_index + EDGE_SIZE * successors.len();
         let node = &mut self.nodes[self.code_nodes[&(context, start_index)]];
+        node.is_isolated = self.profile.isolated_indices.contains(&start_index);
         (node.instruction_indices, node.transfer, node.successors) =
             (start_index..index + 1, transfer, successors);
     }
@@ -259,6 +277,7 @@ impl GraphBuilder<'_> {
             );
         }
         if let Some(diamond) = find_diamond(self.code, self.profile, index, offset) {
+            diamond.arms.iter().flatten().for_each(|&index| self.is_covered[index] = true);
             let join = self.create_edge(
                 context,
                 diamond.join_index,

@@ -30,7 +30,7 @@ pub fn find_diamond(
 ) -> Option<Diamond> {
     let [untaken_count, taken_count] = profile.get_edge_counts(index);
     let minority_share = untaken_count.min(taken_count) / (untaken_count + taken_count);
-    if minority_share < MIN_SHARE_PER_STEP {
+    if minority_share < MIN_SHARE_PER_STEP || profile.isolated_indices.contains(&index) {
         return None;
     }
     let mut arms =

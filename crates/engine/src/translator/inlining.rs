@@ -9,6 +9,7 @@ use gerdt_vm::instruction::register::RA;
 
 use super::graph::get_target_index;
 use super::profile::Profile;
+use super::tiering::Tier;
 
 const MAX_DEPTH: usize = 6;
 const MAX_CALLEE_SIZE: usize = 1000;
@@ -41,13 +42,16 @@ pub struct Inliner<'a> {
 }
 
 impl<'a> Inliner<'a> {
-    pub fn new(code: &'a [Instruction], profile: &'a Profile) -> Self {
+    pub fn new(code: &'a [Instruction], profile: &'a Profile, tier: Tier) -> Self {
         Self {
             code,
             profile,
             contexts: vec![Context { share: 1.0, ..Context::default() }],
             callee_sizes: HashMap::new(),
-            size_budget: BASE_SIZE_BUDGET + 2 * profile.edge_count as usize,
+            size_budget: match tier {
+                Tier::Draft => 0,
+                Tier::Optimized => BASE_SIZE_BUDGET + 2 * profile.edge_count as usize,
+            },
         }
     }
 
@@ -62,7 +66,10 @@ impl<'a> Inliner<'a> {
         let ancestors =
             std::iter::successors(Some(parent), |&index| Some(self.contexts[index].parent));
         let mut ancestors = ancestors.take_while(|&index| index != ROOT_CONTEXT);
-        let max_size = self.profile.compute_copy_limit(weight, STEPS_PER_COPIED_INSTRUCTION);
+        let max_size = self
+            .profile
+            .compute_copy_limit(weight, STEPS_PER_COPIED_INSTRUCTION)
+            .min(self.size_budget);
         if max_size == 0
             || self.callee_sizes.len() == MAX_CALLEE_COUNT
             || ancestors.clone().count() == MAX_DEPTH
@@ -75,7 +82,7 @@ impl<'a> Inliner<'a> {
         if size > max_size.min(MAX_CALLEE_SIZE) {
             return None;
         }
-        self.size_budget = self.size_budget.checked_sub(size)?;
+        self.size_budget -= size;
         let share = weight / self.profile.get_count(callee_index).max(weight);
         self.contexts.push(Context { parent, return_index, callee_index, share });
         Some(self.contexts.len() - 1)

@@ -1,11 +1,11 @@
 //! Profile-guided translation of RV64IM to x86-64.
 //!
 //! The interpreter runs new code and samples the rest into a [`profile`], and [`tiering`] decides when
-//! to translate all that it has seen. The passes run in this order, each in time linear in that code:
+//! to translate what it has seen. The passes run in this order, each in time linear in that code:
 //!
 //! 1. [`graph`], with [`inlining`], [`if_conversion`] and [`duplication`], and its [`partition`];
 //! 2. [`lowering`] to the [`ir`] through the [`simplifier`], until the [`signatures`] are stable;
-//! 3. [`liveness`], [`addressing`], [`sinking`], [`metering`] and [`usage`];
+//! 3. [`liveness`], [`addressing`], [`sinking`], [`load_narrowing`], [`metering`] and [`usage`];
 //! 4. the [`emitter`], with [`selection`], the [`allocator`] and [`conventions`], and the [`layout`];
 //! 5. the proof of [`equivalence`], without which no code runs.
 //!
@@ -32,6 +32,7 @@ mod ir;
 mod known_bits;
 mod layout;
 mod liveness;
+mod load_narrowing;
 mod lowering;
 mod metering;
 mod partition;
@@ -66,7 +67,7 @@ use self::plan::Plan;
 use self::prefetcher::Prefetcher;
 use self::profile::Profile;
 use self::sandbox::Sandbox;
-use self::tiering::{SAMPLE_STEPS, Tiering};
+use self::tiering::{SAMPLE_STEPS, Tier, Tiering};
 use self::translation::{Activation, Translation};
 use crate::instance::RunEnd;
 use crate::interpreter::{Interpreter, Observation, get_instruction_index, get_pc};
@@ -126,7 +127,11 @@ impl Translator {
         let instructions: Vec<_> =
             program.get_code().iter().copied().map(decode_instruction).collect();
         let tiering = Tiering::new(Profile::new(instructions.len())).into();
-        let exit_masks = liveness::compute_exit_masks(&instructions);
+        // Each proof assumes these masks, so a register is dead only if both analyses agree.
+        let masks = liveness::compute_exit_masks(&instructions)
+            .into_iter()
+            .zip(equivalence::find_dead_registers(&instructions));
+        let exit_masks = masks.map(|(live_mask, dead_mask)| live_mask | !dead_mask).collect();
         Ok(Self {
             code: Code { program: program.clone(), instructions, exit_masks },
             tiering,
@@ -147,9 +152,6 @@ impl Translator {
         // A fabricated step count can exceed the limit.
         let end_step = end_step.min(cpu.step_limit).max(cpu.step_count);
         let translated_end = end_step.saturating_sub(MARGIN_STEPS);
-        if let Some(index) = self.find_instruction(cpu.pc) {
-            self.tiering.lock().profile.record_start(index);
-        }
         sandbox::run_sandboxed(memory, requested_steps, |sandbox| {
             let (exit_step, observations) = (cpu.step_count, Vec::new());
             let mut run = Run {
@@ -180,39 +182,41 @@ impl Translator {
         })?
     }
 
+    pub fn skip_drafts(&self) {
+        self.tiering.lock().tier = Tier::Optimized;
+    }
+
     /// Returns the number of translations that have failed their proof.
     pub fn get_rejection_count(&self) -> u64 {
         self.tiering.lock().rejection_count
     }
 
-    fn translate_profile(&self, profile: &Profile) -> io::Result<()> {
-        let plan = Plan::new(&self.code, profile);
+    fn translate_profile(&self, profile: &Profile, tier: Tier) -> io::Result<()> {
+        let plan = Plan::new(&self.code, profile, tier);
         let (translation, result) = match Translation::new(&plan) {
             Ok(outcome) => (
-                outcome.inspect_err(|rejections| self.exclude_trees(&plan, rejections)).ok(),
+                outcome.inspect_err(|rejections| self.record_rejections(&plan, rejections)).ok(),
                 Ok(()),
             ),
             Err(error) => (None, Err(error)),
         };
-        self.tiering.lock().finish_translation(translation, plan.estimate_cost_steps());
+        self.tiering.lock().finish_translation(translation, plan.estimate_cost());
         result
     }
 
-    /// Leaves the instructions of the trees in `rejections` to the interpreter.
-    fn exclude_trees(&self, plan: &Plan, rejections: &[Rejection]) {
+    /// Makes the next translation avoid the trees in `rejections`.
+    fn record_rejections(&self, plan: &Plan, rejections: &[Rejection]) {
         let indices = plan.list_instruction_indices(
             rejections.iter().filter_map(|rejection| rejection.tree_index),
         );
         tracing::warn!(
             program = ?self.code.program,
-            pc = indices.first().map(|&index| format!("{:#x}", get_pc(index))),
+            pc = indices.iter().min().map(|&index| format!("{:#x}", get_pc(index))),
             instruction_count = indices.len(),
             reason = rejections[0].reason,
-            "translated code failed its equivalence proof and will be interpreted"
+            "translated code failed its equivalence proof and was discarded"
         );
-        let mut tiering = self.tiering.lock();
-        tiering.rejection_count += 1;
-        indices.into_iter().for_each(|index| tiering.profile.exclude_instruction(index));
+        self.tiering.lock().record_rejection(indices);
     }
 
     fn record_steps(&self, steps: &[Observation], weight: u64) {
@@ -324,9 +328,9 @@ impl Run<'_, '_> {
 
     /// Translates the program if that is due, and switches to the latest translation.
     fn update_activation(&mut self) -> Result<(), EngineError> {
-        let profile = self.translator.tiering.lock().start_translation();
-        if let Some(profile) = profile {
-            self.translator.translate_profile(&profile)?;
+        let request = self.translator.tiering.lock().start_translation();
+        if let Some((profile, tier)) = request {
+            self.translator.translate_profile(&profile, tier)?;
         }
         if let Some(latest) = &self.translator.tiering.lock().translation
             && self

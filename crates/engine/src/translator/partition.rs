@@ -76,6 +76,7 @@ pub fn partition_graph(nodes: &[Node]) -> Partition {
         let is_checked = checks_budget || node.boundary.is_some();
         let unchecked_steps = if is_checked { 0 } else { arrival.unchecked_steps };
         if is_checked
+            || node.is_isolated
             || arrival.edge_count > 1
             || arrival.is_switch_case
             || sizes[arrival.tree_index].is_full()

@@ -8,28 +8,34 @@ use super::lowering::Lowering;
 use super::partition::{Root, partition_graph};
 use super::profile::Profile;
 use super::signatures::{Signature, lower_trees};
-use super::usage::{ParameterUsages, estimate_parameter_usages};
-use super::{Code, addressing, duplication, liveness, metering, sinking};
+use super::tiering::Tier;
+use super::usage::{BlockUsages, ParameterUsages, estimate_usages};
+use super::{Code, addressing, duplication, liveness, load_narrowing, metering, sinking};
 
-const COST_STEPS_PER_NODE: usize = 200;
-const COST_STEPS_PER_VALUE: usize = 20;
+/// Real programs have at most about this many values per edge of the profile.
+const VALUES_PER_EDGE: usize = 8;
+/// This many instructions cost as much as an edge even if they never run.
+const INSTRUCTIONS_PER_EDGE: usize = 256;
 
 /// All vectors but `nodes` are indexed by tree.
 pub struct Plan<'a> {
     pub code: &'a Code,
+    pub tier: Tier,
     pub nodes: Vec<Node>,
     pub roots: Vec<Root>,
     pub trees: Vec<Tree>,
     pub signatures: Vec<Signature>,
     pub pending_steps: Vec<i32>,
     pub usages: Vec<ParameterUsages>,
+    pub block_usages: Vec<Vec<BlockUsages>>,
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(code: &'a Code, profile: &Profile) -> Self {
-        let mut nodes = build_graph(&code.instructions, profile);
-        for _ in 0..duplication::ROUND_COUNT {
-            duplication::duplicate_tails(&mut nodes, profile);
+    pub fn new(code: &'a Code, profile: &Profile, tier: Tier) -> Self {
+        let mut nodes = build_graph(&code.instructions, profile, tier);
+        if tier == Tier::Optimized {
+            (0..duplication::ROUND_COUNT)
+                .for_each(|_| duplication::duplicate_tails(&mut nodes, profile));
         }
         let partition = partition_graph(&nodes);
         let (mut trees, signatures) =
@@ -38,11 +44,15 @@ impl<'a> Plan<'a> {
         for tree in &mut trees {
             addressing::fold_addresses(tree);
             sinking::sink_values(tree);
+            load_narrowing::narrow_loads(tree, &signatures);
         }
+        let (usages, block_usages) = estimate_usages(&trees, tier);
         Self {
             code,
+            tier,
             pending_steps: metering::plan_metering(&trees, &partition.roots),
-            usages: estimate_parameter_usages(&trees),
+            usages,
+            block_usages,
             nodes,
             roots: partition.roots,
             trees,
@@ -59,22 +69,21 @@ impl<'a> Plan<'a> {
         self.get_node(tree_index).start_index.filter(|&index| index < self.code.instructions.len())
     }
 
-    /// Returns the estimated time of this translation, in interpreted steps.
-    pub fn estimate_cost_steps(&self) -> u64 {
+    /// Returns the estimated time of this translation, in edges of an ordinary profile.
+    pub fn estimate_cost(&self) -> u64 {
         let value_count: usize = self.trees.iter().map(|tree| tree.expressions.len()).sum();
-        (COST_STEPS_PER_NODE * self.nodes.len()
-            + COST_STEPS_PER_VALUE * value_count
-            + 3 * self.code.instructions.len()) as u64
+        (value_count / VALUES_PER_EDGE + self.code.instructions.len() / INSTRUCTIONS_PER_EDGE)
+            as u64
     }
 
     /// Returns the instructions of the trees at `tree_indices`.
     pub fn list_instruction_indices(
         &self,
         tree_indices: impl Iterator<Item = usize>,
-    ) -> Vec<usize> {
+    ) -> HashSet<usize> {
         let root_indices: HashSet<_> = self.roots.iter().map(|root| root.node_index).collect();
         let mut pending_nodes: Vec<_> = tree_indices.map(|index| self.get_node(index)).collect();
-        let mut instruction_indices = Vec::new();
+        let mut instruction_indices = HashSet::new();
         while let Some(node) = pending_nodes.pop() {
             instruction_indices.extend(node.instruction_indices.clone());
             let successors =

@@ -8,6 +8,8 @@ use gerdt_vm::instruction::Operation;
 use super::graph::RETURN;
 use crate::interpreter::Observation;
 
+/// Translating an instruction takes as long as interpreting it hundreds of times, so a draft omits rarer edges.
+const MIN_HOT_COUNT: u64 = 32;
 /// Fewer executions do not show that a divisor is constant.
 const MIN_DIVISION_COUNT: f32 = 8.0;
 /// After this many steps, the time to translate copied code no longer matters.
@@ -20,14 +22,20 @@ pub struct Profile {
     edge_counts: Vec<[u64; 2]>,
     /// The target counts of each indirect jump.
     pub indirect_targets: BTreeMap<usize, BTreeMap<usize, u64>>,
-    /// Where execution began without a recorded predecessor.
+    /// Where the interpreter has long found no entry point.
     pub root_indices: BTreeSet<usize>,
     /// `None` if the divisor has varied or an operand was out of range.
     divisors: BTreeMap<usize, Option<i32>>,
-    /// The instructions whose translation has failed its proof. Their counts stay zero.
+    /// The instructions of trees that have failed their proof. Each gets a tree of its own, which prevents fusion.
+    pub isolated_indices: BTreeSet<usize>,
+    /// Those that have failed again. Their counts stay zero, which leaves them to the interpreter.
     excluded_indices: BTreeSet<usize>,
     /// The number of distinct edges, which is slightly more than that of the executed instructions.
     pub edge_count: u64,
+    /// The number of those that have run [`MIN_HOT_COUNT`] times.
+    pub hot_edge_count: u64,
+    /// The number of entries in `indirect_targets`.
+    target_count: usize,
     pub step_count: u64,
 }
 
@@ -36,22 +44,29 @@ impl Profile {
         Self { edge_counts: vec![[0; 2]; instruction_count], ..Self::default() }
     }
 
-    /// Records that a run starts at the instruction at `index`.
-    pub fn record_start(&mut self, index: usize) {
-        if self.get_count(index) == 0.0 {
-            self.root_indices.insert(index);
+    /// Records that the translation of the instruction at `index` has failed its proof.
+    pub fn record_rejection(&mut self, index: usize) {
+        if !self.isolated_indices.insert(index) {
+            self.edge_counts[index] = [0; 2];
+            self.excluded_indices.insert(index);
         }
     }
 
-    /// Leaves the instruction at `index` to the interpreter for good.
-    pub fn exclude_instruction(&mut self, index: usize) {
-        self.edge_counts[index] = [0; 2];
-        self.excluded_indices.insert(index);
+    /// Returns a copy without the edges that are too rare to translate.
+    pub fn select_hot_code(&self) -> Self {
+        let mut profile = self.clone();
+        for count in profile.edge_counts.as_flattened_mut() {
+            *count *= u64::from(*count >= MIN_HOT_COUNT);
+        }
+        for targets in profile.indirect_targets.values_mut() {
+            targets.retain(|_, count| *count >= MIN_HOT_COUNT);
+        }
+        profile
     }
 
-    /// Changes whenever the code to translate does.
-    pub fn get_size(&self) -> u64 {
-        self.edge_count + (self.root_indices.len() + self.excluded_indices.len()) as u64
+    /// Grows whenever the same edges need another translation.
+    pub fn count_amendments(&self) -> usize {
+        self.root_indices.len() + self.isolated_indices.len() + self.excluded_indices.len()
     }
 
     /// Records consecutive steps, each of which stands for `weight` steps.
@@ -59,18 +74,12 @@ impl Profile {
         self.step_count = self.step_count.saturating_add(weight * steps.len() as u64);
         for &Observation { index, next_index, operands } in steps {
             if self.excluded_indices.contains(&index) {
-                let is_root =
-                    next_index < code.len() && !self.excluded_indices.contains(&next_index);
-                self.root_indices.extend(is_root.then_some(next_index));
                 continue;
             }
             let count = &mut self.edge_counts[index][usize::from(next_index != index + 1)];
-            self.edge_count += add_weight(count, weight);
+            let previous_count = add_weight(count, weight);
+            self.count_edge(previous_count, weight);
             match code[index] {
-                // A run that starts from a snapshot returns from calls that it has not made.
-                RETURN if self.get_count(next_index.wrapping_sub(1)) == 0.0 => {
-                    self.root_indices.extend((next_index < code.len()).then_some(next_index));
-                }
                 RETURN => {}
                 Instruction::Jalr { .. } if next_index < code.len() => {
                     self.record_target(index, next_index, weight);
@@ -85,11 +94,20 @@ impl Profile {
 
     fn record_target(&mut self, index: usize, target: usize, weight: u64) {
         // The number of pairs could otherwise be quadratic in the program's size.
-        let has_capacity = self.edge_count < 3 * self.edge_counts.len() as u64;
+        let has_capacity = self.target_count < 2 * self.edge_counts.len();
         let targets = self.indirect_targets.entry(index).or_default();
         if has_capacity || targets.contains_key(&target) {
-            self.edge_count += add_weight(targets.entry(target).or_default(), weight);
+            let count = targets.entry(target).or_default();
+            self.target_count += usize::from(*count == 0);
+            let previous_count = add_weight(count, weight);
+            self.count_edge(previous_count, weight);
         }
+    }
+
+    fn count_edge(&mut self, previous_count: u64, weight: u64) {
+        self.edge_count += u64::from(previous_count == 0);
+        self.hot_edge_count +=
+            u64::from(previous_count < MIN_HOT_COUNT && previous_count + weight >= MIN_HOT_COUNT);
     }
 
     fn record_operands(&mut self, index: usize, operation: Operation, operands: [u64; 2]) {
@@ -134,7 +152,7 @@ impl Profile {
     }
 }
 
-/// Adds `weight` to an edge's `count`. Returns 1 if the edge is new, and otherwise 0.
+/// Adds `weight` to `count`, and returns its previous value.
 fn add_weight(count: &mut u64, weight: u64) -> u64 {
-    (std::mem::replace(count, count.saturating_add(weight)) == 0).into()
+    std::mem::replace(count, count.saturating_add(weight))
 }

@@ -1,11 +1,12 @@
-//! Decides when to sample a program and when to translate it again.
+//! Decides when to sample a program, when to translate it again, and with how much effort.
 
 use std::sync::Arc;
 
 use super::profile::Profile;
 use super::translation::Translation;
-use crate::instance::SLICE_STEPS;
 
+/// Bounds the steps between two checks for cancellation. Each check also empties the host's stack.
+const SLICE_STEPS: u64 = 1 << 24;
 /// Consecutive steps in one sample.
 pub const SAMPLE_STEPS: u64 = 1024;
 const FIRST_SAMPLE_INTERVAL: u64 = 64 * SAMPLE_STEPS;
@@ -17,9 +18,25 @@ const EDGES_PER_SAMPLE: u64 = 32;
 /// Misses this rare follow from samples and slice ends, and need no new entry point.
 const MIN_STEPS_PER_MISS_STEP: u64 = 256;
 const MIN_MISS_LIMIT: u64 = 1 << 14;
-/// At first, misses may take the time of the last translation divided by this. Each translation adds
-/// as much again, so that no program can make translation take most of the time for long.
-const MISS_LIMIT_DIVISOR: u64 = 48;
+/// The misses per edge that justify a translation. Each translation adds as many again, so that no program
+/// can make translation take most of the time for long.
+const MISS_STEPS_PER_EDGE: u64 = 32;
+/// Translated code runs this many steps in about the time that optimizing one edge takes.
+const OPTIMIZATION_STEPS_PER_EDGE: u64 = 1 << 15;
+
+/// The factor by which the total steps must grow before a better profile justifies another optimization.
+const OPTIMIZATION_GROWTH: u64 = 32;
+
+/// Bounds the translations that follow a rejection at once.
+const MAX_RETRY_COUNT: u64 = 8;
+
+/// The effort of a translation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tier {
+    /// Only hot edges, no copies and one allocation pass: a new program outdates its translations quickly.
+    Draft,
+    Optimized,
+}
 
 /// What the threads that run one program share.
 pub struct Tiering {
@@ -27,16 +44,26 @@ pub struct Tiering {
     pub profile: Profile,
     /// The translations that have failed their proof.
     pub rejection_count: u64,
+    /// That of the next translation.
+    pub tier: Tier,
     /// Whether a thread is translating. The others carry on meanwhile.
     is_translating: bool,
+    /// Whether to replace a rejected translation without waiting for misses.
+    should_retry: bool,
     /// The profile's size when the last translation began.
-    translated_size: u64,
+    translated_size: (u64, usize),
     /// The steps of untranslated code since then.
     miss_steps: u64,
-    /// All steps since then.
-    slice_steps: u64,
-    miss_limit: u64,
+    /// The value of `total_steps` when `miss_steps` was last zero.
+    miss_start_step: u64,
+    total_steps: u64,
+    /// Its value when a round last caused a translation.
+    optimization_step: u64,
+    /// The estimated time of the last translation, in edges.
+    translation_cost: u64,
     translation_count: u64,
+    /// Whether a round of samples has ended since the last optimized translation began.
+    has_new_round: bool,
     sample_count: u64,
     sample_interval: u64,
     steps_until_sample: u64,
@@ -48,12 +75,17 @@ impl Tiering {
             translation: None,
             profile,
             rejection_count: 0,
+            tier: Tier::Draft,
             is_translating: false,
-            translated_size: 0,
+            should_retry: false,
+            translated_size: (0, 0),
             miss_steps: 0,
-            slice_steps: 0,
-            miss_limit: MIN_MISS_LIMIT,
+            miss_start_step: 0,
+            total_steps: 0,
+            optimization_step: 0,
+            translation_cost: 0,
             translation_count: 0,
+            has_new_round: false,
             sample_count: 0,
             sample_interval: FIRST_SAMPLE_INTERVAL,
             steps_until_sample: FIRST_SAMPLE_INTERVAL,
@@ -64,21 +96,26 @@ impl Tiering {
     pub fn start_slice(&mut self, max_steps: u64) -> (u64, Option<u64>) {
         let step_count = max_steps.min(SLICE_STEPS).min(self.steps_until_sample);
         self.steps_until_sample -= step_count;
-        self.slice_steps += step_count;
+        self.total_steps += step_count;
         if self.steps_until_sample > 0 {
             return (step_count, None);
         }
         self.steps_until_sample = self.sample_interval;
         self.sample_count += 1;
-        (step_count, Some(self.sample_interval / SAMPLE_STEPS))
+        if self.sample_count >= self.get_round_sample_count() {
+            (self.sample_count, self.has_new_round) = (0, true);
+            self.sample_interval = MAX_SAMPLE_INTERVAL.min(self.sample_interval * ROUND_GROWTH);
+        }
+        (step_count, Some(self.steps_until_sample / SAMPLE_STEPS))
     }
 
     /// Records `step_count` interpreted steps. `stalled_index` is their start, if they met no entry point for long.
     pub fn record_miss(&mut self, step_count: u64, stalled_index: Option<usize>) {
         self.miss_steps += step_count;
         if self.has_costly_misses() && !self.has_new_code() && !self.is_translating {
-            if self.miss_steps < self.slice_steps / MIN_STEPS_PER_MISS_STEP {
-                (self.miss_steps, self.slice_steps) = (0, 0);
+            if self.miss_steps < (self.total_steps - self.miss_start_step) / MIN_STEPS_PER_MISS_STEP
+            {
+                self.reset_misses();
             } else {
                 // Known code lacks an entry point if the registers contradict its facts, as after a restore.
                 self.profile.root_indices.extend(stalled_index);
@@ -86,37 +123,71 @@ impl Tiering {
         }
     }
 
+    fn get_round_sample_count(&self) -> u64 {
+        MIN_ROUND_SAMPLE_COUNT.max(self.profile.edge_count / EDGES_PER_SAMPLE)
+    }
+
+    fn reset_misses(&mut self) {
+        (self.miss_steps, self.miss_start_step) = (0, self.total_steps);
+    }
+
     fn has_costly_misses(&self) -> bool {
-        self.miss_steps > self.miss_limit
+        let cost = self.translation_cost.max(self.get_profile_size().0);
+        self.miss_steps > MIN_MISS_LIMIT + MISS_STEPS_PER_EDGE * cost * (self.translation_count + 1)
+    }
+
+    fn get_profile_size(&self) -> (u64, usize) {
+        let edge_count = match self.tier {
+            Tier::Draft => self.profile.hot_edge_count,
+            Tier::Optimized => self.profile.edge_count,
+        };
+        (edge_count, self.profile.count_amendments())
     }
 
     fn has_new_code(&self) -> bool {
-        self.profile.get_size() != self.translated_size
+        self.get_profile_size() != self.translated_size
     }
 
-    /// Returns the profile if the caller should translate it now.
-    pub fn start_translation(&mut self) -> Option<Profile> {
-        let is_round_over = self.sample_count
-            >= MIN_ROUND_SAMPLE_COUNT.max(self.profile.edge_count / EDGES_PER_SAMPLE);
+    /// Returns a profile if the caller should translate it now.
+    pub fn start_translation(&mut self) -> Option<(Profile, Tier)> {
+        let should_optimize = self.has_new_round
+            && self.total_steps > OPTIMIZATION_GROWTH * self.optimization_step
+            && self.total_steps > OPTIMIZATION_STEPS_PER_EDGE * self.profile.edge_count;
         if self.is_translating
-            || !(is_round_over || self.has_costly_misses() && self.has_new_code())
+            || !(should_optimize
+                || (self.should_retry || self.has_costly_misses()) && self.has_new_code())
         {
             return None;
         }
-        if is_round_over {
-            self.sample_count = 0;
-            self.sample_interval = MAX_SAMPLE_INTERVAL.min(self.sample_interval * ROUND_GROWTH);
+        if should_optimize {
+            (self.tier, self.has_new_round) = (Tier::Optimized, false);
+            self.optimization_step = self.total_steps;
+            // One round is enough until the next optimization.
+            let interval = (self.total_steps / self.get_round_sample_count())
+                .saturating_mul(OPTIMIZATION_GROWTH);
+            (self.sample_count, self.sample_interval) = (0, interval.min(MAX_SAMPLE_INTERVAL));
         }
-        (self.is_translating, self.translated_size) = (true, self.profile.get_size());
+        (self.is_translating, self.translated_size) = (true, self.get_profile_size());
+        self.should_retry = false;
+        let profile = match self.tier {
+            Tier::Draft => self.profile.select_hot_code(),
+            Tier::Optimized => self.profile.clone(),
+        };
+        Some((profile, self.tier))
+    }
 
-        Some(self.profile.clone())
+    /// Records that the trees with the instructions at `indices` have failed their proof.
+    pub fn record_rejection(&mut self, indices: impl IntoIterator<Item = usize>) {
+        indices.into_iter().for_each(|index| self.profile.record_rejection(index));
+        self.rejection_count += 1;
+        self.should_retry = self.rejection_count <= MAX_RETRY_COUNT;
     }
 
     /// Ends what [`Self::start_translation`] began. Without a `translation`, the previous one stays.
-    pub fn finish_translation(&mut self, translation: Option<Translation>, cost_steps: u64) {
-        (self.is_translating, self.miss_steps, self.slice_steps) = (false, 0, 0);
+    pub fn finish_translation(&mut self, translation: Option<Translation>, cost: u64) {
+        self.reset_misses();
         self.translation = translation.map(Arc::new).or(self.translation.take());
+        (self.is_translating, self.translation_cost) = (false, cost);
         self.translation_count += 1;
-        self.miss_limit = MIN_MISS_LIMIT + cost_steps * self.translation_count / MISS_LIMIT_DIVISOR;
     }
 }

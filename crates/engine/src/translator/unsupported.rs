@@ -24,6 +24,10 @@ impl Translator {
         match *self {}
     }
 
+    pub fn skip_drafts(&self) {
+        match *self {}
+    }
+
     pub fn get_rejection_count(&self) -> u64 {
         match *self {}
     }

@@ -2,11 +2,13 @@
 
 use super::conventions::Convention;
 use super::ir::{Block, Edge, REGISTER_COUNT, Target, Tree, Value};
+use super::tiering::Tier;
 
 /// The factor by which an event matters less for each instruction before it.
 const DISCOUNT: f32 = 0.98;
 /// Each sweep carries the estimates across one more backward edge.
-const SWEEP_COUNT: usize = 3;
+const SWEEP_COUNT: usize = 4;
+const DRAFT_SWEEP_COUNT: usize = 2;
 
 /// The future of a value at one point. Both scores are discounted probabilities.
 #[derive(Clone, Copy)]
@@ -22,14 +24,14 @@ pub type ParameterUsages = [Usage; REGISTER_COUNT];
 /// All scores of a block are discounted to its start.
 #[derive(Clone, Default)]
 pub struct BlockUsages {
-    /// By value, at the start of the block.
-    pub inputs: Vec<Usage>,
+    /// The values that are live at the start of the block.
+    pub inputs: Vec<(Value, Usage)>,
     /// The usages of each instruction's result and operands after it. The first instruction is last.
     pub updates: Vec<(Value, Usage)>,
 }
 
 impl Usage {
-    const DEAD: Self = Self { is_live: false, read_score: 0.0, death_score: 1.0 };
+    pub const DEAD: Self = Self { is_live: false, read_score: 0.0, death_score: 0.0 };
 
     fn add_read(&mut self, score: f32) {
         let death_score = if self.is_live { self.death_score } else { score };
@@ -42,62 +44,99 @@ pub fn compute_discount(instruction_count: usize) -> f32 {
     DISCOUNT.powi(instruction_count as i32)
 }
 
-pub fn estimate_parameter_usages(trees: &[Tree]) -> Vec<ParameterUsages> {
-    let mut usages = vec![[Usage { death_score: 0.0, ..Usage::DEAD }; REGISTER_COUNT]; trees.len()];
-    for _ in 0..SWEEP_COUNT {
+/// Returns the usages of each tree's parameters, and those in each of its blocks.
+pub fn estimate_usages(
+    trees: &[Tree],
+    tier: Tier,
+) -> (Vec<ParameterUsages>, Vec<Vec<BlockUsages>>) {
+    let mut parameters = vec![[Usage::DEAD; REGISTER_COUNT]; trees.len()];
+    let mut blocks = vec![Vec::new(); trees.len()];
+    for _ in 0..if tier == Tier::Draft { DRAFT_SWEEP_COUNT } else { SWEEP_COUNT } {
         for (index, tree) in trees.iter().enumerate().rev() {
-            if let Some(root) = estimate_block_usages(tree, &usages).first() {
-                usages[index].copy_from_slice(&root.inputs[..REGISTER_COUNT]);
+            blocks[index] = estimate_block_usages(tree, &parameters);
+            let inputs = blocks[index].iter().take(1).flat_map(|root| &root.inputs);
+            for &(value, usage) in inputs.filter(|(value, _)| usize::from(value.0) < REGISTER_COUNT)
+            {
+                parameters[index][usize::from(value.0)] = usage;
             }
         }
     }
-    usages
+    (parameters, blocks)
 }
 
-pub fn estimate_block_usages(tree: &Tree, parameters: &[ParameterUsages]) -> Vec<BlockUsages> {
+/// The usages of a tree's values at one point. Few are live, so clearing it visits only those.
+struct UsageTable {
+    usages: Vec<Usage>,
+    touched_values: Vec<Value>,
+}
+
+impl UsageTable {
+    fn get_usage(&mut self, value: Value) -> &mut Usage {
+        self.touched_values.extend((!self.usages[value].is_live).then_some(value));
+        &mut self.usages[value]
+    }
+
+    fn take_live_usages(&mut self) -> Vec<(Value, Usage)> {
+        let take_usage = |value| (value, std::mem::replace(&mut self.usages[value], Usage::DEAD));
+        let mut usages: Vec<(Value, Usage)> =
+            self.touched_values.drain(..).map(take_usage).collect();
+        usages.retain(|(_, usage)| usage.is_live);
+        usages
+    }
+}
+
+fn estimate_block_usages(tree: &Tree, parameters: &[ParameterUsages]) -> Vec<BlockUsages> {
     let mut blocks = vec![BlockUsages::default(); tree.blocks.len()];
+    let mut table = UsageTable {
+        usages: vec![Usage::DEAD; tree.expressions.len()],
+        touched_values: Vec::new(),
+    };
     for (index, block) in tree.blocks.iter().enumerate().rev() {
-        let (mut usages, mut updates) =
-            (merge_successors(tree, block, &blocks, parameters), Vec::new());
+        merge_successors(tree, block, &blocks, parameters, &mut table);
+        let mut updates = Vec::with_capacity(3 * block.values.len());
         for (position, &value) in block.values.iter().enumerate().rev() {
-            let operands = tree.expressions[value].list_operands();
-            updates.extend(operands.clone().chain([value]).map(|value| (value, usages[value])));
-            usages[value] = Usage::DEAD;
-            operands.for_each(|operand| usages[operand].add_read(compute_discount(position)));
+            let (operands, score) =
+                (tree.expressions[value].list_operands(), compute_discount(position));
+            updates
+                .extend(operands.clone().chain([value]).map(|value| (value, table.usages[value])));
+            table.usages[value] = Usage::DEAD;
+            operands.for_each(|operand| table.get_usage(operand).add_read(score));
         }
-        blocks[index] = BlockUsages { inputs: usages, updates };
+        blocks[index] = BlockUsages { inputs: table.take_live_usages(), updates };
     }
     blocks
 }
 
-/// Returns the usages before the terminator of `block`.
+/// Fills the empty `table` with the usages before the terminator of `block`.
 fn merge_successors(
     tree: &Tree,
     block: &Block,
     blocks: &[BlockUsages],
     parameters: &[ParameterUsages],
-) -> Vec<Usage> {
+    table: &mut UsageTable,
+) {
     let (discount, compute_probability) =
         (compute_discount(block.values.len() + 1), tree.compute_probability(block));
-    let mut usages = vec![Usage { death_score: discount, ..Usage::DEAD }; tree.expressions.len()];
-    let add_usage = |total: &mut Usage, usage: &Usage, factor: f32| {
-        total.is_live = true;
-        total.read_score = discount.min(total.read_score + factor * usage.read_score);
-        total.death_score = (total.death_score - factor * (1.0 - usage.death_score)).max(0.0);
+    let mut add_usage = |value: Value, usage: Usage, factor: f32| {
+        let total = table.get_usage(value);
+        let death_score = if total.is_live { total.death_score } else { discount };
+        *total = Usage {
+            is_live: true,
+            read_score: discount.min(total.read_score + factor * usage.read_score),
+            death_score: (death_score - factor * (1.0 - usage.death_score)).max(0.0),
+        };
     };
     for &child in &block.children {
         let factor = discount * compute_probability(tree.blocks[child].weight);
-        let pairs = usages.iter_mut().zip(&blocks[child].inputs).filter(|(_, usage)| usage.is_live);
-        pairs.for_each(|(total, usage)| add_usage(total, usage, factor));
+        blocks[child].inputs.iter().for_each(|&(value, usage)| add_usage(value, usage, factor));
     }
     for edge in &block.edges {
         let factor = discount * compute_probability(edge.weight);
         for (register, value) in edge.list_arguments() {
-            add_usage(&mut usages[value], &get_argument_usage(edge, register, parameters), factor);
+            add_usage(value, get_argument_usage(edge, register, parameters), factor);
         }
     }
-    block.terminator.list_operands().for_each(|value| usages[value].add_read(discount));
-    usages
+    block.terminator.list_operands().for_each(|value| table.get_usage(value).add_read(discount));
 }
 
 fn get_argument_usage(edge: &Edge, register: usize, parameters: &[ParameterUsages]) -> Usage {

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::generator::{MEMORY_BYTES, RAM_BASE, generate_code, generate_drifting_code};
 use crate::support::{
-    FLOOD_ELF, assert_no_rejection, create_execution, create_job, create_reference,
+    FLOOD_ELF, assert_no_rejection, create_execution, create_job, create_reference, load_program,
 };
 
 /// Runs of this length use translated code.
@@ -46,7 +46,7 @@ fn create_jobs(elf: &[u8], step_limit: u64) -> [JobDefinition; 2] {
         data: Some(data.get_commitment()),
     };
     [Engine::default(), Engine::Interpreter].map(|engine| JobDefinition {
-        program: LoadedProgram::load(elf, engine).unwrap(),
+        program: load_program(elf, engine),
         config: config.clone(),
         data: Some(data.clone()),
         stride: step_limit,

@@ -29,3 +29,12 @@ pub fn run_workload(workload: Workload) -> JobOutput {
 pub fn assert_no_rejection(job: &JobDefinition) {
     assert_eq!(job.program.get_rejection_count(), 0, "a translation failed its equivalence proof");
 }
+
+/// Loads `elf`. Three in four programs skip the drafts, which a short run would never leave.
+pub fn load_program(elf: &[u8], engine: Engine) -> std::sync::Arc<LoadedProgram> {
+    let program = LoadedProgram::load(elf, engine).unwrap();
+    if elf.iter().fold(0, |checksum, byte| checksum ^ byte) % 4 != 0 {
+        program.skip_drafts();
+    }
+    program
+}

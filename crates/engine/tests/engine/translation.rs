@@ -8,10 +8,10 @@ use rand::RngExt;
 
 use crate::differential::{LONG_RUN_STEPS, for_each_seed};
 use crate::generator::generate_code;
-use crate::support::{assert_no_rejection, create_execution};
+use crate::support::{assert_no_rejection, create_execution, load_program};
 
 fn create_job(elf: &[u8], engine: Engine, step_limit: u64, stride: u64) -> JobDefinition {
-    let program = LoadedProgram::load(elf, engine).unwrap();
+    let program = load_program(elf, engine);
     // The benchmarks read an iteration count, a seed and the size of the result.
     let input = [u64::MAX, stride, 0].map(u64::to_le_bytes).concat();
     let config = MachineConfig {
@@ -135,5 +135,32 @@ fn threads_that_share_a_translation_agree() {
                 scope.spawn(move || assert_eq!(compute_output(shared_job), compute_output(job)));
             }
         });
+    });
+}
+
+/// The loop's only budget check precedes the copies of the switch.
+#[test]
+fn endless_switch_agrees() {
+    let mut code = vec![
+        lui(S0, PROGRAM_BASE as u32 >> 12),
+        andi(A1, A0, 24),
+        add(A1, A1, S0),
+        jalr(ZERO, A1, 16),
+    ];
+    code.extend((0..4).flat_map(|index| [addi(A0, A0, 8), jal(ZERO, -16 - 8 * index)]));
+    compare_traces(&build_elf(&code, &[]), 8, 400_001);
+}
+
+/// `mulx` needs one operand in `rdx` while the other is reloaded, with every host register in use.
+#[test]
+fn high_products_of_spilled_values_agree() {
+    for_each_seed(20, |rng| {
+        let mut code: Vec<_> = (1..32).map(|register| addi(register, register, -999)).collect();
+        for _ in 0..200 {
+            let [rd, rs1, rs2] = [(); _].map(|()| rng.random_range(1..32));
+            code.extend([mulhu(rd, rs1, rs2), sub(rd, rd, rs2)]);
+        }
+        code.push(jal(ZERO, -4 * code.len() as i32));
+        compare_traces(&build_elf(&code, &[]), 8, 200_001);
     });
 }

@@ -13,6 +13,7 @@
 #[cfg(test)]
 mod algebra_tests;
 mod contract;
+mod dead_registers;
 mod division;
 mod effects;
 mod guest;
@@ -27,6 +28,7 @@ mod terms;
 use foldhash::HashMap;
 
 pub use self::contract::Contract;
+pub use self::dead_registers::find_dead_registers;
 pub use self::division::DivisionHint;
 use self::guest::GuestCode;
 use self::host::HostCode;

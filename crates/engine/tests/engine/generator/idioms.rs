@@ -9,7 +9,7 @@ use super::{BRANCHES, Generator, get_size};
 impl Generator<'_> {
     pub fn generate_long_idiom(&mut self) -> Vec<u32> {
         let registers = [(); 4].map(|()| self.choose_nonzero_register());
-        let mut code = match self.rng.random_range(0..10) {
+        let mut code = match self.rng.random_range(0..12) {
             0 => self.generate_byte_gather(registers),
             1 => self.generate_byte_scatter(registers),
             2 => self.generate_carry(registers),
@@ -21,7 +21,8 @@ impl Generator<'_> {
             7 => return self.generate_load_pair(registers),
             8 => self.generate_carry_between_flags(registers),
 
-            _ => return self.generate_diamond(),
+            9 => return self.generate_diamond(),
+            _ => self.generate_boundary_case(registers),
         };
         if self.rng.random_ratio(1, 4) {
             let access = self.choose_item(&[sb, sw, lbu])(

@@ -4,6 +4,7 @@
 //! random loops, branches, calls and computed jumps. A checksum register accumulates random registers
 //! and drives the control flow.
 
+mod boundaries;
 mod functions;
 mod idioms;
 
