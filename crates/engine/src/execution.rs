@@ -19,6 +19,8 @@ use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache}
 const TRACE_STEPS_PER_BYTE: u64 = 256;
 /// The same when a state is requested, which predicts requests for nearby states.
 const DISPUTE_STEPS_PER_BYTE: u64 = 4;
+/// If this many snapshots fit the cache, a dissection may take one per part.
+const SMALL_SNAPSHOT_COUNT: u64 = 1024;
 
 /// Everything that determines a job's trace (C1).
 #[derive(Clone, Debug)]
@@ -255,11 +257,13 @@ impl Run {
         if steps.is_sorted() && (1..=MAX_LOGGED_STEPS).contains(&(last - first)) {
             hashes = instance.compute_logged_hashes(steps, cancellation)?;
         } else {
+            // More large snapshots per game would let the cache hold those of fewer games.
+            let is_small =
+                self.snapshots.can_hold(SMALL_SNAPSHOT_COUNT * instance.compute_size_bytes());
             for (index, &step) in steps.iter().enumerate() {
                 instance = self.seek_step(Some(instance), step, cancellation)?;
                 hashes.push(instance.compute_hash());
-                // More snapshots per game would let the cache hold those of fewer games.
-                if index == steps.len() / 2 {
+                if is_small || index == steps.len() / 2 {
                     self.offer_snapshot(&mut instance, SnapshotOrigin::Dispute);
                 }
             }
