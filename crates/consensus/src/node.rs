@@ -129,7 +129,7 @@ impl<E: Runtime> Consensus<E> {
             [ChannelKind::Votes, ChannelKind::Certificates, ChannelKind::CertificateRequests];
         let (router, unrouted_votes) = EpochRouter::start(&context, kinds.map(&mut open_channel));
         let timeouts = ViewTimeouts::new(shared.block_interval);
-        let timeout_scale = TimeoutScale::new(&timeouts, context.current()).into();
+        let timeout_scale = TimeoutScale::new(timeouts.leader, context.current()).into();
         let epochs = EpochRunner {
             context: context.child("epochs"),
             factory: EngineFactory {

@@ -71,7 +71,7 @@ struct ScaleState {
 }
 
 impl TimeoutScale {
-    pub fn new(timeouts: &ViewTimeouts, now: SystemTime) -> Self {
+    pub fn new(leader_timeout: Duration, now: SystemTime) -> Self {
         let state = ScaleState {
             network_doubling_count: 0,
             disk_doubling_count: 0,
@@ -82,7 +82,7 @@ impl TimeoutScale {
             slow_certificate_count: 0,
             finalization_count: 0,
         };
-        Self { leader_timeout: timeouts.leader, state: state.into(), jump_signal: Notify::new() }
+        Self { leader_timeout, state: state.into(), jump_signal: Notify::new() }
     }
 
     /// Adjusts the rate and returns the number of doublings. Only certificates count, so timeouts
@@ -161,6 +161,15 @@ impl ScaleState {
 }
 
 impl Interceptor for TimeoutScale {
+    /// Gives the certificate resolver a clock that equals the real one. It sleeps until times of
+    /// the network's rate limiter, so a clock ahead would make it spin, and one behind stall it.
+    fn select_for_child(self: Arc<Self>, label: &str) -> Arc<Self> {
+        match label {
+            "resolver" => Self::new(self.leader_timeout, SystemTime::UNIX_EPOCH).into(),
+            _ => self,
+        }
+    }
+
     fn to_local_time(&self, inner_time: SystemTime) -> SystemTime {
         let mut state = self.state.lock();
         state.engine_anchor + state.get_engine_elapsed(inner_time)

@@ -10,6 +10,11 @@ use std::time::{Duration, SystemTime};
 
 /// Alters the clock or the tasks of a [`WrappedContext`] and of all contexts derived from it.
 pub trait Interceptor: Send + Sync + 'static {
+    /// Returns the interceptor of the child context `label`.
+    fn select_for_child(self: Arc<Self>, _label: &str) -> Arc<Self> {
+        self
+    }
+
     fn to_local_time(&self, inner_time: SystemTime) -> SystemTime {
         inner_time
     }
@@ -42,7 +47,10 @@ impl<E: Supervisor, I: Interceptor> Supervisor for WrappedContext<E, I> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), interceptor: self.interceptor.clone() }
+        Self {
+            inner: self.inner.child(label),
+            interceptor: self.interceptor.clone().select_for_child(label),
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {

@@ -33,7 +33,7 @@ fn evidence_counts_only_if_the_accused_signed_both_votes_on_this_chain() {
             shared: shared.clone(),
             committee: committee.clone(),
             pacer: Pacer::new(interval, now).into(),
-            timeout_scale: TimeoutScale::new(&ViewTimeouts::new(interval), now).into(),
+            timeout_scale: TimeoutScale::new(ViewTimeouts::new(interval).leader, now).into(),
         };
         let accused = create_signer(&committee, 0);
         for (author, expected) in [
