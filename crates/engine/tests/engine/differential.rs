@@ -331,7 +331,9 @@ fn late_memory_fault_resumes_from_a_snapshot() {
 #[test]
 #[cfg(target_os = "linux")]
 fn no_mapping_is_writable_and_executable() {
-    let _jobs = create_jobs(FLOOD_ELF, 1);
+    // Code is mapped only after it has run, and stays while `job` lives.
+    let [job, _] = create_jobs(FLOOD_ELF, 1_000_000);
+    compute_output(job.clone());
     assert!(!std::fs::read_to_string("/proc/self/maps").unwrap().contains(" rwx"));
 }
 

@@ -23,8 +23,8 @@ pub struct HostCode<'a> {
     bytes: &'a [u8],
     pub frame: &'a FrameLayout,
     guest_code: &'a [u32],
-    /// Decoding fails when this reaches zero.
-    pub instruction_budget: usize,
+    /// The instructions and table entries that all proofs together may still visit.
+    work_budget: usize,
 }
 
 /// The instruction that has set the flags.
@@ -58,10 +58,21 @@ pub enum Operand {
 }
 
 impl<'a> HostCode<'a> {
-    pub fn new(bytes: &'a [u8], frame: &'a FrameLayout, guest_code: &'a [u32]) -> Self {
+    pub fn new(
+        bytes: &'a [u8],
+        frame: &'a FrameLayout,
+        guest_code: &'a [u32],
+        work_budget: usize,
+    ) -> Self {
         // Intel ignores an operand-size prefix on a branch. Decoded as on AMD, such a branch fails the proof.
         let decoder = Decoder::new(64, bytes, DecoderOptions::AMD);
-        Self { decoder, bytes, frame, guest_code, instruction_budget: 0 }
+        Self { decoder, bytes, frame, guest_code, work_budget }
+    }
+
+    pub fn charge_work(&mut self, amount: usize) -> Proof {
+        self.work_budget =
+            self.work_budget.checked_sub(amount).ok_or("the proofs exceed their work budget")?;
+        Ok(())
     }
 
     pub fn get_address(&self, offset: usize) -> u64 {
@@ -130,8 +141,7 @@ impl Host {
 
     /// Decodes the next instruction and advances past it.
     pub fn fetch_instruction(&mut self, code: &mut HostCode) -> Proof<Instruction> {
-        code.instruction_budget =
-            code.instruction_budget.checked_sub(1).ok_or("the proof has too many instructions")?;
+        code.charge_work(1)?;
         let offset = code.get_offset(self.address);
         code.decoder.set_position(offset).or(Err("a jump leaves the image"))?;
         code.decoder.set_ip(self.address);

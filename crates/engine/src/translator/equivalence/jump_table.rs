@@ -70,7 +70,8 @@ impl TableLookup {
     }
 
     /// Returns each pc that leads to another host address than the default, with that address.
-    pub fn list_targets(&self, code: &HostCode) -> Proof<Vec<(u64, u64)>> {
+    pub fn list_targets(&self, code: &mut HostCode) -> Proof<Vec<(u64, u64)>> {
+        code.charge_work(4 * self.entry_count)?;
         let targets = (0..).zip(self.read_entries(code)?).map(|(index, &entry): (u64, _)| {
             (self.first_pc.wrapping_add(4 * index), u64::from_le_bytes(entry))
         });

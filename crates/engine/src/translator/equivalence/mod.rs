@@ -38,6 +38,9 @@ use super::graph::Transfer;
 use super::plan::Plan;
 use super::x86::Label;
 
+/// Keeps the time of all proofs linear. Many paths visit the instructions of one exit.
+const WORK_PER_CODE_BYTE: usize = 8;
+
 /// The error is the reason why a proof fails.
 type Proof<T = ()> = Result<T, &'static str>;
 
@@ -67,7 +70,8 @@ pub struct Rejection {
 /// Checks `bytes`, the image of `machine_code` at its final address. It may run only if nothing is rejected.
 pub fn list_rejections(plan: &Plan, machine_code: &MachineCode, bytes: &[u8]) -> Vec<Rejection> {
     let MachineCode { image, trampoline, frame, contracts } = machine_code;
-    let host_code = HostCode::new(bytes, frame, plan.code.program.get_code());
+    let work_budget = WORK_PER_CODE_BYTE * image.code.len() + bytes.len();
+    let host_code = HostCode::new(bytes, frame, plan.code.program.get_code(), work_budget);
     let get_address = |label| host_code.get_address(image.get_offset(label));
     let mut starts: Vec<_> =
         contracts.iter().map(|(index, _)| vec![get_address(Label(*index))]).collect();

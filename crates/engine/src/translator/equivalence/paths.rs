@@ -16,8 +16,6 @@ use crate::translator::ir::PC;
 use crate::translator::partition::MAX_OVERRUN_STEPS;
 use crate::translator::x86::RAX;
 
-/// Bounds the time of one proof.
-const MAX_INSTRUCTION_COUNT: usize = 1 << 20;
 /// Bounds the guest's steps between two contracts.
 const MAX_PATH_STEPS: i64 = 2 * MAX_OVERRUN_STEPS as i64;
 /// Bounds the memory of one proof.
@@ -135,7 +133,6 @@ impl<'a> Prover<'a> {
     }
 
     fn create_path(&mut self, contract: &Contract, address: u64) -> Proof<Path> {
-        self.host_code.instruction_budget = MAX_INSTRUCTION_COUNT;
         let (guest, host) =
             contract.create_states(address, &self.variables, &self.host_code, &mut self.terms)?;
         Ok(Path { guest, host, has_stack_space: false })
@@ -157,7 +154,7 @@ impl<'a> Prover<'a> {
 
     fn prove_call_table(&mut self, lookup: TableLookup) -> Proof {
         let targets = lookup
-            .list_targets(&self.host_code)?
+            .list_targets(&mut self.host_code)?
             .into_iter()
             .map(|(pc, address)| (Some(pc), address));
         for (pc, address) in targets.chain([(None, lookup.default_address)]) {
@@ -317,7 +314,7 @@ impl<'a> Prover<'a> {
             if self.previous_switch.replace((lookup, path.clone())) == self.previous_switch {
                 return Ok(());
             }
-            for (pc, address) in lookup.list_targets(&self.host_code)? {
+            for (pc, address) in lookup.list_targets(&mut self.host_code)? {
                 let mut case = path.clone();
                 (case.guest.registers[PC], case.host.address) = (Word::Constant(pc), address);
                 self.pending_paths.push(case);

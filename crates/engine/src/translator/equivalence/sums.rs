@@ -6,6 +6,9 @@ use indexmap::IndexSet;
 
 use super::terms::{Atom, Bit, TRUE, Terms, Word, advance_bit, split_bit};
 
+/// A longer list becomes one opaque summand. A chain of additions would otherwise take quadratic time.
+const MAX_SUMMAND_COUNT: usize = 192;
+
 /// `constant` plus a list of summands, modulo `2^width`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LinearForm {
@@ -164,11 +167,25 @@ impl Terms {
                 false
             });
             if inner_summands.is_empty() {
-                let list_index = self.sums.lists.insert_full(summands).0 as u32;
-                return LinearForm { list_index, width, constant: 0 }.add_constant(constant);
+                return self.intern_summands(summands, width).add_constant(constant);
             }
             summands.append(&mut inner_summands);
         }
+    }
+
+    fn intern_summands(&mut self, summands: Vec<Summand>, width: u32) -> LinearForm {
+        let is_long = summands.len() > MAX_SUMMAND_COUNT;
+        let form = LinearForm {
+            list_index: self.sums.lists.insert_full(summands).0 as u32,
+            width,
+            constant: 0,
+        };
+        if !is_long {
+            return form;
+        }
+        let length = self.sums.count_bits(form);
+        let first = self.intern_atom(Atom::Sum { form, bit_count: length });
+        self.intern_summands(vec![Summand { first, length, coefficient: 1 }], width)
     }
 
     /// Returns the form of a sum, if `summand` has all of that sum's bits that matter modulo `2^width`.
@@ -177,6 +194,7 @@ impl Terms {
         let relevant_count = width - summand.coefficient.trailing_zeros();
         let is_uninverted_start = summand.first.is_multiple_of(1 << 7);
         (is_uninverted_start
+            && self.sums.get_summands(form).len() <= MAX_SUMMAND_COUNT
             && form.width >= relevant_count
             && summand.length >= relevant_count.min(bit_count))
         .then_some(form)
