@@ -103,7 +103,7 @@ them. This choice was reasoned, not measured.
 
 ## Third look
 
-Nothing here was changed, and all three targets remain open.
+Nothing was changed at this point, and all three targets remained open.
 
 - **Commitments.** A 512-bit instruction took 0.11 ns at best, which bounds the kernel at about 8.5 GB/s; it ran at 5.6 GB/s
   at that moment. Even the bound would take 4% of a stencil segment. We measured 6.5%, and 15% in one run on a second machine (13.5% for 0.1.0).
@@ -112,3 +112,39 @@ Nothing here was changed, and all three targets remain open.
   3 to 5 ms of erasure coding.
 - **Scatter.** The defender took 98 to 133 s, while one run took 4 to 11 s. In a profile, half of the time is the five replays, 30% is
   BLAKE3, and nothing else exceeds 5%.
+
+## Fourth look
+
+The defender is in [flood-defense.md](flood-defense.md). *Zen 5* is the busy machine above. *Zen 3* is a quiet one without AVX-512, which
+reproduces the figures of the "second machine". All pairs are 0.2.0 against 0.3.0, alternating.
+
+| `gerdt bench vm`, and `coding_benchmark` for 100 shards | Zen 5 before | after | Zen 3 before | after |
+|---|--:|--:|--:|--:|
+| Commitments of `stencil`, gcc | 7.8, 7.2, 8.9% | 4.8, 5.5, 6.0% | 11.7, 11.5, 12.9% | 10.8, 10.9, 10.8% |
+| The same, clang | 7.8, 7.8, 7.5% | 6.2, 5.6, 6.4% | 11.7, 12.2, 12.5% | 10.5, 11.0, 10.6% |
+| Minimal job, ms | 7.1 to 8.5 | 5.0 to 6.7 | 10.1, 8.9, 10.6 | 8.9, 11.0, 9.6 |
+| Erasure coding, ms | 2.5 to 3.5 | 2.3 to 2.9 | 3.2, 3.0, 3.0 | 2.9, 2.9, 2.8 |
+
+Set-up now meets its 10 ms with AVX-512 and misses it without. Commitments still miss 5% on `stencil`. `matrix` is at 4 to 5%, and on Zen 3 the
+now faster `scatter` at 3.9 to 5.9%.
+
+**Roofline.** The earlier 0.11 ns per instruction was too high: Zen 5 runs a 512-bit addition in 0.072 ns and a rotation in 0.143 ns. At
+860 instructions per 16 compressions that is 13 GB/s. The kernel reaches 10.8 from the L2 cache at best, and 6.5 to 8.7 from 16 MiB.
+The benchmark's stencil hashes 36 MB in a run of about 95 ms, so 5% needs 7.6 GB/s with all bookkeeping. In a profile taken before the last two
+changes below, the kernel was 70% of the commitments. On Zen 3 a hash of 16 MiB took about 6 ms in the defender's second round, which is under 3 GB/s. By
+the same rate, the minimal job's 18 MiB and the 6 MB of shards alone take about 9 ms.
+
+| Change | Own gain, Zen 5 |
+|---|---|
+| `prefetcht0` instead of `prefetcht1` ([why](engine-prefetching.md)) | 4.7 to 6.5 GB/s on freshly faulted memory, none on other memory |
+| Half of BLAKE3's G function in assembly | 8.4 to 9.0 GB/s from the L2 cache; from 16 MiB the best run 8.7 to 9.5, the median unchanged |
+| Testing only a batch's first page for zeros, timed with the previous row | Commitments 7.0 and 6.0 ms to 5.9 and 6.2 ms: within noise. In the minimal job's profile, `memcmp` fell from 7% to under 0.3%, but the kernel's loads rose as much |
+| Node groups with a mask, and an early exit from the snapshot size | Best of 21 runs: 5.3, 6.1, 8.0 ms to 7.2, 5.0, 5.8 ms: within noise |
+| Erasure coding in stripes of 16 KiB | 2.5 to 2.3 ms, and a work area of 2 MB instead of 7.5. A disperser's encoding on Zen 3: 3.5 to 3.1 ms |
+| The whole compression as one assembly block, in four orders (rejected) | 8.2 to 8.5 GB/s against 8.4 |
+| Prefetching 4 or 16 pages ahead, or one line per page for the TLB (rejected) | +2% to -34% |
+
+With glibc's allocator the striped encoding took 7.6 ms and six times the page faults. The binary uses mimalloc, and now the example does too.
+
+Not tried: an own AVX2 kernel, which would have to be over twice as fast as the library's assembly. Nor did we double the default stride. That would
+halve the cost, but add a round to every game and double each segment replay, while a 10^12-step job has four times the stride already.

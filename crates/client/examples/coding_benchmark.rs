@@ -4,6 +4,10 @@ use gerdt_client::{compute_shard_commitment, decode_result, encode_result, verif
 use gerdt_types::{JobId, storage::ResultEncoding};
 use std::{hint::black_box, time::Instant};
 
+/// The allocator of `gerdt`. glibc's can return the shards to the kernel after every call.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn print_median_time<T>(name: &str, mut operation: impl FnMut() -> T) {
     let mut times = [(); 51].map(|()| {
         let start = Instant::now();
