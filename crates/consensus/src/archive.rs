@@ -92,11 +92,7 @@ pub(crate) async fn start_archive<E: Runtime>(
         strategy: Sequential,
     };
     let (broadcast, buffer) = buffered::Engine::new(context.child("broadcast"), broadcast_config);
-    broadcast.start(create_block_relay(
-        context.child("relay"),
-        config.shared,
-        config.block_channel,
-    ));
+    broadcast.start(create_block_relay(config.shared, config.block_channel));
 
     let resolver_config = marshal::resolver::p2p::Config {
         public_key: local_key,

@@ -6,8 +6,6 @@
 //! size, and f silent or lying relays change nothing. A Merkle root ties the shards together; the
 //! block itself is authenticated later, by its hash in the leader's vote.
 
-mod tree;
-
 use crate::committee::{Committee, PeerKey, decode_key};
 use crate::network::{Channel, Receiver, Sender};
 use crate::wire::{Digest, MAX_WIRE_BLOCK_BYTES};
@@ -22,8 +20,7 @@ use commonware_parallel::Sequential;
 use gerdt_types::{Hash, decode, encode};
 use std::collections::{BTreeMap, VecDeque};
 use std::num::{NonZeroU16, NonZeroUsize};
-use std::{env, fmt, sync::Arc};
-use tree::{Tree, TreeMessage};
+use std::{fmt, sync::Arc};
 
 /// The leader's upload, 67 ms at 1 Gbit/s, up to which the whole block goes to each peer. Shards
 /// would save little time below it, and cost n² messages (journal/block-relay.md).
@@ -43,18 +40,6 @@ enum BlockMessage {
     AssignedShard(Encoding, Vec<u8>),
     /// From any validator: its own shard.
     RelayedShard(Encoding, Vec<u8>),
-    Tree((u64, u64), TreeMessage),
-}
-
-/// For the comparison in journal/block-relay.md, `GERDT_BLOCK_RELAY` selects `whole` or `tree`.
-fn is_method_selected(name: &str) -> bool {
-    env::var("GERDT_BLOCK_RELAY").is_ok_and(|value| value == name)
-}
-
-/// For the same comparison, the first `GERDT_SILENT_RELAY_COUNT` participants relay nothing.
-fn is_silent_relay(shared: &SharedState) -> bool {
-    let count = env::var("GERDT_SILENT_RELAY_COUNT").ok().and_then(|value| value.parse().ok());
-    shared.get_committee(0).find_participant(&shared.local_key) < count
 }
 
 /// Identifies the shards of one proposal.
@@ -75,19 +60,12 @@ fn create_code_config(committee: &Committee) -> Option<Config> {
 
 /// Wraps `channel` in one that carries whole encoded blocks.
 pub(crate) fn create_block_relay<E: Runtime>(
-    context: E,
     shared: Arc<SharedState>,
     (mut sender, receiver): Channel<E>,
 ) -> (BroadcastSender, BlockReceiver<E>) {
     let assembler = Assembler::new(shared.clone());
-    let tree = Arc::new(Tree::new(context, shared.clone(), sender.clone()));
-    let block_receiver =
-        BlockReceiver { sender: sender.clone(), receiver, assembler, tree: tree.clone() };
+    let block_receiver = BlockReceiver { sender: sender.clone(), receiver, assembler };
     let block_sender = BroadcastSender::new(move |block| {
-        let peer_count = shared.get_committee(shared.get_status().epoch).validators.0.len() - 1;
-        if is_method_selected("tree") && block.len() * peer_count > MAX_DIRECT_UPLOAD_BYTES {
-            return tree.clone().send_block(block.into());
-        }
         for (recipients, message) in split_block(&shared, block) {
             sender.send(recipients, encode(&message), true);
         }
@@ -99,8 +77,7 @@ fn split_block(shared: &SharedState, block: Bytes) -> Vec<(Recipients<PeerKey>, 
     let ConsensusStatus { epoch, view, .. } = shared.get_status();
     let committee = shared.get_committee(epoch);
     let peers = committee.verifier.participants();
-    let is_large =
-        block.len() * (peers.len() - 1) > MAX_DIRECT_UPLOAD_BYTES && !is_method_selected("whole");
+    let is_large = block.len() * (peers.len() - 1) > MAX_DIRECT_UPLOAD_BYTES;
     let Some(config) = create_code_config(&committee).filter(|_| is_large) else {
         return vec![(Recipients::All, BlockMessage::Whole(block.into()))];
     };
@@ -116,7 +93,6 @@ pub(crate) struct BlockReceiver<E: Runtime> {
     sender: Sender<E>,
     receiver: Receiver,
     assembler: Assembler,
-    tree: Arc<Tree<E>>,
 }
 
 impl<E: Runtime> commonware_p2p::Receiver for BlockReceiver<E> {
@@ -127,16 +103,7 @@ impl<E: Runtime> commonware_p2p::Receiver for BlockReceiver<E> {
         loop {
             let (peer, bytes) = self.receiver.recv().await?;
             let Ok(message) = decode(bytes.as_ref()) else { continue };
-            if let BlockMessage::Tree(round, message) = message {
-                let Some(block) = self.tree.handle_message(&peer, round, message) else { continue };
-                return Ok((peer, block.into()));
-            }
-            let shared = self.assembler.shared.clone();
-            let relay = |message| {
-                if !is_silent_relay(&shared) {
-                    self.sender.send(Recipients::All, encode(&message), true);
-                }
-            };
+            let relay = |message| drop(self.sender.send(Recipients::All, encode(&message), true));
             if let Some((leader, block)) = self.assembler.handle_message(peer, message, relay) {
                 return Ok((leader, block.into()));
             }
@@ -181,7 +148,6 @@ impl Assembler {
         relay: impl FnOnce(BlockMessage),
     ) -> Option<(PeerKey, Vec<u8>)> {
         match message {
-            BlockMessage::Tree(..) => None,
             BlockMessage::Whole(block) => Some((peer, block)),
             BlockMessage::RelayedShard(encoding, _) if self.last_decoded == Some(encoding) => None,
             BlockMessage::RelayedShard(encoding, shard) => {

@@ -234,20 +234,3 @@ fn a_late_payload_becomes_an_empty_block_only_while_execution_lags() {
         });
     }
 }
-
-/// The simulated rows of journal/block-relay.md.
-#[test]
-#[ignore = "a measurement of several minutes"]
-fn measure_full_blocks_on_100_validators() {
-    let killed_count = std::env::var("GERDT_KILLED_COUNT").map_or(0, |text| text.parse().unwrap());
-    run_cluster(11, create_genesis(100, 1000), async |cluster| {
-        cluster.wait_for_blocks(2).await;
-        for node in &cluster.nodes {
-            node.application.0.lock().block_bytes = MAX_BLOCK_BYTES;
-            node.host.set_upload_rate(1_000_000_000);
-        }
-        cluster.nodes[..killed_count].iter_mut().for_each(|node| node.host.kill_process());
-        measure_gaps_ms(cluster, 3).await;
-        println!("gaps_ms {:?}", measure_gaps_ms(cluster, 6).await);
-    });
-}
