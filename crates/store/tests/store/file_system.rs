@@ -43,3 +43,13 @@ fn memory_disk_matches_a_real_directory() {
         assert_eq!(run_operations(&MemoryDisk::default()), expected);
     });
 }
+
+/// A pipe cannot be synced, so the error shows that the call reaches the kernel.
+#[test]
+fn a_real_file_reports_a_failed_sync_or_append() {
+    let (reader, writer) = io::pipe().unwrap();
+    let file = std::fs::File::from(std::os::fd::OwnedFd::from(writer));
+    assert_eq!(file.sync().unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    drop(reader);
+    assert_eq!(file.append(&[1]).unwrap_err().kind(), io::ErrorKind::BrokenPipe);
+}
