@@ -11,6 +11,8 @@ mod config;
 mod core_queue;
 mod daemon;
 mod error;
+#[cfg(test)]
+mod fuzzing;
 mod hints;
 mod independent;
 mod plan;
