@@ -1,20 +1,26 @@
 //! The endpoint through which suppliers upload start states.
 
 use super::ReplayService;
-use crate::rpc::{ApiError, MemoryBudget, decode_request};
+use crate::rpc::{ApiError, MemoryBudget, STATE_CHUNK_THREAD_COUNT, decode_request};
 use axum::extract::{Request, State};
 use axum::{Router, response::Response, routing::post};
 use gerdt_types::start_state::*;
 use gerdt_types::tables::{Replays, Tasks};
 use gerdt_types::{Height, Refusal, ReplayTarget, StorageError, TableRead, Task, TaskKey};
 use std::sync::Arc;
+use tokio::sync::Semaphore;
 
 const REQUEST_BUDGET_BYTES: usize = 32 << 20;
 
 impl ReplayService {
     pub fn create_routes(self: &Arc<Self>) -> Router {
         let budget = Arc::new(MemoryBudget::new(REQUEST_BUDGET_BYTES));
-        Router::new().route(START_STATE_PATH, post(handle_chunk)).with_state((self.clone(), budget))
+        let threads = Arc::new(Semaphore::new(STATE_CHUNK_THREAD_COUNT));
+        Router::new().route(START_STATE_PATH, post(handle_chunk)).with_state((
+            self.clone(),
+            budget,
+            threads,
+        ))
     }
 
     /// Blocking.
@@ -56,12 +62,19 @@ impl ReplayService {
 }
 
 async fn handle_chunk(
-    State((service, budget)): State<(Arc<ReplayService>, Arc<MemoryBudget>)>,
+    State((service, budget, threads)): State<(
+        Arc<ReplayService>,
+        Arc<MemoryBudget>,
+        Arc<Semaphore>,
+    )>,
     request: Request,
 ) -> Result<Response, ApiError> {
     let mut reservation = budget.create_reservation();
     let (chunk, encoding) = decode_request(request, &mut reservation).await?;
-    let create_response =
-        move || Ok(encoding.create_response(&service.accept_chunk(&chunk)?, reservation));
+    let permit = threads.acquire_owned().await;
+    let create_response = move || {
+        let _permit = permit;
+        Ok(encoding.create_response(&service.accept_chunk(&chunk)?, reservation))
+    };
     tokio::task::spawn_blocking(create_response).await.map_err(ApiError::from_unavailable)?
 }

@@ -20,10 +20,15 @@ pub enum WorkKind {
     LargeProof,
 }
 
+/// Returns the number of threads of each [`WorkKind`].
+pub fn count_work_threads(thread_count: NonZeroUsize) -> [usize; 3] {
+    let count = thread_count.get();
+    [count, count, count.div_ceil(2)]
+}
+
 /// One semaphore per [`WorkKind`], with a permit for each of its threads.
 fn create_thread_permits(thread_count: NonZeroUsize) -> [Semaphore; 3] {
-    let count = thread_count.get();
-    [count, count, count.div_ceil(2)].map(Semaphore::new)
+    count_work_threads(thread_count).map(Semaphore::new)
 }
 
 /// What the connections of one address share. It is an extension of each of their requests.

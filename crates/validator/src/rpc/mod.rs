@@ -18,6 +18,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{net::SocketAddr, num::NonZeroUsize};
 use tokio::runtime::Runtime;
 
+/// The threads that accept chunks of start states for replays.
+pub(crate) const STATE_CHUNK_THREAD_COUNT: usize = 2;
 const MAX_CONNECTION_COUNT: u64 = 8192;
 /// Below consensus and execution, above result storage and replays.
 const RPC_NICENESS: i32 = 4;
@@ -35,8 +37,12 @@ impl RpcServer {
     pub fn bind(address: SocketAddr, thread_count: NonZeroUsize) -> anyhow::Result<Self> {
         // Clients get half of the descriptors, so they cannot make the store fail to open a file.
         let descriptor_count = raise_descriptor_limit(2 * MAX_CONNECTION_COUNT)?;
+        let work_thread_count: usize = fairness::count_work_threads(thread_count).iter().sum();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(thread_count.get())
+            // One more serves metrics. Unlimited, the pool grows threefold, and each of its threads
+            // keeps megabytes of free memory (journal/validator-memory.md).
+            .max_blocking_threads(work_thread_count + STATE_CHUNK_THREAD_COUNT + 1)
             .thread_name("rpc")
             // Linux applies this to the calling thread. It fails only if the priority is lower already.
             .on_thread_start(|| _ = rustix::process::setpriority_process(None, RPC_NICENESS))
