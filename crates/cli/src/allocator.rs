@@ -1,4 +1,4 @@
-//! The memory allocator, and its options for a validator (journal/state-tree.md).
+//! The memory allocator, and its options for a validator (journal/validator-memory.md).
 
 mod split;
 
@@ -10,11 +10,13 @@ use std::{env, os::unix::process::CommandExt, process::Command};
 #[global_allocator]
 static ALLOCATOR: split::SplitAllocator = split::SplitAllocator;
 
-/// Huge pages save a loaded validator most of its page faults. Other roles have small heaps, which
+/// Huge pages save a loaded validator many of its page faults. Other roles have small heaps, which
 /// they would only inflate.
-const VALIDATOR_OPTIONS: [(&str, &str); 3] = [
-    // Transparent huge pages, which a purge does not split.
-    ("MIMALLOC_ALLOW_THP", "2"),
+const VALIDATOR_OPTIONS: [(&str, &str); 4] = [
+    // Transparent huge pages, which a purge may split.
+    ("MIMALLOC_ALLOW_THP", "1"),
+    // KiB. Whole huge pages are rarely free, so memory otherwise grows from night to night.
+    ("MIMALLOC_ARENA_PURGE_MIN_SIZE", "64"),
     // A quarter of the milliseconds after which free memory returns to the operating system.
     ("MIMALLOC_PURGE_DELAY", "250"),
     // A thread that frees a block leaves its page to all threads.
