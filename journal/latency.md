@@ -102,5 +102,5 @@ Even with no held root, 1.57 s plus one interval and the reply is about 2.0 s. T
 
 ## Not tried
 
-Letting a player act on an executed but uncertified state would make a move two blocks, but workers would act on unverified replies.
 Choosing the nearest validator as home would save up to a hop, but lets a fast Byzantine validator attract readers.
+Moving on uncertified state came [later](turn-hints.md).

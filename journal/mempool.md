@@ -23,11 +23,32 @@ return, and the window closes on a challenge that was in time.
 
 Only the sender still has the transaction. So senders repeat a challenge at least every 3 s
 (`MAX_RESEND_INTERVAL_MS`), and a validator waits twice that after its last loss before it compares
-inventories. The worker's first resend policy backed off to 12.8 s and broke this; it was changed. A
-sender that dies after every validator lost its challenge is not covered: only a block saves one.
+inventories. The worker's first resend policy backed off to 12.8 s and broke this; it was changed.
 
 The quorum includes the validator itself, or f crashed peers would block it. Inventories exclude
 recent arrivals, or under steady load each would list something new and none would ever match.
+
+## A sender that dies
+
+Until 0.2.0 that left a hole. Every honest validator admits a challenge in time, its sender dies, and
+the validators lose power. Or the liar challenges itself, floods its own job, and evicts the honest claim,
+the newest of the largest group, with one transaction on another job. The lie then became final.
+
+| Option | Decision |
+|---|---|
+| Never evict a challenge | A flood on one job then locks out other jobs' moves and attestations |
+| The same, with a quota per job of half the free memory | 15 flooded jobs exhaust a lane, where 1,000 were needed |
+| Answer only after inclusion | Censoring leaders could delay the answer past the deadline |
+| **Save it on disk, and repeat it in the sender's place** (chosen) | Fairness and eviction stay as they are. It costs one disk sync per request with a new challenge, shared by concurrent requests |
+
+Forwarding does not wait for that sync. Only clients' copies are saved, since T4 counts only those.
+A challenge that was answered `overloaded` is still its sender's to repeat: saving those too would need
+unbounded disk for transactions whose funds nothing reserves.
+
+Working this through showed a second hole, which needs no death. A first challenge is lost, a sybil's
+lands, and f + 1 leaders set the `dispute` bit before the sender's next repeat. That repeat finds the
+`dispute` lane full. The `challenge` bit returns 6 s later, and both inclusion heights are past the
+deadline. A loss in the `challenge` lane now clears both bits.
 
 ## Keeping lanes current
 

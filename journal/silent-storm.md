@@ -110,6 +110,28 @@ At dc2af18, with 100 two-core validators 100 ms apart, 33 censors and 500 execut
 Ordinary jobs were final 2.2 s later than when calm at p99, and 7 s later at worst. That is one run, and it had ten times the
 suppliers of the earlier one.
 
+## The night's job sizes
+
+The 407 s were for jobs of at most 10^9 steps, and we expected longer ones to miss the target. That run had counted 37,191
+recomputed segments against 20,297 supplied ones. Suppliers all start at once and back off in step, so we concluded that validators
+were either busy or starved of states, and recomputed the rest from the job's start. We gave the rounds a random delay, offered to
+every validator, and widened a round only after one without progress (b798e54).
+
+Single runs on the same machines: 7 two-core validators 100 ms apart, 2 censors, 150 executors, and 2,000 silent disputes on jobs of
+10^8 to 10^10 steps. The counts include the censors' replays.
+
+| Binary | One execution of all jobs | Resolution | Whole jobs | Recomputed segments | Supplied segments | States |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.2.0 | 472 s | 155 s | 5,257 | 1,633 | 1,386 | 10.4 GB |
+| Spread offers, and the faster engine | 271 s | 103 s | 5,374 | 1,665 | 1,373 | 10.4 GB |
+
+No count moved, so we reverted the change. We had misread the counter: it includes jobs' first segments, which need no state. The
+gain is the engine's. After the 42 s of G, the time fell by 46% and the cost of one execution by 43%.
+
+There is also little duplication left to remove. The five honest validators completed 6,239 replays where 6,000 are needed, and
+their cores were 98% busy or more. Every one of f+1 validators must execute the segment, so only a faster engine or a shorter
+stride lowers that floor.
+
 ## 50,000 disputes
 
 `gerdt bench storm --jobs FILE --sybils N` with 4 validators, 16 executors and playing sybils, on Monte Carlo jobs of 10^5 to 10^6
