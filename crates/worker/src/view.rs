@@ -24,6 +24,8 @@ const MIN_REFRESH_INTERVAL_BLOCKS: u32 = 4;
 /// Each poll proves all of a worker's tasks. In a storm most turns only wait for block space, and
 /// proving them at every block would make its cost quadratic.
 const MAX_PROVEN_TURNS_PER_BLOCK: usize = 128;
+/// The pause also delays new leases, so it stays far below their length.
+const MAX_POLL_DELAY_BLOCKS: usize = 8;
 /// The period of planning while a transaction awaits its effect.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -159,7 +161,8 @@ impl View {
             Vec::from_iter(moves.filter_map(|(id, state)| state.last_send.and(Some(id.0))));
         // The games of a flood advance together, so they count as one.
         jobs.dedup();
-        self.block_interval * (jobs.len() / MAX_PROVEN_TURNS_PER_BLOCK) as u32
+        self.block_interval
+            * (jobs.len() / MAX_PROVEN_TURNS_PER_BLOCK).min(MAX_POLL_DELAY_BLOCKS) as u32
     }
 
     /// Whether the worker uploads the result of `job`, or probably will. The block that includes
