@@ -79,11 +79,11 @@ impl Client {
         let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond);
         let bond = bonds.max().filter(|_| spec.verifiers.contains(&account)).unwrap_or_default();
         costs.add_fixed(bond);
-        let available = self.fetch_account(account).await?.balance;
-        for elf in programs {
-            if self.get_row::<Programs>(&hash_program(elf)).await?.value.is_none() {
-                costs.transaction_sizes.extend(elf.chunks(CHUNK_BYTES).map(<[u8]>::len));
-            }
+        let hashes = Vec::from_iter(programs.iter().map(|elf| hash_program(elf)));
+        let (Account { balance: available, .. }, records) =
+            tokio::try_join!(self.fetch_account(account), self.get_rows::<Programs>(&hashes))?;
+        for (elf, _) in programs.iter().zip(records.value).filter(|pair| pair.1.is_none()) {
+            costs.transaction_sizes.extend(elf.chunks(CHUNK_BYTES).map(<[u8]>::len));
         }
         if let Some(manifest @ DataManifest { commitment, .. }) = manifest
             && self.get_row::<DataUploads>(&manifest.compute_id()).await?.value.is_none()

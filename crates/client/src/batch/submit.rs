@@ -122,10 +122,12 @@ impl Client {
     ) -> Result<Option<FundsEstimate>, BatchError> {
         let accepted_estimate = OnceLock::new();
         let validate_state = || async {
-            for verifier in &spec.verifiers {
-                self.validate_verifier(*verifier).await?;
-            }
-            let estimate = self.estimate_funds(account, request, spec, manifest).await?;
+            let (verdict, estimate) = tokio::join!(
+                try_join_all(spec.verifiers.iter().map(|&id| self.validate_verifier(id))),
+                self.estimate_funds(account, request, spec, manifest)
+            );
+            verdict?;
+            let estimate = estimate?;
             let FundsEstimate { min_required: required, available, .. } = estimate;
             if available < required {
                 return Err(BatchError::InsufficientFunds { required, available });
@@ -171,8 +173,9 @@ impl Client {
     }
 
     async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<(), BatchError> {
-        for program in jobs.iter().map(|job| job.program).collect::<HashSet<_>>() {
-            let record = self.get_row::<Programs>(&program).await?.value;
+        let programs = Vec::from_iter(jobs.iter().map(|job| job.program).collect::<HashSet<_>>());
+        let records = self.get_rows::<Programs>(&programs).await?.value;
+        for (program, record) in programs.into_iter().zip(records) {
             let record = record.ok_or(BatchError::UnknownProgram(program))?;
             for job in jobs.iter().filter(|job| job.program == program) {
                 job.to_machine_config().validate_limits(&record.commitment).map_err(|error| {
