@@ -77,27 +77,13 @@ fn a_new_pool_sets_no_bit() {
 
 #[test]
 fn excess_moves_are_refused_unchecked_only_if_the_lane_is_three_quarters_full() {
-    let genesis = TestChain::new().genesis;
-    let (chain_id, key) = (genesis.compute_chain_id(), SecretKey::from_seed([1; 32]));
-    let game = Game { defender: 0, interval: Interval { start: 0, end: 2 } };
-    let sign_invalid_move = |index| {
-        let action =
-            Action::Dissect { job: JobId { batch: 9, index }, game, interior_hashes: Vec::new() };
-        Transaction::sign(&chain_id, &key, None, None, action)
-    };
-    let move_bytes = get_encoded_length(&sign_invalid_move(0)) + queue::ENTRY_OVERHEAD_BYTES;
+    let move_bytes =
+        get_encoded_length(&TestChain::new().sign_invalid_move(0)) + queue::ENTRY_OVERHEAD_BYTES;
     for (pending_count, expected_checked_count) in [(0, 200), (74, 200), (90, 10), (100, 0)] {
-        let chain = TestChain::new();
-        let mut pool = Pool::new([100 * move_bytes; 4]);
-        pool.lane_syncs.fill(LaneSync::Synced);
-        for transaction in (0..pending_count).map(sign_invalid_move) {
-            let (id, cost) = (transaction.body.compute_id(&chain_id), Amount::ZERO);
-            let verdict = Verdict { lane: Lane::Dispute, turn: id, cost, balance: cost };
-            assert_eq!(pool.admit_transaction(id, transaction, verdict), Admission::Pending);
-        }
+        let chain = TestChain::with_capacity(100 * move_bytes);
+        chain.insert_invalid_moves(pending_count);
         let mempool = chain.get_mempool();
-        mempool.contents.lock().pool = pool;
-        let moves = (100..300).map(sign_invalid_move).collect();
+        let moves = (100..300).map(|index| chain.sign_invalid_move(index)).collect();
         let admissions = mempool.admit_transactions(moves, Origin::Peer).unwrap();
         let (checked, unchecked) = admissions.split_at(expected_checked_count);
         assert!(checked.iter().all(|admission| matches!(admission, Admission::Refused(_))));

@@ -69,6 +69,25 @@ impl TestChain {
         sign_trace(&self.genesis, account_index, job_index, trace_seed)
     }
 
+    /// Signs a move on a job that does not exist.
+    fn sign_invalid_move(&self, index: u32) -> Transaction {
+        let game = Game { defender: 0, interval: Interval { start: 0, end: 2 } };
+        let job = JobId { batch: 9, index };
+        sign_action(&self.genesis, 1, 0, Action::Dissect { job, game, interior_hashes: Vec::new() })
+    }
+
+    /// Fills the pool as if the moves had been valid on an earlier state.
+    fn insert_invalid_moves(&self, move_count: u32) {
+        let mempool = self.get_mempool();
+        for transaction in (0..move_count).map(|index| self.sign_invalid_move(index)) {
+            let (id, cost) = (transaction.body.compute_id(&mempool.chain_id), Amount::ZERO);
+            let verdict = Verdict { lane: Lane::Dispute, turn: id, cost, balance: cost };
+            let admission =
+                mempool.contents.lock().pool.admit_transaction(id, transaction, verdict);
+            assert_eq!(admission, Admission::Pending);
+        }
+    }
+
     fn admit_transaction(&self, transaction: &Transaction) -> Admission {
         self.get_mempool()
             .admit_transactions(vec![transaction.clone()], Origin::Client)
