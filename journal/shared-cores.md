@@ -35,7 +35,8 @@ Our suspects made up 31 of the 386 core-seconds over the floor. The largest part
 under `run-local`, for two reasons:
 
 - Time-slicing. `run-local` on 88 threads instead of 8 took 9 to 26% more CPU in four pairs of runs.
-- Lost runs. On 1/11 of a core a long job outlasts its lease, and is cancelled and started again elsewhere.
+- Lost runs. On 1/11 of a core a long job outlasts its lease, and is cancelled and started again elsewhere. We counted the
+  expiries, but not the steps lost.
 
 With six processes per core fewer leases expired, but the longest jobs were claimed last, and their windows are the longest.
 
@@ -89,6 +90,23 @@ The machines became faster from run to run, so S5's own gain is in the last two 
 
 At 14e238a, three machines with 11 processes per core had a floor of 60 s. The calm night took 80 s against a target of 89 s. With
 10% liars, 5% hoarders and 5% slow executors, but no censors, it took 105 s against 121 s plus one dispute.
+
+## With 100 validators
+
+One run at c11c2a2 on 24 machines: 94 s against a floor of 55 s and a target of 84 s. No lease expired.
+
+| Seconds | What bounds it |
+|---|---|
+| 0 to 5 | The submission: serial reads, the programs, then `CreateBatch`. Workers are idle |
+| 5 to about 77 | Workers, over 96% busy from 10 to 70 s. They use 1.3 times the floor, and 0.2 floors of that is kernel time |
+| To 82 | Validators, which include the last 36,000 checks in 23 s |
+| To 94 | Windows. The last claims came at about 59 s, and each needs at least 47 blocks (W and f+1 leaders). Under the checks and uploads a block took 0.6 to 0.8 s |
+
+So the rest of the miss is the block rate under load, which stretches windows that the target counts at 250 ms per block.
+
+We tried to open the windows earlier, by ranking watchers' leases half a `base_lease_blocks` later and without regard to length. On
+one busy machine the last claim came at 66% and 68% of the night, against 71% and 66% without. We dropped it. The opposite, checking
+earlier to spread the validators' load, was not tried, because it would delay the claims.
 
 ## The floor
 
