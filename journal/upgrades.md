@@ -41,7 +41,7 @@ Four validator processes on one busy machine, killed and restarted with the new 
 |---|---|
 | 0.1.0 to version 2, during 500 jobs with a liar and 0.1.0 workers (two runs) | 4 failed attempts, then the switch within 6 s of the third restart, with over 120 jobs unsettled. The fourth stayed at the switch for about 150 blocks and caught up within 6 s of its upgrade. All payouts equal `run-local`, 139 and 131 false claims eliminated, no honest penalty, every result downloadable |
 | Version 2 to a build with `PROTOCOL_VERSION = 3` | The old validator refused 4 activation blocks, exited at the final one naming both versions, and continued from its data directory under the new build |
-| 0.1.0 and 0.2.0 to version 3 with `rolling_upgrade.sh`, one run each: old workers and client, a liar and a withholder | The version changed at the third restart. All 200 payouts equal `run-local` and every result is downloadable. That includes 40 that the old rules had left with only the withholder, which the old watcher stored after the switch |
+| 0.1.0 and 0.2.0 to version 3 with `rolling_upgrade.sh`, two runs each (the last at 8b7a7e7): old workers and client, a liar and a withholder | The version changed at the third restart. All 200 payouts equal `run-local` and every result is downloadable. That includes 40 that the old rules had left with only the withholder, which the old watcher stored after the switch |
 
 Not tried: 100 validators, or a switch beside a validator change.
 
