@@ -112,7 +112,8 @@ proved all of them, which took CPU time from the executors and widened the lead.
 
 The cost per job still depends on the batch's size. With 400,000 jobs and the same workers the ledger
 benchmark took 167 s of execution and 184 s of commits, or 880 µs per job instead of 270 (one run, which
-also prunes). The likely cause is that the rows in use no longer fit the 96 MiB cache.
+also prunes). The likely cause is that the rows in use no longer fit the 96 MiB cache. It was
+[measured later](linear-cost.md).
 
 ## What remains
 

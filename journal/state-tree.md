@@ -117,7 +117,8 @@ mimalloc decides on huge pages before `main`, and 2,000 workers should not get t
 executes itself again with these options in its environment.
 
 Without the options, over seven nights of 40,000 jobs with nothing pruned, the median validator had 482,
-540, 552, 565, 550, 562 and 572 MiB, and the highest peak was 677 MiB.
+540, 552, 565, 550, 562 and 572 MiB, and the highest peak was 677 MiB. The options were
+[revised later](validator-memory.md).
 
 ## Checks
 
