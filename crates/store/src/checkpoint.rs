@@ -88,11 +88,11 @@ struct OpenPage {
 impl Packer<'_> {
     fn write_tree(&mut self, root: &Arc<Node>) -> Result<PageReference> {
         let location = match root.body {
-            Body::Stored(location, _) => location,
+            Body::Stored(location) => location,
             Body::Loaded(_) => {
                 self.entries.clear();
                 let page = self.push_subtree(root)?;
-                self.write_page(&page, 0..self.entries.len())?
+                self.write_page(page, 0..self.entries.len())?
             }
         };
         Ok(PageReference { summary: root.summary.clone(), location })
@@ -101,7 +101,7 @@ impl Packer<'_> {
     /// Appends the entries of `node`'s top page to `entries`, writing the pages below it.
     fn push_subtree(&mut self, node: &Arc<Node>) -> Result<OpenPage> {
         let totals = match &node.body {
-            Body::Stored(location, _) => {
+            Body::Stored(location) => {
                 write_child_entry(&mut self.entries, &node.summary, location)?;
                 EntryTotals::from_child(location)
             }
@@ -109,7 +109,7 @@ impl Packer<'_> {
                 self.entries.extend_from_slice(bytes);
                 EntryTotals::from_rows(list_rows(bytes).count())
             }
-            Body::Loaded(Content::Branch { left, right, .. }) => {
+            Body::Loaded(Content::Branch { left, right }) => {
                 return self.push_branch(node, left, right);
             }
         };
@@ -142,21 +142,20 @@ impl Packer<'_> {
             return Ok(page);
         }
         let summary = page.root.summary.clone();
-        let location = self.write_page(&page, offsets.clone())?;
+        let location = self.write_page(page, offsets.clone())?;
         let later_entries = self.entries.split_off(offsets.end);
         self.entries.truncate(offsets.start);
         write_child_entry(&mut self.entries, &summary, &location)?;
         self.entries.extend_from_slice(&later_entries);
         let root = Node::create_stored(PageReference { summary, location });
-        root.link_page(&page.root);
         Ok(OpenPage { root, totals: EntryTotals::from_child(&location) })
     }
 
     /// Writes `page`, whose entries are at `offsets`.
-    fn write_page(&mut self, page: &OpenPage, offsets: Range<usize>) -> Result<PageLocation> {
+    fn write_page(&mut self, page: OpenPage, offsets: Range<usize>) -> Result<PageLocation> {
         let location = self.writer.write_page(&self.entries[offsets], page.totals)?;
         if self.is_caching {
-            self.pages.cache_page(&location, page.root.clone());
+            self.pages.cache_page(&location, page.root);
         }
         Ok(location)
     }

@@ -92,9 +92,9 @@ impl Snapshot {
         let mut stack = Vec::from_iter(&tree);
         while let Some(node) = stack.pop() {
             match &node.body {
-                Body::Loaded(Content::Branch { left, right, .. }) => stack.extend([right, left]),
+                Body::Loaded(Content::Branch { left, right }) => stack.extend([right, left]),
                 Body::Loaded(Content::Rows(rows)) => bytes.extend_from_slice(rows),
-                Body::Stored(location, _) => self.export_page(location, &mut bytes)?,
+                Body::Stored(location) => self.export_page(location, &mut bytes)?,
             }
         }
         Ok(bytes)

@@ -7,8 +7,7 @@
 //! A subtree whose rows fit a page is one [`Content::Rows`] node. Its inner hashes are recomputed
 //! when it changes, which costs less than allocating, visiting and freeing a node for each.
 
-use std::io;
-use std::sync::{Arc, OnceLock, Weak};
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::Hash;
@@ -34,6 +33,8 @@ pub type Tree = Option<Arc<Node>>;
 
 pub struct Node {
     pub summary: Summary,
+    /// An estimate of the memory that this node keeps allocated.
+    pub resident_bytes: u64,
     pub body: Body,
 }
 
@@ -51,9 +52,7 @@ pub struct Summary {
 
 pub enum Body {
     Loaded(Content),
-    /// Also holds the first loaded copy of the page. While that is cached, a reader follows the
-    /// pointer instead of searching the cache.
-    Stored(PageLocation, OnceLock<Weak<Node>>),
+    Stored(PageLocation),
 }
 
 pub enum Content {
@@ -62,8 +61,6 @@ pub enum Content {
     Branch {
         left: Arc<Node>,
         right: Arc<Node>,
-        /// See [`Node::get_resident_bytes`].
-        resident_bytes: u64,
     },
 }
 
@@ -96,6 +93,7 @@ impl Node {
         let (first_key, row_bytes) = (InlineKey::from_slice(first_row.key), bytes.len() as u64);
         Arc::new(Node {
             summary: Summary { hash, first_key, critical_bit, row_bytes },
+            resident_bytes: NODE_BYTES + row_bytes + 2 * ALLOCATION_OVERHEAD_BYTES,
             body: Body::Loaded(Content::Rows(bytes.into())),
         })
     }
@@ -118,40 +116,16 @@ impl Node {
             critical_bit,
             row_bytes: left.summary.row_bytes + right.summary.row_bytes,
         };
-        let resident_bytes = NODE_BYTES + left.get_resident_bytes() + right.get_resident_bytes();
+        let resident_bytes = NODE_BYTES + left.resident_bytes + right.resident_bytes;
         Arc::new(Node {
             summary,
-            body: Body::Loaded(Content::Branch { left, right, resident_bytes }),
+            resident_bytes,
+            body: Body::Loaded(Content::Branch { left, right }),
         })
     }
 
     pub fn create_stored(PageReference { summary, location }: PageReference) -> Arc<Node> {
-        Arc::new(Node { summary, body: Body::Stored(location, OnceLock::new()) })
-    }
-
-    /// Links a stored node to `page`, a loaded copy of its subtree, unless it has a link.
-    pub fn link_page(&self, page: &Arc<Node>) {
-        if let Body::Stored(_, link) = &self.body {
-            link.get_or_init(|| Arc::downgrade(page));
-        }
-    }
-
-    /// Returns the page of [`Node::link_page`] if it is still in memory.
-    #[inline]
-    pub fn find_linked_page(&self) -> Option<Arc<Node>> {
-        let Body::Stored(_, link) = &self.body else { return None };
-        link.get()?.upgrade()
-    }
-
-    /// Returns an estimate of the memory that this node keeps allocated.
-    pub fn get_resident_bytes(&self) -> u64 {
-        match self.body {
-            Body::Loaded(Content::Branch { resident_bytes, .. }) => resident_bytes,
-            Body::Loaded(Content::Rows(_)) => {
-                NODE_BYTES + self.summary.row_bytes + 2 * ALLOCATION_OVERHEAD_BYTES
-            }
-            Body::Stored(..) => NODE_BYTES,
-        }
+        Arc::new(Node { summary, resident_bytes: NODE_BYTES, body: Body::Stored(location) })
     }
 
     pub fn get_first_key(&self) -> &[u8] {

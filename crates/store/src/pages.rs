@@ -59,7 +59,7 @@ struct ResidentBytesWeighter;
 
 impl Weighter<CacheKey, Arc<Node>> for ResidentBytesWeighter {
     fn weight(&self, _: &CacheKey, node: &Arc<Node>) -> u64 {
-        node.get_resident_bytes() + CACHE_ENTRY_BYTES
+        node.resident_bytes + CACHE_ENTRY_BYTES
     }
 }
 
@@ -85,7 +85,7 @@ impl Deref for LoadedContent<'_> {
             Self::Borrowed(content) => content,
             Self::Page(root) => match &root.body {
                 Body::Loaded(content) => content,
-                Body::Stored(..) => unreachable!("no page consists of a single page reference"),
+                Body::Stored(_) => unreachable!("no page consists of a single page reference"),
             },
         }
     }
@@ -117,7 +117,7 @@ impl PageReader {
     pub fn load_content<'a>(&self, node: &'a Node) -> Result<LoadedContent<'a>> {
         match &node.body {
             Body::Loaded(content) => Ok(LoadedContent::Borrowed(content)),
-            Body::Stored(location, _) => self.load_page(node, location).map(LoadedContent::Page),
+            Body::Stored(location) => self.load_page(node, location).map(LoadedContent::Page),
         }
     }
 
@@ -126,7 +126,7 @@ impl PageReader {
     pub fn take_content<'a>(&self, node: &'a Node) -> Result<LoadedContent<'a>> {
         match &node.body {
             Body::Loaded(content) => Ok(LoadedContent::Borrowed(content)),
-            Body::Stored(location, _) => match self.cache.remove(&get_cache_key(location)) {
+            Body::Stored(location) => match self.cache.remove(&get_cache_key(location)) {
                 Some((_, root)) => Ok(LoadedContent::Page(root)),
                 None => self.read_checked_page(node, location).map(LoadedContent::Page),
             },
@@ -136,7 +136,7 @@ impl PageReader {
     /// Returns the two subtrees of a node that has several rows.
     pub fn load_children(&self, branch: &Node) -> Result<[Arc<Node>; 2]> {
         match &*self.load_content(branch)? {
-            Content::Branch { left, right, .. } => Ok([left.clone(), right.clone()]),
+            Content::Branch { left, right } => Ok([left.clone(), right.clone()]),
             Content::Rows(bytes) => {
                 let halves = split_rows(bytes, branch.summary.critical_bit);
                 Ok(halves.map(|half| build_tree(half).expect("rows differ in their critical bit")))
@@ -146,13 +146,10 @@ impl PageReader {
 
     /// Returns the subtree of `node`, which is stored at `location`.
     pub fn load_page(&self, node: &Node, location: &PageLocation) -> Result<Arc<Node>> {
-        if let Some(root) =
-            node.find_linked_page().or_else(|| self.cache.get(&get_cache_key(location)))
-        {
+        if let Some(root) = self.cache.get(&get_cache_key(location)) {
             return Ok(root);
         }
         let root = self.read_checked_page(node, location)?;
-        node.link_page(&root);
         self.cache_page(location, root.clone());
         Ok(root)
     }

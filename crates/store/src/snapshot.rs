@@ -110,14 +110,14 @@ impl Snapshot {
     fn find_value(&self, mut node: &Node, key: &[u8]) -> Result<Option<Vec<u8>>> {
         loop {
             match &node.body {
-                Body::Loaded(Content::Branch { left, right, .. }) => {
+                Body::Loaded(Content::Branch { left, right }) => {
                     node = if get_bit(key, node.summary.critical_bit) { right } else { left };
                 }
                 _ if !node.shares_prefix(key) => return Ok(None),
                 Body::Loaded(Content::Rows(bytes)) => {
                     return Ok(find_row(bytes, key).map(|row| row.value.to_vec()));
                 }
-                Body::Stored(location, _) => {
+                Body::Stored(location) => {
                     return self.find_value(&*self.pages.load_page(node, location)?, key);
                 }
             }
@@ -143,7 +143,7 @@ impl Snapshot {
                     .take(max_rows - rows.len());
                 rows.extend(matches.map(|row| (row.key.to_vec(), row.value.to_vec())));
             }
-            Content::Branch { left, right, .. } => {
+            Content::Branch { left, right } => {
                 if right.get_first_key() > &range.start[..] {
                     self.collect_rows(left, range, max_rows, rows)?;
                 }
@@ -200,7 +200,7 @@ impl Prover<'_> {
         }
         match &*self.pages.load_content(node)? {
             Content::Rows(bytes) => self.prove_rows(bytes),
-            Content::Branch { left, right, .. } => {
+            Content::Branch { left, right } => {
                 if right.get_first_key() > &self.range.start[..] {
                     self.prove_subtree(left)?;
                 } else {

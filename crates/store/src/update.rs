@@ -61,7 +61,7 @@ impl Merger<'_> {
         let start = self.builder.get_position();
         match &*self.pages.take_content(node)? {
             Content::Rows(bytes) => self.merge_rows(bytes, changes),
-            Content::Branch { left, right, .. } => {
+            Content::Branch { left, right } => {
                 let bit = node.summary.critical_bit;
                 let left_count = changes.partition_point(|(key, _)| !get_bit(key, bit));
                 let fits_page = node.summary.row_bytes <= MAX_PAGE_BYTES as u64;

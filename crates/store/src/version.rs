@@ -91,7 +91,7 @@ impl Version {
     }
 
     pub fn get_dirty_bytes(&self) -> u64 {
-        self.get_trees().into_iter().flatten().map(|root| root.get_resident_bytes()).sum()
+        self.get_trees().into_iter().flatten().map(|root| root.resident_bytes).sum()
     }
 
     pub fn create_snapshot(&self, tree: &Tree) -> Snapshot {
