@@ -21,14 +21,28 @@ Slow disks reproduce the error. We replaced the validators' `fsync` and `fdatasy
 | 800 ms | 236 s in one run, not recorded in the other |
 | 1,000 ms | Timeout after 300 s in both |
 
-A process starts with the normal view timeouts, and each doubling takes about six abandoned views. At 1,000 ms, start-up until the first
+A process started with the normal view timeouts, and each doubling took about six abandoned views. At 1,000 ms, start-up until the first
 view took 46 s and each view about 9 s. At 800 ms, blocks became final after three doublings, at 0.2 per second. A running network has
 already paid these costs. That rate is below the incident's, so disk latency is a plausible cause of the incident but not a proven one.
 
-## Decision
+## Options
 
-The rule is unchanged. Doubling sooner after a very slow view would shorten such starts, but could also lengthen the timeouts after a
-partition, and with them the failover. We did not build it.
+| Option | Verdict |
+|---|---|
+| Double sooner after a very slow view | Not built: a partition would lengthen the timeouts too, and with them the failover |
+| Measure the disk once at start-up | Not built: one slow sample would last for hundreds of blocks |
+| Follow the time that creating each view's journal file takes | Chosen. No crash or partition affects it, and one fast creation undoes it |
 
-While the timeouts still grow, a gap between blocks can exceed the client's 20 s timeout. `devnet up` then fails with "no quorum" as it
-authorizes the watchers.
+With only that change, the first block still came in view 7. The library creates its proposal cache with the first block that it
+stores, and each leader in turn missed its view for that. The cache is now created before the engine starts.
+
+`devnet up` with four validators, an executor and a watcher, syncs of 0 to 2 s, on a busy machine, three runs each:
+
+| Build | Until it sees a new block | Result |
+|---|--:|---|
+| 0.2.0 | over 250 s | All failed: one timeout, and twice "no quorum" |
+| Timeouts follow the disk, and the [longer notarization timeout](failover.md) | 249, 224, 217 s | Ready after 320, 306, 289 s |
+| The cache is also created first | 164, 167, 156 s | Ready after 237, 259, 247 s |
+
+In the first of the last three runs, 92 s passed before the first certificate, nearly all in opening storage: the library creates
+files one at a time, with three syncs each. A block then took about 12 s, so slower disks can still exceed the client's 20 s timeout.
