@@ -7,7 +7,7 @@ use crate::committee::{Certificate, Committee, PeerKey};
 use crate::guard::outbox::{CertificateInbox, VoteOutbox};
 use crate::hooks::{ConsensusHooks, broadcast_vote};
 use crate::leader_monitor::LeaderMonitor;
-use crate::network::{ConnectionList, MAILBOX_SIZE, Oracle, Sender};
+use crate::network::{ConnectionCheck, MAILBOX_SIZE, Oracle, Sender};
 use crate::observer::{ObservedReporter, Observer};
 use crate::timeouts::{TimeoutScale, ViewTimeouts};
 use crate::{Application, Runtime, handle::SharedState, pacer::Pacer, wire::Digest};
@@ -39,7 +39,7 @@ pub(crate) struct EngineFactory<A> {
     pub hooks: Arc<dyn ConsensusHooks>,
     pub timeouts: ViewTimeouts,
     pub timeout_scale: Arc<TimeoutScale>,
-    pub list_connections: ConnectionList,
+    pub is_connected: ConnectionCheck,
 }
 
 /// What is specific to the engine of one epoch.
@@ -135,7 +135,7 @@ impl<A: Application> EngineFactory<A> {
             committee,
             local_key: self.shared.local_key.clone(),
             timeout_scale: self.timeout_scale.clone(),
-            list_connections: self.list_connections.clone(),
+            is_connected: self.is_connected.clone(),
             outbox,
             views: Default::default(),
         });

@@ -2,7 +2,7 @@
 
 use crate::committee::{Committee, PeerKey};
 use crate::guard::{scheme::Scheme, tip::Tip};
-use crate::{ConsensusError, ConsensusStatus, VotingState, quorum_lag::QuorumLag};
+use crate::{ConsensusError, ConsensusStatus, VotingState};
 use commonware_consensus::types::{Epoch, FixedEpocher};
 use commonware_cryptography::certificate::{Provider, Scoped};
 use gerdt_types::certificate::{ConsensusKey, FinalityVerifier};
@@ -25,11 +25,6 @@ impl ConsensusHandle {
     pub fn is_caught_up(&self) -> bool {
         let status = self.0.status.lock();
         status.voting == VotingState::Voting && status.is_execution_current()
-    }
-
-    /// Returns the height that a quorum reports as executed, if it needs a lagging peer.
-    pub fn get_lagging_quorum_height(&self) -> Option<Height> {
-        self.0.quorum_lag.lock().executed_height
     }
 
     /// Returns the validators of the current epoch.
@@ -81,7 +76,6 @@ pub(crate) struct SharedState {
     verifier: Mutex<Arc<FinalityVerifier>>,
     /// The decoded form of the validator sets in use, by index.
     committees: Mutex<BTreeMap<u32, Arc<Committee>>>,
-    pub quorum_lag: Mutex<QuorumLag>,
     pub tip: Mutex<Tip>,
     /// The peers whose latest survey reply named no validator set change that this node lacks.
     pub backfill_peers: Mutex<BTreeSet<PeerKey>>,
@@ -107,7 +101,6 @@ impl SharedState {
             consensus_keys: Mutex::default(),
             verifier: Mutex::new(FinalityVerifier::new(genesis)?.into()),
             committees: Mutex::default(),
-            quorum_lag: Mutex::default(),
             tip: Mutex::default(),
             backfill_peers: Mutex::default(),
             status: Mutex::default(),

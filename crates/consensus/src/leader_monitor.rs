@@ -9,7 +9,7 @@
 
 use crate::committee::{Committee, PeerKey, decode_key};
 use crate::guard::outbox::VoteOutbox;
-use crate::{network::ConnectionList, timeouts::TimeoutScale};
+use crate::{network::ConnectionCheck, timeouts::TimeoutScale};
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use std::time::{Duration, SystemTime};
@@ -23,7 +23,7 @@ pub(crate) struct LeaderMonitor {
     pub committee: Arc<Committee>,
     pub local_key: PeerKey,
     pub timeout_scale: Arc<TimeoutScale>,
-    pub list_connections: ConnectionList,
+    pub is_connected: ConnectionCheck,
     pub outbox: VoteOutbox,
     pub views: Mutex<ViewHistory>,
 }
@@ -70,7 +70,7 @@ impl LeaderMonitor {
         }
         let Some((leader, deadline)) = &views.awaited_leader else { return };
         let leader_view = self.outbox.get_certified_view(leader).saturating_add(1);
-        let is_connected = (self.list_connections)().is_none_or(|peers| peers.contains(leader));
+        let is_connected = (self.is_connected)(leader);
         if !is_connected || leader_view < views.overdue_view {
             debug!(view = views.current_view, leader_view, is_connected, "skipping the leader");
             self.timeout_scale.advance_clock(*deadline, now);

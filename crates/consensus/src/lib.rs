@@ -37,7 +37,6 @@ mod observer;
 mod pacer;
 mod peer_channel;
 mod peer_set;
-mod quorum_lag;
 pub mod runtime;
 pub mod simulation;
 mod status;

@@ -16,8 +16,8 @@ pub(crate) type Oracle = lookup::Oracle<PeerKey>;
 pub(crate) type Sender<E> = lookup::Sender<PeerKey, E>;
 pub(crate) type Receiver = lookup::Receiver<PeerKey>;
 pub(crate) type Channel<E> = (Sender<E>, Receiver);
-/// Returns the connected peers, or `None` if it was called too often in one instant.
-pub(crate) type ConnectionList = Arc<dyn Fn() -> Option<Vec<PeerKey>> + Send + Sync>;
+/// Returns whether a connection to the peer is open.
+pub(crate) type ConnectionCheck = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
 
 /// The capacity of the library's internal queues, including each peer's send queue.
 pub(crate) const MAILBOX_SIZE: NonZeroUsize = NZUsize!(512);
@@ -36,7 +36,7 @@ pub(crate) enum ChannelKind {
     Blocks,
     BlockRequests,
     Survey,
-    /// Carries no messages; see [`create_connection_list`].
+    /// Carries no messages; see [`create_connection_check`].
     Connections,
     Application(u8),
 }
@@ -62,9 +62,11 @@ pub(crate) fn register_channel<E: Runtime>(
 }
 
 /// The library lists its connections only as the recipients of a broadcast. That counts toward a
-/// channel's rate, so the list has its own.
-pub(crate) fn create_connection_list<E: Runtime>((sender, _): Channel<E>) -> ConnectionList {
-    Arc::new(move || sender.clone().check(Recipients::All).ok().map(|all| all.recipients()))
+/// channel's rate, so the check has its own.
+pub(crate) fn create_connection_check<E: Runtime>((sender, _): Channel<E>) -> ConnectionCheck {
+    Arc::new(move |peer| {
+        sender.clone().check(Recipients::All).ok().is_none_or(|all| all.recipients().contains(peer))
+    })
 }
 
 pub(crate) fn create_network<E: Runtime>(

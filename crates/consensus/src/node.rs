@@ -5,11 +5,10 @@ use crate::delivery::{Delivery, DeliveryQueue};
 use crate::guard::{survey::Surveyor, tip::Tip};
 use crate::hooks::{ConsensusHooks, HonestHooks};
 use crate::network::{
-    ChannelKind, Network, create_connection_list, create_network, register_channel,
+    ChannelKind, Network, create_connection_check, create_network, register_channel,
 };
 use crate::peer_channel::{PeerReceiver, PeerSender, start_peer_channel};
 use crate::peer_set::PeerSet;
-use crate::quorum_lag::track_quorum_lag;
 use crate::timeouts::{TimeoutScale, ViewTimeouts};
 use crate::{Application, ConsensusError, ConsensusHandle, Runtime};
 use crate::{committee::decode_key, engine::EngineFactory, handle::SharedState};
@@ -129,34 +128,30 @@ impl<E: Runtime> Consensus<E> {
         let kinds =
             [ChannelKind::Votes, ChannelKind::Certificates, ChannelKind::CertificateRequests];
         let (router, unrouted_votes) = EpochRouter::start(&context, kinds.map(&mut open_channel));
-        let list_connections = create_connection_list(open_channel(ChannelKind::Connections));
         let timeouts = ViewTimeouts::new(shared.block_interval);
         let timeout_scale = TimeoutScale::new(timeouts.leader, context.current()).into();
         let epochs = EpochRunner {
             context: context.child("epochs"),
             factory: EngineFactory {
                 application,
-                shared: shared.clone(),
+                shared,
                 marshal,
                 oracle: peers.get_oracle(),
                 hooks,
                 timeouts,
                 timeout_scale,
-                list_connections: list_connections.clone(),
+                is_connected: create_connection_check(open_channel(ChannelKind::Connections)),
             },
             router,
             surveyor: surveyor.clone(),
             membership: membership.clone(),
         };
-        let (server, survey_membership) = (surveyor.clone(), membership.clone());
-        let survey = async move { server.serve_peers(survey_receiver, &survey_membership).await };
+        let survey_membership = membership.clone();
+        let survey = async move { surveyor.serve_peers(survey_receiver, &survey_membership).await };
 
         let (task_name, result) = select! {
             _ = network.start() => ("network", Ok(Ok(()))),
             _ = peers.run_dialing_cycle(&context) => ("dialing", Ok(Ok(()))),
-            _ = track_quorum_lag(&context, &shared, &surveyor, &list_connections) => {
-                ("lag reports", Ok(Ok(())))
-            },
             result = context.child("delivery").spawn(|_| delivery.run()) => ("delivery", result),
             result = context.child("survey").spawn(|_| survey) => ("survey", result),
             result = context.child("epochs").spawn(|_| epochs.run(unrouted_votes)) => {

@@ -25,8 +25,6 @@ const MAX_SPECULATIVE_BLOCK_COUNT: u64 = 4;
 const PARENT_STATE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A voter may compute a root this much later than its leader and still vote well within the view.
 const TOLERATED_VOTE_DELAY: Duration = Duration::from_millis(500);
-/// The blocks that a quorum may have left to execute before leaders add no more work.
-const MAX_QUORUM_LAG_BLOCKS: u64 = 3;
 /// Fewer signatures than this are not worth another thread.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
@@ -50,13 +48,6 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         if let Some(payload) = self.activation.propose_activation(&self.node, &parent) {
             return Some(payload);
         }
-        let quorum_height = self.node.get_consensus().get_lagging_quorum_height();
-        if quorum_height
-            .is_some_and(|height| height < parent.height.saturating_sub(MAX_QUORUM_LAG_BLOCKS))
-        {
-            let state = self.choose_commitment(None, parent.state);
-            return Some(Payload { state, drained: [false; 4], transactions: Vec::new() });
-        }
         let parent_state = tokio::select! {
             biased;
             state = self.compute_commitment(parent.height, ancestors.clone()) => Some(state),
@@ -66,7 +57,9 @@ impl<E: Runtime> Application for LedgerApplication<E> {
             (self.select_transactions(ancestors, parent_state.is_some()).await)
                 .map_err(|error| self.node.report_fault(error))
                 .ok()?;
-        let state = self.choose_commitment(parent_state, parent.state);
+        let state = self.choose_commitment(parent_state);
+        let state =
+            state.filter(|state| state.height > parent.state.height).unwrap_or(parent.state);
         if self.get_executed_height() > parent.height {
             // Another child of the parent is already final.
             return None;
@@ -135,26 +128,11 @@ impl<E: Runtime> LedgerApplication<E> {
 
     /// Returns the newest state that voters can check in time. Release 0.1.0 checks only final
     /// states, and a parent can depend on its child to become final.
-    fn choose_commitment(
-        &self,
-        parent_state: Option<StateCommitment>,
-        inherited_state: StateCommitment,
-    ) -> StateCommitment {
+    fn choose_commitment(&self, parent_state: Option<StateCommitment>) -> Option<StateCommitment> {
         let parent_state = parent_state.filter(|_| !is_version_1(&self.node));
         let mut commitments = self.commitments.lock();
         let released = commitments.release_commitments(self.context.current());
-        let mut state = parent_state.filter(|_| !commitments.has_held_root()).or(released);
-        if let Some(quorum_height) = self.node.get_consensus().get_lagging_quorum_height()
-            && state.is_some_and(|state| state.height > quorum_height)
-        {
-            let height = quorum_height.min(self.get_executed_height());
-            state = self
-                .node
-                .get_executor()
-                .get_root(height)
-                .map(|root| StateCommitment { height, root });
-        }
-        state.filter(|state| state.height > inherited_state.height).unwrap_or(inherited_state)
+        parent_state.filter(|_| !commitments.has_held_root()).or(released)
     }
 
     /// Applies `blocks` in the background, so that execution overlaps the two rounds of votes.

@@ -35,8 +35,6 @@ enum SurveyMessage {
     EpochEnded,
     /// The first validator set change that the requester lacks.
     Change(FinalityProof),
-    /// The sender's executed height, or `None` once it has caught up. Releases before 0.3.0 ignore it.
-    ExecutionLag(Option<u64>),
 }
 
 /// The unverified replies to the survey in progress, at most one per peer.
@@ -118,11 +116,6 @@ impl<E: Runtime> Surveyor<E> {
         );
     }
 
-    /// Sends a report for [`crate::quorum_lag`]. A new channel would disconnect older releases.
-    pub fn broadcast_lag(&self, executed_height: Option<u64>) {
-        self.send_message(Recipients::All, SurveyMessage::ExecutionLag(executed_height));
-    }
-
     /// Handles the peers' messages until the network stops.
     pub async fn serve_peers(
         &self,
@@ -158,9 +151,6 @@ impl<E: Runtime> Surveyor<E> {
                 Ok(SurveyMessage::Change(proof)) => {
                     self.shared.backfill_peers.lock().remove(&peer);
                     membership.add_change(proof, Some(peer)).await?
-                }
-                Ok(SurveyMessage::ExecutionLag(height)) => {
-                    self.shared.quorum_lag.lock().record_report(peer, height);
                 }
                 Err(_) => {}
             }

@@ -234,20 +234,3 @@ fn a_late_payload_becomes_an_empty_block_only_while_execution_lags() {
         });
     }
 }
-
-#[test]
-fn a_lagging_peer_limits_leaders_only_while_the_quorum_needs_it() {
-    run_cluster(11, create_genesis(4, 1000), async |cluster| {
-        cluster.wait_for_blocks(3).await;
-        let handle = cluster.nodes[2].get_handle();
-        cluster.nodes[0].application.0.lock().is_syncing = true;
-        measure_gaps_ms(cluster, 6).await;
-        assert_eq!(handle.get_lagging_quorum_height(), None);
-
-        cluster.nodes[1].host.kill_process();
-        let expected = Some(cluster.nodes[0].get_height());
-        cluster.wait_until(|| handle.get_lagging_quorum_height() == expected).await;
-        cluster.nodes[0].application.0.lock().is_syncing = false;
-        cluster.wait_until(|| handle.get_lagging_quorum_height().is_none()).await;
-    });
-}
