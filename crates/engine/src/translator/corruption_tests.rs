@@ -9,7 +9,7 @@ mod generator;
 use std::cell::RefCell;
 
 use gerdt_vm::MachineConfig;
-use gerdt_vm::assembler::build_elf;
+use gerdt_vm::assembler::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -22,35 +22,43 @@ use crate::{
 const PROLOGUE_BYTES: usize = 160;
 const EPILOGUE_BYTES: usize = 40;
 
+type Corruption = Box<dyn FnMut(&MachineCode, &mut [u8]) -> bool>;
+
 thread_local! {
-    /// Chooses the bits to flip in this thread's translations.
-    static CORRUPTION_RNG: RefCell<Option<ChaCha8Rng>> = const { RefCell::new(None) };
+    /// Alters this thread's translations until it returns false. Each rejection causes another translation.
+    static CORRUPTION: RefCell<Option<Corruption>> = const { RefCell::new(None) };
+}
+
+pub fn corrupt_image(machine_code: &MachineCode, bytes: &mut [u8]) {
+    CORRUPTION
+        .with_borrow_mut(|corruption| corruption.take_if(|corrupt| !corrupt(machine_code, bytes)));
 }
 
 /// Flips a bit of `bytes`, except in the prologue and the epilogues, which the proof trusts.
-pub fn corrupt_image(MachineCode { image, trampoline, .. }: &MachineCode, bytes: &mut [u8]) {
+fn flip_random_bit(
+    MachineCode { image, trampoline, .. }: &MachineCode,
+    bytes: &mut [u8],
+    rng: &mut ChaCha8Rng,
+) {
     let exits = image.hints.iter().filter(|(_, hint)| matches!(hint, Hint::Exit));
     let mut trusted_ranges = (exits.map(|&(offset, _)| (offset, EPILOGUE_BYTES)))
         .chain([(image.get_offset(trampoline.fault_exit), EPILOGUE_BYTES)])
         .chain([(image.get_offset(trampoline.entry), PROLOGUE_BYTES)])
         .map(|(start, length)| start..start + length);
-    CORRUPTION_RNG.with_borrow_mut(|rng| {
-        // Each rejection causes another translation, which must not be corrupted for ever.
-        rng.take_if(|rng| rng.random_ratio(1, 3));
-        let Some(rng) = rng else { return };
-        // Most of an image is tables, whose entries differ little.
-        let end = if rng.random_ratio(1, 10) { bytes.len() } else { image.code.len() };
-        let offset = rng.random_range(0..end);
-        if !trusted_ranges.any(|range| range.contains(&offset)) {
-            bytes[offset] ^= 1 << rng.random_range(0..8);
-        }
-    });
+    // Most of an image is tables, whose entries differ little.
+    let end = if rng.random_ratio(1, 10) { bytes.len() } else { image.code.len() };
+    let offset = rng.random_range(0..end);
+    if !trusted_ranges.any(|range| range.contains(&offset)) {
+        bytes[offset] ^= 1 << rng.random_range(0..8);
+    }
 }
 
 /// Returns the output and the number of rejected translations.
-fn run_program(elf: &[u8], engine: Engine) -> (JobOutput, u64) {
+fn run_program(elf: &[u8], engine: Engine, skips_drafts: bool) -> (JobOutput, u64) {
     let program = LoadedProgram::load(elf, engine).unwrap();
-    program.skip_drafts();
+    if skips_drafts {
+        program.skip_drafts();
+    }
     let config = MachineConfig {
         step_limit: 600_000,
         memory_bytes: generator::MEMORY_BYTES,
@@ -62,21 +70,49 @@ fn run_program(elf: &[u8], engine: Engine) -> (JobOutput, u64) {
     (execution.compute_trace(&Cancellation::default()).unwrap(), program.get_rejection_count())
 }
 
-/// `GERDT_FUZZ_SCALE` multiplies the number of programs.
+/// `GERDT_SEEDS=START..END` replaces the seeds.
 #[test]
 fn corrupted_translations_change_no_result() {
-    let scale = std::env::var("GERDT_FUZZ_SCALE").map_or(1, |scale| scale.parse().unwrap());
+    let range = std::env::var("GERDT_SEEDS").unwrap_or("0..150".into());
+    let (start, end) = range.split_once("..").expect("GERDT_SEEDS is START..END");
+    let [start, end]: [u64; 2] = [start, end].map(|seed| seed.parse().unwrap());
     let mut rejection_count = 0;
-    for seed in 0..100 * scale {
+    for seed in start..end {
+        println!("seed {seed}");
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let elf = build_elf(&generator::generate_code(&mut rng, false), &[7; 20_000]);
-        CORRUPTION_RNG.set(Some(rng));
-        let (output, count) = run_program(&elf, Engine::default());
-        assert_eq!(output, run_program(&elf, Engine::Interpreter).0, "seed {seed}");
+        CORRUPTION.set(Some(Box::new(move |machine_code, bytes| {
+            flip_random_bit(machine_code, bytes, &mut rng);
+            rng.random_ratio(2, 3)
+        })));
+        let (output, count) = run_program(&elf, Engine::default(), seed % 2 == 0);
+        assert_eq!(output, run_program(&elf, Engine::Interpreter, false).0, "seed {seed}");
         rejection_count += count;
     }
     assert!(
-        rejection_count > 50 * scale || Engine::default() == Engine::Interpreter,
+        3 * rejection_count > 2 * (end - start) || Engine::default() == Engine::Interpreter,
         "{rejection_count}"
     );
+}
+
+/// The proof matches these instructions as a pattern, so it must check every field of each.
+#[test]
+fn no_bit_of_a_table_lookup_changes_the_result() {
+    const LOOKUP_BITS: usize = 8 * 32;
+    let mut code = vec![lui(S0, 16), andi(A1, A0, 24), add(A1, A1, S0), jalr(ZERO, A1, 16)];
+    code.extend(
+        (0..4).flat_map(|index| [addi(A0, A0, 8 + 32 * index), jal(ZERO, -16 - 8 * index)]),
+    );
+    let elf = build_elf(&code, &[]);
+    let (expected, _) = run_program(&elf, Engine::Interpreter, false);
+    for index in 0..2 * LOOKUP_BITS {
+        CORRUPTION.set(Some(Box::new(move |MachineCode { image, .. }, bytes| {
+            let mut lookups =
+                image.hints.iter().filter(|(_, hint)| matches!(hint, Hint::TableLookup));
+            let (offset, _) = lookups.nth(index / LOOKUP_BITS).unwrap();
+            bytes[offset + index % LOOKUP_BITS / 8] ^= 1 << (index % 8);
+            false
+        })));
+        assert_eq!(run_program(&elf, Engine::default(), false).0, expected, "bit {index}");
+    }
 }

@@ -43,6 +43,7 @@ impl TableLookup {
             && (offset_mask.is_multiple_of(4) && entry_count.is_power_of_two())
             && [base.op0_register(), base.memory_base()] == [scratch, Register::RIP]
             && (jump.op0_kind() == OpKind::Memory && !jump.has_segment_prefix())
+            && jump.memory_displacement64() == 0
             && (jump.memory_base(), jump.memory_index(), jump.memory_index_scale())
                 == (scratch, pc, 2);
         require(is_lookup, "a table lookup has unexpected instructions")?;

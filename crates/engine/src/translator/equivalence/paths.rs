@@ -38,6 +38,8 @@ struct Path {
     host: Host,
     /// Whether the path may end in a call.
     has_stack_space: bool,
+    /// Whether the path must end in a call or an exit, because no return address is left.
+    is_stack_empty: bool,
 }
 
 /// The translator's untrusted description of its image. The keys are host addresses.
@@ -108,21 +110,21 @@ impl<'a> Prover<'a> {
         self.previous_switch = None;
         let first_index = self.obligations.len();
         addresses.iter().try_for_each(|&address| self.prove_start(contract, address))?;
-        self.prove_obligations(first_index)
+        self.prove_obligations(first_index, false)
     }
 
     /// Proves the code at `return_address`, which follows the trampoline's call.
     pub fn prove_trampoline(&mut self, return_address: u64) -> Proof {
         let (index, _) = self.obligations.insert_full(Obligation::Return(return_address));
-        self.prove_obligations(index)
+        self.prove_obligations(index, true)
     }
 
-    fn prove_obligations(&mut self, first_index: usize) -> Proof {
+    fn prove_obligations(&mut self, first_index: usize, is_stack_empty: bool) -> Proof {
         for index in first_index.. {
             match self.obligations.get_index(index) {
                 Some(&Obligation::Return(address)) => {
                     let path = self.create_path(&Contract::RETURN, address)?;
-                    self.pending_paths.push(Path { has_stack_space: true, ..path });
+                    self.pending_paths.push(Path { has_stack_space: true, is_stack_empty, ..path });
                     self.prove_pending_paths()?;
                 }
                 Some(&Obligation::CallTable(lookup)) => self.prove_call_table(lookup)?,
@@ -135,7 +137,7 @@ impl<'a> Prover<'a> {
     fn create_path(&mut self, contract: &Contract, address: u64) -> Proof<Path> {
         let (guest, host) =
             contract.create_states(address, &self.variables, &self.host_code, &mut self.terms)?;
-        Ok(Path { guest, host, has_stack_space: false })
+        Ok(Path { guest, host, has_stack_space: false, is_stack_empty: false })
     }
 
     fn prove_start(&mut self, contract: &Contract, address: u64) -> Proof {
@@ -212,6 +214,7 @@ impl<'a> Prover<'a> {
 
     fn push_return_address(&mut self, path: &mut Path) -> Proof {
         self.obligations.insert(Obligation::Return(path.host.address));
+        path.is_stack_empty = false;
         require(std::mem::take(&mut path.has_stack_space), "a call does not check the stack")
     }
 
@@ -229,6 +232,7 @@ impl<'a> Prover<'a> {
     }
 
     fn prove_end(&mut self, path: &mut Path, contract: &Contract) -> Proof {
+        require(!path.is_stack_empty, "the stack has no return address")?;
         self.synchronize_guest(path, contract.pending_steps)?;
         contract.prove_registers(&path.guest, &path.host, &self.host_code, &mut self.terms)
     }
@@ -299,8 +303,8 @@ impl<'a> Prover<'a> {
         let lookup = TableLookup::decode(&mut path.host, &mut self.host_code)?;
         let pc = path.host[lookup.pc].ok_or(UNDEFINED)?;
         if lookup.is_call {
-            self.prove_end(path, get_call_contract(&lookup))?;
             self.push_return_address(path)?;
+            self.prove_end(path, get_call_contract(&lookup))?;
             self.obligations.insert(Obligation::CallTable(lookup));
             return require(pc == path.guest.registers[PC], MESSAGE);
         }
