@@ -2,7 +2,7 @@
 
 use super::Distribution;
 use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use gerdt_client::{BatchError, BatchRequest, Client, Signer, WriteError};
 use gerdt_formats::JobList;
 use gerdt_types::{AccountId, BatchNumber, tables::Workers};
@@ -103,10 +103,7 @@ impl BenchNetwork {
 
     /// Submits `request`, and repeats that until the timeout while its outcome is unknown.
     pub async fn submit_batch(&self, request: &BatchRequest) -> Result<BatchNumber> {
-        let submission = submit_until_decided(&self.client, &self.submitter, request);
-        tokio::time::timeout(self.timeout, submission)
-            .await
-            .context("the batch was not added within --timeout")?
+        submit_until_decided(&self.client, &self.submitter, request, self.timeout).await
     }
 
     /// Waits until the batch is settled or the timeout has passed, logging progress.
@@ -171,15 +168,17 @@ impl BenchNetwork {
     }
 }
 
-/// Submits `request`, and repeats that while its outcome is unknown.
+/// Submits `request`, and repeats that until `timeout` while its outcome is unknown.
 pub(super) async fn submit_until_decided(
     client: &Client,
     signer: &Signer,
     request: &BatchRequest,
+    timeout: Duration,
 ) -> Result<BatchNumber> {
+    let start = Instant::now();
     loop {
         match client.submit_batch(signer, request, drop).await {
-            Err(BatchError::Write(WriteError::Unknown(error))) => {
+            Err(BatchError::Write(WriteError::Unknown(error))) if start.elapsed() < timeout => {
                 info!("submitting again: {error}");
             }
             result => return Ok(result?.number),

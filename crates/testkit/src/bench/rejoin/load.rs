@@ -107,7 +107,9 @@ impl Load {
             programs: self.list.programs.clone(),
             verifiers: vec![self.signer.get_account()],
         };
-        let number = submit_until_decided(&self.client, &self.signer, &request).await?;
+        // The benchmark's own timeout ends the load.
+        let number =
+            submit_until_decided(&self.client, &self.signer, &request, Duration::MAX).await?;
         self.progress.send_modify(|progress| progress.added_batches.push(number));
         if self.flood_job_count.is_none() {
             self.client.wait_for_batch(number, |_| ()).await?;
