@@ -37,7 +37,7 @@ We planted 71 bugs in 21 files, one at a time, and ran the differential tests wi
 | 1: a load in a conditional move's arm | Not seen, because a fault only causes a rerun | Rejected |
 | 1: a slot reused too early | The translator panics | The same |
 | 2: wrong dead registers at exits | No effect now, see below | The same |
-| 1: an unlocked register in `mulx` | The default seeds no longer trigger it; the old generator's did | Rejected when triggered |
+| 1: an unlocked register in `mulx` | Wrong state with the old generator; 4,000 seeds of the new one miss it | Rejected with the old generator |
 | 1: the entry ignores a tree's facts | Wrong state | **Wrong state** in 13 of 60 programs. This code is trusted |
 
 The first round showed two faults of ours.
@@ -52,6 +52,9 @@ The first round showed two faults of ours.
 A test flips one bit of the machine code, and runs whatever the proof accepts. Its 150 seeds passed, but of about 13,000 programs one crashed and
 one gave a wrong state. Both had the same cause: the pattern for a table jump ignored the displacement. A test now flips every bit of that
 pattern. Reviewing the rest for unchecked fields also added the proof that the host stack cannot underflow.
+
+After that, 38,000 programs gave no wrong state and no crash, but six hung. In the two that we traced, the flipped bit made the code after a call return at
+once, for ever, without a guest step. The proof does not show progress, and we have not added that.
 
 ## False alarms
 

@@ -44,3 +44,23 @@ roofline: 1.0 to 1.45 per step, against 0.83 to 1.0 natively. We found almost no
 
 `double` stays at about 0.07 x native. Native floating point would have to reproduce every intermediate register and step count of the
 library routines, and no proof here could cover that. It needs a machine version with the D extension.
+
+## Result
+
+`gerdt bench vm --steps 2000000000 --repeats 5 --programs DIRECTORY`, ten processes at once on an otherwise idle 32-core machine. Geometric means
+over gcc's and clang's builds, in three alternating runs. The six held-out libraries were chosen before any change and never profiled.
+
+| Set | 2700f5d | 931d33d |
+|---|---|---|
+| Held out: CRoaring, divsufsort, libdeflate, ML-DSA, wasm3, yyjson | 0.873, 0.864, 0.859 | 0.859, 0.859, 0.867 |
+| The earlier hold-out set, now partly profiled | 0.842, 0.850, 0.855 | 0.852, 0.851, 0.855 |
+| The eight tuned libraries | 0.808, 0.814, 0.781 | 0.784, 0.781, 0.797 |
+| A new process's first 2 x 10^9 steps, median seconds: SQLite, QuickJS, Lua, zstd | 2.27, 1.37, 0.63, 0.55 | 1.35, 1.04, 0.57, 0.62 |
+
+So the later speed has not improved. The margin over the earlier 0.81 comes from a quieter machine. The held-out mean spans 0.46 (libdeflate)
+to 1.36 (yyjson). Two programs became slower:
+
+- clang's SQLite, from 0.80 to 0.61. It reaches 75 new edges after its first optimization, and the drafts have by then raised the miss limit to 22 million
+  steps. Interpreting them takes 8% of the next ten jobs. That explains part of the loss.
+- clang's stencil, from 0.76 to 0.62. The time is in translated code. It is the same without drafts, narrowed loads or the prefetcher; we have not found the cause.
+  gcc's build, which the built-in workload uses, went from 0.86 to 0.90.
