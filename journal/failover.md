@@ -3,7 +3,8 @@
 ## Problem
 
 With 33 of 100 validators killed in a full night, blocks stopped for 3.6 to 5.3 s and the client's certified height for 6.9 s. The
-target is 3 s. **It is still missed:** 3.1 to 3.3 s between finalizations, and 6.8 s at the client.
+target is 3 s. **It is still missed:** 3.1 to 3.3 s between finalizations, and 6.8 s at the client. A
+[second run](night-at-scale.md#after-020) had 2.0 and 4.3 s.
 
 We logged every proposal, vote and certificate (`gerdt_consensus=debug`) on 31 two-core validators in three sites 100 ms apart.
 30,000 short jobs with 650 KB results kept them 80 to 100% busy, and ten were killed. The longest gap was two leader timeouts of

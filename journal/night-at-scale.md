@@ -90,7 +90,7 @@ With 192 cores the benchmark printed a floor of 144 s, by which 167 s meets the 
 for a sample on which the median worker took 42 s. Running the batch once on the workers' machines gave 110 s, and 57 s for 384
 cores. We publish those. The earlier floors in this entry are the client's estimates.
 
-### The remaining misses
+### The misses of 0.2.0
 
 | Miss | Cause | Attempts |
 |---|---|---|
@@ -115,3 +115,38 @@ At 5f4af03, with production rules, a liar on a 10^12-step `scatter` job lost in 
 job was far slower. After 45 minutes the one-core defender was 40% through the third round, because each early round replays much of
 the job. It would probably have outlasted G (69 minutes) and been replayed. We did not see that: another experiment stalled the disk
 for over 20 s, and the benchmark exited on an unproven write. It now repeats batch submissions.
+
+With only the [new order of moves](flood-defense.md) (dd3edce on 0.2.0), the same flood ended in 2,952 s, all 500 at one instruction and
+within G. That is three passes. The devnet's cache of 256 MiB holds about 15 snapshots, for which the model predicts 3.7. Release 0.2.0 ran
+beside it and had eliminated nobody after 47 minutes. Of 14,728 ordinary jobs, p99 was final 16 s later than when calm and the worst 61 s:
+the defender's leases expired twice. The pool yields to jobs only between moves, and one fifteenth of the job takes longer than a
+short job's lease. We did not make moves preemptible.
+
+## After 0.2.0
+
+Prefetching halved the floor, so 96 and 192 cores now stand where 192 and 384 stood. The expected outcomes are still those of 0.1.0.
+
+| Commit | Runs |
+|---|---|
+| c11c2a2 | Seed 11 on 192 cores: calm in 94 s, the first playing storm, and the first night with 33 killed, in 106 s |
+| 8f006b8 | Rejoin and the silent storm |
+| 931d33d | The nights of seed 12, the second playing storm, the second night with 33 killed (99 s), the floods and the transfers |
+
+| Floor | Calm: 0.2.0, 931d33d | Attacked |
+|---|--:|--:|
+| 110 s | 167, 155 s | not run, 195 s |
+| 57 and 54 s | 110, 92 s | 147, 138 s |
+
+The target's "one dispute" is now the median of the attacked night on 96 cores, 15 s, where validators had time to spare. The median
+on 192 cores, 39 s, would let that night pass, but would excuse the congestion that the target is meant to bound.
+
+| Miss | Measured cause | Attempts |
+|---|---|---|
+| Calm, 96 cores, by 11 s | The sampled worker was idle for the first 5 s and then at least 94% busy until 151 s, so its work took 1.3 floors. The kernel had 5% of it while only watchers ran, and up to 31% during uploads. With 22 processes per core, 1,803 suspensions followed expired leases; with 11, none | [The core queue and S5](shared-cores.md) |
+| Calm, 192 cores, by 10 s | All jobs were checked within 86 s, and the last windows ran on [slow blocks](shared-cores.md#with-100-validators) | The same; ranking watchers later; [cheaper blocks](linear-cost.md) |
+| Attacked, 192 cores, by 10 s | Watchers get the cores after the executors, so 97% of the challenges came after 51 s. Only 48 disputes had ended at 93 s, when the checks were done, and all by 126 s. Their windows followed | [Turn hints](turn-hints.md), and a [minimum rate](storm-throttle.md) for the `dispute` lane. Not tried: checking earlier |
+| Gap with 33 killed | [The slowest of 67 votes](failover.md). In the second run six survivors saw at most 2.0 s between finalizations, but the client 4.3 s between certified heights. It saw 3.5 s with none killed | Skipping dead leaders; following the slowest voter |
+| Ordinary jobs beside a playing storm, in one run of two | Blocks took 300 to 340 ms at the throttle's minimum, and three had the `challenge` bit clear. The p99 is the worst of 96 jobs | [The throttle](storm-throttle.md) |
+| Linear CPU time | [Evicted rows](linear-cost.md), and [escalations and polls](large-storms.md#linear-cost) | In those entries |
+
+A later run overwrote the memory samples of the silent storm.
