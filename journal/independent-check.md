@@ -125,7 +125,7 @@ Release builds. Later changes to the client's queries and to state sync are not 
 | Network | Validators/Byzantine: seeds | Result |
 |---|---|---|
 | One idle 4-core machine each, 300 s | 4/0: 601, 606; 4/1: 602, 607; 5/0: 608; 7/0: 305, 610; 7/1: 603, 609 | Passed, 73 to 147 s after healing |
-| The same | 7/2: 604 | **Failed `liveness`; not fixed** |
+| The same | 7/2: 604 | **Failed `liveness`**; fixed in the third pass |
 | 11 machines in two sites 60 ms apart, 270 s | 8/1: 701 | Passed, 153 s after the load ended |
 
 The nine passing runs had 283 faults, 401 batches, 76 floods, 104 validator changes of which 30 rotated a key, 74 rejoins during a
@@ -140,8 +140,95 @@ before the verifier had claimed. The payout was right. But the withholder was th
 the job was still `upload pending` 1,290 blocks later. The guarantees now state this assumption. A fix would give the verifiers the
 upload of a job that D6 settles without them. The check is unchanged, so any run that reaches this case fails.
 
+## Third pass: upgrades, retention and gaps between blocks
+
+The promises were listed once more, by a model that wrote none of the product. The guarantees lacked upgrades and untrusted input. The history had no check of the block interval
+(T1), of `verified`, of a batch's escrow or of `is_repeat`. The load lacked batches without a verifier, cancellations, upgrades and expiry.
+The checks were written from the manual, public types and signatures. The implementation was read afterwards, to plant bugs, to diagnose
+seed 802 and for [fuzzing](fuzzing-and-libraries.md).
+
+| Question | Options | Choice |
+|---|---|---|
+| New kinds of batch | A longer cycle for the one submitter; a second submitter | A second one, so that each seed keeps its jobs and its rate of storms |
+| Outcomes without a verifier | Exempt the batch; remove the liars; challenge some jobs | An honest account challenges every second job and goes silent, which also tests P1. Only a job with no honest claim and no replay is exempt |
+| Expiry | A short retention in every run; an option | An option. Pruned rows would weaken the final checks of results and fees |
+| The old side of an upgrade | This binary on an old genesis; the released binary | The released one. This binary alone would activate its version before the first fault |
+| A healthy quorum | 2f+1 validators report that they vote; at most f are faulty by the injector's account | The second. The first would excuse a bug that keeps validators from voting |
+| The bound on a gap | The target of 3 s; the client's timeout of 20 s | 20 s, because a gap includes restarts. The test suite, which must pass on two busy cores, uses 120 s |
+
+Bugs planted in a temporary build, several to a run:
+
+| Bug | Failed checks |
+|---|---|
+| A cancellation returns no escrow | `escrows` |
+| A cancellation adds jobs under other names | `cancellations` |
+| A repeated export reports itself as the first | `payment_runs` |
+| Claims are pruned 20 blocks late; 20 blocks early | `retention`; `durability` |
+| Every job settles as verified | `verification`, `correct_payouts`, `evidence` |
+| All validators propose and vote 70 ms early | `block_interval` |
+| Harness: restarted nodes get the new binary ahead of their turn | `protocol_versions` |
+| Leaders decline for 23 s of each minute | **None in 100 s**, because an outage split both halts; `block_gaps` in 200 s |
+
+### Runs before the last changes
+
+Nineteen runs of 300 s, as release builds on a memory file system, at load averages of 28 to 144. One failed, and it is the only timeout.
+
+| Validators/Byzantine: seeds | Option | Result |
+|---|---|---|
+| 4/0: 801, 1000, 1104; 4/1: 805, 1103; 7/1: 1102; 7/2: 604, 1003 | | Passed |
+| 4/0: 803; 4/1: 1005, 1101; 7/0: 804; 7/1: 1001, 1105 | Upgrade from 0.2.0 | Passed |
+| 4/1: 1002; 5/0: 1004, 1100 | Retention of 300 blocks | Passed |
+| 7/1: 802 | The same | **Failed `retention` and `liveness`**; passed after the fix |
+
+In seed 802 a pending encoding outlived the retention, because it was kept for at least `verification_blocks`. When its job's stored
+encoding expired, the job went back to `upload pending`, and a wait for its batch hung. Default parameters do not reach this. Under
+protocol version 3 a pending encoding expires with the retention. Seed 604 is fixed by [R8](../docs/results.md#rules). A seed does not fix
+thread timing, so its pass proves little; `a_watcher_stores_a_withheld_result_that_a_replay_made_final_without_it` forces that case.
+
+A rehearsal of the run on 11 machines below, with seed 1201 on e8860c3, passed too.
+
+### Changed tests
+
+Every line that was removed from a test since release 0.2.0 was read. No fault test of that release is weaker. The ledger's invariants now
+admit a verifier's lease after finality (R8), and one scheduling test has longer jobs, because S1 now ties short ones. Two newer tests had
+been loosened, and both are restored.
+
+| Test | Loosened | Then |
+|---|---|---|
+| `a_verifier_that_recovers_stores_every_result` | After seed 37 failed, its limit of 2,000 blocks grew by 64 leases per dead watcher | A settled job's lease now doubles only up to eightfold, and the limit is 2,000 again |
+| `corrupted_translations_change_no_result` | 150 to 100 programs, 100 to 50 required rejections, and no draft translations | The original numbers, with drafts in every second program |
+
+### Final runs on 931d33d
+
+Release builds. All 13 runs passed at the first attempt, with `--timeout 240`.
+
+| Network | Validators/Byzantine: seeds | Option |
+|---|---|---|
+| Four at a time on one busy machine with a real disk, 300 s | 4/0: 1301; 4/1: 1310; 5/0: 1308; 7/0: 1309; 7/1: 1307; 7/2: 604; 10/1: 1312 | |
+| The same | 4/0: 1311; 4/1: 1302; 7/2: 1306 | Upgrade from 0.2.0 |
+| The same | 4/0: 1305; 7/1: 1303 | Retention of 300 blocks |
+| 11 machines in two sites 60 ms apart, 250 s | 8/1: 1401 | |
+
+The twelve runs on one machine had 1.2 million events: 399 faults, 965 batches of which 223 had no verifier and 223 were cancelled,
+99 floods, 119 validator changes of which 35 rotated a key, 94 rejoins during a storm, 67 kills of all validators mid-dispute, 21 wipes
+across a validator change and 138 exports during a partition. They ended 42 to 140 s after healing. The longest gap between blocks with
+at most f faulty validators was 8.1 s.
+
+The run on 11 machines had 65 batches and 10 validator changes, and ended 145 s after its load. Its faults followed a timetable, and
+these overlaps were counted from the history:
+
+| Fault | Observed |
+|---|---|
+| Three power losses on all validators | 13, 39 and 25 open disputes. Blocks resumed about 2 s after each restart |
+| A wiped disk | Down across two epoch changes and a validator change. It voted after 4.5 s, with 42 disputes open at its start |
+| A machine destroyed and replaced | It voted about 3 s after its start |
+| Two validators cut off for 18 s | Two exports began and ended meanwhile. One gap of 6.7 s; with the Byzantine validator, over f were faulty |
+| The sites cut off from each other for 10 s | Blocks stopped, and resumed 5.8 s after healing |
+| A power loss on all workers; a validator paused for 14 s | No gap over 3 s |
+
 ## Not covered
 
-Batches without a verifier, cancellations, protocol upgrades, the expiry of retention and the replacement of a validator's machine are
-not in the chaos load. No check bounds the gap between blocks while faults are in force. Kills overlap with block pruning only by
-chance. A rotated validator counts as down until its operator restarts it; it cannot hold the next key in advance.
+The chaos load has no pain.001 file, second verifier, expired verification deadline, full lane or false turn hint; each has its own tests.
+Kills overlap with block pruning only by chance. An outage restarts the measurement of a gap. Upgrades from 0.1.0 run without faults,
+because its adversaries take other options. Upgrades, expiry and key rotations were not run on separate machines, and no network had over
+11 validators.
