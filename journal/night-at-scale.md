@@ -149,4 +149,6 @@ on 192 cores, 39 s, would let that night pass, but would excuse the congestion t
 | Ordinary jobs beside a playing storm, in one run of two | Blocks took 300 to 340 ms at the throttle's minimum, and three had the `challenge` bit clear. The p99 is the worst of 96 jobs | [The throttle](storm-throttle.md) |
 | Linear CPU time | [Evicted rows](linear-cost.md), and [escalations and polls](large-storms.md#linear-cost) | In those entries |
 
-A later run overwrote the memory samples of the silent storm.
+A later run overwrote the memory samples of the silent storm, so we repeated it on one machine with four validators and 32 executors
+(85b34a4, 109 s). Each validator replays half of that storm instead of a third. The largest executor ended 48 MiB above its 30 MiB and
+cache; we have not attributed that.
