@@ -150,5 +150,12 @@ on 192 cores, 39 s, would let that night pass, but would excuse the congestion t
 | Linear CPU time | [Evicted rows](linear-cost.md), and [escalations and polls](large-storms.md#linear-cost) | In those entries |
 
 A later run overwrote the memory samples of the silent storm, so we repeated it on one machine with four validators and 32 executors
-(85b34a4, 109 s). Each validator replays half of that storm instead of a third. The largest executor ended 48 MiB above its 30 MiB and
-cache; we have not attributed that.
+(85b34a4, 109 s). Each validator replays half of that storm instead of a third. The largest executor ended at 1,102 MiB, with a cache of 1,024.
+
+Its memory maps showed a regression. Snapshot chunks are medium blocks, which [now come from glibc](validator-memory.md), but workers trimmed only
+mimalloc. They now trim both, every 3 s, so a peak can still hold freed chunks. The largest executor's MiB, in single runs:
+
+| Silent storm | 0.2.0 | Untrimmed | Trimmed |
+|---|--:|--:|--:|
+| 625 disputes, 4 executors: afterwards, peak | 375, 420 | 977, 1,079 | 279, 814 |
+| 5,000 disputes, 32 executors | not run | 1,102, 1,184 | 1,033, 1,182 |
