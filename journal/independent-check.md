@@ -226,6 +226,8 @@ these overlaps were counted from the history:
 | The sites cut off from each other for 10 s | Blocks stopped, and resumed 5.8 s after healing |
 | A power loss on all workers; a validator paused for 14 s | No gap over 3 s |
 
+After the later [fix of workers' heap trimming](night-at-scale.md#after-020), two more runs of 180 s passed on one machine: 7/1: 1201 and 4/1: 1202.
+
 ## Not covered
 
 The chaos load has no pain.001 file, second verifier, expired verification deadline, full lane or false turn hint; each has its own tests.
