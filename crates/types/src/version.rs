@@ -7,7 +7,7 @@ use crate::tables::ActiveProtocolVersion;
 use crate::{Action, Block, Genesis, StateRead, StorageError, TableRead};
 
 /// The latest version that this binary supports. New chains start with it.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// A genesis, block or state has a protocol version that this binary does not implement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -147,7 +147,7 @@ fn version_2_matches_the_golden_digests_of_release_0_2_0() {
 }
 
 #[test]
-fn version_3_matches_its_golden_digests() {
+fn version_3_matches_the_golden_digests_of_release_0_3_0() {
     assert_golden_digests(3, SUBMITTER, include_str!("golden_digests_v3.txt"));
 }
 
