@@ -123,6 +123,9 @@ impl Ledger<'_> {
             body.validate_key_orders()?;
             body.action.validate_csv_names()?;
         }
+        let version = body.action.get_min_protocol_version();
+        let is_active = version <= self.protocol_version.max(3);
+        require_condition(is_active, Refusal::InactiveProtocol { version })?;
         self.validate_authority(body)?;
         let plan = self.plan_action(body, id)?;
         let fee = self.compute_fee(&body.action, plan.lane, byte_count);

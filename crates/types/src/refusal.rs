@@ -100,6 +100,8 @@ wire_types! {
         SmallOrderKey(PublicKey),
         #[error("{0:?} has one of = + - @ after a semicolon, where a spreadsheet may start a formula")]
         EmbeddedFormula(String),
+        #[error("the action needs protocol version {version}, which the chain has not activated")]
+        InactiveProtocol { version: u32 },
     }
 }
 
@@ -124,6 +126,7 @@ impl Refusal {
                 | Self::UnknownTurn
                 | Self::UnknownReplay
                 | Self::BatchHasGap(_)
+                | Self::InactiveProtocol { .. }
         )
     }
 }

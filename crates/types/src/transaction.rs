@@ -116,6 +116,16 @@ wire_types! {
 }
 
 impl Action {
+    /// Returns the first protocol version, from 3 on, in which a block can apply this action.
+    pub fn get_min_protocol_version(&self) -> u32 {
+        // Borsh starts an enum with the index of its variant, and versions only append variants.
+        const VERSION_3_VARIANT_COUNT: u8 = 23;
+        let mut variant_index = [0];
+        // The buffer is full after the first byte, which ends the serialization.
+        _ = borsh::to_writer(&mut variant_index[..], self);
+        if variant_index[0] < VERSION_3_VARIANT_COUNT { 3 } else { 4 }
+    }
+
     /// Returns whether a second copy of this action can do no harm, so that it needs no expiry.
     pub fn is_idempotent(&self) -> bool {
         self.get_job().is_some()
@@ -188,6 +198,12 @@ impl Transaction {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn version_3_has_every_action_of_release_0_3_0() {
+        let last_action = Action::ReportMissingShards { groups: vec![(0, 1)] };
+        assert_eq!((encode(&last_action)[0], last_action.get_min_protocol_version()), (22, 3));
+    }
 
     #[test]
     fn signature_binds_chain_and_body() {

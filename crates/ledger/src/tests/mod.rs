@@ -23,6 +23,7 @@ mod storage;
 mod support;
 mod throughput;
 mod upgrade;
+mod v3_recordings;
 mod validators;
 
 use crate::job::JobEntry;

@@ -1,0 +1,47 @@
+//! Until version 4 activates, this binary must compute the states that release 0.3.0 computes.
+//!
+//! The fixture holds the blocks of that release's ledger tests, random adversaries included, with a
+//! digest of the states that it computed. It never changes.
+
+use super::support::*;
+use borsh::BorshDeserialize;
+
+#[derive(BorshDeserialize)]
+pub struct Recording {
+    /// The test that produced the blocks.
+    pub name: String,
+    genesis_json: String,
+    pub blocks: Vec<Block>,
+    /// Chains the hashes of the state after each block.
+    digest: Hash,
+}
+
+impl Recording {
+    pub fn create_chain(&self) -> TestChain {
+        TestChain::new(serde_json::from_str(&self.genesis_json).unwrap())
+    }
+}
+
+pub fn load_recordings() -> Vec<Recording> {
+    let bytes = zstd::decode_all(&include_bytes!("v3_recordings.zst")[..]).unwrap();
+    let mut input = &bytes[..];
+    Vec::from_iter(std::iter::from_fn(|| {
+        (!input.is_empty()).then(|| Recording::deserialize(&mut input).unwrap())
+    }))
+}
+
+#[test]
+fn version_3_computes_the_states_of_release_0_3_0() {
+    let recordings = load_recordings();
+    assert_eq!(recordings.len(), 109);
+    for recording in recordings {
+        let mut chain = recording.create_chain();
+        let mut digest = Hash([0; 32]);
+        for block in &recording.blocks {
+            let changes = crate::apply_block(&chain.genesis, &chain.state, block).unwrap();
+            commit_changes(&mut chain.state, changes);
+            digest = hash_value("state", &(digest, &chain.state));
+        }
+        assert_eq!(digest, recording.digest, "{}", recording.name);
+    }
+}
