@@ -2,6 +2,8 @@
 
 use crate::commands::batch::add_path_context;
 use anyhow::{Result, ensure};
+use gerdt_client::files::get_parent_directory;
+use gerdt_store::DiskFile;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, io::Write, path::Path};
 
@@ -14,11 +16,14 @@ pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
     add_path_context(path, || {
         let text = serde_json::to_string_pretty(value)? + "\n";
         if path.is_file() {
+            // The page cache may hold content whose sync failed in an earlier attempt.
+            fs::File::open(path)?.sync_and_evict()?;
             ensure!(fs::read(path)? == text.as_bytes(), "the file exists with other content");
-            return Ok(());
+        } else {
+            let mut file = fs::File::create_new(path)?;
+            file.write_all(text.as_bytes())?;
+            file.sync_all()?;
         }
-        let mut file = fs::File::create_new(path)?;
-        file.write_all(text.as_bytes())?;
-        Ok(file.sync_all()?)
+        Ok(fs::File::open(get_parent_directory(path))?.sync_all()?)
     })
 }

@@ -77,12 +77,13 @@ impl HeightFile {
                     ))
                 })?;
             let merged @ ChainPosition { height, set_index } = stored.merge_with(position);
-            if merged != stored {
+            // An unchanged line is written again: if its last sync failed, it is only in the page
+            // cache, and a sync alone would succeed without writing it.
+            if merged != ChainPosition::default() {
                 // The line has a fixed length below one sector, so it is overwritten atomically.
                 let line = format!("{FORMAT_TAG} {chain_id} {height:020} {set_index:010}\n");
                 file.write_all_at(line.as_bytes(), 0)?;
             }
-            // Also without a write: the previous writer may have been killed before its sync.
             if *syncs_writes {
                 file.sync_data()?;
                 if merged == ChainPosition::default() {
@@ -132,6 +133,15 @@ mod tests {
         fs::write(&path, "unrelated content").unwrap();
         assert!(open_floor(&path, 1).is_err());
         assert_eq!(fs::read_to_string(&path).unwrap(), "unrelated content");
+    }
+
+    #[test]
+    fn stored_height_is_written_again_before_it_is_used() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        open_floor(file.path(), 1).unwrap().raise_to(POSITION).unwrap();
+        file.as_file().set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert_eq!(open_floor(file.path(), 1).unwrap().get_position(), POSITION);
+        assert_ne!(fs::metadata(&file).unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
     }
 
     #[test]

@@ -14,10 +14,11 @@
 
 pub use commonware_runtime::{Clock, Handle, Spawner, Supervisor, tokio::Context as TokioContext};
 
-use crate::error::STORAGE_RECOVERY_ADVICE;
+use crate::{ConsensusError, error::STORAGE_RECOVERY_ADVICE};
 use commonware_runtime::{Metrics, Network, Resolver, Runner, Storage, tokio};
+use gerdt_store::DiskFile;
 use rand::CryptoRng;
-use std::{panic, path::Path, sync::Once, time::Duration};
+use std::{fs, io, panic, path::Path, sync::Once, time::Duration};
 
 /// Threads that run asynchronous tasks.
 const WORKER_THREAD_COUNT: usize = 2;
@@ -33,19 +34,36 @@ pub trait Runtime: Clock + Spawner + Storage + Network + Resolver + Metrics + Cr
 impl<E: Clock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng> Runtime for E {}
 
 /// Runs `main` on a new Tokio runtime that keeps votes and blocks in `storage_directory`, and
-/// stops all its tasks when `main` returns.
+/// stops all its tasks when `main` returns. It fails if the existing files cannot be synced.
 pub fn run_on_tokio<F: Future>(
     storage_directory: &Path,
     main: impl FnOnce(TokioContext) -> F,
-) -> F::Output {
+) -> Result<F::Output, ConsensusError> {
     static PANIC_HOOK: Once = Once::new();
     PANIC_HOOK.call_once(install_panic_hook);
+    fs::create_dir_all(storage_directory)
+        .and_then(|()| sync_and_evict_files(storage_directory))
+        .map_err(ConsensusError::from_storage)?;
     let config = tokio::Config::new()
         .with_storage_directory(storage_directory)
         .with_worker_threads(WORKER_THREAD_COUNT)
         .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .with_read_write_timeout(SOCKET_TIMEOUT);
-    tokio::Runner::new(config).start(main)
+    Ok(tokio::Runner::new(config).start(main))
+}
+
+/// Makes the library recover from what is durable. Its own `syncfs` at startup succeeds without
+/// writing the pages of a failed sync, so it would replay votes and blocks that a reboot loses.
+fn sync_and_evict_files(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            sync_and_evict_files(&path)?;
+        } else {
+            fs::File::open(path)?.sync_and_evict()?;
+        }
+    }
+    Ok(())
 }
 
 /// The library reports a disk fault by panicking, which stops the node. This adds the remedy.

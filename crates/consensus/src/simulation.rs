@@ -163,7 +163,7 @@ impl Host {
         self.process = Some((process, task));
     }
 
-    /// Ends the process at once. The disk keeps all its writes.
+    /// Ends the process at once. The disk keeps all its writes, except those of a failed sync.
     pub fn kill_process(&mut self) {
         self.restore_disk(self.copy_disk());
     }
@@ -198,6 +198,12 @@ impl Host {
     /// Fails every write of the running process from now on.
     pub fn fill_disk(&self) {
         self.disk.is_full.store(true, Ordering::Relaxed);
+    }
+
+    /// Accepts the writes of the running process from now on, but fails every sync and loses its
+    /// bytes, as a full thin-provisioned disk does.
+    pub fn fail_syncs(&self) {
+        self.disk.fails_syncs.store(true, Ordering::Relaxed);
     }
 
     /// Adds `latency` to every sync of the running process from now on.

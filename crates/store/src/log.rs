@@ -46,6 +46,7 @@ impl Log {
         disk: &dyn Disk,
     ) -> Result<(Log, C, Vec<R>)> {
         let file = disk.open_file(LOG_FILE_NAME)?;
+        file.sync_and_evict()?;
         let mut bytes = vec![0; file.get_length()? as usize];
         file.read_exact_at(&mut bytes, 0)?;
         validate_version(&bytes)?;
@@ -58,7 +59,6 @@ impl Log {
             commits.push(commit);
         }
         file.truncate(offset as u64)?;
-        // A killed process may have left writes that are readable but not yet durable.
         file.sync()?;
         disk.sync()?;
         Ok((Log { file, length_bytes: offset as u64 }, checkpoint, commits))

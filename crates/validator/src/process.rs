@@ -69,5 +69,5 @@ pub fn run_validator_until(
             result = replays.serve_replays() => result,
             () = shutdown => Ok(()),
         }
-    })
+    })?
 }

@@ -25,6 +25,7 @@ pub struct DiskImage(pub BTreeMap<FilePath, Vec<u8>>);
 pub(super) struct Disk {
     files: Mutex<BTreeMap<FilePath, Arc<Mutex<File>>>>,
     pub is_full: AtomicBool,
+    pub fails_syncs: AtomicBool,
     pub extra_sync_latency: Mutex<Duration>,
     /// While present, it receives the outcomes of a crash before each change of the disk.
     pub crash_images: Mutex<Option<BTreeSet<DiskImage>>>,
@@ -37,6 +38,8 @@ struct File {
     /// Syncs are numbered from 1, so that a slow one does not undo a later one.
     started_sync_count: u64,
     last_completed_sync: u64,
+    /// After a failed sync, `written` is only in the page cache, which a restart evicts.
+    has_failed_sync: bool,
 }
 
 impl From<DiskImage> for Disk {
@@ -53,7 +56,10 @@ impl From<DiskImage> for Disk {
 
 impl Disk {
     pub fn copy_contents(&self) -> DiskImage {
-        self.copy_files(|file| file.written.clone())
+        self.copy_files(|file| match file.has_failed_sync {
+            true => file.synced.clone(),
+            false => file.written.clone(),
+        })
     }
 
     pub fn copy_after_power_loss(&self, rng: &mut impl Rng) -> DiskImage {
@@ -141,6 +147,14 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
+    fn check_sync(&self) -> io::Result<()> {
+        if self.process.disk.fails_syncs.load(Ordering::Relaxed) {
+            self.file.lock().has_failed_sync = true;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        Ok(())
+    }
+
     fn wait_for_sync(&self) -> impl Future<Output = ()> + Send + use<> {
         let simulation = &self.process.simulation;
         let latency = Duration::from_millis(simulation.sample_range(SYNC_LATENCY_MS));
@@ -187,6 +201,7 @@ impl Blob for OpenFile {
         let bytes = buffers.into().coalesce();
         write_range(&mut self.file.lock().written, offset as usize, bytes.as_ref());
         if options.contains(WriteOptions::SYNC) {
+            self.check_sync()?;
             self.wait_for_sync().await;
             write_range(&mut self.file.lock().synced, offset as usize, bytes.as_ref());
         }
@@ -205,6 +220,9 @@ impl Blob for OpenFile {
 
     async fn start_sync(&self) -> Handle<()> {
         self.process.record_crash_images();
+        if let Err(error) = self.check_sync() {
+            return Handle::ready(Err(error.into()));
+        }
         // The sync must complete even if the caller never polls the handle.
         let (file, written) = (Arc::downgrade(&self.file), self.file.lock().written.clone());
         let sequence = {

@@ -33,5 +33,6 @@ fn an_unreadable_partition_is_an_error_and_a_missing_one_is_distinct() {
             let is_missing = matches!(error, commonware_runtime::Error::PartitionMissing(_));
             assert_eq!(is_missing, expected, "{partition}: {error}");
         }
-    });
+    })
+    .unwrap();
 }

@@ -1,17 +1,26 @@
 //! Disk faults, pruning and starting from a synced state.
 
 use crate::cluster::{create_genesis, run_cluster};
-use gerdt_consensus::VotingState;
+use gerdt_consensus::{VotingState, simulation::Host};
 use gerdt_types::Genesis;
 use std::collections::BTreeSet;
 
 #[test]
 fn a_full_disk_stops_only_its_node_which_resumes_with_free_space() {
+    check_recovery_from_full_disk(Host::fill_disk);
+}
+
+#[test]
+fn a_failed_sync_stops_only_its_node_which_resumes_without_the_lost_bytes() {
+    check_recovery_from_full_disk(Host::fail_syncs);
+}
+
+fn check_recovery_from_full_disk(inject_fault: fn(&Host)) {
     run_cluster(1, create_genesis(4, 1000), async |cluster| {
         for _ in 0..5 {
             cluster.wait_for_blocks(2).await;
             cluster.sleep_ms(cluster.simulation.sample_range(0..250)).await;
-            cluster.nodes[0].host.fill_disk();
+            inject_fault(&cluster.nodes[0].host);
             let message = cluster.wait_for_exit(0).await;
             assert!(message.contains("StorageFull") || message.contains("no storage space"));
             cluster.nodes[0].restart();

@@ -4,9 +4,10 @@ use crate::{cluster::create_genesis, test_application::TestApplication};
 use gerdt_consensus::runtime::{Supervisor, run_on_tokio};
 use gerdt_consensus::simulation::SimulatedIdentity;
 use gerdt_consensus::{Application, Consensus, ConsensusConfig, MAX_PEER_MESSAGE_BYTES};
+use gerdt_store::DiskFile;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::{net::TcpListener, time::Duration};
+use std::{fs, net::TcpListener, time::Duration};
 
 /// Returns each validator's configuration with the socket that reserves its port.
 fn create_configs(validator_count: u8) -> (Vec<ConsensusConfig>, Vec<TcpListener>) {
@@ -62,7 +63,8 @@ fn validators_exchange_messages_and_restart_from_their_files() {
                     _ = tokio::time::sleep(Duration::from_secs(300)) => panic!("timeout"),
                     _ = futures::future::join(check_progress, send_messages) => {}
                 }
-            });
+            })
+            .unwrap();
         };
         std::thread::scope(|scope| {
             nodes.iter().for_each(|node| drop(scope.spawn(|| run_node(node))))
@@ -78,5 +80,27 @@ fn an_address_in_use_is_reported() {
     let error = run_on_tokio(directory.path(), |context| {
         Consensus::new(context, configs.remove(0)).unwrap().run(Arc::<TestApplication>::default())
     });
-    assert!(error.to_string().starts_with(&format!("cannot listen for peers on {address}")));
+    assert!(error.unwrap().to_string().starts_with(&format!("cannot listen for peers on {address}")));
+}
+
+/// Returns whether reading `path` reaches the device. A file system in memory has none.
+fn is_read_from_device(path: &std::path::Path) -> bool {
+    let get_counter = || {
+        let counters = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        counters.lines().find(|line| line.starts_with("read_bytes")).map(str::to_owned)
+    };
+    let previous_counter = get_counter();
+    fs::read(path).unwrap();
+    get_counter() != previous_counter
+}
+
+#[test]
+fn startup_evicts_cached_pages_that_a_failed_sync_may_have_left() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [journal, control] = ["data/votes-0/00", "control"].map(|name| directory.path().join(name));
+    fs::create_dir_all(journal.parent().unwrap()).unwrap();
+    [&journal, &control].iter().for_each(|path| fs::write(path, [1; 8192]).unwrap());
+    fs::File::open(&control).unwrap().sync_and_evict().unwrap();
+    run_on_tokio(&directory.path().join("data"), async |_| ()).unwrap();
+    assert_eq!(is_read_from_device(&journal), is_read_from_device(&control));
 }

@@ -1,6 +1,6 @@
 //! A disk in memory with injectable faults, for tests and deterministic simulation.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -27,6 +27,8 @@ struct Directory {
 #[derive(Default)]
 struct Device {
     remaining_write_count: Option<u64>,
+    /// Whether a failed sync leaves the pages dirty, like a sync that a killed process never made.
+    keeps_dirty_pages: bool,
 }
 
 impl Device {
@@ -44,16 +46,30 @@ struct MemoryFile {
 }
 
 struct Contents {
+    /// What reads return.
     bytes: Vec<u8>,
     synced_length: usize,
+    /// Bytes that a failed sync marked clean. The cache holds them, and the device holds zeros.
+    lost_ranges: Vec<Range<usize>>,
 }
 
 impl Contents {
+    /// Marks the unsynced bytes clean without writing most of their sectors, as Linux does.
+    fn lose_unsynced_bytes(&mut self) {
+        let length = self.bytes.len();
+        let mut rng = ChaCha8Rng::seed_from_u64(length as u64);
+        let sectors = (self.synced_length..length).step_by(SECTOR_BYTES);
+        let lost_sectors = sectors.filter(|_| rng.random_ratio(3, 4));
+        self.lost_ranges.extend(lost_sectors.map(|start| start..length.min(start + SECTOR_BYTES)));
+    }
+
     /// Returns the synced bytes and a random prefix of the others, with random sectors zeroed.
     fn tear_unsynced_bytes(&self, rng: &mut ChaCha8Rng) -> Vec<u8> {
         let random_length = rng.random_range(self.synced_length..=self.bytes.len());
         let length = [self.synced_length, random_length, self.bytes.len()][rng.random_range(0..3)];
-        let mut bytes = self.bytes[..length].to_vec();
+        let mut bytes = self.bytes.clone();
+        self.lost_ranges.iter().for_each(|range| bytes[range.clone()].fill(0));
+        bytes.truncate(length);
         for sector in bytes[self.synced_length..].chunks_mut(SECTOR_BYTES) {
             if rng.random_ratio(1, 4) {
                 sector.fill(0);
@@ -65,9 +81,18 @@ impl Contents {
 
 impl MemoryDisk {
     /// Lets `write_count` more mutating operations succeed, and fails all later ones with
-    /// [`io::ErrorKind::StorageFull`]. `None` removes the limit.
+    /// [`io::ErrorKind::StorageFull`]. `None` removes the limit. The bytes of a failed sync stay
+    /// readable until an eviction or a power loss, but no later sync makes them durable.
     pub fn set_write_limit(&self, write_count: Option<u64>) {
-        self.device.lock().remaining_write_count = write_count;
+        *self.device.lock() =
+            Device { remaining_write_count: write_count, keeps_dirty_pages: false };
+    }
+
+    /// Like [`Self::set_write_limit`], but leaves the files as a process does that is killed at
+    /// the limit: a later sync still makes its last writes durable.
+    pub fn set_kill_point(&self, write_count: Option<u64>) {
+        *self.device.lock() =
+            Device { remaining_write_count: write_count, keeps_dirty_pages: true };
     }
 
     /// Returns an independent disk with what this one could hold after a power loss now: each
@@ -90,8 +115,8 @@ impl MemoryDisk {
     }
 
     fn create_file(&self, bytes: Vec<u8>) -> Arc<MemoryFile> {
-        let contents = Mutex::new(Contents { synced_length: bytes.len(), bytes });
-        Arc::new(MemoryFile { contents, device: self.device.clone() })
+        let contents = Contents { synced_length: bytes.len(), bytes, lost_ranges: Vec::new() };
+        Arc::new(MemoryFile { contents: contents.into(), device: self.device.clone() })
     }
 
     fn unlink_file(&self, name: &str) -> io::Result<Arc<MemoryFile>> {
@@ -155,16 +180,30 @@ impl DiskFile for MemoryFile {
 
     fn truncate(&self, length_bytes: u64) -> io::Result<()> {
         self.device.lock().start_write()?;
-        let mut contents = self.contents.lock();
-        contents.bytes.truncate(length_bytes as usize);
-        contents.synced_length = contents.synced_length.min(contents.bytes.len());
+        let Contents { bytes, synced_length, lost_ranges } = &mut *self.contents.lock();
+        bytes.truncate(length_bytes as usize);
+        *synced_length = bytes.len().min(*synced_length);
+        lost_ranges.retain_mut(|range| {
+            range.end = bytes.len().min(range.end);
+            range.start < range.end
+        });
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.device.lock().start_write()?;
-        let mut contents = self.contents.lock();
-        contents.synced_length = contents.bytes.len();
+        let (mut device, mut contents) = (self.device.lock(), self.contents.lock());
+        let result = device.start_write();
+        match result {
+            Ok(()) => contents.synced_length = contents.bytes.len(),
+            Err(_) if device.keeps_dirty_pages => {}
+            Err(_) => contents.lose_unsynced_bytes(),
+        }
+        result
+    }
+
+    fn evict_cache(&self) -> io::Result<()> {
+        let Contents { bytes, lost_ranges, .. } = &mut *self.contents.lock();
+        lost_ranges.drain(..).for_each(|range| bytes[range].fill(0));
         Ok(())
     }
 }

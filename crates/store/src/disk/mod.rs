@@ -32,10 +32,19 @@ pub trait DiskFile: Send + Sync {
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
     /// Shortens the file to `length_bytes`.
     fn truncate(&self, length_bytes: u64) -> io::Result<()>;
-    /// Makes the file's contents and length durable.
+    /// Makes the file's contents and length durable. After an error, the unsynced bytes may stay
+    /// readable although no later sync writes them, so the caller must stop using the file.
     fn sync(&self) -> io::Result<()>;
     /// Frees the memory in which the operating system caches the file's synced contents.
-    fn evict_cache(&self) -> io::Result<()> {
-        Ok(())
+    fn evict_cache(&self) -> io::Result<()>;
+
+    /// Makes later reads return only durable bytes. Call it before reading a file that an earlier
+    /// process may have been writing.
+    ///
+    /// The sync covers a process that was killed before its own sync. The eviction covers one
+    /// whose sync failed: Linux then marks the unwritten pages clean and keeps them cached.
+    fn sync_and_evict(&self) -> io::Result<()> {
+        self.sync()?;
+        self.evict_cache()
     }
 }

@@ -43,10 +43,19 @@ fn open_damaged_copy(
 
 #[test]
 fn failure_at_every_write_loses_no_confirmed_commit() {
+    check_fault_at_every_write(MemoryDisk::set_write_limit);
+}
+
+#[test]
+fn kill_at_every_write_loses_no_confirmed_commit() {
+    check_fault_at_every_write(MemoryDisk::set_kill_point);
+}
+
+fn check_fault_at_every_write(inject_fault: fn(&MemoryDisk, Option<u64>)) {
     let history = generate_history(24);
     for write_count in 0.. {
         let disk = MemoryDisk::default();
-        disk.set_write_limit(Some(write_count));
+        inject_fault(&disk, Some(write_count));
         let store = Store::open_on_disk(disk.clone(), SMALL_CONFIG);
         let confirmed_height = store.map_or(0, |store| commit_history(&store, &history));
 

@@ -53,3 +53,24 @@ fn a_real_file_reports_a_failed_sync_or_append() {
     drop(reader);
     assert_eq!(file.append(&[1]).unwrap_err().kind(), io::ErrorKind::BrokenPipe);
 }
+
+#[test]
+fn memory_disk_serves_the_bytes_of_a_failed_sync_until_they_are_evicted() {
+    let (disk, written) = (MemoryDisk::default(), [1; 4096]);
+    let read_file = |disk: &MemoryDisk| {
+        let mut bytes = [0; 4096];
+        disk.open_file("log").unwrap().read_exact_at(&mut bytes, 0).unwrap();
+        bytes
+    };
+    let file = disk.open_file("log").unwrap();
+    file.append(&written).and_then(|()| disk.sync()).unwrap();
+    disk.set_write_limit(Some(0));
+    file.sync().unwrap_err();
+    disk.set_write_limit(None);
+    file.sync().unwrap();
+    assert_eq!(read_file(&disk), written);
+    let durable = read_file(&disk.simulate_power_loss(0));
+    assert_ne!(durable, written);
+    file.evict_cache().unwrap();
+    assert_eq!(read_file(&disk), durable);
+}

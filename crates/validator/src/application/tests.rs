@@ -68,5 +68,6 @@ fn a_child_is_judged_on_the_state_of_a_parent_that_is_not_final() {
     run_on_tokio(directory.path(), async |context| {
         let scenario = run_scenario(create_application(&context));
         tokio::time::timeout(Duration::from_secs(120), scenario).await.unwrap();
-    });
+    })
+    .unwrap();
 }

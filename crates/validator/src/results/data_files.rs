@@ -127,3 +127,36 @@ impl DataFileStore {
         Ok(data)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_store::MemoryDisk;
+
+    fn open_store(disk: &MemoryDisk) -> DataFileStore {
+        DataFileStore::open(Arc::new(disk.clone())).unwrap()
+    }
+
+    #[test]
+    fn chunks_synced_after_a_failed_write_survive_a_power_loss() {
+        let chunks =
+            [0, 1].map(|index| (ChunkId { manifest_id: Hash([1; 32]), index }, vec![7; 3000]));
+        let write_chunks = |store: DataFileStore| {
+            for (id, bytes) in &chunks {
+                store.write_chunk(*id, hash_stored_bytes(bytes), bytes)?;
+            }
+            store.sync_chunks()
+        };
+        for write_count in 0..11 {
+            let disk = MemoryDisk::default();
+            disk.set_write_limit(Some(write_count));
+            write_chunks(open_store(&disk)).unwrap_err();
+            disk.set_write_limit(None);
+            write_chunks(open_store(&disk)).unwrap();
+            let recovered = open_store(&disk.simulate_power_loss(write_count));
+            for (id, bytes) in &chunks {
+                assert_eq!(recovered.read_chunk(*id).unwrap().as_ref(), Some(bytes));
+            }
+        }
+    }
+}

@@ -51,8 +51,9 @@ struct LogState {
 pub struct ShardLog {
     disk: Arc<dyn Disk>,
     state: Mutex<LogState>,
-    /// Orders syncs and pruning, which do their I/O without holding `state`.
-    maintenance_lock: Mutex<()>,
+    /// Orders syncs and pruning, which do their I/O without holding `state`. Its value is whether
+    /// a sync has failed: a repeated sync would succeed without writing the same bytes.
+    maintenance_lock: Mutex<bool>,
 }
 
 fn get_payload_name(segment_number: u32) -> String {
@@ -89,8 +90,7 @@ impl ShardLog {
         let mut state = LogState { last_numbers, ..LogState::default() };
         for (&segment_number, last_number) in &mut state.last_numbers {
             let payload_bytes = disk.open_file(&get_payload_name(segment_number))?.get_length()?;
-            // A killed process may have left entries that are readable but not yet durable.
-            disk.open_file(&get_index_name(segment_number))?.sync()?;
+            disk.open_file(&get_index_name(segment_number))?.sync_and_evict()?;
             let index = read_file(&*disk, &get_index_name(segment_number))?;
             for (key, location) in
                 index.chunks_exact(ENTRY_BODY_BYTES + CHECKSUM_BYTES).filter_map(decode_entry)
@@ -157,9 +157,18 @@ impl ShardLog {
         Ok(())
     }
 
-    /// Makes every appended shard durable. Appends continue meanwhile.
+    /// Makes every appended shard durable. Appends continue meanwhile. After one failure it fails
+    /// until the log is reopened.
     pub fn sync_shards(&self) -> io::Result<()> {
-        let _guard = self.maintenance_lock.lock();
+        let mut has_failed = self.maintenance_lock.lock();
+        if *has_failed {
+            return Err(io::Error::other("an earlier sync of the shard log failed"));
+        }
+        self.write_index_entries().inspect_err(|_| *has_failed = true)
+    }
+
+    /// Syncs the unsynced payloads, and then appends and syncs their entries.
+    fn write_index_entries(&self) -> io::Result<()> {
         let (entries, files) = {
             let mut state = self.state.lock();
             (Vec::from_iter(state.unsynced.clone()), std::mem::take(&mut state.unsynced_files))

@@ -44,10 +44,36 @@ fn power_loss_after_any_write_keeps_every_durable_shard_and_invents_none() {
 
 #[test]
 fn shards_found_after_a_process_crash_survive_a_later_power_loss() {
+    check_recovered_shards_are_durable(MemoryDisk::set_kill_point);
+}
+
+#[test]
+fn shards_found_after_a_failed_sync_survive_a_later_power_loss() {
+    check_recovered_shards_are_durable(MemoryDisk::set_write_limit);
+}
+
+#[test]
+fn repeating_a_failed_sync_reports_no_lost_shard_as_durable() {
     for write_count in 0..30 {
         let disk = MemoryDisk::default();
         let log = open_log(&disk);
         disk.set_write_limit(Some(write_count));
+        append_shards(&log).unwrap_err();
+        disk.set_write_limit(None);
+        let _ = log.sync_shards();
+        let recovered = open_log(&disk.simulate_power_loss(0));
+        for number in log.list_numbers() {
+            let expected = [((number, 3), create_payload(number))];
+            assert_eq!(recovered.read_shards(number).unwrap(), expected, "write {write_count}");
+        }
+    }
+}
+
+fn check_recovered_shards_are_durable(inject_fault: fn(&MemoryDisk, Option<u64>)) {
+    for write_count in 0..30 {
+        let disk = MemoryDisk::default();
+        let log = open_log(&disk);
+        inject_fault(&disk, Some(write_count));
         append_shards(&log).unwrap_err();
         disk.set_write_limit(None);
         let expected_count = open_log(&disk).count_shards();
