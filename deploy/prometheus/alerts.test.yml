@@ -23,6 +23,7 @@ tests:
       - {series: gerdt_batch_fraud_jobs, values: 1x120}
       - {series: gerdt_batch_missing_results, values: 1x120}
       - {series: gerdt_validator_voting, values: 0x120}
+      - {series: gerdt_validator_clock_error_seconds, values: 120x120}
       - {series: gerdt_validator_equivocators, values: 1x120}
       - {series: gerdt_worker_active, values: 0x120}
       - {series: gerdt_worker_slashed_cents, values: 0x100 5x20}
@@ -33,4 +34,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
-        exp_samples: [{value: 14}]
+        exp_samples: [{value: 15}]

@@ -53,6 +53,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: The validator does not vote or does not answer queries}
 
+      - alert: GerdtClockWrong
+        expr: gerdt_validator_clock_error_seconds > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The system clock differs from the median of the validators' clocks}
+
       - alert: GerdtEquivocation
         # The evidence is permanent, so the alert ends a day after the count last changed.
         expr: gerdt_validator_equivocators > 0 unless gerdt_validator_equivocators == gerdt_validator_equivocators offset 1d

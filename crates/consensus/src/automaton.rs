@@ -4,13 +4,13 @@ use crate::archive::Marshal;
 use crate::committee::{Committee, PeerKey, to_public_key};
 use crate::guard::{VotePermission, scheme::Scheme};
 use crate::handle::SharedState;
+use crate::network_time::{choose_timestamp, is_timestamp_acceptable};
 use crate::timeouts::ViewTimeouts;
 use crate::wire::{Digest, WireBlock};
-use crate::{Application, ConsensusHooks, Payload, Runtime, network::MAX_CLOCK_SKEW, pacer::Pacer};
+use crate::{Application, ConsensusHooks, Payload, Runtime, pacer::Pacer};
 use commonware_consensus::{marshal::ancestry::Ancestry, simplex};
 use commonware_cryptography::Digested;
 use commonware_macros::select;
-use commonware_utils::SystemTimeExt;
 use futures::StreamExt;
 use gerdt_types::{Block, Hash, Header, Height, ValidatorSet, compute_transactions_hash};
 use std::{future::pending, pin::pin, sync::Arc, time::Duration};
@@ -29,6 +29,10 @@ pub(crate) struct BlockRules<A> {
 }
 
 impl<A: Application> BlockRules<A> {
+    fn get_network_time_ms(&self, context: &impl Runtime) -> u64 {
+        self.shared.peer_clocks.get_network_time_ms(&self.committee, context)
+    }
+
     async fn build_block(
         &self,
         context: impl Runtime,
@@ -46,13 +50,13 @@ impl<A: Application> BlockRules<A> {
             self.pacer.get_proposal_delay(view.parent.0.get(), context.current(), has_peers);
         context.sleep(self.hooks.adjust_proposal_delay(delay)).await;
 
-        let start_ms = context.current().epoch_millis();
+        let start_ms = self.get_network_time_ms(&context);
         let ancestors = self.collect_ancestors(ancestry).await?;
         let parent = ancestors.last()?.header.clone();
         let Payload { state, drained, transactions } =
             self.build_payload(&context, ancestors.clone()).await?;
         let header = Header {
-            timestamp_ms: context.current().epoch_millis().max(parent.timestamp_ms),
+            timestamp_ms: choose_timestamp(parent.timestamp_ms, self.get_network_time_ms(&context)),
             state,
             drained,
             transactions_hash: compute_transactions_hash(&transactions),
@@ -107,15 +111,18 @@ impl<A: Application> BlockRules<A> {
     ) -> Option<bool> {
         let block = ancestry.next().await?;
         let header = block.inner().get_header();
-        let arrival_ms = context.current().epoch_millis().saturating_sub(header.timestamp_ms);
+        let get_age_ms = || self.get_network_time_ms(&context).saturating_sub(header.timestamp_ms);
+        let arrival_ms = get_age_ms();
         let parent = ancestry.peek()?.inner().get_block();
         if !self.is_valid_header(&view, header, &parent.header) {
             warn!(header.height, header.proposer, "the proposed header is invalid");
             return Some(false);
         }
-        // The local clock may be the wrong one, so a future timestamp is a reason to abstain.
-        let latest_ms = (context.current() + MAX_CLOCK_SKEW).epoch_millis();
-        if header.timestamp_ms > latest_ms.max(parent.header.timestamp_ms) {
+        // Other validators may have another network time, so this is only a reason to abstain.
+        let (now_ms, parent_ms) = (self.get_network_time_ms(&context), parent.header.timestamp_ms);
+        if !is_timestamp_acceptable(header.timestamp_ms, parent_ms, now_ms) {
+            let Header { height, proposer, timestamp_ms, .. } = header;
+            warn!(height, proposer, timestamp_ms, now_ms, "the proposer's clock or this one is wrong");
             return None;
         }
         self.shared.wait_until(|| self.shared.get_status().is_execution_current()).await;
@@ -128,9 +135,9 @@ impl<A: Application> BlockRules<A> {
         {
             return Some(false);
         }
-        let checked_ms = context.current().epoch_millis().saturating_sub(header.timestamp_ms);
+        let checked_ms = get_age_ms();
         self.store_block(&view, &block).await;
-        let transit_ms = context.current().epoch_millis().saturating_sub(header.timestamp_ms);
+        let transit_ms = get_age_ms();
         self.pacer.record_transit_time(Duration::from_millis(transit_ms));
         let delay = self.pacer.get_vote_delay(view.parent.0.get(), context.current());
         let (state_lag, delay_ms) = (header.height - header.state.height, delay.as_millis());
@@ -167,7 +174,6 @@ impl<A: Application> BlockRules<A> {
                 next_validators,
                 ..derived
             }
-            && timestamp_ms >= parent.timestamp_ms
             && (parent.state.height..header.height).contains(&state.height)
     }
 

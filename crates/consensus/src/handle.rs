@@ -2,6 +2,7 @@
 
 use crate::committee::{Committee, PeerKey};
 use crate::guard::{scheme::Scheme, tip::Tip};
+use crate::network_time::PeerClocks;
 use crate::{ConsensusError, ConsensusStatus, VotingState};
 use commonware_consensus::types::{Epoch, FixedEpocher};
 use commonware_cryptography::certificate::{Provider, Scoped};
@@ -79,6 +80,7 @@ pub(crate) struct SharedState {
     pub tip: Mutex<Tip>,
     /// The peers whose latest survey reply named no validator set change that this node lacks.
     pub backfill_peers: Mutex<BTreeSet<PeerKey>>,
+    pub peer_clocks: PeerClocks,
     status: Mutex<ConsensusStatus>,
     /// Signals a change of the executed height, the verifier or the consensus keys.
     progress: Notify,
@@ -103,6 +105,7 @@ impl SharedState {
             committees: Mutex::default(),
             tip: Mutex::default(),
             backfill_peers: Mutex::default(),
+            peer_clocks: PeerClocks::default(),
             status: Mutex::default(),
             progress: Notify::new(),
             equivocation_signal: Notify::new(),

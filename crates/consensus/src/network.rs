@@ -23,9 +23,6 @@ pub(crate) type ConnectionCheck = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
 pub(crate) const MAILBOX_SIZE: NonZeroUsize = NZUsize!(512);
 /// A full validator set, and room for validators that have just left it.
 pub(crate) const MAX_PEER_COUNT: usize = MAX_VALIDATOR_COUNT + 16;
-/// The clock difference between two validators above which they refuse each other's handshakes
-/// and delay each other's blocks.
-pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// The channels of consensus. Each has one inbox for all peers, so bulk data never shares one.
 #[derive(Clone, Copy)]
@@ -76,8 +73,10 @@ pub(crate) fn create_network<E: Runtime>(
 ) -> (Network<E>, Oracle) {
     let handshake = sake::Sake {
         signer: decode_key(&config.operator_key.to_seed()),
-        synchrony_bound: MAX_CLOCK_SKEW,
-        max_handshake_age: MAX_CLOCK_SKEW,
+        // Any time is accepted, so that a wrong clock disconnects no validator. A replayed first
+        // message cannot complete a handshake, which needs its ephemeral secret key.
+        synchrony_bound: Duration::from_millis(u64::MAX),
+        max_handshake_age: Duration::from_millis(u64::MAX),
         version: sake::Version::V1,
     };
     let handshake_rate = Quota::per_second(NZU32!(500));

@@ -146,14 +146,17 @@ impl<E: Runtime> Consensus<E> {
             surveyor: surveyor.clone(),
             membership: membership.clone(),
         };
-        let survey_membership = membership.clone();
-        let survey = async move { surveyor.serve_peers(survey_receiver, &survey_membership).await };
+        let (peer_surveyor, survey_membership) = (surveyor.clone(), membership.clone());
+        let survey = |context| async move {
+            peer_surveyor.serve_peers(&context, survey_receiver, &survey_membership).await
+        };
 
         let (task_name, result) = select! {
             _ = network.start() => ("network", Ok(Ok(()))),
             _ = peers.run_dialing_cycle(&context) => ("dialing", Ok(Ok(()))),
+            _ = surveyor.run_clock_exchange(&context) => ("clock exchange", Ok(Ok(()))),
             result = context.child("delivery").spawn(|_| delivery.run()) => ("delivery", result),
-            result = context.child("survey").spawn(|_| survey) => ("survey", result),
+            result = context.child("survey").spawn(survey) => ("survey", result),
             result = context.child("epochs").spawn(|_| epochs.run(unrouted_votes)) => {
                 ("voting", result)
             },

@@ -43,7 +43,6 @@ impl Pacer {
     /// Returns the time from `now` until a vote for a child of the block of `parent_view`.
     pub fn get_vote_delay(&self, parent_view: u64, now: SystemTime) -> Duration {
         let parent_time = self.view_times.lock().get(&parent_view).copied();
-        // A clock that was set back counts as no time elapsed.
         let elapsed = now.duration_since(parent_time.unwrap_or(self.start_time));
         self.block_interval.saturating_sub(elapsed.unwrap_or_default())
     }

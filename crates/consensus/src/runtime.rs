@@ -12,8 +12,10 @@
 //! }
 //! ```
 
-pub use commonware_runtime::{Clock, Handle, Spawner, Supervisor, tokio::Context as TokioContext};
+pub use crate::monotonic_context::TokioContext;
+pub use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 
+use crate::monotonic_context::create_monotonic_context;
 use crate::{ConsensusError, error::STORAGE_RECOVERY_ADVICE};
 use commonware_runtime::{Metrics, Network, Resolver, Runner, Storage, tokio};
 use gerdt_store::DiskFile;
@@ -28,10 +30,16 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 /// for a frozen peer.
 pub(crate) const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Everything that a validator needs from its host.
-pub trait Runtime: Clock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng {}
+/// A [`Clock`] is monotonic and has an arbitrary origin. This adds the time of day, which can step
+/// in either direction, so no timer may use it.
+pub trait WallClock: Clock {
+    fn get_unix_time_ms(&self) -> u64;
+}
 
-impl<E: Clock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng> Runtime for E {}
+/// Everything that a validator needs from its host.
+pub trait Runtime: WallClock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng {}
+
+impl<E: WallClock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng> Runtime for E {}
 
 /// Runs `main` on a new Tokio runtime that keeps votes and blocks in `storage_directory`, and
 /// stops all its tasks when `main` returns. It fails if the existing files cannot be synced.
@@ -49,7 +57,7 @@ pub fn run_on_tokio<F: Future>(
         .with_worker_threads(WORKER_THREAD_COUNT)
         .with_max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .with_read_write_timeout(SOCKET_TIMEOUT);
-    Ok(tokio::Runner::new(config).start(main))
+    Ok(tokio::Runner::new(config).start(|inner| main(create_monotonic_context(inner))))
 }
 
 /// Makes the library recover from what is durable. Its own `syncfs` at startup succeeds without

@@ -14,13 +14,14 @@ pub use disk::DiskImage;
 pub use genesis::{BLOCK_INTERVAL_MS, SimulatedIdentity, create_genesis, create_validator_set};
 pub use votes::VoteRecorder;
 
+use crate::runtime::WallClock;
 use crate::wrapped_context::{Interceptor, WrappedContext};
 use commonware_runtime::{Clock, Handle, Runner, Spawner, Supervisor, deterministic};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{future::poll_fn, ops::Range, task::Context, task::Poll, time::Duration};
 
@@ -28,6 +29,9 @@ use std::{future::poll_fn, ops::Range, task::Context, task::Poll, time::Duration
 const SCHEDULER_CYCLE: Duration = Duration::from_micros(500);
 /// Below the network latency, so that a scenario can react to a message before it arrives.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The true wall time at the start of a simulation.
+const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;
 
 /// Runs `scenario` in virtual time. Equal seeds give equal runs.
 pub fn run_simulation<F: Future>(seed: u64, scenario: impl FnOnce(Simulation) -> F) -> F::Output {
@@ -62,6 +66,7 @@ impl Simulation {
             simulation: self.clone(),
             interface: Arc::default(),
             disk: Arc::default(),
+            clock_offset_ms: Arc::default(),
             process: None,
         }
     }
@@ -69,6 +74,11 @@ impl Simulation {
     /// Returns the virtual time since the start.
     pub fn get_elapsed_time(&self) -> Duration {
         commonware_utils::SystemTimeExt::epoch(&self.0.context.current())
+    }
+
+    /// Returns the true wall time.
+    pub fn get_unix_time_ms(&self) -> u64 {
+        START_UNIX_TIME_MS + self.get_elapsed_time().as_millis() as u64
     }
 
     pub fn sample_range(&self, range: Range<u64>) -> u64 {
@@ -97,6 +107,7 @@ pub struct Host {
     simulation: Simulation,
     interface: Arc<Mutex<network::Interface>>,
     disk: Arc<disk::Disk>,
+    clock_offset_ms: Arc<AtomicI64>,
     process: Option<(Arc<Process>, Handle<()>)>,
 }
 
@@ -108,6 +119,7 @@ pub struct Process {
     simulation: Simulation,
     interface: Arc<Mutex<network::Interface>>,
     disk: Arc<disk::Disk>,
+    clock_offset_ms: Arc<AtomicI64>,
     /// Once this is set, no task of the process is polled again.
     exit_message: OnceLock<String>,
 }
@@ -123,6 +135,13 @@ impl Interceptor for Process {
             let waker = self.simulation.0.wake_queue.defer_waker(task_id, context.waker());
             self.poll_task(|| task.as_mut().poll(&mut Context::from_waker(&waker)))
         })
+    }
+}
+
+impl WallClock for HostContext {
+    fn get_unix_time_ms(&self) -> u64 {
+        let Process { simulation, clock_offset_ms, .. } = &*self.interceptor;
+        simulation.get_unix_time_ms().saturating_add_signed(clock_offset_ms.load(Ordering::Relaxed))
     }
 }
 
@@ -153,6 +172,7 @@ impl Host {
             simulation: self.simulation.clone(),
             interface: self.interface.clone(),
             disk: self.disk.clone(),
+            clock_offset_ms: self.clock_offset_ms.clone(),
             exit_message: OnceLock::new(),
         });
         let inner = self.simulation.0.context.child("host");
@@ -216,6 +236,11 @@ impl Host {
         if let Some((process, _)) = &self.process {
             let _ = process.exit_message.set("frozen".into());
         }
+    }
+
+    /// Steps the wall clock to `offset_ms` ahead of the true time. A restart does not correct it.
+    pub fn set_clock_offset_ms(&self, offset_ms: i64) {
+        self.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
     /// Two hosts can communicate while their masks share a bit. Otherwise their connections

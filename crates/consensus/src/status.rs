@@ -21,6 +21,8 @@ pub struct ConsensusStatus {
     pub voting: VotingState,
     /// Above 0 while the network is too slow for the normal view timeouts.
     pub timeout_doubling_count: u32,
+    /// The local wall time minus the median of the validators' clocks, or 0 within a second of it.
+    pub clock_offset_ms: i64,
     /// The first equivocation of each validator that this node has seen. They survive a restart.
     pub equivocations: Vec<Equivocation>,
 }

@@ -152,10 +152,8 @@ impl ScaleState {
         self.network_doubling_count.max(self.disk_doubling_count)
     }
 
-    /// Returns the engine time since the anchor. If the system clock was set back, the anchor
-    /// follows it, so that timeouts keep running.
-    fn get_engine_elapsed(&mut self, now: SystemTime) -> Duration {
-        self.real_anchor = self.real_anchor.min(now);
+    /// Returns the engine time since the anchor.
+    fn get_engine_elapsed(&self, now: SystemTime) -> Duration {
         now.duration_since(self.real_anchor).unwrap_or_default() / (1 << self.get_doubling_count())
     }
 }
@@ -171,7 +169,7 @@ impl Interceptor for TimeoutScale {
     }
 
     fn to_local_time(&self, inner_time: SystemTime) -> SystemTime {
-        let mut state = self.state.lock();
+        let state = self.state.lock();
         state.engine_anchor + state.get_engine_elapsed(inner_time)
     }
 

@@ -23,7 +23,8 @@ wire_types! {
         pub view: u64,
         /// The proposer's index in the epoch's validator set.
         pub proposer: ValidatorIndex,
-        /// The proposer's Unix time, for display. It never decreases. The ledger never reads it.
+        /// Unix time, for display: within 60 s of the median of the validators' clocks. It decreases
+        /// only after more than f of those were ahead. The ledger never reads it.
         pub timestamp_ms: u64,
         /// The state after an earlier block, which keeps execution off the voting path.
         pub state: StateCommitment,

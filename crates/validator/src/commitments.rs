@@ -35,9 +35,7 @@ impl CommitmentQueue {
 
     /// Returns the newest root that, like all before it, is past its release time.
     pub fn release_commitments(&mut self, now: SystemTime) -> Option<StateCommitment> {
-        // A release time beyond the maximum means that the clock was set back.
-        let is_due = |(time, _): &mut (SystemTime, _)| *time <= now || *time > now + MAX_HOLD_TIME;
-        while let Some((_, commitment)) = self.held.pop_front_if(is_due) {
+        while let Some((_, commitment)) = self.held.pop_front_if(|(time, _)| *time <= now) {
             self.released = Some(commitment);
         }
         self.released

@@ -6,7 +6,7 @@ use crate::mempool::{Mempool, Origin};
 use crate::results::DataFileStore;
 use crate::{CertifiedState, NodeConfig, ValidatorHooks};
 use anyhow::ensure;
-use gerdt_consensus::{ConsensusHandle, VotingState};
+use gerdt_consensus::{ConsensusHandle, VotingState, describe_clock_offset};
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{Admission, NodeStatus, Query, QueryReply};
 use gerdt_types::{
@@ -163,6 +163,7 @@ impl Node {
         let consensus = self.0.consensus.get_status();
         let mut components = self.0.component_statuses.lock().clone();
         components.insert("consensus".to_owned(), consensus.voting.to_string());
+        components.insert("clock".to_owned(), describe_clock_offset(consensus.clock_offset_ms));
         NodeStatus {
             protocol_version: PROTOCOL_VERSION,
             chain_id: self.0.chain_id,

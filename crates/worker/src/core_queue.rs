@@ -12,7 +12,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use gerdt_engine::{Cancellation, EngineError};
 use rustix::fs::{Mode, OFlags};
@@ -32,6 +32,8 @@ const MAX_RECORD_COUNT: usize = 1 << 14;
 const RECORD_BYTES: usize = size_of::<Record>();
 /// Precedes the rank of every waiting job.
 const RUNNING_RANK: u64 = 0;
+/// A rank may lie in the past, and must not saturate at 0 just after a boot.
+const BOOT_TIME_MS: u64 = 1 << 40;
 
 /// One job. Records are ordered by rank.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,15 +49,16 @@ impl Record {
         Self { rank: read_field(0), id: read_field(1), expiry_ms: read_field(2) }
     }
 
-    /// The upper bound discards the records from before the clock was set back.
+    /// The upper bound discards a record of a process in another time namespace.
     fn is_live(&self, now_ms: u64) -> bool {
         (now_ms..=now_ms + RUNNING_LIFETIME_MS).contains(&self.expiry_ms)
     }
 }
 
-/// Returns the time that ranks and expiries refer to.
+/// Returns the time that ranks and expiries refer to: the machine's monotonic clock.
 pub(crate) fn read_clock_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    let uptime = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    BOOT_TIME_MS + uptime.tv_sec as u64 * 1000 + uptime.tv_nsec as u64 / 1_000_000
 }
 
 /// The queue of all workers with this process's user and CPU affinity.
@@ -81,7 +84,7 @@ impl CoreQueue {
         }
         let (user, mut hasher) = (rustix::process::geteuid().as_raw(), DefaultHasher::new());
         cores.hash(&mut hasher);
-        let name = format!("gerdt-cores-v1-{user}-{:016x}", hasher.finish());
+        let name = format!("gerdt-cores-v2-{user}-{:016x}", hasher.finish());
         Self::open_file(&Path::new(DIRECTORY).join(name), core_count).map(Some)
     }
 

@@ -11,6 +11,7 @@ async fn every_promise_holds_under_seeded_faults() {
     let report: Value = run_json(directory.path(), arguments).await;
     assert_eq!(report["failed_checks"], json!({}));
     assert_ne!(report["fault_counts"], json!({}));
+    assert!(report["clock_step_count"].as_u64() > Some(0));
     let kinds = "submission report saved_transfer payment_run download header evidence funds \
                  statement validator_change submission_without_verifier cancellation";
     for kind in kinds.split(' ') {

@@ -5,6 +5,7 @@ mod batches;
 mod browser;
 mod byzantine;
 mod chaos;
+mod clocks;
 mod dashboard;
 mod deferral;
 mod demo;

@@ -1,8 +1,9 @@
-//! Asks peers how far consensus has advanced, and answers their requests.
+//! Asks peers how far consensus has advanced, answers their requests, and exchanges clock readings.
 
 use super::tip::Tip;
 use crate::committee::{Committee, PeerKey};
 use crate::network::{Receiver, Sender};
+use crate::network_time::{MAX_CLOCK_OFFSET_MS, describe_clock_offset, subtract_times};
 use crate::{ConsensusError, Runtime, VotingState, handle::SharedState, membership::Membership};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;
@@ -22,6 +23,7 @@ const REQUEST_INTERVAL_TICKS: u64 = 8;
 /// How long a survey that has a quorum waits for one more reply. With it, the guard holds against
 /// f Byzantine peers; without it, this validator counts as one of the f.
 const EXTRA_REPLY_TIMEOUT_TICKS: u64 = 40;
+const CLOCK_BROADCAST_INTERVAL: Duration = Duration::from_secs(1);
 /// Fits a validator set change.
 const MAX_MESSAGE_BYTES: usize = 2 * crate::wire::MAX_HEADER_BYTES;
 
@@ -35,6 +37,8 @@ enum SurveyMessage {
     EpochEnded,
     /// The first validator set change that the requester lacks.
     Change(FinalityProof),
+    /// The sender's wall clock.
+    Clock { unix_time_ms: u64 },
 }
 
 /// The unverified replies to the survey in progress, at most one per peer.
@@ -116,9 +120,34 @@ impl<E: Runtime> Surveyor<E> {
         );
     }
 
+    /// Sends the wall time to all peers and reports its offset, until the future is dropped.
+    pub async fn run_clock_exchange(&self, context: &E) {
+        let mut was_wrong = false;
+        loop {
+            self.send_clock(Recipients::All, context);
+            let committee = self.shared.get_committee(self.shared.get_status().epoch);
+            let network_ms = self.shared.peer_clocks.get_network_time_ms(&committee, context);
+            let offset_ms = subtract_times(context.get_unix_time_ms(), network_ms);
+            self.shared.update_status(|status| status.clock_offset_ms = offset_ms);
+            let is_wrong = offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS;
+            match (std::mem::replace(&mut was_wrong, is_wrong), is_wrong) {
+                (false, true) => tracing::warn!("{}", describe_clock_offset(offset_ms)),
+                (true, false) => tracing::info!("the system clock agrees with the median again"),
+                _ => {}
+            }
+            context.sleep(CLOCK_BROADCAST_INTERVAL).await;
+        }
+    }
+
+    fn send_clock(&self, recipients: Recipients<PeerKey>, context: &E) {
+        let unix_time_ms = context.get_unix_time_ms();
+        self.send_message(recipients, SurveyMessage::Clock { unix_time_ms });
+    }
+
     /// Handles the peers' messages until the network stops.
     pub async fn serve_peers(
         &self,
+        context: &E,
         mut receiver: Receiver,
         membership: &Membership<E>,
     ) -> Result<(), ConsensusError> {
@@ -129,6 +158,8 @@ impl<E: Runtime> Surveyor<E> {
             match decode(bytes.as_ref()) {
                 Ok(SurveyMessage::Request { nonce, epoch, known_change_count }) => {
                     let recipient = Recipients::One(peer);
+                    // It precedes the tip, so the requester has a quorum of clocks before it votes.
+                    self.send_clock(recipient.clone(), context);
                     let verifier = self.shared.get_verifier();
                     if let Some(change) = verifier.get_changes().get(known_change_count as usize) {
                         // A tip would count toward a quorum of the wrong validator set.
@@ -151,6 +182,9 @@ impl<E: Runtime> Surveyor<E> {
                 Ok(SurveyMessage::Change(proof)) => {
                     self.shared.backfill_peers.lock().remove(&peer);
                     membership.add_change(proof, Some(peer)).await?
+                }
+                Ok(SurveyMessage::Clock { unix_time_ms }) => {
+                    self.shared.peer_clocks.record_reading(peer, unix_time_ms, context)
                 }
                 Err(_) => {}
             }

@@ -1,6 +1,7 @@
 //! Tests of the consensus layer with a minimal application, mostly in the seeded simulation.
 
 mod certificates;
+mod clocks;
 mod cluster;
 mod connections;
 mod faulty_validators;

@@ -1,5 +1,6 @@
 //! A test network of real processes, with all its files in one directory.
 
+mod clock;
 mod generate;
 mod manifest;
 mod ports;

@@ -37,6 +37,7 @@ impl Node {
         }
         command.args([&self.role.to_string(), "run", "--config"]).arg(self.get_config_path());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        self.add_clock_environment(&mut command);
         if let Some(behavior) = &self.behavior {
             command.args(["--behavior", &behavior.to_string()]);
         }

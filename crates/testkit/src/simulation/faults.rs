@@ -10,6 +10,7 @@ const MIN_PARTITION_DURATION: Duration = Duration::from_secs(4);
 /// Enough for a twin that was cut off to reconnect, catch up and finalize blocks on its own side.
 const MIN_TWIN_PARTITION_DURATION: Duration = Duration::from_secs(12);
 const LONG_ISOLATION_DURATION: Duration = Duration::from_secs(35);
+const CLOCK_OFFSETS_MS: [i64; 5] = [-3_600_000, -50_000, 0, 50_000, 3_600_000];
 
 /// A kind of fault. Those that lose synced data need a faulty validator that is not a twin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +33,8 @@ pub enum Fault {
     OldDisk,
     /// Just after a vote, a machine restarts on an empty data directory.
     EmptyDisk,
+    /// Steps the wall clock of one machine or of all. No repair corrects it.
+    ClockStep,
 }
 
 /// Injects `fault`, runs for a random time, and usually repairs all faults.
@@ -64,6 +67,13 @@ pub(super) async fn inject_fault(cluster: &mut Cluster, fault: Fault) {
             match seed % 8 {
                 write_count @ 0..4 => machine.fill_store_disk(write_count),
                 _ => machine.host.fill_disk(),
+            }
+        }
+        Fault::ClockStep => {
+            let offset_ms = CLOCK_OFFSETS_MS[cluster.sample_index(0..CLOCK_OFFSETS_MS.len())];
+            let indices = if seed.is_multiple_of(2) { index..index + 1 } else { 0..machine_count };
+            for machine in &cluster.machines[indices] {
+                machine.host.set_clock_offset_ms(offset_ms);
             }
         }
         Fault::DamagedDisk => damage_file(cluster, index),

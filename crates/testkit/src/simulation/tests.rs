@@ -80,6 +80,11 @@ fn a_validator_that_synced_its_state_answers_only_from_the_new_state() {
 }
 
 #[test]
+fn clock_steps_among_restarts_and_partitions_break_no_promise() {
+    assert_no_violation(create_scenario(&[ClockStep, ClockStep, PowerLoss, Partition], 12));
+}
+
+#[test]
 fn all_faults_together_break_no_promise() {
     assert_no_violation(Scenario {
         validator_count: 7,

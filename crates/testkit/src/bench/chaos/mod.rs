@@ -4,6 +4,7 @@
 mod audits;
 mod batches;
 mod checker;
+mod clocks;
 mod coverage;
 mod history;
 mod injector;
@@ -93,6 +94,8 @@ pub struct ChaosFigures {
     /// The longest time without a new block while at most f validators were faulty.
     pub max_block_gap_s: Option<f64>,
     pub fault_counts: BTreeMap<FaultKind, usize>,
+    /// Steps of one node's wall clock. With `--upgrade-from` or `--network` there are none.
+    pub clock_step_count: usize,
     pub coverage: Coverage,
     /// Events by kind. `unknown` counts the calls that failed or were cancelled.
     pub event_counts: BTreeMap<&'static str, usize>,
@@ -154,9 +157,18 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
         timeout(recovery_timeout, complete_load(&load, &nodes, writers, &mut stage)).await
     };
     info!("the load runs for {} s", options.duration);
+    let mut clock_step_count = 0;
+    let step_clocks = async {
+        // A clock step halts a validator of 0.3.0 or earlier.
+        match options.upgrade_from {
+            Some(_) => Ok(0),
+            None => clocks::step_clocks(&load, &nodes, topology).await,
+        }
+    };
     let outcome = match injector {
         Some(mut injector) => {
-            fault_counts = injector.inject_faults().await?;
+            (fault_counts, clock_step_count) =
+                tokio::try_join!(injector.inject_faults(), step_clocks)?;
             injector.run_in_phase(&Phase::default(), completion).await?
         }
         None => completion.await,
@@ -188,6 +200,7 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
         final_height,
         max_block_gap_s: max_gap_ms.map(|gap_ms| gap_ms as f64 / 1000.0),
         fault_counts,
+        clock_step_count,
         coverage,
         event_counts,
     };
@@ -248,6 +261,7 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
         if let Some(binary) = &options.upgrade_from {
             upgrade::install_old_release(devnet, binary)?;
         }
+        devnet.get_manifest().nodes.iter().try_for_each(Node::enable_clock_offset)?;
         proxies = Some(Proxies::start(devnet)?);
         Ok(())
     };

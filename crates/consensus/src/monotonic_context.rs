@@ -1,0 +1,77 @@
+//! The library's Tokio context with a clock that never steps.
+//!
+//! The library computes every deadline and rate limit from `Clock::current`, which its Tokio
+//! context reads from the wall clock.
+
+use crate::runtime::WallClock;
+use crate::wrapped_context::{Interceptor, WrappedContext};
+use commonware_runtime::{BlobVersion, Error, Network, Resolver, SinkOf, Storage, StreamOf, tokio};
+use commonware_utils::SystemTimeExt;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::time::{Instant, SystemTime};
+
+/// The [`crate::Runtime`] of a real process.
+pub type TokioContext = WrappedContext<tokio::Context, MonotonicClock>;
+
+/// It starts at the wall time, because a peer on 0.3.0 checks the time in a handshake.
+pub struct MonotonicClock {
+    start_time: SystemTime,
+    start_instant: Instant,
+}
+
+pub(crate) fn create_monotonic_context(inner: tokio::Context) -> TokioContext {
+    let clock = MonotonicClock { start_time: SystemTime::now(), start_instant: Instant::now() };
+    WrappedContext { inner, interceptor: clock.into() }
+}
+
+impl Interceptor for MonotonicClock {
+    fn to_local_time(&self, _wall_time: SystemTime) -> SystemTime {
+        self.start_time + self.start_instant.elapsed()
+    }
+}
+
+impl WallClock for TokioContext {
+    fn get_unix_time_ms(&self) -> u64 {
+        SystemTime::now().epoch_millis()
+    }
+}
+
+impl Storage for TokioContext {
+    type Blob = <tokio::Context as Storage>::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        self.inner.open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.inner.remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.inner.scan(partition).await
+    }
+}
+
+impl Network for TokioContext {
+    type Listener = <tokio::Context as Network>::Listener;
+
+    async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
+        self.inner.bind(address).await
+    }
+
+    async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
+        self.inner.dial(address).await
+    }
+}
+
+impl Resolver for TokioContext {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.inner.resolve(host).await
+    }
+}

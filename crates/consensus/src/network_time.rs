@@ -1,0 +1,116 @@
+//! The time of block timestamps: the median of the validators' wall clocks.
+//!
+//! Timers use the runtime's monotonic clock. The wall clock is read only here, and at most f wrong
+//! ones cannot move the median outside the range of the correct ones.
+
+use crate::committee::{Committee, PeerKey};
+use crate::runtime::WallClock;
+use commonware_utils::SystemTimeExt;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+
+/// A validator votes only for a timestamp within this distance of its network time.
+const MAX_TIMESTAMP_ERROR_MS: u64 = 60_000;
+/// Within this distance of the median the local clock is used, because it has no network delay.
+const MAX_LOCAL_ERROR_MS: u64 = 1000;
+/// The offset above which the status and the log report the local clock.
+pub const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
+
+/// The latest clock reading of each peer.
+#[derive(Default)]
+pub(crate) struct PeerClocks {
+    /// The peer's Unix time minus the local monotonic time. A reading stays valid while its peer
+    /// is down, and a step of the local wall clock does not affect it.
+    offsets_ms: Mutex<BTreeMap<PeerKey, i64>>,
+}
+
+impl PeerClocks {
+    pub fn record_reading(&self, peer: PeerKey, unix_time_ms: u64, clock: &impl WallClock) {
+        let offset_ms = subtract_times(unix_time_ms, clock.current().epoch_millis());
+        self.offsets_ms.lock().insert(peer, offset_ms);
+    }
+
+    /// Returns the network time in Unix milliseconds. Without readings from a quorum of
+    /// `committee`, this validator included, that is the local wall time.
+    pub fn get_network_time_ms(&self, committee: &Committee, clock: &impl WallClock) -> u64 {
+        let (local_ms, monotonic_ms) = (clock.get_unix_time_ms(), clock.current().epoch_millis());
+        let offsets_ms = self.offsets_ms.lock();
+        let peer_times_ms = (offsets_ms.iter())
+            .filter(|(peer, _)| committee.find_participant(peer).is_some())
+            .map(|(_, offset_ms)| monotonic_ms.saturating_add_signed(*offset_ms));
+        let mut times_ms = Vec::from_iter(peer_times_ms.chain([local_ms]));
+        if times_ms.len() < committee.validators.get_quorum_count() {
+            return local_ms;
+        }
+        times_ms.sort_unstable();
+        let median_ms = times_ms[times_ms.len() / 2];
+        if median_ms.abs_diff(local_ms) > MAX_LOCAL_ERROR_MS { median_ms } else { local_ms }
+    }
+}
+
+/// Returns `time_ms - other_ms`, saturated.
+pub(crate) fn subtract_times(time_ms: u64, other_ms: u64) -> i64 {
+    (i128::from(time_ms) - i128::from(other_ms)).clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+/// Returns the timestamp for a child of a block with timestamp `parent_ms`. It decreases only if
+/// the parent's is too far ahead, which takes more than f wrong clocks.
+pub(crate) fn choose_timestamp(parent_ms: u64, now_ms: u64) -> u64 {
+    let is_parent_wrong = parent_ms.saturating_sub(now_ms) > MAX_TIMESTAMP_ERROR_MS;
+    if is_parent_wrong { now_ms } else { now_ms.max(parent_ms) }
+}
+
+/// Returns whether a validator at network time `now_ms` votes for `timestamp_ms`.
+pub(crate) fn is_timestamp_acceptable(timestamp_ms: u64, parent_ms: u64, now_ms: u64) -> bool {
+    // Half the limit, so that a voter whose time is ahead of the leader's accepts its decrease.
+    let may_decrease = parent_ms.saturating_sub(now_ms) > MAX_TIMESTAMP_ERROR_MS / 2;
+    let is_accurate = timestamp_ms.abs_diff(now_ms) <= MAX_TIMESTAMP_ERROR_MS;
+    // A leader whose time is behind this validator's, or that runs 0.3.0, repeats such a parent's.
+    let repeats_future_parent = timestamp_ms == parent_ms && parent_ms > now_ms;
+    is_accurate && (timestamp_ms >= parent_ms || may_decrease) || repeats_future_parent
+}
+
+/// Describes a local clock that is `offset_ms` ahead of the network time.
+pub fn describe_clock_offset(offset_ms: i64) -> String {
+    if offset_ms.unsigned_abs() <= MAX_CLOCK_OFFSET_MS {
+        return "ok".into();
+    }
+    let (offset_s, direction) =
+        (offset_ms.unsigned_abs() / 1000, if offset_ms > 0 { "ahead of" } else { "behind" });
+    format!("the system clock is {offset_s} s {direction} the validators' median; synchronize it")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timestamp_is_near_the_network_time_and_decreases_only_after_a_wrong_one() {
+        for (timestamp_s, parent_s, expected) in [
+            (1060, 0, true),
+            (1061, 0, false),
+            (940, 0, true),
+            (939, 0, false),
+            (939, 939, false),
+            (1000, 1030, false),
+            (1000, 1031, true),
+            (939, 5000, false),
+            (4999, 5000, false),
+            (5000, 5000, true),
+            (5001, 5000, false),
+        ] {
+            let actual = is_timestamp_acceptable(timestamp_s * 1000, parent_s * 1000, 1_000_000);
+            assert_eq!(actual, expected, "timestamp {timestamp_s}, parent {parent_s}");
+        }
+    }
+
+    #[test]
+    fn an_honest_timestamp_is_accepted_by_voters_within_30_seconds_of_the_leader() {
+        for parent_ms in (900_000..1_200_000).step_by(500).chain([0, u64::MAX]) {
+            let timestamp_ms = choose_timestamp(parent_ms, 1_000_000);
+            for now_ms in [970_000, 1_000_000, 1_030_000] {
+                assert!(is_timestamp_acceptable(timestamp_ms, parent_ms, now_ms), "{parent_ms}");
+            }
+        }
+    }
+}
