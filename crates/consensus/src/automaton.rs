@@ -122,7 +122,10 @@ impl<A: Application> BlockRules<A> {
         let (now_ms, parent_ms) = (self.get_network_time_ms(&context), parent.header.timestamp_ms);
         if !is_timestamp_acceptable(header.timestamp_ms, parent_ms, now_ms) {
             let Header { height, proposer, timestamp_ms, .. } = header;
-            warn!(height, proposer, timestamp_ms, now_ms, "the proposer's clock or this one is wrong");
+            warn!(
+                height,
+                proposer, timestamp_ms, now_ms, "the proposer's clock or this one is wrong"
+            );
             return None;
         }
         self.shared.wait_until(|| self.shared.get_status().is_execution_current()).await;

@@ -36,8 +36,18 @@ pub trait WallClock: Clock {
     fn get_unix_time_ms(&self) -> u64;
 }
 
+#[cfg(test)]
+impl WallClock for commonware_runtime::deterministic::Context {
+    fn get_unix_time_ms(&self) -> u64 {
+        commonware_utils::SystemTimeExt::epoch_millis(&self.current())
+    }
+}
+
 /// Everything that a validator needs from its host.
-pub trait Runtime: WallClock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng {}
+pub trait Runtime:
+    WallClock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng
+{
+}
 
 impl<E: WallClock + Spawner + Storage + Network + Resolver + Metrics + CryptoRng> Runtime for E {}
 
@@ -49,9 +59,7 @@ pub fn run_on_tokio<F: Future>(
 ) -> Result<F::Output, ConsensusError> {
     static PANIC_HOOK: Once = Once::new();
     PANIC_HOOK.call_once(install_panic_hook);
-    fs::create_dir_all(storage_directory)
-        .and_then(|()| sync_and_evict_files(storage_directory))
-        .map_err(ConsensusError::from_storage)?;
+    prepare_directory(storage_directory).map_err(ConsensusError::from_storage)?;
     let config = tokio::Config::new()
         .with_storage_directory(storage_directory)
         .with_worker_threads(WORKER_THREAD_COUNT)
@@ -62,6 +70,14 @@ pub fn run_on_tokio<F: Future>(
 
 /// Makes the library recover from what is durable. Its own `syncfs` at startup succeeds without
 /// writing the pages of a failed sync, so it would replay votes and blocks that a reboot loses.
+fn prepare_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    // Linux reports an earlier process's write error to the next `syncfs`, on which the library
+    // would panic although the disk has space again. A lasting error fails the later syncs too.
+    let _ = rustix::fs::syncfs(fs::File::open(directory)?);
+    sync_and_evict_files(directory)
+}
+
 fn sync_and_evict_files(directory: &Path) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();

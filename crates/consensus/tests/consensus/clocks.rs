@@ -7,7 +7,8 @@ const HOUR_MS: i64 = 3_600_000;
 /// Asserts that every validator executes blocks at nearly the full rate for ten seconds, and that
 /// their timestamps are `expected_offset_ms` ahead of the true time.
 async fn assert_progress(cluster: &Cluster, expected_offset_ms: i64) {
-    let (start_height, start_ms) = (cluster.get_max_height(), cluster.simulation.get_unix_time_ms());
+    let (start_height, start_ms) =
+        (cluster.get_max_height(), cluster.simulation.get_unix_time_ms());
     cluster.sleep_ms(10_000).await;
     for node in &cluster.nodes {
         assert!(node.get_height() >= start_height + 8000 / BLOCK_INTERVAL_MS);

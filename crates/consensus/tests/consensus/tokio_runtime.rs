@@ -80,7 +80,9 @@ fn an_address_in_use_is_reported() {
     let error = run_on_tokio(directory.path(), |context| {
         Consensus::new(context, configs.remove(0)).unwrap().run(Arc::<TestApplication>::default())
     });
-    assert!(error.unwrap().to_string().starts_with(&format!("cannot listen for peers on {address}")));
+    assert!(
+        error.unwrap().to_string().starts_with(&format!("cannot listen for peers on {address}"))
+    );
 }
 
 /// Returns whether reading `path` reaches the device. A file system in memory has none.
