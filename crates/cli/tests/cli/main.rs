@@ -12,6 +12,7 @@ mod demo;
 mod devnet;
 mod disputes;
 mod evidence;
+mod junk_manifests;
 mod monitoring;
 mod outage;
 mod payments;

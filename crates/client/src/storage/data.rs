@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const CONCURRENT_CHUNK_COUNT: usize = 8;
-/// With f validators discarding uploads, a chunk misses every honest one with probability 3^-12.
+/// With f validators discarding uploads, a file misses every honest one with probability 3^-11.
 const MAX_ROUND_COUNT: usize = 12;
 /// The time that validators get to copy chunks from each other before the next round.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -20,7 +20,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(10);
 impl Client {
     /// Returns once 2f+1 validators have synced `data`. It may be interrupted and repeated.
     ///
-    /// A round sends each chunk to one validator, from which the others copy it.
+    /// The first round sends each chunk to one validator, from which the others copy it. Later
+    /// rounds send the whole file to one validator, which then needs no search to acknowledge it.
     pub async fn upload_data(
         &self,
         signer: &Signer,
@@ -88,7 +89,8 @@ impl Client {
 }
 
 impl StorageClient {
-    /// Offers a chunk to validators, from the one of rank `round` on, until one accepts it.
+    /// Offers a chunk to validators, from the one of rank `round` on, until one accepts it. After
+    /// round 0 all chunks of a file use the same order.
     async fn upload_chunk(
         &self,
         id: ChunkId,
@@ -97,7 +99,8 @@ impl StorageClient {
         round: usize,
     ) -> Result<(), TransferError> {
         let body = Bytes::from(encode(&ChunkUpload { min_height, id, bytes: bytes.to_vec() }));
-        let order = self.rank_validators(compute_chunk_seed(id));
+        let seed_id = if round == 0 { id } else { ChunkId { index: 0, ..id } };
+        let order = self.rank_validators(compute_chunk_seed(seed_id));
         let mut outcome = Ok(());
         for rank in round..round + order.len() {
             outcome =

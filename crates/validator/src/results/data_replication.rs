@@ -1,4 +1,8 @@
 //! Copies missing chunks from other validators, and acknowledges complete data files (R7).
+//!
+//! Anyone can register a manifest of bytes that do not exist, and a search for them asks every
+//! validator. So a validator searches only with evidence of the bytes, and each kind of evidence has
+//! its own permits.
 
 use super::{Service, dispersal::Holders};
 use futures::{StreamExt, stream};
@@ -8,22 +12,34 @@ use gerdt_types::{Action, Hash, TableRead};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const STATUS_COMPONENT: &str = "data files";
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The retry delay of a file that makes no progress grows up to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// How often a waiting task checks whether the uploader has completed its file.
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_CHUNK_COUNT: usize = 8;
 /// Pending files whose chunks are searched for at a time.
 const CONCURRENT_UPLOAD_COUNT: usize = 2;
 
+/// Why a validator expects to find a file's chunks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Availability {
+    /// This validator has received a chunk. The others may not exist.
+    Partial,
+    /// A validator has acknowledged the whole file.
+    Acknowledged,
+    /// A quorum has.
+    Stored,
+}
+
 /// Bounds the work of all files together.
 struct Replication {
     service: Arc<Service>,
-    upload_permits: Semaphore,
-    /// Stored files have their own permit, so that abandoned uploads cannot delay a repair.
-    repair_permit: Semaphore,
+    /// By [`Availability`].
+    permits: [Semaphore; 3],
     /// Held while a whole file is in memory.
     verification_lock: Mutex<()>,
 }
@@ -32,11 +48,11 @@ struct Replication {
 pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<Infallible> {
     let replication = Arc::new(Replication {
         service: service.clone(),
-        upload_permits: Semaphore::new(CONCURRENT_UPLOAD_COUNT),
-        repair_permit: Semaphore::new(1),
+        permits: [CONCURRENT_UPLOAD_COUNT, CONCURRENT_UPLOAD_COUNT, 1].map(Semaphore::new),
         verification_lock: Mutex::new(()),
     });
-    let (mut tasks, mut handles) = (JoinSet::new(), BTreeMap::<(Hash, bool), AbortHandle>::new());
+    let (mut tasks, mut handles) =
+        (JoinSet::new(), BTreeMap::<(Hash, Availability), AbortHandle>::new());
     loop {
         sleep(POLL_INTERVAL).await;
         // An old state would make every newer file look abandoned.
@@ -45,14 +61,15 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
         }
         let files = service.run_blocking(review_files).await?;
         let (mut old_handles, mut missing_count) = (std::mem::take(&mut handles), 0);
-        for (&id, (manifest, is_pending)) in &files {
+        for (&id, &(ref manifest, availability)) in &files {
+            let is_pending = availability != Availability::Stored;
             let chunk_count = service.data_files.list_missing_chunks(manifest).len();
-            missing_count += if *is_pending { 0 } else { chunk_count };
-            if *is_pending || chunk_count > 0 {
-                let handle = old_handles.remove(&(id, *is_pending)).unwrap_or_else(|| {
-                    tasks.spawn(replication.clone().replicate_file(manifest.clone(), *is_pending))
+            missing_count += if is_pending { 0 } else { chunk_count };
+            if is_pending || chunk_count > 0 {
+                let handle = old_handles.remove(&(id, availability)).unwrap_or_else(|| {
+                    tasks.spawn(replication.clone().replicate_file(manifest.clone(), availability))
                 });
-                handles.insert((id, *is_pending), handle);
+                handles.insert((id, availability), handle);
             }
         }
         old_handles.values().for_each(AbortHandle::abort);
@@ -66,15 +83,23 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
     }
 }
 
-/// Deletes the chunks of abandoned uploads. Returns each live manifest, and whether it is pending.
-fn review_files(service: &Service) -> anyhow::Result<BTreeMap<Hash, (DataManifest, bool)>> {
+/// Deletes the chunks of abandoned uploads. Returns each live manifest whose bytes may exist.
+fn review_files(service: &Service) -> anyhow::Result<BTreeMap<Hash, (DataManifest, Availability)>> {
     // Listed before the state is read, so that a newly registered file is not among them.
     let local_ids = service.data_files.list_manifest_ids();
     let state = service.node.get_executed_state();
     let uploads = state.scan_rows::<DataUploads>(&(), usize::MAX)?.into_iter();
     let stored_files = state.scan_rows::<DataFiles>(&(), usize::MAX)?.into_iter();
-    let files: BTreeMap<_, _> = (uploads.map(|(id, upload)| (id, (upload.manifest, true))))
-        .chain(stored_files.map(|(_, manifest)| (manifest.compute_id(), (manifest, false))))
+    let uploads = uploads.filter_map(|(id, upload)| match upload.acknowledgers[..] {
+        [] => (local_ids.contains(&id) || upload.manifest.chunk_hashes.is_empty())
+            .then_some((id, (upload.manifest, Availability::Partial))),
+        _ => Some((id, (upload.manifest, Availability::Acknowledged))),
+    });
+    let files: BTreeMap<_, _> = uploads
+        .chain(
+            stored_files
+                .map(|(_, manifest)| (manifest.compute_id(), (manifest, Availability::Stored))),
+        )
         .collect();
     let is_abandoned = |id: Hash| local_ids.contains(&id) && !files.contains_key(&id);
     service.data_files.delete_chunks(|chunk| is_abandoned(chunk.manifest_id))?;
@@ -87,12 +112,13 @@ impl Replication {
     async fn replicate_file(
         self: Arc<Self>,
         manifest: DataManifest,
-        is_pending: bool,
+        availability: Availability,
     ) -> anyhow::Result<()> {
+        let is_pending = availability != Availability::Stored;
         let (service, mut delay, mut is_verified) = (&self.service, POLL_INTERVAL, false);
         loop {
             let has_progress = match service.load_holders(&service.node.get_executed_state())? {
-                Some(holders) => self.copy_chunks(&holders, &manifest, is_pending).await?,
+                Some(holders) => self.copy_chunks(&holders, &manifest, availability).await?,
                 None => false,
             };
             let is_complete = service.data_files.list_missing_chunks(&manifest).is_empty();
@@ -124,11 +150,19 @@ impl Replication {
         &self,
         holders: &Holders,
         manifest: &DataManifest,
-        is_pending: bool,
+        availability: Availability,
     ) -> anyhow::Result<bool> {
-        let service = &self.service;
-        let _permit =
-            if is_pending { &self.upload_permits } else { &self.repair_permit }.acquire().await?;
+        let (service, is_pending) = (&self.service, availability != Availability::Stored);
+        let mut permit = std::pin::pin!(self.permits[availability as usize].acquire());
+        // The uploader can complete the file while this task waits behind junk.
+        let _permit = loop {
+            if service.data_files.list_missing_chunks(manifest).is_empty() {
+                return Ok(false);
+            }
+            if let Ok(permit) = timeout(UPLOAD_POLL_INTERVAL, &mut permit).await {
+                break permit?;
+            }
+        };
         let mut downloads = stream::iter(service.data_files.list_missing_chunks(manifest))
             .map(|(id, hash)| async move {
                 (id, hash, holders.endpoints.download_chunk(id, hash, is_pending).await)
