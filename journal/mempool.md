@@ -57,6 +57,26 @@ when time is short. A transaction can enter the `challenge` or `dispute` lane on
 on its job executes, so only those jobs are checked, plus a sweep of 1,024. A leader checks each
 transaction again as it selects it.
 
+That sweep failed. It had one cursor and 10 ms a block, and one expired `AddJobs` per block used it all.
+Challenges that expired just after admission then stayed for good. Once they had overflowed the lane,
+every inventory listed transactions that the requester refused as expired, so no resync ended and no
+window closed. The attack cost 3.46 to set up and nothing to hold.
+
+| Option | Decision |
+|---|---|
+| A cursor per lane | The same attack works inside the `challenge` lane |
+| Indexes by expiry, account, key and job | Each new rule of the ledger would need another index, and a missing one is this fault again |
+| Check everything after each block | A full `general` lane is 300,000 reads |
+| **Record what each check reads, and compare it with the block's writes** (chosen) | One pass over the pool, with no index. It knows no table but `Accounts` |
+
+Two rows would have made it check everything anyway. An account changes with every fee, so balances are
+compared directly. A batch changes with every settled job, so entries without a job have a budget of
+reads, which only those that prove valid consume. Fees and heights are in no read set; checking each
+lane's oldest entries covers them, and costs one check per lane beyond the entries that it removes.
+
+Still possible: an attacker that fills a lane's 32 MiB between two blocks causes 6 s of silence at that
+validator, each time.
+
 A leader never deletes a transaction that an unexecuted ancestor invalidates, because that ancestor
 may be orphaned.
 

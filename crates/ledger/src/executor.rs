@@ -61,6 +61,11 @@ impl<'a> BlockExecutor<'a> {
         Ok(planned.map(|planned| planned.classification))
     }
 
+    /// Returns the time to execute and commit `transaction`, which is valid and belongs to `lane`.
+    pub fn estimate_cost_us(&self, transaction: &Transaction, lane: Lane) -> Result<u64> {
+        self.ledger.estimate_cost_us(transaction, lane)
+    }
+
     /// Applies `transaction`, whose identifier is `id`. A refusal writes nothing.
     pub fn apply_transaction(
         &mut self,

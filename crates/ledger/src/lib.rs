@@ -17,6 +17,7 @@ mod accounts;
 mod audit;
 mod batches;
 mod claims;
+mod cost;
 mod data_files;
 mod executor;
 mod games;
@@ -47,6 +48,7 @@ mod validators;
 mod workers;
 
 pub use audit::{AuditError, audit_supply};
+pub use cost::estimate_base_cost_us;
 pub use executor::{BlockExecutor, Classification, apply_block};
 pub use genesis::{GenesisError, create_genesis_changes, validate_genesis};
 pub use validators::find_approved_validators;

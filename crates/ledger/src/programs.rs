@@ -97,10 +97,7 @@ fn parse_program(expected: Hash, uploader: AccountId, elf: &[u8]) -> Result<Prog
     if actual != expected {
         return Err(format!("its hash is {actual}, expected {expected}"));
     }
-    let program = gerdt_vm::Program::from_elf(elf).map_err(|error| error.to_string())?;
-    Ok(ProgramRecord {
-        uploader,
-        length_bytes: elf.len() as u32,
-        commitment: program.get_commitment(),
-    })
+    let commitment =
+        gerdt_vm::Program::compute_commitment(elf).map_err(|error| error.to_string())?;
+    Ok(ProgramRecord { uploader, length_bytes: elf.len() as u32, commitment })
 }

@@ -184,7 +184,10 @@ impl<E: Runtime> LedgerApplication<E> {
         run_blocking(&self.context, move || {
             let (mempool, state) = (node.get_mempool(), remove_executed(&node, &mut ancestors));
             match are_ancestors_applied {
-                true => mempool.select_transactions(&state, &ancestors),
+                true => {
+                    let state = node.get_executor().applier.compute_state(&state, &ancestors)?;
+                    mempool.select_transactions(&state, &ancestors)
+                }
                 false => mempool.select_unchecked_transactions(&ancestors),
             }
         })
@@ -213,7 +216,7 @@ fn remove_executed(node: &Node, blocks: &mut Vec<Arc<Block>>) -> Snapshot {
 /// Returns the state after `blocks` or a later one, or `None` after a storage fault. Blocking.
 fn apply_blocks(node: &Node, mut blocks: Vec<Arc<Block>>) -> Option<Snapshot> {
     let state = remove_executed(node, &mut blocks);
-    let result = node.get_mempool().applier.compute_state(&state, &blocks);
+    let result = node.get_executor().applier.compute_state(&state, &blocks);
     result.map_err(|error| node.report_fault(error)).ok()
 }
 

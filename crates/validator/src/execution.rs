@@ -6,9 +6,10 @@
 use crate::block_metrics::{BlockCost, BlockMetrics};
 use crate::certified::{CertifiedState, Publisher};
 use crate::changed_keys::ChangedKeys;
+use crate::hooks::ValidatorHooks;
 use crate::mempool::Mempool;
 use crate::node::{Node, wait_for_condition};
-use crate::speculation::AppliedBlock;
+use crate::speculation::{AppliedBlock, BlockApplier};
 use crate::sync::RetainedStates;
 use anyhow::ensure;
 use gerdt_consensus::{Runtime, runtime::run_blocking};
@@ -30,6 +31,7 @@ const MAX_CERTIFICATE_AGE_BLOCKS: u64 = 16;
 /// The only writer of the state.
 pub(crate) struct Executor {
     pub store: Arc<Store>,
+    pub applier: BlockApplier,
     pub mempool: Mempool,
     pub publisher: Publisher,
     pub metrics: BlockMetrics,
@@ -93,10 +95,18 @@ pub(crate) async fn run_checkpoints(context: impl Runtime, node: Node) {
 }
 
 impl Executor {
-    pub fn new(store: Arc<Store>, mempool: Mempool, state: Snapshot) -> Self {
-        Self {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        store: Arc<Store>,
+        hooks: Arc<dyn ValidatorHooks>,
+    ) -> anyhow::Result<Self> {
+        let state = load_state(&store, &genesis)?;
+        genesis.load_protocol_version(&state)?;
+        let applier = BlockApplier::new(genesis.clone());
+        Ok(Self {
+            mempool: Mempool::new(genesis, store.clone(), applier.preview.clone(), hooks)?,
+            applier,
             store,
-            mempool,
             publisher: Publisher::default(),
             metrics: BlockMetrics::new(),
             retained_states: Mutex::default(),
@@ -104,7 +114,7 @@ impl Executor {
             execution_signal: Notify::new(),
             write_lock: Mutex::new(()),
             history: Mutex::new(History::new(state)),
-        }
+        })
     }
 
     /// Returns the state root at `height`, unless that is pruned or older than this process.
@@ -127,12 +137,12 @@ impl Executor {
         let publication_time = publication_start.elapsed();
 
         let AppliedBlock { commit, execution_time, tree_time } =
-            self.mempool.applier.apply_block(&parent_state, block)?;
+            self.applier.apply_block(&parent_state, block)?;
         let (changes, commit_start) = (commit.get_changes(), Instant::now());
         let state = self.store.commit_prepared(&commit)?;
         let changed_keys = Arc::new(ChangedKeys::new(changes));
         // Freeing the old states takes milliseconds, so it waits until the new one is visible.
-        let _expired_results = self.mempool.applier.remove_older(height - 1);
+        let _expired_results = self.applier.remove_older(height - 1);
         let _expired_history = {
             let mut history = self.history.lock();
             history.snapshots.insert(height, state.clone());
@@ -140,7 +150,7 @@ impl Executor {
             history.remove_older(block.header.state.height)
         };
         let mempool_start = Instant::now();
-        self.mempool.record_execution(block, state.clone())?;
+        self.mempool.record_execution(block, changes, state.clone())?;
         self.set_executed_state(state);
         let cost = BlockCost {
             changed_row_count: changes.len(),

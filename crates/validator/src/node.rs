@@ -1,6 +1,6 @@
 //! The handle through which the HTTP API, services and tests use a validator.
 
-use crate::execution::{Executor, load_state};
+use crate::execution::Executor;
 use crate::hooks::HonestHooks;
 use crate::mempool::{Mempool, Origin};
 use crate::results::DataFileStore;
@@ -58,12 +58,9 @@ impl Node {
             "adversarial hooks need a genesis with is_test_network = true"
         );
         let hooks = config.hooks.unwrap_or_else(|| Arc::new(HonestHooks));
-        let state = load_state(&config.store, &genesis)?;
-        genesis.load_protocol_version(&state)?;
-        let mempool = Mempool::new(genesis.clone(), config.store.clone(), hooks.clone())?;
         Ok(Self(Arc::new(NodeState {
             chain_id: genesis.compute_chain_id(),
-            executor: Executor::new(config.store, mempool, state),
+            executor: Executor::new(genesis.clone(), config.store, hooks.clone())?,
             genesis,
             operator_key: config.consensus.operator_key,
             hooks,

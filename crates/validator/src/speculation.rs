@@ -22,14 +22,14 @@ type ResultCell = Arc<Mutex<Option<AppliedBlock>>>;
 
 /// The results of blocks that are not committed yet. All methods block.
 pub(crate) struct BlockApplier {
-    pub preview: Preview,
+    pub preview: Arc<Preview>,
     genesis: Arc<Genesis>,
     results: Mutex<BTreeMap<(Height, Hash), ResultCell>>,
 }
 
 impl BlockApplier {
     pub fn new(genesis: Arc<Genesis>) -> Self {
-        Self { preview: Preview::default(), genesis, results: Mutex::default() }
+        Self { preview: Arc::default(), genesis, results: Mutex::default() }
     }
 
     /// Returns the result of `block`. Its hash determines the rows of `parent_state`.

@@ -12,7 +12,8 @@ use elf::{
 use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE};
 
 const COMPILER_FLAGS: &str = "-march=rv64im -mabi=lp64 -static";
-const MAX_PROGRAM_HEADER_COUNT: usize = 32;
+pub(crate) const MAX_PROGRAM_HEADER_COUNT: usize = 32;
+pub(crate) const PROGRAM_HEADER_BYTES: u64 = size_of::<elf::segment::Elf64_Phdr>() as u64;
 /// Toolchains list `zicsr` and `zifencei` for plain RV64IM code, in which they emit no instruction of either.
 const ACCEPTED_EXTENSIONS: [&str; 5] = ["i", "m", "zmmul", "zicsr", "zifencei"];
 

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
-use crate::elf::{ElfError, parse_executable};
-use crate::layout::{MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE};
+use crate::elf::{ElfError, MAX_PROGRAM_HEADER_COUNT, PROGRAM_HEADER_BYTES, parse_executable};
+use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE};
 use crate::merkle::{MemoryTree, NodeCache, Page, ZERO_PAGE, ZeroMemory};
 use crate::step::split_access;
 
@@ -47,6 +47,29 @@ pub struct Program {
 impl Program {
     /// Loads an untrusted static ELF executable.
     pub fn from_elf(elf: &[u8]) -> Result<Self, ElfError> {
+        let mut program = Self::load_image(elf)?;
+        program.code = (PROGRAM_BASE / PAGE_BYTES..program.commitment.code_end / PAGE_BYTES)
+            .flat_map(|index| program.get_page(index).as_chunks().0)
+            .map(|bytes| u32::from_le_bytes(*bytes))
+            .collect();
+        Ok(program)
+    }
+
+    /// Returns the commitment of an untrusted ELF file. Its time depends on the pages that the file
+    /// initializes, not on the sizes that it declares.
+    pub fn compute_commitment(elf: &[u8]) -> Result<ProgramCommitment, ElfError> {
+        Ok(Self::load_image(elf)?.commitment)
+    }
+
+    /// Returns the most pages that an ELF file of `elf_bytes` can initialize. Each segment may map
+    /// the whole file, and straddle a page boundary at both ends.
+    pub fn get_max_page_count(elf_bytes: u64) -> u64 {
+        let segment_count = (elf_bytes / PROGRAM_HEADER_BYTES).min(MAX_PROGRAM_HEADER_COUNT as u64);
+        (segment_count * elf_bytes).min(MAX_ELF_BYTES) / PAGE_BYTES + 2 * segment_count
+    }
+
+    /// Returns the program without its `code`.
+    fn load_image(elf: &[u8]) -> Result<Self, ElfError> {
         let executable = parse_executable(elf)?;
         let mut pages = BTreeMap::new();
         for segment in &executable.segments {
@@ -59,17 +82,13 @@ impl Program {
         }
         let mut nodes = NodeCache::default();
         nodes.update_pages(pages.iter().map(|(index, page)| (*index, &**page)), &ZeroMemory);
-        let code = (PROGRAM_BASE / PAGE_BYTES..executable.code_end / PAGE_BYTES)
-            .flat_map(|index| pages.get(&index).map_or(&ZERO_PAGE, |page| page).as_chunks().0)
-            .map(|bytes| u32::from_le_bytes(*bytes))
-            .collect();
         let commitment = ProgramCommitment {
             image_root: nodes.get_region_root(0, MAX_IMAGE_END),
             entry: executable.entry,
             code_end: executable.code_end,
             static_bytes: executable.image_end.saturating_sub(executable.code_end),
         };
-        Ok(Self { commitment, code, pages, nodes })
+        Ok(Self { commitment, code: Vec::new(), pages, nodes })
     }
 
     /// Returns the commitment from which c_0 follows.

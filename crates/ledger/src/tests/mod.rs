@@ -4,6 +4,7 @@ mod accounts;
 mod batches;
 mod claims;
 mod clock_attack;
+mod costs;
 mod deadlines;
 mod extremes;
 mod false_hints;

@@ -1,17 +1,17 @@
 //! Transactions that wait for a block: admission, selection and dissemination (T2, T3, B3).
 //!
-//! Only a valid transaction occupies memory, so invalid traffic
-//! displaces nothing and clears no `drained` bit. A transaction enters the `challenge` or `dispute`
-//! lane only when another one on its job executes, so after each block those jobs are checked
-//! again. A bounded sweep finds what changed for other reasons, such as expiry.
+//! Only a valid transaction occupies memory, so invalid traffic displaces nothing and holds no
+//! window open. A transaction leaves with the block that includes or invalidates it.
 
 mod checker;
 mod forward;
 mod message;
 mod pool;
 mod queue;
+mod read_set;
 mod receive;
 mod resync;
+mod revalidation;
 mod saved;
 mod selection;
 #[cfg(test)]
@@ -20,16 +20,17 @@ mod throttle;
 
 pub(crate) use selection::Selection;
 
+use crate::preview::Preview;
 use crate::signatures::{SignedDigest, to_signed_digest, verify_each_signature};
-use crate::speculation::BlockApplier;
 use crate::{Node, ValidatorHooks};
 use checker::{Checker, PoolChecker, PoolStates};
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{Admission, LaneStatus, MAX_RESEND_INTERVAL_MS};
-use gerdt_types::{Block, ChainId, Genesis, Hash, JobId, Lane, Refusal, StorageError, Transaction};
+use gerdt_types::{ChainId, Genesis, Hash, JobId, Lane, Refusal, StorageError, Transaction};
 use parking_lot::Mutex;
 use pool::Pool;
+use read_set::RecordingState;
 use saved::SavedChallenges;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use throttle::Throttle;
@@ -43,8 +44,6 @@ const LANE_CAPACITY_BYTES: [usize; 4] = [32 << 20, 32 << 20, 96 << 20, 32 << 20]
 /// The order in which lanes appear in a block and receive its spare space. Transfers come last, so
 /// that they cannot take the funds of a claim in the same block.
 const LANE_PRIORITY: [Lane; 4] = [Lane::Claim, Lane::Challenge, Lane::Dispute, Lane::General];
-/// The estimated execution time of the transactions that the sweep checks after each block.
-const SWEEP_COST_US: u64 = 10_000;
 const MIN_TICK_INTERVAL_MS: u64 = 100;
 
 /// Where a transaction came from.
@@ -58,7 +57,7 @@ pub(crate) enum Origin {
 
 /// The pending transactions of one validator. All methods block.
 pub(crate) struct Mempool {
-    pub applier: BlockApplier,
+    preview: Arc<Preview>,
     genesis: Arc<Genesis>,
     chain_id: ChainId,
     hooks: Arc<dyn ValidatorHooks>,
@@ -82,13 +81,14 @@ impl Mempool {
     pub fn new(
         genesis: Arc<Genesis>,
         store: Arc<Store>,
+        preview: Arc<Preview>,
         hooks: Arc<dyn ValidatorHooks>,
     ) -> Result<Self, StorageError> {
         let (state, pool) = (store.get_snapshot(), Pool::new(LANE_CAPACITY_BYTES));
         let interval_ms = genesis.parameters.block_interval_ms.max(MIN_TICK_INTERVAL_MS);
         let throttle = Throttle::new(interval_ms);
         Ok(Self {
-            applier: BlockApplier::new(genesis.clone()),
+            preview,
             chain_id: genesis.compute_chain_id(),
             tick_interval: Duration::from_millis(interval_ms),
             genesis,
@@ -167,7 +167,7 @@ impl Mempool {
         let mut contents = self.contents.lock();
         let Contents { state: current_state, pool, submitted_ids, .. } = &mut *contents;
         // A block that executed during the checks above may have changed a verdict.
-        let has_advanced = current_state.get_height() != states.executed.get_height();
+        let has_advanced = current_state.get_height() != states.executed.snapshot.get_height();
         let new_states = self.get_states(current_state);
         let new_checker =
             has_advanced.then(|| PoolChecker::new(&self.genesis, &new_states)).transpose()?;
@@ -207,29 +207,6 @@ impl Mempool {
             .collect()
     }
 
-    /// Moves to `new_state`, the result of `block`.
-    pub fn record_execution(&self, block: &Block, new_state: Snapshot) -> Result<(), StorageError> {
-        let included_ids = self.compute_ids(&block.transactions);
-        let contents = &mut *self.contents.lock();
-        contents.throttle.record_block(&block.header);
-        for id in &included_ids {
-            contents.pool.remove_entry(id);
-        }
-        let mut ids = contents.pool.advance_sweep(SWEEP_COST_US);
-        for job in collect_jobs(&block.transactions) {
-            ids.extend(contents.pool.list_job(job).map(|entry| entry.item.id));
-        }
-        self.update_verdicts(contents, new_state, ids)
-    }
-
-    /// Moves to `new_state`, which may be any number of blocks ahead.
-    pub fn replace_state(&self, new_state: Snapshot) -> Result<(), StorageError> {
-        let contents = &mut *self.contents.lock();
-        let entries = Lane::ALL.into_iter().flat_map(|lane| contents.pool.list_lane_by_age(lane));
-        let ids = entries.map(|entry| entry.item.id).collect();
-        self.update_verdicts(contents, new_state, ids)
-    }
-
     pub fn get_lane_statuses(&self) -> Vec<LaneStatus> {
         let contents = self.contents.lock();
         Lane::ALL.map(|lane| contents.pool.get_lane_status(lane)).into()
@@ -240,27 +217,12 @@ impl Mempool {
         (2 * MAX_RESEND_INTERVAL_MS).div_ceil(self.tick_interval.as_millis() as u64)
     }
 
-    fn update_verdicts(
-        &self,
-        contents: &mut Contents,
-        new_state: Snapshot,
-        ids: Vec<Hash>,
-    ) -> Result<(), StorageError> {
-        contents.state = new_state;
-        let states = self.get_states(&contents.state);
-        let checker = PoolChecker::new(&self.genesis, &states)?;
-        for id in ids {
-            if let Some(entry) = contents.pool.get_entry(&id) {
-                let verdict = checker.check_transaction(&entry.transaction, &id)?;
-                contents.pool.update_verdict(&id, verdict.ok());
-            }
-        }
-        Ok(())
-    }
-
     fn get_states(&self, executed: &Snapshot) -> PoolStates {
-        let proposed = self.applier.preview.get_state_above(executed.get_height());
-        PoolStates { executed: executed.clone(), proposed }
+        let proposed = self.preview.get_state_above(executed.get_height());
+        PoolStates {
+            executed: RecordingState::new(executed.clone()),
+            proposed: proposed.map(RecordingState::new),
+        }
     }
 
     fn compute_ids(&self, transactions: &[Transaction]) -> Vec<Hash> {

@@ -1,24 +1,27 @@
 //! The pending transactions and their indexes. Nothing here reads the state.
 
 use super::queue::{Group, LaneQueue, QueueItem};
+use super::read_set::ReadSet;
 use super::resync::LaneSync;
-use super::selection::estimate_cost_us;
 use super::{LANE_PRIORITY, Tick};
 use gerdt_types::api::{Admission, LaneStatus};
 use gerdt_types::limits::MAX_BLOCK_BYTES;
-use gerdt_types::{AccountId, Amount, Hash, JobId, Lane, Transaction, get_encoded_length};
+use gerdt_types::{AccountId, Amount, Hash, Height, JobId, Lane, Transaction, get_encoded_length};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// What a state says about a valid transaction.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Verdict {
     pub lane: Lane,
     /// Equal for transactions of which at most one can take effect.
     pub turn: Hash,
     /// The funds that the transaction takes from its account.
-    pub cost: Amount,
-    /// The account's balance, if `cost` is not zero.
+    pub funds: Amount,
+    /// The account's balance, if `funds` is not zero.
     pub balance: Amount,
+    pub reads: ReadSet,
+    /// The estimated time to execute and commit the transaction.
+    pub cost_us: u64,
 }
 
 /// A pending transaction.
@@ -29,6 +32,8 @@ pub struct Entry {
     pub admission_tick: Tick,
     /// From this tick on the transaction is overdue, and is offered to the upcoming leaders again.
     pub overdue_tick: Tick,
+    /// The first block that overwrote a row of `verdict.reads`.
+    pub stale_height: Option<Height>,
 }
 
 /// A transaction normally reaches a proposal within this many ticks.
@@ -36,11 +41,7 @@ const INCLUSION_TICKS: Tick = 2;
 /// A proposal is normally executed within this many ticks.
 const EXECUTION_TICKS: Tick = 3;
 
-/// What the sweep charges for a move. A waiting move's rows are mostly on disk, and it rarely
-/// becomes invalid without a transaction on its job.
-const SWEPT_MOVE_COST_US: u64 = 640;
-
-/// Pending transactions: bounded per lane, one per turn, with their costs reserved (B3).
+/// Pending transactions: bounded per lane, one per turn, with their funds reserved (B3).
 pub struct Pool {
     pub tick: Tick,
     pub lane_syncs: [LaneSync; 4],
@@ -54,8 +55,6 @@ pub struct Pool {
     turns: HashSet<Hash>,
     reserved_funds: HashMap<AccountId, Amount>,
     next_sequence: u64,
-    /// The key of `ids_by_job` at which the next sweep starts.
-    sweep_cursor: (Option<JobId>, u64),
 }
 
 impl Pool {
@@ -72,12 +71,20 @@ impl Pool {
             turns: HashSet::new(),
             reserved_funds: HashMap::new(),
             next_sequence: 0,
-            sweep_cursor: (None, 0),
         }
     }
 
     pub fn get_entry(&self, id: &Hash) -> Option<&Entry> {
         self.entries.get(id).map(Box::as_ref)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Returns all entries, in an order that differs between processes.
+    pub fn list_entries_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
+        self.entries.values_mut().map(Box::as_mut)
     }
 
     /// Returns the entries of `lane` in order of service.
@@ -99,21 +106,6 @@ impl Pool {
     pub fn list_job(&self, job: JobId) -> impl Iterator<Item = &Entry> {
         let ids = self.ids_by_job.range((Some(job), 0)..=(Some(job), u64::MAX));
         ids.filter_map(|(_, id)| self.get_entry(id))
-    }
-
-    /// Returns the next entries of a cycle through the whole pool, up to about `max_cost_us`.
-    pub fn advance_sweep(&mut self, max_cost_us: u64) -> Vec<Hash> {
-        let mut remaining = self.ids_by_job.range(self.sweep_cursor..);
-        let (mut ids, mut cost_us) = (Vec::new(), 0);
-        while cost_us < max_cost_us
-            && let Some((_, id)) = remaining.next()
-        {
-            let action = &self.entries[id].transaction.body.action;
-            cost_us += if action.is_move() { SWEPT_MOVE_COST_US } else { estimate_cost_us(action) };
-            ids.push(*id);
-        }
-        self.sweep_cursor = remaining.next().map_or((None, 0), |(key, _)| *key);
-        ids
     }
 
     /// Returns the overdue entries to offer in this tick, and restarts their timers. Each lane yields
@@ -197,6 +189,7 @@ impl Pool {
             group: Group::from_transaction(&transaction.body, lane),
             sequence: self.next_sequence,
             size_bytes: get_encoded_length(transaction),
+            cost_us: 0,
         }
     }
 
@@ -219,14 +212,15 @@ impl Pool {
             item,
             admission_tick,
             overdue_tick,
+            stale_height: None,
         }))
     }
 
     /// Applies the verdict of a newer state to the entry `id`. `None` removes it.
     pub fn update_verdict(&mut self, id: &Hash, verdict: Option<Verdict>) {
         if let (Some(mut entry), Some(verdict)) = (self.remove_entry(id), verdict) {
-            entry.verdict = verdict;
             entry.item.group = Group::from_transaction(&entry.transaction.body, verdict.lane);
+            (entry.verdict, entry.stale_height) = (verdict, None);
             self.insert_entry(entry);
         }
     }
@@ -247,23 +241,24 @@ impl Pool {
         self.ids_by_job.remove(&(body.action.get_job(), entry.item.sequence));
         self.turns.remove(&entry.verdict.turn);
         let account = body.get_account();
-        self.set_reserved_funds(account, self.get_reserved_funds(&account) - entry.verdict.cost);
+        self.set_reserved_funds(account, self.get_reserved_funds(&account) - entry.verdict.funds);
         Some(entry)
     }
 
     /// A conflict over a turn or over funds is not a loss: the sender can create such conflicts
     /// for free, and the transaction that won stands in for the one refused.
-    fn insert_entry(&mut self, entry: Box<Entry>) -> Admission {
-        let (Verdict { lane, turn, cost, balance }, item) = (entry.verdict, entry.item);
+    fn insert_entry(&mut self, mut entry: Box<Entry>) -> Admission {
+        entry.item.cost_us = entry.verdict.cost_us;
+        let (&Verdict { lane, turn, funds, balance, .. }, item) = (&entry.verdict, entry.item);
         let account = entry.transaction.body.get_account();
         if self.turns.contains(&turn) {
             return Admission::Conflicting;
         }
         let reserved = self.get_reserved_funds(&account);
-        if cost > balance.checked_sub(reserved).unwrap_or_default() {
+        if funds > balance.checked_sub(reserved).unwrap_or_default() {
             return Admission::Conflicting;
         }
-        self.set_reserved_funds(account, reserved + cost);
+        self.set_reserved_funds(account, reserved + funds);
         self.turns.insert(turn);
         self.ids_by_job.insert((entry.transaction.body.action.get_job(), item.sequence), item.id);
         self.lanes[lane as usize].insert_item(item);
@@ -281,7 +276,7 @@ impl Pool {
         Admission::Pending
     }
 
-    fn get_reserved_funds(&self, account: &AccountId) -> Amount {
+    pub fn get_reserved_funds(&self, account: &AccountId) -> Amount {
         self.reserved_funds.get(account).copied().unwrap_or_default()
     }
 

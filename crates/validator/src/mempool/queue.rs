@@ -6,6 +6,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 /// The memory of a decoded transaction and its index entries, beyond its encoded size.
 pub const ENTRY_OVERHEAD_BYTES: usize = 768;
 
+/// A lane's limits on bytes and on execution time are about in this ratio.
+const BYTES_PER_US: usize = 7;
+
 /// The unit of fairness: groups get equal shares of a lane's block space and memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Group {
@@ -34,11 +37,18 @@ pub struct QueueItem {
     pub sequence: u64,
     /// The encoded size of the transaction.
     pub size_bytes: usize,
+    /// Its estimated execution time.
+    pub cost_us: u64,
 }
 
 impl QueueItem {
     pub fn get_memory_bytes(&self) -> usize {
         self.size_bytes + ENTRY_OVERHEAD_BYTES
+    }
+
+    /// Returns the item's share of a block: its bytes, or their equivalent in execution time.
+    fn get_weight_bytes(&self) -> usize {
+        self.size_bytes.max(self.cost_us as usize * BYTES_PER_US)
     }
 }
 
@@ -100,7 +110,7 @@ impl LaneQueue {
         self.ids_by_sequence.values()
     }
 
-    /// Returns all items round-robin by bytes over the groups, oldest first.
+    /// Returns all items round-robin by weight over the groups, oldest first.
     pub fn list_in_fair_order(&self) -> impl Iterator<Item = &QueueItem> {
         rank_items(self.items.values()).map(|(_, item)| item)
     }
@@ -134,7 +144,7 @@ impl LaneQueue {
     }
 }
 
-/// Sorts `items`, which are ordered by group, by the bytes that precede each in its group.
+/// Sorts `items`, which are ordered by group, by the weight that precedes each in its group.
 fn rank_items<'a>(
     items: impl Iterator<Item = &'a QueueItem>,
 ) -> impl Iterator<Item = (usize, &'a QueueItem)> {
@@ -144,7 +154,7 @@ fn rank_items<'a>(
             offset_bytes = 0;
         }
         ranked.push(((offset_bytes, item.sequence), item));
-        offset_bytes += item.size_bytes;
+        offset_bytes += item.get_weight_bytes();
     }
     ranked.sort_unstable_by_key(|(rank, _)| *rank);
     ranked.into_iter().map(|((offset_bytes, _), item)| (offset_bytes, item))
@@ -163,6 +173,7 @@ mod tests {
             group,
             sequence: index.into(),
             size_bytes: 100,
+            cost_us: 0,
         };
         let items: Vec<_> = groups.iter().zip(0..).map(create_item).collect();
         let mut queue = LaneQueue::default();

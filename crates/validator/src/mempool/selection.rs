@@ -5,8 +5,10 @@
 //! transaction that has become invalid, so only the bits need care: see [`Candidate::lane`].
 
 use super::pool::{Entry, Pool};
+use super::read_set::RecordingState;
 use super::resync::LaneSync;
 use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs};
+use gerdt_ledger::estimate_base_cost_us;
 use gerdt_store::Snapshot;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
 use gerdt_types::{Action, Block, Hash, Lane, StorageError, Transaction};
@@ -33,15 +35,14 @@ pub(crate) struct Selection {
 }
 
 impl Mempool {
-    /// Fills the block that follows `ancestors`, the consecutive unexecuted blocks after `state`.
+    /// Fills the block that follows `ancestors`, the unexecuted blocks that lead to `parent_state`.
     pub fn select_transactions(
         &self,
-        state: &Snapshot,
+        parent_state: &Snapshot,
         ancestors: &[Arc<Block>],
     ) -> Result<Selection, StorageError> {
-        let parent_state = self.applier.compute_state(state, ancestors)?;
-        let parent_height = state.get_height() + ancestors.len() as u64;
-        let checker = Checker::new(&self.genesis, &parent_state, parent_height)?;
+        let parent_state = RecordingState::new(parent_state.clone());
+        let checker = Checker::new(&self.genesis, &parent_state)?;
         self.fill_block(ancestors, Some(&checker), &LANE_PRIORITY)
     }
 
@@ -51,8 +52,7 @@ impl Mempool {
         ancestors: &[Arc<Block>],
     ) -> Result<Selection, StorageError> {
         let transactions = ancestors.iter().flat_map(|block| &block.transactions);
-        let backlog_us: u64 =
-            transactions.map(|transaction| estimate_cost_us(&transaction.body.action)).sum();
+        let backlog_us: u64 = transactions.map(estimate_base_cost_us).sum();
         let lanes = (MAX_UNCHECKED_LAG_BLOCKS.into_iter())
             .filter_map(|(lane, max_blocks)| (ancestors.len() <= max_blocks).then_some(lane))
             .filter(|lane| *lane != Lane::General || backlog_us < self.get_max_lane_cost_us());
@@ -156,14 +156,16 @@ impl LaneCandidates<'_> {
             let has_room =
                 used_bytes + item.size_bytes <= limit_bytes && self.cost_us < max_cost_us;
             // One valid transaction without room clears the bit; the others need no check.
-            if let Some(checker) = checker.filter(|_| has_room || self.remaining.is_empty())
-                && checker.check_transaction(transaction, &item.id)?.is_err()
-            {
-                continue;
-            }
+            let cost_us = match checker.filter(|_| has_room || self.remaining.is_empty()) {
+                Some(checker) => match checker.check_transaction(transaction, &item.id)? {
+                    Ok(verdict) => verdict.cost_us,
+                    Err(_) => continue,
+                },
+                None => item.cost_us,
+            };
             if has_room {
                 used_bytes += item.size_bytes;
-                self.cost_us += estimate_cost_us(&transaction.body.action);
+                self.cost_us += cost_us;
                 self.selected.push(candidate.entry);
             } else {
                 self.remaining.push(candidate);
@@ -192,9 +194,9 @@ fn list_candidates<'a>(
         let lane = match checker {
             // A job that is challenged stays so (C4).
             _ if verdict.lane == Lane::Dispute => continue,
-            Some(checker) => {
-                Some(checker.check_transaction(transaction, &item.id)?.unwrap_or(*verdict).lane)
-            }
+            Some(checker) => Some(
+                checker.check_transaction(transaction, &item.id)?.as_ref().unwrap_or(verdict).lane,
+            ),
             None => None,
         };
         new_lanes.insert(item.id, lane);
@@ -211,16 +213,4 @@ fn list_candidates<'a>(
             .push(Candidate { entry, lane });
     }
     Ok((lanes, disputes.next().is_some()))
-}
-
-/// Returns the rough time to execute and commit `action`, with the leases that it causes
-/// (journal/block-execution.md).
-pub fn estimate_cost_us(action: &Action) -> u64 {
-    match action {
-        Action::AddJobs { jobs, .. } => 25 + 80 * jobs.len() as u64,
-        Action::ReleaseSlots { jobs } => 40 * jobs.len() as u64,
-        Action::Claim { .. } => 100,
-        _ if action.get_job().is_some() => 80,
-        _ => 10,
-    }
 }

@@ -89,7 +89,7 @@ impl ReplayService {
     ) -> Result<TaskSet, StorageError> {
         let genesis = self.node.get_genesis();
         let operator = self.node.get_operator_key().get_public_key();
-        let turn_count = self.node.get_mempool().applier.preview.get_mean_turn_count();
+        let turn_count = self.node.get_executor().applier.preview.get_mean_turn_count();
         if set.deferral.end_if_due(state.get_height(), turn_count) {
             // Scans the whole table, for the rows that were skipped.
             set.height = None;

@@ -89,7 +89,7 @@ async fn handle_turn_query(
 ) -> Result<Response, ApiError> {
     let (TurnQuery { worker, after_height, wait_ms }, encoding) =
         decode_request(request, &mut api.request_budget.create_reservation()).await?;
-    let preview = &api.node.get_mempool().applier.preview;
+    let preview = &api.node.get_executor().applier.preview;
     let turns = preview.wait_for_turns(
         worker,
         after_height,

@@ -122,12 +122,28 @@ impl TestChain {
         transaction: &Transaction,
     ) -> Result<Classification, Refusal> {
         let id = transaction.body.compute_id(&self.chain_id);
-        let mut executor = BlockExecutor::new(&self.genesis, &self.state, self.height).unwrap();
+        let state = meter::MeteredState::new(&self.state);
+        let mut executor = BlockExecutor::new(&self.genesis, &state, self.height).unwrap();
+        state.reset_time();
         let result = executor.apply_transaction(transaction, &id).unwrap();
         executor.ledger.queue_changed_pools().unwrap();
         let changes = executor.ledger.into_changes();
+        if let (true, Ok(Classification { lane, .. })) = (self.is_audited, &result) {
+            let (actual_us, expected_us) =
+                (state.compute_time_us(&changes), self.estimate_cost_us(transaction, *lane));
+            let action = &transaction.body.action;
+            assert!(
+                actual_us <= expected_us,
+                "{actual_us} µs exceed the {expected_us} µs in cost.rs: {action:?}"
+            );
+        }
         commit_changes(&mut self.state, changes);
         result
+    }
+
+    pub fn estimate_cost_us(&self, transaction: &Transaction, lane: Lane) -> u64 {
+        let executor = BlockExecutor::new(&self.genesis, &self.state, self.height).unwrap();
+        executor.estimate_cost_us(transaction, lane).unwrap()
     }
 
     pub fn submit_worker_action(

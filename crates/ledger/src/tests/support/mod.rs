@@ -3,6 +3,7 @@
 mod chain;
 mod history;
 mod invariants;
+mod meter;
 mod player;
 
 pub use chain::*;

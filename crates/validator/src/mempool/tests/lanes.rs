@@ -85,7 +85,7 @@ fn a_block_is_applied_once_and_its_sibling_separately() {
     let [first, repeated, sibling] = [0, 0, 1].map(|job_index| {
         let block = chain.create_block(vec![chain.sign_claim(LEASE_HOLDER, job_index)]);
         let state = chain.executor.executed_state.borrow();
-        chain.get_mempool().applier.apply_block(&state, &block).unwrap().commit
+        chain.executor.applier.apply_block(&state, &block).unwrap().commit
     });
     assert!(Arc::ptr_eq(first.get_changes(), repeated.get_changes()));
     assert_ne!(first.get_changes(), sibling.get_changes());

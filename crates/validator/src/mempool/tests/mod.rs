@@ -1,14 +1,16 @@
 //! The mempool against the real ledger and store, with no consensus and no clock.
 
 mod admission;
+mod costs;
 mod lanes;
 mod peers;
+mod revalidation;
 mod saved;
 
 use super::pool::Verdict;
 use super::resync::LaneSync;
 use super::*;
-use crate::execution::{Executor, load_state};
+use crate::execution::Executor;
 use crate::fixture::*;
 use crate::hooks::HonestHooks;
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
@@ -40,9 +42,11 @@ impl TestChain {
 
     fn open(genesis: Arc<Genesis>, disk: MemoryDisk) -> Self {
         let store = Arc::new(Store::open_on_disk(disk.clone(), StoreConfig::default()).unwrap());
-        let state = load_state(&store, &genesis).unwrap();
-        let mempool = Mempool::new(genesis.clone(), store.clone(), Arc::new(HonestHooks)).unwrap();
-        Self { executor: Executor::new(store, mempool, state), genesis, disk }
+        Self {
+            executor: Executor::new(genesis.clone(), store, Arc::new(HonestHooks)).unwrap(),
+            genesis,
+            disk,
+        }
     }
 
     fn restart_after_power_loss(self) -> Self {
@@ -80,8 +84,15 @@ impl TestChain {
     fn insert_invalid_moves(&self, move_count: u32) {
         let mempool = self.get_mempool();
         for transaction in (0..move_count).map(|index| self.sign_invalid_move(index)) {
-            let (id, cost) = (transaction.body.compute_id(&mempool.chain_id), Amount::ZERO);
-            let verdict = Verdict { lane: Lane::Dispute, turn: id, cost, balance: cost };
+            let (id, funds) = (transaction.body.compute_id(&mempool.chain_id), Amount::ZERO);
+            let verdict = Verdict {
+                lane: Lane::Dispute,
+                turn: id,
+                funds,
+                balance: funds,
+                reads: Default::default(),
+                cost_us: 0,
+            };
             let admission =
                 mempool.contents.lock().pool.admit_transaction(id, transaction, verdict);
             assert_eq!(admission, Admission::Pending);
@@ -110,6 +121,7 @@ impl TestChain {
 
     fn select_transactions(&self, ancestors: &[Arc<Block>]) -> Selection {
         let state = self.executor.executed_state.borrow();
+        let state = self.executor.applier.compute_state(&state, ancestors).unwrap();
         self.get_mempool().select_transactions(&state, ancestors).unwrap()
     }
 

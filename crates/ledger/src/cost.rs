@@ -1,0 +1,93 @@
+//! The time that a validator needs to execute and commit a transaction, at worst.
+//!
+//! Leaders fill blocks by these estimates. No state depends on them. The ledger's tests compare them
+//! with the rows and bytes that every applied transaction touches (journal/transaction-costs.md).
+
+use crate::ledger::{Ledger, Result};
+use gerdt_types::limits::{MAX_ELF_BYTES, MAX_TRANSACTION_BYTES};
+use gerdt_types::tables::{AcknowledgementGroups, Batches};
+use gerdt_types::{Action, Lane, Transaction, get_encoded_length};
+use gerdt_vm::Program;
+
+/// A transaction's own bytes are copied, hashed and logged at this rate.
+const BYTES_PER_US: u64 = 128;
+/// Loading and hashing one page of a program, with its path in the memory tree.
+const PROGRAM_PAGE_US: u64 = 12;
+/// What each verifier after the first adds to a job: its queue entry and lease.
+const VERIFIER_RUN_US: u64 = 30;
+/// Reading and comparing two traces of the maximum length, and hashing the largest input.
+const CHALLENGE_US: u64 = 600;
+/// Marking one encoding as stored or overdue, and paying its fee.
+const ENCODING_US: u64 = 40;
+/// Checking one validator's proof of possession.
+const POSSESSION_PROOF_US: u64 = 2000;
+
+/// Returns the part of the cost of `transaction` that does not depend on the state. It includes the
+/// leases that the transaction causes.
+pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
+    let action_us = match &transaction.body.action {
+        Action::Transfer { .. } | Action::ActivateProtocol { .. } => 10,
+        Action::NamedTransfer { .. }
+        | Action::AuthorizeSubmitter { .. }
+        | Action::RecordPaymentRun { .. } => 20,
+        Action::AuthorizeWorker { .. }
+        | Action::RegisterWorker { .. }
+        | Action::CreateBatch(_)
+        | Action::CancelBatch { .. }
+        | Action::RegisterData(_) => 30,
+        Action::UploadProgram { chunk_count, bytes, .. } => {
+            // Any chunk may be the one that completes the program.
+            let other_bytes =
+                u64::from(*chunk_count).saturating_sub(1) * MAX_TRANSACTION_BYTES as u64;
+            let elf_bytes = MAX_ELF_BYTES.min(bytes.len() as u64 + other_bytes);
+            30 + elf_bytes / BYTES_PER_US + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
+        }
+        Action::AddJobs { jobs, .. } => 25 + 80 * jobs.len() as u64,
+        Action::ControlPayments { job_indexes, .. } => 15 + 5 * job_indexes.len() as u64,
+        Action::ReleaseSlots { jobs } => 40 * jobs.len() as u64,
+        Action::Claim { .. } | Action::AcknowledgeData { .. } => 100,
+        Action::Dissect { .. } | Action::Select { .. } => 80,
+        Action::Prove { .. } => 150,
+        // The last attestation settles the job and closes its first claims.
+        Action::Attest(_) => 400,
+        Action::AcknowledgeShards { groups } | Action::ReportMissingShards { groups } => {
+            30 + 15 * groups.len() as u64
+        }
+        Action::ApproveValidators { validators, .. } => {
+            POSSESSION_PROOF_US * validators.0.len() as u64
+        }
+    };
+    action_us + get_encoded_length(transaction) as u64 / BYTES_PER_US
+}
+
+impl Ledger<'_> {
+    /// Returns the cost of `transaction`, which is valid and belongs to `lane`.
+    pub fn estimate_cost_us(&self, transaction: &Transaction, lane: Lane) -> Result<u64> {
+        let state_us = match &transaction.body.action {
+            Action::Claim { .. } if matches!(lane, Lane::Challenge | Lane::Dispute) => CHALLENGE_US,
+            Action::AddJobs { batch, jobs, .. } => {
+                let verifier_count = self.get_existing_row::<Batches>(batch)?.spec.verifiers.len();
+                VERIFIER_RUN_US * (verifier_count.saturating_sub(1) * jobs.len()) as u64
+            }
+            Action::AcknowledgeShards { groups } => {
+                groups.iter().map(|group| self.estimate_tally_us(*group)).sum::<Result<_>>()?
+            }
+            Action::ReportMissingShards { groups } => {
+                ENCODING_US
+                    * groups.iter().map(|(_, bits)| u64::from(bits.count_ones())).sum::<u64>()
+            }
+            _ => 0,
+        };
+        Ok(estimate_base_cost_us(transaction) + state_us)
+    }
+
+    /// Only the acknowledgement that completes a quorum updates an encoding. Each of the missing
+    /// ones is charged an equal share, so a block that holds them all is charged the whole.
+    fn estimate_tally_us(&self, (group_index, bits): (u64, u64)) -> Result<u64> {
+        let group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
+        let bits = bits & group.pending_bits;
+        let holder_count = group.holder_bits.iter().filter(|&held| held & bits != 0).count();
+        let missing_count = self.validators.get_quorum_count().saturating_sub(holder_count).max(1);
+        Ok(ENCODING_US * u64::from(bits.count_ones()) / missing_count as u64)
+    }
+}

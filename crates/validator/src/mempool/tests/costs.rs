@@ -1,0 +1,24 @@
+//! Small transactions that are costly to execute.
+
+use super::*;
+
+#[test]
+fn costly_uploads_neither_fill_a_block_nor_delay_another_account() {
+    let chain = TestChain::new();
+    // Each of these one-byte chunks could complete a program of 4 MiB.
+    let uploads = (0..1000).map(|salt| {
+        let program = hash_value("program", &salt);
+        let action =
+            Action::UploadProgram { program, chunk_index: 32, chunk_count: 33, bytes: vec![0] };
+        sign_action(&chain.genesis, 3, salt, action)
+    });
+    let transfers =
+        Vec::from_iter((0..1000).map(|salt| sign_transfer(&chain.genesis, 4, salt, Amount(1))));
+    let transactions = uploads.chain(transfers.clone()).collect();
+    chain.get_mempool().admit_transactions(transactions, Origin::Peer).unwrap();
+
+    let selected = chain.select_transactions(&[]).transactions;
+    assert!(transfers.iter().all(|transfer| selected.contains(transfer)));
+    let upload_count = selected.len() - transfers.len();
+    assert!((1..20).contains(&upload_count), "the block has {upload_count} uploads");
+}

@@ -1,0 +1,128 @@
+//! Entries that a block invalidates without including them.
+
+use super::*;
+use crate::mempool::{message::Message, receive::MessageHandler};
+use gerdt_consensus::PeerMessage;
+
+const SYBIL_INDEXES: std::ops::Range<u8> = 10..40;
+/// A key that acts for each of [`SYBIL_INDEXES`].
+const WORKER_INDEX: u8 = 5;
+
+impl TestChain {
+    /// Creates a chain with a claim on job 0, and a backlog of transfers that stay valid.
+    fn with_backlog(lane_capacity_bytes: usize) -> Self {
+        let chain = Self::with_capacity(lane_capacity_bytes);
+        chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
+        let transfers = (0..5000).map(|salt| sign_transfer(&chain.genesis, 3, salt, Amount(1)));
+        chain.get_mempool().admit_transactions(transfers.collect(), Origin::Peer).unwrap();
+        chain
+    }
+
+    fn sign_challenge(
+        &self,
+        account_index: u8,
+        key_index: u8,
+        expiry: Option<Expiry>,
+    ) -> Transaction {
+        let action = self.sign_claim(account_index, 0).body.action;
+        let principal = Some(get_account_key(account_index).get_public_key());
+        let (chain_id, key) = (self.genesis.compute_chain_id(), get_account_key(key_index));
+        Transaction::sign(&chain_id, &key, principal, expiry, action)
+    }
+
+    fn sign_authorizations(&self, is_authorized: bool) -> Vec<Transaction> {
+        let worker = get_account_key(WORKER_INDEX).get_public_key();
+        let action = Action::AuthorizeWorker { worker, is_authorized };
+        SYBIL_INDEXES.map(|index| sign_action(&self.genesis, index, 0, action.clone())).collect()
+    }
+
+    fn get_next_expiry(&self) -> Option<Expiry> {
+        Some(Expiry { height: self.executor.executed_state.borrow().get_height() + 1, salt: 0 })
+    }
+
+    /// Asserts that `block` removes all of `challenges`, but not an older and valid one.
+    fn assert_block_removes(
+        &self,
+        challenges: impl Iterator<Item = Transaction>,
+        block: Vec<Transaction>,
+    ) {
+        for challenge in [self.sign_claim(2, 0)].into_iter().chain(challenges) {
+            assert_eq!(self.admit_transaction(&challenge), Admission::Pending);
+        }
+        self.execute_block(block);
+        assert_eq!(self.get_transaction_counts(), [0, 1, 0, 5000]);
+    }
+}
+
+#[test]
+fn challenges_leave_with_the_block_at_their_expiry_height() {
+    let chain = TestChain::with_backlog(8 << 20);
+    let expiry = chain.get_next_expiry();
+    let challenges = SYBIL_INDEXES.map(|index| chain.sign_challenge(index, index, expiry));
+    chain.assert_block_removes(challenges, Vec::new());
+}
+
+#[test]
+fn challenges_leave_with_the_block_that_takes_their_funds() {
+    let chain = TestChain::with_backlog(8 << 20);
+    let amount = INITIAL_BALANCE - Amount::from_units(1);
+    let withdrawals = SYBIL_INDEXES.map(|index| sign_transfer(&chain.genesis, index, 0, amount));
+    let challenges = SYBIL_INDEXES.map(|index| chain.sign_claim(index, 0));
+    chain.assert_block_removes(challenges, withdrawals.collect());
+}
+
+#[test]
+fn challenges_leave_with_the_block_that_revokes_their_key() {
+    let chain = TestChain::with_backlog(8 << 20);
+    chain.execute_block(chain.sign_authorizations(true));
+    let challenges = SYBIL_INDEXES.map(|index| chain.sign_challenge(index, WORKER_INDEX, None));
+    chain.assert_block_removes(challenges, chain.sign_authorizations(false));
+}
+
+#[test]
+fn a_challenge_keeps_its_funds_before_an_older_transfer() {
+    let chain = TestChain::with_backlog(8 << 20);
+    let half = Amount(INITIAL_BALANCE.0 / 2);
+    let transfer = sign_transfer(&chain.genesis, 2, 0, half - Amount::from_units(1));
+    assert_eq!(chain.admit_transaction(&transfer), Admission::Pending);
+    chain.assert_block_removes([].into_iter(), vec![sign_transfer(&chain.genesis, 2, 1, half)]);
+}
+
+#[test]
+fn the_oldest_entries_leave_although_no_row_that_they_read_has_changed() {
+    let chain = TestChain::with_backlog(8 << 20);
+    chain.insert_invalid_moves(100);
+    chain.assert_block_removes([].into_iter(), Vec::new());
+}
+
+#[test]
+fn a_lane_that_overflowed_with_expiring_challenges_resyncs() {
+    let [chain, peer] = [(); 2].map(|()| TestChain::with_backlog(200_000));
+    // Each validator holds challenges that the other would refuse as expired.
+    for (chain, indexes) in [(&chain, 10..20), (&peer, 20..30)] {
+        let challenges =
+            indexes.map(|index| chain.sign_challenge(index, index, chain.get_next_expiry()));
+        let admissions =
+            chain.get_mempool().admit_transactions(challenges.collect(), Origin::Client);
+        assert!(admissions.unwrap().contains(&Admission::Overloaded(Lane::Challenge)));
+        chain.execute_block(Vec::new());
+    }
+    let exchange_message = |chain: &TestChain, message| {
+        let message = PeerMessage { sender: PublicKey([1; 32]), bytes: encode(&message).into() };
+        let mut reply = None;
+        let record_reply = |_: &PublicKey, message| reply = Some(message);
+        MessageHandler::default()
+            .handle_messages(chain.get_mempool(), vec![message], record_reply)
+            .unwrap();
+        reply
+    };
+    let advance_resync = || {
+        let pool = &mut chain.get_mempool().contents.lock().pool;
+        pool.lane_syncs[Lane::Challenge as usize].advance_tick(1, 0, 2);
+        pool.get_lane_status(Lane::Challenge).is_synced
+    };
+    assert!(!advance_resync());
+    let request = Message::InventoryRequest { lane: Lane::Challenge, round: 1, min_age_ticks: 0 };
+    assert_eq!(exchange_message(&chain, exchange_message(&peer, request).unwrap()), None);
+    assert!(advance_resync());
+}
