@@ -5,6 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: gerdt_quorum, values: 1x400}
+      - {series: gerdt_lane_stalled, values: 0x100 1 0x299}
       - {series: gerdt_worker_slashed_cents, values: 5x400}
       - {series: 'gerdt_batch_jobs{batch="a"}', values: 2800x400}
       - {series: 'gerdt_batch_unsettled_jobs{batch="a"}', values: 2800x54 2800-10x280 0x60}
@@ -15,6 +16,7 @@ tests:
     interval: 1m
     input_series:
       - {series: gerdt_quorum, values: 1x100 0x20}
+      - {series: gerdt_lane_stalled, values: 0x100 1x20}
       - {series: 'gerdt_batch_jobs{batch="a"}', values: 2800x120}
       - {series: 'gerdt_batch_unsettled_jobs{batch="a"}', values: 2800-7x120}
       - {series: 'gerdt_batch_unsettled_jobs{batch="b"}', values: 1x120}

@@ -12,6 +12,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: No block is proven to become final}
 
+      - alert: GerdtWindowsNotClosing
+        expr: gerdt_lane_stalled == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: Blocks become final but the deadlines that wait for a lane do not expire}
+
       # Extrapolates the last 30 minutes. A batch of 20-minute jobs settles none in its first hour,
       # so a batch younger than 90 minutes is judged only within 90 minutes of the cut-off.
       - alert: GerdtCutoffAtRisk

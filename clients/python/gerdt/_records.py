@@ -27,6 +27,8 @@ class NetworkStatus:
     quorum_count: int
     validator_url: str
     protocol_version: int
+    inclusion_lag_blocks: dict[str, int]
+    stalled_lanes: list[str]
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,11 +1,14 @@
 //! The state of the network as a whole.
 
 use crate::{Client, ClientError, ReplyError, query::WaitCondition};
-use gerdt_types::{ChainId, Height, ValidatorInfo, tables::ActiveProtocolVersion};
+use gerdt_types::tables::{ActiveProtocolVersion, LaneHeights};
+use gerdt_types::{ChainId, Height, Lane, ValidatorInfo, compute_inclusion_heights};
 use serde::Serialize;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A lane is stalled if its inclusion height lags by this much more than one turn of every leader.
+const MAX_INCLUSION_LAG_BLOCKS: u64 = 64;
 
 /// The result of [`Client::fetch_status`].
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -20,6 +23,10 @@ pub struct NetworkStatus {
     pub block_age_s: f64,
     /// Whether blocks are becoming final.
     pub has_quorum: bool,
+    /// For each lane on which deadlines wait, the blocks by which they expire late (T4).
+    pub inclusion_lag_blocks: BTreeMap<Lane, u64>,
+    /// The lanes that lag so far that their windows or leases do not expire.
+    pub stalled_lanes: Vec<Lane>,
     pub validator_count: usize,
     pub quorum_count: usize,
     /// The validator that replied.
@@ -74,7 +81,15 @@ impl Client {
             has_quorum = page.height > old_height;
         }
         let activated_version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
+        let lane_heights = self.get_row::<LaneHeights>(&()).await?;
         let validators = self.get_validators();
+        let inclusion_heights =
+            compute_inclusion_heights(lane_heights.value.unwrap_or_default(), &validators);
+        let lags = [Lane::Claim, Lane::Challenge, Lane::Dispute].map(|lane| {
+            (lane, lane_heights.height.saturating_sub(inclusion_heights[lane as usize]))
+        });
+        let max_lag_blocks = MAX_INCLUSION_LAG_BLOCKS + validators.0.len() as u64;
+        let stalled_lags = lags.iter().filter(|(_, lag_blocks)| *lag_blocks > max_lag_blocks);
         Ok(NetworkStatus {
             chain_name: self.get_genesis().chain_name.clone(),
             chain_id: self.get_chain_id(),
@@ -82,6 +97,8 @@ impl Client {
             height: page.height,
             block_age_s: page.age.as_secs_f64(),
             has_quorum,
+            inclusion_lag_blocks: lags.into(),
+            stalled_lanes: stalled_lags.map(|(lane, _)| *lane).collect(),
             validator_count: validators.0.len(),
             quorum_count: validators.get_quorum_count(),
             validator_url: self.get_home_url(),

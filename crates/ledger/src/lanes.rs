@@ -1,8 +1,8 @@
 //! The inclusion height (T4) and the fee (B3) of each lane.
 
 use crate::ledger::{Ledger, Result};
-use crate::schema::DrainedHeights;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_FEE_MULTIPLIER, MAX_TRANSACTION_BYTES};
+use gerdt_types::tables::LaneHeights;
 use gerdt_types::*;
 
 /// A fee moves by this fraction of itself per block.
@@ -36,18 +36,15 @@ impl Ledger<'_> {
     }
 
     /// Records the proposer's `drained` bits and returns each lane's inclusion height (T4).
-    pub fn record_drained_bits(&mut self, header: &Header) -> Result<[Height; Lane::ALL.len()]> {
-        let mut lanes = self.get_row::<DrainedHeights>(&())?.unwrap_or_default();
+    pub fn record_drained_bits(&mut self, header: &Header) -> Result<InclusionHeights> {
+        let mut lanes = self.get_row::<LaneHeights>(&())?.unwrap_or_default();
         for (heights, is_drained) in lanes.iter_mut().zip(header.drained) {
             heights.resize(self.validators.0.len(), 0);
             if is_drained && let Some(height) = heights.get_mut(usize::from(header.proposer)) {
                 *height = self.height;
             }
         }
-        self.put_row::<DrainedHeights>(&(), &lanes);
-        let faulty_count = self.validators.get_max_faulty_count();
-        Ok(lanes.map(|mut heights| {
-            *heights.select_nth_unstable_by(faulty_count, |left, right| right.cmp(left)).1
-        }))
+        self.put_row::<LaneHeights>(&(), &lanes);
+        Ok(compute_inclusion_heights(lanes, &self.validators))
     }
 }

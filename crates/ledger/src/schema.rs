@@ -26,8 +26,6 @@ pub struct ChainState {
 
 define_tables! {
     ChainStates = 128: () => ChainState;
-    /// By lane and validator, the height of its latest block with the `drained` bit set (T4).
-    DrainedHeights = 129: () => [Vec<Height>; Lane::ALL.len()];
     Timers = 130: Timer => ();
     /// Incomplete programs by hash and uploader.
     Uploads = 131: (Hash, AccountId) => Upload;

@@ -1,7 +1,6 @@
 //! Approval and adoption of a new validator set (V1-V4).
 
 use crate::ledger::*;
-use crate::schema::DrainedHeights;
 use gerdt_types::tables::*;
 use gerdt_types::*;
 use std::borrow::Cow;
@@ -69,11 +68,11 @@ impl Ledger<'_> {
         let range = ValidatorApprovals::get_prefix_range(&());
         self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
 
-        let lanes = self.get_existing_row::<DrainedHeights>(&())?.map(|heights| {
+        let lanes = self.get_existing_row::<LaneHeights>(&())?.map(|heights| {
             let indexes = next.0.iter().map(|member| previous.find_index(&member.operator_key));
             indexes.map(|index| index.map_or(0, |index| heights[usize::from(index)])).collect()
         });
-        self.put_row::<DrainedHeights>(&(), &lanes);
+        self.put_row::<LaneHeights>(&(), &lanes);
         self.review_attestations()?;
         self.review_data_acknowledgements()
     }

@@ -46,6 +46,11 @@ wire_types! {
 
 impl Lane {
     pub const ALL: [Self; 4] = [Self::Claim, Self::Challenge, Self::Dispute, Self::General];
+
+    /// Returns the name that JSON and metrics use.
+    pub fn get_name(self) -> &'static str {
+        ["claim", "challenge", "dispute", "general"][self as usize]
+    }
 }
 
 impl Header {

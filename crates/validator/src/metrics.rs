@@ -87,7 +87,7 @@ fn convert_status(status: NodeStatus) -> Metrics {
     {
         let samples = status.lanes.iter().map(|lane| {
             let values = [lane.transaction_count, lane.memory_bytes, lane.is_synced.into()];
-            (format!("{:?}", lane.lane).to_lowercase(), values[index])
+            (lane.lane.get_name().to_owned(), values[index])
         });
         metrics.add_labelled_gauge(name, help, "lane", samples);
     }

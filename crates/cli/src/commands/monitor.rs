@@ -2,7 +2,7 @@
 
 use crate::{context::Context, metrics_server::MetricsServer};
 use anyhow::Result;
-use gerdt_client::{Client, ClientError};
+use gerdt_client::{Client, ClientError, NetworkStatus};
 use gerdt_types::tables::{BatchNames, Batches, Jobs};
 use gerdt_types::{AccountId, Batch, BatchNumber, Height, Job, JobStatus};
 use gerdt_validator::Metrics;
@@ -75,8 +75,25 @@ impl Monitor {
         metrics.add_gauge(
             "gerdt_quorum",
             "1 while blocks are proven to become final",
-            (result == Ok(true)).into(),
+            result.as_ref().is_ok_and(|status| status.has_quorum).into(),
         );
+        if let Ok(NetworkStatus { inclusion_lag_blocks, stalled_lanes, .. }) = &result {
+            let lags = inclusion_lag_blocks.iter();
+            metrics.add_labelled_gauge(
+                "gerdt_inclusion_lag_blocks",
+                "The blocks by which deadlines expire late",
+                "lane",
+                lags.clone().map(|(lane, lag_blocks)| (lane.get_name().to_owned(), *lag_blocks)),
+            );
+            metrics.add_labelled_gauge(
+                "gerdt_lane_stalled",
+                "1 while the deadlines that wait for this lane do not expire",
+                "lane",
+                lags.map(|(lane, _)| {
+                    (lane.get_name().to_owned(), stalled_lanes.contains(lane).into())
+                }),
+            );
+        }
         metrics.add_gauge("gerdt_height", "The highest verified height", self.client.get_height());
         let template = self.batches.values().take(1).flat_map(|batch| &batch.gauges);
         for (index, (name, help, _)) in template.enumerate() {
@@ -89,8 +106,8 @@ impl Monitor {
         metrics
     }
 
-    /// Reads the owner's unsettled and recent batches, and returns whether there is a quorum.
-    async fn refresh_batches(&mut self) -> Result<bool, ClientError> {
+    /// Reads the owner's unsettled and recent batches, and returns the network's status.
+    async fn refresh_batches(&mut self) -> Result<NetworkStatus, ClientError> {
         let status = self.client.fetch_status().await?;
         let rules = &self.client.get_genesis().parameters;
         let min_height =
@@ -111,7 +128,7 @@ impl Monitor {
         }
         self.batches
             .retain(|_, batch| batch.finished_height.is_none_or(|height| height >= min_height));
-        Ok(status.has_quorum)
+        Ok(status)
     }
 }
 

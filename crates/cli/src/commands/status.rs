@@ -3,7 +3,7 @@
 use crate::context::Context;
 use anyhow::{Context as _, Result, anyhow};
 use gerdt_client::NetworkStatus;
-use gerdt_types::{PROTOCOL_VERSION, api::NodeStatus};
+use gerdt_types::{Lane, PROTOCOL_VERSION, api::NodeStatus};
 use serde::Serialize;
 use std::io::{self, Write};
 
@@ -52,12 +52,24 @@ impl StatusView<'_> {
 }
 
 fn write_network(output: &mut dyn Write, status: &NetworkStatus) -> io::Result<()> {
-    let state = if status.has_quorum { "finalizing blocks" } else { "no quorum" };
+    let state = match status.stalled_lanes[..] {
+        _ if !status.has_quorum => "no quorum",
+        [] => "finalizing blocks",
+        [Lane::Claim] => "finalizing blocks, but leases are not expiring",
+        _ if status.stalled_lanes.contains(&Lane::Challenge) => {
+            "finalizing blocks, but windows are not closing"
+        }
+        _ => "finalizing blocks, but the windows of challenged jobs are not closing",
+    };
     writeln!(output, "chain       {} ({})", status.chain_name, status.chain_id)?;
     let version = status.protocol_version;
     writeln!(output, "protocol    {version} (this binary supports 1 to {PROTOCOL_VERSION})")?;
     writeln!(output, "height      {} ({:.1} s old)", status.height, status.block_age_s)?;
     writeln!(output, "state       {state}")?;
+    for lane in &status.stalled_lanes {
+        let (name, lag_blocks) = (lane.get_name(), status.inclusion_lag_blocks[lane]);
+        writeln!(output, "stalled     the {name} lane is {lag_blocks} blocks behind")?;
+    }
     writeln!(output, "validators  {} (quorum {})", status.validator_count, status.quorum_count)?;
     writeln!(output, "served by   {}", status.validator_url)
 }
@@ -70,6 +82,15 @@ fn write_node(output: &mut dyn Write, node: &NodeStatus) -> io::Result<()> {
         node.executed_height, node.finalized_height
     )?;
     writeln!(output, "voting      {} (epoch {}, view {})", node.is_voting, node.epoch, node.view)?;
+    for lane in &node.lanes {
+        let state = if lane.is_synced { "" } else { ", resyncing after a loss" };
+        writeln!(
+            output,
+            "lane        {}: {} pending{state}",
+            lane.lane.get_name(),
+            lane.transaction_count
+        )?;
+    }
     node.components.iter().try_for_each(|(name, state)| {
         writeln!(output, "{}", format!("{name:<11} {state}").replace(char::is_control, " "))
     })

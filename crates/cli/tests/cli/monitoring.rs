@@ -2,6 +2,7 @@
 
 use crate::support::{TestNetwork, wait_until};
 use gerdt_testkit::devnet::DevnetOptions;
+use serde_json::{Value, json};
 use std::process::{Command, Stdio};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -14,6 +15,14 @@ async fn scrape_metrics(url: &str) -> String {
 
 fn find_metrics_url(log: &str) -> Option<&str> {
     log.split(['"', '=', '\n']).find(|text| text.ends_with("/metrics"))
+}
+
+/// Returns a running `gerdt monitor` and the URL of its metrics.
+async fn start_monitor(network: &TestNetwork) -> (tokio::process::Child, String) {
+    let mut command = network.create_command("monitor --listen 127.0.0.1:0 --interval 1");
+    let mut monitor = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lines = BufReader::new(monitor.stdout.take().unwrap()).lines();
+    (monitor, lines.next_line().await.unwrap().unwrap())
 }
 
 /// Runs an independent watcher that selects no job, and returns its metrics.
@@ -50,10 +59,7 @@ async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
         std::fs::read_to_string(network.devnet.get_node("executor-0").unwrap().get_log_path())
             .unwrap();
     let worker_url = find_metrics_url(&log).unwrap();
-    let mut command = network.create_command("monitor --listen 127.0.0.1:0 --interval 1");
-    let mut monitor = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    let url =
-        BufReader::new(monitor.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    let (_monitor, url) = start_monitor(&network).await;
     network.submit_jobs("a\"b", 1, 2_000_000).await;
     let expected =
         [("fraud_jobs", 1), ("unsettled_jobs", 0), ("unverified_jobs", 0), ("missing_results", 0)]
@@ -88,6 +94,32 @@ async fn metrics_show_fraud_and_a_lost_quorum_and_cover_every_alert() {
         .unwrap();
     wait_until("the quorum is lost", async || {
         scrape_metrics(&url).await.contains("\ngerdt_quorum 0")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn status_and_metrics_show_that_windows_are_not_closing() {
+    let mut options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    options.parameters.block_interval_ms = 100;
+    let mut network = TestNetwork::create(options).await;
+    let names = ["validator-0", "validator-1", "validator-2"];
+    for name in names {
+        network.devnet.set_behavior(name, &json!({ "drained_bit": false })).unwrap();
+    }
+    network.devnet.start_network().await.unwrap();
+    wait_until("status reports the stall", async || {
+        network.run_command("status").await.contains("but windows are not closing")
+    })
+    .await;
+    let (_monitor, url) = start_monitor(&network).await;
+    assert!(scrape_metrics(&url).await.contains("gerdt_lane_stalled{lane=\"challenge\"} 1"));
+
+    network.devnet.kill_nodes(|node| names.contains(&&*node.name)).unwrap();
+    names.iter().for_each(|name| network.devnet.set_behavior(name, &json!({})).unwrap());
+    network.devnet.start_network().await.unwrap();
+    wait_until("no lane is stalled", async || {
+        network.run_json::<Value>("status").await["stalled_lanes"] == json!([])
     })
     .await;
 }

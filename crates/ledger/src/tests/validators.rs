@@ -1,7 +1,7 @@
 //! Changes of the validator set (V1-V4).
 
 use super::support::*;
-use crate::{apply_block, find_approved_validators, schema::DrainedHeights};
+use crate::{apply_block, find_approved_validators};
 use gerdt_types::certificate::ConsensusKey;
 
 fn get_operator(seed: u8) -> PublicKey {
@@ -102,7 +102,7 @@ fn drained_heights_follow_their_validators() {
     let (mut chain, _) = create_chain(&[0, 1, 2, 3]);
     chain.advance_to_height(8);
     chain.end_epoch(&[3, 4, 1, 2]);
-    assert_eq!(chain.get_row::<DrainedHeights>(&())[0], [7, 0, 5, 6]);
+    assert_eq!(chain.get_row::<LaneHeights>(&())[0], [7, 0, 5, 6]);
 }
 
 #[test]

@@ -141,6 +141,11 @@ define_tables! {
     ActiveProtocolVersion = 75: () => u32;
 }
 
+define_tables! {
+    /// What each validator has vouched for (T4). Its identifier dates from when no client read it.
+    LaneHeights = 129: () => HeightsByLane;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

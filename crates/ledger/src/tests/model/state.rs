@@ -64,7 +64,7 @@ impl ModelState {
         )));
         bytes.extend(state.runs.iter().map(|run| u8::from(run.stage == RunStage::Queued)));
 
-        let drained_heights = chain.get_row::<DrainedHeights>(&());
+        let drained_heights = chain.get_row::<LaneHeights>(&());
         let mut append_deadline = |tag: Vec<u8>, deadline: Height, lanes: &[Lane]| {
             bytes.extend(encode(&(tag, (deadline + 1).saturating_sub(chain.height))));
             let heights = lanes.iter().flat_map(|&lane| &drained_heights[lane as usize]);
