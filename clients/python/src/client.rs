@@ -1,10 +1,10 @@
 //! The methods behind `gerdt.Client`, which documents them.
 
 use crate::error::{Error, InvalidInputError, WaitTimeoutError};
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, load_amount_format};
 use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, Signer};
 use gerdt_formats::{JobList, ProgramOptions, TableError, export_payments, read_jobs};
-use gerdt_types::BatchNumber;
+use gerdt_types::{AmountFormat, BatchNumber};
 use gerdt_vm::SharedData;
 use pyo3::prelude::*;
 use std::{path::PathBuf, sync::Arc, time::Duration};
@@ -22,12 +22,14 @@ pub struct NativeClient {
 struct Context {
     config: ClientConfig,
     client: Client,
+    format: AmountFormat,
 }
 
 impl Context {
     fn load(config_path: PathBuf) -> Result<Self, ClientError> {
         let config = ClientConfig::load(&config_path)?;
-        Ok(Self { client: config.create_client()?, config })
+        let format = load_amount_format(&config.genesis)?;
+        Ok(Self { client: format.run_scoped(|| config.create_client())?, config, format })
     }
 
     async fn find_batch(&self, batch_id: &str) -> Result<BatchNumber, Error> {
@@ -82,7 +84,7 @@ impl NativeClient {
     #[new]
     fn new(py: Python<'_>, config_path: PathBuf) -> PyResult<Self> {
         let context = py.detach(|| Context::load(config_path)).map_err(Error::from)?;
-        Ok(Self { context: context.into(), runtime: Runtime::new()? })
+        Ok(Self { runtime: Runtime::new(context.format)?, context: context.into() })
     }
 
     fn fetch_status(&self, py: Python<'_>) -> PyResult<String> {

@@ -104,7 +104,7 @@ impl From<ExportError> for Error {
             | MissingDebtor(_)
             | MissingCreditor { .. } => Self::new::<InvalidInputError>(error),
             NoPayableJob => Self::new::<NotReadyError>(error),
-            EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
+            Currency(_) | EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
                 Self::new::<RefusedError>(error)
             }
             Unconfirmed(_) | Unwritten(_) => Self::new::<UnknownOutcomeError>(error),

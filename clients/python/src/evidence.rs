@@ -2,7 +2,7 @@
 
 use crate::client::encode_json;
 use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, load_amount_format};
 use gerdt_client::{ReportRow, files::load_genesis};
 use gerdt_formats::{BankDetails, reconcile_payments};
 use pyo3::prelude::*;
@@ -17,7 +17,8 @@ pub fn verify_evidence(
     payment_paths: Vec<PathBuf>,
     bank_details_path: Option<PathBuf>,
 ) -> PyResult<String> {
-    Runtime::new()?.run_future(py, async move {
+    let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
+    Runtime::new(format)?.run_future(py, async move {
         let genesis = load_genesis(&genesis_path).map_err(Error::new::<ConfigError>)?;
         let evidence = gerdt_client::verify_evidence(&bundle, &genesis)
             .map_err(Error::new::<VerificationError>)?;

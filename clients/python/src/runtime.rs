@@ -1,13 +1,19 @@
 //! Runs futures for Python threads: without the GIL, and interruptible by signals.
 
 use crate::error::{ConfigError, Error};
+use gerdt_client::files::{FileError, load_genesis};
+use gerdt_types::AmountFormat;
 use pyo3::prelude::*;
-use std::{mem, panic::resume_unwind, process, time::Duration};
+use std::{mem, panic::resume_unwind, path::Path, process, time::Duration};
 use tokio::time::timeout;
 
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// With one thread, hashing a large data file would delay the timers of concurrent calls.
 const THREAD_COUNT: usize = 2;
+
+pub fn load_amount_format(genesis_path: &Path) -> Result<AmountFormat, FileError> {
+    Ok(load_genesis(genesis_path)?.get_amount_format().expect("load_genesis checks the currency"))
+}
 
 /// Each client has its own threads, so that one created after a `fork` works.
 pub struct Runtime {
@@ -17,8 +23,10 @@ pub struct Runtime {
 }
 
 impl Runtime {
-    pub fn new() -> PyResult<Self> {
+    /// The threads use `format`, so that one process can have clients of several currencies.
+    pub fn new(format: AmountFormat) -> PyResult<Self> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.on_thread_start(move || format.initialize_thread());
         let runtime = builder.worker_threads(THREAD_COUNT).enable_all().build()?;
         Ok(Self { runtime: Some(runtime), process_id: process::id() })
     }

@@ -5,7 +5,7 @@ import decimal
 from decimal import Decimal
 
 import pytest
-from conftest import REPOSITORY, TIMEOUT_S, create_job
+from conftest import REPOSITORY, TIMEOUT_S, Devnet, create_job
 
 from gerdt import Client, ProgramJob, errors
 
@@ -115,3 +115,17 @@ def test_relative_config_path_survives_a_change_of_directory(devnet, tmp_path, m
     status = client.fetch_status()
     assert (status.has_quorum, status.validator_count, status.quorum_count) == (True, 4, 3)
     assert not list(tmp_path.iterdir())
+
+
+def test_clients_of_different_currencies_share_a_process(client, tmp_path):
+    network = Devnet(tmp_path)
+    shape = ["--validators=1", "--executors=0", "--watchers=0", "--currency=KWD"]
+    network.run_command("devnet", "up", "--dir", tmp_path, *shape)
+    try:
+        jobs = [create_job(limit=Decimal("1.234"))]
+        batch = Client(network.config_path).submit_batch("dinars", jobs, no_verifier=True)
+        assert batch.total_limit == Decimal("1.234")
+        with pytest.raises(errors.InvalidInputError, match="at most 2 decimals"):
+            client.submit_batch("euros", jobs)
+    finally:
+        network.run_command("devnet", "down", "--dir", tmp_path)

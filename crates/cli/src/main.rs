@@ -3,6 +3,7 @@
 mod allocator;
 mod commands;
 mod context;
+mod currency;
 mod heap;
 mod json_file;
 mod metrics_server;

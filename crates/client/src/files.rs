@@ -1,6 +1,6 @@
 //! Genesis, configuration and key files, shared by every kind of node.
 
-use gerdt_types::{Genesis, SecretKey, certificate::ConsensusKey, validate_protocol_version};
+use gerdt_types::{AmountFormat, Genesis, SecretKey, certificate::ConsensusKey, validate_protocol_version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
@@ -55,24 +55,34 @@ pub fn write_config(path: &Path, config: &impl Serialize) -> Result<(), FileErro
     fs::write(path, text).map_err(|error| FileError::new(path, error))
 }
 
-/// Loads a genesis from JSON, refusing an unsupported protocol version.
+/// Loads a genesis from JSON, refusing an unsupported protocol version. The first call sets the
+/// [`AmountFormat`] of the process, so it must precede any parsing or printing of amounts.
 pub fn load_genesis(path: &Path) -> Result<Genesis, FileError> {
-    /// Parsed first, because another version may have other fields.
+    /// Parsed first, because another version may have other fields, and amounts depend on both.
     #[derive(Deserialize)]
-    struct Version {
+    struct Header {
         protocol_version: u32,
+        #[serde(default)]
+        currency: String,
     }
 
     let text = read_text(path)?;
-    let Version { protocol_version } =
+    let Header { protocol_version, currency } =
         serde_json::from_str(&text).map_err(|error| FileError::new(path, error))?;
     validate_protocol_version(protocol_version).map_err(|error| FileError::new(path, error))?;
-    serde_json::from_str(&text).map_err(|error| FileError::new(path, error))
+    let format = AmountFormat::for_chain(protocol_version, &currency)
+        .map_err(|error| FileError::new(path, error))?;
+    let genesis = (format.run_scoped(|| serde_json::from_str(&text)))
+        .map_err(|error| FileError::new(path, format!("invalid genesis in {currency}: {error}")))?;
+    format.initialize_process();
+    Ok(genesis)
 }
 
 /// Writes a genesis as JSON.
 pub fn write_genesis(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
-    let text = serde_json::to_string_pretty(genesis).expect("a genesis has only string keys");
+    let format = genesis.get_amount_format().map_err(|error| FileError::new(path, error))?;
+    let text = format.run_scoped(|| serde_json::to_string_pretty(genesis));
+    let text = text.expect("a genesis has only string keys");
     fs::write(path, text + "\n").map_err(|error| FileError::new(path, error))
 }
 

@@ -38,7 +38,7 @@ pub use status::{NetworkStatus, ValidatorHealth};
 pub use storage::*;
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
 
-use gerdt_types::{ChainId, Genesis, Height};
+use gerdt_types::{AmountFormat, ChainId, Genesis, Height};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
@@ -89,6 +89,13 @@ impl Client {
     /// Creates a client for the chain of `genesis`. This sends no request.
     pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ClientError> {
         let ClientOptions { validator_urls, height_file, syncs_height_file, timeout } = options;
+        let current_format = AmountFormat::get_current();
+        if genesis.get_amount_format() != Ok(current_format) {
+            return Err(ClientError::InvalidConfig(format!(
+                "the chain's currency is {}, but this thread's AmountFormat has {} decimals",
+                genesis.currency, current_format.decimal_count
+            )));
+        }
         let certificates = finality::CertificateCache::new(&genesis)?;
         let chain_id = genesis.compute_chain_id();
         let height_file = height_file.map(|path| height::HeightFile {

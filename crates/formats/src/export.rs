@@ -7,7 +7,7 @@ use gerdt_client::{
     RecordedRun,
     files::{AtomicFile, FileError},
 };
-use gerdt_types::{Amount, Height, Refusal, validate_name};
+use gerdt_types::{Amount, CurrencyError, Height, Refusal, validate_name};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, path::PathBuf};
@@ -63,6 +63,8 @@ pub enum ExportError {
     InvalidRequest(&'static str),
     #[error(transparent)]
     File(#[from] FileError),
+    #[error("no run was recorded: {0}")]
+    Currency(#[from] CurrencyError),
     #[error("debtor: {0}")]
     MissingDebtor(MissingAccount),
     #[error("no run was recorded; add an account for job {job_id:?} or hold it: {cause}")]
@@ -111,6 +113,7 @@ pub async fn export_payments(
     let RecordedRun { run, is_repeat } = match client.fetch_payment_run(batch, run_id).await? {
         Some(run) => RecordedRun { run, is_repeat: true },
         None => {
+            client.get_genesis().validate_minor_unit()?;
             let signer = config.load_signer()?;
             validate_new_run(&client.fetch_payments(batch).await?, *format, bank_details)?;
             let result = client.record_payment_run(&signer, batch, run_id).await;

@@ -1,7 +1,7 @@
 //! `jobs.csv`: one job per row.
 
 use crate::{
-    number::{parse_amount, parse_integer},
+    number::{parse_amount, parse_integer, parse_point_amount},
     table::{Schema, TableError, TableRow, read_table},
 };
 use gerdt_engine::{
@@ -91,7 +91,8 @@ pub(crate) fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
 fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec, TableError> {
     let name = row.parse_required("job_id", parse_name)?;
     let beneficiary = row.parse_required("beneficiary", parse_name)?;
-    let limit: Amount = row.parse_required("limit", parse_amount)?;
+    let parse_limit = if row.separator == b',' { parse_point_amount } else { parse_amount };
+    let limit: Amount = row.parse_required("limit", parse_limit)?;
     let Some(program) = program else {
         return Ok(parse_workload(row)?.create_job_spec(name, beneficiary, limit));
     };

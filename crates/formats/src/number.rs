@@ -1,6 +1,6 @@
 //! Exact parsing of numbers as spreadsheets write them. No value passes through a float.
 
-use gerdt_types::Amount;
+use gerdt_types::{Amount, AmountFormat};
 
 /// Group separators that no locale uses as a decimal mark.
 const UNAMBIGUOUS_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '_', '\'', '\u{2019}'];
@@ -12,7 +12,7 @@ pub(crate) enum NumberError {
     #[error("expected a number without a sign or unit")]
     Malformed,
     #[error(
-        "the separator may be a decimal mark or group thousands; remove digit grouping and use at most 2 decimals"
+        "the separator may be a decimal mark or group thousands; remove digit grouping, or append a 0 to the decimals"
     )]
     Ambiguous,
     #[error("a spreadsheet has probably rounded it; format the column to show all digits")]
@@ -28,7 +28,13 @@ pub(crate) fn parse_integer(text: &str) -> Result<u64, NumberError> {
 }
 
 pub(crate) fn parse_amount(text: &str) -> Result<Amount, NumberError> {
-    parse_scaled(text, 2).map(Amount)
+    parse_scaled(text, AmountFormat::get_current().decimal_count).map(Amount)
+}
+
+/// Like [`parse_amount`], for a file whose numbers have a decimal point. In a currency with three
+/// decimals, `250.000` is then the usual form of an amount, and not ambiguous.
+pub(crate) fn parse_point_amount(text: &str) -> Result<Amount, NumberError> {
+    text.parse().or_else(|_| parse_amount(text))
 }
 
 /// Returns the value of `text` times 10^`decimal_count`.
@@ -100,6 +106,24 @@ mod tests {
         }
         assert_eq!(parse_amount("0.290"), Ok(Amount(29)));
         assert_eq!(parse_amount("184467440737095516.15"), Ok(Amount(u64::MAX)));
+    }
+
+    #[test]
+    fn amounts_have_the_minor_unit_of_the_currency() {
+        AmountFormat::for_currency("JPY").unwrap().run_scoped(|| {
+            for text in ["1234000", "1,234,000", "1234000.00", "1.234E+06"] {
+                assert_eq!(parse_point_amount(text), Ok(Amount(1_234_000)), "{text}");
+            }
+            assert_eq!(parse_point_amount("123.45"), Err(Inexact(0)));
+            assert_eq!(parse_point_amount("250.000"), Err(Ambiguous));
+        });
+        AmountFormat::for_currency("KWD").unwrap().run_scoped(|| {
+            assert_eq!(parse_amount("1.234,567"), Ok(Amount(1_234_567)));
+            assert_eq!(parse_amount("250.000"), Err(Ambiguous));
+            assert_eq!(parse_point_amount("250.000"), Ok(Amount(250_000)));
+            assert_eq!(parse_point_amount("250,000"), Err(Ambiguous));
+            assert_eq!(parse_point_amount("0.0005"), Err(Inexact(3)));
+        });
     }
 
     #[test]

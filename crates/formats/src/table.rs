@@ -43,6 +43,7 @@ enum Column {
 /// A non-empty data row.
 pub(crate) struct TableRow<'a> {
     pub line: u64,
+    pub separator: u8,
     columns: &'a [Column],
     record: &'a ByteRecord,
 }
@@ -192,7 +193,7 @@ pub(crate) fn read_table(
                     .map_err(|reason| TableError::Row { line, reason })?;
             }
         } else if !record.as_slice().trim_ascii().is_empty() {
-            let row = TableRow { line, columns: &columns, record: &record };
+            let row = TableRow { line, separator, columns: &columns, record: &record };
             // An unclosed quote takes in the rest of the file, with the two newlines appended above.
             if record.as_slice().ends_with(b"\n\n") {
                 return Err(row.create_row_error("a quote is not closed"));

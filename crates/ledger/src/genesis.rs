@@ -17,8 +17,8 @@ const MAX_DISSECTION_ARITY: u64 = 1024;
 pub enum GenesisError {
     #[error(transparent)]
     WrongProtocolVersion(#[from] UnsupportedVersion),
-    #[error("currency is {0:?}, expected an ISO 4217 code of three capital letters")]
-    InvalidCurrency(String),
+    #[error(transparent)]
+    InvalidCurrency(#[from] CurrencyError),
     #[error(transparent)]
     InvalidValidators(#[from] ValidatorSetError),
     #[error("the balances sum to more than {}", Amount(u64::MAX))]
@@ -31,10 +31,7 @@ pub enum GenesisError {
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
     validate_protocol_version(genesis.protocol_version)?;
     validate_name("chain_name", &genesis.chain_name)?;
-    let currency = &genesis.currency;
-    if currency.len() != 3 || !currency.bytes().all(|byte| byte.is_ascii_uppercase()) {
-        return Err(GenesisError::InvalidCurrency(currency.clone()));
-    }
+    genesis.get_amount_format()?;
     let mut balances = genesis.balances.values().copied();
     balances.try_fold(Amount::ZERO, Amount::checked_add).ok_or(GenesisError::SupplyOverflow)?;
     validate_parameters(&genesis.parameters)?;

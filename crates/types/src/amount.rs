@@ -1,13 +1,12 @@
 //! Money as an integer number of minor units.
 
+use crate::AmountFormat;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{fmt, iter::Sum, ops, str::FromStr};
 
-const DECIMAL_COUNT: usize = 2;
-const MINOR_UNITS_PER_UNIT: u64 = 100;
-
-/// An amount in minor units (cents). Its text and JSON form is a decimal such as `"12.50"`.
+/// An amount in minor units. Its text and JSON form has the decimals of the chain's currency, such
+/// as `"12.50"` in EUR and `"1250"` in JPY.
 ///
 /// The operators panic on overflow: use them for money that exists, whose sum the supply bounds.
 /// Use the `checked_` methods for amounts taken from input.
@@ -28,20 +27,23 @@ const MINOR_UNITS_PER_UNIT: u64 = 100;
     schemars::JsonSchema,
 )]
 #[serde(into = "String", try_from = "String")]
-#[schemars(extend("pattern" = r"^[0-9]+(\.[0-9]{0,2})?$"))]
+#[schemars(extend("pattern" = r"^[0-9]+(\.[0-9]{0,4})?$"))]
 pub struct Amount(pub u64);
 
 /// The text is not an exact, non-negative decimal amount.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not an amount: expected digits with at most 2 decimals, up to {max}", max = Amount(u64::MAX))]
-pub struct AmountError(pub String);
+#[error("{text:?} is not an amount: expected digits with at most {decimal_count} decimals, up to {max}", max = Amount(u64::MAX))]
+pub struct AmountError {
+    pub text: String,
+    pub decimal_count: u8,
+}
 
 impl Amount {
     pub const ZERO: Self = Self(0);
 
-    /// Returns `unit_count` whole currency units.
+    /// Returns `unit_count` whole units of a currency with two decimals.
     pub const fn from_units(unit_count: u64) -> Self {
-        Self(unit_count * MINOR_UNITS_PER_UNIT)
+        Self(unit_count * 100)
     }
 
     pub fn checked_add(self, other: Self) -> Option<Self> {
@@ -91,8 +93,12 @@ impl Sum for Amount {
 
 impl fmt::Display for Amount {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (units, fraction) = (self.0 / MINOR_UNITS_PER_UNIT, self.0 % MINOR_UNITS_PER_UNIT);
-        formatter.pad(&format!("{units}.{fraction:0DECIMAL_COUNT$}"))
+        let decimal_count = usize::from(AmountFormat::get_current().decimal_count);
+        let mut text = format!("{:0width$}", self.0, width = decimal_count + 1);
+        if decimal_count > 0 {
+            text.insert(text.len() - decimal_count, '.');
+        }
+        formatter.pad(&text)
     }
 }
 
@@ -100,12 +106,13 @@ impl FromStr for Amount {
     type Err = AmountError;
     fn from_str(text: &str) -> Result<Self, AmountError> {
         let (units, fraction) = text.split_once('.').unwrap_or((text, ""));
-        let digits = format!("{units}{fraction:0<DECIMAL_COUNT$}");
+        let AmountFormat { decimal_count } = AmountFormat::get_current();
+        let digits = format!("{units}{fraction:0<width$}", width = decimal_count.into());
         let is_well_formed = !units.is_empty()
-            && fraction.len() <= DECIMAL_COUNT
+            && fraction.len() <= decimal_count.into()
             && digits.bytes().all(|byte| byte.is_ascii_digit());
         let minor_units = digits.parse().ok().filter(|_| is_well_formed);
-        minor_units.map(Self).ok_or_else(|| AmountError(text.to_owned()))
+        minor_units.map(Self).ok_or_else(|| AmountError { text: text.to_owned(), decimal_count })
     }
 }
 
@@ -139,7 +146,7 @@ mod tests {
     #[test]
     fn rejects_inexact_or_malformed_text() {
         for text in ["", ".", "-1", "+1", "1.234", "1e3", "1,5", "1.2.", "184467440737095516.16"] {
-            assert_eq!(text.parse::<Amount>(), Err(AmountError(text.to_owned())));
+            assert_eq!(text.parse::<Amount>().unwrap_err().text, text);
         }
     }
 }

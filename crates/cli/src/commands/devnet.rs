@@ -55,6 +55,9 @@ pub struct Shape {
     /// One-core watcher processes, which check the batches submitted with client.toml
     #[arg(long, value_name = "N", default_value_t = 2)]
     watchers: usize,
+    /// The ISO 4217 code of all amounts
+    #[arg(long, value_name = "CODE", default_value = "EUR")]
+    currency: String,
     #[command(flatten)]
     scenario: Scenario,
 }
@@ -65,6 +68,7 @@ impl Shape {
             validator_count: self.validators,
             executor_count: self.executors,
             watcher_count: self.watchers,
+            currency: self.currency.clone(),
             ..base_options
         };
         let options = self.scenario.configure_options(options)?;

@@ -73,6 +73,7 @@ impl Command {
 
 impl CreateArguments {
     fn create_genesis(self) -> Result<Genesis> {
+        AmountFormat::for_currency(&self.currency)?.initialize_process();
         let mut validators: Vec<ValidatorInfo> =
             self.validators.iter().map(|path| read_json(path)).collect::<Result<_>>()?;
         validators.sort_by(|left, right| left.name.cmp(&right.name));

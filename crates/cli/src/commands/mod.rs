@@ -99,7 +99,7 @@ impl Command {
             Self::Bench(command) => command.run(context),
             Self::Status(arguments) => block_on(arguments.run(context)),
             Self::Batch(command) => command.run(context),
-            Self::Vm(vm::Command::Run(arguments)) => arguments.run(),
+            Self::Vm(vm::Command::Run(arguments)) => arguments.run(context),
             Self::Validator(command) => command.run(context),
             Self::Executor(command) => block_on(command.run(context, Role::Executor)),
             Self::Watcher(command) => block_on(command.run(context, Role::Watcher)),

@@ -1,6 +1,6 @@
 //! `gerdt vm run`
 
-use crate::output;
+use crate::{context::Context, currency::CurrencyArgument, output};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::files::AtomicFile;
 use gerdt_engine::{
@@ -50,6 +50,8 @@ pub struct Arguments {
     /// Write the result's bytes to this file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    #[command(flatten)]
+    currency: CurrencyArgument,
 }
 
 #[derive(Serialize)]
@@ -68,7 +70,8 @@ struct Report {
 }
 
 impl Arguments {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, context: &Context) -> Result<()> {
+        self.currency.initialize_format(context)?;
         let file = self.output.as_deref().map(AtomicFile::create).transpose()?;
         let execution = Execution::new(self.load_job()?, SnapshotCache::new(0).into())?;
         let JobOutput { trace, result, cpu } = execution.compute_trace(&Cancellation::default())?;

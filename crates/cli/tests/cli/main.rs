@@ -6,6 +6,7 @@ mod browser;
 mod byzantine;
 mod chaos;
 mod clocks;
+mod currencies;
 mod dashboard;
 mod deferral;
 mod demo;

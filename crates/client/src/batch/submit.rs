@@ -120,6 +120,8 @@ impl Client {
         spec: &BatchSpec,
         manifest: Option<&DataManifest>,
     ) -> Result<Option<FundsEstimate>, BatchError> {
+        (self.get_genesis().validate_minor_unit())
+            .map_err(|error| BatchError::InvalidBatch(error.to_string()))?;
         let accepted_estimate = OnceLock::new();
         let validate_state = || async {
             let (verdict, estimate) = tokio::join!(

@@ -28,7 +28,7 @@ fn invalid_genesis_names_the_field() {
     );
     assert_eq!(
         validate(|genesis| genesis.currency = "eur".into()),
-        GenesisError::InvalidCurrency("eur".into())
+        GenesisError::InvalidCurrency(CurrencyError::Unknown("eur".into()))
     );
     assert_eq!(
         validate(|genesis| genesis.balances.extend([(WATCHER, Amount(u64::MAX))])),

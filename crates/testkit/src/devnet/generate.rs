@@ -32,6 +32,7 @@ pub struct DevnetOptions {
     /// The first executors lie on every job.
     pub lying_executor_count: usize,
     pub watcher_count: usize,
+    pub currency: String,
     pub parameters: Parameters,
     /// Further accounts that the genesis funds.
     pub funded_accounts: Vec<AccountId>,
@@ -51,6 +52,7 @@ impl Default for DevnetOptions {
             executor_count: 2,
             lying_executor_count: 0,
             watcher_count: 2,
+            currency: "EUR".into(),
             parameters: Parameters::for_devnet(),
             funded_accounts: Vec::new(),
             validator_thread_count: ValidatorConfig::get_default_thread_count(),
@@ -64,6 +66,7 @@ impl Default for DevnetOptions {
 
 impl DevnetOptions {
     fn validate(&self) -> Result<()> {
+        AmountFormat::for_currency(&self.currency)?;
         let Self { validator_count, executor_count, lying_executor_count, .. } = self;
         ensure!(
             (1..=MAX_VALIDATOR_COUNT).contains(validator_count),
@@ -113,7 +116,7 @@ pub(super) fn generate_files(
         protocol_version: PROTOCOL_VERSION,
         chain_name: "devnet".into(),
         is_test_network: true,
-        currency: "EUR".into(),
+        currency: options.currency.clone(),
         validators: ValidatorSet(validators),
         balances,
         parameters: options.parameters.clone(),

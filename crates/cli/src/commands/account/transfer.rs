@@ -11,7 +11,7 @@ pub struct TransferArguments {
     /// The account to credit
     recipient: AccountId,
     /// A decimal amount, such as 1250.50
-    amount: Amount,
+    amount: String,
     #[command(flatten)]
     id: TransferId,
     /// Allow a recipient that the ledger does not know; funds sent to a mistyped key are lost
@@ -24,14 +24,14 @@ pub enum BondCommand {
     /// Move funds from the configured account to a bond account; safe to interrupt and repeat
     Deposit {
         /// A decimal amount, such as 1250.50
-        amount: Amount,
+        amount: String,
         #[command(flatten)]
         arguments: BondArguments,
     },
     /// Move unlocked funds from a bond account to the configured one; safe to interrupt and repeat
     Withdraw {
         /// A decimal amount [default: all that no claim or worker locks]
-        amount: Option<Amount>,
+        amount: Option<String>,
         #[command(flatten)]
         arguments: BondArguments,
     },
@@ -56,11 +56,12 @@ struct TransferId {
 impl TransferArguments {
     pub async fn run(self, context: &Context, client: &Client) -> Result<()> {
         let (signer, recipient) = (context.load_client_config()?.load_signer()?, self.recipient);
+        let amount = self.amount.parse()?;
         ensure!(
             self.new_account || client.get_row::<Accounts>(&recipient).await?.value.is_some(),
             "account {recipient} is not on the ledger: check the key, then pass --new-account"
         );
-        self.id.transfer_funds(context, client, &signer, recipient, self.amount).await
+        self.id.transfer_funds(context, client, &signer, recipient, amount).await
     }
 }
 
@@ -70,9 +71,9 @@ impl BondCommand {
         let (client, owner) = (config.create_client()?, config.load_signer()?);
         let (Self::Deposit { arguments, .. } | Self::Withdraw { arguments, .. }) = &self;
         let (bond, id) = (Signer::from(read_key(&arguments.bond_key_file)?), &arguments.id);
-        let (amount, sender, recipient) = match self {
-            Self::Deposit { amount, .. } => (amount, owner, bond),
-            Self::Withdraw { amount: Some(amount), .. } => (amount, bond, owner),
+        let (amount, sender, recipient) = match &self {
+            Self::Deposit { amount, .. } => (amount.parse()?, owner, bond),
+            Self::Withdraw { amount: Some(amount), .. } => (amount.parse()?, bond, owner),
             Self::Withdraw { amount: None, .. } => {
                 (id.fetch_withdrawal_amount(&client, bond.get_account()).await?, bond, owner)
             }

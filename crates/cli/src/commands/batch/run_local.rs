@@ -1,7 +1,7 @@
 //! `gerdt batch run-local`
 
 use super::{JobsFileArguments, report::print_report};
-use crate::{context::Context, progress::Progress};
+use crate::{context::Context, currency::CurrencyArgument, progress::Progress};
 use anyhow::Result;
 use gerdt_engine::Engine;
 use gerdt_testkit::reference::execute_jobs_with_data;
@@ -13,10 +13,13 @@ pub struct Arguments {
     /// The execution engine, such as `interpreter`; the default is the fastest available
     #[arg(long)]
     engine: Option<Engine>,
+    #[command(flatten)]
+    currency: CurrencyArgument,
 }
 
 impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
+        self.currency.initialize_format(context)?;
         let (list, data) = self.input.load_jobs()?;
         let progress = Progress::new("jobs executed", list.jobs.len() as u64);
         let run =

@@ -46,8 +46,8 @@ export function createFilterLink(route, filter, ...children) {
 }
 
 export const formatCount = new Intl.NumberFormat("en").format;
-/** Takes a decimal string, which keeps amounts above 2^53 exact. */
-export const formatAmount = new Intl.NumberFormat("en", { minimumFractionDigits: 2 }).format;
+/** Groups the digits of a decimal string. It keeps the currency's decimals, and stays exact above 2^53. */
+export const formatAmount = (text) => text.replace(/^\d+/, (units) => formatCount(BigInt(units)));
 
 export function formatTime(unixSeconds) {
   const options = { dateStyle: "medium", timeStyle: "short", timeZone: "UTC" };
