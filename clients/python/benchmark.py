@@ -116,11 +116,12 @@ def measure_commands(timings, batch):
     measure("payment hold, every job", f"payment hold {batch} {job_ids}")
     measure("payment release, every job", f"payment release {batch} {job_ids}")
     export = f"payment export {batch} --run-id run --output"
-    measure("payment export, new run, pain.001", f"{export} run.xml {PAIN001}")
-    measure("payment export, repeated, CSV", f"{export} run.csv")
+    measure("payment export, new run, pain.001", f"{export} {batch}.xml {PAIN001}")
+    measure("payment export, repeated, CSV", f"{export} {batch}.csv")
     measure("evidence export", f"evidence export {batch} --output bundle")
     measure("evidence verify", f"evidence verify {bundle}")
-    summary = measure("evidence verify, pain.001", f"evidence verify {bundle} --payments run.xml")
+    verification = f"evidence verify {bundle} --payments {batch}.xml"
+    summary = measure("evidence verify, pain.001", verification)
     assert f"{total} EUR; its file matches" in summary
     measure("evidence rerun", f"evidence rerun {bundle} j7")
     return total
@@ -140,12 +141,12 @@ def measure_calls(timings, batch):
     measure("payment hold, every job", client.hold_payments, batch, job_ids)
     measure("payment release, every job", client.release_payments, batch, job_ids)
     export = client.export_payments, batch, "run"
-    measure("payment export, new run, pain.001", *export, "run.xml", **PAIN001_OPTIONS)
-    run = measure("payment export, repeated, CSV", *export, "run.csv")
+    measure("payment export, new run, pain.001", *export, f"{batch}.xml", **PAIN001_OPTIONS)
+    run = measure("payment export, repeated, CSV", *export, f"{batch}.csv")
     bundle = measure("evidence export", client.export_evidence, batch)
     verification = gerdt.verify_evidence, bundle, "genesis.json"
     assert measure("evidence verify", *verification).rows == rows
-    measure("evidence verify, pain.001", *verification, payment_paths=["run.xml"])
+    measure("evidence verify, pain.001", *verification, payment_paths=[f"{batch}.xml"])
     return number, str(run.total)
 
 

@@ -129,6 +129,7 @@ class Client:
         bank_details_path: FilePath | None = None,
         debtor: str | None = None,
         execution_date: date | None = None,
+        dry_run: bool = False,
     ) -> ExportSummary:
         """Record a payment run on the ledger and write its file.
 
@@ -138,11 +139,13 @@ class Client:
             batch_id: The batch, as named at submission.
             run_id: A new id covers the payments that are in no run. A used id gives its
                 payments again.
-            output_path: The file to write. It appears complete or not at all.
+            output_path: The file to write. It appears complete or not at all, and replaces
+                only a preview.
             format: `pain001` is ISO 20022 pain.001.001.09.
             bank_details_path: A CSV file of `beneficiary,name,iban` and optionally `bic`.
             debtor: The row of the bank details that holds the paying account, for `pain001`.
             execution_date: For `pain001`. The default is the UTC date of the run.
+            dry_run: Make every check and write a preview, but record no run.
         """
         request = {
             "batch_id": batch_id,
@@ -152,6 +155,7 @@ class Client:
             "bank_details_path": bank_details_path,
             "debtor": debtor,
             "execution_date": execution_date and execution_date.isoformat(),
+            "is_dry_run": dry_run,
         }
         reply = self._native.export_payments(json.dumps(request, default=os.fspath))
         return create_record(ExportSummary, decode_json(reply))

@@ -102,13 +102,14 @@ class DecisionSummary:
 class ExportSummary:
     """An exported run, and the number of the batch's jobs in no run by state.
 
-    `is_repeat` is false for at most one export of a run.
+    `is_repeat` is false for at most one export of a run. With `is_preview`, nothing was recorded.
     """
 
     run_id: str
     message_id: str
     height: int
     is_repeat: bool
+    is_preview: bool
     payment_count: int
     total: Decimal
     currency: str

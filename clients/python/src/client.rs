@@ -22,14 +22,13 @@ pub struct NativeClient {
 struct Context {
     config: ClientConfig,
     client: Client,
-    format: AmountFormat,
 }
 
 impl Context {
-    fn load(config_path: PathBuf) -> Result<Self, ClientError> {
+    fn load(config_path: PathBuf) -> Result<(Self, AmountFormat), ClientError> {
         let config = ClientConfig::load(&config_path)?;
         let format = load_amount_format(&config.genesis)?;
-        Ok(Self { client: format.run_scoped(|| config.create_client())?, config, format })
+        Ok((Self { client: format.run_scoped(|| config.create_client())?, config }, format))
     }
 
     async fn find_batch(&self, batch_id: &str) -> Result<BatchNumber, Error> {
@@ -83,8 +82,8 @@ fn decode_argument<T: serde::de::DeserializeOwned>(json: &str) -> Result<T, Erro
 impl NativeClient {
     #[new]
     fn new(py: Python<'_>, config_path: PathBuf) -> PyResult<Self> {
-        let context = py.detach(|| Context::load(config_path)).map_err(Error::from)?;
-        Ok(Self { runtime: Runtime::new(context.format)?, context: context.into() })
+        let (context, format) = py.detach(|| Context::load(config_path)).map_err(Error::from)?;
+        Ok(Self { context: context.into(), runtime: Runtime::new(format)? })
     }
 
     fn fetch_status(&self, py: Python<'_>) -> PyResult<String> {

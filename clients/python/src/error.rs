@@ -96,18 +96,19 @@ impl From<EvidenceError> for Error {
 impl From<ExportError> for Error {
     fn from(error: ExportError) -> Self {
         use ExportError::*;
-        match error {
-            Batch(error) => error.into(),
-            InvalidRunId(_)
-            | InvalidRequest(_)
-            | File(_)
-            | MissingDebtor(_)
-            | MissingCreditor { .. } => Self::new::<InvalidInputError>(error),
+        if let Batch(error) = error {
+            return error.into();
+        }
+        match if let Unrecorded(cause) = &error { cause } else { &error } {
+            InvalidRunId(_) | InvalidRequest(_) | File(_) | MissingDebtor(_) | InvalidDebtor(_)
+            | RejectedPayments(_) => Self::new::<InvalidInputError>(error),
             NoPayableJob => Self::new::<NotReadyError>(error),
             Currency(_) | EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
                 Self::new::<RefusedError>(error)
             }
-            Unconfirmed(_) | Unwritten(_) => Self::new::<UnknownOutcomeError>(error),
+            Batch(_) | Unrecorded(_) | Unconfirmed(_) | Unwritten(_) => {
+                Self::new::<UnknownOutcomeError>(error)
+            }
         }
     }
 }

@@ -44,6 +44,7 @@ def test_pain001_equals_that_of_the_command_and_reconciles(client, devnet, tmp_p
 
     bank_path.write_text(BANK_DETAILS)
     assert client.hold_payments("paid", [held_id, held_id]).payment_count == 1
+    assert client.export_payments("paid", "look", output_path, dry_run=True, **options).is_preview
     run = client.export_payments(
         "paid", "morning", output_path, execution_date=date(2030, 1, 2), **options
     )

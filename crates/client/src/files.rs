@@ -1,6 +1,8 @@
 //! Genesis, configuration and key files, shared by every kind of node.
 
-use gerdt_types::{AmountFormat, Genesis, SecretKey, certificate::ConsensusKey, validate_protocol_version};
+use gerdt_types::{
+    AmountFormat, Genesis, SecretKey, certificate::ConsensusKey, validate_protocol_version,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{
     fmt::Display,
@@ -152,6 +154,12 @@ impl<'a> AtomicFile<'a> {
         write_content: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> Result<(), FileError> {
         write_atomically(self.path, write_content, NamedTempFile::persist)
+    }
+
+    /// Like [`Self::commit`], but fails if the path exists.
+    pub fn commit_new(self, content: &[u8]) -> Result<(), FileError> {
+        let write_content = |file: &mut dyn Write| file.write_all(content);
+        write_atomically(self.path, write_content, NamedTempFile::persist_noclobber)
     }
 }
 

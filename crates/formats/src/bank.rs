@@ -1,14 +1,21 @@
 //! Bank details. They stay in a local file and never reach the ledger.
 
 use crate::{
+    Iban,
     jobs::parse_name,
+    scheme::{MAX_NAME_LENGTH, convert_text},
     table::{Schema, TableError, TableRow, read_table},
 };
 use gerdt_client::files::FileError;
-use iban::Iban;
 use std::{collections::HashMap, fs::File, io::Read, path::Path};
 
-const SCHEMA: Schema = Schema { required: &["beneficiary", "name", "iban"], optional: &["bic"] };
+const SCHEMA: Schema = Schema {
+    required: &["beneficiary", "name", "iban"],
+    optional: &["bic"],
+    supplementary: &["address_street", "address_postcode", "address_town", "address_country"],
+};
+const MAX_POSTCODE_LENGTH: usize = 16;
+const MAX_TOWN_LENGTH: usize = 35;
 
 /// A validated bank account.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +23,43 @@ pub struct BankAccount {
     pub name: String,
     pub iban: Iban,
     pub bic: Option<String>,
+    pub address: Option<Address>,
+}
+
+/// The structured postal address of an account's holder.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Address {
+    pub street: Option<String>,
+    pub postcode: Option<String>,
+    pub town: String,
+    /// An ISO 3166 alpha-2 code.
+    pub country: String,
+}
+
+impl BankAccount {
+    /// Returns the account with every text in the payment scheme's character set and length.
+    pub(crate) fn convert_texts(&self) -> Self {
+        let address = self.address.as_ref().map(|address| Address {
+            street: address.street.as_ref().map(|text| convert_text(text, MAX_NAME_LENGTH)),
+            postcode: address.postcode.as_ref().map(|text| convert_text(text, MAX_POSTCODE_LENGTH)),
+            town: convert_text(&address.town, MAX_TOWN_LENGTH),
+            country: address.country.clone(),
+        });
+        Self { name: convert_text(&self.name, MAX_NAME_LENGTH), address, ..self.clone() }
+    }
+}
+
+impl Address {
+    /// Returns the ISO 20022 element and the text of each field that is present, in schema order.
+    pub(crate) fn list_fields(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let fields = [
+            ("StrtNm", self.street.as_ref()),
+            ("PstCd", self.postcode.as_ref()),
+            ("TwnNm", Some(&self.town)),
+            ("Ctry", Some(&self.country)),
+        ];
+        fields.into_iter().filter_map(|(element, text)| Some((element, text?.as_str())))
+    }
 }
 
 /// Bank accounts by beneficiary reference.
@@ -34,7 +78,7 @@ impl BankDetails {
         result.map_err(|error| FileError::new(path, error))
     }
 
-    /// Reads the columns `beneficiary,name,iban` and optionally `bic`.
+    /// Reads the columns `beneficiary,name,iban` and optionally `bic` and an address.
     pub fn from_csv(input: impl Read) -> Result<Self, TableError> {
         let mut accounts = HashMap::new();
         read_table(input, &SCHEMA, |row| {
@@ -63,13 +107,32 @@ impl From<MissingAccount> for std::io::Error {
 pub(crate) fn parse_account(row: &TableRow) -> Result<BankAccount, TableError> {
     Ok(BankAccount {
         name: row.parse_required("name", parse_name)?,
-        iban: row.parse_required("iban", parse_iban)?,
+        iban: row.parse_required("iban", str::parse)?,
         bic: row.parse_optional("bic", parse_bic)?,
+        address: parse_address(row)?,
     })
 }
 
-fn parse_iban(text: &str) -> Result<Iban, iban::ParseIbanError> {
-    text.split_whitespace().collect::<String>().to_ascii_uppercase().parse()
+fn parse_address(row: &TableRow) -> Result<Option<Address>, TableError> {
+    match (
+        row.parse_optional("address_street", parse_name)?,
+        row.parse_optional("address_postcode", parse_name)?,
+        row.parse_optional("address_town", parse_name)?,
+        row.parse_optional("address_country", parse_country)?,
+    ) {
+        (None, None, None, None) => Ok(None),
+        (street, postcode, Some(town), Some(country)) => {
+            Ok(Some(Address { street, postcode, town, country }))
+        }
+        _ => Err(row.create_row_error("an address needs address_town and address_country")),
+    }
+}
+
+fn parse_country(text: &str) -> Result<String, &'static str> {
+    let code = text.to_ascii_uppercase();
+    // Banks use XK for Kosovo, which ISO 3166 has not assigned.
+    let is_known = code == "XK" || code.parse::<iso_currency::Country>().is_ok();
+    is_known.then_some(code).ok_or("expected an ISO 3166 code of two letters, such as GB")
 }
 
 fn parse_bic(text: &str) -> Result<String, &'static str> {

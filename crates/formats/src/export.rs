@@ -1,16 +1,18 @@
 //! A payment export: the local checks, the run on the ledger, then the file. The command and the
 //! Python package both call it.
 
-use crate::{BankDetails, MissingAccount, PaymentFile};
+use crate::{
+    BankAccount, BankDetails, MissingAccount, Notice, PaymentFile, RejectedPayments,
+    SchemeViolation, output::PaymentOutput, scheme::validate_party,
+};
 use gerdt_client::{
     BatchError, Client, ClientConfig, ClientError, Payment, PaymentExport, PaymentState,
-    RecordedRun,
-    files::{AtomicFile, FileError},
+    RecordedRun, files::FileError,
 };
-use gerdt_types::{Amount, CurrencyError, Height, Refusal, validate_name};
+use gerdt_types::{Amount, CurrencyError, Height, PaymentRun, Refusal, validate_name};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{collections::BTreeSet, path::PathBuf, time::SystemTime};
 
 /// The format of a payment file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, clap::ValueEnum)]
@@ -32,6 +34,8 @@ pub struct ExportRequest {
     /// The row of the bank details that holds the paying account.
     pub debtor: Option<String>,
     pub execution_date: Option<Date>,
+    /// Write a preview and record nothing.
+    pub is_dry_run: bool,
 }
 
 /// A run's control totals, and the number of jobs in no run by state.
@@ -42,6 +46,8 @@ pub struct ExportSummary {
     pub height: Height,
     /// See [`RecordedRun::is_repeat`].
     pub is_repeat: bool,
+    /// The export recorded nothing, and its file must not be paid.
+    pub is_preview: bool,
     pub payment_count: usize,
     pub total: Amount,
     pub currency: String,
@@ -63,13 +69,17 @@ pub enum ExportError {
     InvalidRequest(&'static str),
     #[error(transparent)]
     File(#[from] FileError),
-    #[error("no run was recorded: {0}")]
+    #[error(transparent)]
     Currency(#[from] CurrencyError),
     #[error("debtor: {0}")]
     MissingDebtor(MissingAccount),
-    #[error("no run was recorded; add an account for job {job_id:?} or hold it: {cause}")]
-    MissingCreditor { job_id: String, cause: MissingAccount },
-    #[error("no payment is ready and pain.001 requires one, so no run was recorded")]
+    #[error("debtor: {0}")]
+    InvalidDebtor(SchemeViolation),
+    #[error(transparent)]
+    RejectedPayments(#[from] RejectedPayments),
+    #[error("no run was recorded: {0}")]
+    Unrecorded(Box<ExportError>),
+    #[error("no payment is ready and pain.001 requires one")]
     NoPayableJob,
     #[error("run {0:?} has no payment and pain.001 requires one; there is nothing to send")]
     EmptyRun(String),
@@ -77,7 +87,9 @@ pub enum ExportError {
     Batch(#[from] BatchError),
     #[error("cannot confirm the run; repeat the export with the same run id: {0}")]
     Unconfirmed(BatchError),
-    #[error("the run is recorded but has no file; repeat the export with the same run id: {0}")]
+    #[error(
+        "the run is recorded but its file was not written; repeat the export with the same run id: {0}"
+    )]
     Unwritten(Box<ExportError>),
 }
 
@@ -88,13 +100,17 @@ impl From<ClientError> for ExportError {
 }
 
 impl ExportError {
+    fn from_unrecorded(cause: impl Into<Self>) -> Self {
+        Self::Unrecorded(Box::new(cause.into()))
+    }
+
     fn from_unwritten(cause: impl Into<Self>) -> Self {
         Self::Unwritten(Box::new(cause.into()))
     }
 }
 
-/// Records the run unless it exists, and writes its file. Every local check precedes the record,
-/// which cannot be undone.
+/// Records the run unless it exists or this is a preview, and writes its file. Every local check
+/// precedes the record, which cannot be undone.
 pub async fn export_payments(
     client: &Client,
     config: &ClientConfig,
@@ -103,20 +119,24 @@ pub async fn export_payments(
     let ExportRequest { batch_id, run_id, format, .. } = request;
     request.validate_arguments()?;
     let bank_details = request.bank_details_path.as_deref().map(BankDetails::load).transpose()?;
-    let bank_details = bank_details.as_ref();
-    let debtor = (bank_details.zip(request.debtor.as_deref()))
-        .map(|(details, reference)| details.get_account(reference));
-    let debtor = debtor.transpose().map_err(ExportError::MissingDebtor)?;
-    let output = AtomicFile::create(&request.output_path)?;
+    let exporter = Exporter::new(client, request, bank_details.as_ref())?;
+    let output = PaymentOutput::open(&request.output_path)?;
 
     let batch = client.find_batch(config.resolve_batch_owner()?, batch_id).await?;
     let RecordedRun { run, is_repeat } = match client.fetch_payment_run(batch, run_id).await? {
         Some(run) => RecordedRun { run, is_repeat: true },
         None => {
-            client.get_genesis().validate_minor_unit()?;
-            let signer = config.load_signer()?;
-            validate_new_run(&client.fetch_payments(batch).await?, *format, bank_details)?;
-            let result = client.record_payment_run(&signer, batch, run_id).await;
+            client.get_genesis().validate_minor_unit().map_err(ExportError::from_unrecorded)?;
+            let preview = exporter.create_preview(client.fetch_payments(batch).await?);
+            let content = exporter.render_file(&preview, false);
+            let content = content.map_err(ExportError::from_unrecorded)?;
+            output.validate_vacant().map_err(ExportError::from_unrecorded)?;
+            // No bank can execute pain.001 without accounts, so its payments stay payable.
+            if request.is_dry_run || (*format == PaymentFormat::Pain001 && bank_details.is_none()) {
+                output.commit(&content)?;
+                return Ok(ExportSummary::new(preview, false, true));
+            }
+            let result = client.record_payment_run(&config.load_signer()?, batch, run_id).await;
             result.map_err(ExportError::Unconfirmed)?
         }
     };
@@ -126,14 +146,67 @@ pub async fn export_payments(
     if *format == PaymentFormat::Pain001 && export.payments.is_empty() {
         return Err(ExportError::EmptyRun(run_id.clone()));
     }
-    let execution_date = request.execution_date;
-    let file = PaymentFile { export: &export, bank_details, debtor, execution_date };
-    let result = output.commit(|writer| match format {
-        PaymentFormat::Csv => file.write_csv(writer),
-        PaymentFormat::Pain001 => file.write_pain001(writer),
-    });
-    result.map_err(ExportError::from_unwritten)?;
-    Ok(ExportSummary::new(export, is_repeat))
+    let content = exporter.render_file(&export, true).map_err(ExportError::from_unwritten)?;
+    output.commit(&content).map_err(ExportError::from_unwritten)?;
+    Ok(ExportSummary::new(export, is_repeat, request.is_dry_run))
+}
+
+/// Turns the payments of a run into the requested file.
+struct Exporter<'a> {
+    client: &'a Client,
+    request: &'a ExportRequest,
+    bank_details: Option<&'a BankDetails>,
+    debtor: Option<&'a BankAccount>,
+}
+
+impl<'a> Exporter<'a> {
+    fn new(
+        client: &'a Client,
+        request: &'a ExportRequest,
+        bank_details: Option<&'a BankDetails>,
+    ) -> Result<Self, ExportError> {
+        let debtor = (bank_details.zip(request.debtor.as_deref()))
+            .map(|(details, reference)| details.get_account(reference));
+        let debtor = debtor.transpose().map_err(ExportError::MissingDebtor)?;
+        if request.format == PaymentFormat::Pain001 {
+            debtor.map_or(Ok(()), validate_party).map_err(ExportError::InvalidDebtor)?;
+        }
+        Ok(Self { client, request, bank_details, debtor })
+    }
+
+    /// Returns the run that recording it now would give.
+    fn create_preview(&self, payments: Vec<Payment>) -> PaymentExport {
+        let (payments, other_payments) =
+            payments.into_iter().partition(|payment| payment.state == PaymentState::Payable);
+        let run = PaymentRun {
+            name: self.request.run_id.clone(),
+            start_height: 0,
+            end_height: self.client.get_height(),
+            timestamp_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        };
+        let currency = self.client.get_genesis().currency.clone();
+        PaymentExport { run, message_id: "PREVIEW".into(), currency, payments, other_payments }
+    }
+
+    fn render_file(
+        &self,
+        export: &PaymentExport,
+        is_recorded: bool,
+    ) -> Result<Vec<u8>, ExportError> {
+        let Self { client, request, bank_details, debtor } = *self;
+        if request.format == PaymentFormat::Pain001 && export.payments.is_empty() {
+            return Err(ExportError::NoPayableJob);
+        }
+        let notice = match is_recorded && !request.is_dry_run {
+            true => client.get_genesis().is_test_network.then_some(Notice::TestNetwork),
+            false => Some(Notice::Preview),
+        };
+        let execution_date = request.execution_date;
+        let file = PaymentFile { export, bank_details, debtor, execution_date, notice };
+        file.validate_payments(request.format, is_recorded)?;
+        let content = file.render_bytes(request.format);
+        Ok(content.map_err(|error| FileError::new(&request.output_path, error))?)
+    }
 }
 
 impl ExportRequest {
@@ -155,30 +228,14 @@ impl ExportRequest {
     }
 }
 
-fn validate_new_run(
-    payments: &[Payment],
-    format: PaymentFormat,
-    bank_details: Option<&BankDetails>,
-) -> Result<(), ExportError> {
-    let payable = payments.iter().filter(|payment| payment.state == PaymentState::Payable);
-    if format == PaymentFormat::Pain001 && payable.clone().next().is_none() {
-        return Err(ExportError::NoPayableJob);
-    }
-    let Some(details) = bank_details else { return Ok(()) };
-    for Payment { job_id, beneficiary, .. } in payable {
-        (details.get_account(beneficiary))
-            .map_err(|cause| ExportError::MissingCreditor { job_id: job_id.clone(), cause })?;
-    }
-    Ok(())
-}
-
 impl ExportSummary {
-    fn new(export: PaymentExport, is_repeat: bool) -> Self {
+    fn new(export: PaymentExport, is_repeat: bool, is_preview: bool) -> Self {
         let others = &export.other_payments;
         let count_jobs = |state| others.iter().filter(|payment| payment.state == state).count();
         Self {
             height: export.run.end_height,
             is_repeat,
+            is_preview,
             payment_count: export.payments.len(),
             total: export.compute_total(),
             unsettled_count: count_jobs(PaymentState::Unsettled),

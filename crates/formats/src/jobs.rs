@@ -19,10 +19,12 @@ use std::{collections::HashMap, ops::RangeInclusive, sync::Arc};
 const WORKLOAD_SCHEMA: Schema = Schema {
     required: &["job_id", "beneficiary", "limit"],
     optional: &["steps", "seed", "kernel", "result_bytes"],
+    supplementary: &[],
 };
 const PROGRAM_SCHEMA: Schema = Schema {
     required: &["job_id", "beneficiary", "limit", "step_limit"],
     optional: &["input", "expected_steps", "memory_bytes"],
+    supplementary: &[],
 };
 /// Leaves room for the slack between a workload's steps and its step limit.
 const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;

@@ -5,15 +5,23 @@
 
 mod bank;
 mod export;
+mod iban;
 mod jobs;
 mod number;
+mod output;
+mod pain001;
 mod payments;
 mod reconciliation;
+mod scheme;
 mod table;
+mod validation;
 
-pub use bank::{BankAccount, BankDetails, MissingAccount};
+pub use bank::{Address, BankAccount, BankDetails, MissingAccount};
 pub use export::{ExportError, ExportRequest, ExportSummary, PaymentFormat, export_payments};
+pub use iban::{Iban, IbanError};
 pub use jobs::{JobList, ProgramOptions, read_jobs};
-pub use payments::PaymentFile;
+pub use payments::{Notice, PaymentFile};
 pub use reconciliation::reconcile_payments;
+pub use scheme::SchemeViolation;
 pub use table::{TableError, write_csv};
+pub use validation::RejectedPayments;

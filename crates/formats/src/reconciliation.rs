@@ -5,9 +5,10 @@
 //! accounts and execution date taken from the file, and must then be equal line by line.
 
 use crate::{
-    BankAccount, BankDetails, PaymentFile, TableError,
+    Address, BankAccount, BankDetails, IbanError, Notice, PaymentFile, TableError,
     bank::parse_account,
-    payments::CSV_COLUMNS,
+    pain001::{Document, Profile},
+    payments::{CSV_COLUMNS, NOTICE_COLUMN},
     table::{Schema, read_table},
 };
 use gerdt_client::{BatchEvidence, Payment, files::FileError};
@@ -31,9 +32,11 @@ enum Mismatch {
     #[error("invalid execution date: {0}")]
     Date(#[from] jiff::Error),
     #[error("invalid IBAN: {0}")]
-    Iban(#[from] iban::ParseIbanError),
+    Iban(#[from] IbanError),
     #[error("expected an unedited CSV or pain.001 file of a payment export")]
     UnknownFormat,
+    #[error("the file is a preview, not a recorded run")]
+    Preview,
     #[error("no run has the payment {0:?}, or it occurs twice")]
     UnknownPayment(String),
     #[error("the payment of job {job_id:?} is of another run, {run_id:?}")]
@@ -64,7 +67,9 @@ pub fn reconcile_payments(
         let text = fs::read_to_string(path)?;
         let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
         let matcher = RunMatcher::new(evidence, bank_details);
-        let run_id = match text.lines().next() {
+        let header = text.lines().next().map(|line| line.trim_end_matches(",notice"));
+        let run_id = match header {
+            _ if Notice::find_in_file(text) == Some(Notice::Preview) => Err(Mismatch::Preview)?,
             Some(line) if line.starts_with("<?xml") => reconcile_pain001(text, matcher)?,
             Some(line) if line.split(',').eq(CSV_COLUMNS) => match reconcile_csv(text, matcher) {
                 Err(Mismatch::Empty) => empty_runs.next().ok_or(Mismatch::Empty)?.run_id.clone(),
@@ -87,6 +92,8 @@ struct RunMatcher<'a> {
     unmatched: BTreeMap<&'a str, (&'a Payment, &'a String)>,
     run_id: Option<&'a String>,
     bank_details: Option<&'a BankDetails>,
+    /// Decides the form of an account in the file.
+    profile: Profile,
     /// The account of each beneficiary's first payment in the file.
     accounts: HashMap<&'a str, Option<BankAccount>>,
 }
@@ -96,7 +103,14 @@ impl<'a> RunMatcher<'a> {
         let unmatched = (evidence.payments.iter())
             .filter_map(|payment| Some((&*payment.payment_id, (payment, payment.run_id.as_ref()?))))
             .collect();
-        Self { evidence, unmatched, run_id: None, bank_details, accounts: HashMap::new() }
+        Self {
+            evidence,
+            unmatched,
+            run_id: None,
+            bank_details,
+            profile: Profile::Schema,
+            accounts: HashMap::new(),
+        }
     }
 
     fn match_payment(
@@ -113,11 +127,12 @@ impl<'a> RunMatcher<'a> {
         let first = self.accounts.entry(&payment.beneficiary).or_insert_with(|| account.clone());
         let (expected, reference) = match self.bank_details {
             Some(details) => {
-                (details.get_account(&payment.beneficiary).map(Some), "the bank details")
+                let account = details.get_account(&payment.beneficiary);
+                (account.map(|row| Some(self.profile.convert_account(row))), "the bank details")
             }
-            None => (Ok(first.as_ref()), "that of its beneficiary's first payment"),
+            None => (Ok(first.clone()), "that of its beneficiary's first payment"),
         };
-        if expected != Ok(account.as_ref()) {
+        if expected != Ok(account) {
             return Err(Mismatch::OtherAccount { job_id, reference });
         }
         Ok((payment, run_id))
@@ -137,7 +152,8 @@ impl<'a> RunMatcher<'a> {
 
 fn reconcile_csv(text: &str, mut matcher: RunMatcher) -> Result<String, Mismatch> {
     let currency = &matcher.evidence.summary.currency;
-    read_table(text.as_bytes(), &Schema { required: &CSV_COLUMNS, optional: &[] }, |row| {
+    let schema = Schema { required: &CSV_COLUMNS, optional: &[], supplementary: &[NOTICE_COLUMN] };
+    read_table(text.as_bytes(), &schema, |row| {
         let has_account = row.parse_optional("iban", str::parse::<String>)?.is_some();
         let account = has_account.then(|| parse_account(row)).transpose()?;
         let payment_id: String = row.parse_required("payment_id", str::parse)?;
@@ -161,6 +177,9 @@ fn reconcile_csv(text: &str, mut matcher: RunMatcher) -> Result<String, Mismatch
 
 fn reconcile_pain001(text: &str, mut matcher: RunMatcher) -> Result<String, Mismatch> {
     let LocalFields { execution_date, debtor, creditors } = parse_local_fields(text)?;
+    if text.contains("<ChrgBr>") {
+        matcher.profile = Profile::Scheme;
+    }
     for (payment_id, creditor) in creditors {
         matcher.match_payment(&payment_id, creditor.into_account()?)?;
     }
@@ -171,8 +190,9 @@ fn reconcile_pain001(text: &str, mut matcher: RunMatcher) -> Result<String, Mism
     let (bank_details, debtor) = (BankDetails(accounts.collect()), debtor.into_account()?);
     let (bank_details, debtor) = (debtor.is_some().then_some(&bank_details), debtor.as_ref());
     let mut expected = Vec::new();
-    PaymentFile { export: &export, bank_details, debtor, execution_date }
-        .write_pain001(&mut expected)?;
+    let notice = Notice::find_in_file(text);
+    let file = PaymentFile { export: &export, bank_details, debtor, execution_date, notice };
+    Document { file: &file, profile: matcher.profile }.write_xml(&mut expected)?;
     compare_lines(text, &String::from_utf8_lossy(&expected))?;
     Ok(run_id)
 }
@@ -201,12 +221,13 @@ struct Party {
     name: String,
     iban: Option<String>,
     bic: Option<String>,
+    address: Option<Address>,
 }
 
 impl Party {
     fn into_account(self) -> Result<Option<BankAccount>, Mismatch> {
-        let Self { name, iban, bic } = self;
-        iban.map(|iban| Ok(BankAccount { name, iban: iban.parse()?, bic })).transpose()
+        let Self { name, iban, bic, address } = self;
+        iban.map(|iban| Ok(BankAccount { name, iban: iban.parse()?, bic, address })).transpose()
     }
 }
 
@@ -227,6 +248,10 @@ fn parse_local_fields(text: &str) -> Result<LocalFields, Mismatch> {
             "Nm" => party.name = read_text()?,
             "IBAN" => party.iban = Some(read_text()?),
             "BICFI" => party.bic = Some(read_text()?),
+            "StrtNm" => party.address.get_or_insert_default().street = Some(read_text()?),
+            "PstCd" => party.address.get_or_insert_default().postcode = Some(read_text()?),
+            "TwnNm" => party.address.get_or_insert_default().town = read_text()?,
+            "Ctry" => party.address.get_or_insert_default().country = read_text()?,
             "Dt" => fields.execution_date = Some(read_text()?.parse()?),
             "EndToEndId" => fields.creditors.push((read_text()?, Party::default())),
             _ => {}

@@ -29,6 +29,8 @@ pub enum TableError {
 pub(crate) struct Schema {
     pub required: &'static [&'static str],
     pub optional: &'static [&'static str],
+    /// Optional columns without a default. Their absence does not make an unknown column an error.
+    pub supplementary: &'static [&'static str],
 }
 
 /// A column of the file.
@@ -54,7 +56,8 @@ impl Schema {
         fn normalize_name(name: &[u8]) -> impl Iterator<Item = u8> {
             name.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase)
         }
-        let mut names = self.required.iter().chain(self.optional).copied();
+        let mut names =
+            self.required.iter().chain(self.optional).chain(self.supplementary).copied();
         names.find(|name| normalize_name(name.as_bytes()).eq(normalize_name(heading)))
     }
 

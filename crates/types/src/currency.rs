@@ -127,6 +127,6 @@ mod tests {
     fn currency_table_is_unchanged() {
         let codes = (0..1000).filter_map(iso_currency::Currency::from_numeric);
         let table = Vec::from_iter(codes.map(|entry| (entry.code().to_owned(), entry.exponent())));
-        assert_eq!(&crate::hash_value("currencies", &table).to_string()[..16], "DIGEST");
+        assert_eq!(&crate::hash_value("currencies", &table).to_string()[..16], "c87a4854d2d57c89");
     }
 }

@@ -44,7 +44,9 @@ async fn settle_in_currency(currency: &str, limit: &str, inexact_limit: &str) {
 
     fs::write(network.get_file_path("jobs.csv"), JOBS.replace("LIMIT", limit)).unwrap();
     network.run_command(submission).await;
-    assert!(network.run_command("batch wait night").await.contains(&format!(" {limit} {currency}")));
+    assert!(
+        network.run_command("batch wait night").await.contains(&format!(" {limit} {currency}"))
+    );
     let job: Value = run_json(network.0.path(), "job show night claim").await;
     assert!(job.to_string().contains(&format!(r#""limit":"{limit}""#)), "{job}");
     for command in ["batch report night", "batch run-local jobs.csv", "payment list night"] {

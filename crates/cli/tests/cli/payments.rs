@@ -125,3 +125,54 @@ async fn unverified_payments_need_a_release_and_a_late_job_holds_back_no_other()
     assert_eq!(xml.matches("GB82WEST12345698765432").count(), expected.len());
     assert_eq!(export_run(&network, "bank", "bank-run.csv").await, expected);
 }
+
+#[tokio::test]
+async fn previews_record_nothing_and_no_export_replaces_another_file() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    network.submit_jobs("night", 10, 1_000_000).await;
+    let expected = list_expected_payments(&network.assert_settles_correctly("night").await);
+    let read_file = |name| fs::read_to_string(network.get_file_path(name)).unwrap();
+    let write_bank_details = |iban| {
+        let rows = String::from_iter((0..5).map(|index| format!("policy-{index},Payee,{iban}\n")));
+        let text = format!("beneficiary,name,iban\nus,Exchange,DE89370400440532013000\n{rows}");
+        fs::write(network.get_file_path("bank.csv"), text).unwrap();
+    };
+    let (export, accounts) = ("payment export night", "--bank-details bank.csv --debtor us");
+    let bank_export = format!("{export} --run-id bank --format pain001 {accounts} --output pay");
+
+    write_bank_details("CH4431999123000889012");
+    let error = network.run_failing_command(&bank_export).await;
+    assert!(error.contains("no run was recorded") && error.contains("QR-IBAN"), "{error}");
+    write_bank_details("NL91ABNA0417164300");
+    for command in [
+        format!("{export} --run-id look --output pay --dry-run"),
+        format!("{export} --run-id look --output pay --format pain001"),
+        format!("{bank_export} --dry-run"),
+    ] {
+        let summary: Value = network.run_json(&command).await;
+        assert_eq!(summary["is_preview"], true);
+        assert_eq!(summary["payment_count"], expected.len());
+        assert!(read_file("pay").contains("PREVIEW - DO NOT PAY"));
+    }
+    let error =
+        network.run_failing_command(&format!("{export} --run-id a --output night.csv")).await;
+    assert!(error.contains("no run was recorded") && error.contains("never replaces"), "{error}");
+
+    let summary: Value = network.run_json(&bank_export).await;
+    assert_eq!(summary["payment_count"], expected.len());
+    let content = read_file("pay");
+    assert!(content.contains("TEST NETWORK - DO NOT PAY") && content.contains(">SEPA<"));
+    network.run_command(&bank_export).await;
+    for options in ["--run-id later", "--run-id bank", "--run-id bank --dry-run"] {
+        let error = network.run_failing_command(&format!("{export} {options} --output pay")).await;
+        assert!(error.contains("never replaces"), "{error}");
+    }
+    assert_eq!(read_file("pay"), content);
+    assert_eq!(export_run(&network, "bank", "pay.csv").await, expected);
+    assert!(
+        read_file("pay.csv")
+            .lines()
+            .skip(1)
+            .all(|line| line.ends_with(",TEST NETWORK - DO NOT PAY"))
+    );
+}

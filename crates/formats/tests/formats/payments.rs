@@ -1,7 +1,7 @@
 //! Bank details and payment files.
 
 use gerdt_client::{BatchEvidence, EvidenceSummary, Payment, PaymentExport, PaymentState};
-use gerdt_formats::{BankDetails, PaymentFile, reconcile_payments};
+use gerdt_formats::{BankDetails, Notice, PaymentFile, PaymentFormat, reconcile_payments};
 use gerdt_types::{
     Amount, Hash, MAX_RUN_TIMESTAMP_S, PaymentRun, PublicKey, limits::MAX_NAME_BYTES,
 };
@@ -39,10 +39,10 @@ fn write_files(export: &PaymentExport, debtor: Option<&str>) -> std::io::Result<
         bank_details: debtor.and(Some(&details)),
         debtor,
         execution_date: None,
+        notice: None,
     };
-    let (mut csv, mut xml) = (Vec::new(), Vec::new());
-    file.write_csv(&mut csv)?;
-    file.write_pain001(&mut xml)?;
+    let csv = file.render_bytes(PaymentFormat::Csv)?;
+    let xml = file.render_bytes(PaymentFormat::Pain001)?;
     Ok([csv, xml].map(|bytes| String::from_utf8(bytes).unwrap()))
 }
 
@@ -60,9 +60,125 @@ fn files_have_exact_totals_and_escaped_names() {
         ("<InstdAmt Ccy=\"EUR\">0.07<", 1),
         ("<CreDtTm>2027-01-15T08:00:00Z<", 1),
         ("<Dt>2027-01-15<", 1),
-        ("<Nm>Müller &amp; &lt;Söhne&gt;, KG<", 1),
+        ("<Nm>Muller + .Sohne., KG<", 1),
+        ("<Cd>SEPA<", 1),
+        ("<ChrgBr>SLEV<", 1),
     ] {
         assert_eq!(xml.matches(text).count(), expected_count, "{text}");
+    }
+}
+
+const PARTIES: &str = "\
+beneficiary,name,iban,bic,address_street,address_postcode,address_town,address_country,comment
+a,Łódź Ελλάς София,PL61109010140000071219812874,,Piotrkowska 1,90-001,Łódź,pl,
+long,Cooperative Association of Riverside Orchard and Vineyard Growers of Lower Valley,NL91ABNA0417164300,,,,,,
+kanji,山田,NL91ABNA0417164300,,,,,,
+qr,Q,CH4431999123000889012,,,,,,
+pk,P,PK36SCBL0000001123456702,SCBLPKKX,,,Karachi,PK,
+hn,H,HN88CABF00000000000250005469,,,,,,
+";
+
+/// Returns a run that pays `beneficiaries`.
+fn create_run(beneficiaries: [&str; 2]) -> PaymentExport {
+    let mut export = create_export(1_800_000_000);
+    for (payment, beneficiary) in export.payments.iter_mut().zip(beneficiaries) {
+        payment.beneficiary = beneficiary.into();
+    }
+    export
+}
+
+/// Validates `export` and returns its pain.001 file, with the accounts of [`PARTIES`].
+fn write_validated(
+    export: &PaymentExport,
+    is_recorded: bool,
+    notice: Option<Notice>,
+) -> Result<String, String> {
+    let details = BankDetails::from_csv(PARTIES.as_bytes()).unwrap();
+    let (bank_details, debtor) = (Some(&details), details.get_account("a").ok());
+    let file = PaymentFile { export, bank_details, debtor, execution_date: None, notice };
+    file.validate_payments(PaymentFormat::Pain001, is_recorded)
+        .map_err(|error| error.to_string())?;
+    Ok(String::from_utf8(file.render_bytes(PaymentFormat::Pain001).unwrap()).unwrap())
+}
+
+#[test]
+fn texts_follow_the_scheme_and_reconcile_with_the_bank_details() {
+    let mut export = create_run(["a", "long"]);
+    export.payments[0].job_id = "Überflutung_1*".into();
+    let evidence = create_evidence(export);
+    let export = evidence.create_export("am").unwrap();
+    let xml = write_validated(&export, false, Some(Notice::TestNetwork)).unwrap();
+    for expected in [
+        "<Nm>Lodz Ellas Sofiya<",
+        "<Nm>Cooperative Association of Riverside Orchard and Vineyard Growers of L<",
+        "<TwnNm>Lodz<",
+        "<Ctry>PL<",
+        "<Ustrd>Uberflutung-1.<",
+        "<Nm>TEST NETWORK - DO NOT PAY<",
+    ] {
+        assert!(xml.contains(expected), "{expected} in {xml}");
+    }
+    let details = BankDetails::from_csv(PARTIES.as_bytes()).unwrap();
+    let reconcile_text = |text: &str| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        reconcile_payments(&[file.path().into()], &evidence, Some(&details))
+            .map_err(|error| error.reason)
+    };
+    reconcile_text(&xml).unwrap();
+    assert!(reconcile_text(&xml.replace(">Lodz<", ">Lyon<")).unwrap_err().contains("differs"));
+    let preview = write_validated(&export, false, Some(Notice::Preview)).unwrap();
+    assert!(
+        !preview.contains("<DbtrAcct>\n    <Id>\n     <IBAN>")
+            && xml.contains("<DbtrAcct>\n    <Id>\n     <IBAN>")
+    );
+    assert!(reconcile_text(&preview).unwrap_err().contains("preview"));
+}
+
+#[test]
+fn pain001_of_release_0_3_0_reconciles() {
+    let evidence = create_evidence(create_export(1_800_000_000));
+    let [_, xml] = write_files(&evidence.create_export("am").unwrap(), Some("b")).unwrap();
+    let tags = ["PmtTpInf>", "SvcLvl>", "<Cd>", "<ChrgBr>"];
+    let lines = xml.split_inclusive('\n').filter(|line| !tags.iter().any(|tag| line.contains(tag)));
+    let xml = String::from_iter(lines).replace("Muller + .Sohne.", "Müller &amp; &lt;Söhne&gt;");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, xml).unwrap();
+    let details = BankDetails::from_csv(BANK_DETAILS.as_bytes()).unwrap();
+    reconcile_payments(&[file.path().into()], &evidence, Some(&details)).unwrap();
+}
+
+#[test]
+fn payments_that_a_bank_would_reject_are_named() {
+    for (beneficiary, expected) in [
+        ("absent", "no row"),
+        ("kanji", "Latin letters"),
+        ("qr", "QR-IBAN"),
+        ("hn", "needs a bic"),
+        ("pk", "a run of its own"),
+    ] {
+        let error = write_validated(&create_run([beneficiary, "a"]), false, None).unwrap_err();
+        let prefix = format!(
+            "1 payment(s) cannot be in this file:\n  job \"j1\", beneficiary {beneficiary:?}"
+        );
+        assert!(error.starts_with(&prefix) && error.contains(expected), "{error}");
+    }
+    let mut export = create_run(["a", "a"]);
+    export.payments[0].payout = Amount(99_999_999_999);
+    assert!(write_validated(&export, false, None).unwrap().contains(">SEPA<"));
+    export.payments[0].payout += Amount(1);
+    assert!(write_validated(&export, false, None).unwrap_err().contains("999999999.99"));
+}
+
+#[test]
+fn only_a_file_of_sepa_transfers_has_the_service_level() {
+    let mut dollars = create_run(["a", "a"]);
+    dollars.currency = "USD".into();
+    for (export, is_recorded) in
+        [(dollars, false), (create_run(["pk", "pk"]), false), (create_run(["pk", "a"]), true)]
+    {
+        let xml = write_validated(&export, is_recorded, None).unwrap();
+        assert!(!xml.contains("SEPA") && xml.contains("<ChrgBr>SHAR<"), "{xml}");
     }
 }
 
@@ -79,6 +195,7 @@ fn runs_that_the_schema_cannot_express_are_errors() {
 fn invalid_bank_details_are_named_by_line_and_column() {
     for (row, expected) in [
         ("c;C;DE88370400440532013000;", "line 4, column 3 (iban)"),
+        ("c;C;BE41539007547035;", "line 4, column 3 (iban)"),
         ("c;C;DE89370400440532013000;COBA12FF", "line 4, column 4 (bic)"),
         ("c;\"C;=1\";DE89370400440532013000;", "line 4, column 2 (name)"),
         ("c;=cmd();DE89370400440532013000;", "line 4, column 2 (name)"),
@@ -106,6 +223,11 @@ fn pain001_conforms_to_the_schema() {
         let [_, xml] = write_files(&create_export(timestamp_s), debtor).unwrap();
         assert!(is_valid(&xml));
         assert!(!is_valid(&xml.replace("<MsgId>", "<MsgId>1234")), "36 characters must fail");
+    }
+    for (beneficiary, notice) in [("long", Notice::TestNetwork), ("pk", Notice::Preview)] {
+        assert!(is_valid(
+            &write_validated(&create_run([beneficiary; 2]), false, Some(notice)).unwrap()
+        ));
     }
 }
 

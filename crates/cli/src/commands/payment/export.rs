@@ -18,10 +18,10 @@ pub struct Arguments {
     /// The format of the file
     #[arg(long, default_value = "csv")]
     format: PaymentFormat,
-    /// The file to write. It appears complete or not at all
+    /// The file to write. It appears complete or not at all, and replaces only a preview
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// A local CSV file of beneficiary,name,iban and optionally bic
+    /// A local CSV file of beneficiary,name,iban and optionally bic and an address
     #[arg(long, value_name = "FILE")]
     bank_details: Option<PathBuf>,
     /// The row of --bank-details that holds the paying account, for pain001
@@ -30,6 +30,9 @@ pub struct Arguments {
     /// The requested execution date, for pain001 [default: the UTC date of the run]
     #[arg(long, value_name = "YYYY-MM-DD")]
     execution_date: Option<jiff::civil::Date>,
+    /// Make every check and write a preview that cannot be paid, but record no run
+    #[arg(long)]
+    dry_run: bool,
 }
 
 impl Arguments {
@@ -47,9 +50,14 @@ impl Arguments {
             bank_details_path: self.bank_details,
             debtor: self.debtor,
             execution_date: self.execution_date,
+            is_dry_run: self.dry_run,
         };
         let config = context.load_client_config()?;
-        let summary = export_payments(&config.create_client()?, &config, &request).await?;
+        let client = config.create_client()?;
+        let summary = export_payments(&client, &config, &request).await?;
+        if client.get_genesis().is_test_network {
+            print_message("warning: this is a test network, so the file must not be paid");
+        }
         context.print_data(&summary, |stdout| write_summary(stdout, &summary, &request.output_path))
     }
 }
@@ -58,7 +66,9 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
     let (ExportSummary { run_id, payment_count, total, currency, .. }, path) =
         (summary, path.display());
     writeln!(output, "run {run_id}: {payment_count} payment(s), {total} {currency}, in {path}")?;
-    if summary.is_repeat {
+    if summary.is_preview {
+        writeln!(output, "this is a preview: nothing was recorded, and its file must not be paid")?;
+    } else if summary.is_repeat {
         writeln!(output, "this run was recorded earlier: send its file to the bank only once")?;
     }
     if !summary.other_run_ids.is_empty() {

@@ -1,0 +1,62 @@
+//! The output path of a payment export. It never replaces a file that may have to be paid.
+
+use crate::Notice;
+use gerdt_client::files::{AtomicFile, FileError};
+use std::{fs, io, path::Path};
+
+pub(crate) struct PaymentOutput<'a> {
+    path: &'a Path,
+    file: AtomicFile<'a>,
+    /// Whether the path had a file to keep before the export read the ledger.
+    is_occupied: bool,
+}
+
+impl<'a> PaymentOutput<'a> {
+    pub fn open(path: &'a Path) -> Result<Self, FileError> {
+        let file = AtomicFile::create(path)?;
+        let is_occupied = read_existing(path)?.is_some_and(|content| !is_replaceable(&content));
+        Ok(Self { path, file, is_occupied })
+    }
+
+    /// Checks that the file of a new run, which no existing file can equal, can be written.
+    pub fn validate_vacant(&self) -> Result<(), FileError> {
+        if self.is_occupied { Err(create_conflict_error(self.path)) } else { Ok(()) }
+    }
+
+    pub fn commit(self, content: &[u8]) -> Result<(), FileError> {
+        let Self { path, file, .. } = self;
+        let result = match read_existing(path)? {
+            Some(existing) if is_replaceable(&existing) => {
+                file.commit(|output| output.write_all(content))
+            }
+            _ => file.commit_new(content),
+        };
+        // An earlier or concurrent export of the run may have written the same bytes.
+        result.or_else(|error| match read_existing(path)? {
+            Some(existing) if existing == content => Ok(()),
+            Some(existing) if !is_replaceable(&existing) => Err(create_conflict_error(path)),
+            _ => Err(error),
+        })
+    }
+}
+
+fn read_existing(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(|error| FileError::new(path, error)),
+    }
+}
+
+/// Accepts an empty file and a preview, and a marked CSV file without rows, which may be one.
+fn is_replaceable(content: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(content);
+    let is_marked_header = text.lines().count() == 1 && text.ends_with(",bic,notice\n");
+    text.is_empty() || is_marked_header || Notice::find_in_file(&text) == Some(Notice::Preview)
+}
+
+fn create_conflict_error(path: &Path) -> FileError {
+    FileError::new(
+        path,
+        "a different file exists, which an export never replaces; use another path",
+    )
+}

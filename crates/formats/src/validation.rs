@@ -1,0 +1,54 @@
+//! Finds the payments that would make a bank reject a file.
+
+use crate::{PaymentFile, PaymentFormat};
+use gerdt_client::Payment;
+use std::fmt;
+
+const MAX_LISTED_PAYMENT_COUNT: usize = 20;
+
+/// The payments that a file cannot hold, each with its job, beneficiary and reason.
+#[derive(Debug, thiserror::Error)]
+pub struct RejectedPayments(Vec<String>);
+
+impl fmt::Display for RejectedPayments {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} payment(s) cannot be in this file:", self.0.len())?;
+        for line in self.0.iter().take(MAX_LISTED_PAYMENT_COUNT) {
+            write!(formatter, "\n  {line}")?;
+        }
+        match self.0.len().saturating_sub(MAX_LISTED_PAYMENT_COUNT) {
+            0 => Ok(()),
+            count => write!(formatter, "\n  and {count} more"),
+        }
+    }
+}
+
+impl PaymentFile<'_> {
+    /// Checks every payment's account. A run that is not recorded yet must also be all SEPA or all
+    /// other transfers. A recorded run cannot be split, so its file just names no service level.
+    pub fn validate_payments(
+        &self,
+        format: PaymentFormat,
+        is_recorded: bool,
+    ) -> Result<(), RejectedPayments> {
+        let payments = &self.export.payments;
+        let get_transfer =
+            |payment| self.get_transfer(payment).filter(|_| format == PaymentFormat::Pain001);
+        let has_sepa_transfers = payments.iter().filter_map(get_transfer).any(|row| row.is_sepa());
+        let validate_payment = |payment| -> Result<(), Box<dyn std::error::Error>> {
+            self.get_creditor(payment)?;
+            let Some(transfer) = get_transfer(payment) else { return Ok(()) };
+            transfer.validate_creditor()?;
+            if !is_recorded {
+                transfer.validate_route(has_sepa_transfers)?;
+            }
+            Ok(())
+        };
+        let lines = Vec::from_iter(payments.iter().filter_map(|payment| {
+            let (Payment { job_id, beneficiary, .. }, reason) =
+                (payment, validate_payment(payment).err()?);
+            Some(format!("job {job_id:?}, beneficiary {beneficiary:?}: {reason}"))
+        }));
+        if lines.is_empty() { Ok(()) } else { Err(RejectedPayments(lines)) }
+    }
+}
