@@ -7,7 +7,8 @@ use std::{fs, path::PathBuf};
 use tempfile::TempDir;
 
 /// The workload pays more than this, so the payout is the limit.
-const JOBS: &str = "job_id,beneficiary,limit,steps,result_bytes\nclaim,payee,LIMIT,1000000,0\n";
+const JOBS: &str =
+    "job_id,beneficiary,limit,steps,seed,result_bytes\nclaim,payee,LIMIT,1000000,1,0\n";
 const BANK_DETAILS: &str = "beneficiary,name,iban\nus,Exchange,DE89370400440532013000\n\
                             payee,Polder BV,NL91ABNA0417164300\n";
 

@@ -114,7 +114,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
         (xml.replace(">0.30<", ">0.31<"), ">0.30<"),
         (xml.replace("<CtrlSum>", "<CtrlSum>1"), "<CtrlSum>0.73<"),
         (xml.replace("EUR", "USD"), "EUR"),
-        (xml.replace("<MsgId>", "<MsgId>0"), "line 5 is"),
+        (xml.replace("<MsgId>", "<MsgId>0"), "line 6 is"),
         (xml.replace("</PmtInf>", "</PmtInf><x:PmtInf/>"), "<x:PmtInf/>"),
         (xml.replace(transfer, &transfer.repeat(2)), "occurs twice"),
         (xml.replace(transfer, ""), "job \"full\" in run \"morning\" is missing"),
