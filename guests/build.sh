@@ -8,7 +8,7 @@ warnings=(-Wall -Wextra -Werror)
 # The kernels keep gcc's default tuning, so that benchmarks of all versions run the same binaries.
 for source in kernels/*.c; do
     sdk/gerdt-cc "${warnings[@]}" -mstrict-align -mtune=rocket -fschedule-insns -fmove-loop-invariants \
-        "$source" -o "elf/$(basename "$source" .c).elf"
+        -Wl,--defsym=__stack_bytes=32768 "$source" -o "elf/$(basename "$source" .c).elf"
 done
 for source in benchmarks/*.c examples/*.c; do
     sdk/gerdt-cc "${warnings[@]}" "$source" -o "elf/$(basename "$source" .c).elf"

@@ -11,6 +11,8 @@
 #define GERDT_MAX_INPUT_BYTES (64u << 10)
 #define GERDT_MAX_DATA_BYTES (256u << 20)
 #define GERDT_MAX_RESULT_BYTES (4u << 20)
+#define GERDT_MAX_PAYOUT ((int64_t)1 << 53)
+#define GERDT_INVALID_PAYOUT INT64_MIN
 
 struct gerdt_input_region {
     uint8_t bytes[GERDT_MAX_INPUT_BYTES];
@@ -21,7 +23,7 @@ struct gerdt_input_region {
 
 struct gerdt_output_region {
     uint8_t bytes[GERDT_MAX_RESULT_BYTES];
-    uint64_t payout;
+    int64_t payout;
     uint64_t result_length;
 };
 
@@ -53,7 +55,31 @@ static inline void *gerdt_get_result_buffer(void) { return GERDT_OUTPUT->bytes; 
 /* Makes the first `byte_count` bytes of the result buffer the job's result. */
 static inline void gerdt_set_result_length(size_t byte_count) { GERDT_OUTPUT->result_length = byte_count; }
 
-/* Sets the payout in minor units (cents). The ledger caps it at the job's limit. */
-static inline void gerdt_set_payout(uint64_t minor_units) { GERDT_OUTPUT->payout = minor_units; }
+/* Sets the payout in minor units, such as cents. A negative value pays 0, and the ledger caps a positive one
+ * at the job's limit. A magnitude above GERDT_MAX_PAYOUT fails the job. */
+static inline void gerdt_set_payout_signed(int64_t minor_units) {
+    GERDT_OUTPUT->payout = minor_units < -GERDT_MAX_PAYOUT || minor_units > GERDT_MAX_PAYOUT ? GERDT_INVALID_PAYOUT
+                           : minor_units < 0                                                 ? 0
+                                                                                             : minor_units;
+}
+
+/* Like gerdt_set_payout_signed(), rounding halves away from zero. NaN and the infinities fail the job. */
+static inline void gerdt_set_payout_double(double minor_units) {
+    /* The bits are compared because -ffast-math removes comparisons that only NaN fails. */
+    uint64_t bits;
+    __builtin_memcpy(&bits, &minor_units, sizeof bits);
+    __asm__("" : "+r"(bits));
+    int is_convertible = (bits >> 52 & 0x7ff) < 1023 + 62;
+    gerdt_set_payout_signed(is_convertible ? __builtin_llround(minor_units) : GERDT_INVALID_PAYOUT);
+}
+
+/* The ledger reads `minor_units` as signed, except that UINT64_MAX, a converted NaN, fails the job. */
+static inline void gerdt_set_payout_unsigned(uint64_t minor_units) { GERDT_OUTPUT->payout = (int64_t)minor_units; }
+
+/* Calls the setter for the type of `minor_units`, which it evaluates once. */
+#define gerdt_set_payout(minor_units)                                                       \
+    ((__typeof__(+(minor_units)))0.5 > 0  ? gerdt_set_payout_double((double)(minor_units))  \
+     : (__typeof__(+(minor_units)))-1 < 1 ? gerdt_set_payout_signed((int64_t)(minor_units)) \
+                                          : gerdt_set_payout_unsigned((uint64_t)(minor_units)))
 
 #endif

@@ -108,7 +108,22 @@ int memcmp(const void *left, const void *right, size_t byte_count) {
  * picolibc. Each size has one free list per range of addresses, so that consecutive allocations are
  * close together whatever the order in which they were freed. */
 void *__real_malloc(size_t size_bytes);
+void *__real_realloc(void *block, size_t size_bytes);
+void *__real_memalign(size_t alignment_bytes, size_t size_bytes);
 void __real_free(void *block);
+
+/* picolibc aligns to 8 bytes. Blocks stay 16-byte-aligned if each, with its 8-byte header, is a multiple of 16. */
+static size_t round_block_size(size_t size_bytes) {
+    return size_bytes > PTRDIFF_MAX ? size_bytes : (size_bytes + 7) / 16 * 16 + 8;
+}
+
+void *__wrap_realloc(void *block, size_t size_bytes) { return __real_realloc(block, round_block_size(size_bytes)); }
+
+void *__wrap_memalign(size_t alignment_bytes, size_t size_bytes) {
+    return __real_memalign(alignment_bytes, round_block_size(size_bytes));
+}
+
+void *__wrap_aligned_alloc(size_t, size_t) __attribute__((alias("__wrap_memalign")));
 
 struct free_list {
     void **first_block;
@@ -119,11 +134,11 @@ static struct free_list free_lists[LISTS_PER_SIZE_CLASS][SIZE_CLASS_COUNT + 1], 
 
 void *__wrap_malloc(size_t size_bytes) {
     if (size_bytes > SIZE_CLASS_COUNT * SIZE_CLASS_BYTES)
-        return __real_malloc(size_bytes);
+        return __real_malloc(round_block_size(size_bytes));
     size_t size_class = (size_bytes + SIZE_CLASS_BYTES - 1 + !size_bytes) / SIZE_CLASS_BYTES;
     struct free_list *list = nonempty_lists[size_class];
     if (!list)
-        return __real_malloc(size_class * SIZE_CLASS_BYTES);
+        return __real_malloc(round_block_size(size_class * SIZE_CLASS_BYTES));
     void **block = list->first_block;
     list->first_block = *block;
     if (!list->first_block)

@@ -26,7 +26,7 @@ static size_t read_file(FILE *file, const char *name, uint8_t *buffer, size_t ca
     return byte_count;
 }
 
-__attribute__((constructor)) static void read_inputs(void) {
+__attribute__((constructor(101))) static void read_inputs(void) {
     const char *data_path = getenv("GERDT_DATA_FILE");
     GERDT_INPUT->input_length = read_file(stdin, "stdin", GERDT_INPUT->bytes, GERDT_MAX_INPUT_BYTES);
     if (data_path)
@@ -34,9 +34,13 @@ __attribute__((constructor)) static void read_inputs(void) {
     start_time = clock();
 }
 
-__attribute__((destructor)) static void write_outputs(void) {
+__attribute__((destructor(101))) static void write_outputs(void) {
     double cpu_s = (double)(clock() - start_time) / CLOCKS_PER_SEC;
-    fprintf(stderr, "{\"payout\": %" PRIu64 ", \"cpu_s\": %.6f}\n", GERDT_OUTPUT->payout, cpu_s);
+    fprintf(stderr, "{\"payout\": %" PRId64 ", \"cpu_s\": %.6f}\n", GERDT_OUTPUT->payout, cpu_s);
+    if (GERDT_OUTPUT->payout == GERDT_INVALID_PAYOUT) {
+        fprintf(stderr, "payout is NaN or infinite or has overflowed\n");
+        _Exit(EXIT_FAILURE);
+    }
     if (GERDT_OUTPUT->result_length > GERDT_MAX_RESULT_BYTES) {
         fprintf(stderr, "result length exceeds %u bytes\n", GERDT_MAX_RESULT_BYTES);
         _Exit(EXIT_FAILURE);

@@ -2,21 +2,20 @@
 #include "gerdt.h"
 
 #include <stdio.h>
-
-/* RAM below the initial stack pointer that malloc() never uses. */
-#define STACK_RESERVE_BYTES (256u << 10)
+#include <stdlib.h>
 
 extern char __heap_start[];
 extern void (*__init_array_start[])(void), (*__init_array_end[])(void);
 int main(int argument_count, char **arguments);
 
-/* The machine has already set sp and zeroed RAM. */
+/* The machine has already zeroed RAM. */
 __asm__(".pushsection .text.start, \"ax\"\n"
         ".globl _start\n"
         "_start:\n"
         ".option push\n"
         ".option norelax\n"
         "    la gp, __global_pointer$\n"
+        "    la sp, __stack_end\n"
         "    la tp, __tls_base\n"
         ".option pop\n"
         "    tail gerdt_run_main\n"
@@ -30,15 +29,15 @@ _Noreturn void _exit(int exit_code) {
 }
 
 __attribute__((used)) _Noreturn void gerdt_run_main(void) {
-    static char *arguments[] = {NULL};
+    static char *arguments[] = {"model", NULL};
     for (void (**constructor)(void) = __init_array_start; constructor != __init_array_end; constructor++)
         (*constructor)();
-    _exit(main(0, arguments));
+    exit(main(1, arguments));
 }
 
 void *sbrk(ptrdiff_t increment) {
     static char *heap_end = __heap_start;
-    if (increment > (ptrdiff_t)(GERDT_INPUT->ram_end - STACK_RESERVE_BYTES - (uintptr_t)heap_end))
+    if (increment > (ptrdiff_t)(GERDT_INPUT->ram_end - (uintptr_t)heap_end))
         return (void *)-1;
     heap_end += increment;
     return heap_end - increment;

@@ -19,14 +19,14 @@ fn compile_native(sources: &[&str], binary: &Path) {
     assert!(compiler.current_dir(GUESTS_DIRECTORY).status().unwrap().success());
 }
 
-/// Returns the payout and the result of a native build of `source`.
-fn run_native(source: &str, input: &[u8], data: &[u8]) -> (u64, Vec<u8>) {
+/// Returns the payout and the result of a native build with the compiler `arguments`.
+fn run_native(arguments: &[&str], input: &[u8], data: &[u8]) -> (u64, Vec<u8>) {
     let directory = tempfile::tempdir().unwrap();
     let [binary, input_path, data_path] =
         ["model", "input", "data"].map(|name| directory.path().join(name));
     std::fs::write(&input_path, input).unwrap();
     std::fs::write(&data_path, data).unwrap();
-    compile_native(&[source, "sdk/native.c"], &binary);
+    compile_native(&[arguments, &["sdk/native.c"]].concat(), &binary);
     let mut model = Command::new(binary);
     model.env("GERDT_DATA_FILE", data_path).stdin(File::open(input_path).unwrap());
     let output = model.output().unwrap();
@@ -47,13 +47,78 @@ fn run_guest(elf: &[u8], engine: Engine, input: &[u8], data: &[u8]) -> JobOutput
     create_execution(&job).compute_trace(&Cancellation::default()).unwrap()
 }
 
+/// Compiles `arguments`, which are relative to `guests/`, with the SDK's `compiler`.
+fn compile_guest(compiler: &str, arguments: &[&str]) -> Vec<u8> {
+    let elf = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let mut command = Command::new(Path::new(GUESTS_DIRECTORY).join("sdk").join(compiler));
+    command.args(arguments).arg("-o").arg(&elf).current_dir(GUESTS_DIRECTORY);
+    assert!(command.status().unwrap().success());
+    std::fs::read(elf).unwrap()
+}
+
+#[test]
+#[ignore = "needs riscv64-unknown-elf-gcc, clang and picolibc"]
+fn c_library_equals_the_native_one() {
+    let arguments = ["-fno-builtin", "-DSKIP_DECIMAL_ROUNDING", "tests/library.c"];
+    let (payout, expected) = run_native(&arguments, b"", &[]);
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        let output = run_guest(&compile_guest(compiler, &arguments), Engine::default(), b"", &[]);
+        assert_eq!([output.trace.terminal_state.payout, payout], [4200; 2]);
+        assert_eq!(String::from_utf8_lossy(&output.result), String::from_utf8_lossy(&expected));
+    }
+}
+
+#[test]
+#[ignore = "needs riscv64-unknown-elf-gcc and picolibc"]
+fn negative_losses_pay_nothing_and_invalid_ones_fail() {
+    for options in ["-O2", "-ffast-math"] {
+        let elf = compile_guest("gerdt-cc", &[options, "tests/payout.c"]);
+        let get_payout = |input: String| {
+            let output = run_guest(&elf, Engine::default(), input.as_bytes(), &[]);
+            output.trace.terminal_state.get_outcome().unwrap().get_payout().ok()
+        };
+        for conversion in ["double", "float", "llround", "int64_t", "int", "uint64_t", "unsigned"] {
+            for (loss, expected) in [
+                ("4200", Some(4200)),
+                ("-500000", Some(0)),
+                ("nan", None),
+                ("inf", None),
+                ("1e30", None),
+            ] {
+                let input = format!("{loss} {conversion}");
+                assert_eq!(get_payout(input), expected, "{loss} {conversion} {options}");
+            }
+        }
+        for (loss, expected) in
+            [("41.5", Some(42)), ("-1", Some(0)), ("-nan", None), ("-inf", None)]
+        {
+            assert_eq!(get_payout(format!("{loss} double")), expected, "{loss} {options}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs riscv64-unknown-elf-gcc and picolibc"]
+fn stack_overflow_traps() {
+    let elf = compile_guest("gerdt-cc", &["tests/stack.c"]);
+    // Each input is the size of a frame and the number of frames.
+    for input in ["1048576 1", "1000 7000"] {
+        let output = run_guest(&elf, Engine::default(), input.as_bytes(), &[]);
+        assert_eq!(output.trace.terminal_state.payout, 4200, "{input}");
+    }
+    for input in ["16 10000000", "1048576 20", "20000000 1", "70000000 1", "900000000 1"] {
+        let output = run_guest(&elf, Engine::default(), input.as_bytes(), &[]);
+        assert_eq!(output.cpu.status, Status::Trapped(Trap::StoreFault), "{input}");
+    }
+}
+
 #[test]
 fn kernels_equal_their_native_builds() {
     for kernel in Kernel::ALL {
         let workload = Workload { kernel, steps: 30_000_000, seed: 9, result_bytes: 100 };
         let output = run_workload(workload);
         let expected = run_native(
-            &format!("kernels/{kernel}.c"),
+            &[&format!("kernels/{kernel}.c")],
             &workload.create_machine_config().input,
             &[],
         );
@@ -72,7 +137,7 @@ fn double_arithmetic_equals_the_hosts() {
 #[test]
 fn libm_example_equals_its_native_build() {
     let data: Vec<u8> = (0..5000u16).flat_map(|index| (index % 400).to_le_bytes()).collect();
-    let expected = run_native("examples/flood.c", b"3.2 250000 500", &data);
+    let expected = run_native(&["examples/flood.c"], b"3.2 250000 500", &data);
     for engine in [Engine::default(), Engine::Interpreter] {
         let output = run_guest(FLOOD_ELF, engine, b"3.2 250000 500", &data);
         assert_eq!((output.trace.terminal_state.payout, output.result), expected);
@@ -100,7 +165,7 @@ fn runtime_supports_the_c_library() {
             strtol("99999999999999999999999", NULL, 10);
             assert(errno == ERANGE && printf("%d", 42) == 2 && !gerdt_get_input_length());
             assert(!malloc(1 << 29) && malloc(1 << 20));
-            char *block = memset(malloc(100), 1, 100);
+            unsigned char *block = memset(malloc(100), 1, 100);
             free(block);
             assert(calloc(10, 10) == block && block[0] == 0 && block[99] == 0);
             for (int length = 0; length < 80; length++)
