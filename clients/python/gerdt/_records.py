@@ -65,6 +65,8 @@ class ReportRow:
     final_height: int | None
     verified: bool
     eliminated_claims: int
+    capped: bool
+    failure: str | None
 
 
 @dataclass(frozen=True, slots=True)

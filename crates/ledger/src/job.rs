@@ -75,10 +75,7 @@ impl JobState {
 impl JobEntry {
     fn compute_status(&self) -> JobStatus {
         match &self.record.settlement {
-            Some(settlement) if settlement.outcome.status == gerdt_vm::Status::Halted => {
-                JobStatus::Final
-            }
-            Some(_) => JobStatus::Failed,
+            Some(_) => self.record.status,
             None if self.state.rival_count > 0 => JobStatus::Disputed,
             None if self.state.leader.is_some() => JobStatus::Claimed,
             None if self.state.runs[0].stage == RunStage::Queued => JobStatus::Queued,

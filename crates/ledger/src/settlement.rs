@@ -6,7 +6,7 @@ use crate::results::UnpaidFee;
 use crate::review::Review;
 use gerdt_types::tables::{Batches, BeneficiaryPayouts, JobSpecs, Replays};
 use gerdt_types::*;
-use gerdt_vm::{Outcome, TerminalState};
+use gerdt_vm::TerminalState;
 use std::collections::BTreeMap;
 
 /// Claims closed together with the settlement: enough for a lease holder and all verifiers, so an
@@ -47,7 +47,10 @@ impl Ledger<'_> {
         }
         let run_claims = self.find_run_claims(job, trace_digest)?;
         let is_verified = is_replayed || (run_claims.len() > 1 && !run_claims[1..].contains(&None));
-        let (payout, owner) = self.release_escrow(job, &outcome)?;
+        let spec = self.get_existing_row::<JobSpecs>(&job.id)?;
+        let (status, payout) = settle_outcome(&outcome, spec.limit, self.protocol_version);
+        job.record.status = status;
+        let owner = self.release_escrow(job, &spec, payout)?;
         let candidates = run_claims.iter().flatten().map(|(_, account)| *account).collect();
         let fee = UnpaidFee { amount: job.state.terms.execution_fee, owner, candidates };
         let uploaders = self.settle_result(job.id, &outcome, fee)?;
@@ -78,10 +81,14 @@ impl Ledger<'_> {
     }
 
     /// Pays the beneficiary, and refunds the rest of the job's escrow but the execution fee (B4).
-    /// Returns the payout, capped at the limit (C2), and the batch's owner.
-    fn release_escrow(&mut self, job: &JobEntry, outcome: &Outcome) -> Result<(Amount, AccountId)> {
-        let spec = self.get_existing_row::<JobSpecs>(&job.id)?;
-        let (payout, fee) = (Amount(outcome.payout).min(spec.limit), job.state.terms.execution_fee);
+    /// Returns the batch's owner.
+    fn release_escrow(
+        &mut self,
+        job: &JobEntry,
+        spec: &JobSpec,
+        payout: Amount,
+    ) -> Result<AccountId> {
+        let fee = job.state.terms.execution_fee;
         let mut batch = self.get_existing_row::<Batches>(&job.id.batch)?;
         batch.settled_count += 1;
         batch.escrow -= spec.limit + fee;
@@ -94,7 +101,7 @@ impl Ledger<'_> {
 
         let refund = spec.limit - payout;
         self.update_account(&batch.owner, |account| account.balance += refund)?;
-        Ok((payout, batch.owner))
+        Ok(batch.owner)
     }
 
     /// Shares out the slashed bonds of a settled job whose claims are all closed (B2).

@@ -6,8 +6,8 @@ use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
 };
 use gerdt_formats::JobList;
-use gerdt_types::{Amount, JobSpec, JobStatus, hash_program};
-use gerdt_vm::{SharedData, Status};
+use gerdt_types::{JobSpec, PROTOCOL_VERSION, hash_program, settle_outcome};
+use gerdt_vm::SharedData;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use std::{cmp::Reverse, collections::HashMap, sync::Arc, time::Duration};
@@ -81,15 +81,19 @@ fn execute_job(
 ) -> Result<ReportRow> {
     let trace = compute_output(job, program, data, &Cancellation::default())?.trace;
     let outcome = trace.terminal_state.get_outcome()?;
+    let (status, payout) = settle_outcome(&outcome, job.limit, PROTOCOL_VERSION);
+    let uncapped_payout = outcome.get_payout();
     Ok(ReportRow {
         job_id: job.name.clone(),
         beneficiary: job.beneficiary.clone(),
-        status: if outcome.status == Status::Halted { JobStatus::Final } else { JobStatus::Failed },
-        payout: Some(Amount(outcome.payout).min(job.limit)),
+        status,
+        payout: Some(payout),
         step_count: Some(outcome.step_count),
         result_root: Some(outcome.result_root),
         final_height: None,
         verified: false,
         eliminated_claims: 0,
+        capped: uncapped_payout.is_ok_and(|minor_units| minor_units > payout.0),
+        failure: uncapped_payout.err().map(|failure| failure.to_string()),
     })
 }

@@ -79,7 +79,7 @@ wire_types! {
         pub height: Height,
         pub trace_digest: Hash,
         pub outcome: Outcome,
-        /// `outcome.payout` capped at the limit; zero for a failed job (C2).
+        /// Capped at the limit; zero for a negative payout or a failed job (C2).
         pub payout: Amount,
         pub is_verified: bool,
     }

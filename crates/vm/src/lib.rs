@@ -34,6 +34,7 @@ mod machine;
 mod memory;
 pub mod merkle;
 mod output;
+mod payout;
 mod program;
 mod proof;
 mod state;
@@ -56,6 +57,7 @@ pub use layout::{
 pub use machine::Machine;
 pub use merkle::MemoryTree;
 pub use output::{compute_result_root, compute_state_hash, create_terminal_state, read_result};
+pub use payout::{Failure, MAX_PAYOUT};
 pub use program::{Program, ProgramCommitment};
 pub use proof::LeafProof;
 pub use state::{Cpu, Outcome, OutcomeError, Status, TerminalState, Trap};

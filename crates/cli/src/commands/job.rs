@@ -47,6 +47,12 @@ pub fn write_job(output: &mut dyn Write, details: &JobDetails) -> io::Result<()>
     if let Some(settlement) = &job.settlement {
         let outcome = &settlement.outcome;
         writeln!(output, "payout       {}", settlement.payout)?;
+        if let (true, Ok(payout)) = (settlement.is_capped(), outcome.get_payout()) {
+            writeln!(output, "capped from  {}", gerdt_types::Amount(payout))?;
+        }
+        if let Some(failure) = settlement.describe_failure() {
+            writeln!(output, "failure      {failure}")?;
+        }
         writeln!(output, "verified     {}", settlement.is_verified)?;
         writeln!(output, "run          {} after {} steps", outcome.status, outcome.step_count)?;
         writeln!(

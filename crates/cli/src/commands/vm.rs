@@ -79,19 +79,17 @@ impl Arguments {
         if let Some(file) = file {
             file.commit(|output| output.write_all(&result))?;
         }
-        let (status, failure) = match state.status {
-            Status::Halted => ("halted", None),
-            Status::Trapped(trap @ Trap::ExitCode(_)) => ("halted", Some(trap.to_string())),
-            Status::Trapped(trap) => ("trapped", Some(trap.to_string())),
-            Status::StepLimit | Status::Running => {
-                ("step_limit", Some(format!("no exit within --step-limit {}", self.step_limit)))
-            }
+        let status = match state.status {
+            Status::Halted | Status::Trapped(Trap::ExitCode(_)) => "halted",
+            Status::Trapped(_) => "trapped",
+            Status::StepLimit | Status::Running => "step_limit",
         };
+        let payout = state.get_outcome()?.get_payout();
         let report = Report {
             status,
-            failure,
+            failure: payout.err().map(|failure| failure.to_string()),
             step_count: state.step_count,
-            payout: Amount(state.payout),
+            payout: Amount(payout.unwrap_or(0)),
             result_bytes: state.result_bytes,
             result_root: state.result_root,
             state_hash: state.compute_hash(),

@@ -35,6 +35,49 @@ async fn a_users_program_settles_with_capped_and_failed_jobs() {
 }
 
 #[tokio::test]
+async fn negative_invalid_and_capped_payouts_are_reported() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    // Pays the input's first 8 bytes unchecked, as the SDK of release 0.3.0 does.
+    let address = load_immediate(A1, gerdt_vm::layout::INPUT_BASE);
+    let code = [address, vec![ld(A1, A1, 0)], store_payout(A1), exit_program(0)].concat();
+    fs::write(network.get_file_path("model.elf"), build_elf(&code, &[])).unwrap();
+    let invalid = "payout is NaN or infinite or has overflowed (bits 0x7fffffffffffffff)";
+    let cases = [
+        (500, (JobStatus::Final, Amount(500), false, None)),
+        (501, (JobStatus::Final, Amount(500), true, None)),
+        (-500_000, (JobStatus::Final, Amount(0), false, None)),
+        (i64::MAX, (JobStatus::Failed, Amount(0), false, Some(invalid))),
+    ];
+    let mut text = "job_id,beneficiary,limit,step_limit,input\n".to_owned();
+    for (index, (payout, _)) in cases.iter().enumerate() {
+        text += &format!("job-{index},a,5,100,hex:{:016x}\n", payout.swap_bytes());
+    }
+    fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+    network.run_command("batch submit jobs.csv --batch-id night --program model.elf").await;
+    network.run_command("batch wait night").await;
+    network.run_command("evidence export night --output night.bin").await;
+    for report in [
+        "batch report night",
+        "batch run-local jobs.csv --program model.elf",
+        "evidence report night.bin --genesis genesis.json",
+    ] {
+        let rows: Vec<ReportRow> = network.run_json(report).await;
+        let actual = rows
+            .iter()
+            .map(|row| (row.status, row.payout.unwrap(), row.capped, row.failure.as_deref()));
+        assert_eq!(Vec::from_iter(actual), cases.map(|(_, expected)| expected), "{report}");
+    }
+    for (payout, (.., failure)) in &cases[2..] {
+        fs::write(network.get_file_path("input"), payout.to_le_bytes()).unwrap();
+        let report: Value = network.run_json("vm run model.elf --input-file input").await;
+        assert_eq!(
+            (report["payout"].as_str(), report["failure"].as_str()),
+            (Some("0.00"), *failure)
+        );
+    }
+}
+
+#[tokio::test]
 async fn commands_report_a_lost_quorum_and_a_retry_succeeds() {
     let mut network =
         TestNetwork::start(DevnetOptions { executor_count: 0, ..Default::default() }).await;

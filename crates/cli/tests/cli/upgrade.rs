@@ -67,7 +67,12 @@ async fn assert_settled_batch_is_unchanged(network: &TestNetwork) {
     let report = String::from_utf8(read_file("report.csv")).unwrap();
     for arguments in ["batch report settled", "evidence report evidence.bin --genesis genesis.json"]
     {
-        assert_eq!(network.run_command(arguments).await, report);
+        let actual = network.run_command(arguments).await;
+        assert_eq!(actual.lines().count(), report.lines().count());
+        // Later releases append columns.
+        for (line, stored_line) in actual.lines().zip(report.lines()) {
+            assert!(line.starts_with(&format!("{stored_line},")), "{line}");
+        }
     }
     for arguments in ["verify evidence.bin --payments payments.csv", "rerun evidence.bin job-0"] {
         network.run_command(&format!("evidence {arguments} --genesis genesis.json")).await;

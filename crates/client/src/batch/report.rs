@@ -3,7 +3,7 @@
 use super::{BatchError, validate_complete};
 use crate::{Client, ClientError, Verified};
 use gerdt_types::{
-    Amount, BatchNumber, Hash, Height, Job, JobSpec, JobStatus,
+    Amount, BatchNumber, Hash, Height, Job, JobSpec, JobStatus, Settlement,
     tables::{JobSpecs, Jobs},
 };
 use serde::{Deserialize, Serialize};
@@ -20,11 +20,15 @@ pub struct ReportRow {
     pub final_height: Option<Height>,
     pub verified: bool,
     pub eliminated_claims: u32,
+    /// Whether the job's limit reduced the payout.
+    pub capped: bool,
+    /// Why the job failed.
+    pub failure: Option<String>,
 }
 
 impl ReportRow {
     /// The names of the fields, in order.
-    pub const COLUMNS: [&str; 9] = [
+    pub const COLUMNS: [&str; 11] = [
         "job_id",
         "beneficiary",
         "status",
@@ -34,6 +38,8 @@ impl ReportRow {
         "final_height",
         "verified",
         "eliminated_claims",
+        "capped",
+        "failure",
     ];
 
     pub fn new(spec: JobSpec, job: &Job) -> Self {
@@ -48,6 +54,8 @@ impl ReportRow {
             final_height: settlement.map(|settlement| settlement.height),
             verified: settlement.is_some_and(|settlement| settlement.is_verified),
             eliminated_claims: job.eliminated_claim_count,
+            capped: settlement.is_some_and(Settlement::is_capped),
+            failure: settlement.and_then(Settlement::describe_failure),
         }
     }
 }

@@ -4,13 +4,13 @@ use super::{EvidenceError, transcript::PageSource, validate_equal};
 use crate::{BatchError, Payment, PaymentExport, Verified, payment::derive_payments};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobSpec, JobStatus,
-    TableRow, hash_name, hash_program,
+    PROTOCOL_VERSION, TableRow, hash_name, hash_program, settle_outcome,
     tables::{
         BatchNames, Batches, Claims, DisputeEvents, JobSpecs, Jobs, PaymentControls, PaymentRuns,
         ProgramChunks, Programs,
     },
 };
-use gerdt_vm::{DataCommitment, SharedData, Status};
+use gerdt_vm::{DataCommitment, SharedData};
 use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -181,11 +181,11 @@ async fn read_jobs(
 /// Returns the job's payout if it follows from the outcome and the limit (C2).
 fn validate_settlement(spec: &JobSpec, job: &Job) -> Result<Amount, EvidenceError> {
     let settlement = job.settlement.as_ref().filter(|settlement| {
-        let expected = match settlement.outcome.status {
-            Status::Halted => (JobStatus::Final, Amount(settlement.outcome.payout).min(spec.limit)),
-            _ => (JobStatus::Failed, Amount::ZERO),
-        };
-        (job.status, settlement.payout) == expected
+        // A bundle does not show which protocol version settled the job.
+        (1..=PROTOCOL_VERSION).any(|version| {
+            settle_outcome(&settlement.outcome, spec.limit, version)
+                == (job.status, settlement.payout)
+        })
     });
     settlement.map(|settlement| settlement.payout).ok_or_else(|| {
         let name = &spec.name;

@@ -3,7 +3,7 @@
 use super::support::*;
 use crate::schema::{AvailableWorkers, JobStates, Timers};
 use gerdt_vm::Status;
-use gerdt_vm::assembler::{ZERO, build_elf, jal};
+use gerdt_vm::assembler::{A1, ZERO, build_elf, exit_program, jal, load_immediate, store_payout};
 use std::collections::BTreeSet;
 
 #[test]
@@ -56,6 +56,42 @@ fn payout_is_capped_and_a_failed_job_pays_nothing() {
             (batch.escrow, batch.total_payout, batch.settled_count),
             (Amount::ZERO, payout, 1)
         );
+    }
+}
+
+#[test]
+fn negative_and_invalid_payouts_pay_nothing_from_version_4() {
+    use JobStatus::{Failed, Final};
+    let (limit, max_payout) = (Amount(1000), gerdt_vm::MAX_PAYOUT.cast_signed());
+    let cases = [
+        (-500_000, Final, Amount::ZERO),
+        (-2, Final, Amount::ZERO),
+        (-max_payout, Final, Amount::ZERO),
+        (max_payout, Final, limit),
+        (max_payout + 1, Failed, Amount::ZERO),
+        // NaN and the infinities, converted to each integer type.
+        (-1, Failed, Amount::ZERO),
+        (i64::MAX, Failed, Amount::ZERO),
+        (i64::MIN, Failed, Amount::ZERO),
+        (i32::MAX.into(), Failed, Amount::ZERO),
+        (u32::MAX.into(), Failed, Amount::ZERO),
+        // A converted NaN less a deductible.
+        (i64::MAX - 500_000, Failed, Amount::ZERO),
+    ];
+    for (minor_units, status, payout) in cases {
+        let code = [load_immediate(A1, minor_units as u64), store_payout(A1), exit_program(0)];
+        let elf = build_elf(&code.concat(), &[]);
+        for (protocol_version, expected) in [(3, (Final, limit)), (4, (status, payout))] {
+            let spec = JobSpec { limit, ..create_job_spec(0, hash_program(&elf), 100) };
+            let genesis = Genesis { protocol_version, ..create_genesis(0) };
+            let (mut chain, truth) = TestChain::with_spec(genesis, &elf, spec, &[]);
+            chain.claim_history(EXECUTOR, &truth);
+            let settlement = chain.assert_settles_to(&truth);
+            assert_eq!((chain.get_job().status, settlement.payout), expected, "{minor_units}");
+            assert_eq!(chain.get_row::<Batches>(&0).total_payout, expected.1);
+            assert_eq!(settlement.is_overpaid(), expected.1 != payout);
+            assert_eq!(settlement.is_capped(), payout == limit);
+        }
     }
 }
 

@@ -89,6 +89,8 @@ mod tests {
             final_height: Some(7),
             verified: true,
             eliminated_claims: 1,
+            capped: false,
+            failure: None,
         };
         let local_row =
             ReportRow { final_height: None, verified: false, eliminated_claims: 0, ..row.clone() };

@@ -90,8 +90,8 @@ fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
     let (height, has_verifier) = (snapshot.height, !snapshot.batch.spec.verifiers.is_empty());
     if let Some(settlement) = &job.settlement {
         let verification = if settlement.is_verified { "verified" } else { "unverified" };
-        return match (job.status, job.eliminated_claim_count) {
-            (JobStatus::Failed, _) => format!("{verification}; {}", settlement.outcome.status),
+        return match (settlement.describe_failure(), job.eliminated_claim_count) {
+            (Some(failure), _) => format!("{verification}; {failure}"),
             (_, 0) => verification.to_owned(),
             (_, count) => format!("{verification}; {count} claim(s) eliminated"),
         };

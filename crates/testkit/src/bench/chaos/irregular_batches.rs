@@ -167,6 +167,8 @@ fn create_placeholder_row(spec: JobSpec) -> ReportRow {
         final_height: None,
         verified: false,
         eliminated_claims: 0,
+        capped: false,
+        failure: Some(gerdt_vm::Failure::StepLimit(1).to_string()),
     }
 }
 

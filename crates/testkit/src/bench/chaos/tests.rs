@@ -46,6 +46,8 @@ fn create_row(job_id: &str, payout: u64, final_height: Option<Height>) -> Report
         final_height,
         verified: true,
         eliminated_claims: 0,
+        capped: false,
+        failure: None,
     }
 }
 
