@@ -98,8 +98,10 @@ class Client:
         if not timeout_s > 0:
             raise InvalidInputError(f"timeout_s is {timeout_s}, expected a positive number")
         reply = self._native.wait_for_batch(batch_id, timeout_s, include_results)
-        batch, height = decode_json(reply)
-        return SettledBatch(batch_id, batch["settled_count"], batch["total_payout"], height)
+        batch, counts, height = decode_json(reply)
+        return SettledBatch(
+            batch_id, batch["settled_count"], batch["total_payout"], height, **counts
+        )
 
     def fetch_report(self, batch_id: str) -> list[ReportRow]:
         """Return every job in submission order. Range proofs show that none is missing."""
@@ -165,14 +167,34 @@ class Client:
         return self._decide_payments(batch_id, job_ids, "hold")
 
     def release_payments(
-        self, batch_id: str, job_ids: Sequence[str], *, unverified: bool = False
+        self,
+        batch_id: str,
+        job_ids: Sequence[str],
+        *,
+        unverified: bool = False,
+        duplicate: bool = False,
     ) -> DecisionSummary:
-        """Lift holds. With `unverified`, pay even if no verifier has confirmed the result."""
+        """Lift holds.
+
+        Args:
+            batch_id: The batch, as named at submission.
+            job_ids: The jobs to release.
+            unverified: Pay even if no verifier has confirmed the result.
+            duplicate: Pay even if another batch has paid the job.
+        """
         decision = "release_unverified" if unverified else "release"
-        return self._decide_payments(batch_id, job_ids, decision)
+        return self._decide_payments(
+            batch_id, job_ids, f"{decision}_duplicate" if duplicate else decision
+        )
+
+    def release_all_duplicates(self, batch_id: str) -> DecisionSummary:
+        """Let the next run pay again every job in the state `duplicate`."""
+        return create_record(
+            DecisionSummary, decode_json(self._native.release_all_duplicates(batch_id))
+        )
 
     def release_all_unverified(self, batch_id: str) -> DecisionSummary:
-        """Release every final, unverified payment that is not held."""
+        """Release every final, unverified job that is not held. Those without a payout close."""
         return create_record(
             DecisionSummary, decode_json(self._native.release_all_unverified(batch_id))
         )

@@ -5,7 +5,9 @@ from decimal import Decimal
 from typing import Any, Literal, TypeVar
 
 JobStatus = Literal["queued", "leased", "claimed", "disputed", "final", "failed"]
-PaymentState = Literal["unsettled", "no_payout", "held", "unverified", "payable", "exported"]
+PaymentState = Literal[
+    "unsettled", "no_payout", "held", "unverified", "payable", "exported", "failed", "duplicate"
+]
 Record = TypeVar("Record")
 
 
@@ -50,6 +52,8 @@ class SettledBatch:
     job_count: int
     total_payout: Decimal
     height: int
+    failed_count: int
+    unverified_count: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,7 +84,10 @@ class CancelledBatch:
 
 @dataclass(frozen=True, slots=True)
 class Payment:
-    """The payment of one job. `payout` is 0 while the job is unsettled."""
+    """The payment of one job. `payout` is 0 while the job is unsettled.
+
+    `paid_in_batch` names the batch that has paid a `duplicate`.
+    """
 
     job_id: str
     beneficiary: str
@@ -88,16 +95,24 @@ class Payment:
     state: PaymentState
     run_id: str | None
     payment_id: str
+    paid_in_batch: str | None
 
 
 @dataclass(frozen=True, slots=True)
 class DecisionSummary:
-    """A hold or release. `unverified_count` released jobs stay unpaid, as they are unverified."""
+    """A hold or release.
 
-    decision: Literal["hold", "release", "release_unverified"]
+    Of the released jobs, `unverified_count` stay unpaid because they are unverified, and
+    `duplicate_count` because another batch has paid them.
+    """
+
+    decision: Literal[
+        "hold", "release", "release_unverified", "release_duplicate", "release_unverified_duplicate"
+    ]
     payment_count: int
     unverified_count: int
     height: int
+    duplicate_count: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -120,6 +135,8 @@ class ExportSummary:
     held_count: int
     payable_count: int
     other_run_ids: list[str]
+    failed_count: int
+    duplicate_count: int
 
 
 @dataclass(frozen=True, slots=True)

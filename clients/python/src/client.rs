@@ -140,7 +140,8 @@ impl NativeClient {
                     cause = "all jobs are settled, but result uploads are pending".into();
                     client.wait_for_results(context.find_batch(&batch_id).await?).await?;
                 }
-                Ok(encode_json(&(batch, client.get_height())))
+                let counts = client.wait_for_outcome_counts(owner, &batch_id).await?;
+                Ok(encode_json(&(batch, counts, client.get_height())))
             };
             timeout(duration, wait).await.map_err(|_| {
                 Error::new::<WaitTimeoutError>(format!("timeout after {timeout_s} s: {cause}"))
@@ -199,6 +200,14 @@ impl NativeClient {
         self.runtime.run_future(py, async move {
             let (signer, number) = context.prepare_write(&batch_id).await?;
             Ok(encode_json(&context.client.release_all_unverified(&signer, number).await?))
+        })
+    }
+
+    fn release_all_duplicates(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let (signer, number) = context.prepare_write(&batch_id).await?;
+            Ok(encode_json(&context.client.release_all_duplicates(&signer, number).await?))
         })
     }
 

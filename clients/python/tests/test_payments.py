@@ -14,9 +14,9 @@ policy,A & B,GB82WEST12345698765432
 """
 
 
-def settle_batch(client, batch_id, **options):
+def settle_batch(client, batch_id, job_prefix=None, **options):
     """Return the ids of the jobs that have a payout."""
-    jobs = [create_job(job_id=f"job-{seed}", seed=seed) for seed in range(6)]
+    jobs = [create_job(job_id=f"{job_prefix or batch_id}-{seed}", seed=seed) for seed in range(6)]
     client.submit_batch(batch_id, jobs, **options)
     client.wait_for_batch(batch_id, timeout_s=TIMEOUT_S)
     job_ids = [row.job_id for row in client.fetch_report(batch_id) if row.payout]
@@ -78,14 +78,16 @@ def test_one_of_concurrent_exports_is_the_first(client, devnet, tmp_path):
 
 
 def test_unverified_payment_needs_an_explicit_release(client):
-    held_id, released_id, *other_ids = settle_batch(client, "unverified", no_verifier=True)
+    held_id, released_id, *_ = settle_batch(client, "unverified", no_verifier=True)
+    batch = client.wait_for_batch("unverified")
+    assert (batch.failed_count, batch.unverified_count) == (0, batch.job_count)
     client.hold_payments("unverified", [held_id])
     assert client.release_payments("unverified", [], unverified=True).payment_count == 0
     assert client.release_payments("unverified", [released_id]).unverified_count == 1
     assert list_job_ids(client, "unverified", "payable") == []
     client.release_payments("unverified", [released_id], unverified=True)
     assert list_job_ids(client, "unverified", "payable") == [released_id]
-    assert client.release_all_unverified("unverified").payment_count == len(other_ids)
+    assert client.release_all_unverified("unverified").payment_count == batch.job_count - 2
     assert list_job_ids(client, "unverified", "held") == [held_id]
 
     with pytest.raises(errors.NotFoundError, match="absent"):
@@ -93,6 +95,21 @@ def test_unverified_payment_needs_an_explicit_release(client):
     with pytest.raises(TypeError):
         client.hold_payments("unverified", released_id)
     assert list_job_ids(client, "unverified", "held") == [held_id]
+
+
+def test_job_that_another_batch_has_paid_needs_an_explicit_release(client, tmp_path):
+    job_ids = settle_batch(client, "first")
+    client.export_payments("first", "a", tmp_path / "first")
+    assert settle_batch(client, "second", job_prefix="first") == job_ids
+    run = client.export_payments("second", "a", tmp_path / "a")
+    assert (run.payment_count, run.duplicate_count, run.failed_count) == (0, len(job_ids), 0)
+    assert {row.paid_in_batch for row in client.fetch_payments("second") if row.payout} == {"first"}
+    assert client.release_payments("second", job_ids[:1]).duplicate_count == 1
+    assert list_job_ids(client, "second", "duplicate") == job_ids
+    client.release_payments("second", job_ids[:1], duplicate=True)
+    assert client.export_payments("second", "b", tmp_path / "b").payment_count == 1
+    assert client.release_all_duplicates("second").payment_count == len(job_ids) - 1
+    assert list_job_ids(client, "second", "payable") == job_ids[1:]
 
 
 def test_complete_batch_has_no_job_to_cancel(client):

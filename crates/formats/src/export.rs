@@ -55,6 +55,9 @@ pub struct ExportSummary {
     pub unverified_count: usize,
     pub held_count: usize,
     pub payable_count: usize,
+    pub failed_count: usize,
+    /// Jobs that another batch has paid.
+    pub duplicate_count: usize,
     /// The batch's other runs that have a payment.
     pub other_run_ids: BTreeSet<String>,
 }
@@ -242,6 +245,8 @@ impl ExportSummary {
             unverified_count: count_jobs(PaymentState::Unverified),
             held_count: count_jobs(PaymentState::Held),
             payable_count: count_jobs(PaymentState::Payable),
+            failed_count: count_jobs(PaymentState::Failed),
+            duplicate_count: count_jobs(PaymentState::Duplicate),
             other_run_ids: others.iter().filter_map(|payment| payment.run_id.clone()).collect(),
             run_id: export.run.name,
             message_id: export.message_id,

@@ -99,6 +99,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.expire_data_uploads()?;
         ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;
+        ledger.continue_run_checks()?;
         if let Some(version) = block.find_activated_version() {
             ledger.activate_protocol(version)?;
         }

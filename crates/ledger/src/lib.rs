@@ -34,6 +34,7 @@ mod replays;
 mod result_runs;
 mod results;
 mod review;
+mod run_checks;
 mod scheduler;
 mod schema;
 mod settlement;

@@ -1,9 +1,13 @@
 //! Payment runs, holds and releases. They record exports and move no money.
 
 use crate::ledger::*;
+use crate::run_checks::CheckedRuns;
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::*;
 use gerdt_types::*;
+
+/// A run's check reads every job of the batch, and costs the minimum fee of 8 bytes for each.
+const CHECKED_JOBS_PER_KIB: u64 = 128;
 
 impl Ledger<'_> {
     pub fn plan_payment_run<'t>(
@@ -15,16 +19,30 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         validate_name("run id", name)?;
         validate_range("timestamp_s", timestamp_s, 0..=MAX_RUN_TIMESTAMP_S)?;
-        let start_height = self.get_payment_cutoff(owner, batch)?;
+        let job_count = u64::from(self.get_owned_batch(owner, batch)?.added_count);
         let key = (batch, hash_name(name));
-        require_condition(!self.has_row::<PaymentRuns>(&key)?, Refusal::Duplicate)?;
-        let plan = Plan::new(move |ledger| {
-            let end_height = ledger.height;
-            let run = PaymentRun { name: name.to_owned(), start_height, end_height, timestamp_s };
-            ledger.put_row::<PaymentRuns>(&key, &run);
-            ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
-            Ok(())
-        });
+        let is_taken = self.has_row::<Version3PaymentRuns>(&key)?
+            || self.has_row::<PendingPaymentRuns>(&key)?
+            || self.has_row::<PaymentRuns>(&key)?;
+        require_condition(!is_taken, Refusal::Duplicate)?;
+        let (start_height, end_height) = (self.get_payment_cutoff(batch)?, self.height);
+        let run = PaymentRun { name: name.to_owned(), start_height, end_height, timestamp_s };
+        let plan = if self.protocol_version >= 4 {
+            let fee = Amount(self.rules.min_fee_per_kib.0 * (job_count / CHECKED_JOBS_PER_KIB));
+            let plan = Plan::new(move |ledger| {
+                ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
+                ledger.put_row::<PendingPaymentRuns>(&key, &());
+                ledger.queue_run_check(owner, batch, CheckedRuns::New(run))?;
+                ledger.charge_fee(&owner, fee)
+            });
+            Plan { debit: fee, ..plan }
+        } else {
+            Plan::new(move |ledger| {
+                ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
+                ledger.put_row::<Version3PaymentRuns>(&key, &run);
+                Ok(())
+            })
+        };
         Ok(Plan { conflict_key: Some(hash_value("payment run slot", &key)), ..plan })
     }
 
@@ -38,13 +56,17 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         let (job_count, max_count) = (job_indexes.len() as u64, MAX_PAYMENT_CONTROL_COUNT as u64);
         validate_range("the number of jobs", job_count, 1..=max_count)?;
-        let cutoff = self.get_payment_cutoff(owner, batch)?;
+        self.get_owned_batch(owner, batch)?;
+        let cutoff = self.get_payment_cutoff(batch)?;
         let ids = job_indexes.iter().map(move |&index| JobId { batch, index });
         for id in ids.clone() {
             let job = self.get_row::<Jobs>(&id)?.ok_or(Refusal::UnknownJob(id))?;
             let control = self.get_row::<PaymentControls>(&id)?;
-            let is_covered = job.get_payable_height(control).is_ok_and(|height| height < cutoff);
-            require_condition(!is_covered, Refusal::PaymentExported(id))?;
+            if let Ok(height) = job.get_payable_height(control) {
+                let is_open =
+                    height >= cutoff || self.has_row::<DuplicatePayments>(&(id, height))?;
+                require_condition(is_open, Refusal::PaymentExported(id))?;
+            }
             let has_newer_hold = control.is_some_and(|control| {
                 control.decision == PaymentDecision::Hold && control.height > observed_height
             });
@@ -60,13 +82,8 @@ impl Ledger<'_> {
         }))
     }
 
-    /// Returns the `end_height` of the latest run of a batch that belongs to `account`.
-    fn get_payment_cutoff(
-        &self,
-        account: AccountId,
-        batch: BatchNumber,
-    ) -> Result<Height, PlanError> {
-        self.get_owned_batch(account, batch)?;
+    /// Returns the `end_height` of the latest run of `batch`.
+    fn get_payment_cutoff(&self, batch: BatchNumber) -> Result<Height> {
         Ok(self.get_row::<PaymentCutoffs>(&batch)?.unwrap_or_default())
     }
 }

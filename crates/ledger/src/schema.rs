@@ -52,6 +52,9 @@ define_tables! {
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
+    /// The pending checks of payment runs by owner, oldest first.
+    RunChecks = 161: (AccountId, u64) => crate::run_checks::RunCheck;
+    RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
     /// The first height under the rules of protocol version 3, if a block activated them.
     Version3Heights = 200: () => Height;
 }

@@ -15,6 +15,9 @@ impl Ledger<'_> {
                 self.put_row::<ResultSweepCursor>(&(), &JobId { batch: 0, index: 0 });
                 self.put_row::<Version3Heights>(&(), &(self.height + 1));
             }
+            if self.protocol_version < 4 && version >= 4 {
+                self.queue_version_3_runs()?;
+            }
         }
         Ok(())
     }

@@ -118,6 +118,9 @@ wire_types! {
 impl Action {
     /// Returns the first protocol version, from 3 on, in which a block can apply this action.
     pub fn get_min_protocol_version(&self) -> u32 {
+        if matches!(self, Self::ControlPayments { decision, .. } if decision.allows_duplicate()) {
+            return 4;
+        }
         // Borsh starts an enum with the index of its variant, and versions only append variants.
         const VERSION_3_VARIANT_COUNT: u8 = 23;
         let mut variant_index = [0];

@@ -176,3 +176,91 @@ async fn previews_record_nothing_and_no_export_replaces_another_file() {
             .all(|line| line.ends_with(",TEST NETWORK - DO NOT PAY"))
     );
 }
+
+/// Returns the `state` of each job of `batch_id`.
+async fn list_states(network: &TestNetwork, batch_id: &str) -> Vec<String> {
+    let text = network.run_command(&format!("payment list {batch_id}")).await;
+    text.lines().skip(1).map(|line| line.split(',').nth(3).unwrap().to_owned()).collect()
+}
+
+#[tokio::test]
+async fn resubmitted_night_pays_each_job_once_unless_released_as_a_duplicate() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    network.submit_jobs("night", 10, 1_000_000).await;
+    let text = fs::read_to_string(network.get_file_path("night.csv")).unwrap();
+    let mut lines = Vec::from_iter(text.lines());
+    lines[1..].reverse();
+    fs::write(network.get_file_path("retry.csv"), lines.join("\n")).unwrap();
+    network.run_command("batch submit retry.csv --batch-id retry").await;
+    network.run_command("batch submit night.csv --batch-id third").await;
+    network.submit_jobs("other-inputs", 10, 1_100_000).await;
+    let expected = list_expected_payments(&network.assert_settles_correctly("night").await);
+    let other_rows = network.assert_settles_correctly("other-inputs").await;
+    let export_batch = async |batch_id: &str, run_id: &str| {
+        network.run_command(&format!("batch wait {batch_id}")).await;
+        let file_name = format!("{batch_id}-{run_id}.csv");
+        let command = format!("payment export {batch_id} --run-id {run_id} --output {file_name}");
+        let summary: Value = network.run_json(&command).await;
+        (read_payments(&network, &file_name), summary["duplicate_count"].as_u64().unwrap() as usize)
+    };
+
+    let held_id = expected[0].split(',').next().unwrap();
+    network.run_command(&format!("payment hold night {held_id}")).await;
+    let (first, second) = tokio::join!(export_batch("night", "a"), export_batch("retry", "a"));
+    assert!(second.0.contains(&expected[0]));
+    assert_eq!(first.1 + second.1, expected.len() - 1);
+    let mut paid = [first.0, second.0].concat();
+    paid.sort();
+    assert_eq!(paid, expected);
+    let summary: Value = network.run_json(&format!("payment release night {held_id}")).await;
+    assert_eq!(summary["duplicate_count"], 1);
+    assert_eq!(export_batch("night", "b").await.0, expected[..0]);
+    assert_eq!(export_batch("other-inputs", "a").await, (list_expected_payments(&other_rows), 0));
+
+    network.run_command("batch wait third").await;
+    let list = network.run_command("payment list third").await;
+    assert_eq!(list.matches(",duplicate,").count(), expected.len());
+    assert!(list.contains(",retry"), "{list}");
+    assert_eq!(export_batch("third", "a").await, (vec![], expected.len()));
+    network.run_command(&format!("payment release third {held_id} --duplicate")).await;
+    assert_eq!(export_batch("third", "b").await, (expected[..1].to_vec(), expected.len() - 1));
+    network.run_command("evidence export third --output third.bin").await;
+    let command = "evidence verify third.bin --genesis genesis.json --payments third-b.csv";
+    let summary: Value = network.run_json(command).await;
+    assert_eq!(summary["runs"][0]["payment_count"], 0);
+    network.run_command("payment release third --all-duplicates").await;
+    assert_eq!(export_batch("third", "c").await, (expected[1..].to_vec(), 0));
+    assert_eq!(export_batch("third", "a").await.0, expected[..0]);
+}
+
+#[tokio::test]
+async fn failed_and_unverified_jobs_have_their_own_state_and_count() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    let text = "job_id,beneficiary,limit,step_limit,input\n\
+        zero,payee,0,100000000,3.2 1000 10\nfailed,payee,1000,100,3.2 1000 10\n";
+    fs::write(network.get_file_path("night.csv"), text).unwrap();
+    let program = include_bytes!("../../../../guests/elf/flood.elf");
+    fs::write(network.get_file_path("flood.elf"), program).unwrap();
+    let command = "batch submit night.csv --program flood.elf --batch-id";
+    network.run_command(&format!("{command} checked")).await;
+    network.run_command(&format!("{command} unchecked --no-verifier")).await;
+    let get_counts = async |command: String| {
+        let summary: Value = network.run_json(&command).await;
+        ["failed_count", "unverified_count"].map(|name| summary[name].as_u64().unwrap())
+    };
+    for (batch_id, states, wait_counts, export_counts) in [
+        ("checked", ["no_payout", "failed"], [1, 0], [1, 0]),
+        ("unchecked", ["unverified", "unverified"], [1, 2], [0, 2]),
+    ] {
+        assert_eq!(get_counts(format!("batch wait {batch_id}")).await, wait_counts);
+        assert_eq!(list_states(&network, batch_id).await, states);
+        let command = format!("payment export {batch_id} --run-id a --output {batch_id}.csv");
+        assert_eq!(get_counts(command).await, export_counts);
+    }
+    let text = network.run_command("batch wait unchecked").await;
+    assert!(text.contains("1 failed, 2 unverified"), "{text}");
+    network.run_command("payment release unchecked zero failed").await;
+    assert_eq!(list_states(&network, "unchecked").await, ["unverified", "unverified"]);
+    network.run_command("payment release unchecked --all-unverified").await;
+    assert_eq!(list_states(&network, "unchecked").await, ["no_payout", "failed"]);
+}

@@ -60,6 +60,17 @@ async fn assert_chain_continues(archive: &[u8], host: &str, genesis_version: u32
         })
         .await;
     }
+    assert_exported_jobs_are_not_paid_again(&network).await;
+}
+
+async fn assert_exported_jobs_are_not_paid_again(network: &TestNetwork) {
+    network.run_command("batch submit settled.csv --batch-id again").await;
+    network.run_command("batch wait again").await;
+    let summary: serde_json::Value =
+        network.run_json("payment export again --run-id morning --output again.csv").await;
+    let paid_rows = fs::read_to_string(network.get_file_path("payments.csv")).unwrap();
+    assert_eq!(summary["duplicate_count"], paid_rows.lines().count() - 1);
+    assert_eq!(summary["payment_count"], 0);
 }
 
 async fn assert_settled_batch_is_unchanged(network: &TestNetwork) {

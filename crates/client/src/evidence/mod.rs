@@ -24,7 +24,8 @@ use records::read_records;
 use transcript::{Recorder, Replayer};
 
 const MAGIC: &[u8; 15] = b"gerdt evidence\n";
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 lacks the payment runs of protocol version 4.
+const FORMAT_VERSION: u32 = 2;
 
 /// A bundle could not be exported, or is invalid.
 #[derive(Debug, thiserror::Error)]
@@ -39,7 +40,7 @@ pub enum EvidenceError {
     Unsettled { settled_count: u32, job_count: u32 },
     #[error("the file is not an evidence bundle")]
     UnknownFormat,
-    #[error("the bundle has format version {0}; this binary reads version {FORMAT_VERSION}")]
+    #[error("the bundle has format version {0}; this binary reads versions 1 to {FORMAT_VERSION}")]
     UnsupportedVersion(u32),
     #[error("the bundle is from chain {actual}, but the genesis is of chain {expected}")]
     WrongChain { expected: ChainId, actual: ChainId },
@@ -73,7 +74,9 @@ impl Client {
         batch_id: &str,
     ) -> Result<Vec<u8>, EvidenceError> {
         let mut recorder = Recorder { client: self, replies: Vec::new() };
-        let evidence = read_records(&mut recorder, self.get_genesis(), owner, batch_id).await?;
+        let evidence =
+            read_records(&mut recorder, self.get_genesis(), owner, batch_id, FORMAT_VERSION)
+                .await?;
         let mut data_files = Vec::new();
         for commitment in evidence.list_data_commitments() {
             data_files.push(self.fetch_data(&commitment).await?);
@@ -92,7 +95,7 @@ impl Client {
 
 /// Verifies the bundle in `bytes` against `genesis` alone, and returns its records.
 pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence, EvidenceError> {
-    let bundle = decode_bundle(bytes)?;
+    let (version, bundle) = decode_bundle(bytes)?;
     let (expected, actual) = (genesis.compute_chain_id(), bundle.chain_id);
     if actual != expected {
         return Err(EvidenceError::WrongChain { expected, actual });
@@ -100,9 +103,10 @@ pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence,
     let mut verifier = FinalityVerifier::new(genesis).map_err(FinalityError::from)?;
     bundle.validator_changes.into_iter().try_for_each(|change| verifier.add_change(change))?;
     let mut replayer = Replayer { verifier, replies: bundle.replies.into_iter(), min_height: 0 };
-    let mut evidence = read_records(&mut replayer, genesis, bundle.owner, &bundle.batch_id)
-        .now_or_never()
-        .expect("a Replayer performs no I/O")?;
+    let mut evidence =
+        read_records(&mut replayer, genesis, bundle.owner, &bundle.batch_id, version)
+            .now_or_never()
+            .expect("a Replayer performs no I/O")?;
     validate_equal("the number of unused replies", replayer.replies.len(), 0)?;
 
     let commitments = evidence.list_data_commitments();
@@ -117,11 +121,11 @@ pub fn verify_evidence(bytes: &[u8], genesis: &Genesis) -> Result<BatchEvidence,
     Ok(evidence)
 }
 
-fn decode_bundle(bytes: &[u8]) -> Result<Bundle, EvidenceError> {
+fn decode_bundle(bytes: &[u8]) -> Result<(u32, Bundle), EvidenceError> {
     let content = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
     let (version, body) = content.ok_or(EvidenceError::UnknownFormat)?;
     match u32::from_le_bytes(*version) {
-        FORMAT_VERSION => Ok(decode(body)?),
+        version @ 1..=FORMAT_VERSION => Ok((version, decode(body)?)),
         version => Err(EvidenceError::UnsupportedVersion(version)),
     }
 }

@@ -1,13 +1,13 @@
 //! The records in a bundle, the order in which they are read, and the checks between them.
 
 use super::{EvidenceError, transcript::PageSource, validate_equal};
-use crate::{BatchError, Payment, PaymentExport, Verified, payment::derive_payments};
+use crate::{BatchError, Payment, PaymentExport, Verified, payment::PaymentRecords};
 use gerdt_types::{
-    AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobSpec, JobStatus,
+    AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobSpec,
     PROTOCOL_VERSION, TableRow, hash_name, hash_program, settle_outcome,
     tables::{
-        BatchNames, Batches, Claims, DisputeEvents, JobSpecs, Jobs, PaymentControls, PaymentRuns,
-        ProgramChunks, Programs,
+        BatchNames, Batches, Claims, DisputeEvents, DuplicatePayments, JobSpecs, Jobs,
+        PaymentControls, PaymentRuns, ProgramChunks, Programs, Version3PaymentRuns,
     },
 };
 use gerdt_vm::{DataCommitment, SharedData};
@@ -92,11 +92,20 @@ pub(super) async fn read_records(
     genesis: &Genesis,
     owner: AccountId,
     batch_id: &str,
+    format_version: u32,
 ) -> Result<BatchEvidence, EvidenceError> {
     let (number, batch) = read_settled_batch(source, owner, batch_id).await?;
-    let Verified { height, value: mut runs } = source.scan_rows::<PaymentRuns>(&number).await?;
+    let Verified { height, value: mut version_3_runs } =
+        source.scan_rows::<Version3PaymentRuns>(&number).await?;
+    let (mut checked_runs, mut duplicates) = (Vec::new(), Vec::new());
+    if format_version >= 2 {
+        checked_runs = source.scan_rows::<PaymentRuns>(&number).await?.value;
+        duplicates = source.scan_rows::<DuplicatePayments>(&number).await?.value;
+    }
     // A later page may hold a newer run without its predecessor.
-    runs.retain(|(_, run)| run.end_height <= height);
+    version_3_runs.retain(|(_, run)| run.end_height <= height);
+    checked_runs.retain(|(_, run)| run.end_height <= height);
+    let mut runs = [&version_3_runs[..], &checked_runs].concat();
     runs.sort_by_key(|(_, run)| (run.start_height, run.end_height));
     let controls = source.scan_rows::<PaymentControls>(&number).await?.value;
     let jobs = read_jobs(source, number, &batch).await?;
@@ -106,7 +115,8 @@ pub(super) async fn read_records(
     let claim_count: usize = jobs.iter().map(|(_, job)| job.claim_count as usize).sum();
 
     let chain_id = genesis.compute_chain_id();
-    let payments = derive_payments(chain_id, number, &runs, controls, &jobs);
+    let records = PaymentRecords::new(version_3_runs, checked_runs, duplicates, controls);
+    let payments = records.derive_payments(chain_id, number, &jobs);
     let count_jobs =
         |predicate: fn(&Job) -> bool| jobs.iter().filter(|row| predicate(&row.1)).count();
     let unexported = payments.iter().filter(|payment| payment.run_id.is_none());
@@ -116,7 +126,7 @@ pub(super) async fn read_records(
         batch_id: batch.spec.name,
         height,
         job_count: jobs.len(),
-        failed_count: count_jobs(|job| job.status == JobStatus::Failed),
+        failed_count: count_jobs(Job::has_failed),
         unverified_count: count_jobs(|job| job.settlement.iter().any(|row| !row.is_verified)),
         fraud_count: count_jobs(|job| job.eliminated_claim_count > 0),
         pruned_claim_count: claim_count.saturating_sub(claims.len()),

@@ -18,6 +18,7 @@ fn create_export(timestamp_s: u64) -> PaymentExport {
         beneficiary: beneficiary.into(),
         payout: Amount(payout),
         state: PaymentState::Exported,
+        paid_in_batch: None,
         run_id: Some("am".into()),
         payment_id: beneficiary.repeat(32),
     });

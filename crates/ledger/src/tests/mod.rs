@@ -14,6 +14,7 @@ mod games;
 mod model;
 mod night;
 mod overlay;
+mod payments;
 mod replays;
 mod result_runs;
 mod result_simulation;

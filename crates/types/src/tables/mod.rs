@@ -97,12 +97,20 @@ define_tables! {
     SubmitterAuthorizations = 19: (AccountId, AccountId) => ();
     /// Total final payouts by batch owner and [`hash_name`] of the beneficiary.
     BeneficiaryPayouts = 20: (AccountId, Hash) => Amount;
-    /// Payment runs by batch and [`hash_name`].
-    PaymentRuns = 40: (BatchNumber, Hash) => PaymentRun;
+    /// The payment runs from before protocol version 4, which pay every job that they cover.
+    Version3PaymentRuns = 40: (BatchNumber, Hash) => PaymentRun;
     /// The `end_height` of each batch's latest payment run.
     PaymentCutoffs = 41: BatchNumber => Height;
     /// Holds and releases.
     PaymentControls = 42: JobId => PaymentControl;
+    /// Payment runs by batch and [`hash_name`], once the ledger has checked them for duplicates.
+    PaymentRuns = 43: (BatchNumber, Hash) => PaymentRun;
+    /// The recorded runs whose check has not ended.
+    PendingPaymentRuns = 44: (BatchNumber, Hash) => ();
+    /// By owner and fingerprint, the first job that a run has paid.
+    PaidJobs = 45: (AccountId, JobFingerprint) => JobId;
+    /// By job and payable height, what a run has excluded, with the name of the batch that paid it.
+    DuplicatePayments = 46: (JobId, Height) => String;
 }
 
 define_tables! {

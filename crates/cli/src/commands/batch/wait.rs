@@ -3,7 +3,7 @@
 use super::BatchArgument;
 use crate::{context::Context, output::print_message, progress::Progress};
 use anyhow::{Result, bail, ensure};
-use gerdt_client::{BatchError, Client, ClientError, ResultCounts};
+use gerdt_client::{BatchError, Client, ClientError, OutcomeCounts, ResultCounts};
 use gerdt_types::{AccountId, Batch};
 use serde_json::json;
 use std::time::Duration;
@@ -35,7 +35,7 @@ impl Arguments {
             if self.results {
                 wait_for_storage(&client, owner, batch_id).await?;
             }
-            anyhow::Ok(batch)
+            anyhow::Ok((batch, client.wait_for_outcome_counts(owner, batch_id).await?))
         };
         let Ok(result) = timeout(Duration::from_secs(timeout_s), settlement).await else {
             let cause =
@@ -45,17 +45,25 @@ impl Arguments {
                 };
             bail!("timeout after {timeout_s} s: {cause}");
         };
-        let Batch { settled_count, total_payout, .. } = result?;
+        let (Batch { settled_count, total_payout, .. }, counts) = result?;
+        let OutcomeCounts { failed_count, unverified_count } = counts;
         let currency = &client.get_genesis().currency;
         let summary = json!({
             "batch_id": batch_id,
             "job_count": settled_count,
             "total_payout": total_payout,
             "height": client.get_height(),
+            "failed_count": failed_count,
+            "unverified_count": unverified_count,
         });
         context.print_data(&summary, |stdout| {
             write!(stdout, "batch {batch_id} is settled: ")?;
-            writeln!(stdout, "{settled_count} jobs, total payout {total_payout} {currency}")
+            writeln!(stdout, "{settled_count} jobs, total payout {total_payout} {currency}")?;
+            if counts != OutcomeCounts::default() {
+                write!(stdout, "{failed_count} failed, {unverified_count} unverified: ")?;
+                writeln!(stdout, "`gerdt payment list` names them")?;
+            }
+            Ok(())
         })
     }
 }

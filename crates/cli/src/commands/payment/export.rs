@@ -77,10 +77,12 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
     }
     writeln!(
         output,
-        "in no run: {} unsettled, {} unverified, {} held, {} payable",
+        "in no run: {} unsettled, {} unverified, {} held, {} payable, {} failed, {} duplicate",
         summary.unsettled_count,
         summary.unverified_count,
         summary.held_count,
-        summary.payable_count
+        summary.payable_count,
+        summary.failed_count,
+        summary.duplicate_count
     )
 }

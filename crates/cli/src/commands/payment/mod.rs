@@ -17,7 +17,7 @@ pub enum Command {
     List(BatchArgument),
     /// Keep payments out of future runs, without affecting their finality
     Hold(control::HoldArguments),
-    /// Let the next run cover held or unverified payments
+    /// Let the next run cover held, unverified or duplicate payments
     Release(control::ReleaseArguments),
 }
 

@@ -1,0 +1,140 @@
+//! Holds and releases.
+
+use super::PaymentState;
+use crate::{BatchError, Client, Signer};
+use gerdt_types::{
+    Action, BatchNumber, Height, PaymentDecision, Refusal,
+    limits::MAX_PAYMENT_CONTROL_COUNT,
+    tables::{ActiveProtocolVersion, JobSpecs, Jobs},
+};
+use serde::Serialize;
+
+/// The result of a hold or release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct DecisionSummary {
+    pub decision: PaymentDecision,
+    pub payment_count: usize,
+    /// Released jobs that no run will cover, because they settled unverified.
+    pub unverified_count: usize,
+    pub height: Height,
+    /// Released jobs that no run will pay, because another batch has paid them.
+    pub duplicate_count: usize,
+}
+
+impl Client {
+    /// Holds or releases the payments of the jobs named `job_ids`. If a name is unknown, it
+    /// changes none.
+    pub async fn decide_payments(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        job_ids: &[String],
+        decision: PaymentDecision,
+    ) -> Result<DecisionSummary, BatchError> {
+        let observed_height = self.fetch_height().await?;
+        let mut ids = self.find_jobs(batch, job_ids).await?;
+        ids.sort_unstable();
+        ids.dedup();
+        let indexes = Vec::from_iter(ids.iter().map(|id| id.index));
+        let mut summary =
+            self.control_payments(signer, batch, &indexes, decision, observed_height).await?;
+        if decision != PaymentDecision::Hold && !decision.allows_unverified() {
+            let jobs = self.get_rows::<Jobs>(&ids).await?.value.into_iter().flatten();
+            let settlements = jobs.filter_map(|job| job.settlement);
+            summary.unverified_count = settlements.filter(|row| !row.is_verified).count();
+        }
+        if decision != PaymentDecision::Hold && !decision.allows_duplicate() {
+            let specs = self.get_rows::<JobSpecs>(&ids).await?.value;
+            let jobs = ids.iter().zip(&specs).filter_map(|(&id, spec)| Some((id, spec.as_ref()?)));
+            summary.duplicate_count =
+                self.find_paying_batches(signer.get_account(), jobs.collect()).await?.len();
+        }
+        Ok(summary)
+    }
+
+    /// Releases every final, unverified job that is not held. That closes those without a payout.
+    pub async fn release_all_unverified(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+    ) -> Result<DecisionSummary, BatchError> {
+        let decision = PaymentDecision::ReleaseUnverified;
+        self.decide_by_state(signer, batch, PaymentState::Unverified, decision).await
+    }
+
+    /// Lets the next run pay every duplicate that is not held.
+    pub async fn release_all_duplicates(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+    ) -> Result<DecisionSummary, BatchError> {
+        // A job in this state is verified, or the owner has already accepted it unverified.
+        let decision = PaymentDecision::ReleaseUnverifiedDuplicate;
+        self.decide_by_state(signer, batch, PaymentState::Duplicate, decision).await
+    }
+
+    async fn decide_by_state(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        state: PaymentState,
+        decision: PaymentDecision,
+    ) -> Result<DecisionSummary, BatchError> {
+        let observed_height = self.fetch_height().await?;
+        let payments = (0..).zip(self.fetch_payments(batch).await?);
+        let selected = payments.filter(|(_, payment)| payment.state == state);
+        let indexes = Vec::from_iter(selected.map(|(index, _)| index));
+        self.control_payments(signer, batch, &indexes, decision, observed_height).await
+    }
+
+    /// Holds the negative payouts of `batch` that a run under protocol version 3 would pay.
+    pub(super) async fn hold_version_3_failures(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+    ) -> Result<(), BatchError> {
+        if self.get_genesis().protocol_version >= 4
+            || self.get_row::<ActiveProtocolVersion>(&()).await?.value >= Some(4)
+        {
+            return Ok(());
+        }
+        self.decide_by_state(signer, batch, PaymentState::Failed, PaymentDecision::Hold).await?;
+        Ok(())
+    }
+
+    /// Holds or releases payments, atomically for each [`MAX_PAYMENT_CONTROL_COUNT`] of them.
+    /// `observed_height` is the height of the state on which the decision was made.
+    pub async fn control_payments(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        job_indexes: &[u32],
+        decision: PaymentDecision,
+        observed_height: Height,
+    ) -> Result<DecisionSummary, BatchError> {
+        let actions =
+            (job_indexes.chunks(MAX_PAYMENT_CONTROL_COUNT)).map(|chunk| Action::ControlPayments {
+                batch,
+                job_indexes: chunk.to_vec(),
+                decision,
+                observed_height,
+            });
+        let outcomes = self.submit_actions(signer, actions.collect()).await;
+        let Some(error) = outcomes.into_iter().find_map(Result::err) else {
+            let (payment_count, height) = (job_indexes.len(), self.get_height());
+            return Ok(DecisionSummary {
+                decision,
+                payment_count,
+                unverified_count: 0,
+                height,
+                duplicate_count: 0,
+            });
+        };
+        Err(match error.get_refusal() {
+            Some(Refusal::PaymentExported(id)) => {
+                BatchError::PaymentExported(self.get_required_row::<JobSpecs>(id).await?.name)
+            }
+            _ => error.into(),
+        })
+    }
+}

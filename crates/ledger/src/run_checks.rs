@@ -1,0 +1,148 @@
+//! The check of a payment run for jobs that another batch of its owner has paid.
+//!
+//! A check visits the batch's jobs at the end of successive blocks, and publishes the run after the
+//! last job. One owner's checks run in the order of their runs, so exactly one copy of a job enters
+//! [`PaidJobs`]. Owners take turns. See `journal/duplicate-payments.md`.
+
+use crate::ledger::{Ledger, Result, get_key_range};
+use crate::schema::{RunCheckQueues, RunChecks};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::tables::{
+    Batches, DuplicatePayments, JobSpecs, Jobs, PaidJobs, PaymentControls, PaymentCutoffs,
+    PaymentRuns, PendingPaymentRuns, Table,
+};
+use gerdt_types::{
+    AccountId, BatchNumber, Height, Job, JobId, KeyRange, PaymentRun, StateRead, TableRead,
+    TableRow, hash_name,
+};
+
+/// The jobs that one owner's turn visits.
+pub const TURN_JOB_COUNT: usize = 1024;
+/// The turns of one block.
+pub const BLOCK_TURN_COUNT: usize = 8;
+/// A turn ends early once it has hashed this much job input.
+const TURN_INPUT_BYTES: usize = 1 << 20;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum CheckedRuns {
+    New(PaymentRun),
+    /// All of a batch's runs from before protocol version 4. The check only indexes their jobs.
+    Version3 {
+        end_height: Height,
+    },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct RunCheck {
+    runs: CheckedRuns,
+    next_job: JobId,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct RunCheckQueue {
+    /// The number of checks ever queued.
+    check_count: u64,
+    /// The owner that had the latest turn.
+    last_owner: Option<AccountId>,
+}
+
+impl Ledger<'_> {
+    pub fn queue_run_check(
+        &mut self,
+        owner: AccountId,
+        batch: BatchNumber,
+        runs: CheckedRuns,
+    ) -> Result<()> {
+        let mut queue = self.get_row::<RunCheckQueues>(&())?.unwrap_or_default();
+        let check = RunCheck { runs, next_job: JobId { batch, index: 0 } };
+        self.put_row::<RunChecks>(&(owner, queue.check_count), &check);
+        queue.check_count += 1;
+        self.put_row::<RunCheckQueues>(&(), &queue);
+        Ok(())
+    }
+
+    /// Queues the payments of every earlier run for [`PaidJobs`], when version 4 activates.
+    pub fn queue_version_3_runs(&mut self) -> Result<()> {
+        for (batch, end_height) in self.state.scan_rows::<PaymentCutoffs>(&(), usize::MAX)? {
+            let owner = self.get_existing_row::<Batches>(&batch)?.owner;
+            self.queue_run_check(owner, batch, CheckedRuns::Version3 { end_height })?;
+        }
+        Ok(())
+    }
+
+    pub fn continue_run_checks(&mut self) -> Result<()> {
+        for _ in 0..BLOCK_TURN_COUNT {
+            let Some(first_check) = self.get_first_row::<RunChecks>(&())? else { break };
+            let mut queue = self.get_existing_row::<RunCheckQueues>(&())?;
+            let next_check = queue.last_owner.map(|owner| self.find_check_after(owner));
+            let (key, mut check) = next_check.transpose()?.flatten().unwrap_or(first_check);
+            queue.last_owner = Some(key.0);
+            self.put_row::<RunCheckQueues>(&(), &queue);
+            if !self.check_next_jobs(key.0, &mut check)? {
+                self.put_row::<RunChecks>(&key, &check);
+                continue;
+            }
+            self.delete_row::<RunChecks>(&key);
+            if let CheckedRuns::New(run) = &check.runs {
+                let run_key = (check.next_job.batch, hash_name(&run.name));
+                self.delete_row::<PendingPaymentRuns>(&run_key);
+                self.put_row::<PaymentRuns>(&run_key, run);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the oldest check of the next owner after `owner` in key order.
+    fn find_check_after(&self, owner: AccountId) -> Result<Option<TableRow<RunChecks>>> {
+        let start = RunChecks::encode_key(&(owner, u64::MAX));
+        let rows =
+            self.state.scan_bytes(&KeyRange { start, ..RunChecks::get_prefix_range(&()) }, 1)?;
+        Ok(rows.first().map(RunChecks::decode_row).transpose()?)
+    }
+
+    /// Makes one turn of `check`, and returns whether it has visited the batch's last job.
+    fn check_next_jobs(&mut self, owner: AccountId, check: &mut RunCheck) -> Result<bool> {
+        let range = get_key_range::<Jobs>(&check.next_job, &(check.next_job.batch + 1));
+        let mut input_bytes = 0;
+        for (position, row) in self.state.scan_bytes(&range, TURN_JOB_COUNT + 1)?.iter().enumerate()
+        {
+            let (id, job) = Jobs::decode_row(row)?;
+            if position == TURN_JOB_COUNT || input_bytes >= TURN_INPUT_BYTES {
+                check.next_job = id;
+                return Ok(false);
+            }
+            input_bytes += self.check_job(owner, &check.runs, id, &job)?;
+        }
+        Ok(true)
+    }
+
+    /// Records `job` as paid or as a duplicate, if `runs` covers it. Returns the input bytes hashed.
+    fn check_job(
+        &mut self,
+        owner: AccountId,
+        runs: &CheckedRuns,
+        id: JobId,
+        job: &Job,
+    ) -> Result<usize> {
+        let control = self.get_row::<PaymentControls>(&id)?;
+        let Ok(height) = job.get_payable_height(control) else { return Ok(0) };
+        let allows_duplicate = match runs {
+            CheckedRuns::New(run) if run.covers_height(height) && !job.has_failed() => {
+                control.is_some_and(|control| control.decision.allows_duplicate())
+            }
+            CheckedRuns::Version3 { end_height } if height < *end_height => true,
+            _ => return Ok(0),
+        };
+        let spec = self.get_existing_row::<JobSpecs>(&id)?;
+        let key = (owner, spec.compute_fingerprint());
+        match self.get_row::<PaidJobs>(&key)? {
+            None => self.put_row::<PaidJobs>(&key, &id),
+            Some(_) if allows_duplicate => {}
+            Some(paid_job) => {
+                let batch_name = self.get_existing_row::<Batches>(&paid_job.batch)?.spec.name;
+                self.put_row::<DuplicatePayments>(&(id, height), &batch_name);
+            }
+        }
+        Ok(spec.input.len())
+    }
+}

@@ -1,0 +1,178 @@
+//! The check of payment runs for jobs that another batch has paid.
+
+use super::support::*;
+use crate::run_checks::{BLOCK_TURN_COUNT, TURN_JOB_COUNT};
+use gerdt_vm::{Outcome, Status};
+use std::ops::Range;
+
+const BLOCK_JOB_COUNT: usize = BLOCK_TURN_COUNT * TURN_JOB_COUNT;
+
+fn create_chain(protocol_version: u32) -> TestChain {
+    let mut chain = TestChain::new(Genesis { protocol_version, ..create_genesis(0) });
+    // The batches are written as rows, without their escrow.
+    chain.is_audited = false;
+    chain
+}
+
+fn create_specs(indexes: Range<usize>) -> Vec<JobSpec> {
+    indexes.map(|index| create_job_spec(index, Hash([1; 32]), 1000)).collect()
+}
+
+impl TestChain {
+    fn insert_row<T: Table>(&mut self, key: &T::Key, value: &T::Value) {
+        self.state.insert(T::encode_key(key), encode(value));
+    }
+
+    /// Writes a batch whose jobs settled verified at height 0 with the uncapped `payout`.
+    fn insert_batch(&mut self, owner: AccountId, specs: &[JobSpec], payout: u64) -> BatchNumber {
+        let (batch, job_count) = (self.list_rows::<Batches>(&()).len() as u32, specs.len() as u32);
+        let record = Batch {
+            owner,
+            spec: create_batch_spec(&format!("batch-{batch}"), specs, &[]),
+            created_height: 0,
+            added_count: job_count,
+            settled_count: job_count,
+            escrow: Amount::ZERO,
+            total_payout: Amount::ZERO,
+        };
+        self.insert_row::<Batches>(&batch, &record);
+        let (status, result_root) = (Status::Halted, Hash([1; 32]));
+        let settlement = Settlement {
+            height: 0,
+            trace_digest: Hash([2; 32]),
+            outcome: Outcome { status, step_count: 1, payout, result_root, result_bytes: 0 },
+            payout: Amount(payout).min(specs[0].limit),
+            is_verified: true,
+        };
+        let empty_job: Job = borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
+        let job = Job { status: JobStatus::Final, settlement: Some(settlement), ..empty_job };
+        for (index, spec) in (0..).zip(specs) {
+            self.insert_row::<JobSpecs>(&JobId { batch, index }, spec);
+            self.insert_row::<Jobs>(&JobId { batch, index }, &job);
+        }
+        batch
+    }
+
+    fn record_run(&mut self, batch: BatchNumber, name: &str) -> Result<(), Refusal> {
+        let action = Action::RecordPaymentRun { batch, name: name.into(), timestamp_s: 0 };
+        self.submit_action(self.get_row::<Batches>(&batch).owner, action).map(drop)
+    }
+
+    fn is_run_published(&self, batch: BatchNumber, name: &str) -> bool {
+        self.find_row::<PaymentRuns>(&(batch, hash_name(name))).is_some()
+    }
+
+    /// Records a run and ends blocks until it is published.
+    fn complete_run(&mut self, batch: BatchNumber, name: &str) {
+        self.record_run(batch, name).unwrap();
+        while self.find_row::<PendingPaymentRuns>(&(batch, hash_name(name))).is_some() {
+            assert!(self.height < 100, "the check of run {name} does not end");
+            self.advance_blocks(1);
+        }
+        assert!(self.is_run_published(batch, name));
+    }
+
+    fn list_duplicate_indexes(&self, batch: BatchNumber) -> Vec<u32> {
+        self.list_rows::<DuplicatePayments>(&batch).iter().map(|((id, _), _)| id.index).collect()
+    }
+
+    fn decide_payment(&mut self, id: JobId, decision: PaymentDecision) -> Result<(), Refusal> {
+        let (batch, job_indexes, observed_height) = (id.batch, vec![id.index], self.height);
+        let action = Action::ControlPayments { batch, job_indexes, decision, observed_height };
+        self.submit_action(SUBMITTER, action).map(drop)
+    }
+}
+
+#[test]
+fn only_name_beneficiary_input_data_and_owner_distinguish_jobs() {
+    let (mut chain, mut specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..10));
+    let first = chain.insert_batch(SUBMITTER, &specs, 5);
+    let other_owner = chain.insert_batch(WATCHER, &specs, 5);
+    specs[1].step_limit += 1;
+    specs[2].expected_steps += 1;
+    specs[3].memory_bytes += 4096;
+    specs[4].limit += Amount(1);
+    specs[5].program = Hash([9; 32]);
+    specs[6].name.push('x');
+    specs[7].beneficiary.push('x');
+    specs[8].input.push(0);
+    specs[9].data = Some(gerdt_vm::SharedData::new(vec![1]).unwrap().get_commitment());
+    specs.reverse();
+    let second = chain.insert_batch(SUBMITTER, &specs, 6);
+    for batch in [first, other_owner, second] {
+        chain.complete_run(batch, "run");
+    }
+    assert_eq!(chain.list_duplicate_indexes(second), [4, 5, 6, 7, 8, 9]);
+    assert_eq!(chain.list_rows::<DuplicatePayments>(&()).len(), 6);
+}
+
+#[test]
+fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
+    let mut chain = create_chain(PROTOCOL_VERSION);
+    let mut specs = create_specs(0..BLOCK_JOB_COUNT + 1);
+    let later = chain.insert_batch(SUBMITTER, &specs[BLOCK_JOB_COUNT - 1..], 5);
+    specs.remove(BLOCK_JOB_COUNT - 1);
+    let earlier = chain.insert_batch(SUBMITTER, &specs, 5);
+    let other_owner = chain.insert_batch(WATCHER, &specs[..1], 5);
+    for batch in [earlier, later, other_owner] {
+        chain.record_run(batch, "run").unwrap();
+    }
+    chain.advance_blocks(1);
+    let list_published = |chain: &TestChain| {
+        [earlier, later, other_owner].map(|batch| chain.is_run_published(batch, "run"))
+    };
+    assert_eq!(list_published(&chain), [false, false, true]);
+    assert_eq!(chain.record_run(earlier, "run"), Err(Refusal::Duplicate));
+    let id = JobId { batch: later, index: 1 };
+    assert_eq!(chain.decide_payment(id, PaymentDecision::Hold), Err(Refusal::PaymentExported(id)));
+
+    chain.advance_blocks(1);
+    assert_eq!(list_published(&chain), [true; 3]);
+    assert_eq!(chain.list_rows::<DuplicatePayments>(&()), [((id, 0), "batch-1".into())]);
+    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER).len(), BLOCK_JOB_COUNT + 1);
+    let min_fee = chain.genesis.parameters.min_fee_per_kib.0;
+    assert!(chain.get_account(SUBMITTER).fees_paid.0 >= min_fee * BLOCK_JOB_COUNT as u64 / 128);
+}
+
+#[test]
+fn only_a_duplicate_release_pays_a_job_again() {
+    let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..1));
+    let [first, batch] = [5, 5].map(|payout| chain.insert_batch(SUBMITTER, &specs, payout));
+    let id = JobId { batch, index: 0 };
+    chain.complete_run(first, "run");
+    chain.complete_run(batch, "run");
+    for (decision, expected_count) in [
+        (PaymentDecision::Release, 2),
+        (PaymentDecision::ReleaseUnverified, 3),
+        (PaymentDecision::ReleaseDuplicate, 3),
+    ] {
+        chain.decide_payment(id, decision).unwrap();
+        chain.advance_blocks(1);
+        chain.complete_run(batch, &format!("{decision:?}"));
+        assert_eq!(chain.list_duplicate_indexes(batch).len(), expected_count);
+    }
+    let result = chain.decide_payment(id, PaymentDecision::ReleaseDuplicate);
+    assert_eq!(result, Err(Refusal::PaymentExported(id)));
+}
+
+#[test]
+fn activation_indexes_exactly_what_version_3_has_paid() {
+    let (mut chain, specs) = (create_chain(3), create_specs(0..BLOCK_JOB_COUNT + 2));
+    let (paid_specs, negative_specs) = specs.split_at(BLOCK_JOB_COUNT + 1);
+    let exported = [5, 5].map(|payout| chain.insert_batch(SUBMITTER, paid_specs, payout));
+    let negative = chain.insert_batch(SUBMITTER, negative_specs, u64::MAX);
+    let id = JobId { batch: negative, index: 0 };
+    assert!(chain.decide_payment(id, PaymentDecision::ReleaseDuplicate).is_err());
+    for batch in exported {
+        chain.decide_payment(JobId { batch, index: 0 }, PaymentDecision::Hold).unwrap();
+        chain.record_run(batch, "run").unwrap();
+    }
+    chain.activate_protocol(4);
+    assert_eq!(chain.record_run(exported[0], "run"), Err(Refusal::Duplicate));
+
+    let batch = chain.insert_batch(SUBMITTER, &specs, 5);
+    chain.record_run(negative, "run").unwrap();
+    chain.complete_run(batch, "run");
+    assert_eq!(chain.list_duplicate_indexes(batch), Vec::from_iter(1..=BLOCK_JOB_COUNT as u32));
+    assert_eq!(chain.list_rows::<DuplicatePayments>(&()).len(), BLOCK_JOB_COUNT);
+}
