@@ -4,14 +4,12 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 
-use gerdt_vm::layout::{ADDRESS_SPACE_BYTES, DATA_BASE, PROGRAM_BASE};
-use gerdt_vm::{DataCommitment, SharedData};
+use gerdt_vm::layout::{ADDRESS_SPACE_BYTES, DATA_BASE};
+use gerdt_vm::{DataCommitment, MachineVersion, SharedData};
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::mapping::{HUGE_PAGE_BYTES, Mapping};
 
-/// The addresses that a guest can load from.
-pub(crate) const READABLE_ADDRESSES: Range<u64> = PROGRAM_BASE..ADDRESS_SPACE_BYTES;
 /// Covers an 8-byte access at any 32-bit address.
 pub(crate) const RESERVED_BYTES: u64 = (1 << 32) + HUGE_PAGE_BYTES;
 
@@ -34,20 +32,28 @@ impl DataFile {
     }
 }
 
-/// [`READABLE_ADDRESSES`] are accessible, and the rest of the reservation faults.
+/// The addresses that the guest can load from are accessible, and the rest of the reservation faults.
 pub(crate) struct AddressSpace {
     pub mapping: Mapping,
+    code_start: u64,
 }
 
 impl AddressSpace {
     /// Creates a space that is zero except for `data`. `dense_ranges` get huge pages if the host has them.
-    pub fn new(dense_ranges: &[Range<u64>], data: Option<&DataFile>) -> io::Result<Self> {
+    pub fn new(
+        version: MachineVersion,
+        dense_ranges: &[Range<u64>],
+        data: Option<&DataFile>,
+    ) -> io::Result<Self> {
         let mut mapping = Mapping::new(RESERVED_BYTES)?;
+        let code_start = version.get_code_start();
         request_huge_pages(&mut mapping, dense_ranges)?;
         // SAFETY: Nothing refers to the new mapping, and each range lies inside it.
         unsafe {
-            mapping
-                .protect_range(READABLE_ADDRESSES, MprotectFlags::READ | MprotectFlags::WRITE)?;
+            mapping.protect_range(
+                code_start..ADDRESS_SPACE_BYTES,
+                MprotectFlags::READ | MprotectFlags::WRITE,
+            )?;
             if let Some(data) = data.filter(|data| data.commitment.length_bytes > 0) {
                 let (start, length) =
                     (mapping.get_pointer(DATA_BASE), data.commitment.length_bytes as usize);
@@ -61,14 +67,24 @@ impl AddressSpace {
                 )?;
             }
         }
-        Ok(Self { mapping })
+        Ok(Self { mapping, code_start })
+    }
+
+    pub fn get_readable_addresses(&self) -> Range<u64> {
+        self.code_start..ADDRESS_SPACE_BYTES
+    }
+
+    #[inline(always)]
+    pub fn is_readable(&self, address: u64, byte_count: usize) -> bool {
+        self.get_readable_addresses().contains(&address)
+            && address + byte_count as u64 <= ADDRESS_SPACE_BYTES
     }
 
     /// Returns the `N` bytes at `address`, if all are readable.
     #[inline(always)]
     pub fn get_bytes<const N: usize>(&self, address: u64) -> Option<&[u8; N]> {
         // SAFETY: The range is mapped and initialized, and writes need `&mut self`.
-        is_readable(address, N).then(|| unsafe { &*self.mapping.get_pointer(address).cast() })
+        self.is_readable(address, N).then(|| unsafe { &*self.mapping.get_pointer(address).cast() })
     }
 
     /// Starts to load `addresses` into the processor's cache. They need not be readable.
@@ -90,7 +106,7 @@ impl AddressSpace {
     /// Writes `bytes` at `address`. The caller checks the guest's permissions.
     #[inline(always)]
     pub fn write_bytes(&mut self, address: u64, bytes: &[u8]) {
-        assert!(is_readable(address, bytes.len()));
+        assert!(self.is_readable(address, bytes.len()));
         // SAFETY: The range is mapped, and `&mut self` excludes references into it.
         unsafe {
             self.mapping.get_pointer(address).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
@@ -133,9 +149,4 @@ fn request_huge_pages(mapping: &mut Mapping, dense_ranges: &[Range<u64>]) -> io:
 #[cfg(not(target_os = "linux"))]
 fn request_huge_pages(_: &mut Mapping, _: &[Range<u64>]) -> io::Result<()> {
     Ok(())
-}
-
-#[inline(always)]
-pub(crate) fn is_readable(address: u64, byte_count: usize) -> bool {
-    READABLE_ADDRESSES.contains(&address) && address + byte_count as u64 <= READABLE_ADDRESSES.end
 }

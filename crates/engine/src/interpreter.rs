@@ -3,14 +3,19 @@
 //! It executes only steps that leave the machine running. Exits, traps and the step limit go to
 //! [`execute_step`], so they are defined once.
 
-use gerdt_vm::instruction::{Condition, Operation, Register};
-use gerdt_vm::layout::PROGRAM_BASE;
-use gerdt_vm::{Cpu, Instruction, Status, decode_instruction, execute_step};
+use std::sync::Arc;
 
+use gerdt_vm::float::NAN_BOX;
+use gerdt_vm::instruction::register::F0;
+use gerdt_vm::instruction::{Condition, Operation, Register};
+use gerdt_vm::{Cpu, Instruction, Status, execute_step};
+
+use crate::host_float::execute_float;
+use crate::listing::{Listing, get_target_index};
 use crate::memory::GuestMemory;
 
 /// Receives writes to `x0`.
-const DISCARD_REGISTER: Register = 32;
+const DISCARD_REGISTER: Register = 64;
 
 #[derive(Clone, Copy)]
 struct DecodedInstruction {
@@ -27,7 +32,7 @@ struct DecodedInstruction {
 #[cfg_attr(not(all(target_arch = "x86_64", target_os = "linux")), allow(dead_code))]
 pub(crate) struct Observation {
     pub index: usize,
-    /// It may lie outside the code.
+    /// It may be the instruction count.
     pub next_index: usize,
     /// The values of `rs1` and `rs2` before the step.
     pub operands: [u64; 2],
@@ -35,6 +40,7 @@ pub(crate) struct Observation {
 
 /// A program's decoded code.
 pub(crate) struct Interpreter {
+    pub listing: Arc<Listing>,
     instructions: Vec<DecodedInstruction>,
 }
 
@@ -43,22 +49,23 @@ macro_rules! define_opcodes {
     (operations: $($operation:ident)*; immediates: $($immediate:ident = $base:ident)*; conditions: $($condition:ident)*;
      loads: $($load:ident = $load_type:ty),*; stores: $($store:ident = $store_type:ty),*) => {
         #[derive(Clone, Copy)]
-        enum Opcode { $($operation,)* $($immediate,)* $($condition,)* $($load,)* $($store,)* Auipc, Jal, Jalr, Fallback }
+        enum Opcode { $($operation,)* $($immediate,)* $($condition,)* $($load,)* $($store,)* Flw, Auipc, Jal, Jalr, Extension, Fallback }
 
         impl Opcode {
             fn from_instruction(instruction: Instruction) -> Self {
                 match instruction {
                     $(Instruction::Op { operation: Operation::$operation, .. } => Self::$operation,)*
                     $(Instruction::OpImm { operation: Operation::$base, .. } => Self::$immediate,)*
-                    $(Instruction::Branch { condition: Condition::$condition, offset, .. }
-                        if offset % 4 == 0 => Self::$condition,)*
+                    $(Instruction::Branch { condition: Condition::$condition, .. } => Self::$condition,)*
+                    Instruction::Load { byte_count: 4, rd: F0.., .. } => Self::Flw,
                     $(Instruction::Load { byte_count, is_signed, .. }
                         if (byte_count.into(), is_signed) == (size_of::<$load_type>(), <$load_type>::MIN != 0) => Self::$load,)*
                     $(Instruction::Store { byte_count, .. }
                         if usize::from(byte_count) == size_of::<$store_type>() => Self::$store,)*
                     Instruction::Lui { .. } | Instruction::Fence => Self::Addi,
                     Instruction::Auipc { .. } => Self::Auipc,
-                    Instruction::Jal { offset, .. } if offset % 4 == 0 => Self::Jal,
+                    Instruction::Jal { .. } => Self::Jal,
+                    Instruction::Float(_) | Instruction::Atomic { .. } | Instruction::Csr(_) => Self::Extension,
                     Instruction::Jalr { .. } => Self::Jalr,
                     _ => Self::Fallback,
                 }
@@ -71,7 +78,8 @@ macro_rules! define_opcodes {
             instruction: &DecodedInstruction,
             index: usize,
             registers: &mut [u64; 256],
-            cpu: &Cpu,
+            listing: &Listing,
+            cpu: &mut Cpu,
             memory: &mut GuestMemory,
         ) -> Option<usize> {
             let (left, immediate) = (registers[instruction.rs1 as usize], instruction.immediate as u64);
@@ -95,12 +103,14 @@ macro_rules! define_opcodes {
                     cpu.can_store(address, bytes.len() as u64).then(|| memory.store_bytes(address, &bytes))?;
                     return Some(next_index);
                 })*
-                Opcode::Auipc => get_pc(index).wrapping_add(immediate),
-                Opcode::Jal => get_pc(std::mem::replace(&mut next_index, immediate as usize)),
+                Opcode::Flw => u64::from(u32::from_le_bytes(*memory.space.get_bytes(address)?)) | NAN_BOX,
+                Opcode::Auipc => listing.get_pc(index).wrapping_add(immediate),
+                Opcode::Jal => listing.get_pc(std::mem::replace(&mut next_index, immediate as usize)),
                 Opcode::Jalr => {
-                    let target_index = get_instruction_index(left.wrapping_add(immediate) & !1)?;
-                    get_pc(std::mem::replace(&mut next_index, target_index))
+                    let target_index = listing.find_index(left.wrapping_add(immediate) & !1)?;
+                    listing.get_pc(std::mem::replace(&mut next_index, target_index))
                 }
+                Opcode::Extension => execute_extension(&listing.instructions[index], registers, cpu, memory)?,
                 Opcode::Fallback => return None,
             };
             Some(next_index)
@@ -118,40 +128,56 @@ define_opcodes! {
     stores: Sb = u8, Sh = u16, Sw = u32, Sd = u64
 }
 
-/// Returns the address of the instruction at `index`, modulo 2^64.
-#[inline(always)]
-pub(crate) fn get_pc(index: usize) -> u64 {
-    PROGRAM_BASE.wrapping_add((index as u64) << 2)
+/// Returns the value of `rd`, or `None` with nothing changed.
+#[inline(never)]
+fn execute_extension(
+    instruction: &Instruction,
+    registers: &[u64; 256],
+    cpu: &mut Cpu,
+    memory: &mut GuestMemory,
+) -> Option<u64> {
+    let read_register = |register| registers[usize::from(register)];
+    match *instruction {
+        Instruction::Float(ref instruction) => execute_float(
+            instruction,
+            instruction.sources.map(read_register),
+            &mut cpu.get_extension().fcsr,
+        ),
+        Instruction::Csr(instruction) => Some(
+            instruction.update_fcsr(&mut cpu.get_extension().fcsr, read_register(instruction.rs1)),
+        ),
+        Instruction::Atomic { operation, byte_count, rs1, rs2, .. } => {
+            operation.execute_access(byte_count, [rs1, rs2].map(read_register), cpu, memory).ok()
+        }
+        _ => None,
+    }
 }
 
-/// Inverts [`get_pc`] for an aligned `pc`. The index may lie outside the code.
-#[inline(always)]
-pub(crate) fn get_instruction_index(pc: u64) -> Option<usize> {
-    pc.is_multiple_of(4).then_some((pc.wrapping_sub(PROGRAM_BASE) / 4) as usize)
-}
-
-fn decode_word(index: i32, word: u32) -> DecodedInstruction {
+fn convert_instruction(index: usize, instruction: Instruction) -> DecodedInstruction {
     use Instruction::*;
-    let instruction = decode_instruction(word);
     let (rd, rs1, rs2, immediate) = match instruction {
         Lui { rd, immediate } | Auipc { rd, immediate } => (rd, 0, 0, immediate),
-        Jal { rd, offset } => (rd, 0, 0, index + offset / 4),
-        Branch { rs1, rs2, offset, .. } => (0, rs1, rs2, index + offset / 4),
+        Jal { rd, offset } => (rd, 0, 0, get_target_index(index, offset) as i32),
+        Branch { rs1, rs2, offset, .. } => (0, rs1, rs2, get_target_index(index, offset) as i32),
         Jalr { rd, rs1, offset } | Load { rd, rs1, offset, .. } => (rd, rs1, 0, offset),
         Store { rs1, rs2, offset, .. } => (0, rs1, rs2, offset),
         OpImm { rd, rs1, immediate, .. } => (rd, rs1, 0, immediate),
         Op { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
-        Fence | Ecall | Ebreak | Illegal => (0, 0, 0, 0),
+        Float(instruction) => (instruction.rd, instruction.sources[0], instruction.sources[1], 0),
+        Atomic { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
+        Csr(instruction) => (instruction.rd, instruction.rs1, 0, 0),
+        Fence | Ecall | Mret | Ebreak | Illegal => (0, 0, 0, 0),
     };
     let rd = if rd == 0 { DISCARD_REGISTER } else { rd };
     DecodedInstruction { opcode: Opcode::from_instruction(instruction), rd, rs1, rs2, immediate }
 }
 
 impl Interpreter {
-    pub fn new(code: &[u32]) -> Self {
-        Self {
-            instructions: (0..).zip(code).map(|(index, &word)| decode_word(index, word)).collect(),
-        }
+    pub fn new(listing: Arc<Listing>) -> Self {
+        let instructions = listing.instructions.iter().enumerate();
+        let instructions =
+            instructions.map(|(index, &instruction)| convert_instruction(index, instruction));
+        Self { instructions: instructions.collect(), listing }
     }
 
     /// Applies the step function `step_count` times.
@@ -198,17 +224,21 @@ impl Interpreter {
         max_steps: u64,
         mut observe_step: impl FnMut(Observation, &[u64]) -> bool,
     ) -> u64 {
-        let Some(mut index) = get_instruction_index(cpu.pc) else { return 0 };
+        let listing = &*self.listing;
+        let Some(mut index) = listing.find_index(cpu.pc) else { return 0 };
         // With 256 elements, a `u8` index needs no bounds check.
         let mut registers = [0; 256];
         registers[1..32].copy_from_slice(&cpu.registers[1..]);
+        if let Some(extension) = &cpu.extension {
+            registers[32..64].copy_from_slice(&extension.float_registers);
+        }
         let (instructions, mut remaining_steps) = (self.instructions.as_slice(), max_steps);
         while remaining_steps > 0
             && let Some(instruction) = instructions.get(index)
             && let operands =
                 [instruction.rs1, instruction.rs2].map(|source| registers[source as usize])
             && let Some(next_index) =
-                execute_instruction(instruction, index, &mut registers, cpu, memory)
+                execute_instruction(instruction, index, &mut registers, listing, cpu, memory)
         {
             let observation = Observation { index, next_index, operands };
             (index, remaining_steps) = (next_index, remaining_steps - 1);
@@ -217,7 +247,10 @@ impl Interpreter {
             }
         }
         cpu.registers[1..].copy_from_slice(&registers[1..32]);
-        cpu.pc = get_pc(index);
+        if let Some(extension) = &mut cpu.extension {
+            extension.float_registers.copy_from_slice(&registers[32..64]);
+        }
+        cpu.pc = listing.get_pc(index);
         cpu.step_count += max_steps - remaining_steps;
         max_steps - remaining_steps
     }

@@ -29,8 +29,10 @@ mod cancellation;
 mod dissection;
 mod error;
 mod execution;
+mod host_float;
 mod instance;
 mod interpreter;
+mod listing;
 #[allow(unsafe_code)]
 mod mapping;
 mod memory;

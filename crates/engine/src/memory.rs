@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use gerdt_vm::layout::{INPUT_BASE, LEAF_BYTES, OUTPUT_END, PAGE_BYTES, PARAMETERS_BASE};
+use gerdt_vm::layout::{INPUT_BASE, LEAF_BYTES, PAGE_BYTES, PARAMETERS_BASE};
 use gerdt_vm::merkle::{Leaf, LeafTree, NodeCache, PAGE_LEVEL, Page, ZERO_PAGE, hash_pages};
 use gerdt_vm::{Hash, InitialMemory, Memory, MemoryTree, Program, split_access};
 
@@ -39,7 +39,8 @@ impl GuestMemory {
         program: &Program,
         data: Option<&DataFile>,
     ) -> io::Result<Self> {
-        let mut space = AddressSpace::new(&initial.get_cpu().get_writable_ranges(), data)?;
+        let cpu = initial.get_cpu();
+        let mut space = AddressSpace::new(cpu.get_version(), &cpu.get_writable_ranges(), data)?;
         let input_pages = (INPUT_BASE / PAGE_BYTES..=PARAMETERS_BASE / PAGE_BYTES)
             .map(|index| (index, initial.get_page(index)));
         for (index, page) in
@@ -47,7 +48,8 @@ impl GuestMemory {
         {
             space.write_bytes(index * PAGE_BYTES, page);
         }
-        let is_page_dirty = vec![false; (OUTPUT_END / PAGE_BYTES) as usize];
+        let writable_end = cpu.get_version().get_fixed_writable_range().end;
+        let is_page_dirty = vec![false; (writable_end / PAGE_BYTES) as usize];
         Ok(Self {
             space,
             initial,

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::EngineError;
 use crate::address_space::DataFile;
 use crate::interpreter::Interpreter;
+use crate::listing::Listing;
 use crate::translator::Translator;
 
 /// How instructions are executed. Every engine computes the same states.
@@ -52,9 +53,11 @@ impl LoadedProgram {
     /// Validates the untrusted file `elf` and prepares it for `engine`, in time linear in its size.
     pub fn load(elf: &[u8], engine: Engine) -> Result<Arc<Self>, EngineError> {
         let image = Arc::new(Program::from_elf(elf)?);
-        let interpreter = Interpreter::new(image.get_code());
-        let translator =
-            (engine == Engine::Translator).then(|| Translator::new(&image)).transpose()?;
+        let listing = Arc::new(Listing::new(&image));
+        let interpreter = Interpreter::new(listing.clone());
+        let translator = (engine == Engine::Translator)
+            .then(|| Translator::new(image.clone(), listing))
+            .transpose()?;
         Ok(Arc::new(Self { image, interpreter, translator, data_file: Mutex::default() }))
     }
 

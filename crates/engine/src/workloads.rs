@@ -3,7 +3,8 @@
 use std::sync::LazyLock;
 
 use gerdt_types::{Amount, Hash, JobSpec, hash_program};
-use gerdt_vm::{MAX_RESULT_BYTES, MachineConfig};
+use gerdt_vm::MachineConfig;
+use gerdt_vm::layout::v1::MAX_RESULT_BYTES;
 use serde::{Deserialize, Serialize};
 
 /// The default of [`Workload::steps`].

@@ -10,7 +10,7 @@ use gerdt_engine::{
 };
 use gerdt_types::{
     Amount, Hash, JobSpec, hash_program,
-    limits::{MAX_BATCH_JOB_COUNT, MAX_RESULT_BYTES, MAX_STEP_LIMIT},
+    limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT},
     validate_csv_name, validate_name,
 };
 use gerdt_vm::{ConfigError, DataCommitment};
@@ -122,7 +122,10 @@ fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec
 fn parse_workload(row: &TableRow) -> Result<Workload, TableError> {
     let parse_kernel = |text: &str| text.to_lowercase().parse::<Kernel>();
     let steps = row.parse_optional("steps", parse_in_range(1..=MAX_WORKLOAD_STEPS))?;
-    let result_bytes = row.parse_optional("result_bytes", parse_in_range(0..=MAX_RESULT_BYTES))?;
+    let result_bytes = row.parse_optional(
+        "result_bytes",
+        parse_in_range(0..=gerdt_vm::layout::v1::MAX_RESULT_BYTES),
+    )?;
     let default = Workload::default();
     Ok(Workload {
         kernel: row.parse_optional("kernel", parse_kernel)?.unwrap_or(default.kernel),

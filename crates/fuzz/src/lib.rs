@@ -2,6 +2,8 @@
 //!
 //! `GERDT_FUZZ_SCALE=50 cargo test --workspace fuzzed` runs 50 times as many seeds.
 
+pub mod riscv;
+
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::panic::{AssertUnwindSafe, catch_unwind};

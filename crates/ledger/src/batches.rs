@@ -5,13 +5,7 @@ use crate::schema::UnallocatedLimits;
 use gerdt_types::limits::{MAX_BATCH_JOB_COUNT, MAX_VERIFIER_COUNT};
 use gerdt_types::tables::*;
 use gerdt_types::*;
-use gerdt_vm::MACHINE_VERSION;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
-
-pub fn validate_machine_version(actual: u32) -> Result<(), Refusal> {
-    let refusal = Refusal::WrongMachineVersion { expected: MACHINE_VERSION, actual };
-    require_condition(actual == MACHINE_VERSION, refusal)
-}
 
 fn create_job_refusal(spec: &JobSpec, reason: impl ToString) -> Refusal {
     Refusal::InvalidJob { name: spec.name.clone(), reason: reason.to_string() }
@@ -32,7 +26,7 @@ impl Ledger<'_> {
 
     pub fn plan_batch<'t>(&self, owner: AccountId, spec: &'t BatchSpec) -> PlanResult<'t> {
         validate_name("batch name", &spec.name)?;
-        validate_machine_version(spec.machine_version)?;
+        self.validate_machine_version(spec.machine_version)?;
         validate_range("job_count", spec.job_count.into(), 1..=MAX_BATCH_JOB_COUNT.into())?;
         let name_key = (owner, hash_name(&spec.name));
         if let Some(number) = self.get_row::<BatchNames>(&name_key)? {

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
 use gerdt_types::tables::{ProgramChunks, Programs, Table};
 use gerdt_types::*;
+use gerdt_vm::MachineVersion;
 use std::collections::BTreeMap;
 
 /// Abandoned uploads, of up to 4 MiB each, that are deleted in one block.
@@ -21,6 +22,17 @@ pub struct Upload {
 }
 
 impl Ledger<'_> {
+    /// Returns the latest machine version that the chain admits.
+    pub fn get_machine_version(&self) -> MachineVersion {
+        if self.protocol_version < 4 { MachineVersion::V1 } else { MachineVersion::V2 }
+    }
+
+    pub fn validate_machine_version(&self, actual: u32) -> Result<(), Refusal> {
+        let expected = self.get_machine_version() as u32;
+        let refusal = Refusal::WrongMachineVersion { expected, actual };
+        require_condition((1..=expected).contains(&actual), refusal)
+    }
+
     pub fn plan_upload<'t>(
         &self,
         body: &'t TransactionBody,
@@ -83,7 +95,7 @@ impl Ledger<'_> {
     ) -> Result<Result<(), String>> {
         let rows = self.state.scan_rows::<ProgramChunks>(&(program, uploader), usize::MAX)?;
         let (keys, chunks): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
-        let record = parse_program(program, uploader, &chunks.concat());
+        let record = parse_program(program, uploader, &chunks.concat(), self.get_machine_version());
         match &record {
             Ok(record) => self.put_row::<Programs>(&program, record),
             Err(_) => keys.iter().for_each(|key| self.delete_row::<ProgramChunks>(key)),
@@ -92,12 +104,23 @@ impl Ledger<'_> {
     }
 }
 
-fn parse_program(expected: Hash, uploader: AccountId, elf: &[u8]) -> Result<ProgramRecord, String> {
+fn parse_program(
+    expected: Hash,
+    uploader: AccountId,
+    elf: &[u8],
+    max_version: MachineVersion,
+) -> Result<ProgramRecord, String> {
     let actual = hash_program(elf);
     if actual != expected {
         return Err(format!("its hash is {actual}, expected {expected}"));
     }
     let commitment =
-        gerdt_vm::Program::compute_commitment(elf).map_err(|error| error.to_string())?;
+        gerdt_vm::Program::compute_commitment(elf, max_version).map_err(
+            |error| match max_version {
+                // The reason is part of a receipt, and so of the state.
+                MachineVersion::V1 => error.format_for_version_1(),
+                _ => error.to_string(),
+            },
+        )?;
     Ok(ProgramRecord { uploader, length_bytes: elf.len() as u32, commitment })
 }

@@ -1,6 +1,5 @@
 //! Worker keys, registration and deposits.
 
-use crate::batches::validate_machine_version;
 use crate::ledger::*;
 use crate::scheduler::Pool;
 use crate::schema::AvailableWorkers;
@@ -64,7 +63,7 @@ impl Ledger<'_> {
         core_count: u32,
         machine_version: u32,
     ) -> PlanResult<'static> {
-        validate_machine_version(machine_version)?;
+        self.validate_machine_version(machine_version)?;
         validate_range("slot_count", slot_count.into(), 0..=MAX_SLOT_COUNT.into())?;
         if slot_count > 0 {
             validate_range("core_count", core_count.into(), 1..=slot_count.into())?;

@@ -6,7 +6,7 @@
 
 use crate::storage::{DataManifest, ShardCommitment};
 use crate::*;
-use gerdt_vm::Witness;
+use gerdt_vm::{MachineVersion, Witness};
 
 wire_types! {
     /// A trace in full, or the digest of one that is on the ledger (C4).
@@ -126,7 +126,22 @@ impl Action {
         let mut variant_index = [0];
         // The buffer is full after the first byte, which ends the serialization.
         _ = borsh::to_writer(&mut variant_index[..], self);
-        if variant_index[0] < VERSION_3_VARIANT_COUNT { 3 } else { 4 }
+        let is_known = variant_index[0] < VERSION_3_VARIANT_COUNT;
+        if is_known && self.get_min_machine_version() == MachineVersion::V1 { 3 } else { 4 }
+    }
+
+    /// Returns the first machine version that has the machine states in this action.
+    fn get_min_machine_version(&self) -> MachineVersion {
+        match self {
+            Self::Claim { trace: TraceReference::Full(trace), .. } => {
+                trace.terminal_state.get_min_version()
+            }
+            Self::Attest(ReplayStatement::Job { terminal_state, .. }) => {
+                terminal_state.get_min_version()
+            }
+            Self::Prove { witness, .. } => witness.get_min_version(),
+            _ => MachineVersion::V1,
+        }
     }
 
     /// Returns whether a second copy of this action can do no harm, so that it needs no expiry.

@@ -9,7 +9,7 @@ use crate::EXIT_SYSCALL;
 use crate::instruction::Register;
 use crate::instruction::opcode::*;
 pub use crate::instruction::register::*;
-use crate::layout::{PAGE_BYTES, PAYOUT_ADDRESS, PROGRAM_BASE};
+use crate::layout::{PAGE_BYTES, PROGRAM_BASE, v1::PAYOUT_ADDRESS};
 
 fn encode_fields(opcode: u32, funct3: u32, rd: Register, rs1: Register, rs2: Register) -> u32 {
     assert!(rd | rs1 | rs2 < 32, "registers {rd}, {rs1} and {rs2} must be below 32");
@@ -148,7 +148,7 @@ pub fn load_immediate(rd: Register, value: u64) -> Vec<u32> {
     [load_immediate(rd, high_bits as u64), vec![slli(rd, rd, 12), addi(rd, rd, low_bits)]].concat()
 }
 
-/// Returns 2 instructions that store the register `source` as the payout. They overwrite `t6`.
+/// Returns 2 instructions that store the register `source` as the payout of machine version 1. They overwrite `t6`.
 pub fn store_payout(source: Register) -> Vec<u32> {
     vec![lui(T6, (PAYOUT_ADDRESS >> 12) as u32), sd(source, T6, 0)]
 }
@@ -191,5 +191,13 @@ pub fn build_elf(code: &[u32], data: &[u8]) -> Vec<u8> {
         elf.resize(get_offset(address) as usize, 0);
         elf.extend(bytes);
     }
+    elf
+}
+
+/// As [`build_elf`], but for machine version 2. A word of `code` may hold two compressed instructions.
+pub fn build_extended_elf(code: &[u32], data: &[u8]) -> Vec<u8> {
+    const FLAGS_OFFSET: usize = 48;
+    let mut elf = build_elf(code, data);
+    elf[FLAGS_OFFSET] = (abi::EF_RISCV_RVC | abi::EF_RISCV_FLOAT_ABI_DOUBLE) as u8;
     elf
 }

@@ -6,10 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::instruction::register::SP;
 use crate::layout::*;
 use crate::merkle::{NodeCache, Page, ZERO_PAGE, ZeroMemory, get_level, pad_to_pages};
-use crate::{Cpu, DataCommitment, Hash, ProgramCommitment, Status};
+use crate::{Cpu, DataCommitment, Extension, Hash, MachineVersion, ProgramCommitment, Status};
 
-/// Version of the semantics, the layout and the hash formats.
-pub const MACHINE_VERSION: u32 = 1;
 /// Steps between checkpoints, unless the step limit needs more.
 pub const DEFAULT_STRIDE: u64 = 1 << 28;
 /// Maximum number of checkpoints in a trace.
@@ -36,7 +34,7 @@ pub fn compute_stride(step_limit: u64, min_stride: u64) -> u64 {
 pub struct MachineConfig {
     /// Maximum number of steps; at least 1.
     pub step_limit: u64,
-    /// Size of RAM (static data, heap and stack); a multiple of [`PAGE_BYTES`].
+    /// Size of RAM (static data and heap; in machine version 1 also the stack); a multiple of [`PAGE_BYTES`].
     pub memory_bytes: u64,
     #[serde(with = "hex")]
     #[schemars(with = "crate::HexSchema")]
@@ -120,8 +118,12 @@ impl InitialState {
             step_limit: config.step_limit,
             code_end: program.code_end,
             ram_end,
+            extension: None,
         };
-        cpu.registers[SP as usize] = ram_end;
+        match program.get_machine_version() {
+            MachineVersion::V1 => cpu.registers[SP as usize] = ram_end,
+            MachineVersion::V2 => cpu.extension = Some(Extension::default()),
+        }
 
         let mut parameters = Box::new(ZERO_PAGE);
         for (address, value) in [

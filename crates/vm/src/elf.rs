@@ -9,13 +9,15 @@ use elf::{
     segment::ProgramHeader,
 };
 
+use crate::MachineVersion;
 use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE};
 
-const COMPILER_FLAGS: &str = "-march=rv64im -mabi=lp64 -static";
+const COMPILER_FLAGS: &str = "-march=rv64gc -static";
 pub(crate) const MAX_PROGRAM_HEADER_COUNT: usize = 32;
 pub(crate) const PROGRAM_HEADER_BYTES: u64 = size_of::<elf::segment::Elf64_Phdr>() as u64;
 /// Toolchains list `zicsr` and `zifencei` for plain RV64IM code, in which they emit no instruction of either.
-const ACCEPTED_EXTENSIONS: [&str; 5] = ["i", "m", "zmmul", "zicsr", "zifencei"];
+const VERSION_1_EXTENSIONS: [&str; 5] = ["i", "m", "zmmul", "zicsr", "zifencei"];
+const VERSION_2_EXTENSIONS: [&str; 8] = ["a", "zaamo", "zalrsc", "f", "d", "c", "zca", "zcd"];
 
 /// Why an ELF file cannot be a guest program.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,8 +54,20 @@ pub enum ElfError {
         "writable segment at {address:#x} is below code_end {code_end:#x}, and code is immutable; link with the guest linker script"
     )]
     WritableCode { address: u64, code_end: u64 },
-    #[error("entry point {0:#x} is not a 4-byte-aligned address in an executable segment")]
-    InvalidEntry(u64),
+    #[error(
+        "entry point {address:#x} is not a {alignment}-byte-aligned address in an executable segment"
+    )]
+    InvalidEntry { address: u64, alignment: u64 },
+}
+
+impl ElfError {
+    /// Returns the message for a chain that admits only machine version 1.
+    pub fn format_for_version_1(&self) -> String {
+        match (self, self.to_string().strip_suffix(COMPILER_FLAGS)) {
+            (Self::Malformed(_), _) | (_, None) => self.to_string(),
+            (_, Some(start)) => format!("{start}-march=rv64im -mabi=lp64 -static"),
+        }
+    }
 }
 
 impl From<elf::ParseError> for ElfError {
@@ -72,6 +86,8 @@ pub(crate) struct Segment<'a> {
 
 /// The validated content of an ELF file.
 pub(crate) struct Executable<'a> {
+    pub version: MachineVersion,
+    pub program_headers: &'a [u8],
     pub segments: Vec<Segment<'a>>,
     pub entry: u64,
     pub code_end: u64,
@@ -80,11 +96,15 @@ pub(crate) struct Executable<'a> {
 
 type ElfFile<'a> = ElfBytes<'a, LittleEndian>;
 
-pub(crate) fn parse_executable(bytes: &[u8]) -> Result<Executable<'_>, ElfError> {
+pub(crate) fn parse_executable(
+    bytes: &[u8],
+    max_version: MachineVersion,
+) -> Result<Executable<'_>, ElfError> {
     validate_size(bytes.len())?;
     let file = ElfFile::minimal_parse(bytes)?;
     validate_header(&file.ehdr)?;
-    validate_attributes(&file)?;
+    let flags_version = select_version(list_flag_extensions(&file.ehdr), max_version)?;
+    let version = select_attribute_version(&file, max_version)?.max(flags_version);
     let segments = parse_segments(&file)?;
 
     let entry = file.ehdr.e_entry;
@@ -93,10 +113,11 @@ pub(crate) fn parse_executable(bytes: &[u8]) -> Result<Executable<'_>, ElfError>
         .clone()
         .next_back()
         .map_or(0, |segment| segment.end.next_multiple_of(PAGE_BYTES));
-    if !entry.is_multiple_of(4)
+    let alignment = version.get_instruction_alignment();
+    if !entry.is_multiple_of(alignment)
         || !code_segments.any(|segment| (segment.address..segment.end).contains(&entry))
     {
-        return Err(ElfError::InvalidEntry(entry));
+        return Err(ElfError::InvalidEntry { address: entry, alignment });
     }
     if code_end > PROGRAM_BASE + MAX_ELF_BYTES {
         return Err(ElfError::CodeOutOfRange(code_end));
@@ -107,7 +128,11 @@ pub(crate) fn parse_executable(bytes: &[u8]) -> Result<Executable<'_>, ElfError>
         return Err(ElfError::WritableCode { address: segment.address, code_end });
     }
     let image_end = segments.last().map_or(0, |segment| segment.end);
-    Ok(Executable { segments, entry, code_end, image_end })
+    // The parser has checked that the table lies in the file, and the entry point that it exists.
+    let table_bytes =
+        file.segments().map_or(0, |table| table.len()) * PROGRAM_HEADER_BYTES as usize;
+    let program_headers = &bytes[file.ehdr.e_phoff as usize..][..table_bytes];
+    Ok(Executable { version, program_headers, segments, entry, code_end, image_end })
 }
 
 fn validate_size(byte_count: usize) -> Result<(), ElfError> {
@@ -125,42 +150,56 @@ fn validate_header(header: &FileHeader<LittleEndian>) -> Result<(), ElfError> {
     if header.e_type != abi::ET_EXEC {
         return Err(ElfError::NotStatic);
     }
+    Ok(())
+}
+
+fn list_flag_extensions(header: &FileHeader<LittleEndian>) -> impl Iterator<Item = &'static str> {
     let extension_flags = [
         (abi::EF_RISCV_RVC, "c"),
         (abi::EF_RISCV_FLOAT_ABI_DOUBLE, "d"),
         (abi::EF_RISCV_FLOAT_ABI_SINGLE, "f"),
         (abi::EF_RISCV_RVE, "e"),
     ];
-    match extension_flags.into_iter().find(|(flag, _)| header.e_flags & flag != 0) {
-        Some((_, name)) => Err(ElfError::UnsupportedExtension(name.into())),
-        None => Ok(()),
-    }
+    extension_flags.into_iter().filter(|(flag, _)| header.e_flags & flag != 0).map(|(_, name)| name)
 }
 
-/// Checks the ISA string, such as `rv64i2p1_m2p0`. This is an early diagnostic only:
-/// without the attribute, an unsupported instruction traps when it is executed.
-fn validate_attributes(file: &ElfFile) -> Result<(), ElfError> {
+/// Returns the first version that has all `extensions`.
+fn select_version<'a>(
+    mut extensions: impl Iterator<Item = &'a str>,
+    max_version: MachineVersion,
+) -> Result<MachineVersion, ElfError> {
+    const MAX_NAME_LENGTH: usize = 32;
+    extensions.try_fold(MachineVersion::V1, |version, name| {
+        if VERSION_1_EXTENSIONS.contains(&name) {
+            Ok(version)
+        } else if VERSION_2_EXTENSIONS.contains(&name) && max_version >= MachineVersion::V2 {
+            Ok(MachineVersion::V2)
+        } else {
+            Err(ElfError::UnsupportedExtension(name.chars().take(MAX_NAME_LENGTH).collect()))
+        }
+    })
+}
+
+/// Returns the version for the ISA string, such as `rv64i2p1_m2p0`. Without that attribute,
+/// an unsupported instruction traps when it is executed.
+fn select_attribute_version(
+    file: &ElfFile,
+    max_version: MachineVersion,
+) -> Result<MachineVersion, ElfError> {
     /// `Tag_RISCV_arch` and the start of its value.
     const ISA_PREFIX: &str = "\x05rv64";
-    const MAX_NAME_LENGTH: usize = 32;
     let mut sections = file.section_headers().into_iter().flatten();
     let Some(section) = sections.find(|section| section.sh_type == abi::SHT_RISCV_ATTRIBUTES)
     else {
-        return Ok(());
+        return Ok(MachineVersion::V1);
     };
     let attributes = String::from_utf8_lossy(file.section_data(&section)?.0);
-    let unsupported_name = attributes
+    let extensions = attributes
         .split('\0')
         .filter_map(|attribute| attribute.split_once(ISA_PREFIX))
         .flat_map(|(_, extensions)| extensions.split('_'))
-        .map(strip_version)
-        .find(|name| !ACCEPTED_EXTENSIONS.contains(name));
-    match unsupported_name {
-        Some(name) => {
-            Err(ElfError::UnsupportedExtension(name.chars().take(MAX_NAME_LENGTH).collect()))
-        }
-        None => Ok(()),
-    }
+        .map(strip_version);
+    select_version(extensions, max_version)
 }
 
 /// Removes a version suffix such as `2p0`.

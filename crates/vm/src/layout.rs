@@ -2,10 +2,10 @@
 //!
 //! | Range | Content | Access |
 //! |---|---|---|
-//! | `0..PROGRAM_BASE` | null guard | none |
-//! | `PROGRAM_BASE..code_end` | code and constants | read, execute |
-//! | `code_end..ram_end` | `memory_bytes` of RAM: data, heap, stack | read, write |
-//! | `RESULT_BASE..OUTPUT_END` | result, payout, result length | read, write |
+//! | `0..code_start` | null guard | none |
+//! | `code_start..code_end` | code and constants; in version 2 also the runtime | read, execute |
+//! | `code_end..ram_end` | `memory_bytes` of RAM: data and heap; in version 1 also the stack | read, write |
+//! | [`v1`] or [`v2`] | result, payout, result length; in version 2 also the stack | read, write |
 //! | `INPUT_BASE..`, `PARAMETERS_BASE..`, `DATA_BASE..` | input, lengths, shared data | read |
 //!
 //! Every other address below [`ADDRESS_SPACE_BYTES`] reads as zero, so a load needs one compare.
@@ -18,18 +18,10 @@ pub const LEAF_BYTES: u64 = 256;
 /// Alignment of every region, and the unit of `memory_bytes`.
 pub const PAGE_BYTES: u64 = 4096;
 
-/// Link address of programs, and the lowest readable address.
+/// Link address of programs.
 pub const PROGRAM_BASE: u64 = 0x1_0000;
 /// ELF segments end at or below this address, so that the program image is one subtree.
 pub const MAX_IMAGE_END: u64 = 1 << 30;
-/// Start of the result's bytes.
-pub const RESULT_BASE: u64 = 0x4800_0000;
-/// Address of the payout: a `u64` in minor units, written by the guest.
-pub const PAYOUT_ADDRESS: u64 = RESULT_BASE + MAX_RESULT_BYTES;
-/// Address of the result's length in bytes: a `u64` written by the guest.
-pub const RESULT_LENGTH_ADDRESS: u64 = PAYOUT_ADDRESS + 8;
-/// End of the writable range that starts at [`RESULT_BASE`].
-pub const OUTPUT_END: u64 = PAYOUT_ADDRESS + PAGE_BYTES;
 /// Start of the job's input.
 pub const INPUT_BASE: u64 = 0x5000_0000;
 /// Start of the read-only page that describes the job to the guest.
@@ -38,7 +30,7 @@ pub const PARAMETERS_BASE: u64 = INPUT_BASE + MAX_INPUT_BYTES;
 pub const INPUT_LENGTH_ADDRESS: u64 = PARAMETERS_BASE;
 /// Address of the shared data's length in bytes (`u64`).
 pub const DATA_LENGTH_ADDRESS: u64 = PARAMETERS_BASE + 8;
-/// Address of `ram_end` (`u64`), which is also the initial stack pointer.
+/// Address of `ram_end` (`u64`).
 pub const RAM_END_ADDRESS: u64 = PARAMETERS_BASE + 16;
 /// Start of the shared read-only data file.
 pub const DATA_BASE: u64 = 0x6000_0000;
@@ -49,9 +41,45 @@ pub const MAX_ELF_BYTES: u64 = 4 << 20;
 pub const MAX_INPUT_BYTES: u64 = 64 << 10;
 /// Maximum size of the shared data file.
 pub const MAX_DATA_BYTES: u64 = 256 << 20;
-/// Maximum size of a result.
-pub const MAX_RESULT_BYTES: u64 = 4 << 20;
+/// Maximum size of a result in any machine version.
+pub const MAX_RESULT_BYTES: u64 = v2::MAX_RESULT_BYTES;
 /// Maximum `memory_bytes` of a job.
 pub const MAX_MEMORY_BYTES: u64 = 1 << 30;
 
-const _: () = assert!(PROGRAM_BASE + MAX_ELF_BYTES + MAX_MEMORY_BYTES < RESULT_BASE);
+/// The addresses of machine version 1.
+pub mod v1 {
+    /// Start of the result's bytes.
+    pub const RESULT_BASE: u64 = 0x4800_0000;
+    /// Maximum size of a result.
+    pub const MAX_RESULT_BYTES: u64 = 4 << 20;
+    /// Address of the payout, which the result's length follows.
+    pub const PAYOUT_ADDRESS: u64 = RESULT_BASE + MAX_RESULT_BYTES;
+    /// End of the writable range that starts at [`RESULT_BASE`].
+    pub const OUTPUT_END: u64 = PAYOUT_ADDRESS + super::PAGE_BYTES;
+}
+
+/// The addresses of machine version 2.
+pub mod v2 {
+    /// Start of the runtime's code, and the initial pc.
+    pub const RUNTIME_BASE: u64 = 0xc000;
+    /// Where an `ecall` of the program continues.
+    pub const SYSTEM_CALL_ENTRY: u64 = RUNTIME_BASE + 4;
+    /// Address of a copy of the ELF file's program headers, and end of the runtime's code.
+    pub const PROGRAM_HEADERS_ADDRESS: u64 = 0xf7e0;
+    /// Address of four `u64`: the ELF entry point, [`PROGRAM_HEADERS_ADDRESS`], the number of
+    /// program headers, and the end of the last segment.
+    pub const PROGRAM_INFO_ADDRESS: u64 = 0xffe0;
+    /// Lowest address of the stack. More than 900 MiB below it are not writable.
+    pub const STACK_BASE: u64 = 0x7b00_0000;
+    /// Start of the result's bytes, and end of the stack.
+    pub const RESULT_BASE: u64 = 0x7c00_0000;
+    /// Maximum size of a result.
+    pub const MAX_RESULT_BYTES: u64 = 32 << 20;
+    /// Address of the payout, which the result's length and the runtime's state follow.
+    pub const PAYOUT_ADDRESS: u64 = RESULT_BASE + MAX_RESULT_BYTES;
+    /// End of the writable range that starts at [`STACK_BASE`].
+    pub const OUTPUT_END: u64 = PAYOUT_ADDRESS + (256 << 10);
+}
+
+const _: () = assert!(PROGRAM_BASE + MAX_ELF_BYTES + MAX_MEMORY_BYTES < v1::RESULT_BASE);
+const _: () = assert!(DATA_BASE + MAX_DATA_BYTES < v2::STACK_BASE);

@@ -1,4 +1,4 @@
-//! The deterministic RV64IM machine on which jobs run: semantics, Merkle memory and witnesses.
+//! The deterministic RISC-V machine on which jobs run: semantics, Merkle memory and witnesses.
 //!
 //! [`execute_step`] defines the semantics once, over the [`Memory`] trait. [`Machine`] runs it on full
 //! memory and [`verify_step`] on the few leaves of a [`Witness`]. Another engine implements [`MemoryTree`]
@@ -26,6 +26,7 @@ mod config;
 mod data;
 mod disassembly;
 mod elf;
+pub mod float;
 mod hash;
 mod initial_memory;
 pub mod instruction;
@@ -40,11 +41,12 @@ mod proof;
 mod state;
 mod step;
 mod transfer;
+mod version;
 mod witness;
 
 pub use config::{
-    ConfigError, DEFAULT_STRIDE, MACHINE_VERSION, MAX_SEGMENT_COUNT, MachineConfig,
-    compute_initial_hash, compute_stride,
+    ConfigError, DEFAULT_STRIDE, MAX_SEGMENT_COUNT, MachineConfig, compute_initial_hash,
+    compute_stride,
 };
 pub use data::{DataCommitment, SharedData};
 pub use elf::ElfError;
@@ -60,9 +62,10 @@ pub use output::{compute_result_root, compute_state_hash, create_terminal_state,
 pub use payout::{Failure, MAX_PAYOUT};
 pub use program::{Program, ProgramCommitment};
 pub use proof::LeafProof;
-pub use state::{Cpu, Outcome, OutcomeError, Status, TerminalState, Trap};
+pub use state::{Cpu, Extension, Outcome, OutcomeError, Status, TerminalState, Trap};
 pub use step::{EXIT_SYSCALL, Memory, execute_step, split_access};
 pub use transfer::{
     ImportedState, StateError, compute_max_state_bytes, export_state, import_state,
 };
+pub use version::{MACHINE_VERSION, MachineVersion};
 pub use witness::{MAX_WITNESS_BYTES, Witness, WitnessError, create_witness, verify_step};

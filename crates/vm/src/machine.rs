@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use crate::layout::PAGE_BYTES;
 use crate::memory::PagedMemory;
-use crate::merkle::ZERO_PAGE;
+use crate::merkle::{MemoryTree, ZERO_PAGE};
 use crate::{
     ConfigError, Cpu, Hash, InitialMemory, MachineConfig, Program, SharedData, StateError, Status,
     TerminalState, Witness,
@@ -48,6 +48,11 @@ impl Machine {
     /// Returns the status, the step count, the pc and the registers.
     pub fn get_cpu(&self) -> &Cpu {
         &self.cpu
+    }
+
+    /// Returns the memory, whose hashes are up to date.
+    pub fn get_memory(&self) -> &impl MemoryTree {
+        &self.memory
     }
 
     /// Computes the state hash.

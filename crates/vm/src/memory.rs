@@ -1,9 +1,9 @@
 //! The reference machine's memory: copy-on-write pages over an [`InitialMemory`], rehashed incrementally.
 
-use crate::layout::{ADDRESS_SPACE_BYTES, PAGE_BYTES, PROGRAM_BASE};
+use crate::layout::{ADDRESS_SPACE_BYTES, PAGE_BYTES};
 use crate::merkle::{MemoryTree, NodeCache, Page};
 use crate::step::split_access;
-use crate::{Hash, InitialMemory, Instruction, Memory, decode_instruction};
+use crate::{Hash, InitialMemory, Memory};
 
 const PAGES_PER_TABLE: usize = 1024;
 
@@ -99,7 +99,8 @@ impl Memory for PagedMemory {
     }
 
     #[inline(always)]
-    fn fetch_instruction(&mut self, pc: u64) -> Instruction {
-        decode_instruction(self.initial.program.get_code()[(pc - PROGRAM_BASE) as usize / 4])
+    fn fetch_parcel(&mut self, address: u64) -> u32 {
+        self.initial.program.read_code(address, 2).expect("a job's code range is its program's")
+            as u32
     }
 }

@@ -1,7 +1,7 @@
 //! The state hash, the terminal state and the result, derived from a [`Cpu`] and its memory.
 
 use crate::hash::{DomainKey, create_domain_key, hash_value};
-use crate::layout::*;
+use crate::layout::{LEAF_BYTES, MAX_RESULT_BYTES, PAGE_BYTES, v1};
 use crate::merkle::{
     LeafTree, MemoryTree, NodeCache, ROOT_LEVEL, get_level, get_zero_hash, pad_to_pages,
 };
@@ -9,14 +9,19 @@ use crate::proof::{LeafProof, PartialMemory};
 use crate::{Cpu, Hash, Memory, Status, TerminalState};
 
 const RESULT_KEY: DomainKey = create_domain_key("gerdt machine 1 result");
-const RESULT_LEVEL: u32 = get_level(MAX_RESULT_BYTES);
+
+/// Returns the size to which a result is padded. It depends on no machine version, and so neither does the root.
+fn get_region_bytes(result_bytes: u64) -> u64 {
+    if result_bytes <= v1::MAX_RESULT_BYTES { v1::MAX_RESULT_BYTES } else { MAX_RESULT_BYTES }
+}
 
 /// Computes the `result_root` that binds exactly the bytes and the length of `result`.
 ///
 /// A `result` above [`MAX_RESULT_BYTES`] gets a root that no execution produces.
 pub fn compute_result_root(result: &[u8]) -> Hash {
     let region = pad_to_pages(result[..result.len().min(MAX_RESULT_BYTES as usize)].to_vec());
-    let region_root = NodeCache::from_bytes(0, &region).get_region_root(0, MAX_RESULT_BYTES);
+    let region_root =
+        NodeCache::from_bytes(0, &region).get_region_root(0, get_region_bytes(result.len() as u64));
     hash_result(region_root, result.len() as u64)
 }
 
@@ -37,7 +42,8 @@ pub fn create_terminal_state(cpu: &Cpu, tree: &impl LeafTree) -> Option<Terminal
 /// Returns the result's bytes, which are empty unless the machine has halted.
 pub fn read_result(cpu: &Cpu, tree: &impl MemoryTree) -> Vec<u8> {
     let result_bytes = create_terminal_state(cpu, tree).map_or(0, |state| state.result_bytes);
-    let page_indices = RESULT_BASE / PAGE_BYTES..(RESULT_BASE + result_bytes).div_ceil(PAGE_BYTES);
+    let result_base = cpu.get_version().get_result_base();
+    let page_indices = result_base / PAGE_BYTES..(result_base + result_bytes).div_ceil(PAGE_BYTES);
     let mut result =
         page_indices.map(|index| *tree.get_page(index)).collect::<Vec<_>>().into_flattened();
     result.truncate(result_bytes as usize);
@@ -57,16 +63,21 @@ impl<F: FnMut(u64) -> LeafProof> PartialMemory<F> {
     }
 
     fn create_terminal_state(&mut self, cpu: &Cpu) -> Option<TerminalState> {
+        let version = cpu.get_version();
         let (payout, result_bytes, region_root) = match cpu.status {
             Status::Running => return None,
-            Status::Trapped(_) | Status::StepLimit => (0, 0, get_zero_hash(RESULT_LEVEL)),
+            Status::Trapped(_) | Status::StepLimit => {
+                (0, 0, get_zero_hash(get_level(get_region_bytes(0))))
+            }
             Status::Halted => {
                 // An oversized length traps at exit, so only an imported, fabricated state has one.
-                let result_bytes = self.load(RESULT_LENGTH_ADDRESS, 8).min(MAX_RESULT_BYTES);
+                let result_bytes = self
+                    .load(version.get_result_length_address(), 8)
+                    .min(version.get_max_result_bytes());
                 (
-                    self.load(PAYOUT_ADDRESS, 8),
+                    self.load(version.get_payout_address(), 8),
                     result_bytes,
-                    self.compute_truncated_root(result_bytes),
+                    self.compute_truncated_root(version.get_result_base(), result_bytes),
                 )
             }
         };
@@ -82,13 +93,14 @@ impl<F: FnMut(u64) -> LeafProof> PartialMemory<F> {
 
     /// Computes the result region's root as if every byte from offset `result_bytes` on were zero.
     /// One proof suffices: zero the tail of the result's last leaf and every sibling to its right.
-    fn compute_truncated_root(&mut self, result_bytes: u64) -> Hash {
-        let index = (RESULT_BASE + result_bytes.saturating_sub(1)) / LEAF_BYTES;
+    fn compute_truncated_root(&mut self, result_base: u64, result_bytes: u64) -> Hash {
+        let root_level = get_level(get_region_bytes(result_bytes));
+        let index = (result_base + result_bytes.saturating_sub(1)) / LEAF_BYTES;
         let mut proof = self.get_proof(index).clone();
-        proof.bytes[(RESULT_BASE + result_bytes - index * LEAF_BYTES) as usize..].fill(0);
-        for level in (0..RESULT_LEVEL).filter(|level| (index >> level).is_multiple_of(2)) {
+        proof.bytes[(result_base + result_bytes - index * LEAF_BYTES) as usize..].fill(0);
+        for level in (0..root_level).filter(|level| (index >> level).is_multiple_of(2)) {
             proof.siblings[level as usize] = get_zero_hash(level);
         }
-        proof.compute_path()[RESULT_LEVEL as usize]
+        proof.compute_path()[root_level as usize]
     }
 }

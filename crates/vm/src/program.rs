@@ -5,11 +5,15 @@ use std::{collections::BTreeMap, fmt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Hash;
 use crate::elf::{ElfError, MAX_PROGRAM_HEADER_COUNT, PROGRAM_HEADER_BYTES, parse_executable};
-use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE};
+use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE, v2};
 use crate::merkle::{MemoryTree, NodeCache, Page, ZERO_PAGE, ZeroMemory};
 use crate::step::split_access;
+use crate::{Hash, MachineVersion};
+
+/// The code that starts a program of machine version 2 and handles its system calls.
+const RUNTIME: &[u8] = include_bytes!("runtime.bin");
+const _: () = assert!(v2::RUNTIME_BASE + RUNTIME.len() as u64 <= v2::PROGRAM_HEADERS_ADDRESS);
 
 /// What the ledger needs of a program to derive c_0 (C3).
 #[derive(
@@ -36,55 +40,78 @@ pub struct ProgramCommitment {
     pub static_bytes: u64,
 }
 
-/// A validated RV64IM executable, hashed once for all jobs.
+impl ProgramCommitment {
+    /// Only a program of version 2 starts in the runtime, below [`PROGRAM_BASE`].
+    pub fn get_machine_version(&self) -> MachineVersion {
+        if self.entry < PROGRAM_BASE { MachineVersion::V2 } else { MachineVersion::V1 }
+    }
+}
+
+/// A validated executable, hashed once for all jobs.
 pub struct Program {
     commitment: ProgramCommitment,
-    code: Vec<u32>,
+    /// The bytes of the code range.
+    code: Vec<u8>,
     pages: BTreeMap<u64, Box<Page>>,
     nodes: NodeCache,
 }
 
 impl Program {
-    /// Loads an untrusted static ELF executable.
+    /// Loads an untrusted static ELF executable for the first machine version that has its instructions.
     pub fn from_elf(elf: &[u8]) -> Result<Self, ElfError> {
-        let mut program = Self::load_image(elf)?;
-        program.code = (PROGRAM_BASE / PAGE_BYTES..program.commitment.code_end / PAGE_BYTES)
-            .flat_map(|index| program.get_page(index).as_chunks().0)
-            .map(|bytes| u32::from_le_bytes(*bytes))
-            .collect();
+        let mut program = Self::load_image(elf, MachineVersion::V2)?;
+        let code_start = program.commitment.get_machine_version().get_code_start();
+        program.code = (code_start / PAGE_BYTES..program.commitment.code_end / PAGE_BYTES)
+            .map(|index| *program.get_page(index))
+            .collect::<Vec<_>>()
+            .into_flattened();
         Ok(program)
     }
 
-    /// Returns the commitment of an untrusted ELF file. Its time depends on the pages that the file
-    /// initializes, not on the sizes that it declares.
-    pub fn compute_commitment(elf: &[u8]) -> Result<ProgramCommitment, ElfError> {
-        Ok(Self::load_image(elf)?.commitment)
+    /// Returns the commitment of an untrusted ELF file of at most `max_version`.
+    /// Its time depends on the pages that the file initializes, not on the sizes that it declares.
+    pub fn compute_commitment(
+        elf: &[u8],
+        max_version: MachineVersion,
+    ) -> Result<ProgramCommitment, ElfError> {
+        Ok(Self::load_image(elf, max_version)?.commitment)
     }
 
     /// Returns the most pages that an ELF file of `elf_bytes` can initialize. Each segment may map
     /// the whole file, and straddle a page boundary at both ends.
     pub fn get_max_page_count(elf_bytes: u64) -> u64 {
         let segment_count = (elf_bytes / PROGRAM_HEADER_BYTES).min(MAX_PROGRAM_HEADER_COUNT as u64);
-        (segment_count * elf_bytes).min(MAX_ELF_BYTES) / PAGE_BYTES + 2 * segment_count
+        let runtime_page_count = (PROGRAM_BASE - v2::RUNTIME_BASE) / PAGE_BYTES;
+        (segment_count * elf_bytes).min(MAX_ELF_BYTES) / PAGE_BYTES
+            + 2 * segment_count
+            + runtime_page_count
     }
 
     /// Returns the program without its `code`.
-    fn load_image(elf: &[u8]) -> Result<Self, ElfError> {
-        let executable = parse_executable(elf)?;
+    fn load_image(elf: &[u8], max_version: MachineVersion) -> Result<Self, ElfError> {
+        let executable = parse_executable(elf, max_version)?;
         let mut pages = BTreeMap::new();
-        for segment in &executable.segments {
-            for (page_index, offset, range) in
-                split_access(segment.address, segment.bytes.len(), PAGE_BYTES)
-            {
+        let mut write_bytes = |address, bytes: &[u8]| {
+            for (page_index, offset, range) in split_access(address, bytes.len(), PAGE_BYTES) {
                 let page = pages.entry(page_index).or_insert_with(|| Box::new(ZERO_PAGE));
-                page[offset..][..range.len()].copy_from_slice(&segment.bytes[range]);
+                page[offset..][..range.len()].copy_from_slice(&bytes[range]);
             }
+        };
+        executable.segments.iter().for_each(|segment| write_bytes(segment.address, segment.bytes));
+        let mut entry = executable.entry;
+        if executable.version == MachineVersion::V2 {
+            let header_count = executable.program_headers.len() as u64 / PROGRAM_HEADER_BYTES;
+            let info = [entry, v2::PROGRAM_HEADERS_ADDRESS, header_count, executable.image_end];
+            write_bytes(v2::RUNTIME_BASE, RUNTIME);
+            write_bytes(v2::PROGRAM_HEADERS_ADDRESS, executable.program_headers);
+            write_bytes(v2::PROGRAM_INFO_ADDRESS, info.map(u64::to_le_bytes).as_flattened());
+            entry = v2::RUNTIME_BASE;
         }
         let mut nodes = NodeCache::default();
         nodes.update_pages(pages.iter().map(|(index, page)| (*index, &**page)), &ZeroMemory);
         let commitment = ProgramCommitment {
             image_root: nodes.get_region_root(0, MAX_IMAGE_END),
-            entry: executable.entry,
+            entry,
             code_end: executable.code_end,
             static_bytes: executable.image_end.saturating_sub(executable.code_end),
         };
@@ -96,10 +123,13 @@ impl Program {
         self.commitment
     }
 
-    /// Returns the instruction words of `PROGRAM_BASE..code_end`.
-    #[inline]
-    pub fn get_code(&self) -> &[u32] {
-        &self.code
+    /// Reads 1 to 8 bytes at `address`, zero-extended, if all lie in the code range, which is immutable.
+    #[inline(always)]
+    pub fn read_code(&self, address: u64, byte_count: usize) -> Option<u64> {
+        let offset = address.checked_sub(self.commitment.get_machine_version().get_code_start())?;
+        let mut bytes = [0; 8];
+        bytes[..byte_count].copy_from_slice(self.code.get(offset as usize..)?.get(..byte_count)?);
+        Some(u64::from_le_bytes(bytes))
     }
 
     /// Returns the pages that the ELF file initializes, by ascending page index.

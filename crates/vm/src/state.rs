@@ -3,16 +3,20 @@
 //! A running state hashes as [`Cpu::compute_hash`]. A terminal state hashes as
 //! [`TerminalState::compute_hash`], so that the ledger reads an outcome without any memory proof (C3).
 
+use std::io::{self, Read};
 use std::{fmt, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::MachineVersion;
 use crate::hash::{DomainKey, Hash, create_domain_key, hash_value};
-use crate::layout::{ADDRESS_SPACE_BYTES, MAX_RESULT_BYTES, OUTPUT_END, PROGRAM_BASE, RESULT_BASE};
+use crate::layout::{ADDRESS_SPACE_BYTES, MAX_RESULT_BYTES, v1, v2};
 
 const MACHINE_KEY: DomainKey = create_domain_key("gerdt machine 1 state");
 const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
+/// Precedes the encoding of a [`Cpu`] with an [`Extension`]. No [`Status`] starts with this byte.
+const EXTENSION_MARKER: u8 = 0x82;
 
 /// Why a guest failed. The pc stays at the instruction that trapped.
 #[derive(
@@ -33,7 +37,7 @@ const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
 pub enum Trap {
     #[error("pc is misaligned or outside the code range")]
     FetchFault,
-    #[error("instruction is not in RV64IM")]
+    #[error("illegal instruction")]
     IllegalInstruction,
     #[error("load from an unreadable address")]
     LoadFault,
@@ -43,10 +47,19 @@ pub enum Trap {
     Breakpoint,
     #[error("ecall with a7 other than 93 (exit)")]
     UnsupportedSyscall,
-    #[error("result length exceeds {MAX_RESULT_BYTES} bytes")]
+    #[error(
+        "result length exceeds the limit of {} bytes ({} in machine version 1)",
+        v2::MAX_RESULT_BYTES,
+        v1::MAX_RESULT_BYTES
+    )]
     ResultTooLarge,
     #[error("exit code {0}")]
     ExitCode(i64),
+    #[error("stack exceeds {} bytes", v2::RESULT_BASE - v2::STACK_BASE)]
+    StackOverflow,
+    /// The runtime of machine version 2 has failed the job with this code.
+    #[error("runtime failure {0}")]
+    Runtime(u64),
 }
 
 /// Whether the machine runs. Every other status is terminal and maps to itself (C2).
@@ -73,6 +86,16 @@ pub enum Status {
     StepLimit,
 }
 
+impl Status {
+    /// Returns the first machine version that has this status.
+    pub fn get_min_version(self) -> MachineVersion {
+        match self {
+            Self::Trapped(Trap::StackOverflow | Trap::Runtime(_)) => MachineVersion::V2,
+            _ => MachineVersion::V1,
+        }
+    }
+}
+
 impl fmt::Display for Status {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -84,10 +107,11 @@ impl fmt::Display for Status {
     }
 }
 
-/// Everything that a step depends on, except memory. Any value of any field is a valid input to a step (C2).
+/// The registers that machine version 2 adds.
 #[derive(
     Clone,
     Debug,
+    Default,
     PartialEq,
     Eq,
     Hash,
@@ -97,6 +121,19 @@ impl fmt::Display for Status {
     Deserialize,
     schemars::JsonSchema,
 )]
+pub struct Extension {
+    /// `f0..f31`.
+    pub float_registers: [u64; 32],
+    /// `fflags` in the low 5 bits, and `frm` in the high 3.
+    pub fcsr: u8,
+    /// The address of the latest `lr`, or zero after an `sc`.
+    pub reservation: u64,
+    /// Where `mret` continues.
+    pub return_pc: u64,
+}
+
+/// Everything that a step depends on, except memory. Any value of any field is a valid input to a step (C2).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, schemars::JsonSchema)]
 pub struct Cpu {
     pub status: Status,
     /// Instructions executed, including one that halted or trapped.
@@ -109,24 +146,64 @@ pub struct Cpu {
     pub code_end: u64,
     /// End of RAM.
     pub ram_end: u64,
+    /// Present exactly in machine version 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extension: Option<Extension>,
+}
+
+/// Version 1 encodes only its own fields. Version 2 puts a marker before them and the extension after them.
+impl BorshSerialize for Cpu {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { status, step_count, pc, registers, step_limit, code_end, ram_end, extension } =
+            self;
+        let fields = (status, step_count, pc, registers, step_limit, code_end, ram_end);
+        match extension {
+            None => borsh::to_writer(writer, &fields),
+            Some(extension) => borsh::to_writer(writer, &(EXTENSION_MARKER, fields, extension)),
+        }
+    }
+}
+
+impl BorshDeserialize for Cpu {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first_byte = [u8::deserialize_reader(reader)?];
+        let has_extension = first_byte == [EXTENSION_MARKER];
+        let reader = &mut first_byte[usize::from(has_extension)..].chain(reader);
+        let (status, step_count, pc, registers, step_limit, code_end, ram_end) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let extension = has_extension.then(|| Extension::deserialize_reader(reader)).transpose()?;
+        Ok(Self { status, step_count, pc, registers, step_limit, code_end, ram_end, extension })
+    }
 }
 
 impl Cpu {
+    #[inline(always)]
+    pub fn get_version(&self) -> MachineVersion {
+        if self.extension.is_some() { MachineVersion::V2 } else { MachineVersion::V1 }
+    }
+
     /// Hashes the whole machine. While it runs, this is the state hash.
     pub fn compute_hash(&self, memory_root: &Hash) -> Hash {
         hash_value(&MACHINE_KEY, &(self, memory_root))
     }
 
-    /// Whether `pc` addresses an instruction.
+    /// Whether `byte_count` bytes of an instruction can be fetched at `pc`.
     #[inline]
-    pub fn can_fetch(&self) -> bool {
-        self.pc.is_multiple_of(4) && self.pc < self.code_end && self.can_load(self.pc, 4)
+    pub fn can_fetch(&self, byte_count: u64) -> bool {
+        let alignment = self.get_version().get_instruction_alignment();
+        self.pc.is_multiple_of(alignment)
+            && self.can_load(self.pc, byte_count)
+            && self.pc + byte_count.saturating_sub(alignment) < self.code_end
     }
 
     /// Whether the guest may read `byte_count` bytes at `address`.
     #[inline]
     pub fn can_load(&self, address: u64, byte_count: u64) -> bool {
-        contains_access(PROGRAM_BASE..ADDRESS_SPACE_BYTES, address, byte_count)
+        contains_access(
+            self.get_version().get_code_start()..ADDRESS_SPACE_BYTES,
+            address,
+            byte_count,
+        )
     }
 
     /// Whether the guest may write `byte_count` bytes at `address`.
@@ -140,10 +217,10 @@ impl Cpu {
                 .any(|range| contains_access(range, address, byte_count))
     }
 
-    /// Returns RAM and the output range.
+    /// Returns RAM and the range that holds the result.
     #[inline]
     pub fn get_writable_ranges(&self) -> [Range<u64>; 2] {
-        [self.code_end..self.ram_end, RESULT_BASE..OUTPUT_END]
+        [self.code_end..self.ram_end, self.get_version().get_fixed_writable_range()]
     }
 }
 
@@ -216,6 +293,14 @@ impl TerminalState {
     /// Computes the state hash, which is a trace's last checkpoint.
     pub fn compute_hash(&self) -> Hash {
         hash_value(&TERMINAL_KEY, self)
+    }
+
+    /// Returns the first machine version whose jobs can have this status and result length.
+    pub fn get_min_version(&self) -> MachineVersion {
+        match self.result_bytes {
+            ..=v1::MAX_RESULT_BYTES => self.status.get_min_version(),
+            _ => MachineVersion::V2,
+        }
     }
 
     /// Validates the fields and returns those that the ledger settles.

@@ -4,10 +4,14 @@
 
 use std::ops::Range;
 
-use crate::instruction::register::{A0, A7};
-use crate::instruction::{Condition, Instruction, Operation, Register, decode_instruction};
-use crate::layout::{MAX_RESULT_BYTES, RESULT_LENGTH_ADDRESS};
-use crate::{Cpu, Status, Trap};
+use crate::float::{Format, Rounding};
+use crate::instruction::register::{A0, A7, F0, SP};
+use crate::instruction::{
+    AtomicOperation, Condition, Csr, CsrInstruction, CsrOperation, FloatInstruction, Instruction,
+    Operation, Register,
+};
+use crate::layout::{PROGRAM_BASE, v2};
+use crate::{Cpu, Extension, MachineVersion, Status, Trap};
 
 /// The value of `a7` with which `ecall` exits, as on Linux.
 pub const EXIT_SYSCALL: u64 = 93;
@@ -22,10 +26,10 @@ pub trait Memory {
     /// Writes the low `byte_count` bytes of `value` at `address`.
     fn store(&mut self, address: u64, byte_count: usize, value: u64);
 
-    /// Reads and decodes the instruction at `pc`.
+    /// Reads the 16 bits at `address`, which is even and in the code range.
     #[inline(always)]
-    fn fetch_instruction(&mut self, pc: u64) -> Instruction {
-        decode_instruction(self.load(pc, 4) as u32)
+    fn fetch_parcel(&mut self, address: u64) -> u32 {
+        self.load(address, 2) as u32
     }
 }
 
@@ -68,9 +72,9 @@ pub fn execute_step(cpu: &mut Cpu, memory: &mut impl Memory) {
 /// Returns the next pc, or a terminal status with registers and memory unchanged.
 #[inline(always)]
 fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, Status> {
-    trap_unless(cpu.can_fetch(), Trap::FetchFault)?;
-    let (pc, next_pc) = (cpu.pc, cpu.pc + 4);
-    match memory.fetch_instruction(pc) {
+    let (bits, length) = fetch_encoding(cpu, memory)?;
+    let (pc, next_pc) = (cpu.pc, cpu.pc + length);
+    match cpu.get_version().decode_instruction(bits) {
         Instruction::Lui { rd, immediate } => cpu.set_register(rd, immediate as u64),
         Instruction::Auipc { rd, immediate } => cpu.set_register(rd, add_offset(pc, immediate)),
         Instruction::Jal { rd, offset } => {
@@ -91,15 +95,16 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             let address = compute_data_address(cpu.get_register(rs1), offset);
             trap_unless(cpu.can_load(address, byte_count.into()), Trap::LoadFault)?;
             let value = memory.load(address, byte_count.into());
-            let shift = 64 - 8 * byte_count;
-            cpu.set_register(
-                rd,
-                if is_signed { ((value << shift) as i64 >> shift) as u64 } else { value },
-            );
+            let value = match byte_count {
+                4 if rd >= F0 => Format::Single.box_value(value),
+                _ if is_signed => extend_sign(value, byte_count),
+                _ => value,
+            };
+            cpu.set_register(rd, value);
         }
         Instruction::Store { byte_count, rs1, rs2, offset } => {
             let address = compute_data_address(cpu.get_register(rs1), offset);
-            trap_unless(cpu.can_store(address, byte_count.into()), Trap::StoreFault)?;
+            validate_store(cpu, address, byte_count)?;
             memory.store(address, byte_count.into(), cpu.get_register(rs2));
         }
         Instruction::OpImm { operation, rd, rs1, immediate } => {
@@ -111,7 +116,32 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
                 operation.compute_value(cpu.get_register(rs1), cpu.get_register(rs2)),
             );
         }
+        Instruction::Float(instruction) => {
+            let operands = instruction.sources.map(|register| cpu.get_register(register));
+            let fcsr = &mut cpu.get_extension().fcsr;
+            let rounding =
+                instruction.get_rounding(*fcsr).ok_or(Status::Trapped(Trap::IllegalInstruction))?;
+            let (value, flags) =
+                instruction.operation.compute_value(instruction.format, operands, rounding);
+            *fcsr |= flags;
+            cpu.set_register(instruction.rd, value);
+        }
+        Instruction::Atomic { operation, byte_count, rd, rs1, rs2 } => {
+            let operands = [rs1, rs2].map(|register| cpu.get_register(register));
+            let value = operation.execute_access(byte_count, operands, cpu, memory)?;
+            cpu.set_register(rd, value);
+        }
+        Instruction::Csr(instruction) => {
+            let operand = cpu.get_register(instruction.rs1);
+            let value = instruction.update_fcsr(&mut cpu.get_extension().fcsr, operand);
+            cpu.set_register(instruction.rd, value);
+        }
         Instruction::Fence => {}
+        Instruction::Ecall if cpu.get_version() == MachineVersion::V2 && pc >= PROGRAM_BASE => {
+            cpu.get_extension().return_pc = next_pc;
+            return Ok(v2::SYSTEM_CALL_ENTRY);
+        }
+        Instruction::Mret => return Ok(cpu.get_extension().return_pc),
         Instruction::Ecall => {
             validate_exit(cpu, memory)?;
             return Err(Status::Halted);
@@ -122,11 +152,44 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
     Ok(next_pc)
 }
 
+/// Returns the encoding of the instruction at the pc, and its length in bytes.
+#[inline(always)]
+pub(crate) fn fetch_encoding(cpu: &Cpu, memory: &mut impl Memory) -> Result<(u32, u64), Status> {
+    trap_unless(cpu.can_fetch(2), Trap::FetchFault)?;
+    let parcel = memory.fetch_parcel(cpu.pc);
+    if cpu.get_version().get_instruction_length(parcel) == 2 {
+        return Ok((parcel, 2));
+    }
+    trap_unless(cpu.can_fetch(4), Trap::FetchFault)?;
+    Ok((parcel | memory.fetch_parcel(cpu.pc + 2) << 16, 4))
+}
+
+#[inline(always)]
+fn validate_store(cpu: &Cpu, address: u64, byte_count: u8) -> Result<(), Status> {
+    if cpu.can_store(address, byte_count.into()) {
+        return Ok(());
+    }
+    let is_overflow = cpu.get_version() == MachineVersion::V2
+        && (cpu.ram_end..v2::STACK_BASE).contains(&cpu.get_register(SP));
+    Err(Status::Trapped(if is_overflow { Trap::StackOverflow } else { Trap::StoreFault }))
+}
+
 fn validate_exit(cpu: &Cpu, memory: &mut impl Memory) -> Result<(), Status> {
-    let exit_code = cpu.get_register(A0) as i64;
-    trap_unless(cpu.get_register(A7) == EXIT_SYSCALL, Trap::UnsupportedSyscall)?;
-    trap_unless(exit_code == 0, Trap::ExitCode(exit_code))?;
-    trap_unless(memory.load(RESULT_LENGTH_ADDRESS, 8) <= MAX_RESULT_BYTES, Trap::ResultTooLarge)
+    let (version, code) = (cpu.get_version(), cpu.get_register(A0));
+    let other_call_trap = match version {
+        MachineVersion::V1 => Trap::UnsupportedSyscall,
+        MachineVersion::V2 => Trap::Runtime(code),
+    };
+    trap_unless(cpu.get_register(A7) == EXIT_SYSCALL, other_call_trap)?;
+    trap_unless(code == 0, Trap::ExitCode(code as i64))?;
+    let result_bytes = memory.load(version.get_result_length_address(), 8);
+    trap_unless(result_bytes <= version.get_max_result_bytes(), Trap::ResultTooLarge)
+}
+
+#[inline(always)]
+fn extend_sign(value: u64, byte_count: u8) -> u64 {
+    let shift = 64 - 8 * byte_count;
+    ((value << shift) as i64 >> shift) as u64
 }
 
 #[inline(always)]
@@ -146,16 +209,103 @@ fn compute_data_address(base: u64, offset: i32) -> u64 {
 }
 
 impl Cpu {
+    /// Returns the registers of machine version 2. Only its instructions need them.
+    #[inline(always)]
+    pub fn get_extension(&mut self) -> &mut Extension {
+        self.extension.as_mut().expect("only version 2 decodes instructions of the extensions")
+    }
+
     #[inline(always)]
     fn get_register(&self, register: Register) -> u64 {
-        if register == 0 { 0 } else { self.registers[register as usize] }
+        match (register, &self.extension) {
+            (0, _) => 0,
+            (F0.., Some(extension)) => extension.float_registers[usize::from(register - F0)],
+            _ => self.registers[usize::from(register)],
+        }
     }
 
     #[inline(always)]
     fn set_register(&mut self, register: Register, value: u64) {
-        if register != 0 {
-            self.registers[register as usize] = value;
+        match register {
+            0 => {}
+            F0.. => self.get_extension().float_registers[usize::from(register - F0)] = value,
+            _ => self.registers[usize::from(register)] = value,
         }
+    }
+}
+
+impl FloatInstruction {
+    /// Returns the rounding mode, or `None` if the instruction is illegal with this `fcsr`.
+    #[inline(always)]
+    pub fn get_rounding(&self, fcsr: u8) -> Option<Rounding> {
+        self.rounding.or_else(|| Rounding::from_bits(fcsr >> Csr::Frm.get_mask().trailing_zeros()))
+    }
+}
+
+impl Csr {
+    /// Returns the bits of `fcsr` that this CSR names.
+    pub const fn get_mask(self) -> u8 {
+        match self {
+            Self::Fflags => 0x1f,
+            Self::Frm => 0xe0,
+            Self::Fcsr => 0xff,
+        }
+    }
+}
+
+impl CsrInstruction {
+    /// Updates `fcsr` given the value of `rs1`, and returns the CSR's previous value.
+    #[inline(always)]
+    pub fn update_fcsr(&self, fcsr: &mut u8, rs1_value: u64) -> u64 {
+        let mask = self.csr.get_mask();
+        let bits = (rs1_value as u8 | self.immediate) << mask.trailing_zeros() & mask;
+        let previous = *fcsr;
+        *fcsr = match self.operation {
+            CsrOperation::Write => previous & !mask | bits,
+            CsrOperation::Set => previous | bits,
+            CsrOperation::Clear => previous & !bits,
+        };
+        ((previous & mask) >> mask.trailing_zeros()).into()
+    }
+}
+
+impl AtomicOperation {
+    /// Accesses memory for the values of `rs1` and `rs2`, and returns that of `rd`. A trap changes nothing.
+    ///
+    /// The address may be unaligned. An `sc` needs a writable address even if it fails.
+    pub fn execute_access(
+        self,
+        byte_count: u8,
+        [base, source]: [u64; 2],
+        cpu: &mut Cpu,
+        memory: &mut impl Memory,
+    ) -> Result<u64, Status> {
+        let address = compute_data_address(base, 0);
+        match self {
+            Self::Lr => trap_unless(cpu.can_load(address, byte_count.into()), Trap::LoadFault)?,
+            _ => validate_store(cpu, address, byte_count)?,
+        }
+        let old = extend_sign(memory.load(address, byte_count.into()), byte_count);
+        let (source, reservation) =
+            (extend_sign(source, byte_count), &mut cpu.get_extension().reservation);
+        let new = match self {
+            Self::Lr => {
+                *reservation = address;
+                return Ok(old);
+            }
+            Self::Sc if std::mem::take(reservation) != address => return Ok(1),
+            Self::Sc | Self::Swap => source,
+            Self::Add => old.wrapping_add(source),
+            Self::Xor => old ^ source,
+            Self::And => old & source,
+            Self::Or => old | source,
+            Self::Min => (old as i64).min(source as i64) as u64,
+            Self::Max => (old as i64).max(source as i64) as u64,
+            Self::Minu => old.min(source),
+            Self::Maxu => old.max(source),
+        };
+        memory.store(address, byte_count.into(), new);
+        Ok(if self == Self::Sc { 0 } else { old })
     }
 }
 

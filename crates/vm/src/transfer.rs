@@ -1,17 +1,14 @@
 //! Export and import of a full state, for segment replay (D5).
 //!
-//! The format is the borsh encoding of the version, the [`Cpu`], and the non-zero writable leaves by
+//! The format is the borsh encoding of the machine version, the [`Cpu`], and the non-zero writable leaves by
 //! ascending index. Read-only memory is not sent: the receiver has it from the job.
 
 use borsh::BorshDeserialize;
 
-use crate::Cpu;
-use crate::layout::{LEAF_BYTES, OUTPUT_END, PAGE_BYTES, RESULT_BASE};
+use crate::layout::{LEAF_BYTES, PAGE_BYTES};
 use crate::merkle::{Leaf, LeafTree, MemoryTree, PAGE_LEVEL, get_zero_hash};
+use crate::{Cpu, MachineVersion};
 
-const FORMAT_VERSION: u32 = 1;
-/// The version, the largest [`Cpu`] and the leaf count.
-const MAX_HEADER_BYTES: u64 = 4 + 306 + 4;
 const ZERO_LEAF: Leaf = [0; _];
 
 /// Why bytes are not a state of the job.
@@ -19,7 +16,7 @@ const ZERO_LEAF: Leaf = [0; _];
 pub enum StateError {
     #[error("state has {size_bytes} bytes, above the job's limit of {limit_bytes}")]
     TooLarge { size_bytes: u64, limit_bytes: u64 },
-    #[error("state has format version {0}, expected {FORMAT_VERSION}")]
+    #[error("state has format version {0}, which is not the job's machine version")]
     UnsupportedVersion(u32),
     #[error("state is malformed: {0}")]
     Malformed(String),
@@ -39,9 +36,14 @@ pub struct ImportedState<'a> {
 }
 
 /// Returns the maximum size of an exported state of a job with `memory_bytes` of RAM.
-pub const fn compute_max_state_bytes(memory_bytes: u64) -> u64 {
-    let leaf_count = memory_bytes / LEAF_BYTES + (OUTPUT_END - RESULT_BASE) / LEAF_BYTES;
-    leaf_count.saturating_mul(4 + LEAF_BYTES).saturating_add(MAX_HEADER_BYTES)
+pub const fn compute_max_state_bytes(version: MachineVersion, memory_bytes: u64) -> u64 {
+    let max_cpu_bytes = match version {
+        MachineVersion::V1 => 306,
+        MachineVersion::V2 => 580,
+    };
+    let fixed_range = version.get_fixed_writable_range();
+    let leaf_count = memory_bytes / LEAF_BYTES + (fixed_range.end - fixed_range.start) / LEAF_BYTES;
+    leaf_count.saturating_mul(4 + LEAF_BYTES).saturating_add(4 + max_cpu_bytes + 4)
 }
 
 /// Encodes the state that `cpu`, which must have a job's limits, and `tree` form.
@@ -55,7 +57,7 @@ pub fn export_state(cpu: &Cpu, tree: &impl MemoryTree) -> Vec<u8> {
         .map(|index| (index as u32, tree.get_leaf(index)))
         .filter(|(_, leaf)| **leaf != ZERO_LEAF)
         .collect();
-    borsh::to_vec(&(FORMAT_VERSION, cpu, leaves)).expect("writing to a Vec cannot fail")
+    borsh::to_vec(&(cpu.get_version() as u32, cpu, leaves)).expect("writing to a Vec cannot fail")
 }
 
 /// Decodes untrusted `bytes` as a state of the job that starts at `initial_cpu`. Each state has one encoding.
@@ -64,15 +66,20 @@ pub fn import_state<'a>(
     initial_cpu: &Cpu,
 ) -> Result<ImportedState<'a>, StateError> {
     let size_bytes = bytes.len() as u64;
-    let limit_bytes = compute_max_state_bytes(initial_cpu.ram_end - initial_cpu.code_end);
+    let job_version = initial_cpu.get_version();
+    let limit_bytes =
+        compute_max_state_bytes(job_version, initial_cpu.ram_end - initial_cpu.code_end);
     if size_bytes > limit_bytes {
         return Err(StateError::TooLarge { size_bytes, limit_bytes });
     }
     let version = read_value(&mut bytes)?;
-    if version != FORMAT_VERSION {
+    if version != job_version as u32 {
         return Err(StateError::UnsupportedVersion(version));
     }
     let cpu: Cpu = read_value(&mut bytes)?;
+    if cpu.get_version() != job_version {
+        return Err(StateError::UnsupportedVersion(cpu.get_version() as u32));
+    }
     let [expected, actual] =
         [initial_cpu, &cpu].map(|cpu| [cpu.step_limit, cpu.code_end, cpu.ram_end]);
     if actual != expected {

@@ -3,18 +3,24 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::LEAF_BYTES;
 use crate::merkle::{LeafTree, ROOT_LEVEL};
 use crate::proof::{LeafProof, PartialMemory};
+use crate::step::fetch_encoding;
 use crate::{
-    Cpu, Hash, Instruction, Status, TerminalState, create_terminal_state, decode_instruction,
+    Cpu, Hash, Instruction, MachineVersion, Status, TerminalState, create_terminal_state,
     execute_step,
 };
 
-/// The instruction's leaf, and either two leaves of a straddling access or the two that an exit reads.
-const MAX_PROOF_COUNT: usize = 3;
 /// Maximum size of a valid witness in its borsh encoding.
-pub const MAX_WITNESS_BYTES: u64 = 3334;
+pub const MAX_WITNESS_BYTES: u64 = 4608;
+
+/// Returns the number of leaves of an instruction, plus the two of a straddling access or an exit.
+const fn get_max_proof_count(version: MachineVersion) -> usize {
+    match version {
+        MachineVersion::V1 => 3,
+        MachineVersion::V2 => 4,
+    }
+}
 
 /// The preimage of a state hash, as far as one step needs it. Each state has exactly one valid witness.
 #[derive(
@@ -48,8 +54,8 @@ pub enum WitnessError {
     WrongPreState { expected: Hash, actual: Hash },
     #[error("witness variant does not match its status ({0})")]
     WrongStatus(Status),
-    #[error("witness has {0} proofs, above the limit of {MAX_PROOF_COUNT}")]
-    TooManyProofs(usize),
+    #[error("witness has {count} proofs, above the limit of {limit}")]
+    TooManyProofs { count: usize, limit: usize },
     #[error("proof of leaf {0} does not match memory_root")]
     InvalidProof(u64),
     #[error("witness proves leaves {actual:?}, but the step accesses {expected:?}")]
@@ -67,15 +73,30 @@ impl Witness {
 
     /// Returns the instruction that the step fetches, if any. Its `Display` is the disassembly.
     pub fn get_instruction(&self) -> Option<Instruction> {
-        self.get_instruction_word().map(decode_instruction)
+        let Self::Running { cpu, .. } = self else { return None };
+        Some(cpu.get_version().decode_instruction(self.get_instruction_word()?))
     }
 
     /// Returns the encoding of the instruction that the step fetches, if any.
     pub fn get_instruction_word(&self) -> Option<u32> {
-        let Self::Running { cpu, proofs, .. } = self else { return None };
-        let word = proofs.first()?.bytes[(cpu.pc % LEAF_BYTES) as usize..].first_chunk()?;
-        Some(u32::from_le_bytes(*word))
+        let Self::Running { cpu, memory_root, proofs } = self else { return None };
+        let mut memory = PartialMemory::new(*memory_root, |index| find_proof(proofs, index));
+        fetch_encoding(cpu, &mut memory).ok().filter(|_| !proofs.is_empty()).map(|(bits, _)| bits)
     }
+
+    /// Returns the first machine version that has this witness's encoding.
+    pub fn get_min_version(&self) -> MachineVersion {
+        match self {
+            Self::Running { cpu, .. } => cpu.get_version().max(cpu.status.get_min_version()),
+            Self::Terminal(state) => state.status.get_min_version(),
+        }
+    }
+}
+
+/// Returns the proof of the leaf at `index`, or a placeholder if `proofs` has none.
+fn find_proof(proofs: &[LeafProof], index: u64) -> LeafProof {
+    let proof = proofs.iter().find(|proof| proof.index == index).cloned();
+    proof.unwrap_or(LeafProof { index, bytes: [0; _], siblings: [Hash([0; _]); _] })
 }
 
 /// Creates the witness for the next step of the state that `cpu` and `tree` form.
@@ -116,8 +137,9 @@ fn verify_running_step(
     memory_root: Hash,
     proofs: &[LeafProof],
 ) -> Result<Hash, WitnessError> {
-    if proofs.len() > MAX_PROOF_COUNT {
-        return Err(WitnessError::TooManyProofs(proofs.len()));
+    let (count, limit) = (proofs.len(), get_max_proof_count(cpu.get_version()));
+    if count > limit {
+        return Err(WitnessError::TooManyProofs { count, limit });
     }
     if let Some(proof) = proofs.iter().find(|proof| !proof.is_valid(&memory_root)) {
         return Err(WitnessError::InvalidProof(proof.index));
@@ -127,8 +149,7 @@ fn verify_running_step(
     let mut expected = Vec::new();
     let post_state = compute_post_state(cpu, memory_root, |index| {
         expected.push(index);
-        let proof = proofs.iter().find(|proof| proof.index == index).cloned();
-        proof.unwrap_or(LeafProof { index, bytes: [0; _], siblings: [memory_root; _] })
+        find_proof(proofs, index)
     });
     let actual: Vec<u64> = proofs.iter().map(|proof| proof.index).collect();
     if actual == expected {

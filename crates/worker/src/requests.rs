@@ -1,5 +1,6 @@
 //! The daemon's requests to validators, and which of their failures stop the worker.
 
+use gerdt_vm::MACHINE_VERSION;
 use std::{sync::Arc, time::Duration};
 
 use gerdt_client::{Client, ClientError, Delivery, Signer, UnknownCause, WriteError};
@@ -22,6 +23,15 @@ pub(crate) fn skip_outage<T>(result: Result<T, ClientError>) -> Result<Option<T>
     }
 }
 
+fn find_refusal(result: &Result<Height, WriteError>) -> Option<&Refusal> {
+    match result {
+        Err(
+            WriteError::Refused(refusal) | WriteError::Unknown(UnknownCause::NotAdmitted(refusal)),
+        ) => Some(refusal),
+        _ => None,
+    }
+}
+
 /// Returns the height of the registration, or `None` if it has to be tried again.
 pub(crate) async fn register_worker(
     client: &Client,
@@ -29,20 +39,31 @@ pub(crate) async fn register_worker(
     Capacity { role, slot_count, core_count }: Capacity,
     machine_version: u32,
 ) -> Result<Option<Height>, WorkerError> {
-    let action = Action::RegisterWorker { role, slot_count, core_count, machine_version };
-    match client.submit_action(signer, action).await {
+    let register = |machine_version| {
+        client.submit_action(
+            signer,
+            Action::RegisterWorker { role, slot_count, core_count, machine_version },
+        )
+    };
+    let mut result = register(machine_version).await;
+    // Until protocol version 4 is active, a chain expects machine version 1, which this binary runs too.
+    if let Some(&Refusal::WrongMachineVersion { expected: expected @ ..MACHINE_VERSION, .. }) =
+        find_refusal(&result)
+    {
+        result = register(expected).await;
+        if let Some(Refusal::WrongMachineVersion { .. }) = find_refusal(&result) {
+            return Ok(None);
+        }
+    }
+    if let Some(refusal @ (Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. })) =
+        find_refusal(&result)
+    {
+        return Err(WorkerError::RegistrationRefused(refusal.clone()));
+    }
+    match result {
         Ok(height) => {
             tracing::info!(height, slot_count, "registered");
             Ok(Some(height))
-        }
-        Err(
-            WriteError::Refused(refusal) | WriteError::Unknown(UnknownCause::NotAdmitted(refusal)),
-        ) if matches!(
-            refusal,
-            Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. }
-        ) =>
-        {
-            Err(WorkerError::RegistrationRefused(refusal))
         }
         Err(error) => {
             tracing::warn!(%error, "cannot register; retrying");

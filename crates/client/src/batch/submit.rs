@@ -11,7 +11,7 @@ use gerdt_types::{
     tables::{AccountWorkers, JobNames, Programs, Workers},
     validate_csv_name, validate_name,
 };
-use gerdt_vm::SharedData;
+use gerdt_vm::{MachineVersion, SharedData};
 use serde::Serialize;
 use std::{collections::HashSet, sync::OnceLock};
 
@@ -64,7 +64,8 @@ impl BatchRequest {
         verifiers.dedup();
         Ok(BatchSpec {
             name: self.name.clone(),
-            machine_version: gerdt_vm::MACHINE_VERSION,
+            // `create_batch` raises it to the version of the programs.
+            machine_version: MachineVersion::V1 as u32,
             job_count: job_count as u32,
             total_limit,
             jobs_digest: hash_value("jobs", &self.jobs),
@@ -159,8 +160,9 @@ impl Client {
             return self.find_batch(signer.get_account(), &spec.name).await;
         }
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
-        self.validate_jobs(&request.jobs).await?;
-        let outcome = self.submit_action(signer, Action::CreateBatch(spec.clone())).await;
+        let machine_version = self.validate_jobs(&request.jobs).await? as u32;
+        let action = Action::CreateBatch(BatchSpec { machine_version, ..spec.clone() });
+        let outcome = self.submit_action(signer, action).await;
         // A concurrent submission may have created the batch first.
         let number = self.find_batch(signer.get_account(), &spec.name).await;
         number.map_err(|error| outcome.err().map_or(error, BatchError::Write))
@@ -174,18 +176,21 @@ impl Client {
         has_watcher.then_some(()).ok_or(BatchError::NoWatcher(verifier))
     }
 
-    async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<(), BatchError> {
+    /// Returns the latest machine version among the programs of `jobs`.
+    async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<MachineVersion, BatchError> {
+        let mut version = MachineVersion::V1;
         let programs = Vec::from_iter(jobs.iter().map(|job| job.program).collect::<HashSet<_>>());
         let records = self.get_rows::<Programs>(&programs).await?.value;
         for (program, record) in programs.into_iter().zip(records) {
             let record = record.ok_or(BatchError::UnknownProgram(program))?;
+            version = version.max(record.commitment.get_machine_version());
             for job in jobs.iter().filter(|job| job.program == program) {
                 job.to_machine_config().validate_limits(&record.commitment).map_err(|error| {
                     BatchError::InvalidBatch(format!("job {:?}: {error}", job.name))
                 })?;
             }
         }
-        Ok(())
+        Ok(version)
     }
 
     /// Returns, for each job index of `batch`, whether the ledger has that job.
@@ -228,7 +233,8 @@ impl Client {
 }
 
 fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError> {
-    if batch.spec == *spec {
+    // The machine version follows from the jobs.
+    if batch.spec == (BatchSpec { machine_version: batch.spec.machine_version, ..spec.clone() }) {
         return Ok(());
     }
     let field = if batch.spec.verifiers == spec.verifiers { "jobs" } else { "verifiers" };

@@ -66,7 +66,7 @@ fn describe_event(event: &DisputeEventKind) -> String {
         }
         DisputeEventKind::StepExecuted { step, pc, instruction, is_defender_right } => {
             let instruction = instruction.map_or("no instruction".to_owned(), |word| {
-                format!("`{}`", gerdt_vm::decode_instruction(word))
+                format!("`{}`", gerdt_vm::MachineVersion::V2.decode_instruction(word))
             });
             let verdict = if is_defender_right { "right" } else { "wrong" };
             format!(

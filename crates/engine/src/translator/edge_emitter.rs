@@ -11,7 +11,6 @@ use super::layout::{Ending, JumpTable, Layout};
 use super::plan::Plan;
 use super::x86::Source::Immediate;
 use super::x86::{Arithmetic, Assembler, ConditionCode, Label, Location, RAX, RDX, RSP, Unary};
-use crate::interpreter::get_pc;
 
 /// An edge whose target's convention may not be chosen yet.
 pub struct PendingEdge {
@@ -51,11 +50,12 @@ pub fn emit_edges(
     let (mut functions, mut continuations) = (Vec::new(), Vec::new());
     for index in tree_indices {
         match plan.get_node(index).boundary {
-            Some(Boundary::Function) => {
-                functions.extend(plan.get_start_index(index).map(|start| (start, Label(index))))
-            }
+            Some(Boundary::Function) => functions.extend(
+                plan.get_start_index(index)
+                    .map(|start| (plan.code.listing.get_pc(start), Label(index))),
+            ),
             Some(Boundary::Continuation { return_index }) => {
-                continuations.push((return_index, Label(index)))
+                continuations.push((plan.code.listing.get_pc(return_index), Label(index)))
             }
             None => {}
         }
@@ -115,7 +115,10 @@ impl EdgeEmitter<'_> {
         if let Some(callee) = callee {
             exit_code.emit_constant(
                 RAX,
-                get_pc(self.plan.get_node(callee).start_index.expect("a function has a pc")),
+                self.plan
+                    .code
+                    .listing
+                    .get_pc(self.plan.get_node(callee).start_index.expect("a function has a pc")),
             );
         }
 

@@ -168,11 +168,11 @@ impl ProgramEmitter<'_> {
                 );
                 Ending::Jump(children[1].0)
             }
-            Terminator::Switch { pc, instruction_indices } => {
+            Terminator::Switch { pc, targets } => {
                 let (pc, scratch) = (emitter.prepare_register(*pc), emitter.allocate_scratch(None));
                 let labels =
                     block.edges.iter().map(|edge| self.defer_edge(emitter, tree_index, edge));
-                let targets = instruction_indices.iter().copied().zip(labels).collect();
+                let targets = targets.iter().copied().zip(labels).collect();
                 let entry = self.layout.add_table(targets, children[0].0).emit_lookup(
                     &mut emitter.assembler,
                     pc,

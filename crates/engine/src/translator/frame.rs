@@ -138,8 +138,8 @@ pub struct Trampoline {
     pub stack_bottom: Label,
 }
 
-/// `continuations` has the label for a return to each instruction index, for when the host stack is empty.
-pub fn emit_trampoline(layout: &mut Layout, continuations: Vec<(usize, Label)>) -> Trampoline {
+/// `continuations` has the label for a return to each pc, for when the host stack is empty.
+pub fn emit_trampoline(layout: &mut Layout, continuations: Vec<(u64, Label)>) -> Trampoline {
     let [entry, exit, call_exit, unknown_callee_exit, return_exit, fault_exit, stack_bottom] =
         [(); _].map(|()| layout.create_label());
     let return_address =

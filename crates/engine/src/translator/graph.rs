@@ -11,6 +11,7 @@ use super::if_conversion::{Diamond, find_diamond};
 use super::inlining::{Inliner, ROOT_CONTEXT};
 use super::profile::Profile;
 use super::tiering::Tier;
+use crate::listing::get_target_index;
 
 pub const RETURN: Instruction = Instruction::Jalr { rd: 0, rs1: RA, offset: 0 };
 pub const MAX_NODE_STEPS: usize = 128;
@@ -93,11 +94,6 @@ struct GraphBuilder<'a> {
     /// The weight, context and instruction index of each node that is still an exit.
     pending_nodes: BinaryHeap<(u64, usize, usize)>,
     size: usize,
-}
-
-/// Returns the index of the instruction `offset` bytes after that at `index`. It may lie outside the code.
-pub fn get_target_index(index: usize, offset: i32) -> usize {
-    index.wrapping_add_signed(offset as isize / 4)
 }
 
 /// Returns the nodes. Each is reachable from a [`Boundary::Function`].

@@ -6,8 +6,8 @@
 use gerdt_vm::Instruction;
 use gerdt_vm::instruction::Operation::*;
 
-use super::graph::get_target_index;
 use super::profile::Profile;
+use crate::listing::get_target_index;
 
 pub const MAX_ARM_STEPS: usize = 6;
 /// A branch stays unless its rarer direction has this share, per instruction of both arms and one more.

@@ -7,9 +7,9 @@ use std::collections::{HashMap, HashSet};
 use gerdt_vm::Instruction;
 use gerdt_vm::instruction::register::RA;
 
-use super::graph::get_target_index;
 use super::profile::Profile;
 use super::tiering::Tier;
+use crate::listing::get_target_index;
 
 const MAX_DEPTH: usize = 6;
 const MAX_CALLEE_SIZE: usize = 1000;

@@ -176,8 +176,8 @@ pub enum Terminator {
     /// Ends an empty root. Each edge to it continues in the first child if the budget is exhausted, and otherwise
     /// in the second.
     CheckBudget,
-    /// Takes the edge whose element of `instruction_indices` is at `pc`, or else continues in the only child.
-    Switch { pc: Value, instruction_indices: Vec<usize> },
+    /// Takes the edge whose element of `targets` is `pc`, or else continues in the only child.
+    Switch { pc: Value, targets: Vec<u64> },
 }
 
 #[derive(Clone, Debug, Default)]

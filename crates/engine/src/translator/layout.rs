@@ -5,7 +5,6 @@ use petgraph::unionfind::UnionFind;
 use super::equivalence::Hint;
 use super::x86::Source::Immediate;
 use super::x86::{Assembler, ConditionCode, HostRegister, Label, Location, MemoryOperand};
-use crate::interpreter::get_pc;
 
 /// A jump to at most this much code that ends in an indirect jump becomes a copy, which is predicted separately.
 const MAX_COPIED_BYTES: usize = 64;
@@ -41,11 +40,13 @@ struct Fragment {
     weight: f32,
 }
 
-/// Host addresses for a range of instructions whose length is a power of two.
+/// Host addresses for equidistant values of the pc, whose number is a power of two.
 #[derive(Clone, Copy)]
 pub struct JumpTable {
     label: Label,
-    first_index: usize,
+    first_pc: u64,
+    /// The distance between two values: 2 or 4.
+    stride: u64,
     entry_count: usize,
     default: Label,
 }
@@ -54,13 +55,13 @@ pub struct JumpTable {
 pub struct Layout {
     /// By label. `None` for a table and for an unreachable tree.
     fragments: Vec<Option<Fragment>>,
-    tables: Vec<(JumpTable, Vec<(usize, Label)>)>,
+    tables: Vec<(JumpTable, Vec<(u64, Label)>)>,
 }
 
 /// Machine code, followed by jump tables.
 pub struct Image {
     pub code: Vec<u8>,
-    tables: Vec<(JumpTable, Vec<(usize, Label)>)>,
+    tables: Vec<(JumpTable, Vec<(u64, Label)>)>,
     offsets: Vec<usize>,
     /// By offset.
     pub hints: Vec<(usize, Hint)>,
@@ -75,16 +76,20 @@ impl JumpTable {
         pc: HostRegister,
         scratch: HostRegister,
     ) -> Location {
-        let first_pc = get_pc(self.first_index) as i32;
+        let (first_pc, stride) = (self.first_pc as i32, self.stride as i32);
         assembler.add_hint(Hint::TableLookup);
         assembler.emit_lea(8, scratch, MemoryOperand::from_offset(pc, -first_pc));
         // One test rejects both a misaligned address and one outside the range.
-        assembler.emit_test(8, scratch.into(), Immediate(!(4 * (self.entry_count as i32 - 1))));
+        assembler.emit_test(
+            8,
+            scratch.into(),
+            Immediate(!(stride * (self.entry_count as i32 - 1))),
+        );
         assembler.emit_branch(!ConditionCode::EQUAL, self.default, false);
-        assembler.emit_label_address(scratch, self.label, -2 * first_pc);
+        assembler.emit_label_address(scratch, self.label, -8 / stride * first_pc);
         Location::Memory(MemoryOperand {
             index: Some(pc),
-            shift: 1,
+            shift: (8 / stride).ilog2() as u8,
             ..MemoryOperand::from_offset(scratch, 0)
         })
     }
@@ -100,12 +105,15 @@ impl Layout {
         self.fragments[label.0] = Some(Fragment { code, ending, weight });
     }
 
-    /// Adds a table of `targets` by instruction index. Of several for one index, the last counts.
-    pub fn add_table(&mut self, targets: Vec<(usize, Label)>, default: Label) -> JumpTable {
-        let indices = targets.iter().map(|(index, _)| *index);
-        let first_index = indices.clone().min().unwrap_or(0);
-        let entry_count = (indices.max().unwrap_or(0) - first_index + 1).next_power_of_two();
-        let table = JumpTable { label: self.create_label(), first_index, entry_count, default };
+    /// Adds a table of `targets` by pc. Of several for one pc, the last counts.
+    pub fn add_table(&mut self, targets: Vec<(u64, Label)>, default: Label) -> JumpTable {
+        let pcs = targets.iter().map(|(pc, _)| *pc);
+        let first_pc = pcs.clone().min().unwrap_or(0);
+        let stride = if pcs.clone().all(|pc| (pc - first_pc).is_multiple_of(4)) { 4 } else { 2 };
+        let entry_count =
+            (((pcs.max().unwrap_or(0) - first_pc) / stride) as usize + 1).next_power_of_two();
+        let table =
+            JumpTable { label: self.create_label(), first_pc, stride, entry_count, default };
         self.tables.push((table, targets));
         table
     }
@@ -316,8 +324,8 @@ impl Image {
             let entries =
                 &mut memory[self.get_offset(table.label)..].as_chunks_mut().0[..table.entry_count];
             entries.fill(encode_address(table.default));
-            targets.iter().for_each(|&(index, label)| {
-                entries[index - table.first_index] = encode_address(label)
+            targets.iter().for_each(|&(pc, label)| {
+                entries[((pc - table.first_pc) / table.stride) as usize] = encode_address(label)
             });
         }
     }

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use gerdt_vm::Instruction;
 
-use super::graph::get_target_index;
 use super::ir::{PC, REGISTER_COUNT, RegisterMask, Target, Tree, list_bits};
+use crate::listing::get_target_index;
 
 const ROUND_COUNT: usize = 16;
 /// One round looks at most this many consecutive instructions further ahead.
@@ -53,7 +53,9 @@ fn undo_instruction(
         Branch { rs1, rs2, offset, .. } => live | get_mask(offset) | 1 << rs1 | 1 << rs2,
         Jal { rd, offset } => get_mask(offset) & !(1 << rd),
         Fence => live,
-        Jalr { .. } | Ecall | Ebreak | Illegal => RegisterMask::MAX,
+        Float(_) | Atomic { .. } | Csr(_) | Jalr { .. } | Mret | Ecall | Ebreak | Illegal => {
+            RegisterMask::MAX
+        }
     }
 }
 

@@ -3,7 +3,6 @@
 use gerdt_vm::Instruction;
 use gerdt_vm::instruction::register::RA;
 use gerdt_vm::instruction::{Condition, Operation, Register};
-use gerdt_vm::layout::PROGRAM_BASE;
 
 use super::Code;
 use super::graph::{Boundary, Node, Transfer};
@@ -13,7 +12,6 @@ use super::partition::Partition;
 use super::profile::Profile;
 use super::signatures::{Fact, Signature};
 use super::simplifier::Builder;
-use crate::interpreter::get_pc;
 
 /// The inputs that all trees share.
 pub struct Lowering<'a> {
@@ -85,7 +83,8 @@ impl TreeLowering<'_> {
 
     fn set_pc(&mut self, node: &Node) {
         if let Some(index) = node.start_index {
-            self.path.registers[PC] = self.builder.add_constant(get_pc(index));
+            self.path.registers[PC] =
+                self.builder.add_constant(self.inputs.code.listing.get_pc(index));
         }
     }
 
@@ -197,8 +196,9 @@ impl TreeLowering<'_> {
 
     fn lower_guard(&mut self, node: &Node) {
         let pc = self.path.registers[PC];
-        let expected =
-            self.builder.add_constant(get_pc(self.get_start_index(node.successors[0].0)));
+        let expected = self.builder.add_constant(
+            self.inputs.code.listing.get_pc(self.get_start_index(node.successors[0].0)),
+        );
         let comparison = self.builder.create_comparison(Condition::Eq, pc, expected);
         let registers = self.path.registers.map(|value| if value == pc { expected } else { value });
         self.lower_branch(comparison, node, [Path { registers, ..self.path }, self.path]);
@@ -207,8 +207,10 @@ impl TreeLowering<'_> {
     fn lower_switch(&mut self, node: &Node) {
         let (&(exit, _), cases) = node.successors.split_last().expect("a switch has an exit");
         let (path, pc) = (self.path, self.path.registers[PC]);
-        let instruction_indices = cases.iter().map(|case| self.get_start_index(case.0)).collect();
-        self.builder.get_block().terminator = Terminator::Switch { pc, instruction_indices };
+        let listing = &self.inputs.code.listing;
+        let targets =
+            cases.iter().map(|case| listing.get_pc(self.get_start_index(case.0))).collect();
+        self.builder.get_block().terminator = Terminator::Switch { pc, targets };
         cases.iter().for_each(|&(case, weight)| self.follow_edge(case, weight));
         (self.builder.block_index, self.path) = (self.add_child(0.0), path);
         self.follow_edge(exit, 0.0);
@@ -242,13 +244,18 @@ impl TreeLowering<'_> {
     fn lower_instruction(&mut self, index: usize) {
         let (rd, value) = match self.inputs.code.instructions[index] {
             Instruction::Lui { rd, immediate } => (rd, self.builder.add_constant(immediate as u64)),
-            Instruction::Auipc { rd, immediate } => {
-                (rd, self.builder.add_constant(get_pc(index).wrapping_add(immediate as u64)))
+            Instruction::Auipc { rd, immediate } => (
+                rd,
+                self.builder.add_constant(
+                    self.inputs.code.listing.get_pc(index).wrapping_add(immediate as u64),
+                ),
+            ),
+            Instruction::Jal { rd, .. } => {
+                (rd, self.builder.add_constant(self.inputs.code.listing.get_pc(index + 1)))
             }
-            Instruction::Jal { rd, .. } => (rd, self.builder.add_constant(get_pc(index + 1))),
             Instruction::Jalr { rd, rs1, offset } => {
                 self.path.registers[PC] = self.lower_immediate(Operation::Add, rs1, offset);
-                (rd, self.builder.add_constant(get_pc(index + 1)))
+                (rd, self.builder.add_constant(self.inputs.code.listing.get_pc(index + 1)))
             }
             Instruction::OpImm { operation, rd, rs1, immediate } => {
                 (rd, self.lower_immediate(operation, rs1, immediate))
@@ -273,7 +280,13 @@ impl TreeLowering<'_> {
                 return self.builder.add_store(address, byte_count, source);
             }
             Instruction::Branch { .. } | Instruction::Fence => return,
-            Instruction::Ecall | Instruction::Ebreak | Instruction::Illegal => {
+            Instruction::Float(_)
+            | Instruction::Atomic { .. }
+            | Instruction::Csr(_)
+            | Instruction::Mret
+            | Instruction::Ecall
+            | Instruction::Ebreak
+            | Instruction::Illegal => {
                 unreachable!("the profile has only instructions that completed")
             }
         };
@@ -297,17 +310,10 @@ impl TreeLowering<'_> {
 
     /// The code range is immutable, so a load from a constant address in it is a constant.
     fn lower_load(&mut self, address: Sum, byte_count: u8, is_signed: bool) -> Value {
-        let read_byte = |index: u8| {
-            let offset = (u64::from(address.offset as u32) + u64::from(index))
-                .checked_sub(PROGRAM_BASE)? as usize;
-            Some(
-                u64::from(
-                    self.inputs.code.program.get_code().get(offset / 4)?.to_le_bytes()[offset % 4],
-                ) << (8 * index),
-            )
-        };
+        let program = &self.inputs.code.program;
         if address.base.is_none()
-            && let Some(constant) = (0..byte_count).map(read_byte).sum()
+            && let Some(constant) =
+                program.read_code((address.offset as u32).into(), byte_count.into())
         {
             let constant = self.builder.add_constant(constant);
             return self.builder.add_extension(constant, byte_count, is_signed);

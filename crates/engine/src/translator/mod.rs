@@ -56,7 +56,7 @@ use std::io;
 use std::sync::Arc;
 
 use gerdt_vm::instruction::register::RA;
-use gerdt_vm::{Cpu, Instruction, Program, Status, Trap, decode_instruction};
+use gerdt_vm::{Cpu, Instruction, Program, Status, Trap};
 use parking_lot::Mutex;
 
 use self::equivalence::Rejection;
@@ -70,7 +70,8 @@ use self::sandbox::Sandbox;
 use self::tiering::{SAMPLE_STEPS, Tier, Tiering};
 use self::translation::{Activation, Translation};
 use crate::instance::RunEnd;
-use crate::interpreter::{Interpreter, Observation, get_instruction_index, get_pc};
+use crate::interpreter::{Interpreter, Observation};
+use crate::listing::Listing;
 use crate::memory::GuestMemory;
 use crate::{Cancellation, EngineError};
 
@@ -92,6 +93,7 @@ pub(crate) struct Translator {
 /// What does not depend on the profile.
 struct Code {
     program: Arc<Program>,
+    listing: Arc<Listing>,
     instructions: Vec<Instruction>,
     exit_masks: Vec<RegisterMask>,
 }
@@ -120,12 +122,20 @@ impl Translator {
         is_x86_feature_detected!("bmi2")
     }
 
-    pub fn new(program: &Arc<Program>) -> Result<Self, EngineError> {
+    pub fn new(program: Arc<Program>, listing: Arc<Listing>) -> Result<Self, EngineError> {
         if !Self::is_supported() {
             return Err(EngineError::UnsupportedHost);
         }
-        let instructions: Vec<_> =
-            program.get_code().iter().copied().map(decode_instruction).collect();
+        // The interpreter runs the instructions of the extensions.
+        let instructions =
+            Vec::from_iter(listing.instructions.iter().map(|&instruction| match instruction {
+                Instruction::Load { rd: 32.., .. }
+                | Instruction::Store { rs2: 32.., .. }
+                | Instruction::Float(_)
+                | Instruction::Atomic { .. }
+                | Instruction::Csr(_) => Instruction::Illegal,
+                _ => instruction,
+            }));
         let tiering = Tiering::new(Profile::new(instructions.len())).into();
         // Each proof assumes these masks, so a register is dead only if both analyses agree.
         let masks = liveness::compute_exit_masks(&instructions)
@@ -133,7 +143,7 @@ impl Translator {
             .zip(equivalence::find_dead_registers(&instructions));
         let exit_masks = masks.map(|(live_mask, dead_mask)| live_mask | !dead_mask).collect();
         Ok(Self {
-            code: Code { program: program.clone(), instructions, exit_masks },
+            code: Code { program, listing, instructions, exit_masks },
             tiering,
             prefetcher: Prefetcher::default(),
         })
@@ -173,8 +183,10 @@ impl Translator {
             let exit_step = run.exit_step;
             interpreter.run_steps(cpu, sandbox.memory, end_step - cpu.step_count);
             // Liveness assumes that memory accesses succeed, so such a trap can expose a dead register.
-            let is_memory_fault =
-                matches!(cpu.status, Status::Trapped(Trap::LoadFault | Trap::StoreFault));
+            let is_memory_fault = matches!(
+                cpu.status,
+                Status::Trapped(Trap::LoadFault | Trap::StoreFault | Trap::StackOverflow)
+            );
             Ok(match is_memory_fault && cpu.step_count - exit_step <= CONVERGENCE_STEPS {
                 true => RunEnd::MemoryFault { safe_step: cpu.step_count - 1 },
                 false => RunEnd::Completed,
@@ -211,7 +223,7 @@ impl Translator {
         );
         tracing::warn!(
             program = ?self.code.program,
-            pc = indices.iter().min().map(|&index| format!("{:#x}", get_pc(index))),
+            pc = indices.iter().min().map(|&index| format!("{:#x}", self.code.listing.get_pc(index))),
             instruction_count = indices.len(),
             reason = rejections[0].reason,
             "translated code failed its equivalence proof and was discarded"
@@ -232,10 +244,6 @@ impl Translator {
         step_count: u64,
     ) {
         self.prefetcher.prefetch_steps(interpreter, cpu, memory, step_count);
-    }
-
-    fn find_instruction(&self, pc: u64) -> Option<usize> {
-        get_instruction_index(pc).filter(|&index| index < self.code.instructions.len())
     }
 }
 
@@ -262,10 +270,12 @@ impl Run<'_, '_> {
                     return Ok(fault);
                 }
                 self.exit_step = self.cpu.step_count;
-                if let Some((index, next_index)) =
-                    activation.get_exit_source().zip(get_instruction_index(self.cpu.pc))
-// The proof does not cover this index.
-&& let Some(Instruction::Branch { .. } | Instruction::Jalr { .. }) = self.translator.code.instructions.get(index)
+                // The proof does not cover the source's index.
+                let code = &self.translator.code;
+                if let Some(index) = activation.get_exit_source()
+                    && let Some(next_index) = code.listing.find_index(self.cpu.pc)
+                    && let Some(Instruction::Branch { .. } | Instruction::Jalr { .. }) =
+                        code.instructions.get(index)
                 {
                     self.translator
                         .record_steps(&[Observation { index, next_index, operands: [0; 2] }], 1);
@@ -287,7 +297,7 @@ impl Run<'_, '_> {
             self.translator.record_steps(&self.observations, weight);
             if follows_exit {
                 let Translator { code, prefetcher, .. } = self.translator;
-                prefetcher.record_sample(&code.instructions, &self.observations)?;
+                prefetcher.record_sample(&code.listing, &self.observations)?;
             }
         }
         Ok(RunEnd::Completed)
@@ -311,7 +321,7 @@ impl Run<'_, '_> {
             (call_depth == 0 && step_count >= MIN_MISS_STEPS || step_count > MAX_OVERRUN_STEPS)
                 && translation.is_some_and(|code| code.can_enter(step.next_index, registers))
         };
-        let start_index = self.translator.find_instruction(self.cpu.pc);
+        let start_index = self.translator.code.listing.find_index(self.cpu.pc);
         self.interpreter.observe_steps(
             self.cpu,
             self.sandbox.memory,

@@ -73,7 +73,7 @@ impl Profile {
     pub fn record_steps(&mut self, code: &[Instruction], steps: &[Observation], weight: u64) {
         self.step_count = self.step_count.saturating_add(weight * steps.len() as u64);
         for &Observation { index, next_index, operands } in steps {
-            if self.excluded_indices.contains(&index) {
+            if self.excluded_indices.contains(&index) || code[index] == Instruction::Illegal {
                 continue;
             }
             let count = &mut self.edge_counts[index][usize::from(next_index != index + 1)];

@@ -12,10 +12,10 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
 use std::{io, mem, ptr};
 
-use gerdt_vm::layout::OUTPUT_END;
+use gerdt_vm::layout::v2::OUTPUT_END;
 use rustix::mm::{self, MprotectFlags};
 
-use crate::address_space::{READABLE_ADDRESSES, RESERVED_BYTES};
+use crate::address_space::RESERVED_BYTES;
 use crate::mapping::HUGE_PAGE_BYTES;
 use crate::memory::{GuestMemory, WriteDensity};
 
@@ -74,7 +74,10 @@ pub fn run_sandboxed<T>(
         if libc::syscall(libc::SYS_arch_prctl, ARCH_SET_GS, state.base) != 0 {
             return Err(io::Error::last_os_error());
         }
-        memory.space.mapping.protect_range(READABLE_ADDRESSES, MprotectFlags::READ)?;
+        memory
+            .space
+            .mapping
+            .protect_range(memory.space.get_readable_addresses(), MprotectFlags::READ)?;
     }
     ACTIVE_STATE.set(&state);
     compiler_fence(SeqCst);
@@ -82,9 +85,10 @@ pub fn run_sandboxed<T>(
     for range in &state.writable_ranges {
         // SAFETY: This only adds rights.
         unsafe { memory.space.mapping.protect_range(range.clone(), READ_WRITE) }?;
-        for index in (0..REGION_COUNT).filter(|&index| state.is_region_written[index].load(Relaxed))
+        let indices = range.start / state.region_bytes..range.end.div_ceil(state.region_bytes);
+        for index in indices.filter(|&index| state.is_region_written[index as usize].load(Relaxed))
         {
-            memory.mark_range_dirty(state.intersect_region(range, index as u64));
+            memory.mark_range_dirty(state.intersect_region(range, index));
         }
     }
     Ok(result)

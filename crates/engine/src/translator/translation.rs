@@ -16,7 +16,7 @@ use super::plan::Plan;
 use super::sandbox::Sandbox;
 use super::x86::Label;
 use crate::instance::RunEnd;
-use crate::interpreter::get_instruction_index;
+use crate::listing::Listing;
 use crate::mapping::Mapping;
 
 /// Bounds the copies of an inlined instruction whose facts are checked.
@@ -33,6 +33,7 @@ struct EntryPoint {
 pub struct Translation {
     /// Never writable and executable at once.
     code: Mapping,
+    listing: Arc<Listing>,
     code_addresses: Range<usize>,
     trampoline_offset: usize,
     fault_exit_address: usize,
@@ -71,6 +72,7 @@ impl Translation {
         entry_points.iter().for_each(|entry| has_entry_point[entry.start_index] = true);
         Ok(Ok(Self {
             code,
+            listing: plan.code.listing.clone(),
             code_addresses: start_address..start_address + image.size_bytes,
             trampoline_offset: image.get_offset(trampoline.entry),
             fault_exit_address: start_address + image.get_offset(trampoline.fault_exit),
@@ -113,7 +115,9 @@ impl Activation {
     pub fn run_steps(&mut self, sandbox: &mut Sandbox, cpu: &mut Cpu, budget: u64) -> RunEnd {
         let Self { translation, frame } = self;
         *frame.get_word(EXIT_SOURCE) = u64::MAX;
-        let entry = get_instruction_index(cpu.pc)
+        let entry = translation
+            .listing
+            .find_index(cpu.pc)
             .and_then(|index| translation.find_entry_point(index, &cpu.registers));
         let Some(entry) = entry else { return RunEnd::Completed };
         for (register, host) in entry.contract.convention.registers.into_iter().enumerate() {

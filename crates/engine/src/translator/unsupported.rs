@@ -6,6 +6,7 @@ use gerdt_vm::{Cpu, Program};
 
 use crate::instance::RunEnd;
 use crate::interpreter::Interpreter;
+use crate::listing::Listing;
 use crate::memory::GuestMemory;
 use crate::{Cancellation, EngineError};
 
@@ -16,7 +17,7 @@ impl Translator {
         false
     }
 
-    pub fn new(_: &Arc<Program>) -> Result<Self, EngineError> {
+    pub fn new(_: Arc<Program>, _: Arc<Listing>) -> Result<Self, EngineError> {
         Err(EngineError::UnsupportedHost)
     }
 

@@ -9,7 +9,8 @@ use gerdt_engine::workloads::{Kernel, Workload};
 use gerdt_engine::*;
 use gerdt_types::Interval;
 use gerdt_vm::assembler::*;
-use gerdt_vm::layout::{OUTPUT_END, PROGRAM_BASE, RESULT_BASE};
+use gerdt_vm::layout::PROGRAM_BASE;
+use gerdt_vm::layout::v1::{OUTPUT_END, RESULT_BASE};
 use gerdt_vm::{Instruction, MachineConfig, SharedData, Status, Trap, decode_instruction};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -36,7 +37,7 @@ pub fn for_each_seed(default_count: u64, run_case: impl Fn(&mut ChaCha8Rng)) {
     }
 }
 
-fn create_jobs(elf: &[u8], step_limit: u64) -> [JobDefinition; 2] {
+pub fn create_jobs(elf: &[u8], step_limit: u64) -> [JobDefinition; 2] {
     let data = Arc::new(SharedData::new((0..1001).map(|index| index as u8).collect()).unwrap());
     let input = b"3.2 250000 100000".to_vec();
     let config = MachineConfig {
@@ -53,13 +54,13 @@ fn create_jobs(elf: &[u8], step_limit: u64) -> [JobDefinition; 2] {
     })
 }
 
-fn compute_output(job: JobDefinition) -> JobOutput {
+pub fn compute_output(job: JobDefinition) -> JobOutput {
     let output = create_execution(&job).compute_trace(&Cancellation::default()).unwrap();
     assert_no_rejection(&job);
     output
 }
 
-fn compare_at_random_steps(elf: &[u8], rng: &mut ChaCha8Rng) {
+pub fn compare_at_random_steps(elf: &[u8], rng: &mut ChaCha8Rng) {
     let jobs = create_jobs(elf, rng.random_range(450_000..600_000));
     let mut reference = create_reference(elf, &jobs[0]);
     let executions = jobs.each_ref().map(create_execution);
@@ -241,7 +242,7 @@ fn restoring_a_snapshot_overwrites_dirty_pages() {
     assert_eq!(hashes, [reference.compute_hash()]);
 }
 
-fn compare_bisection(elf: &[u8], job: &JobDefinition, rng: &mut ChaCha8Rng) {
+pub fn compare_bisection(elf: &[u8], job: &JobDefinition, rng: &mut ChaCha8Rng) {
     let (execution, cancellation) = (create_execution(job), Cancellation::default());
     let mut interval = Interval { start: 0, end: rng.random_range(2..35_000) };
     let (arity, mut reference) = (rng.random_range(2..=16), create_reference(elf, job));

@@ -2,6 +2,7 @@
 
 mod differential;
 mod execution;
+mod extensions;
 mod games;
 mod generator;
 mod guests;

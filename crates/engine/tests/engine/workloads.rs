@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use gerdt_engine::workloads::{DEFAULT_RESULT_BYTES, Kernel, Workload};
-use gerdt_vm::{MAX_RESULT_BYTES, Status, Trap, compute_result_root};
+use gerdt_vm::layout::v1::MAX_RESULT_BYTES;
+use gerdt_vm::{Status, Trap, compute_result_root};
 
 use crate::support::run_workload;
 

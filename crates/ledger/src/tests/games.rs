@@ -6,7 +6,7 @@ use gerdt_vm::{Status, TerminalState, Trap};
 
 /// Plays `lie` as defender and as challenger, and asserts that it loses at `step` both times.
 #[track_caller]
-fn assert_lie_loses(chain: &TestChain, truth: &History, lie: &History, step: u64) {
+pub fn assert_lie_loses(chain: &TestChain, truth: &History, lie: &History, step: u64) {
     for (histories, loser_index) in [([lie, truth], 0), ([truth, lie], 1)] {
         let mut chain = chain.clone();
         let players = [
@@ -210,7 +210,7 @@ fn every_opcode_is_disputed_with_edge_operands() {
 #[test]
 fn every_trap_and_an_endless_loop_are_disputed() {
     let oversized_result = [
-        load_immediate(A4, gerdt_vm::layout::RESULT_LENGTH_ADDRESS),
+        load_immediate(A4, gerdt_vm::MachineVersion::V1.get_result_length_address()),
         vec![sd(A4, A4, 0)],
         exit_program(0),
     ];

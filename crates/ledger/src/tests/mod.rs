@@ -11,6 +11,7 @@ mod false_hints;
 mod floods;
 mod formats;
 mod games;
+mod machine_2;
 mod model;
 mod night;
 mod overlay;

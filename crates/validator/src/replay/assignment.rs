@@ -52,7 +52,9 @@ impl Assignment {
         let round_index = state.scan_bytes(&earlier_replays, MAX_ROUND_INDEX)?.len() as u64;
         let (start_height, rank) = compute_schedule(key, &replay, validators, index);
         let max_state_bytes = matches!(key.1, ReplayTarget::Segment { segment_index: 1.., .. })
-            .then(|| gerdt_vm::compute_max_state_bytes(spec.memory_bytes));
+            .then(|| {
+                gerdt_vm::compute_max_state_bytes(gerdt_vm::MachineVersion::V2, spec.memory_bytes)
+            });
         Ok(Some(Self {
             key,
             terms: genesis.compute_job_terms(&spec),

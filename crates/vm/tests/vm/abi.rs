@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gerdt_vm::layout::v1::{MAX_RESULT_BYTES, OUTPUT_END, PAYOUT_ADDRESS, RESULT_BASE};
 use gerdt_vm::{assembler::*, layout::*, *};
 
 use crate::fixtures::*;
@@ -58,9 +59,9 @@ fn data_addresses_have_32_bits_and_the_pc_has_64() {
 #[test]
 fn a_trap_counts_as_a_step_and_discards_payout_and_result() {
     let prefix =
-        [store_constant(PAYOUT_ADDRESS, 9), store_constant(RESULT_LENGTH_ADDRESS, 9)].concat();
+        [store_constant(PAYOUT_ADDRESS, 9), store_constant(PAYOUT_ADDRESS + 8, 9)].concat();
     let exit_with_length =
-        |length| [store_constant(RESULT_LENGTH_ADDRESS, length), exit_program(0)].concat();
+        |length| [store_constant(PAYOUT_ADDRESS + 8, length), exit_program(0)].concat();
     for (code, trap, step_count) in [
         (vec![jal(ZERO, 6)], Trap::FetchFault, 2),
         (vec![jal(ZERO, 4096 - 4 * prefix.len() as i32)], Trap::FetchFault, 2),
@@ -130,8 +131,8 @@ fn result_root_ignores_bytes_past_the_length() {
     for length in
         offsets.into_iter().flat_map(|offset| [0, 3, 4, 5, 8].map(|increment| offset + increment))
     {
-        let code = [stores.clone(), store_constant(RESULT_LENGTH_ADDRESS, length), exit_program(0)]
-            .concat();
+        let code =
+            [stores.clone(), store_constant(PAYOUT_ADDRESS + 8, length), exit_program(0)].concat();
         let mut machine = create_machine(&code);
         let outcome = check_all_steps(&mut machine);
         let expected = &region[..length as usize];

@@ -25,19 +25,25 @@ fn run_on_machine(elf: &[u8]) -> Vec<u8> {
     output
 }
 
+/// Returns the program's standard output.
+pub fn run_on_qemu(elf: &[u8]) -> Vec<u8> {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("program");
+    fs::write(&path, elf).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o700)).unwrap();
+    let output = Command::new("qemu-riscv64").arg(path).output().unwrap();
+    assert!(output.status.success(), "{}", output.status);
+    output.stdout
+}
+
 #[test]
 #[ignore = "needs qemu-riscv64"]
 fn every_opcode_matches_qemu() {
-    let directory = tempfile::tempdir().unwrap();
     let mut hasher = blake3::Hasher::new();
     for (mnemonic, elf) in generate_programs() {
-        let path = directory.path().join(&mnemonic);
-        fs::write(&path, &elf).unwrap();
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o700)).unwrap();
-        let output = Command::new("qemu-riscv64").arg(path).output().unwrap();
-        assert!(output.status.success(), "{mnemonic}: {output:?}");
-        assert!(run_on_machine(&elf) == output.stdout, "{mnemonic} differs from qemu");
-        hasher.update(&output.stdout);
+        let output = run_on_qemu(&elf);
+        assert!(run_on_machine(&elf) == output, "{mnemonic} differs from qemu");
+        hasher.update(&output);
     }
     assert_eq!(hasher.finalize().to_string(), QEMU_OUTPUT_DIGEST);
 }

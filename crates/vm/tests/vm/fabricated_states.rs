@@ -1,5 +1,6 @@
 //! The step function is total on states that no execution reaches (C2).
 
+use gerdt_vm::layout::v1::{OUTPUT_END, RESULT_BASE};
 use gerdt_vm::merkle::{Page, ROOT_LEVEL, hash_leaf, hash_node};
 use gerdt_vm::{assembler::*, layout::*, *};
 use rand::{RngExt, seq::IndexedRandom};
@@ -42,14 +43,26 @@ fn generate_cpu(rng: &mut ChaCha8Rng) -> Cpu {
         _ => boundaries.choose(rng).unwrap().wrapping_add_signed(rng.random_range(-8..8)),
     };
     let [step_count, pc, step_limit, code_end, ram_end] = std::array::from_fn(|_| generate_value());
-    let registers = std::array::from_fn(|_| generate_value());
-    Cpu { status: Status::Running, step_count, pc, registers, step_limit, code_end, ram_end }
+    let [registers, float_registers] = [(); 2].map(|()| std::array::from_fn(|_| generate_value()));
+    let (reservation, return_pc) = (generate_value(), generate_value());
+    let extension = Extension { float_registers, fcsr: rng.random(), reservation, return_pc };
+    let extension = rng.random_bool(0.5).then_some(extension);
+    Cpu {
+        status: Status::Running,
+        step_count,
+        pc,
+        registers,
+        step_limit,
+        code_end,
+        ram_end,
+        extension,
+    }
 }
 
 #[test]
 fn every_running_state_has_a_witness_and_a_different_successor() {
     let mut cases_by_proof_count = [0; 4];
-    run_seeds(50_000, |rng| {
+    run_seeds(150_000, |rng| {
         let cpu = generate_cpu(rng);
         let words = [
             ld(A0, A1, 0),
@@ -58,13 +71,14 @@ fn every_running_state_has_a_witness_and_a_different_successor() {
             jal(RA, -1 << 20),
             ecall(),
             rng.random::<u32>() | 3,
+            rng.random(),
         ];
         let memory = UniformMemory::new(*words.choose(rng).unwrap());
         let (pre_state, witness) =
             (compute_state_hash(&cpu, &memory), create_witness(&cpu, &memory));
         assert_ne!(verify_step(&pre_state, &witness).unwrap(), pre_state);
         let Witness::Running { proofs, .. } = witness else { panic!("{witness:?}") };
-        cases_by_proof_count[proofs.len()] += 1;
+        cases_by_proof_count[proofs.len().min(3)] += 1;
     });
     assert!(
         cases_by_proof_count.iter().all(|case_count| *case_count > 20),

@@ -1,6 +1,7 @@
 //! Machines, programs and checks that several test modules use.
 
 pub use gerdt_fuzz::run_seeds;
+use gerdt_vm::layout::v1::{PAYOUT_ADDRESS, RESULT_BASE};
 use gerdt_vm::{assembler::*, layout::*, *};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -56,7 +57,7 @@ pub fn create_sample_code() -> Vec<u32> {
         (0..32).map(|index| sd(ZERO, T0, 8 * index)).collect(),
         store_constant(RAM_END - PAGE_BYTES - 3, u64::MAX),
         store_constant(RESULT_BASE, u64::from_le_bytes(*b"flood!!!")),
-        store_constant(RESULT_LENGTH_ADDRESS, 5),
+        store_constant(PAYOUT_ADDRESS + 8, 5),
         store_constant(PAYOUT_ADDRESS, 1234),
         exit_program(0),
     ]

@@ -1,5 +1,6 @@
 //! The ELF loader on invalid and fuzzed files.
 
+use gerdt_vm::layout::v1::RESULT_BASE;
 use gerdt_vm::{assembler::*, layout::*, *};
 
 use crate::fixtures::*;
@@ -57,12 +58,11 @@ fn each_invalid_field_gets_its_error() {
         ((MACHINE, 2, 62), WrongArchitecture(62)),
         ((TYPE, 2, 3), NotStatic),
         ((DATA, 4, 3), NotStatic),
-        ((FLAGS, 4, 1), UnsupportedExtension("c".into())),
-        ((FLAGS, 4, 4), UnsupportedExtension("d".into())),
+        ((FLAGS, 4, 9), UnsupportedExtension("e".into())),
         ((SEGMENT_COUNT, 2, 33), TooManySegments(33)),
-        ((SEGMENT_COUNT, 2, 0), InvalidEntry(PROGRAM_BASE)),
-        ((ENTRY, 8, PROGRAM_BASE + 2), InvalidEntry(PROGRAM_BASE + 2)),
-        ((ENTRY, 8, RAM_START), InvalidEntry(RAM_START)),
+        ((SEGMENT_COUNT, 2, 0), InvalidEntry { address: PROGRAM_BASE, alignment: 4 }),
+        ((ENTRY, 8, PROGRAM_BASE + 2), InvalidEntry { address: PROGRAM_BASE + 2, alignment: 4 }),
+        ((ENTRY, 8, RAM_START), InvalidEntry { address: RAM_START, alignment: 4 }),
         ((CODE + ADDRESS, 8, 0xf000), SegmentOutOfRange { address: 0xf000, size_bytes: 12 }),
         (
             (DATA + ADDRESS, 8, RESULT_BASE),
@@ -115,11 +115,30 @@ fn a_large_bss_needs_no_pages_and_no_valid_file_offset() {
 #[test]
 fn an_unsupported_extension_is_refused_with_the_compiler_flags() {
     assert!(Program::from_elf(&build_elf_with_isa("rv64i2p1_m2p0_zicsr2p0_zmmul1p0")).is_ok());
-    for name in ["a", "f", "p", "zba", "zve32x"] {
+    for name in ["q", "v", "p", "zba", "zve32x"] {
         let error = Program::from_elf(&build_elf_with_isa(&format!("rv64i2p1_m2p0_{name}1p0")))
             .unwrap_err();
         assert_eq!(error, ElfError::UnsupportedExtension(name.into()));
-        assert!(error.to_string().contains("-march=rv64im -mabi=lp64"));
+        assert!(error.to_string().contains("-march=rv64gc -static"));
+    }
+}
+
+#[test]
+fn an_extension_selects_version_2_and_keeps_its_refusal_in_version_1() {
+    let plain_elf = build_elf_with_isa("rv64i2p1_m2p0");
+    let get_version = |elf| Program::from_elf(elf).unwrap().get_commitment().get_machine_version();
+    assert_eq!(get_version(&plain_elf), MachineVersion::V1);
+    for (elf, name) in &[
+        (patch_elf(plain_elf.clone(), &[(FLAGS, 4, 5)]), "c"),
+        (patch_elf(plain_elf.clone(), &[(FLAGS, 4, 4)]), "d"),
+        (build_elf_with_isa("rv64i2p1_m2p0_a2p1_f2p2"), "a"),
+    ] {
+        assert_eq!(get_version(elf), MachineVersion::V2);
+        let error = Program::compute_commitment(elf, MachineVersion::V1).unwrap_err();
+        let expected = format!(
+            "program uses the unsupported RISC-V extension {name:?}; compile it and its libraries with -march=rv64im -mabi=lp64 -static"
+        );
+        assert_eq!(error.format_for_version_1(), expected);
     }
 }
 

@@ -3,6 +3,7 @@
 mod abi;
 mod batch_hashing;
 mod conformance;
+mod extensions;
 mod fabricated_states;
 mod fixtures;
 mod formats;
@@ -10,4 +11,5 @@ mod loader;
 mod opcode_programs;
 mod toolchain;
 mod transfer;
+mod version_2;
 mod witness;

@@ -50,16 +50,17 @@ fn programs_linked_without_a_script_run() {
 
 #[test]
 #[ignore = "needs riscv64-unknown-elf-gcc, clang and lld"]
-fn programs_compiled_for_other_extensions_are_refused() {
+fn programs_compiled_for_other_extensions_are_refused_by_version_1() {
     for compiler in [GCC, CLANG] {
         for (isa, name) in
             [("rv64imc", "c"), ("rv64ima", "a"), ("rv64imf", "f"), ("rv64im_zba", "zba")]
         {
             let elf = compile_source(compiler, &format!("-march={isa}"), "model.c", SOURCE);
             assert_eq!(
-                Program::from_elf(&elf).unwrap_err(),
+                Program::compute_commitment(&elf, MachineVersion::V1).unwrap_err(),
                 ElfError::UnsupportedExtension(name.into())
             );
+            assert_eq!(Program::from_elf(&elf).is_ok(), name != "zba");
         }
     }
 }
@@ -83,6 +84,10 @@ fn disassembly_assembles_to_the_same_word() {
     let program =
         Program::from_elf(&compile_source(GCC, "-Wl,-Ttext=0x10000", "model.s", &source)).unwrap();
     for (index, line) in lines.iter().enumerate() {
-        assert_eq!(program.get_code()[index], words[index], "{line}");
+        assert_eq!(
+            program.read_code(layout::PROGRAM_BASE + 4 * index as u64, 4),
+            Some(words[index].into()),
+            "{line}"
+        );
     }
 }

@@ -1,5 +1,6 @@
 //! Export and import of full states (D5).
 
+use gerdt_vm::layout::v1::{OUTPUT_END, PAYOUT_ADDRESS, RESULT_BASE};
 use gerdt_vm::{assembler::*, layout::*, *};
 use rand::seq::IndexedRandom;
 
@@ -45,11 +46,11 @@ fn export_omits_zero_and_read_only_leaves() {
 #[test]
 fn the_largest_state_equals_the_size_limit() {
     let mut machine = create_machine(&[0]);
-    let cpu = Cpu { status: Status::Trapped(Trap::ExitCode(1)), ..*machine.get_cpu() };
+    let cpu = Cpu { status: Status::Trapped(Trap::ExitCode(1)), ..machine.get_cpu().clone() };
     let addresses = cpu.get_writable_ranges().into_iter().flat_map(|range| range.step_by(256));
     let mut bytes =
         encode_state(&cpu, &addresses.map(|address| (address, 0xff)).collect::<Vec<_>>());
-    let limit_bytes = compute_max_state_bytes(MEMORY_BYTES);
+    let limit_bytes = compute_max_state_bytes(MachineVersion::V1, MEMORY_BYTES);
     assert_eq!(machine.import_state(&bytes), Ok(()));
     bytes.push(0);
     assert_eq!(
@@ -87,9 +88,9 @@ fn invalid_states_are_refused_and_change_nothing() {
         );
     }
     for cpu in [
-        Cpu { step_limit: u64::MAX, ..cpu },
-        Cpu { code_end: 0, ..cpu },
-        Cpu { ram_end: u64::MAX, ..cpu },
+        Cpu { step_limit: u64::MAX, ..cpu.clone() },
+        Cpu { code_end: 0, ..cpu.clone() },
+        Cpu { ram_end: u64::MAX, ..cpu.clone() },
     ] {
         assert!(matches!(
             machine.import_state(&encode_state(&cpu, &[])),
@@ -108,10 +109,10 @@ fn fabricated_states_run_to_a_defined_outcome() {
     let mut machine = create_machine(&exit_program(0));
     let cpu = machine.get_cpu().clone();
     for (cpu, output_byte, expected) in [
-        (Cpu { step_count: u64::MAX, ..cpu }, None, (Status::StepLimit, u64::MAX)),
-        (Cpu { pc: u64::MAX - 3, ..cpu }, None, (Status::Trapped(Trap::FetchFault), 1)),
-        (Cpu { registers: [u64::MAX; 32], ..cpu }, None, (Status::Halted, 3)),
-        (Cpu { status: Status::Halted, ..cpu }, Some(0xff), (Status::Halted, 0)),
+        (Cpu { step_count: u64::MAX, ..cpu.clone() }, None, (Status::StepLimit, u64::MAX)),
+        (Cpu { pc: u64::MAX - 3, ..cpu.clone() }, None, (Status::Trapped(Trap::FetchFault), 1)),
+        (Cpu { registers: [u64::MAX; 32], ..cpu.clone() }, None, (Status::Halted, 3)),
+        (Cpu { status: Status::Halted, ..cpu.clone() }, Some(0xff), (Status::Halted, 0)),
     ] {
         let leaf = output_byte.map(|byte| (PAYOUT_ADDRESS, byte));
         machine.import_state(&encode_state(&cpu, leaf.as_slice())).unwrap();

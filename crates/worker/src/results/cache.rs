@@ -3,13 +3,14 @@
 //! Validators rank uploads below claims, so a backlog is normal. It must cost the worker neither
 //! memory nor a second execution.
 
-use gerdt_types::{JobId, limits::MAX_RESULT_BYTES};
+use gerdt_types::JobId;
 use lru::LruCache;
 use parking_lot::Mutex;
 use std::io::{self, Read, Seek, Write};
 use std::{fs::File, num::NonZeroUsize};
 
-const MEMORY_BYTES_PER_THREAD: usize = MAX_RESULT_BYTES as usize;
+/// Two results of the usual size. Further and larger ones go to files.
+const MEMORY_BYTES_PER_THREAD: usize = 4 << 20;
 const MAX_MEMORY_RESULT_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// A quarter of the usual limit on open files.
 const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();

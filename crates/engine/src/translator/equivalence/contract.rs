@@ -6,7 +6,6 @@ use super::guest::Guest;
 use super::host::{Host, HostCode};
 use super::terms::{Gate, Terms, Word};
 use super::{Proof, require};
-use crate::interpreter::get_pc;
 use crate::translator::conventions::Convention;
 use crate::translator::frame::locate_slot;
 use crate::translator::graph::Transfer;
@@ -74,7 +73,7 @@ impl Contract {
             }
         }
         if let Some(index) = node.start_index {
-            signature.facts[PC] = Fact::Constant(get_pc(index));
+            signature.facts[PC] = Fact::Constant(plan.code.listing.get_pc(index));
         }
         let is_after_return = matches!((node.start_index, &node.transfer), (None, Transfer::Guard))
             && matches!(plan.nodes[node.successors[1].0].transfer, Transfer::Return);

@@ -24,7 +24,9 @@ fn summarize_instruction(code: &[Instruction], index: usize) -> Summary {
         Jal { rd, offset } => ([0, 0], rd, [offset; 2]),
         Fence => ([0, 0], 0, [4, 4]),
         // A misaligned offset makes every register live.
-        Jalr { .. } | Ecall | Ebreak | Illegal => ([0, 0], 0, [1, 1]),
+        Float(_) | Atomic { .. } | Csr(_) | Jalr { .. } | Mret | Ecall | Ebreak | Illegal => {
+            ([0, 0], 0, [1, 1])
+        }
     };
     let successors = offsets.map(|offset| {
         let target = index.checked_add_signed(offset as isize / 4).filter(|_| offset % 4 == 0);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gerdt_vm::layout::PROGRAM_BASE;
+use gerdt_vm::Program;
 
 use super::sums::LinearForm;
 use super::terms::{Atom, Bit, FALSE, TRUE, Terms, Word, advance_bit};
@@ -37,20 +37,16 @@ impl Effects {
         }
     }
 
-    /// Returns the zero-extended value. `guest_code` is the immutable memory from [`PROGRAM_BASE`].
+    /// Returns the zero-extended value. The code range of `program` is immutable.
     pub fn load_word(
         &mut self,
         address: LinearForm,
         byte_count: u8,
-        guest_code: &[u32],
+        program: &Program,
         terms: &mut Terms,
     ) -> Word {
-        let read_code_byte = |index: u64| {
-            let offset = (address.constant + index).checked_sub(PROGRAM_BASE)? as usize;
-            Some(u64::from(guest_code.get(offset / 4)?.to_le_bytes()[offset % 4]) << (8 * index))
-        };
         if terms.sums.get_summands(address).is_empty()
-            && let Some(value) = (0..byte_count.into()).map(read_code_byte).sum()
+            && let Some(value) = program.read_code(address.constant, byte_count.into())
         {
             return Word::Constant(value);
         }

@@ -7,7 +7,7 @@ use gerdt_vm::instruction::{Operation, Register};
 use super::effects::Effects;
 use super::terms::{Bit, FALSE, Gate, TRUE, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
-use crate::interpreter::{get_instruction_index, get_pc};
+use crate::listing::get_target_index;
 use crate::translator::Code;
 use crate::translator::if_conversion::MAX_ARM_STEPS;
 use crate::translator::ir::{PC, REGISTER_COUNT};
@@ -35,10 +35,10 @@ pub struct Branch {
 }
 
 impl Guest {
-    /// Returns the index of the next instruction, if the pc is a constant and aligned.
-    pub fn get_index(&self) -> Option<usize> {
+    /// Returns the index of the next instruction, if the pc is a constant and has one.
+    pub fn get_index(&self, code: &Code) -> Option<usize> {
         let Word::Constant(pc) = self.registers[PC] else { return None };
-        get_instruction_index(pc & !1)
+        code.listing.find_index(pc & !1)
     }
 
     /// Runs until `step_count` steps have run or the pc is unknown. The caller continues a returned branch.
@@ -48,7 +48,9 @@ impl Guest {
         code: &GuestCode,
         terms: &mut Terms,
     ) -> Proof<Option<Branch>> {
-        while let Some(index) = self.get_index().filter(|_| self.effects.step_count < step_count) {
+        while let Some(index) =
+            self.get_index(code.code).filter(|_| self.effects.step_count < step_count)
+        {
             if let Some(branch) = self.execute_instruction(index, code.code, terms)? {
                 let Some(&join_index) = code.join_indices.get(&index) else {
                     return Ok(Some(branch));
@@ -69,25 +71,24 @@ impl Guest {
         code: &Code,
         terms: &mut Terms,
     ) -> Proof<Option<Branch>> {
-        let add_to_pc = |offset: i32| Word::Constant(get_pc(index).wrapping_add(offset as u64));
+        let get_target =
+            |offset| Word::Constant(code.listing.get_pc(get_target_index(index, offset)));
         self.effects.step_count += 1;
         self.unchecked_steps += 1;
-        self.registers[PC] = add_to_pc(4);
-        let (rd, word) = match *code
-            .instructions
-            .get(index)
-            .ok_or("the guest's pc leaves the code")?
-        {
+        self.registers[PC] = get_target(4);
+        let (rd, word) = match code.instructions[index] {
             Instruction::Lui { rd, immediate } => (rd, Word::Constant(immediate as u64)),
-            Instruction::Auipc { rd, immediate } => (rd, add_to_pc(immediate)),
+            Instruction::Auipc { rd, immediate } => {
+                (rd, Word::Constant(code.listing.get_pc(index).wrapping_add(immediate as u64)))
+            }
             Instruction::Jal { rd, offset } => {
-                self.registers[PC] = add_to_pc(offset);
-                (rd, add_to_pc(4))
+                self.registers[PC] = get_target(offset);
+                (rd, get_target(4))
             }
             Instruction::Jalr { rd, rs1, offset } => {
                 self.registers[PC] =
                     terms.apply_constant(Operation::Add, self.read_register(rs1), offset as u64);
-                (rd, add_to_pc(4))
+                (rd, get_target(4))
             }
             Instruction::Branch { offset: 4, .. } | Instruction::Fence => return Ok(None),
             Instruction::Branch { condition, rs1, rs2, offset } => {
@@ -97,9 +98,12 @@ impl Guest {
                     self.read_register(rs2),
                 ) {
                     FALSE => {}
-                    TRUE => self.registers[PC] = add_to_pc(offset),
+                    TRUE => self.registers[PC] = get_target(offset),
                     condition => {
-                        return Ok(Some(Branch { condition, targets: [offset, 4].map(add_to_pc) }));
+                        return Ok(Some(Branch {
+                            condition,
+                            targets: [offset, 4].map(get_target),
+                        }));
                     }
                 }
                 return Ok(None);
@@ -107,8 +111,7 @@ impl Guest {
             Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
                 let address =
                     terms.linearize_word(self.read_register(rs1), 32).add_constant(offset as u64);
-                let word =
-                    self.effects.load_word(address, byte_count, code.program.get_code(), terms);
+                let word = self.effects.load_word(address, byte_count, &code.program, terms);
                 (
                     rd,
                     if is_signed {
@@ -131,7 +134,13 @@ impl Guest {
                 rd,
                 terms.apply_operation(operation, self.read_register(rs1), self.read_register(rs2)),
             ),
-            Instruction::Ecall | Instruction::Ebreak | Instruction::Illegal => {
+            Instruction::Float(_)
+            | Instruction::Atomic { .. }
+            | Instruction::Csr(_)
+            | Instruction::Mret
+            | Instruction::Ecall
+            | Instruction::Ebreak
+            | Instruction::Illegal => {
                 return Err("the host continues after the guest's exit or trap");
             }
         };
@@ -172,8 +181,9 @@ impl Guest {
         const MESSAGE: &str = "a merged path branches, accesses memory or misses its join";
         let mut arm = Self { effects: Effects::default(), ..*self };
         arm.registers[PC] = pc;
-        while arm.get_index() != Some(join_index) {
-            let branch = arm.execute_instruction(arm.get_index().ok_or(MESSAGE)?, code, terms)?;
+        while arm.get_index(code) != Some(join_index) {
+            let branch =
+                arm.execute_instruction(arm.get_index(code).ok_or(MESSAGE)?, code, terms)?;
             require(branch.is_none() && arm.effects.step_count <= MAX_ARM_STEPS as i64, MESSAGE)?;
         }
         arm.effects.prove_equal(&mut Effects::default(), terms).map(|()| arm)

@@ -5,6 +5,7 @@
 
 use std::ops::{Index, IndexMut};
 
+use gerdt_vm::Program;
 use iced_x86::{Decoder, DecoderOptions, EncodingKind, Instruction, OpKind, Register};
 
 use super::effects::Effects;
@@ -22,7 +23,7 @@ pub struct HostCode<'a> {
     /// The image at the address where it runs.
     bytes: &'a [u8],
     pub frame: &'a FrameLayout,
-    guest_code: &'a [u32],
+    program: &'a Program,
     /// The instructions and table entries that all proofs together may still visit.
     work_budget: usize,
 }
@@ -61,12 +62,12 @@ impl<'a> HostCode<'a> {
     pub fn new(
         bytes: &'a [u8],
         frame: &'a FrameLayout,
-        guest_code: &'a [u32],
+        program: &'a Program,
         work_budget: usize,
     ) -> Self {
         // Intel ignores an operand-size prefix on a branch. Decoded as on AMD, such a branch fails the proof.
         let decoder = Decoder::new(64, bytes, DecoderOptions::AMD);
-        Self { decoder, bytes, frame, guest_code, work_budget }
+        Self { decoder, bytes, frame, program, work_budget }
     }
 
     pub fn charge_work(&mut self, amount: usize) -> Proof {
@@ -263,7 +264,7 @@ impl Host {
     ) -> Proof<Word> {
         Ok(match operand {
             Operand::GuestMemory(address) => {
-                self.effects.load_word(address, (width / 8) as u8, code.guest_code, terms)
+                self.effects.load_word(address, (width / 8) as u8, code.program, terms)
             }
             _ => terms.truncate_word(self.get_content(operand).ok_or(UNDEFINED)?, width),
         })

@@ -6,11 +6,12 @@ use super::host::{Host, HostCode, convert_register};
 use super::{Proof, require};
 use crate::translator::x86::HostRegister;
 
-/// Continues at entry `i` of the table if `pc` holds `first_pc + 4 * i`, and otherwise jumps to `default_address`.
+/// Continues at entry `i` of the table if `pc` holds `first_pc + stride * i`, and otherwise jumps to `default_address`.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct TableLookup {
     pub pc: HostRegister,
     first_pc: u64,
+    stride: u64,
     table_address: u64,
     entry_count: usize,
     pub default_address: u64,
@@ -23,10 +24,10 @@ impl TableLookup {
     ///
     /// ```text
     /// lea  scratch, [pc - first_pc]
-    /// test scratch, !(4 * (entry_count - 1))
+    /// test scratch, !(stride * (entry_count - 1))
     /// jne  default_address
-    /// lea  scratch, [table_address - 2 * first_pc]
-    /// jmp  [scratch + 2 * pc]                         ; or call
+    /// lea  scratch, [table_address - 8 / stride * first_pc]
+    /// jmp  [scratch + 8 / stride * pc]                ; or call
     /// ```
     pub fn decode(host: &mut Host, code: &mut HostCode) -> Proof<Self> {
         let [subtraction, test, branch, base, jump] =
@@ -34,25 +35,27 @@ impl TableLookup {
         let (subtraction, test, branch, base, jump) = (subtraction?, test?, branch?, base?, jump?);
         let (pc, scratch) = (subtraction.memory_base(), subtraction.op0_register());
         let offset_mask = !test.immediate32to64() as u64;
-        let entry_count = (offset_mask / 4 + 1) as usize;
+        let scale = u64::from(jump.memory_index_scale());
+        let stride = 8 / scale;
+        let entry_count = (offset_mask / stride).wrapping_add(1) as usize;
         let is_lookup = [subtraction, test, branch, base].map(|instruction| instruction.code())
             == [Code::Lea_r64_m, Code::Test_rm64_imm32, Code::Jne_rel32_64, Code::Lea_r64_m]
             && matches!(jump.code(), Code::Jmp_rm64 | Code::Call_rm64)
             && (pc.is_gpr64() && pc != scratch && subtraction.memory_index() == Register::None)
             && (test.op0_kind() == OpKind::Register && test.op0_register() == scratch)
-            && (offset_mask.is_multiple_of(4) && entry_count.is_power_of_two())
+            && (offset_mask.is_multiple_of(stride) && entry_count.is_power_of_two())
             && [base.op0_register(), base.memory_base()] == [scratch, Register::RIP]
             && (jump.op0_kind() == OpKind::Memory && !jump.has_segment_prefix())
             && jump.memory_displacement64() == 0
-            && (jump.memory_base(), jump.memory_index(), jump.memory_index_scale())
-                == (scratch, pc, 2);
+            && (jump.memory_base(), jump.memory_index()) == (scratch, pc);
         require(is_lookup, "a table lookup has unexpected instructions")?;
         (host[convert_register(scratch)?], host.flags) = (None, None);
         let first_pc = subtraction.memory_displacement64().wrapping_neg();
         Ok(Self {
             pc: convert_register(pc)?,
             first_pc,
-            table_address: base.memory_displacement64().wrapping_add(first_pc.wrapping_mul(2)),
+            stride,
+            table_address: base.memory_displacement64().wrapping_add(first_pc.wrapping_mul(scale)),
             entry_count,
             default_address: branch.near_branch_target(),
             is_call: jump.code() == Code::Call_rm64,
@@ -65,16 +68,17 @@ impl TableLookup {
 
     /// Returns the host address that `pc` leads to.
     pub fn find_target(&self, pc: u64, code: &HostCode) -> Proof<u64> {
-        let offset = pc.wrapping_sub(self.first_pc) as usize;
-        let entry = self.read_entries(code)?.get(offset / 4).filter(|_| offset.is_multiple_of(4));
+        let (offset, stride) = (pc.wrapping_sub(self.first_pc) as usize, self.stride as usize);
+        let entry =
+            self.read_entries(code)?.get(offset / stride).filter(|_| offset.is_multiple_of(stride));
         Ok(entry.map_or(self.default_address, |&entry| u64::from_le_bytes(entry)))
     }
 
     /// Returns each pc that leads to another host address than the default, with that address.
     pub fn list_targets(&self, code: &mut HostCode) -> Proof<Vec<(u64, u64)>> {
-        code.charge_work(4 * self.entry_count)?;
+        code.charge_work(self.entry_count.saturating_mul(4))?;
         let targets = (0..).zip(self.read_entries(code)?).map(|(index, &entry): (u64, _)| {
-            (self.first_pc.wrapping_add(4 * index), u64::from_le_bytes(entry))
+            (self.first_pc.wrapping_add(self.stride * index), u64::from_le_bytes(entry))
         });
         Ok(targets.filter(|&(_, address)| address != self.default_address).collect())
     }

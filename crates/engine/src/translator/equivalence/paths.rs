@@ -239,8 +239,9 @@ impl<'a> Prover<'a> {
 
     fn prove_exit(&mut self, path: &mut Path) -> Proof {
         self.synchronize_guest(path, 0)?;
-        let contract =
-            Contract::for_exit(self.guest_code.code.get_exit_mask(path.guest.get_index()));
+        let contract = Contract::for_exit(
+            self.guest_code.code.get_exit_mask(path.guest.get_index(self.guest_code.code)),
+        );
         contract.prove_registers(&path.guest, &path.host, &self.host_code, &mut self.terms)
     }
 

@@ -3,9 +3,10 @@
 //! It assumes that every iteration computes them as the sample's first one does.
 
 use gerdt_vm::Instruction;
-use gerdt_vm::instruction::{Operation, Register};
+use gerdt_vm::instruction::register::F0;
+use gerdt_vm::instruction::{FloatInstruction, Operation, Register};
 
-use crate::interpreter::{Observation, get_pc};
+use crate::interpreter::Observation;
 
 const MIN_ITERATION_COUNT: usize = 4;
 /// An access is scattered if it usually moves this far between iterations. Nearer ones hit the L2 cache.
@@ -71,7 +72,11 @@ impl Statement {
 
 impl AddressSlice {
     /// Returns `None` unless `sample` repeats its first step and has a predictable, scattered access.
-    pub fn from_sample(code: &[Instruction], sample: &[Observation]) -> Option<Self> {
+    pub fn from_sample(
+        code: &[Instruction],
+        sample: &[Observation],
+        get_pc: impl Fn(usize) -> u64,
+    ) -> Option<Self> {
         let start_index = sample.first()?.index;
         let mut iterations = Vec::from_iter(sample.chunk_by(|_, next| next.index != start_index));
         // The last one is incomplete.
@@ -79,7 +84,7 @@ impl AddressSlice {
         if iterations.len() < MIN_ITERATION_COUNT {
             return None;
         }
-        let statements = remove_dead_statements(&list_statements(code, &iterations));
+        let statements = remove_dead_statements(&list_statements(code, &iterations, get_pc));
         let accesses = statements.iter().filter(|statement| statement.get_destination_mask() == 0);
         let access_count = accesses.count() as u64;
         let step_count: usize = iterations.iter().map(|steps| steps.len()).sum();
@@ -102,24 +107,27 @@ fn find_fixed_point<T>(extend_mask: impl Fn(u32) -> (u32, T)) -> T {
 
 /// Lists the first iteration's arithmetic and scattered accesses, as far as they depend on no
 /// varying load.
-fn list_statements(code: &[Instruction], iterations: &[&[Observation]]) -> Vec<Statement> {
-    let convert_step = |step: &Observation| match code[step.index] {
-        Instruction::Load { rd: destination @ 1.., offset, byte_count, is_signed, .. }
-            if is_invariant(code, step, offset, iterations) =>
-        {
-            Some(Statement::Load {
+fn list_statements(
+    code: &[Instruction],
+    iterations: &[&[Observation]],
+    get_pc: impl Fn(usize) -> u64,
+) -> Vec<Statement> {
+    let convert_step =
+        |step: &Observation| match code[step.index] {
+            Instruction::Load {
+                rd: destination @ 1..F0, offset, byte_count, is_signed, ..
+            } if is_invariant(code, step, offset, iterations) => Some(Statement::Load {
                 destination,
                 address: get_address(step, offset),
                 byte_count,
                 is_signed,
-            })
-        }
-        Instruction::Load { rs1: base, offset, .. }
-        | Instruction::Store { rs1: base, offset, .. } => {
-            is_scattered(step.index, iterations).then_some(Statement::Prefetch { base, offset })
-        }
-        instruction => convert_arithmetic(instruction, get_pc(step.index)),
-    };
+            }),
+            Instruction::Load { rs1: base, offset, .. }
+            | Instruction::Store { rs1: base, offset, .. } => {
+                is_scattered(step.index, iterations).then_some(Statement::Prefetch { base, offset })
+            }
+            instruction => convert_arithmetic(instruction, get_pc(step.index)),
+        };
     let candidates = Vec::from_iter(iterations[0].iter().map(convert_step));
     find_fixed_point(|mut loaded_mask| {
         let (mut statements, mut addresses) = (Vec::new(), Vec::<u32>::new());
@@ -142,7 +150,9 @@ fn list_statements(code: &[Instruction], iterations: &[&[Observation]]) -> Vec<S
                 }
                 None => {}
             }
-            if let Instruction::Load { rd, .. } = code[step.index]
+            if let Instruction::Load { rd: rd @ ..F0, .. }
+            | Instruction::Atomic { rd, .. }
+            | Instruction::Float(FloatInstruction { rd: rd @ ..F0, .. }) = code[step.index]
                 && !matches!(candidate, Some(Statement::Load { .. }))
             {
                 loaded_mask |= 1 << rd;
@@ -234,7 +244,7 @@ mod tests {
     fn slice_loop(body: &[u32], distance_bytes: u64) -> Option<Vec<Statement>> {
         let code = Vec::from_iter(body.iter().copied().map(decode_instruction));
         let sample = create_sample(body.len(), distance_bytes);
-        Some(AddressSlice::from_sample(&code, &sample)?.statements)
+        Some(AddressSlice::from_sample(&code, &sample, |_| 0)?.statements)
     }
 
     #[test]

@@ -16,7 +16,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
 use cpu_time::ThreadTime;
-use gerdt_vm::{Cpu, Instruction};
+use gerdt_vm::Cpu;
 use parking_lot::Mutex;
 
 use self::address_slice::AddressSlice;
@@ -24,7 +24,8 @@ use self::routine::Routine;
 use super::sandbox::Sandbox;
 use super::translation::Activation;
 use crate::instance::RunEnd;
-use crate::interpreter::{Interpreter, Observation, get_pc};
+use crate::interpreter::{Interpreter, Observation};
+use crate::listing::Listing;
 use crate::memory::GuestMemory;
 
 const MAX_LOOP_COUNT: usize = 64;
@@ -59,12 +60,16 @@ struct Trials {
 
 impl Prefetcher {
     /// Adds the loop, if it is suitable, at whose start translated code stopped before `sample`.
-    pub fn record_sample(&self, code: &[Instruction], sample: &[Observation]) -> io::Result<()> {
-        let Some(start_pc) = sample.first().map(|step| get_pc(step.index)) else { return Ok(()) };
+    pub fn record_sample(&self, listing: &Listing, sample: &[Observation]) -> io::Result<()> {
+        let Some(start_pc) = sample.first().map(|step| listing.get_pc(step.index)) else {
+            return Ok(());
+        };
         let mut loops = self.0.lock();
         if loops.len() < MAX_LOOP_COUNT
             && !loops.contains_key(&start_pc)
-            && let Some(slice) = AddressSlice::from_sample(code, sample)
+            && let Some(slice) = AddressSlice::from_sample(&listing.instructions, sample, |index| {
+                listing.get_pc(index)
+            })
             && let Some(routine) = Routine::compile(&slice.statements)?
         {
             let prefetched_loop = PrefetchedLoop {

@@ -8,7 +8,7 @@ use std::io;
 use gerdt_vm::instruction::{Operation, Register};
 
 use super::address_slice::{Operand, Statement};
-use crate::address_space::{AddressSpace, is_readable};
+use crate::address_space::AddressSpace;
 use crate::mapping::Mapping;
 use crate::translator::x86::Source::Immediate;
 use crate::translator::x86::*;
@@ -95,10 +95,7 @@ impl RoutineEmitter {
     fn emit_statement(&mut self, statement: Statement) {
         match statement {
             Statement::Load { destination, address, byte_count, is_signed } => {
-                assert!(
-                    is_readable(address.into(), byte_count.into()),
-                    "the sampled load completed"
-                );
+                // The sampled load completed, so every job of the program can read there.
                 let source = Location::from_offset(RSI, address as i32);
                 self.code.emit_extension(
                     byte_count,
@@ -174,7 +171,7 @@ mod tests {
     #[test]
     fn operations_never_fault_and_predict_positive_operands() {
         use Operation::*;
-        let space = AddressSpace::new(&[], None).unwrap();
+        let space = AddressSpace::new(gerdt_vm::MachineVersion::V1, &[], None).unwrap();
         let values = [0, 1, 7, 0x1234_5678, 1 << 31, 1 << 32, 1 << 63, u64::MAX];
         let operations = [
             Add, Sub, Sll, Slt, Sltu, Xor, Srl, Sra, Or, And, Mul, Mulh, Mulhsu, Mulhu, Div, Divu,

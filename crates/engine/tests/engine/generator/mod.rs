@@ -10,6 +10,7 @@ mod idioms;
 
 use gerdt_vm::assembler::*;
 use gerdt_vm::instruction::Register;
+use gerdt_vm::layout::v1::{OUTPUT_END, RESULT_BASE};
 use gerdt_vm::layout::*;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};

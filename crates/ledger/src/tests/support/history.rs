@@ -2,7 +2,6 @@
 
 use super::*;
 use gerdt_vm::assembler::*;
-use gerdt_vm::layout::{PAYOUT_ADDRESS, RESULT_LENGTH_ADDRESS};
 use gerdt_vm::{Machine, Program, Status, TerminalState, Witness};
 use std::collections::BTreeMap;
 
@@ -24,7 +23,7 @@ pub fn create_result_program(step_count: u64) -> Vec<u8> {
     let Some(filler_count) = (step_count as usize).checked_sub(7) else {
         return create_program(step_count);
     };
-    let length_offset = (RESULT_LENGTH_ADDRESS - PAYOUT_ADDRESS) as i32;
+    let length_offset = 8;
     let mut code = vec![addi(A2, A2, 1); filler_count];
     code.push(addi(A1, ZERO, PAYOUT.0 as i32));
     code.extend([store_payout(A1), vec![sd(A1, T6, length_offset)], exit_program(0)].concat());

@@ -11,8 +11,6 @@ pub use gerdt_types::{tables::*, *};
 pub use history::*;
 pub use player::*;
 
-use gerdt_vm::MACHINE_VERSION;
-
 /// Sorts before the other accounts. The last byte is set because the all-zero key has small order.
 pub const SUBMITTER: AccountId = {
     let mut key = create_key(0, 0);
@@ -113,7 +111,7 @@ pub fn create_job_spec(index: usize, program: Hash, step_limit: u64) -> JobSpec 
 pub fn create_batch_spec(name: &str, jobs: &[JobSpec], verifiers: &[AccountId]) -> BatchSpec {
     BatchSpec {
         name: name.into(),
-        machine_version: MACHINE_VERSION,
+        machine_version: 1,
         job_count: jobs.len() as u32,
         total_limit: jobs.iter().map(|job| job.limit).sum(),
         jobs_digest: hash_value("jobs", &jobs),
@@ -122,7 +120,7 @@ pub fn create_batch_spec(name: &str, jobs: &[JobSpec], verifiers: &[AccountId]) 
 }
 
 pub fn create_registration(role: Role, slot_count: u32, core_count: u32) -> Action {
-    Action::RegisterWorker { role, slot_count, core_count, machine_version: MACHINE_VERSION }
+    Action::RegisterWorker { role, slot_count, core_count, machine_version: 1 }
 }
 
 pub fn create_upload(elf: &[u8]) -> Action {

@@ -1,6 +1,13 @@
-//! RV64IM instructions and their decoder.
+//! Instructions and their decoders.
 
-/// A register number, `0..32`.
+mod compressed;
+pub(crate) mod extensions;
+
+pub use extensions::{AtomicOperation, Csr, CsrInstruction, CsrOperation, FloatInstruction};
+
+use crate::MachineVersion;
+
+/// A register number: `x0..x31` are `0..32`, and `f0..f31` are `32..64`.
 pub type Register = u8;
 
 /// Register numbers by ABI name.
@@ -12,7 +19,7 @@ pub mod register {
         ZERO = 0, RA = 1, SP = 2, GP = 3, TP = 4, T0 = 5, T1 = 6, T2 = 7, S0 = 8, S1 = 9,
         A0 = 10, A1 = 11, A2 = 12, A3 = 13, A4 = 14, A5 = 15, A6 = 16, A7 = 17,
         S2 = 18, S3 = 19, S4 = 20, S5 = 21, S6 = 22, S7 = 23, S8 = 24, S9 = 25, S10 = 26, S11 = 27,
-        T3 = 28, T4 = 29, T5 = 30, T6 = 31
+        T3 = 28, T4 = 29, T5 = 30, T6 = 31, F0 = 32
     }
 }
 
@@ -31,6 +38,14 @@ pub(crate) mod opcode {
     pub const JALR: u32 = 0x67;
     pub const JAL: u32 = 0x6f;
     pub const SYSTEM: u32 = 0x73;
+    pub const LOAD_FP: u32 = 0x07;
+    pub const STORE_FP: u32 = 0x27;
+    pub const AMO: u32 = 0x2f;
+    pub const MADD: u32 = 0x43;
+    pub const MSUB: u32 = 0x47;
+    pub const NMSUB: u32 = 0x4b;
+    pub const NMADD: u32 = 0x4f;
+    pub const OP_FP: u32 = 0x53;
 }
 
 /// An arithmetic operation, named by the mnemonic of its register form.
@@ -103,6 +118,7 @@ pub enum Instruction {
         rs2: Register,
         offset: i32,
     },
+    /// A load of 4 bytes into a floating-point register NaN-boxes them.
     Load {
         byte_count: u8,
         is_signed: bool,
@@ -128,17 +144,51 @@ pub enum Instruction {
         rs1: Register,
         rs2: Register,
     },
+    Float(FloatInstruction),
+    Atomic {
+        operation: AtomicOperation,
+        byte_count: u8,
+        rd: Register,
+        rs1: Register,
+        rs2: Register,
+    },
+    Csr(CsrInstruction),
     Fence,
     Ecall,
+    /// Returns from the runtime's handler of an `ecall`.
+    Mret,
     Ebreak,
-    /// Any word outside RV64IM.
+    /// Any encoding that the machine version lacks.
     Illegal,
 }
 
-/// Decodes any 32-bit `word`.
+impl MachineVersion {
+    /// Returns the length in bytes of the instruction whose first 16 bits are the low ones of `bits`.
+    #[inline(always)]
+    pub fn get_instruction_length(self, bits: u32) -> u64 {
+        if self == Self::V1 || bits & 3 == 3 { 4 } else { 2 }
+    }
+
+    /// Decodes the instruction in the low bits of `bits`.
+    #[inline(always)]
+    pub fn decode_instruction(self, bits: u32) -> Instruction {
+        let instruction = match self {
+            Self::V1 => decode_legal_instruction(bits),
+            Self::V2 if self.get_instruction_length(bits) == 2 => {
+                compressed::decode_compressed(bits)
+            }
+            Self::V2 => {
+                decode_legal_instruction(bits).or_else(|| extensions::decode_extension(bits))
+            }
+        };
+        instruction.unwrap_or(Instruction::Illegal)
+    }
+}
+
+/// Decodes any 32-bit `word` as RV64IM.
 #[inline(always)]
 pub fn decode_instruction(word: u32) -> Instruction {
-    decode_legal_instruction(word).unwrap_or(Instruction::Illegal)
+    MachineVersion::V1.decode_instruction(word)
 }
 
 #[inline(always)]

@@ -1,0 +1,74 @@
+//! A program's code as a sequence of instructions, so that the engines need not know their lengths.
+
+use gerdt_vm::{Instruction, Program};
+
+/// The code range, decoded from its start. The next instruction has the next index.
+///
+/// An instruction that overlaps these has no index, and only [`gerdt_vm::execute_step`] runs it.
+pub(crate) struct Listing {
+    /// The offset of a jump or a branch is 4 times the distance between the indices.
+    /// One whose target has no index is [`Instruction::Illegal`] here, which leaves it to the reference too.
+    pub instructions: Vec<Instruction>,
+    /// By index, followed by the end of the code.
+    addresses: Vec<u32>,
+    /// By offset from the first address, in units of 2 bytes. `u32::MAX` inside an instruction.
+    indices: Vec<u32>,
+}
+
+impl Listing {
+    pub fn new(program: &Program) -> Self {
+        let version = program.get_commitment().get_machine_version();
+        let mut listing =
+            Self { instructions: Vec::new(), addresses: Vec::new(), indices: Vec::new() };
+        let mut pc = version.get_code_start();
+        while let Some(parcel) = program.read_code(pc, 2) {
+            let length = version.get_instruction_length(parcel as u32);
+            let (instruction, length) = match program.read_code(pc, length as usize) {
+                Some(bits) => (version.decode_instruction(bits as u32), length),
+                None => (Instruction::Illegal, 2),
+            };
+            listing
+                .indices
+                .extend(&[listing.addresses.len() as u32, u32::MAX][..length as usize / 2]);
+            listing.addresses.push(pc as u32);
+            listing.instructions.push(instruction);
+            pc += length;
+        }
+        listing.addresses.push(pc as u32);
+        for index in 0..listing.instructions.len() {
+            listing.instructions[index] =
+                listing.convert_offset(index).unwrap_or(Instruction::Illegal);
+        }
+        listing
+    }
+
+    fn convert_offset(&self, index: usize) -> Option<Instruction> {
+        let mut instruction = self.instructions[index];
+        if let Instruction::Jal { offset, .. } | Instruction::Branch { offset, .. } =
+            &mut instruction
+        {
+            let target_index = self.find_index(self.get_pc(index).wrapping_add(*offset as u64))?;
+            *offset = 4 * (target_index as i32 - index as i32);
+        }
+        Some(instruction)
+    }
+
+    /// Returns the address of the instruction at `index`, which may be the instruction count.
+    #[inline(always)]
+    pub fn get_pc(&self, index: usize) -> u64 {
+        self.addresses[index].into()
+    }
+
+    /// Returns the index of the instruction that starts at `pc`.
+    #[inline(always)]
+    pub fn find_index(&self, pc: u64) -> Option<usize> {
+        let offset = pc.wrapping_sub(self.get_pc(0));
+        let index = *self.indices.get(offset as usize / 2).filter(|_| offset.is_multiple_of(2))?;
+        (index != u32::MAX).then_some(index as usize)
+    }
+}
+
+/// Returns the index to which the `offset` of the jump or branch at `index` leads.
+pub(crate) fn get_target_index(index: usize, offset: i32) -> usize {
+    index.wrapping_add_signed(offset as isize / 4)
+}
