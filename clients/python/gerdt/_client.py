@@ -16,13 +16,16 @@ from gerdt._records import (
     DecisionSummary,
     Evidence,
     ExportSummary,
+    Model,
     NetworkStatus,
     Payment,
     PaymentRun,
     ReportRow,
+    Rows,
     SettledBatch,
     SubmittedBatch,
     create_record,
+    create_rows,
 )
 from gerdt.errors import InvalidInputError
 
@@ -56,6 +59,10 @@ class Client:
         """Return the certified height and whether blocks are becoming final."""
         return create_record(NetworkStatus, decode_json(self._native.fetch_status()))
 
+    def get_height(self) -> int:
+        """Return the height of the latest reply, which never decreases. This sends no request."""
+        return self._native.get_height()
+
     def submit_batch(
         self,
         batch_id: str,
@@ -63,6 +70,7 @@ class Client:
         *,
         program: bytes | None = None,
         data: bytes | None = None,
+        no_data: bool = False,
         no_verifier: bool = False,
     ) -> SubmittedBatch:
         """Submit a batch, and return once all of it is in final blocks.
@@ -74,10 +82,12 @@ class Client:
             jobs: The path of a CSV file, or the jobs themselves.
             program: The RV64IM ELF file that every `ProgramJob` runs.
             data: Up to 256 MiB that every job of `program` can read.
+            no_data: Run without `data` although `program` refers to a data file.
             no_verifier: Name no verifier. A wrong result then becomes final unless some watcher
                 challenges it.
         """
-        reply = self._native.submit_batch(batch_id, create_table(jobs, program, data), no_verifier)
+        table = create_table(jobs, program, data, no_data)
+        reply = self._native.submit_batch(batch_id, table, no_verifier)
         return create_record(SubmittedBatch, decode_json(reply))
 
     def cancel_batch(self, batch_id: str) -> CancelledBatch:
@@ -103,23 +113,17 @@ class Client:
             batch_id, batch["settled_count"], batch["total_payout"], height, **counts
         )
 
-    def fetch_report(self, batch_id: str) -> list[ReportRow]:
+    def fetch_report(self, batch_id: str) -> Rows[ReportRow]:
         """Return every job in submission order. Range proofs show that none is missing."""
-        return [
-            create_record(ReportRow, row)
-            for row in decode_json(self._native.fetch_report(batch_id))
-        ]
+        return create_rows(ReportRow, *decode_json(self._native.fetch_report(batch_id)))
 
     def fetch_result(self, batch_id: str, job_id: str) -> bytes:
         """Download a settled job's result, checked against its `result_root`."""
         return self._native.fetch_result(batch_id, job_id)
 
-    def fetch_payments(self, batch_id: str) -> list[Payment]:
+    def fetch_payments(self, batch_id: str) -> Rows[Payment]:
         """Return every job's payment state and run, in submission order."""
-        return [
-            create_record(Payment, row)
-            for row in decode_json(self._native.fetch_payments(batch_id))
-        ]
+        return create_rows(Payment, *decode_json(self._native.fetch_payments(batch_id)))
 
     def export_payments(
         self,
@@ -216,15 +220,25 @@ def verify_evidence(
     *,
     payment_paths: Sequence[FilePath] = (),
     bank_details_path: FilePath | None = None,
+    program: bytes | None = None,
+    data: bytes | None = None,
 ) -> Evidence:
     """Verify `bundle` offline against the genesis, or raise `VerificationError`.
 
     Any account's batch on the chain has a valid bundle, so check the `owner` and `batch_id`.
-    Each of `payment_paths` must be the file of a different run, with the creditor accounts of
-    `bank_details_path` if that is given.
+    Each of `payment_paths` must be the file of a different run, with the accounts of
+    `bank_details_path` if that is given. Every job must have run `program` and had `data`, if
+    they are given.
     """
-    reply = _native.verify_evidence(bundle, Path(genesis_path), payment_paths, bank_details_path)
-    summary, rows = decode_json(reply)
+    reply = _native.verify_evidence(
+        bundle, Path(genesis_path), payment_paths, bank_details_path, program, data
+    )
+    summary, reconciliation, rows = decode_json(reply)
+    summary |= reconciliation
+    summary["models"] = [
+        Model(model["program"], model["data"] and model["data"]["root"], model["job_count"])
+        for model in summary["models"]
+    ]
     summary["runs"] = [create_record(PaymentRun, run) for run in summary["runs"]]
     summary["rows"] = [create_record(ReportRow, row) for row in rows]
     return create_record(Evidence, summary)

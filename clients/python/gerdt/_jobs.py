@@ -52,13 +52,16 @@ class JobTable:
     file_name: str | None
     program: bytes | None
     data: bytes | None
+    no_data: bool
 
 
-def create_table(jobs: Jobs, program: bytes | None, data: bytes | None) -> JobTable:
+def create_table(jobs: Jobs, program: bytes | None, data: bytes | None, no_data: bool) -> JobTable:
     if data is not None and program is None:
         raise InvalidInputError("data requires program")
+    if data is not None and no_data:
+        raise InvalidInputError("no_data excludes data")
     if isinstance(jobs, str | os.PathLike):
-        return JobTable(Path(jobs).read_bytes(), repr(os.fspath(jobs)), program, data)
+        return JobTable(Path(jobs).read_bytes(), repr(os.fspath(jobs)), program, data, no_data)
     job_class = WorkloadJob if program is None else ProgramJob
     names = [field.name for field in fields(job_class)]
     output = io.StringIO()
@@ -72,7 +75,7 @@ def create_table(jobs: Jobs, program: bytes | None, data: bytes | None) -> JobTa
                 f"{condition} program, expected {job_class.__name__}"
             )
         writer.writerow([format_cell(index, name, getattr(job, name)) for name in names])
-    return JobTable(output.getvalue().encode(errors="surrogatepass"), None, program, data)
+    return JobTable(output.getvalue().encode(errors="surrogatepass"), None, program, data, no_data)
 
 
 def format_cell(index: int, name: str, value: object) -> str:

@@ -16,6 +16,20 @@ def create_record(record_type: type[Record], values: dict[str, Any]) -> Record:
     return record_type(*[values[name] for name in record_type.__annotations__])
 
 
+class Rows(list[Record]):
+    """A list that shows everything that was final at `height`."""
+
+    height: int
+
+
+def create_rows(
+    record_type: type[Record], height: int, values: list[dict[str, Any]]
+) -> Rows[Record]:
+    rows = Rows(create_record(record_type, row) for row in values)
+    rows.height = height
+    return rows
+
+
 @dataclass(frozen=True, slots=True)
 class NetworkStatus:
     """The certified height, and whether it is advancing."""
@@ -149,11 +163,22 @@ class PaymentRun:
 
 
 @dataclass(frozen=True, slots=True)
+class Model:
+    """The hashes of a program and of its data file, and the number of jobs that ran them."""
+
+    program: str
+    data: str | None
+    job_count: int
+
+
+@dataclass(frozen=True, slots=True)
 class Evidence:
     """What a bundle proves about the batch that `owner` submitted as `batch_id`.
 
     `fraud_count` counts jobs with an eliminated claim. `runs` is complete up to `height`, and
-    `unexported_payout` is the part of `total_payout` that none of them covers.
+    `unexported_payout` is the part of `total_payout` that none of them covers. A run whose
+    payment file names accounts is in `reconciled_run_ids` only if bank details were given, and
+    otherwise in `unchecked_account_run_ids`.
     """
 
     chain_id: str
@@ -170,3 +195,6 @@ class Evidence:
     currency: str
     runs: list[PaymentRun]
     rows: list[ReportRow]
+    models: list[Model]
+    reconciled_run_ids: list[str]
+    unchecked_account_run_ids: list[str]

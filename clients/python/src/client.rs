@@ -3,8 +3,10 @@
 use crate::error::{Error, InvalidInputError, WaitTimeoutError};
 use crate::runtime::{Runtime, load_amount_format};
 use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, Signer};
-use gerdt_formats::{JobList, ProgramOptions, TableError, export_payments, read_jobs};
-use gerdt_types::{AmountFormat, BatchNumber};
+use gerdt_formats::{
+    JobList, ProgramOptions, TableError, export_payments, read_chain_jobs, validate_sample,
+};
+use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::SharedData;
 use pyo3::prelude::*;
 use std::{path::PathBuf, sync::Arc, time::Duration};
@@ -47,23 +49,30 @@ struct JobTable {
     file_name: Option<String>,
     program: Option<Vec<u8>>,
     data: Option<Vec<u8>>,
+    no_data: bool,
 }
 
 impl JobTable {
-    fn parse_jobs(self) -> Result<(JobList, Option<SharedData>), String> {
+    fn parse_jobs(self, genesis: &Genesis) -> Result<(JobList, Option<Arc<SharedData>>), String> {
         let data = self.data.map(SharedData::new).transpose();
-        let data = data.map_err(|error| format!("data: {error}"))?;
-        let commitment = data.as_ref().map(SharedData::get_commitment);
+        let data = data.map_err(|error| format!("data: {error}"))?.map(Arc::new);
+        let commitment = data.as_deref().map(SharedData::get_commitment);
         let program = self.program.map(|elf| ProgramOptions::new(elf, commitment)).transpose();
         let program = program.map_err(|error| format!("program: {error}"))?;
-        let list =
-            read_jobs(&self.csv[..], program).map_err(|error| match (self.file_name, error) {
+        let has_program = program.is_some();
+        let list = read_chain_jobs(&self.csv[..], program, genesis).map_err(|error| {
+            match (self.file_name, error) {
                 (Some(file_name), error) => format!("{file_name}: {error}"),
                 (None, TableError::Cell { line, name, reason, .. }) => {
                     format!("jobs[{}].{name}: {reason}", line - FIRST_JOB_LINE)
                 }
                 (None, error) => format!("jobs: {error}"),
-            })?;
+            }
+        })?;
+        if has_program && !list.jobs.is_empty() {
+            validate_sample(&list, data.as_ref(), self.no_data)
+                .map_err(|error| error.to_string())?;
+        }
         Ok((list, data))
     }
 }
@@ -91,6 +100,10 @@ impl NativeClient {
         self.runtime.run_future(py, async move { Ok(encode_json(&client.fetch_status().await?)) })
     }
 
+    fn get_height(&self) -> u64 {
+        self.context.client.get_height()
+    }
+
     fn submit_batch(
         &self,
         py: Python<'_>,
@@ -102,7 +115,7 @@ impl NativeClient {
         self.runtime.run_future(py, async move {
             let Context { config, client } = &*context;
             let (JobList { jobs, programs }, data) =
-                table.parse_jobs().map_err(Error::new::<InvalidInputError>)?;
+                table.parse_jobs(client.get_genesis()).map_err(Error::new::<InvalidInputError>)?;
             let signer = config.load_signer()?;
             let verifiers =
                 if no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
@@ -153,7 +166,8 @@ impl NativeClient {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
             let number = context.find_batch(&batch_id).await?;
-            Ok(encode_json(&context.client.fetch_report(number).await?.value))
+            let report = context.client.fetch_report(number).await?;
+            Ok(encode_json(&(report.height, report.value)))
         })
     }
 
@@ -169,7 +183,8 @@ impl NativeClient {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
             let number = context.find_batch(&batch_id).await?;
-            Ok(encode_json(&context.client.fetch_payments(number).await?))
+            let height = context.client.get_height();
+            Ok(encode_json(&(height, context.client.fetch_payments(number).await?)))
         })
     }
 

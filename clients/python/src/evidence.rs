@@ -5,10 +5,12 @@ use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
 use crate::runtime::{Runtime, load_amount_format};
 use gerdt_client::{ReportRow, files::load_genesis};
 use gerdt_formats::{BankDetails, reconcile_payments};
+use gerdt_types::hash_program;
+use gerdt_vm::SharedData;
 use pyo3::prelude::*;
 use std::path::PathBuf;
 
-/// Returns the summary and the report rows that `bundle` proves.
+/// Returns the summary, the reconciled runs and the report rows that `bundle` proves.
 #[pyfunction]
 pub fn verify_evidence(
     py: Python<'_>,
@@ -16,6 +18,8 @@ pub fn verify_evidence(
     genesis_path: PathBuf,
     payment_paths: Vec<PathBuf>,
     bank_details_path: Option<PathBuf>,
+    program: Option<Vec<u8>>,
+    data: Option<Vec<u8>>,
 ) -> PyResult<String> {
     let format = load_amount_format(&genesis_path).map_err(Error::new::<ConfigError>)?;
     Runtime::new(format)?.run_future(py, async move {
@@ -24,9 +28,14 @@ pub fn verify_evidence(
             .map_err(Error::new::<VerificationError>)?;
         let bank_details = bank_details_path.as_deref().map(BankDetails::load).transpose();
         let bank_details = bank_details.map_err(Error::new::<InvalidInputError>)?;
-        reconcile_payments(&payment_paths, &evidence, bank_details.as_ref())
+        let reconciliation = reconcile_payments(&payment_paths, &evidence, bank_details.as_ref())
+            .map_err(Error::new::<VerificationError>)?;
+        let data =
+            data.map(SharedData::new).transpose().map_err(Error::new::<InvalidInputError>)?;
+        let data = data.map(|data| data.get_commitment());
+        (evidence.validate_model(program.as_deref().map(hash_program), data))
             .map_err(Error::new::<VerificationError>)?;
         let rows = evidence.jobs.into_iter().map(|(spec, job)| ReportRow::new(spec, &job));
-        Ok(encode_json(&(evidence.summary, Vec::from_iter(rows))))
+        Ok(encode_json(&(evidence.summary, reconciliation, Vec::from_iter(rows))))
     })
 }

@@ -26,6 +26,8 @@ def test_batch_equals_local_execution_and_the_commands_output(client, devnet, tm
 
     settled = client.wait_for_batch("night", timeout_s=TIMEOUT_S, include_results=True)
     rows = client.fetch_report("night")
+    payments = client.fetch_payments("night")
+    assert settled.height <= rows.height <= payments.height <= client.get_height()
     assert settled.total_payout == sum(row.payout for row in rows) > 0
     for row, local in zip(rows, devnet.run_command("batch", "run-local", jobs_path), strict=True):
         assert 0 < row.final_height <= settled.height
@@ -53,6 +55,16 @@ def test_program_reads_its_input_and_data(client):
     client.wait_for_batch("flood", timeout_s=TIMEOUT_S)
     outcomes = [(row.status, row.payout) for row in client.fetch_report("flood")]
     assert outcomes == [("final", 1234), ("final", 0), ("failed", 0)]
+
+
+def test_forgotten_data_and_rounded_ids_are_refused(client):
+    program = (REPOSITORY / "guests/elf/terrain.elf").read_bytes()
+    job = ProgramJob(job_id="a", beneficiary="policy", limit=5, step_limit=10**6, input=b"9 10")
+    with pytest.raises(errors.InvalidInputError, match="uses a data file"):
+        client.submit_batch("forgotten", [job], program=program)
+    with pytest.raises(errors.InvalidInputError, match=r"jobs\[0\]\.beneficiary.*rounded"):
+        client.submit_batch("forgotten", [create_job(beneficiary="1.23457E+11")])
+    assert client.submit_batch("forgotten", [job], program=program, no_data=True).job_count == 1
 
 
 def test_amounts_are_exact_in_any_decimal_context(client):

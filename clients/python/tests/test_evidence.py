@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from conftest import TIMEOUT_S, create_job
+from conftest import REPOSITORY, TIMEOUT_S, create_job
 
 from gerdt import Client, errors, verify_evidence
 
@@ -24,6 +24,18 @@ def test_bundle_proves_the_report_and_the_payment_run(bundle, client, devnet):
     assert (evidence.batch_id, evidence.job_count, evidence.unexported_payout) == ("audited", 3, 0)
     assert evidence.total_payout == sum(row.payout for row in evidence.rows) > 0
     assert [(run.run_id, run.total) for run in evidence.runs] == [("run", evidence.total_payout)]
+
+
+def test_bundle_names_and_checks_the_model(bundle, devnet):
+    genesis_path, paths = devnet.directory / "genesis.json", [devnet.directory / "payments.csv"]
+    program = (REPOSITORY / "guests/elf/stencil.elf").read_bytes()
+    evidence = verify_evidence(bundle, genesis_path, program=program, payment_paths=paths)
+    assert [(model.data, model.job_count) for model in evidence.models] == [(None, 3)]
+    assert (evidence.reconciled_run_ids, evidence.unchecked_account_run_ids) == (["run"], [])
+    with pytest.raises(errors.VerificationError, match=evidence.models[0].program):
+        verify_evidence(bundle, genesis_path, program=program + b"\0")
+    with pytest.raises(errors.VerificationError, match="no data file"):
+        verify_evidence(bundle, genesis_path, data=b"1")
 
 
 def test_altered_bundle_is_rejected(bundle, devnet):

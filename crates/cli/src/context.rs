@@ -3,6 +3,7 @@
 use crate::output;
 use anyhow::{Context as _, Result, bail};
 use gerdt_client::ClientConfig;
+use gerdt_types::Height;
 use serde::Serialize;
 use std::{
     io::{self, Write},
@@ -46,6 +47,14 @@ impl Context {
             serde_json::to_writer_pretty(&mut *stdout, value)?;
             writeln!(stdout)
         })
+    }
+
+    /// Prints the height of a list on stderr, so that stdout stays one CSV table or JSON array.
+    pub fn print_height(&self, height: Height) {
+        match self.json {
+            true => output::print_message(serde_json::json!({ "height": height })),
+            false => output::print_message(format_args!("height {height}")),
+        }
     }
 }
 

@@ -29,7 +29,10 @@ mod write;
 pub use batch::*;
 pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
-pub use evidence::{BatchEvidence, EvidenceError, EvidenceSummary, RunSummary, verify_evidence};
+pub use evidence::{
+    BatchEvidence, EvidenceError, EvidenceSummary, ModelMismatch, ModelSummary, RunSummary,
+    verify_evidence,
+};
 pub use payment::{DecisionSummary, Payment, PaymentExport, PaymentState, RecordedRun};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};

@@ -1,6 +1,7 @@
 //! `jobs.csv`: one job per row.
 
 use crate::{
+    damage::{find_truncated_id, validate_id, validate_input},
     number::{parse_amount, parse_integer, parse_point_amount},
     table::{Schema, TableError, TableRow, read_table},
 };
@@ -9,7 +10,7 @@ use gerdt_engine::{
     workloads::{Kernel, Workload},
 };
 use gerdt_types::{
-    Amount, Hash, JobSpec, hash_program,
+    Amount, Genesis, Hash, JobSpec, hash_program,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT},
     validate_csv_name, validate_name,
 };
@@ -26,6 +27,7 @@ const PROGRAM_SCHEMA: Schema = Schema {
     optional: &["input", "expected_steps", "memory_bytes"],
     supplementary: &[],
 };
+const PROGRAM_ADVICE: &str = "to run your own model, pass --program ELF (Python: program)";
 /// Leaves room for the slack between a workload's steps and its step limit.
 const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;
 
@@ -58,10 +60,28 @@ pub fn read_jobs(
     input: impl std::io::Read,
     program: Option<ProgramOptions>,
 ) -> Result<JobList, TableError> {
+    read_job_table(input, program, true)
+}
+
+/// Like [`read_jobs`], for submission to the chain of `genesis`. A production chain pays real
+/// money, so there a built-in workload runs only for a row that names its `kernel`.
+pub fn read_chain_jobs(
+    input: impl std::io::Read,
+    program: Option<ProgramOptions>,
+    genesis: &Genesis,
+) -> Result<JobList, TableError> {
+    read_job_table(input, program, genesis.is_test_network)
+}
+
+fn read_job_table(
+    input: impl std::io::Read,
+    program: Option<ProgramOptions>,
+    has_default_kernel: bool,
+) -> Result<JobList, TableError> {
     let schema = if program.is_some() { &PROGRAM_SCHEMA } else { &WORKLOAD_SCHEMA };
     let (mut jobs, mut lines_by_name) = (Vec::<JobSpec>::new(), HashMap::new());
-    read_table(input, schema, |row| {
-        let job = parse_job(row, program.as_ref())?;
+    let result = read_table(input, schema, |row| {
+        let job = parse_job(row, program.as_ref(), has_default_kernel)?;
         if let Some(line) = lines_by_name.insert(job.name.clone(), row.line) {
             let reason = format!("{:?} is a duplicate of line {line}", job.name);
             return Err(row.create_cell_error("job_id", reason));
@@ -73,7 +93,15 @@ pub fn read_jobs(
         }
         jobs.push(job);
         Ok(())
+    });
+    result.map_err(|error| match error {
+        TableError::Header { line, reason } if program.is_none() => {
+            TableError::Header { line, reason: format!("{reason}; {PROGRAM_ADVICE}") }
+        }
+        error => error,
     })?;
+    validate_long_ids("job_id", jobs.iter().map(|job| &*job.name))?;
+    validate_long_ids("beneficiary", jobs.iter().map(|job| &*job.beneficiary))?;
     let programs = match program {
         Some(program) => vec![program.elf],
         None => (Kernel::ALL.into_iter())
@@ -90,17 +118,43 @@ pub(crate) fn parse_name(text: &str) -> Result<String, gerdt_types::Refusal> {
     validate_csv_name(text).map(|()| text.to_owned())
 }
 
-fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec, TableError> {
-    let name = row.parse_required("job_id", parse_name)?;
-    let beneficiary = row.parse_required("beneficiary", parse_name)?;
+fn parse_id(text: &str) -> Result<String, Box<dyn std::error::Error>> {
+    validate_id(text)?;
+    Ok(parse_name(text)?)
+}
+
+fn validate_long_ids<'a>(
+    name: &'static str,
+    ids: impl Iterator<Item = &'a str>,
+) -> Result<(), TableError> {
+    let Some(id) = find_truncated_id(ids) else { return Ok(()) };
+    let reason = format!(
+        "every long id, such as {id}, has only zeros after its 15th digit, so a spreadsheet has \
+         rounded them; restore the digits from the source, in a column formatted as text"
+    );
+    Err(TableError::Column { name, reason })
+}
+
+fn parse_job(
+    row: &TableRow,
+    program: Option<&ProgramOptions>,
+    has_default_kernel: bool,
+) -> Result<JobSpec, TableError> {
+    let name = row.parse_required("job_id", parse_id)?;
+    let beneficiary = row.parse_required("beneficiary", parse_id)?;
     let parse_limit = if row.separator == b',' { parse_point_amount } else { parse_amount };
     let limit: Amount = row.parse_required("limit", parse_limit)?;
     let Some(program) = program else {
-        return Ok(parse_workload(row)?.create_job_spec(name, beneficiary, limit));
+        return Ok(parse_workload(row, has_default_kernel)?.create_job_spec(
+            name,
+            beneficiary,
+            limit,
+        ));
     };
     let step_limit = row.parse_required("step_limit", parse_in_range(1..=MAX_STEP_LIMIT))?;
     let expected_steps = row.parse_optional("expected_steps", parse_in_range(1..=step_limit))?;
     let memory_bytes = row.parse_optional("memory_bytes", parse_integer)?;
+    let decimal_mark = infer_decimal_mark(row)?;
     let job = JobSpec {
         name,
         beneficiary,
@@ -109,7 +163,9 @@ fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec
         expected_steps: expected_steps.unwrap_or(step_limit),
         step_limit,
         memory_bytes: memory_bytes.unwrap_or(program.loaded.get_default_memory_bytes()),
-        input: row.parse_optional("input", parse_input)?.unwrap_or_default(),
+        input: row
+            .parse_optional("input", |text| parse_input(text, decimal_mark))?
+            .unwrap_or_default(),
         data: program.data,
     };
     match job.to_machine_config().validate_limits(&program.loaded.get_commitment()) {
@@ -119,7 +175,16 @@ fn parse_job(row: &TableRow, program: Option<&ProgramOptions>) -> Result<JobSpec
     }
 }
 
-fn parse_workload(row: &TableRow) -> Result<Workload, TableError> {
+/// Returns the decimal mark of the row's limit. A point counts only beside the comma as the
+/// separator, because other separators suggest a locale with a decimal comma.
+fn infer_decimal_mark(row: &TableRow) -> Result<Option<char>, TableError> {
+    let limit: String = row.parse_required("limit", str::parse)?;
+    let integer = limit.trim_end_matches(|character: char| character.is_ascii_digit());
+    let mark = integer.chars().next_back().filter(|_| limit.len() - integer.len() != 3);
+    Ok(mark.filter(|&mark| mark == ',' || (mark == '.' && row.separator == b',')))
+}
+
+fn parse_workload(row: &TableRow, has_default_kernel: bool) -> Result<Workload, TableError> {
     let parse_kernel = |text: &str| text.to_lowercase().parse::<Kernel>();
     let steps = row.parse_optional("steps", parse_in_range(1..=MAX_WORKLOAD_STEPS))?;
     let result_bytes = row.parse_optional(
@@ -127,8 +192,15 @@ fn parse_workload(row: &TableRow) -> Result<Workload, TableError> {
         parse_in_range(0..=gerdt_vm::layout::v1::MAX_RESULT_BYTES),
     )?;
     let default = Workload::default();
+    let kernel = row.parse_optional("kernel", parse_kernel)?;
+    let kernel = kernel.or(has_default_kernel.then_some(default.kernel)).ok_or_else(|| {
+        row.create_row_error(format!(
+            "no program is given, and a production chain runs a built-in test workload only for a \
+             row that names its kernel; {PROGRAM_ADVICE}"
+        ))
+    })?;
     Ok(Workload {
-        kernel: row.parse_optional("kernel", parse_kernel)?.unwrap_or(default.kernel),
+        kernel,
         steps: steps.unwrap_or(default.steps),
         seed: row.parse_optional("seed", parse_integer)?.unwrap_or(default.seed),
         result_bytes: result_bytes.unwrap_or(default.result_bytes),
@@ -143,13 +215,16 @@ fn parse_in_range(range: RangeInclusive<u64>) -> impl FnOnce(&str) -> Result<u64
     }
 }
 
-fn parse_input(text: &str) -> Result<Vec<u8>, String> {
+fn parse_input(text: &str, decimal_mark: Option<char>) -> Result<Vec<u8>, String> {
     match text.strip_prefix("hex:") {
         Some(digits) => hex::decode(digits).map_err(|error| error.to_string()),
         // A stray quote would otherwise turn the rows up to the next one into this job's input.
         None if text.contains('\n') => {
             Err("the cell spans lines; close its quote, or write the bytes as hex:DIGITS".into())
         }
-        None => Ok(text.into()),
+        None => match validate_input(text, decimal_mark) {
+            Ok(()) => Ok(text.into()),
+            Err(damage) => Err(damage.to_string()),
+        },
     }
 }

@@ -4,6 +4,7 @@
 //! guess. See `docs/batches.md`.
 
 mod bank;
+mod damage;
 mod export;
 mod iban;
 mod jobs;
@@ -12,6 +13,7 @@ mod output;
 mod pain001;
 mod payments;
 mod reconciliation;
+mod sample;
 mod scheme;
 mod table;
 mod validation;
@@ -19,9 +21,10 @@ mod validation;
 pub use bank::{Address, BankAccount, BankDetails, MissingAccount};
 pub use export::{ExportError, ExportRequest, ExportSummary, PaymentFormat, export_payments};
 pub use iban::{Iban, IbanError};
-pub use jobs::{JobList, ProgramOptions, read_jobs};
+pub use jobs::{JobList, ProgramOptions, read_chain_jobs, read_jobs};
 pub use payments::{Notice, PaymentFile};
-pub use reconciliation::reconcile_payments;
+pub use reconciliation::{Reconciliation, reconcile_payments};
+pub use sample::{SampleError, validate_sample};
 pub use scheme::SchemeViolation;
 pub use table::{TableError, write_csv};
 pub use validation::RejectedPayments;

@@ -14,6 +14,7 @@ use crate::{
 use gerdt_client::{BatchEvidence, Payment, files::FileError};
 use jiff::civil::Date;
 use quick_xml::{Reader, escape::unescape, events::Event};
+use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     fs, io, iter,
@@ -45,6 +46,8 @@ enum Mismatch {
     MissingPayment { job_id: String, run_id: String },
     #[error("the account of job {job_id:?} differs from {reference}")]
     OtherAccount { job_id: String, reference: &'static str },
+    #[error("the paying account is not in the bank details")]
+    UnknownDebtor,
     #[error("line {line} is {actual:?}, expected {expected:?}")]
     Line { line: usize, actual: String, expected: String },
     #[error("the file has no payment, but every remaining run has one")]
@@ -53,20 +56,29 @@ enum Mismatch {
     RepeatedRun(String),
 }
 
-/// Checks that each file holds every payment of a different run once and nothing else, and returns
-/// the runs' ids. Accounts are not on the ledger: they must equal `bank_details`, or without those
+/// The runs whose payment files agree with the evidence.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Reconciliation {
+    /// The file names no account, or only those of the bank details.
+    pub reconciled_run_ids: BTreeSet<String>,
+    /// The file names accounts, and there were no bank details to check them against.
+    pub unchecked_account_run_ids: BTreeSet<String>,
+}
+
+/// Checks that each file holds every payment of a different run once and nothing else.
+/// Accounts are not on the ledger: they must equal `bank_details`, or without those
 /// be the same for all of a beneficiary's payments in one file.
 pub fn reconcile_payments(
     paths: &[PathBuf],
     evidence: &BatchEvidence,
     bank_details: Option<&BankDetails>,
-) -> Result<BTreeSet<String>, FileError> {
-    let mut run_ids = BTreeSet::new();
+) -> Result<Reconciliation, FileError> {
+    let (mut run_ids, mut reconciliation) = (BTreeSet::new(), Reconciliation::default());
     let mut empty_runs = evidence.summary.runs.iter().filter(|run| run.payment_count == 0);
     let mut reconcile_file = |path| {
         let text = fs::read_to_string(path)?;
         let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
-        let matcher = RunMatcher::new(evidence, bank_details);
+        let matcher = &mut RunMatcher::new(evidence, bank_details);
         let header = text.lines().next().map(|line| line.trim_end_matches(",notice"));
         let run_id = match header {
             _ if Notice::find_in_file(text) == Some(Notice::Preview) => Err(Mismatch::Preview)?,
@@ -77,12 +89,16 @@ pub fn reconcile_payments(
             },
             _ => return Err(Mismatch::UnknownFormat),
         };
+        match bank_details.is_none() && matcher.has_account {
+            true => reconciliation.unchecked_account_run_ids.insert(run_id.clone()),
+            false => reconciliation.reconciled_run_ids.insert(run_id.clone()),
+        };
         run_ids.replace(run_id).map_or(Ok(()), |run_id| Err(Mismatch::RepeatedRun(run_id)))
     };
     for path in paths {
         reconcile_file(path).map_err(|mismatch| FileError::new(path, mismatch))?;
     }
-    Ok(run_ids)
+    Ok(reconciliation)
 }
 
 /// Matches the payments of one file to those of one run.
@@ -96,6 +112,7 @@ struct RunMatcher<'a> {
     profile: Profile,
     /// The account of each beneficiary's first payment in the file.
     accounts: HashMap<&'a str, Option<BankAccount>>,
+    has_account: bool,
 }
 
 impl<'a> RunMatcher<'a> {
@@ -110,6 +127,7 @@ impl<'a> RunMatcher<'a> {
             bank_details,
             profile: Profile::Schema,
             accounts: HashMap::new(),
+            has_account: false,
         }
     }
 
@@ -124,6 +142,7 @@ impl<'a> RunMatcher<'a> {
         if *self.run_id.get_or_insert(run_id) != run_id {
             return Err(Mismatch::OtherRun { job_id, run_id: run_id.clone() });
         }
+        self.has_account |= account.is_some();
         let first = self.accounts.entry(&payment.beneficiary).or_insert_with(|| account.clone());
         let (expected, reference) = match self.bank_details {
             Some(details) => {
@@ -138,6 +157,14 @@ impl<'a> RunMatcher<'a> {
         Ok((payment, run_id))
     }
 
+    fn match_debtor(&mut self, account: &BankAccount) -> Result<(), Mismatch> {
+        self.has_account = true;
+        let is_known = |details: &BankDetails| {
+            details.0.values().any(|row| self.profile.convert_account(row) == *account)
+        };
+        self.bank_details.is_none_or(is_known).then_some(()).ok_or(Mismatch::UnknownDebtor)
+    }
+
     /// Returns the run's id if all of its payments are matched.
     fn validate_complete(&self) -> Result<String, Mismatch> {
         let run_id = self.run_id.ok_or(Mismatch::Empty)?.clone();
@@ -150,7 +177,7 @@ impl<'a> RunMatcher<'a> {
     }
 }
 
-fn reconcile_csv(text: &str, mut matcher: RunMatcher) -> Result<String, Mismatch> {
+fn reconcile_csv(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatch> {
     let currency = &matcher.evidence.summary.currency;
     let schema = Schema { required: &CSV_COLUMNS, optional: &[], supplementary: &[NOTICE_COLUMN] };
     read_table(text.as_bytes(), &schema, |row| {
@@ -175,7 +202,7 @@ fn reconcile_csv(text: &str, mut matcher: RunMatcher) -> Result<String, Mismatch
     matcher.validate_complete()
 }
 
-fn reconcile_pain001(text: &str, mut matcher: RunMatcher) -> Result<String, Mismatch> {
+fn reconcile_pain001(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatch> {
     let LocalFields { execution_date, debtor, creditors } = parse_local_fields(text)?;
     if text.contains("<ChrgBr>") {
         matcher.profile = Profile::Scheme;
@@ -185,9 +212,10 @@ fn reconcile_pain001(text: &str, mut matcher: RunMatcher) -> Result<String, Mism
     }
     let run_id = matcher.validate_complete()?;
     let export = matcher.evidence.create_export(&run_id).expect("a payment names this run");
-    let accounts = (matcher.accounts.into_iter())
+    let accounts = (matcher.accounts.drain())
         .filter_map(|(beneficiary, account)| Some((beneficiary.to_owned(), account?)));
     let (bank_details, debtor) = (BankDetails(accounts.collect()), debtor.into_account()?);
+    debtor.iter().try_for_each(|account| matcher.match_debtor(account))?;
     let (bank_details, debtor) = (debtor.is_some().then_some(&bank_details), debtor.as_ref());
     let mut expected = Vec::new();
     let notice = Notice::find_in_file(text);

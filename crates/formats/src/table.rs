@@ -20,6 +20,10 @@ pub enum TableError {
     #[error("no header row; expected the columns {0}")]
     MissingHeader(String),
     #[error("line {line}: {reason}")]
+    Header { line: u64, reason: String },
+    #[error("column {name}: {reason}")]
+    Column { name: &'static str, reason: String },
+    #[error("line {line}: {reason}")]
     Row { line: u64, reason: String },
     #[error("line {line}, column {column} ({name}): {reason}")]
     Cell { line: u64, column: usize, name: String, reason: String },
@@ -193,7 +197,7 @@ pub(crate) fn read_table(
             if schema.is_header(&record) {
                 columns = schema
                     .parse_header(&record)
-                    .map_err(|reason| TableError::Row { line, reason })?;
+                    .map_err(|reason| TableError::Header { line, reason })?;
             }
         } else if !record.as_slice().trim_ascii().is_empty() {
             let row = TableRow { line, separator, columns: &columns, record: &record };

@@ -6,8 +6,8 @@ use crate::layout::PAGE_BYTES;
 use crate::memory::PagedMemory;
 use crate::merkle::{MemoryTree, ZERO_PAGE};
 use crate::{
-    ConfigError, Cpu, Hash, InitialMemory, MachineConfig, Program, SharedData, StateError, Status,
-    TerminalState, Witness,
+    ConfigError, Cpu, Hash, InitialMemory, MachineConfig, Memory, Program, SharedData, StateError,
+    Status, TerminalState, Witness,
 };
 
 /// One execution of a job. A clone copies the pages written so far.
@@ -36,12 +36,14 @@ impl Machine {
 
     /// Applies the step function `step_count` times. Use this on an imported state, whose own count may be fabricated.
     pub fn run_steps(&mut self, step_count: u64) {
-        for _ in 0..step_count {
-            if self.cpu.status != Status::Running {
-                break;
-            }
-            crate::execute_step(&mut self.cpu, &mut self.memory);
-        }
+        run_steps(&mut self.cpu, &mut self.memory, step_count);
+        self.memory.update_hashes();
+    }
+
+    /// Like [`Self::run_steps`], and passes the address of every load to `on_load`.
+    pub fn observe_loads(&mut self, step_count: u64, on_load: impl FnMut(u64)) {
+        let mut memory = ObservedMemory { memory: &mut self.memory, on_load };
+        run_steps(&mut self.cpu, &mut memory, step_count);
         self.memory.update_hashes();
     }
 
@@ -98,6 +100,35 @@ impl Machine {
         memory.update_hashes();
         *self = Self { cpu: state.cpu, memory };
         Ok(())
+    }
+}
+
+fn run_steps(cpu: &mut Cpu, memory: &mut impl Memory, step_count: u64) {
+    for _ in 0..step_count {
+        if cpu.status != Status::Running {
+            break;
+        }
+        crate::execute_step(cpu, memory);
+    }
+}
+
+struct ObservedMemory<'a, F> {
+    memory: &'a mut PagedMemory,
+    on_load: F,
+}
+
+impl<F: FnMut(u64)> Memory for ObservedMemory<'_, F> {
+    fn load(&mut self, address: u64, byte_count: usize) -> u64 {
+        (self.on_load)(address);
+        self.memory.load(address, byte_count)
+    }
+
+    fn store(&mut self, address: u64, byte_count: usize, value: u64) {
+        self.memory.store(address, byte_count, value);
+    }
+
+    fn fetch_parcel(&mut self, address: u64) -> u32 {
+        self.memory.fetch_parcel(address)
     }
 }
 

@@ -1,20 +1,21 @@
 //! `gerdt evidence`. Only `export` uses the network or a configuration.
 
 use super::batch::{BatchArgument, add_path_context, print_report};
+use super::vm::{load_data_file, read_file};
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{
-    BatchError, BatchEvidence, EvidenceSummary, Payment, ReportRow, RunSummary,
+    BatchError, BatchEvidence, EvidenceSummary, ModelSummary, Payment, ReportRow, RunSummary,
     files::{AtomicFile, load_genesis},
     verify_evidence,
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
-use gerdt_formats::{BankDetails, reconcile_payments, write_csv};
+use gerdt_formats::{BankDetails, Reconciliation, reconcile_payments, write_csv};
 use gerdt_testkit::reference::compute_output;
-use gerdt_types::JobId;
+use gerdt_types::{JobId, hash_program};
+use gerdt_vm::MAX_ELF_BYTES;
 use serde::Serialize;
 use std::{
-    collections::BTreeSet,
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
@@ -37,9 +38,15 @@ pub enum Command {
         /// A CSV or pain.001 file of `payment export`, which must equal its recorded run; repeatable
         #[arg(long, value_name = "FILE")]
         payments: Vec<PathBuf>,
-        /// Require the creditor accounts of --payments to be those in this CSV file
+        /// Require the accounts of --payments to be those in this CSV file
         #[arg(long, value_name = "FILE", requires = "payments")]
         bank_details: Option<PathBuf>,
+        /// Require every job to have run this program
+        #[arg(long, value_name = "ELF")]
+        program: Option<PathBuf>,
+        /// Require every job to have had this data file
+        #[arg(long, value_name = "FILE")]
+        data: Option<PathBuf>,
     },
     /// Verify a bundle and print its jobs, like `batch report`
     Report(BundleArguments),
@@ -77,8 +84,17 @@ pub struct RerunArguments {
 struct SummaryView {
     #[serde(flatten)]
     summary: EvidenceSummary,
-    /// The runs whose payment file was checked.
-    reconciled_run_ids: BTreeSet<String>,
+    #[serde(flatten)]
+    checks: Checks,
+}
+
+/// What was compared with the auditor's own files.
+#[derive(Default, Serialize)]
+struct Checks {
+    #[serde(flatten)]
+    reconciliation: Reconciliation,
+    is_program_checked: bool,
+    is_data_checked: bool,
 }
 
 impl Command {
@@ -87,11 +103,23 @@ impl Command {
             Self::Export { batch, output } => {
                 block_on(export_bundle(context, &batch.batch_id, &output))
             }
-            Self::Verify { bundle, payments, bank_details } => {
+            Self::Verify { bundle, payments, bank_details, program, data } => {
                 let bank_details = bank_details.as_deref().map(BankDetails::load).transpose()?;
                 let evidence = bundle.load_evidence()?;
-                let run_ids = reconcile_payments(&payments, &evidence, bank_details.as_ref())?;
-                print_summary(context, evidence.summary, run_ids)
+                let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
+                let data = data.as_deref().map(load_data_file).transpose()?;
+                let checks = Checks {
+                    reconciliation: reconcile_payments(
+                        &payments,
+                        &evidence,
+                        bank_details.as_ref(),
+                    )?,
+                    is_program_checked: elf.is_some(),
+                    is_data_checked: data.is_some(),
+                };
+                let data = data.map(|data| data.get_commitment());
+                evidence.validate_model(elf.as_deref().map(hash_program), data)?;
+                print_summary(context, evidence.summary, checks)
             }
             Self::Report(bundle) => {
                 let jobs = bundle.load_evidence()?.jobs.into_iter();
@@ -146,6 +174,7 @@ impl RerunArguments {
         });
         context.print_data(&view, |stdout| {
             writeln!(stdout, "job {} reproduces its settled outcome", spec.name)?;
+            writeln!(stdout, "model   {}", ModelSummary::list_models([spec])[0])?;
             writeln!(stdout, "run     {} after {} steps", outcome.status, outcome.step_count)?;
             writeln!(stdout, "payout  {} {}", settlement.payout, evidence.summary.currency)?;
             writeln!(stdout, "result  {} bytes, root {}", outcome.result_bytes, outcome.result_root)
@@ -164,15 +193,11 @@ async fn export_bundle(context: &Context, batch_id: &str, output: &Path) -> Resu
     let bytes = client.export_evidence(config.resolve_batch_owner()?, batch_id).await?;
     let evidence = verify_evidence(&bytes, client.get_genesis())?;
     file.commit(|file| file.write_all(&bytes))?;
-    print_summary(context, evidence.summary, BTreeSet::new())
+    print_summary(context, evidence.summary, Checks::default())
 }
 
-fn print_summary(
-    context: &Context,
-    summary: EvidenceSummary,
-    reconciled_run_ids: BTreeSet<String>,
-) -> Result<()> {
-    let view = SummaryView { summary, reconciled_run_ids };
+fn print_summary(context: &Context, summary: EvidenceSummary, checks: Checks) -> Result<()> {
+    let view = SummaryView { summary, checks };
     context.print_data(&view, |stdout| view.write_text(stdout))
 }
 
@@ -186,6 +211,16 @@ impl SummaryView {
         )?;
         writeln!(output, "chain      {}", summary.chain_id)?;
         writeln!(output, "owner      {}", summary.owner)?;
+        let Checks { reconciliation, is_program_checked, is_data_checked } = &self.checks;
+        let model_note = match (is_program_checked, is_data_checked) {
+            (true, true) => "; both match the given files",
+            (true, false) => "; the program matches the given file",
+            (false, true) => "; the data matches the given file",
+            (false, false) => "",
+        };
+        for model in &summary.models {
+            writeln!(output, "model      {model}{model_note}")?;
+        }
         writeln!(
             output,
             "jobs       {} settled: {} failed, {} unverified, {} with proven fraud",
@@ -194,8 +229,13 @@ impl SummaryView {
         writeln!(output, "pruned     {} claim(s)", summary.pruned_claim_count)?;
         writeln!(output, "payouts    {} {currency}", summary.total_payout)?;
         for RunSummary { run_id, payment_count, total } in &summary.runs {
-            let note =
-                if self.reconciled_run_ids.contains(run_id) { "; its file matches" } else { "" };
+            let note = if reconciliation.reconciled_run_ids.contains(run_id) {
+                "; its file matches"
+            } else if reconciliation.unchecked_account_run_ids.contains(run_id) {
+                "; its file has these amounts, but its accounts are NOT checked: pass --bank-details"
+            } else {
+                ""
+            };
             writeln!(
                 output,
                 "run        {run_id}: {payment_count} payment(s), {total} {currency}{note}"

@@ -43,6 +43,7 @@ pub fn write_job(output: &mut dyn Write, details: &JobDetails) -> io::Result<()>
     writeln!(output, "job          {}", spec.name)?;
     writeln!(output, "beneficiary  {}", spec.beneficiary)?;
     writeln!(output, "status       {}", job.status)?;
+    writeln!(output, "height       {}", details.height)?;
     writeln!(output, "limit        {}", spec.limit)?;
     if let Some(settlement) = &job.settlement {
         let outcome = &settlement.outcome;

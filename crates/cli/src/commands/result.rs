@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, JobDetails, TransferError, files::AtomicFile};
 use gerdt_engine::{ComputePool, Engine, LoadedProgram, Priority};
 use gerdt_testkit::reference::compute_output;
-use gerdt_types::{Hash, JobId, JobSpec};
+use gerdt_types::{Hash, Height, JobId, JobSpec};
 use gerdt_vm::{SharedData, compute_result_root};
 use serde::Serialize;
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
@@ -38,6 +38,7 @@ struct ResultView {
     result_root: Hash,
     /// `shards` or `recomputation`.
     source: &'static str,
+    height: Height,
 }
 
 impl Command {
@@ -45,7 +46,7 @@ impl Command {
         let Self::Get { batch, job_id, output, no_recompute } = self;
         let file = AtomicFile::create(&output)?;
         let (client, number) = batch.open_batch(context).await?;
-        let JobDetails { id, spec, job, .. } =
+        let JobDetails { id, spec, job, height, .. } =
             client.fetch_job_details(client.find_job(number, &job_id).await?).await?;
         let status = job.status;
         let settlement = job.settlement.with_context(|| {
@@ -71,10 +72,12 @@ impl Command {
             "executing the job gives result_root {result_root}, but the final one is {expected_root}"
         );
         file.commit(|file| file.write_all(&result))?;
-        let view = ResultView { output, result_bytes: result.len() as u64, result_root, source };
+        let view =
+            ResultView { output, result_bytes: result.len() as u64, result_root, source, height };
         context.print_data(&view, |stdout| {
             write!(stdout, "wrote {} bytes to {} ", view.result_bytes, view.output.display())?;
-            writeln!(stdout, "from {source}; they match result_root {result_root}")
+            writeln!(stdout, "from {source}; they match result_root {result_root}")?;
+            writeln!(stdout, "height {height}")
         })
     }
 }

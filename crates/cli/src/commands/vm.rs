@@ -123,7 +123,7 @@ impl Arguments {
     }
 }
 
-fn read_file(path: &Path, limit_bytes: u64) -> Result<Vec<u8>> {
+pub(super) fn read_file(path: &Path, limit_bytes: u64) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     fs::File::open(path)
         .and_then(|file| file.take(limit_bytes + 1).read_to_end(&mut bytes))

@@ -1,9 +1,12 @@
 //! `gerdt batch` and `gerdt status`, and conventions that all commands share.
 
 use crate::support::*;
-use gerdt_client::ReportRow;
+use gerdt_client::{
+    ReportRow,
+    files::{load_genesis, write_genesis},
+};
 use gerdt_testkit::devnet::DevnetOptions;
-use gerdt_types::{Amount, JobStatus};
+use gerdt_types::{Amount, Genesis, JobStatus};
 use gerdt_vm::assembler::*;
 use serde_json::Value;
 use std::fs;
@@ -28,6 +31,18 @@ async fn a_users_program_settles_with_capped_and_failed_jobs() {
         ];
         assert_eq!(actual, expected);
     }
+    let mut min_height = network.run_json::<Value>("batch wait night").await["height"].as_u64();
+    for command in
+        ["batch report night", "payment list night", "account statement", "account workers"]
+    {
+        let output = network.create_command(command).output().await.unwrap();
+        let text = String::from_utf8(output.stderr).unwrap();
+        let height = text.lines().find_map(|line| line.strip_prefix("height ")?.parse().ok());
+        assert!(height >= min_height, "{command}: {text}");
+        min_height = height;
+    }
+    let result: Value = network.run_json("result get night full --output result").await;
+    assert!(result["height"].as_u64() >= min_height, "{result}");
     fs::write(network.get_file_path("jobs.csv"), text.replace(",x", ",y")).unwrap();
     assert!(
         network.run_failing_command(command).await.contains("already exists with different jobs")
@@ -107,6 +122,29 @@ async fn commands_report_a_lost_quorum_and_a_retry_succeeds() {
     let url = network.devnet.get_node("validator-2").unwrap().rpc_url.clone().unwrap();
     let status: Value = network.run_json(&format!("status --validator {url}")).await;
     assert!(status["height"].as_u64() > Some(0) && status["node"]["is_voting"] == true, "{status}");
+}
+
+#[tokio::test]
+async fn a_forgotten_program_or_data_file_is_refused_before_any_request() {
+    let network = TestNetwork::create(DevnetOptions::default()).await;
+    let path = network.get_file_path("genesis.json");
+    let genesis = Genesis { is_test_network: false, ..load_genesis(&path).unwrap() };
+    write_genesis(&path, &genesis).unwrap();
+    let elf = include_bytes!("../../../../guests/elf/terrain.elf");
+    fs::write(network.get_file_path("model.elf"), elf).unwrap();
+    let model_jobs = "job_id,beneficiary,limit,step_limit,input\na,b,1,1e6,9 10\n";
+    for (text, command, expected) in [
+        ("job_id,beneficiary,limit\na,b,1\n", "submit --batch-id a", "a production chain"),
+        ("job_id,beneficiary,limit,seed\na,b,1,7\n", "submit --batch-id a", "pass --program"),
+        (model_jobs, "submit --batch-id a", "pass --program"),
+        (model_jobs, "submit --batch-id a --program model.elf", "pass --data"),
+        (model_jobs, "run-local --program model.elf", "pass --data"),
+    ] {
+        fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+        let error = network.run_failing_command(&format!("batch {command} jobs.csv")).await;
+        assert!(error.contains(expected), "{command}: {error}");
+    }
+    network.run_command("batch run-local jobs.csv --program model.elf --no-data").await;
 }
 
 #[tokio::test]

@@ -73,6 +73,21 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     ] {
         network.run_command(&add_genesis(arguments)).await;
     }
+    let text = network.run_command(&add_genesis("verify own.bin --program elf --data data")).await;
+    let program = gerdt_types::hash_program(&build_elf(&code, &[]));
+    let data = gerdt_vm::SharedData::new(vec![7; 5000]).unwrap().get_commitment().root;
+    let expected =
+        format!("4 job(s) with program {program} and data {data} (5000 bytes); both match");
+    assert!(text.contains(&expected), "{text}");
+    for name in ["accounts.csv", "accounts.xml"] {
+        let arguments = add_genesis(&format!("verify own.bin --payments {name}"));
+        let text = network.run_command(&arguments).await;
+        assert!(text.contains("accounts are NOT checked") && !text.contains("matches"), "{text}");
+        let view: Value = network.run_json(&arguments).await;
+        assert_eq!(view["reconciled_run_ids"], serde_json::json!([]));
+        let text = network.run_command(&format!("{arguments} --bank-details bank.csv")).await;
+        assert!(text.contains("its file matches"), "{text}");
+    }
     let rerun: Value =
         network.run_json(&add_genesis("rerun night.bin job-0 --output result")).await;
     assert!(rerun["events"].to_string().contains("eliminated"), "{rerun}");
@@ -84,6 +99,9 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
         let message = network.run_failing_command(&add_genesis(arguments)).await;
         assert!(message.contains(expected), "expected {expected:?}: {message}");
     };
+    assert_rejected(b"other", "verify own.bin --program altered", "ran with program").await;
+    assert_rejected(&[7; 5001], "verify own.bin --data altered", "(5001 bytes)").await;
+    assert_rejected(&[7; 5000], "verify night.bin --data altered", "no data file").await;
     let bundle = fs::read(network.get_file_path("own.bin")).unwrap();
     let name_offset = bundle.windows(6).position(|bytes| bytes == b"capped").unwrap();
     for (offset, expected) in [
@@ -124,6 +142,9 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
         let arguments = "verify own.bin --payments altered --payments paid.csv";
         assert_rejected(text.as_bytes(), arguments, expected).await;
     }
+    let other_debtor = xml.replacen(IBANS[0], IBANS[1], 1);
+    let arguments = "verify own.bin --payments altered --bank-details bank.csv";
+    assert_rejected(other_debtor.as_bytes(), arguments, "paying account is not in").await;
     for name in ["accounts.csv", "accounts.xml", "paid.csv"] {
         let text = fs::read_to_string(network.get_file_path(name)).unwrap();
         let arguments = "verify own.bin --payments altered --bank-details bank.csv";

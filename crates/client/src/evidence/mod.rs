@@ -4,9 +4,11 @@
 //! query: the verifier derives each range from the rows before it, with the code that the exporter
 //! ran, so a bundle cannot choose what it proves. See `docs/audit.md`.
 
+mod model;
 mod records;
 mod transcript;
 
+pub use model::{ModelMismatch, ModelSummary};
 pub use records::{BatchEvidence, EvidenceSummary, RunSummary};
 
 use crate::{BatchError, Client, ClientError, TransferError};

@@ -1,6 +1,6 @@
 //! The records in a bundle, the order in which they are read, and the checks between them.
 
-use super::{EvidenceError, transcript::PageSource, validate_equal};
+use super::{EvidenceError, ModelSummary, transcript::PageSource, validate_equal};
 use crate::{BatchError, Payment, PaymentExport, Verified, payment::PaymentRecords};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobSpec,
@@ -57,6 +57,7 @@ pub struct EvidenceSummary {
     pub currency: String,
     /// Oldest first.
     pub runs: Vec<RunSummary>,
+    pub models: Vec<ModelSummary>,
 }
 
 /// The control totals of one payment run.
@@ -134,6 +135,7 @@ pub(super) async fn read_records(
         unexported_payout: unexported.map(|payment| payment.payout).sum(),
         currency: genesis.currency.clone(),
         runs: summarize_runs(&runs, &payments)?,
+        models: ModelSummary::list_models(jobs.iter().map(|(spec, _)| spec)),
     };
     let programs = read_programs(source, &jobs).await?;
     Ok(BatchEvidence {

@@ -112,3 +112,67 @@ fn fuzzed_files_are_refused_or_hold_valid_jobs() {
         result.is_ok()
     });
 }
+
+#[test]
+fn an_input_with_a_localized_number_is_refused() {
+    let read_input = |separator: char, limit: &str, input: &str| {
+        let header =
+            "job_id,beneficiary,limit,step_limit,input".replace(',', &separator.to_string());
+        let row = ["a", "b", limit, "9", input].map(|cell| format!("\"{cell}\""));
+        let text = format!("{header}\n{}\n", row.join(&separator.to_string()));
+        let list =
+            read_jobs(text.as_bytes(), create_program()).map_err(|error| error.to_string())?;
+        Ok::<_, String>(String::from_utf8(list.jobs[0].input.clone()).unwrap())
+    };
+    for (separator, limit, input, expected) in [
+        (';', "250000,00", "3,75", "3,75 may have a decimal comma"),
+        (';', "250000.00", "3,75", "3,75 may have a decimal comma"),
+        (',', "250000,00", "3,75", "3,75 may have a decimal comma"),
+        (',', "250000", "level=-3,75m 10", "3,75 may have a decimal comma"),
+        ('\t', "1", "1 1.234,5", "1.234,5 may have"),
+        (';', "1,50", "250.000", "250.000 may have"),
+        (',', "1.50", "3.2 250,000", "250,000 may have"),
+        (',', "1.50", "1.23457E+11", "a spreadsheet has rounded it"),
+        (',', "1.50", "#N/A", "error value"),
+        (';', "1,50", "#WERT!", "error value"),
+    ] {
+        let error = read_input(separator, limit, input).unwrap_err();
+        assert!(
+            error.starts_with("line 2, column 5 (input)") && error.contains(expected),
+            "{error}"
+        );
+    }
+    for (separator, limit, input) in [
+        (';', "250000,00", "3.75"),
+        (';', "250000,00", "3, 75"),
+        (';', "1", "3.2,10,1"),
+        (';', "1", "[3,75]"),
+        (',', "1.50", "3,75"),
+        (',', "1.50", "3.125 1e+06"),
+    ] {
+        assert_eq!(read_input(separator, limit, input).as_deref(), Ok(input));
+    }
+}
+
+#[test]
+fn ids_that_a_spreadsheet_has_rewritten_are_refused() {
+    let read_ids = |rows: &[[&str; 2]]| {
+        let rows = String::from_iter(rows.iter().map(|[job, payee]| format!("{job};{payee};1\n")));
+        let text = format!("job_id;beneficiary;limit\n{rows}");
+        read_jobs(text.as_bytes(), None).map(drop).map_err(|error| error.to_string())
+    };
+    for id in ["1.23457E+11", "1,23457E+11", "1e+05", "#N/A", "#REF!", "#DIV/0!", "#NAME?", "####"]
+    {
+        assert!(read_ids(&[[id, "b"]]).unwrap_err().starts_with("line 2, column 1 (job_id)"));
+        assert!(read_ids(&[["a", id]]).unwrap_err().starts_with("line 2, column 2 (beneficiary)"));
+    }
+    let error = read_ids(&[["a", "123456789012345000"], ["b", "123456789012399000"]]).unwrap_err();
+    assert!(error.starts_with("column beneficiary: every long id"), "{error}");
+    for rows in [
+        [["12E45", "#17"], ["1.5", "E+11"]],
+        [["a", "123456789012345000"], ["b", "123456789012399001"]],
+        [["a", "1234567890123450"], ["b", "1234567890123990"]],
+    ] {
+        assert_eq!(read_ids(&rows), Ok(()));
+    }
+}

@@ -249,6 +249,7 @@ fn fuzzed_bank_details_are_refused_or_plain_text() {
 /// Returns the evidence of a batch whose only run is that of `export`.
 fn create_evidence(export: PaymentExport) -> BatchEvidence {
     let summary = EvidenceSummary {
+        models: Vec::new(),
         chain_id: Hash([1; 32]),
         owner: PublicKey([2; 32]),
         batch_id: "night".into(),

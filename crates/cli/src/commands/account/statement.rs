@@ -109,6 +109,7 @@ pub async fn print_statement(
         }
     }
     context.print_data(&rows, |stdout| write_csv(stdout, &COLUMNS, &rows))?;
+    context.print_height(height);
     warn_without_quorum(client).await;
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
-use gerdt_client::Client;
+use gerdt_client::{Client, Verified};
 use gerdt_formats::write_csv;
 use gerdt_types::tables::{AccountWorkers, Authorizations, Table, Tasks, Workers};
 use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId};
@@ -60,7 +60,8 @@ impl WorkerRow {
 
 /// Lists the keys that `account` has authorized or that are registered for it.
 pub async fn print_workers(context: &Context, client: &Client, account: AccountId) -> Result<()> {
-    let authorized = client.scan_rows::<Authorizations>(&account).await?.value.into_iter();
+    let Verified { height, value } = client.scan_rows::<Authorizations>(&account).await?;
+    let authorized = value.into_iter();
     let registered = client.scan_rows::<AccountWorkers>(&account).await?.value.into_iter();
     let ids = authorized.map(|(key, ())| key.1).chain(registered.map(|(key, ())| key.2));
     let ids = Vec::from_iter(BTreeSet::from_iter(ids));
@@ -75,6 +76,7 @@ pub async fn print_workers(context: &Context, client: &Client, account: AccountI
             )
         }));
     context.print_data(&rows, |stdout| write_csv(stdout, &COLUMNS, &rows))?;
+    context.print_height(height);
     warn_without_quorum(client).await;
     Ok(())
 }

@@ -9,11 +9,14 @@ mod wait;
 pub use report::print_report;
 
 use super::vm::load_data_file;
-use crate::context::{Context, block_on};
+use crate::{
+    context::{Context, block_on},
+    output::print_message,
+};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::Client;
-use gerdt_formats::{JobList, ProgramOptions, read_jobs};
-use gerdt_types::BatchNumber;
+use gerdt_formats::{JobList, ProgramOptions, read_chain_jobs, read_jobs, validate_sample};
+use gerdt_types::{BatchNumber, Genesis};
 use gerdt_vm::SharedData;
 use std::{
     fs,
@@ -76,21 +79,34 @@ struct JobsFileArguments {
     /// A read-only file of up to 256 MiB that every job of the program can read
     #[arg(long, value_name = "FILE", requires = "program")]
     data: Option<PathBuf>,
+    /// Run without a data file although the program refers to one
+    #[arg(long, requires = "program", conflicts_with = "data")]
+    no_data: bool,
 }
 
 impl JobsFileArguments {
-    fn load_jobs(&self) -> Result<(JobList, Option<Arc<SharedData>>)> {
+    /// Reads the files and checks a sample of the jobs. `genesis` is absent for a local run.
+    fn load_jobs(&self, genesis: Option<&Genesis>) -> Result<(JobList, Option<Arc<SharedData>>)> {
         let data = self.data.as_deref().map(load_data_file).transpose()?;
         let commitment = data.as_ref().map(|data| data.get_commitment());
         let program = self.program.as_deref().map(|path| {
             add_path_context(path, || Ok(ProgramOptions::new(fs::read(path)?, commitment)?))
         });
         let program = program.transpose()?;
-        add_path_context(&self.jobs_file, || {
-            let list = read_jobs(fs::File::open(&self.jobs_file)?, program)?;
+        let list = add_path_context(&self.jobs_file, || {
+            let file = fs::File::open(&self.jobs_file)?;
+            let list = match genesis {
+                Some(genesis) => read_chain_jobs(file, program, genesis)?,
+                None => read_jobs(file, program)?,
+            };
             ensure!(!list.jobs.is_empty(), "the file has a header but no jobs");
-            Ok((list, data))
-        })
+            Ok(list)
+        })?;
+        match self.program {
+            Some(_) => validate_sample(&list, data.as_ref(), self.no_data)?,
+            None => print_message("no --program: these jobs run built-in test workloads"),
+        }
+        Ok((list, data))
     }
 }
 

@@ -15,7 +15,9 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, number) = self.batch.open_batch(context).await?;
-        print_report(context, &client.fetch_report(number).await?.value)?;
+        let report = client.fetch_report(number).await?;
+        print_report(context, &report.value)?;
+        context.print_height(report.height);
         warn_without_quorum(&client).await;
         Ok(())
     }

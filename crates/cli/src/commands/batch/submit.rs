@@ -23,7 +23,8 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = context.load_client_config()?;
         let (client, signer) = (config.create_client()?, config.load_signer()?);
-        let (JobList { jobs, programs }, data) = self.input.load_jobs()?;
+        let (JobList { jobs, programs }, data) =
+            self.input.load_jobs(Some(client.get_genesis()))?;
         let verifiers =
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
         let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers };

@@ -34,8 +34,11 @@ impl Command {
 
 async fn list_payments(batch: &BatchArgument, context: &Context) -> Result<()> {
     let (client, number) = batch.open_batch(context).await?;
+    // Every later read is at this height or above.
+    let height = client.get_height();
     let payments = client.fetch_payments(number).await?;
     context.print_data(&payments, |stdout| write_csv(stdout, &Payment::COLUMNS, &payments))?;
+    context.print_height(height);
     warn_without_quorum(&client).await;
     Ok(())
 }

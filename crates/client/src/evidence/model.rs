@@ -1,0 +1,77 @@
+//! The programs and data files that a batch ran.
+
+use gerdt_types::{Hash, JobSpec};
+use gerdt_vm::DataCommitment;
+use serde::Serialize;
+use std::fmt;
+
+/// A program with its data file, and the number of jobs that run them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ModelSummary {
+    pub program: Hash,
+    pub data: Option<DataCommitment>,
+    pub job_count: usize,
+}
+
+/// A job ran another program or data file than the auditor's.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("job {job_id:?} ran with {actual}, but the given file is {expected}")]
+pub struct ModelMismatch {
+    job_id: String,
+    actual: String,
+    expected: String,
+}
+
+impl ModelSummary {
+    /// Returns the distinct models of `jobs`, in order of first use.
+    pub fn list_models<'a>(jobs: impl IntoIterator<Item = &'a JobSpec>) -> Vec<Self> {
+        let (mut models, mut indexes) = (Vec::new(), std::collections::HashMap::new());
+        for &JobSpec { program, data, .. } in jobs {
+            let index = *indexes.entry((program, data)).or_insert_with(|| {
+                models.push(Self { program, data, job_count: 0 });
+                models.len() - 1
+            });
+            models[index].job_count += 1;
+        }
+        models
+    }
+}
+
+impl fmt::Display for ModelSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { program, data, job_count } = self;
+        write!(formatter, "{job_count} job(s) with program {program} and {}", format_data(*data))
+    }
+}
+
+impl super::BatchEvidence {
+    /// Checks that every job ran `program` and had `data`, as far as they are given.
+    pub fn validate_model(
+        &self,
+        program: Option<Hash>,
+        data: Option<DataCommitment>,
+    ) -> Result<(), ModelMismatch> {
+        for (job, _) in &self.jobs {
+            let (actual, expected) = match program {
+                Some(hash) if hash != job.program => {
+                    (format!("program {}", job.program), format!("program {hash}"))
+                }
+                _ if data.is_some() && data != job.data => {
+                    (format_data(job.data), format_data(data))
+                }
+                _ => continue,
+            };
+            return Err(ModelMismatch { job_id: job.name.clone(), actual, expected });
+        }
+        Ok(())
+    }
+}
+
+fn format_data(data: Option<DataCommitment>) -> String {
+    match data {
+        Some(DataCommitment { root, length_bytes }) => {
+            format!("data {root} ({length_bytes} bytes)")
+        }
+        None => "no data file".into(),
+    }
+}

@@ -1,0 +1,88 @@
+//! A sample of the jobs reveals an absent input or data file.
+
+use gerdt_formats::{ProgramOptions, SampleError, read_jobs, validate_sample};
+use gerdt_vm::{
+    SharedData,
+    assembler::{
+        A0, A1, ZERO, addi, beq, bne, build_elf, exit_program, lbu, ld, load_immediate,
+        store_payout,
+    },
+    layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE},
+};
+use std::sync::Arc;
+
+const FLOOD_ELF: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
+const TERRAIN_ELF: &[u8] = include_bytes!("../../../../guests/elf/terrain.elf");
+
+fn validate_jobs(
+    elf: &[u8],
+    inputs: &[&str],
+    data_bytes: Option<usize>,
+    allows_absent_data: bool,
+) -> Result<(), SampleError> {
+    let data = data_bytes.map(|length| Arc::new(SharedData::new(vec![1; length]).unwrap()));
+    let rows = inputs.iter().enumerate().map(|(index, input)| format!("{index},b,9,1e9,{input}\n"));
+    let text = format!("job_id,beneficiary,limit,step_limit,input\n{}", String::from_iter(rows));
+    let program = ProgramOptions::new(elf.into(), data.as_ref().map(|data| data.get_commitment()));
+    let list = read_jobs(text.as_bytes(), Some(program.unwrap())).unwrap();
+    validate_sample(&list, data.as_ref(), allows_absent_data)
+}
+
+/// Builds a program that runs `code` and pays A1.
+fn build_program(code: &[&[u32]]) -> Vec<u8> {
+    build_elf(&[code.concat(), store_payout(A1), exit_program(0)].concat(), &[])
+}
+
+#[test]
+fn a_program_that_depends_on_the_data_file_needs_one() {
+    let read_data = [load_immediate(A0, DATA_BASE), vec![lbu(A1, A0, 0)]].concat();
+    let read_length = [load_immediate(A0, DATA_LENGTH_ADDRESS), vec![ld(A1, A0, 0)]].concat();
+    let delay = [load_immediate(A0, 1 << 25), vec![addi(A0, A0, -1), bne(A0, ZERO, -4)]].concat();
+    for (name, elf) in [
+        ("zeros pay nothing", build_program(&[&read_data])),
+        ("zeros pay something", build_program(&[&read_length, &read_data, &[addi(A1, A1, 5)]])),
+        ("an empty file pays nothing", build_program(&[&read_length])),
+        ("the read is late", build_program(&[&delay, &[load_data_address(A0), lbu(A1, A0, 0)]])),
+        (
+            "another job reads",
+            build_program(&[&[beq(ZERO, ZERO, 12), load_data_address(A0), lbu(A1, A0, 0)]]),
+        ),
+        ("every job fails", TERRAIN_ELF.into()),
+    ] {
+        for data_bytes in [None, Some(0)] {
+            let result = validate_jobs(&elf, &["9 10"], data_bytes, false);
+            assert!(matches!(result, Err(SampleError::AbsentData)), "{name}: {result:?}");
+        }
+        validate_jobs(&elf, &["9 10"], Some(100), false).unwrap();
+        validate_jobs(&elf, &["9 10"], None, true).unwrap();
+    }
+}
+
+fn load_data_address(register: u8) -> u32 {
+    gerdt_vm::assembler::lui(register, (DATA_BASE >> 12) as u32)
+}
+
+#[test]
+fn a_program_with_a_fallback_or_without_data_needs_no_file() {
+    validate_jobs(FLOOD_ELF, &["0.1 250000 100", "3.2 250000 10000"], None, false).unwrap();
+    validate_jobs(&build_program(&[]), &[""], None, false).unwrap();
+}
+
+#[test]
+fn a_read_past_the_end_of_the_data_file_is_refused() {
+    let elf = build_program(&[&[load_data_address(A0), lbu(A1, A0, 2000)]]);
+    let error = validate_jobs(&elf, &[""], Some(1000), false).unwrap_err().to_string();
+    assert!(error.contains("reads offset 2000 of the data file, which has 1000 bytes"), "{error}");
+    validate_jobs(&elf, &[""], Some(2000), false).unwrap();
+}
+
+#[test]
+fn a_blank_input_that_the_program_reads_is_refused() {
+    let elf = build_program(&[&load_immediate(A0, INPUT_BASE), &[lbu(A1, A0, 0)]]);
+    let mut inputs = ["x"; 100];
+    inputs[57] = "";
+    let result = validate_jobs(&elf, &inputs, None, false);
+    assert!(matches!(&result, Err(SampleError::AbsentInput(id)) if id == "57"), "{result:?}");
+    inputs[57] = "hex:00";
+    validate_jobs(&elf, &inputs, None, false).unwrap();
+}
