@@ -47,6 +47,10 @@ pub use metrics::{METRICS_PATH, Metrics};
 pub use next_key::{NEXT_KEY_COMPONENT, get_next_key_path};
 pub use node::{Node, Unavailable};
 pub use process::{run_validator, run_validator_until};
+pub use replay::{
+    InlineRunner, ReplayOutput, ReplayRequest, ReplayRunner, SubprocessRunner,
+    serve_replay_requests,
+};
 pub use results::StorageConfig;
 pub use start::{NodeConfig, RunningNode, start_node};
 pub use sync::{MIN_RETAINED_BLOCK_COUNT, Offer, PartId, SyncReply};

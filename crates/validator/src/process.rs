@@ -2,10 +2,9 @@
 
 use crate::bootstrap::fetch_validator_changes;
 use crate::next_key::{get_next_key_path, watch_next_key};
-use crate::replay::ReplayService;
 use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
-use crate::{NodeConfig, ValidatorConfig, ValidatorHooks, start_node};
+use crate::{NodeConfig, ReplayRunner, ValidatorConfig, ValidatorHooks, start_node};
 use anyhow::Context;
 use gerdt_client::files::{load_genesis, read_consensus_key, read_key};
 use gerdt_consensus::ConsensusConfig;
@@ -20,14 +19,16 @@ use std::sync::Arc;
 pub fn run_validator(
     config: ValidatorConfig,
     hooks: Option<Arc<dyn ValidatorHooks>>,
+    replay_runner: Arc<dyn ReplayRunner>,
 ) -> anyhow::Result<()> {
-    run_validator_until(config, hooks, std::future::pending())
+    run_validator_until(config, hooks, replay_runner, std::future::pending())
 }
 
 /// Like [`run_validator`], but returns `Ok` as soon as `shutdown` completes.
 pub fn run_validator_until(
     config: ValidatorConfig,
     hooks: Option<Arc<dyn ValidatorHooks>>,
+    replay_runner: Arc<dyn ReplayRunner>,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let ValidatorConfig { data_dir, peer_address, rpc_address, thread_count, .. } = config;
@@ -53,20 +54,17 @@ pub fn run_validator_until(
     let storage_runtime = create_storage_runtime()?;
 
     run_on_tokio(&data_dir.join("consensus"), async |context| {
-        let running = start_node(&context, node_config)?;
+        let mut running = start_node(&context, node_config)?;
         let (node, key_path) =
             (running.node.clone(), get_next_key_path(&config.consensus_key_file));
         context.child("next_key").spawn(|context| watch_next_key(context, node, key_path));
-        let storage_routes =
-            start_storage(&storage_runtime, &running.node, &data_dir, config.storage)?;
-        let replays = ReplayService::new(running.node.clone(), thread_count)?;
-        let routes = storage_routes.merge(replays.create_routes());
+        let routes = start_storage(&storage_runtime, &running.node, &data_dir, config.storage)?;
+        running.start_replays(&context, replay_runner, thread_count)?;
         server.serve_node(running.node.clone(), running.service_routes.clone().merge(routes));
         let height = running.node.get_executed_state().get_height();
         tracing::info!(height, %peer_address, %rpc_address, "the validator started");
         tokio::select! {
             error = running.wait_for_fault() => Err(error),
-            result = replays.serve_replays() => result,
             () = shutdown => Ok(()),
         }
     })?

@@ -1,9 +1,12 @@
 //! `gerdt validator`
 
-use crate::context::Context;
+use crate::context::{Context, block_on};
 use anyhow::Result;
 use gerdt_client::files::load_config;
+use gerdt_engine::Engine;
 use gerdt_testkit::adversary::ValidatorBehavior;
+use gerdt_validator::{SubprocessRunner, run_validator, serve_replay_requests};
+use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -13,6 +16,16 @@ pub enum Command {
         #[arg(long, hide = true, value_name = "JSON", value_parser = parse_behavior)]
         behavior: Option<ValidatorBehavior>,
     },
+    /// Execute replays for the validator that started this process
+    #[command(hide = true)]
+    Replay { engine: Engine },
+}
+
+/// Starts this very executable, even if an upgrade has replaced its file.
+fn create_replay_command(engine: Engine) -> tokio::process::Command {
+    let mut command = tokio::process::Command::new("/proc/self/exe");
+    command.arg0("gerdt").args(["validator", "replay", &engine.to_string()]);
+    command
 }
 
 fn parse_behavior(json: &str) -> serde_json::Result<ValidatorBehavior> {
@@ -25,8 +38,11 @@ impl Command {
             Self::Run { behavior } => {
                 crate::allocator::apply_validator_options()?;
                 let hooks = behavior.map(ValidatorBehavior::into_hooks);
-                gerdt_validator::run_validator(load_config(context.get_config_path()?)?, hooks)
+                let config = load_config(context.get_config_path()?)?;
+                let runner = block_on(SubprocessRunner::new(create_replay_command))?;
+                run_validator(config, hooks, Arc::new(runner))
             }
+            Self::Replay { engine } => serve_replay_requests(engine),
         }
     }
 }

@@ -1,13 +1,18 @@
 //! Challenges that only a replay by validators can decide (D4-D7).
 
 use crate::disputes::{UNREACHED_BLOCKS, create_network, list_eliminations, scan_table};
-use crate::support::{TestNetwork, wait_until};
+use crate::support::{BINARY, TestNetwork, wait_until};
+use gerdt_engine::Engine;
 use gerdt_testkit::adversary::{
     ClaimPolicy, LiePosition, Strategy, ValidatorBehavior, WorkerBehavior,
 };
 use gerdt_testkit::bench::disputes::fetch_replay_counters;
-use gerdt_testkit::devnet::NodeRole;
+use gerdt_testkit::devnet::{NodeRole, Signal};
 use gerdt_types::{Evidence, Parameters, tables::Claims};
+use gerdt_validator::SubprocessRunner;
+use procfs::process::Process;
+use rustix::process::{Pid, kill_process};
+use std::time::Duration;
 
 const STRIDE: u64 = 1 << 20;
 const FALSE_SEGMENT_INDEX: u32 = 9;
@@ -92,4 +97,68 @@ async fn wrong_state_is_rejected_and_the_right_one_is_relayed_after_its_owner_di
     network.devnet.start_nodes(|node| node.role == NodeRole::Validator).unwrap();
     assert_liar_loses(&network, SEGMENT_EVIDENCE).await;
     wait_for_counter(&network, "supplied_segments", 2).await;
+}
+
+/// Returns the children of validators that run the translator and have installed their seccomp filter.
+fn list_translator_processes(network: &TestNetwork) -> Vec<Process> {
+    let nodes = network.devnet.get_manifest().nodes.iter();
+    let validators = nodes.filter(|node| node.role == NodeRole::Validator);
+    let threads = validators.flat_map(|node| {
+        Process::new(node.pid.unwrap() as i32).unwrap().tasks().unwrap().flatten()
+    });
+    let children = threads.flat_map(|thread| thread.children().unwrap_or_default());
+    let is_translator = |process: &Process| {
+        process
+            .cmdline()
+            .is_ok_and(|words| words.ends_with(&["replay".into(), "translator".into()]))
+            && process.status().is_ok_and(|status| status.seccomp == Some(2))
+    };
+    children.flat_map(|pid| Process::new(pid as i32)).filter(is_translator).collect()
+}
+
+#[tokio::test]
+async fn replays_are_confined_and_survive_every_crash_of_the_translator() {
+    let parameters = Parameters { base_game_blocks: 24, ..Parameters::for_devnet() };
+    let liar = WorkerBehavior { strategy: Strategy::Silent, ..WorkerBehavior::create_liar(1) };
+    let mut network = create_network(parameters, &[liar]).await;
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("batch", 1, 250_000_000).await;
+    let crash_translators = async {
+        loop {
+            for process in list_translator_processes(&network) {
+                assert!(process.environ().unwrap_or_default().is_empty());
+                for file in process.fd().into_iter().flatten().flatten() {
+                    assert!(file.fd <= 2, "{file:?}");
+                }
+                let _ = kill_process(Pid::from_raw(process.pid).unwrap(), Signal::ABORT);
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        _ = network.assert_settles_correctly("batch") => {}
+        () = crash_translators => {}
+    }
+    let nodes = &network.devnet.get_manifest().nodes;
+    assert!(nodes.iter().all(|node| node.is_running()));
+    let logs = String::from_iter(
+        nodes.iter().flat_map(|node| std::fs::read_to_string(node.get_log_path())),
+    );
+    assert_eq!(logs.matches("passed its self-test").count(), 4);
+    assert!(
+        logs.contains("falling back to the interpreter: the replay process ended with signal: 6")
+    );
+}
+
+#[tokio::test]
+async fn runner_starts_only_if_the_interpreter_passes_its_self_test() {
+    for (defective_engine, expected) in [(Engine::Translator, true), (Engine::Interpreter, false)] {
+        let create_command = move |engine: Engine| {
+            let path = if engine == defective_engine { "/bin/false" } else { BINARY };
+            let mut command = tokio::process::Command::new(path);
+            command.args(["validator", "replay", &engine.to_string()]);
+            command
+        };
+        assert_eq!(SubprocessRunner::new(create_command).await.is_ok(), expected);
+    }
 }

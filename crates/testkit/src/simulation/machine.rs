@@ -5,7 +5,7 @@ use gerdt_consensus::ConsensusConfig;
 use gerdt_consensus::simulation::{DiskImage, Host};
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_types::Height;
-use gerdt_validator::{Node, NodeConfig, start_node};
+use gerdt_validator::{InlineRunner, Node, NodeConfig, start_node};
 use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock};
 
@@ -78,7 +78,9 @@ impl Machine {
                     thread_count: NonZeroUsize::MIN,
                     hooks: Some(hooks),
                 };
-                start_node(&context, config)
+                let mut validator = start_node(&context, config)?;
+                validator.start_replays(&context, Arc::new(InlineRunner), NonZeroUsize::MIN)?;
+                anyhow::Ok(validator)
             };
             let error = match start_validator() {
                 Ok(validator) => {

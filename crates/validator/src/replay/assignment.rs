@@ -1,7 +1,7 @@
 //! When and in which order this validator serves a replay (D7).
 
 use gerdt_types::start_state::ReplayKey;
-use gerdt_types::tables::{JobSpecs, Replays, Table};
+use gerdt_types::tables::{Batches, JobSpecs, Replays, Table};
 use gerdt_types::*;
 
 /// A backup's replay yields to the replays of its own committees that were requested up to this
@@ -18,6 +18,10 @@ const MAX_ROUND_INDEX: usize = 32;
 pub struct Assignment {
     pub key: ReplayKey,
     pub terms: JobTerms,
+    /// The owner of the job's batch, to which the replay's CPU time is charged.
+    pub owner: AccountId,
+    pub step_limit: u64,
+    pub memory_bytes: u64,
     pub requested_height: Height,
     /// The height from which this validator serves the replay.
     pub start_height: Height,
@@ -44,7 +48,10 @@ impl Assignment {
         replay.widening_height += delay_blocks;
         let validators = &genesis.load_validators(state)?.1;
         let index = validators.find_index(operator).filter(|_| !replay.has_attested(operator));
-        let (Some(index), Some(spec)) = (index, state.get_row::<JobSpecs>(&key.0)?) else {
+        let Some(index) = index else { return Ok(None) };
+        let (spec, batch) =
+            (state.get_row::<JobSpecs>(&key.0)?, state.get_row::<Batches>(&key.0.batch)?);
+        let Some((spec, batch)) = spec.zip(batch) else {
             return Ok(None);
         };
         let earlier_replays =
@@ -58,6 +65,9 @@ impl Assignment {
         Ok(Some(Self {
             key,
             terms: genesis.compute_job_terms(&spec),
+            owner: batch.owner,
+            step_limit: spec.step_limit,
+            memory_bytes: spec.memory_bytes,
             requested_height: replay.requested_height,
             start_height,
             rank: rank + round_index * ROUND_ROBIN_BLOCKS,

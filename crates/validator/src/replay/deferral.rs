@@ -6,10 +6,10 @@
 
 use super::{ReplayService, assignment::Assignment};
 use anyhow::Result;
+use gerdt_consensus::runtime::{Runtime, run_blocking};
 use gerdt_types::tables::{DisputeEvents, Jobs};
 use gerdt_types::*;
 use std::sync::atomic::Ordering;
-use tokio::{sync::watch, task::spawn_blocking};
 
 /// With at most this many pending replays, none waits for its game.
 const MAX_UNDEFERRED_REPLAY_COUNT: usize = 16;
@@ -59,49 +59,13 @@ impl StormDeferral {
     }
 }
 
-/// Counts the urgent work that runs or waits for a core.
-pub struct UrgentBacklog {
-    thread_count: usize,
-    work_count: watch::Sender<usize>,
-}
-
-/// One unit of an [`UrgentBacklog`], until it is dropped.
-pub struct BacklogEntry<'a>(&'a UrgentBacklog);
-
-impl UrgentBacklog {
-    pub fn new(thread_count: usize) -> Self {
-        Self { thread_count, work_count: watch::Sender::new(0) }
-    }
-
-    pub fn add_entry(&self) -> BacklogEntry<'_> {
-        self.update_count(|count| count + 1);
-        BacklogEntry(self)
-    }
-
-    fn update_count(&self, update: fn(usize) -> usize) {
-        self.work_count.send_if_modified(|count| {
-            *count = update(*count);
-            *count < self.thread_count
-        });
-    }
-
-    async fn wait_until_short(&self) {
-        drop(self.work_count.subscribe().wait_for(|&count| count < self.thread_count).await);
-    }
-}
-
-impl Drop for BacklogEntry<'_> {
-    fn drop(&mut self) {
-        self.0.update_count(|count| count - 1);
-    }
-}
-
-impl ReplayService {
+impl<E: Runtime> ReplayService<E> {
     /// Waits until urgent work leaves a core idle. Work that is probably redundant calls this
-    /// first, because the pool would give it a quarter of each core at once.
+    /// first, because it would get its share of the cores at once.
     pub(super) async fn wait_for_spare_core(&self) {
         tokio::select! {
-            () = self.urgent_backlog.wait_until_short() => {}
+            biased;
+            () = self.slots.wait_for_free_urgent_slot() => {}
             () = self.sleep_blocks(SPARE_CORE_TIMEOUT_BLOCKS) => {}
         }
     }
@@ -112,7 +76,7 @@ impl ReplayService {
         while self.pending_count.load(Ordering::Relaxed) > MAX_UNDEFERRED_REPLAY_COUNT {
             let node = self.node.clone();
             let read_height = move || read_deferral_height(&node.get_executed_state(), assignment);
-            let Some(end_height) = spawn_blocking(read_height).await?? else { break };
+            let Some(end_height) = run_blocking(&self.context, read_height).await? else { break };
             if !std::mem::replace(&mut is_deferred, true) {
                 self.add_to_counter("deferred_replays", 1);
             }
@@ -168,7 +132,6 @@ impl JobProgress {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::FutureExt;
 
     #[test]
     fn moves_defer_a_replay_by_at_most_twice_the_game_duration() {
@@ -208,17 +171,6 @@ mod tests {
             deferral.end_if_due(height, turn_count);
             deferral.start_if_due(height, turn_count, pending_count);
             assert_eq!((deferral.is_active(), deferral.end_height), expected, "at {height}");
-        }
-    }
-
-    #[test]
-    fn backlog_is_short_only_while_a_thread_is_idle() {
-        let backlog = UrgentBacklog::new(2);
-        let mut entries = Vec::from_iter((0..3).map(|_| backlog.add_entry()));
-        let mut wait = Box::pin(backlog.wait_until_short());
-        for expected in [None, None, Some(())] {
-            assert_eq!((&mut wait).now_or_never(), expected);
-            entries.pop();
         }
     }
 }

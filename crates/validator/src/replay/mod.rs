@@ -7,22 +7,28 @@
 mod assignment;
 mod deferral;
 mod inbox;
-mod jobs;
+mod queue;
+mod request;
 mod routes;
+mod runner;
+mod slots;
+mod subprocess;
 mod task;
 
-use crate::{CertifiedState, Node};
+pub use runner::{InlineRunner, ReplayOutput, ReplayRequest, ReplayRunner};
+pub use subprocess::{SubprocessRunner, serve_replay_requests};
+
+use crate::{CertifiedState, Node, RunningNode};
 use assignment::Assignment;
 use gerdt_client::{Client, ClientOptions};
-use gerdt_engine::ComputePool;
+use gerdt_consensus::runtime::{Runtime, run_blocking};
 use gerdt_types::tables::{ActiveValidators, Replays, Table};
 use gerdt_types::{StateRead, StorageError};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{num::NonZeroUsize, sync::Arc};
-use tokio::{sync::Semaphore, task::spawn_blocking};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::Semaphore;
 
 /// Memory for start states that are being received or wait for a core.
 const INBOX_CAPACITY_BYTES: u32 = 128 << 20;
@@ -30,15 +36,15 @@ const INBOX_CAPACITY_BYTES: u32 = 128 << 20;
 const RELAY_CAPACITY_BYTES: usize = 64 << 20;
 const SCAN_PAGE_ROW_COUNT: usize = 1024;
 
-/// What the tasks and the HTTP handler of one validator share.
-pub(crate) struct ReplayService {
+/// What the replay tasks of one validator share.
+struct ReplayService<E> {
+    context: E,
     node: Node,
     client: Client,
-    pool: ComputePool,
-    urgent_backlog: deferral::UrgentBacklog,
+    runner: Arc<dyn ReplayRunner>,
+    slots: slots::Slots,
     /// The number of tasks, deferred ones included.
     pending_count: AtomicUsize,
-    jobs: jobs::JobCache,
     inbox: Arc<inbox::Inbox>,
     relay_budget: Semaphore,
     counters: Mutex<BTreeMap<&'static str, u64>>,
@@ -48,37 +54,61 @@ pub(crate) struct ReplayService {
 #[derive(Default)]
 struct TaskSet {
     /// Each task with its start height.
-    tasks: BTreeMap<Vec<u8>, (u64, AbortOnDropHandle<()>)>,
+    tasks: BTreeMap<Vec<u8>, (u64, task::TaskHandle)>,
     height: Option<u64>,
     deferral: deferral::StormDeferral,
 }
 
-impl ReplayService {
-    pub fn new(node: Node, thread_count: NonZeroUsize) -> anyhow::Result<Arc<Self>> {
-        Ok(Arc::new(Self {
-            client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
-            pool: ComputePool::new(thread_count),
-            urgent_backlog: deferral::UrgentBacklog::new(thread_count.get()),
-            pending_count: AtomicUsize::new(0),
-            jobs: jobs::JobCache::new(node.clone()),
-            inbox: inbox::Inbox::new(INBOX_CAPACITY_BYTES),
-            relay_budget: Semaphore::new(RELAY_CAPACITY_BYTES),
-            counters: Mutex::default(),
-            node,
-        }))
+impl RunningNode {
+    /// Starts the replay service, which executes up to `slot_count` replays per class on `runner`.
+    pub fn start_replays(
+        &mut self,
+        context: &impl Runtime,
+        runner: Arc<dyn ReplayRunner>,
+        slot_count: NonZeroUsize,
+    ) -> anyhow::Result<()> {
+        let (node, inbox) = (self.node.clone(), inbox::Inbox::new(INBOX_CAPACITY_BYTES));
+        let routes = routes::create_routes(node.clone(), inbox.clone());
+        self.service_routes = std::mem::take(&mut self.service_routes).merge(routes);
+        let client = Client::new((**node.get_genesis()).clone(), ClientOptions::default())?;
+        context.child("replays").spawn(move |context| async move {
+            let service = Arc::new(ReplayService {
+                context,
+                node,
+                client,
+                runner,
+                slots: slots::Slots::new(slot_count.get()),
+                pending_count: AtomicUsize::new(0),
+                inbox,
+                relay_budget: Semaphore::new(RELAY_CAPACITY_BYTES),
+                counters: Mutex::default(),
+            });
+            service.node.report_fault(service.serve_replays().await);
+        });
+        Ok(())
     }
+}
 
-    /// Serves replays until a storage fault. Dropping the future cancels them.
-    pub async fn serve_replays(self: Arc<Self>) -> anyhow::Result<()> {
-        let (mut states, mut set) = (self.node.subscribe_certified_state(), TaskSet::default());
+impl<E: Runtime> ReplayService<E> {
+    /// Serves replays until a storage fault.
+    async fn serve_replays(self: &Arc<Self>) -> StorageError {
+        let (states, mut set) = (self.node.subscribe_certified_state(), TaskSet::default());
         loop {
-            let is_new = |state: &Option<Arc<CertifiedState>>| {
-                state.as_ref().map(|state| state.get_height()) > set.height
-            };
-            let state = states.wait_for(is_new).await?.clone().expect("a new state is present");
-            let service = self.clone();
-            set = spawn_blocking(move || service.update_tasks(set, &state)).await??;
-            self.publish_status(set.tasks.len());
+            // A state is certified while a later block is executed.
+            let next_height = self.node.get_executed_state().get_height() + 1;
+            let state =
+                states.borrow().clone().filter(|state| Some(state.get_height()) > set.height);
+            if let Some(state) = state {
+                let service = self.clone();
+                set = match run_blocking(&self.context, move || service.update_tasks(set, &state))
+                    .await
+                {
+                    Ok(set) => set,
+                    Err(error) => return error,
+                };
+                self.publish_status(set.tasks.len());
+            }
+            self.node.wait_for_execution(next_height).await;
         }
     }
 

@@ -1,6 +1,7 @@
 //! The endpoint through which suppliers upload start states.
 
-use super::ReplayService;
+use super::inbox::Inbox;
+use crate::Node;
 use crate::rpc::{ApiError, MemoryBudget, STATE_CHUNK_THREAD_COUNT, decode_request};
 use axum::extract::{Request, State};
 use axum::{Router, response::Response, routing::post};
@@ -12,17 +13,22 @@ use tokio::sync::Semaphore;
 
 const REQUEST_BUDGET_BYTES: usize = 32 << 20;
 
-impl ReplayService {
-    pub fn create_routes(self: &Arc<Self>) -> Router {
-        let budget = Arc::new(MemoryBudget::new(REQUEST_BUDGET_BYTES));
-        let threads = Arc::new(Semaphore::new(STATE_CHUNK_THREAD_COUNT));
-        Router::new().route(START_STATE_PATH, post(handle_chunk)).with_state((
-            self.clone(),
-            budget,
-            threads,
-        ))
-    }
+/// Passes authenticated chunks to the inbox.
+struct Endpoint {
+    node: Node,
+    inbox: Arc<Inbox>,
+    budget: Arc<MemoryBudget>,
+    threads: Arc<Semaphore>,
+}
 
+pub fn create_routes(node: Node, inbox: Arc<Inbox>) -> Router {
+    let budget = Arc::new(MemoryBudget::new(REQUEST_BUDGET_BYTES));
+    let threads = Arc::new(Semaphore::new(STATE_CHUNK_THREAD_COUNT));
+    let endpoint = Arc::new(Endpoint { node, inbox, budget, threads });
+    Router::new().route(START_STATE_PATH, post(handle_chunk)).with_state(endpoint)
+}
+
+impl Endpoint {
     /// Blocking.
     fn accept_chunk(&self, chunk: &StateChunk) -> Result<StateChunkReply, ApiError> {
         let operator = self.node.get_operator_key().get_public_key();
@@ -62,19 +68,15 @@ impl ReplayService {
 }
 
 async fn handle_chunk(
-    State((service, budget, threads)): State<(
-        Arc<ReplayService>,
-        Arc<MemoryBudget>,
-        Arc<Semaphore>,
-    )>,
+    State(endpoint): State<Arc<Endpoint>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let mut reservation = budget.create_reservation();
+    let mut reservation = endpoint.budget.create_reservation();
     let (chunk, encoding) = decode_request(request, &mut reservation).await?;
-    let permit = threads.acquire_owned().await;
+    let permit = endpoint.threads.clone().acquire_owned().await;
     let create_response = move || {
         let _permit = permit;
-        Ok(encoding.create_response(&service.accept_chunk(&chunk)?, reservation))
+        Ok(encoding.create_response(&endpoint.accept_chunk(&chunk)?, reservation))
     };
     tokio::task::spawn_blocking(create_response).await.map_err(ApiError::from_unavailable)?
 }

@@ -1,24 +1,20 @@
 //! One replay: obtain the start state, execute, attest, and pass the state on.
 
 use super::assignment::Assignment;
-use super::{ReplayService, inbox::StateRequest};
-use anyhow::Result;
+use super::queue::{Class, Entry, MAX_SMALL_MEMORY_BYTES};
+use super::runner::{Operation, ReplayOutput};
+use super::{ReplayService, inbox::StateRequest, request::load_request};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use gerdt_client::OfferHistory;
-use gerdt_engine::{Cancellation, EngineError, Execution, Priority, replay_segment};
+use gerdt_consensus::runtime::{Handle, Runtime, run_blocking};
 use gerdt_types::start_state::ReplayKey;
 use gerdt_types::tables::Replays;
-use gerdt_types::{
-    Action, Hash, Height, JobId, ReplayStatement, ReplayTarget, StorageError, TableRead,
-};
+use gerdt_types::{Action, Hash, Height, ReplayStatement, ReplayTarget, StorageError, TableRead};
 use std::{future::pending, sync::Arc, time::Duration};
-use tokio::task::spawn_blocking;
-use tokio_util::task::AbortOnDropHandle;
 
-/// Against a busy consensus thread, a replay gets 3% of a core (D7).
-const REPLAY_NICENESS: i32 = 15;
-/// A job of up to this many strides costs about as much as a segment with its start state.
-const MAX_SHORT_JOB_STRIDE_COUNT: u64 = 4;
+/// Puts a whole job of which a segment replay is pending too behind all others.
+const REDUNDANT_JOB_RANK_OFFSET: u64 = 1 << 48;
 const RETRY_DELAY_BLOCKS: u64 = 8;
 /// The period of a task that only waits. A storm leaves thousands of those.
 const POLL_INTERVAL_BLOCKS: u64 = 64;
@@ -27,117 +23,108 @@ const RELAY_ROUND_COUNT: u32 = 6;
 /// What a small state is charged, which bounds the number of relays and so their connections.
 const MIN_RELAY_BYTES: u32 = 8 << 20;
 
+/// Dropping it cancels the task.
+pub struct TaskHandle(Handle<()>);
+
+impl Drop for TaskHandle {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
 /// Starts to serve `assignment`. Its request for a start state is open when this returns.
-pub fn spawn_task(service: Arc<ReplayService>, assignment: Assignment) -> AbortOnDropHandle<()> {
+pub fn spawn_task(service: Arc<ReplayService<impl Runtime>>, assignment: Assignment) -> TaskHandle {
     let Assignment { key, start_height, max_state_bytes, .. } = assignment;
     let mut request =
         max_state_bytes.map(|max_bytes| service.inbox.open_request(key, start_height, max_bytes));
-    AbortOnDropHandle::new(tokio::spawn(async move {
+    TaskHandle(service.context.child("task").spawn(move |_| async move {
         service.sleep_until_height(start_height).await;
         while let Err(error) = service.serve_assignment(assignment, request.take()).await {
             if error.is::<StorageError>() {
                 return service.node.report_fault(error);
             }
-            tracing::warn!(job = %key.0, %error, "a replay failed; retrying");
+            tracing::warn!(job = %key.0, "a replay failed; retrying: {error:#}");
+            service.add_to_counter("failed_replays", 1);
             service.sleep_blocks(RETRY_DELAY_BLOCKS).await;
         }
     }))
 }
 
-impl ReplayService {
+impl<E: Runtime> ReplayService<E> {
     async fn serve_assignment(
-        self: &Arc<Self>,
+        &self,
         assignment: Assignment,
         request: Option<StateRequest>,
     ) -> Result<()> {
         self.wait_for_game(assignment).await?;
-        let Assignment { key, rank, .. } = assignment;
-        let (job, ReplayTarget::Segment { segment_index, start_hash }) = key else {
+        let (job, ReplayTarget::Segment { segment_index, start_hash }) = assignment.key else {
             return self.attest_statement(self.replay_job(assignment).await?).await;
         };
-        let recompute_segment =
-            |priority| self.recompute_segment(job, segment_index, start_hash, priority);
+        let recompute_segment = || self.recompute_segment(assignment, segment_index, start_hash);
         let (end_hash, state) = match request {
-            None => (recompute_segment(Priority::Urgent([rank, 0, 0])).await?, None),
+            None => (recompute_segment().await?, None),
             // Nobody may be left to supply the state, so an idle core races the suppliers.
             Some(request) => tokio::select! {
-                result = self.replay_supplied_state(job, start_hash, request) => result.map(|(hash, state)| (hash, Some(state)))?,
+                biased;
+                result = self.replay_supplied_state(assignment, start_hash, request) => result.map(|(hash, state)| (hash, Some(state)))?,
                 result = async {
                     self.sleep_blocks(self.get_widening_blocks() / 2).await;
                     self.wait_for_spare_core().await;
-                    recompute_segment(Priority::Background([rank, 0, 0])).await
+                    recompute_segment().await
                 } => (result?, None),
             },
         };
         let statement = ReplayStatement::Segment { job, segment_index, start_hash, end_hash };
         // Boxed, so that the tasks that never get here do not pay for its size.
-        let relay = Box::pin(self.relay_state(key, state));
+        let relay = Box::pin(self.relay_state(assignment.key, state));
         tokio::try_join!(self.attest_statement(statement), relay).map(drop)
     }
 
-    /// D6.
-    async fn replay_job(self: &Arc<Self>, assignment: Assignment) -> Result<ReplayStatement> {
-        let Assignment { key: (job, _), terms, rank, follows_segment, .. } = assignment;
+    /// Executes the whole job (D6).
+    async fn replay_job(&self, mut assignment: Assignment) -> Result<ReplayStatement> {
         // R expires whatever the backlog, but the pending segment usually decides the job.
-        let priority = if follows_segment {
+        if assignment.follows_segment {
             self.wait_for_spare_core().await;
-            Priority::Background([u64::MAX, u64::MAX, rank])
-        } else if terms.run_steps.div_ceil(terms.stride) <= MAX_SHORT_JOB_STRIDE_COUNT {
-            Priority::Urgent([rank, 0, 0])
-        } else {
-            // Behind every segment (D7).
-            Priority::Background([u64::MAX, rank, 0])
+            assignment.rank += REDUNDANT_JOB_RANK_OFFSET;
+        }
+        let output = self.run_operation(assignment, Operation::ReplayJob, Bytes::new()).await?;
+        let ReplayOutput::Job { trace_digest, terminal_state } = output else {
+            bail!("the replay of a whole job returned {output:?}")
         };
-        let trace = self.run_engine(job, priority, Execution::compute_trace).await?.trace;
         self.add_to_counter("replayed_jobs", 1);
-        let trace_digest = trace.compute_digest();
-        Ok(ReplayStatement::Job { job, trace_digest, terminal_state: trace.terminal_state.into() })
+        Ok(ReplayStatement::Job { job: assignment.key.0, trace_digest, terminal_state })
     }
 
     /// Returns the segment's end hash, executing from c_0 or from an own snapshot.
     async fn recompute_segment(
-        self: &Arc<Self>,
-        job: JobId,
+        &self,
+        assignment: Assignment,
         segment_index: u32,
         start_hash: Hash,
-        priority: Priority,
     ) -> Result<Hash> {
-        let run = self.run_engine(job, priority, move |execution, cancellation| {
-            let stride = execution.get_job().stride;
-            let start_step = u64::from(segment_index) * stride;
-            execution.compute_hashes(&[start_step, start_step + stride], cancellation)
-        });
-        let hashes = run.await?;
+        let operation = Operation::RecomputeSegment { segment_index, start_hash };
+        let output = self.run_operation(assignment, operation, Bytes::new()).await?;
         self.add_to_counter("recomputed_segments", 1);
         // Two false traces can share a fabricated start. Only a supplier can have that state, and
         // without one the ledger requests the whole job (D6).
-        if hashes[0] == start_hash { Ok(hashes[1]) } else { pending().await }
+        if let ReplayOutput::Segment { end_hash } = output { Ok(end_hash) } else { pending().await }
     }
 
     /// Returns the end hash and the bytes of the first supplied state that has `start_hash` (D5).
     async fn replay_supplied_state(
-        self: &Arc<Self>,
-        job: JobId,
+        &self,
+        assignment: Assignment,
         start_hash: Hash,
         request: StateRequest,
     ) -> Result<(Hash, Bytes)> {
+        // A received state occupies memory, so it goes before its owner's other replays.
+        let assignment = Assignment { rank: 0, ..assignment };
         loop {
             let state = request.receive_state().await;
             self.add_to_counter("received_state_bytes", state.bytes.len() as u64);
-            let bytes = state.bytes.clone();
-            // A received state occupies memory, so it goes to the front of the queue.
-            let run = self.run_engine(
-                job,
-                Priority::Urgent([0, 0, 0]),
-                move |execution, cancellation| {
-                    let job = execution.get_job();
-                    match replay_segment(job, &bytes, start_hash, job.stride, cancellation) {
-                        Err(error) if error.is_invalid_state() => Ok(None),
-                        result => result.map(Some),
-                    }
-                },
-            );
-            if let Some(end_hash) = run.await? {
+            let operation = Operation::ReplaySegment { start_hash };
+            let output = self.run_operation(assignment, operation, state.bytes.clone()).await?;
+            if let ReplayOutput::Segment { end_hash } = output {
                 self.add_to_counter("supplied_segments", 1);
                 return Ok((end_hash, state.bytes));
             }
@@ -145,21 +132,21 @@ impl ReplayService {
         }
     }
 
-    async fn run_engine<T: Send + 'static>(
-        self: &Arc<Self>,
-        job: JobId,
-        priority: Priority,
-        work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
-    ) -> Result<T> {
-        let is_urgent = matches!(priority, Priority::Urgent(_));
-        let _entry = is_urgent.then(|| self.urgent_backlog.add_entry());
-        let service = self.clone();
-        let run = self.pool.run_work(priority, move |cancellation| {
-            // Linux applies this to the calling thread. It fails only if the priority is lower already.
-            let _ = rustix::process::setpriority_process(None, REPLAY_NICENESS);
-            Ok(work(&service.jobs.load_execution(job)?, cancellation)?)
-        });
-        run.await
+    /// Waits for a slot, and executes `operation` on the runner.
+    async fn run_operation(
+        &self,
+        assignment: Assignment,
+        operation: Operation,
+        start_state: Bytes,
+    ) -> Result<ReplayOutput> {
+        let Assignment { terms, owner, step_limit, memory_bytes, rank, .. } = assignment;
+        let class = Class::derive(operation, step_limit, terms.stride, memory_bytes);
+        let is_large = memory_bytes > MAX_SMALL_MEMORY_BYTES;
+        let slot = self.slots.acquire_slot(Entry { class, owner, rank, is_large, id: 0 }).await;
+        let (node, niceness) = (self.node.clone(), class.get_niceness());
+        let load = move || load_request(&node, assignment, operation, start_state, niceness);
+        let request = run_blocking(&self.context, load).await?;
+        self.runner.run_replay(&request, &slot.cpu_time_ms).await
     }
 
     /// Submits `statement` whenever the replay lacks this validator's attestation, which a change of
@@ -178,7 +165,7 @@ impl ReplayService {
                 tracing::debug!(?admission, "submitted an attestation");
                 Ok(Some(RETRY_DELAY_BLOCKS))
             };
-            let Some(delay_blocks) = spawn_blocking(submit_if_missing).await?? else {
+            let Some(delay_blocks) = run_blocking(&self.context, submit_if_missing).await? else {
                 return Ok(());
             };
             self.sleep_blocks(delay_blocks).await;
@@ -226,6 +213,6 @@ impl ReplayService {
 
     pub(super) async fn sleep_blocks(&self, block_count: u64) {
         let interval_ms = self.node.get_genesis().parameters.block_interval_ms;
-        tokio::time::sleep(Duration::from_millis(interval_ms * block_count)).await;
+        self.context.sleep(Duration::from_millis(interval_ms * block_count)).await;
     }
 }

@@ -8,7 +8,7 @@ use gerdt_types::tables::Accounts;
 use gerdt_types::{
     Amount, Genesis, SecretKey, Transaction, certificate::ConsensusKey, decode, encode,
 };
-use gerdt_validator::{ValidatorConfig, ValidatorHooks, run_validator_until};
+use gerdt_validator::{InlineRunner, ValidatorConfig, ValidatorHooks, run_validator_until};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::{sync::Arc, thread::JoinHandle, time::Duration};
 use tokio::{net::TcpSocket, sync::oneshot};
@@ -104,8 +104,9 @@ impl Cluster {
 
     pub fn start_validator(&mut self, index: usize, hooks: Hooks) {
         let (config, (shutdown, receiver)) = (self.configs[index].clone(), oneshot::channel());
-        let handle =
-            std::thread::spawn(|| run_validator_until(config, hooks, async { _ = receiver.await }));
+        let handle = std::thread::spawn(|| {
+            run_validator_until(config, hooks, Arc::new(InlineRunner), async { _ = receiver.await })
+        });
         self.threads[index] = Some(ValidatorThread { shutdown, handle });
     }
 

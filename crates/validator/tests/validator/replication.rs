@@ -5,7 +5,7 @@ use crate::fixture::*;
 use gerdt_client::files::write_genesis;
 use gerdt_types::api::Admission;
 use gerdt_types::*;
-use gerdt_validator::{Payload, ValidatorHooks, run_validator_until};
+use gerdt_validator::{InlineRunner, Payload, ValidatorHooks, run_validator_until};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -91,14 +91,15 @@ async fn blocks_with_a_forged_signature_or_state_root_never_become_final() {
 fn a_foreign_data_directory_and_hooks_on_a_production_chain_are_refused() {
     let mut cluster = Cluster::create(1);
     let config = cluster.configs[0].clone();
-    run_validator_until(config.clone(), None, async {}).unwrap();
+    run_validator_until(config.clone(), None, Arc::new(InlineRunner), async {}).unwrap();
 
     cluster.genesis.is_test_network = false;
     write_genesis(&config.genesis, &cluster.genesis).unwrap();
     let cases: [(Hooks, _); 2] =
         [(None, "data_dir belongs to chain"), (Some(Arc::new(EmptyProposer)), "is_test_network")];
     for (hooks, expected) in cases {
-        let error = run_validator_until(config.clone(), hooks, async {}).unwrap_err();
+        let error = run_validator_until(config.clone(), hooks, Arc::new(InlineRunner), async {})
+            .unwrap_err();
         assert!(error.to_string().contains(expected), "{error}");
     }
 }

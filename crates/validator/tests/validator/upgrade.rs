@@ -5,7 +5,7 @@ use crate::fixture::*;
 use gerdt_types::api::Admission;
 use gerdt_types::tables::{ActiveProtocolVersion, Table};
 use gerdt_types::*;
-use gerdt_validator::{Payload, ValidatorHooks, run_validator_until};
+use gerdt_validator::{InlineRunner, Payload, ValidatorHooks, run_validator_until};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -47,12 +47,12 @@ async fn neither_a_client_nor_a_minority_activates_a_later_version() {
 fn a_data_directory_of_a_later_version_is_refused() {
     let (cluster, version) = (Cluster::create(1), PROTOCOL_VERSION + 1);
     let config = cluster.configs[0].clone();
-    run_validator_until(config.clone(), None, async {}).unwrap();
+    run_validator_until(config.clone(), None, Arc::new(InlineRunner), async {}).unwrap();
     let store = gerdt_store::Store::open(config.data_dir.join("state")).unwrap();
     let changes = Changes::from([(ActiveProtocolVersion::encode_key(&()), Some(encode(&version)))]);
     store.commit(store.get_snapshot().get_height() + 1, &changes, &Changes::new()).unwrap();
     drop(store);
 
-    let error = run_validator_until(config, None, async {}).unwrap_err();
+    let error = run_validator_until(config, None, Arc::new(InlineRunner), async {}).unwrap_err();
     assert!(error.to_string().contains(&UnsupportedVersion(version).to_string()), "{error}");
 }

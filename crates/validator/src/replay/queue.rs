@@ -1,0 +1,144 @@
+//! Decides which replays execute, as a pure function of the waiting and running ones (D7).
+//!
+//! Each class has its own slots, so a replay waits only for replays of a similar cost, and the
+//! kernel shares the cores among the classes by their niceness. Within a class, the owner that has
+//! used the least CPU time goes next.
+
+use super::runner::Operation;
+use gerdt_types::AccountId;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Replays with more memory run one at a time among the urgent ones, and one among the others.
+pub const MAX_SMALL_MEMORY_BYTES: u64 = 128 << 20;
+/// A job of up to this many strides costs about as much as a segment with its start state.
+const MAX_SHORT_JOB_STRIDE_COUNT: u64 = 4;
+/// Covers the stride of a job of 8 x 10^12 steps.
+const MAX_URGENT_STEPS: u64 = 1 << 33;
+/// About half a minute on the translator.
+const MAX_MEDIUM_JOB_STEPS: u64 = 1 << 36;
+
+/// A cost class. It follows from the job's enforced limits, never from its `expected_steps`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Segments whose start state is at hand, and jobs that cost no more than one.
+    Urgent,
+    Segment,
+    Job,
+    LongJob,
+}
+
+impl Class {
+    pub fn derive(operation: Operation, step_limit: u64, stride: u64, memory_bytes: u64) -> Self {
+        let max_steps = operation.get_max_steps(step_limit, stride);
+        let is_short_job = max_steps <= MAX_SHORT_JOB_STRIDE_COUNT * stride
+            && memory_bytes <= MAX_SMALL_MEMORY_BYTES;
+        match operation {
+            Operation::ReplayJob if max_steps > MAX_MEDIUM_JOB_STEPS => Self::LongJob,
+            Operation::ReplayJob if !is_short_job || max_steps > MAX_URGENT_STEPS => Self::Job,
+            _ if max_steps > MAX_URGENT_STEPS => Self::Segment,
+            Operation::RecomputeSegment { segment_index: 1.., .. } => Self::Segment,
+            _ => Self::Urgent,
+        }
+    }
+
+    /// Against a busy consensus thread, an urgent replay gets 3% of a core. It gets 2.4 times the
+    /// CPU time of any other replay.
+    pub fn get_niceness(self) -> i32 {
+        if self == Self::Urgent { 15 } else { 19 }
+    }
+}
+
+/// One execution. Entries of one class and owner start in the order of their fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    pub class: Class,
+    pub owner: AccountId,
+    pub rank: u64,
+    /// Whether the job's memory exceeds [`MAX_SMALL_MEMORY_BYTES`].
+    pub is_large: bool,
+    /// Distinguishes entries that are otherwise equal.
+    pub id: u64,
+}
+
+/// One owner's part in one class. It exists while the owner has an entry there.
+#[derive(Default)]
+struct Share {
+    cpu_time_ms: u64,
+    running_count: usize,
+    /// The waiting entries, indexed by `is_large`.
+    waiting: [BTreeSet<Entry>; 2],
+}
+
+pub struct ReplayQueue {
+    slot_count: usize,
+    shares: BTreeMap<Class, BTreeMap<AccountId, Share>>,
+    running: BTreeSet<Entry>,
+}
+
+impl ReplayQueue {
+    /// Creates a queue that runs up to `slot_count` entries per class.
+    pub fn new(slot_count: usize) -> Self {
+        Self { slot_count, shares: BTreeMap::new(), running: BTreeSet::new() }
+    }
+
+    pub fn add_entry(&mut self, entry: Entry) {
+        let shares = self.shares.entry(entry.class).or_default();
+        if !shares.contains_key(&entry.owner) {
+            // An owner gains no credit while it is absent.
+            let cpu_time_ms = shares.values().map(|share| share.cpu_time_ms).min().unwrap_or(0);
+            shares.insert(entry.owner, Share { cpu_time_ms, ..Share::default() });
+        }
+        self.get_share(entry).waiting[usize::from(entry.is_large)].insert(entry);
+    }
+
+    /// Removes a waiting or running entry, which has used `cpu_time_ms`.
+    pub fn remove_entry(&mut self, entry: Entry, cpu_time_ms: u64) {
+        let was_running = self.running.remove(&entry);
+        let share = self.get_share(entry);
+        share.waiting[usize::from(entry.is_large)].remove(&entry);
+        share.running_count -= usize::from(was_running);
+        // The kernel counts in ticks, so a short execution can be measured as 0.
+        share.cpu_time_ms += cpu_time_ms + u64::from(was_running);
+        if share.running_count == 0 && share.waiting.iter().all(BTreeSet::is_empty) {
+            self.shares.entry(entry.class).or_default().remove(&entry.owner);
+        }
+    }
+
+    /// Returns an entry that may start now, and counts it as running.
+    pub fn start_next_entry(&mut self) -> Option<Entry> {
+        let entry = self.shares.keys().find_map(|&class| self.find_next_entry(class))?;
+        let share = self.get_share(entry);
+        share.waiting[usize::from(entry.is_large)].remove(&entry);
+        share.running_count += 1;
+        self.running.insert(entry);
+        Some(entry)
+    }
+
+    pub fn has_free_slot(&self, class: Class) -> bool {
+        self.running.iter().filter(|entry| entry.class == class).count() < self.slot_count
+    }
+
+    fn find_next_entry(&self, class: Class) -> Option<Entry> {
+        if !self.has_free_slot(class) {
+            return None;
+        }
+        let shares_large_slot = |other: &Entry| {
+            other.is_large && (other.class == Class::Urgent) == (class == Class::Urgent)
+        };
+        let size_count = if self.running.iter().any(shares_large_slot) { 1 } else { 2 };
+        let candidates = self.shares[&class].values().filter_map(|share| {
+            let entry = share.waiting[..size_count].iter().filter_map(BTreeSet::first).min()?;
+            Some((share.running_count, share.cpu_time_ms, entry.rank, *entry))
+        });
+        candidates.min().map(|(.., entry)| entry)
+    }
+
+    fn get_share(&mut self, entry: Entry) -> &mut Share {
+        let share =
+            self.shares.get_mut(&entry.class).and_then(|shares| shares.get_mut(&entry.owner));
+        share.expect("`add_entry` creates the share")
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,32 @@
+//! Builds a runner's request from this validator's own state.
+
+use super::assignment::Assignment;
+use super::runner::{Command, Operation, ReplayRequest};
+use crate::Node;
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use gerdt_types::tables::{JobSpecs, ProgramChunks, Programs};
+use gerdt_types::{StorageError, TableRead};
+
+/// Blocking.
+pub fn load_request(
+    node: &Node,
+    Assignment { key: (job, _), terms, .. }: Assignment,
+    operation: Operation,
+    start_state: Bytes,
+    niceness: i32,
+) -> Result<ReplayRequest> {
+    let state = node.get_executed_state();
+    let spec = state.get_row::<JobSpecs>(&job)?;
+    let spec = spec.with_context(|| format!("job {job} is no longer in the state"))?;
+    let program_hash = spec.program;
+    let command =
+        Command { job, config: spec.to_machine_config(), stride: terms.stride, operation };
+    let record = state.get_row::<Programs>(&program_hash)?;
+    let record =
+        record.ok_or_else(|| StorageError(format!("program {program_hash} is missing")))?;
+    let chunks = state.scan_rows::<ProgramChunks>(&(program_hash, record.uploader), usize::MAX)?;
+    let elf = Vec::from_iter(chunks.into_iter().flat_map(|(_, bytes)| bytes));
+    let data = command.config.data.map(|data| node.load_shared_data(&data)).transpose()?;
+    Ok(ReplayRequest { program_hash, elf, data, command, start_state, niceness })
+}

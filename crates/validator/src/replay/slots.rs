@@ -1,0 +1,99 @@
+//! Lets tasks wait for their turn in the [`ReplayQueue`].
+
+use super::queue::{Class, Entry, ReplayQueue};
+use crate::node::wait_for_condition;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use tokio::sync::{Notify, oneshot};
+
+pub struct Slots {
+    state: Mutex<State>,
+    spare_slot_signal: Notify,
+}
+
+struct State {
+    queue: ReplayQueue,
+    next_id: u64,
+    /// Dropping a sender wakes the task of that entry.
+    wakers: BTreeMap<u64, oneshot::Sender<()>>,
+}
+
+/// The right to execute one replay, until it is dropped.
+pub struct Slot<'a> {
+    slots: &'a Slots,
+    entry: Entry,
+    /// Charged to the entry's owner, also if the replay is cancelled.
+    pub cpu_time_ms: AtomicU64,
+}
+
+impl Slots {
+    pub fn new(slot_count: usize) -> Self {
+        let state =
+            State { queue: ReplayQueue::new(slot_count), next_id: 0, wakers: BTreeMap::new() };
+        Self { state: state.into(), spare_slot_signal: Notify::new() }
+    }
+
+    /// Waits until `entry`, whose `id` is assigned here, may start.
+    pub async fn acquire_slot(&self, mut entry: Entry) -> Slot<'_> {
+        let (sender, receiver) = oneshot::channel();
+        self.update_state(|state| {
+            (entry.id, state.next_id) = (state.next_id, state.next_id + 1);
+            state.wakers.insert(entry.id, sender);
+            state.queue.add_entry(entry);
+        });
+        let slot = Slot { slots: self, entry, cpu_time_ms: AtomicU64::new(0) };
+        let _ = receiver.await;
+        slot
+    }
+
+    pub async fn wait_for_free_urgent_slot(&self) {
+        let has_free_slot = || self.state.lock().queue.has_free_slot(Class::Urgent);
+        wait_for_condition(&self.spare_slot_signal, has_free_slot).await;
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        update(&mut state);
+        while let Some(entry) = state.queue.start_next_entry() {
+            state.wakers.remove(&entry.id);
+        }
+        if state.queue.has_free_slot(Class::Urgent) {
+            self.spare_slot_signal.notify_waiters();
+        }
+    }
+}
+
+impl Drop for Slot<'_> {
+    fn drop(&mut self) {
+        self.slots.update_state(|state| {
+            state.wakers.remove(&self.entry.id);
+            state.queue.remove_entry(self.entry, self.cpu_time_ms.load(Ordering::Relaxed));
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[test]
+    fn cancelled_and_finished_replays_release_their_slots() {
+        let (slots, owner) = (Slots::new(1), gerdt_types::PublicKey([1; 32]));
+        let mut acquisitions = Vec::from_iter((0..3).map(|rank| {
+            slots
+                .acquire_slot(Entry { class: Class::Urgent, owner, rank, is_large: false, id: 0 })
+                .boxed()
+        }));
+        let mut results = Vec::from_iter(acquisitions.iter_mut().map(FutureExt::now_or_never));
+        assert_eq!(Vec::from_iter(results.iter().map(Option::is_some)), [true, false, false]);
+        drop(acquisitions.remove(1));
+        results.clear();
+        let last_slot = acquisitions.remove(1).now_or_never().unwrap();
+        let mut wait = slots.wait_for_free_urgent_slot().boxed();
+        assert_eq!((&mut wait).now_or_never(), None);
+        drop(last_slot);
+        assert_eq!(wait.now_or_never(), Some(()));
+    }
+}

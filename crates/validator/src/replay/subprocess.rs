@@ -1,0 +1,174 @@
+//! Runs replays in confined child processes, so that no program can crash the validator, exhaust
+//! its memory or read its keys.
+
+mod child;
+mod handle;
+mod sandbox;
+
+pub use child::serve_replay_requests;
+
+use super::runner::{ReplayOutput, ReplayRequest, ReplayRunner, SNAPSHOT_CACHE_BYTES};
+use anyhow::{Context, Result};
+use child::Setup;
+use futures::{FutureExt, future::BoxFuture};
+use gerdt_engine::Engine;
+use gerdt_types::{BatchNumber, Hash, decode, encode};
+use gerdt_vm::DataCommitment;
+use handle::{ChildProcess, Limits};
+use parking_lot::Mutex;
+use std::sync::{Arc, atomic::AtomicU64};
+use std::{collections::VecDeque, time::Duration};
+use tokio::{process::Command, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Covers the start of a process, and loading and translating the largest program and data file.
+const BASE_CPU_TIME_MS: u64 = 30_000;
+/// A fifth of the rate of the slowest program that was measured.
+const MIN_STEPS_PER_MS: u64 = 1000;
+/// Covers the engine with the largest program.
+const BASE_MEMORY_BYTES: u64 = (512 << 20) + SNAPSHOT_CACHE_BYTES;
+/// An idle process keeps its translated program and its snapshots.
+const MAX_IDLE_PROCESS_COUNT: usize = 8;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The runner of a production validator. It needs a Tokio runtime.
+pub struct SubprocessRunner {
+    create_command: Box<dyn Fn(Engine) -> Command + Send + Sync>,
+    /// The fastest engine that has passed the self-test.
+    engine: Engine,
+    /// The most recently used process is last.
+    idle_processes: Arc<Mutex<VecDeque<IdleProcess>>>,
+}
+
+/// A process serves one batch only, so that a program that takes it over cannot falsify the replays
+/// of another.
+#[derive(Clone, Copy, PartialEq)]
+struct ProcessKey {
+    batch: BatchNumber,
+    program_hash: Hash,
+    data: Option<DataCommitment>,
+    engine: Engine,
+    niceness: i32,
+}
+
+struct IdleProcess {
+    key: ProcessKey,
+    process: ChildProcess,
+    deadline: Instant,
+    _timer: AbortOnDropHandle<()>,
+}
+
+impl SubprocessRunner {
+    /// Runs the self-test of each engine. `create_command` returns a command that calls
+    /// [`serve_replay_requests`] with the given engine.
+    pub async fn new(
+        create_command: impl Fn(Engine) -> Command + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let run_self_test = async |engine| {
+            let limits = Limits { cpu_time_ms: BASE_CPU_TIME_MS, memory_bytes: BASE_MEMORY_BYTES };
+            let mut process = ChildProcess::spawn(create_command(engine))?;
+            process.exchange_frames(&[&encode(&Setup::SelfTest)], limits, &AtomicU64::new(0)).await
+        };
+        run_self_test(Engine::Interpreter).await.context("the interpreter's self-test failed")?;
+        let mut engine = Engine::default();
+        if let Err(error) = run_self_test(engine).await {
+            tracing::error!(
+                "the translator's self-test failed; replays use the interpreter: {error:#}"
+            );
+            engine = Engine::Interpreter;
+        }
+        tracing::info!(%engine, "the replay engine passed its self-test");
+        Ok(Self {
+            create_command: Box::new(create_command),
+            engine,
+            idle_processes: Arc::default(),
+        })
+    }
+
+    async fn run_on_engine(
+        &self,
+        request: &ReplayRequest,
+        engine: Engine,
+        cpu_time_ms: &AtomicU64,
+    ) -> Result<ReplayOutput> {
+        let &ReplayRequest { program_hash, niceness, ref command, .. } = request;
+        let (batch, data) = (command.job.batch, command.config.data);
+        let key = ProcessKey { batch, program_hash, data, engine, niceness };
+        let limits = compute_limits(request);
+        let mut process = match self.take_idle_process(key) {
+            Some(process) => process,
+            None => {
+                let mut process = ChildProcess::spawn((self.create_command)(engine))?;
+                let setup = encode(&Setup::Program { niceness, has_data: data.is_some() });
+                let data_bytes = request.data.as_ref().map_or(&[][..], |data| data.get_bytes());
+                let frames = [&setup, &request.elf, data_bytes];
+                process.exchange_frames(&frames, limits, cpu_time_ms).await?;
+                process
+            }
+        };
+        let frames = [&encode(command), &request.start_state[..]];
+        let output = decode(&process.exchange_frames(&frames, limits, cpu_time_ms).await?)?;
+        if command.config.memory_bytes <= super::queue::MAX_SMALL_MEMORY_BYTES {
+            self.add_idle_process(key, process);
+        }
+        Ok(output)
+    }
+
+    fn take_idle_process(&self, key: ProcessKey) -> Option<ChildProcess> {
+        let mut idle_processes = self.idle_processes.lock();
+        idle_processes.retain_mut(|idle| idle.process.is_running());
+        let index = idle_processes.iter().rposition(|idle| idle.key == key)?;
+        idle_processes.remove(index).map(|idle| idle.process)
+    }
+
+    fn add_idle_process(&self, key: ProcessKey, process: ChildProcess) {
+        let mut idle_processes = self.idle_processes.lock();
+        let (weak_processes, deadline) =
+            (Arc::downgrade(&self.idle_processes), Instant::now() + IDLE_TIMEOUT);
+        let _timer = AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::time::sleep_until(deadline).await;
+            if let Some(processes) = weak_processes.upgrade() {
+                processes.lock().retain(|idle| idle.deadline > deadline);
+            }
+        }));
+        if idle_processes.len() == MAX_IDLE_PROCESS_COUNT {
+            idle_processes.pop_front();
+        }
+        idle_processes.push_back(IdleProcess { key, process, deadline, _timer });
+    }
+}
+
+impl ReplayRunner for SubprocessRunner {
+    fn run_replay<'a>(
+        &'a self,
+        request: &'a ReplayRequest,
+        cpu_time_ms: &'a AtomicU64,
+    ) -> BoxFuture<'a, Result<ReplayOutput>> {
+        let run = async {
+            match self.run_on_engine(request, self.engine, cpu_time_ms).await {
+                Err(error) if self.engine == Engine::Translator => {
+                    let job = request.command.job;
+                    tracing::error!(%job, "a replay failed; falling back to the interpreter: {error:#}");
+                    self.run_on_engine(request, Engine::Interpreter, cpu_time_ms).await
+                }
+                result => result,
+            }
+        };
+        run.boxed()
+    }
+}
+
+/// Returns limits that only a defective engine exceeds.
+fn compute_limits(request: &ReplayRequest) -> Limits {
+    let (command, config) = (&request.command, &request.command.config);
+    let max_steps = command.operation.get_max_steps(config.step_limit, command.stride);
+    let data_bytes = config.data.map_or(0, |data| data.length_bytes);
+    // A machine has hashes beside its memory, and restoring it can need a second machine.
+    let machine_bytes = 3 * (config.memory_bytes + data_bytes);
+    // Each checkpoint can hash the whole memory, at the cost of a slow step per 16 bytes.
+    let hashing_steps = max_steps.div_ceil(command.stride) * (config.memory_bytes / 16);
+    Limits {
+        cpu_time_ms: BASE_CPU_TIME_MS + (max_steps + hashing_steps) / MIN_STEPS_PER_MS,
+        memory_bytes: BASE_MEMORY_BYTES + machine_bytes + request.start_state.len() as u64,
+    }
+}
