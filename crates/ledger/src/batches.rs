@@ -1,8 +1,9 @@
 //! Batch creation, job submission and escrow (C1).
 
+use crate::genesis::validate_rates;
 use crate::ledger::*;
 use crate::schema::UnallocatedLimits;
-use gerdt_types::limits::{MAX_BATCH_JOB_COUNT, MAX_VERIFIER_COUNT};
+use gerdt_types::limits::{MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_VERIFIER_COUNT};
 use gerdt_types::tables::*;
 use gerdt_types::*;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
@@ -24,7 +25,15 @@ impl Ledger<'_> {
         }))
     }
 
-    pub fn plan_batch<'t>(&self, owner: AccountId, spec: &'t BatchSpec) -> PlanResult<'t> {
+    /// `rates` holds the declared rate of each program in steps per second (C9).
+    pub fn plan_batch<'t>(
+        &self,
+        owner: AccountId,
+        spec: &'t BatchSpec,
+        rates: BTreeMap<Hash, u64>,
+    ) -> PlanResult<'t> {
+        validate_range("the number of rates", rates.len() as u64, 0..=MAX_RULE_ENTRY_COUNT as u64)?;
+        validate_rates(rates.values())?;
         validate_name("batch name", &spec.name)?;
         self.validate_machine_version(spec.machine_version)?;
         validate_range("job_count", spec.job_count.into(), 1..=MAX_BATCH_JOB_COUNT.into())?;
@@ -53,6 +62,9 @@ impl Ledger<'_> {
             };
             ledger.chain.batch_count += 1;
             ledger.put_row::<Batches>(&number, &batch);
+            for (program, rate) in &rates {
+                ledger.put_row::<DeclaredRates>(&(number, *program), rate);
+            }
             ledger.put_row::<BatchNames>(&name_key, &number);
             ledger.put_row::<UnallocatedLimits>(&number, &spec.total_limit);
             ledger.update_account(&owner, |account| account.balance -= spec.total_limit)
@@ -94,15 +106,23 @@ impl Ledger<'_> {
         self.validate_job_indexes(&batch, first_id, specs)?;
         let name_hashes = Vec::from_iter(specs.iter().map(|spec| hash_name(&spec.name)));
         let unallocated_limit = self.validate_job_specs(number, specs, &name_hashes)?;
-        let fees =
-            specs.iter().map(|spec| self.genesis.compute_job_terms(spec).execution_fee).sum();
+        let states = self.create_job_states(number, &batch, specs)?;
+        let fees: Amount = states.iter().map(|state| state.terms.execution_fee).sum();
+        let compute_claim_fee =
+            |spec| self.rules.compute_claim_fee(spec, batch.spec.verifiers.len());
+        let claim_fees = match self.protocol_version {
+            ..4 => Amount::ZERO,
+            _ => specs.iter().map(compute_claim_fee).sum(),
+        };
 
         let plan = Plan::new(move |ledger| {
-            for ((index, spec), name_hash) in (first_index..).zip(specs).zip(name_hashes) {
+            ledger.charge_fee(&owner, claim_fees)?;
+            let jobs = (first_index..).zip(specs).zip(name_hashes).zip(states);
+            for (((index, spec), name_hash), state) in jobs {
                 let id = JobId { batch: number, index };
                 ledger.put_row::<JobNames>(&(number, name_hash), &index);
                 ledger.put_row::<JobSpecs>(&id, spec);
-                ledger.create_job(id, spec, &batch.spec.verifiers)?;
+                ledger.create_job(id, state)?;
             }
             batch.added_count += specs.len() as u32;
             let is_complete = batch.added_count == batch.spec.job_count;
@@ -116,7 +136,8 @@ impl Ledger<'_> {
             ledger
                 .update_account(&owner, |account| account.balance = account.balance - fees + refund)
         });
-        Ok(Plan { debit: fees, conflict_key: Some(hash_value("job slot", &first_id)), ..plan })
+        let conflict_key = Some(hash_value("job slot", &first_id));
+        Ok(Plan { debit: fees + claim_fees, conflict_key, ..plan })
     }
 
     pub fn get_owned_batch(

@@ -6,7 +6,7 @@ use crate::ledger::*;
 use crate::scheduler::Pool;
 use crate::traces::{TraceHashes, validate_trace};
 use gerdt_types::storage::{ShardCommitment, Uploader};
-use gerdt_types::tables::{AccountClaims, Claims, Traces};
+use gerdt_types::tables::{AccountClaims, Claims, Traces, Workers};
 use gerdt_types::*;
 use std::borrow::Cow;
 
@@ -14,7 +14,7 @@ impl JobEntry {
     /// Returns whether `account` holds the lease or is the verifier of `pool`.
     fn is_run_owner(&self, pool: Pool, account: AccountId) -> bool {
         match pool {
-            Pool::Executors => self.record.lease.is_some_and(|lease| lease.account == account),
+            Pool::Executors => self.find_lease(account).is_some(),
             Pool::Watchers(verifier) => verifier == account,
         }
     }
@@ -44,6 +44,13 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         let job = match self.load_unsettled_job(id) {
             Err(PlanError::Refused(Refusal::JobSettled(_))) => {
+                if self.protocol_version >= 4 && self.is_executor(worker)? {
+                    // The executor's lease was superseded, and this ends it (S4).
+                    return self.plan_slot_release(worker, &[id]).map_err(|error| match error {
+                        PlanError::Refused(_) => Refusal::JobSettled(id).into(),
+                        error => error,
+                    });
+                }
                 let uploader = Uploader { account, worker };
                 return self.plan_late_commitment(uploader, id, reference, shards);
             }
@@ -62,6 +69,9 @@ impl Ledger<'_> {
                 (digest, Cow::Owned(trace.ok_or(Refusal::UnknownTrace(digest))?))
             }
         };
+        if self.protocol_version >= 4 && job.state.is_verifier(account) {
+            require_condition(!self.is_executor(worker)?, Refusal::VerifierExecutor)?;
+        }
         let may_claim = job.state.is_claimable || job.is_run_owner(Pool::Executors, account);
         require_condition(may_claim, Refusal::NotLeaseHolder)?;
         if let Some(segment_index) = job.state.find_refuted_segment(&TraceHashes::new(&trace)) {
@@ -73,25 +83,57 @@ impl Ledger<'_> {
         let claim =
             Claim { account, worker, trace_digest, bond, height, game: None, eliminated_by: None };
         let conflict_key = Some(hash_value("claim slot", &(id, account)));
+        let (lease, is_verifier) = (job.find_lease(account), job.state.is_verifier(account));
+        let debit = bond - lease.map_or(Amount::ZERO, |(_, reserved_bond)| reserved_bond);
+        let is_prepaid = self.protocol_version >= 4 && (lease.is_some() || is_verifier);
+        let is_execution = lease.is_some() && self.is_first_execution(&job, trace_digest)?;
         let plan = Plan::new(move |ledger| {
-            let own_run = job.state.runs.iter().rfind(|run| job.is_run_owner(run.pool, account));
-            if let Some((run, shards)) = own_run.zip(shards) {
-                let (uploader, is_verifier) =
-                    (Uploader { account, worker }, run.pool != Pool::Executors);
+            if let Some(shards) = shards.filter(|_| is_execution || is_verifier) {
+                let uploader = Uploader { account, worker };
                 ledger.commit_result(id, uploader, is_verifier, &trace.terminal_state, shards)?;
             }
-            ledger.admit_claim(job, claim, &trace)
+            let lease = lease.map(|(lease, _)| lease).filter(|_| is_execution);
+            ledger.admit_claim(job, claim, &trace, lease)
         });
-        Ok(Plan { lane, debit: bond, conflict_key, ..plan })
+        Ok(Plan { lane, debit, is_prepaid, conflict_key, ..plan })
     }
 
-    fn admit_claim(&mut self, mut job: JobEntry, mut claim: Claim, trace: &Trace) -> Result<()> {
+    fn is_executor(&self, worker: WorkerId) -> Result<bool> {
+        Ok(self.get_row::<Workers>(&worker)?.is_some_and(|worker| worker.role == Role::Executor))
+    }
+
+    /// Returns whether a lease holder's claim on `digest` counts as the executors' execution. One
+    /// that follows another lease holder's, or a verifier's equal one, could be a copy (C5).
+    fn is_first_execution(&self, job: &JobEntry, digest: Hash) -> Result<bool> {
+        if self.protocol_version < 4 || job.state.leader.is_none() {
+            return Ok(true);
+        }
+        let run_claims = self.find_run_claims(job, digest)?;
+        Ok(job.state.runs[0].claim.is_none() && run_claims.iter().all(Option::is_none))
+    }
+
+    /// `lease` is present if the claim counts as the executors' execution.
+    fn admit_claim(
+        &mut self,
+        mut job: JobEntry,
+        mut claim: Claim,
+        trace: &Trace,
+        lease: Option<Lease>,
+    ) -> Result<()> {
         let index = job.record.claim_count;
         job.record.claim_count += 1;
         job.record.first_claim_height.get_or_insert(self.height);
+        self.end_account_leases(&mut job, claim.account)?;
         self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
+        if lease.is_some() || job.state.is_verifier(claim.account) {
+            self.record_answer(claim.worker)?;
+        }
+        if lease.is_some() {
+            self.replace_lease(&mut job, lease)?;
+            job.state.runs[0].claim = Some(index);
+        }
         self.open_claims(&mut job);
-        self.complete_runs(&mut job, claim.account, index);
+        self.complete_verifier_run(&mut job, claim.account, index);
         let leading_digest = job.state.get_leading_digest();
         if leading_digest != Some(claim.trace_digest) {
             self.ensure_row::<Traces>(&(job.id, claim.trace_digest), trace)?;
@@ -107,12 +149,10 @@ impl Ledger<'_> {
         self.save_job(job)
     }
 
-    fn complete_runs(&self, job: &mut JobEntry, account: AccountId, index: ClaimIndex) {
+    fn complete_verifier_run(&self, job: &mut JobEntry, account: AccountId, index: ClaimIndex) {
         let was_checked = job.state.have_verifiers_claimed();
-        for run_index in 0..job.state.runs.len() {
-            if job.is_run_owner(job.state.runs[run_index].pool, account) {
-                job.state.runs[run_index].claim = Some(index);
-            }
+        for run in job.state.runs.iter_mut().filter(|run| run.pool == Pool::Watchers(account)) {
+            run.claim = Some(index);
         }
         if !was_checked && job.state.have_verifiers_claimed() {
             job.record.checked_height = Some(self.height);

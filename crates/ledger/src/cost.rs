@@ -4,7 +4,7 @@
 //! with the rows and bytes that every applied transaction touches (journal/transaction-costs.md).
 
 use crate::ledger::{Ledger, Result};
-use gerdt_types::limits::{MAX_ELF_BYTES, MAX_TRANSACTION_BYTES};
+use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_ELF_BYTES, MAX_TRANSACTION_BYTES};
 use gerdt_types::tables::{AcknowledgementGroups, Batches};
 use gerdt_types::{Action, Lane, Transaction, get_encoded_length};
 use gerdt_vm::Program;
@@ -35,6 +35,12 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         | Action::CreateBatch(_)
         | Action::CancelBatch { .. }
         | Action::RegisterData(_) => 30,
+        Action::CreateRatedBatch { rates, .. } => 30 + 2 * rates.len() as u64,
+        Action::RegisterExecutor { owners, .. } => 30 + 4 * owners.len() as u64,
+        Action::AbortJobs { job_count, .. } => {
+            20 + 80 * u64::from(*job_count.min(&MAX_ABORTED_JOB_COUNT))
+        }
+        Action::ApproveRules(_) => 400,
         Action::UploadProgram { chunk_count, bytes, .. } => {
             // Any chunk may be the one that completes the program.
             let other_bytes =

@@ -4,6 +4,7 @@ use crate::ledger::*;
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
 use gerdt_types::tables::{Authorizations, Receipts};
 use gerdt_types::*;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a mempool needs to know about a valid transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +104,7 @@ impl<'a> BlockExecutor<'a> {
         if let Some(version) = block.find_activated_version() {
             ledger.activate_protocol(version)?;
         }
+        ledger.queue_changed_groups()?;
         Ok(ledger.into_changes())
     }
 }
@@ -134,7 +136,10 @@ impl Ledger<'_> {
         require_condition(is_active, Refusal::InactiveProtocol { version })?;
         self.validate_authority(body)?;
         let plan = self.plan_action(body, id)?;
-        let fee = self.compute_fee(&body.action, plan.lane, byte_count);
+        let fee = match plan.is_prepaid {
+            true => Amount::ZERO,
+            false => self.compute_fee(&body.action, plan.lane, byte_count),
+        };
         let classification = Classification {
             lane: plan.lane,
             reserved_funds: self.validate_funds(&body.get_account(), plan.debit, fee)?,
@@ -156,12 +161,24 @@ impl Ledger<'_> {
                 Self::plan_submitter_authorization(account, submitter, is_authorized)
             }
             Action::RegisterWorker { role, slot_count, core_count, machine_version } => {
-                self.plan_registration(body, role, slot_count, core_count, machine_version)
+                let (capacity, owners) = ((slot_count, core_count), BTreeSet::new());
+                self.plan_registration(body, role, capacity, machine_version, &owners)
+            }
+            Action::RegisterExecutor { slot_count, core_count, machine_version, ref owners } => {
+                let capacity = (slot_count, core_count);
+                self.plan_registration(body, Role::Executor, capacity, machine_version, owners)
             }
             Action::UploadProgram { program, chunk_index, chunk_count, ref bytes } => {
                 self.plan_upload(body, *id, program, chunk_index, chunk_count, bytes)
             }
-            Action::CreateBatch(ref spec) => self.plan_batch(account, spec),
+            Action::CreateBatch(ref spec) => self.plan_batch(account, spec, BTreeMap::new()),
+            Action::CreateRatedBatch { ref spec, ref rates } => {
+                self.plan_batch(account, spec, rates.clone())
+            }
+            Action::AbortJobs { batch, first_index, job_count } => {
+                self.plan_abort(account, batch, first_index, job_count)
+            }
+            Action::ApproveRules(ref change) => self.plan_rule_approval(body.signer, change),
             Action::AddJobs { batch, first_index, ref jobs } => {
                 self.plan_jobs(account, batch, first_index, jobs)
             }
@@ -229,6 +246,7 @@ impl Ledger<'_> {
         }
         match body.action {
             Action::RegisterWorker { .. }
+            | Action::RegisterExecutor { .. }
             | Action::ReleaseSlots { .. }
             | Action::Claim { .. }
             | Action::Dissect { .. }

@@ -2,7 +2,7 @@
 
 use crate::ledger::encode_row;
 use gerdt_types::limits::{MAX_SLOT_COUNT, MAX_STEP_LIMIT};
-use gerdt_types::tables::Accounts;
+use gerdt_types::tables::{Accounts, ProgramCaps};
 use gerdt_types::*;
 
 /// With these maxima no sum of heights and no product of prices overflows.
@@ -34,7 +34,15 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
     genesis.get_amount_format()?;
     let mut balances = genesis.balances.values().copied();
     balances.try_fold(Amount::ZERO, Amount::checked_add).ok_or(GenesisError::SupplyOverflow)?;
-    validate_parameters(&genesis.parameters)?;
+    validate_parameters(&genesis.parameters, genesis.protocol_version)?;
+    // The chain id of an earlier genesis would not cover them.
+    let max_cap_count = if genesis.protocol_version < 4 { 0 } else { u64::MAX };
+    validate_range(
+        "the number of program_caps",
+        genesis.program_caps.len() as u64,
+        0..=max_cap_count,
+    )?;
+    validate_rates(genesis.program_caps.values())?;
     if genesis.protocol_version >= 2 {
         genesis.balances.keys().try_for_each(PublicKey::validate_order)?;
         genesis.validators.validate_key_orders()?;
@@ -42,7 +50,12 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
     Ok(genesis.validators.validate()?)
 }
 
-fn validate_parameters(rules: &Parameters) -> Result<(), Refusal> {
+pub fn validate_rates<'a>(mut rates: impl Iterator<Item = &'a u64>) -> Result<(), Refusal> {
+    rates.try_for_each(|&rate| validate_range("steps_per_second", rate, 1..=MAX_STEP_LIMIT))
+}
+
+pub fn validate_parameters(rules: &Parameters, protocol_version: u32) -> Result<(), Refusal> {
+    let watch_core_counts = if protocol_version < 4 { 0..=0 } else { 1..=u32::MAX.into() };
     [
         ("block_interval_ms", rules.block_interval_ms, 1..=60_000),
         ("epoch_length_blocks", rules.epoch_length_blocks, 2..=MAX_DURATION_BLOCKS),
@@ -65,6 +78,7 @@ fn validate_parameters(rules: &Parameters) -> Result<(), Refusal> {
         ("min_fee_per_kib", rules.min_fee_per_kib.0, 1..=MAX_PRICE),
         ("slot_deposit", rules.slot_deposit.0, 1..=MAX_PRICE),
         ("lease_penalty", rules.lease_penalty.0, 1..=rules.slot_deposit.0),
+        ("watch_cores", rules.watch_cores, watch_core_counts),
     ]
     .into_iter()
     .try_for_each(|(field, value, range)| validate_range(field, value, range))
@@ -75,5 +89,7 @@ pub fn create_genesis_changes(genesis: &Genesis) -> Changes {
     let rows = genesis.balances.iter().map(|(account, &balance)| {
         encode_row::<Accounts>(account, &Account { balance, ..Account::default() })
     });
-    rows.map(|(key, value)| (key, Some(value))).collect()
+    let caps =
+        genesis.program_caps.iter().map(|(program, cap)| encode_row::<ProgramCaps>(program, cap));
+    rows.chain(caps).map(|(key, value)| (key, Some(value))).collect()
 }

@@ -3,18 +3,17 @@
 use crate::ledger::*;
 use crate::replays::SegmentCertificate;
 use crate::review::Review;
-use crate::scheduler::{Pool, Run, RunStage};
-use crate::schema::{JobStates, QueuedJobs, Timers};
+use crate::scheduler::{Appended, Assignment, LateLease, Pool, Run, RunStage, Schedule};
+use crate::schema::{JobStates, Timers};
 use crate::timers::{Timer, TimerEvent, TimerQueue};
 use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::{Batches, DisputeEvents, JobSpecs, Jobs, ResultRuns, Tasks};
+use gerdt_types::tables::{
+    Batches, DeclaredRates, DisputeEvents, JobSpecs, Jobs, OutstandingWork, ProgramCaps,
+    ResultRuns, Tasks,
+};
 use gerdt_types::*;
 use std::collections::BTreeMap;
-
-/// Jobs are queued as equally long if a core prefetches at least this many of them. Their order
-/// hardly affects when a batch ends.
-const SHORT_JOBS_PER_PREFETCH: u64 = 16;
 
 /// The part of a job's record that clients do not need. Its size has a constant bound.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +42,8 @@ pub struct JobState {
     pub signer_reward: Amount,
     pub claimant_reward: Amount,
     pub event_count: u32,
+    /// Present in every job that is loaded under version 4.
+    pub schedule: Appended<Schedule>,
 }
 
 /// A job that is being changed. [`Ledger::save_job`] writes it back.
@@ -56,6 +57,26 @@ pub struct JobEntry {
 impl JobState {
     pub fn get_verifier_runs(&self) -> &[Run] {
         &self.runs[1..]
+    }
+
+    pub fn is_verifier(&self, account: AccountId) -> bool {
+        self.get_verifier_runs().iter().any(|run| run.pool == Pool::Watchers(account))
+    }
+
+    pub fn list_late_leases(&self) -> &[LateLease] {
+        self.schedule.0.as_ref().map_or(&[], |schedule| &schedule.late_leases)
+    }
+
+    pub fn has_late_executor(&self) -> bool {
+        self.list_late_leases().iter().any(|late| late.run_index == 0)
+    }
+
+    pub fn get_schedule(&self) -> &Schedule {
+        self.schedule.0.as_ref().expect("version 4 gives every loaded job a schedule")
+    }
+
+    pub fn get_schedule_mut(&mut self) -> &mut Schedule {
+        self.schedule.0.as_mut().expect("version 4 gives every loaded job a schedule")
     }
 
     pub fn have_verifiers_claimed(&self) -> bool {
@@ -73,19 +94,40 @@ impl JobState {
 }
 
 impl JobEntry {
+    /// Keeps the window open until at least `height` (C6).
+    pub fn extend_window(&mut self, height: Height) {
+        self.record.window_deadline_height = self.record.window_deadline_height.max(Some(height));
+    }
+
     fn compute_status(&self) -> JobStatus {
         match &self.record.settlement {
             Some(_) => self.record.status,
+            None if self.record.status == JobStatus::Aborted => JobStatus::Aborted,
             None if self.state.rival_count > 0 => JobStatus::Disputed,
             None if self.state.leader.is_some() => JobStatus::Claimed,
-            None if self.state.runs[0].stage == RunStage::Queued => JobStatus::Queued,
+            None if self.state.runs[0].stage == RunStage::Queued
+                && !self.state.has_late_executor() =>
+            {
+                JobStatus::Queued
+            }
             None => JobStatus::Leased,
         }
     }
 }
 
 impl Ledger<'_> {
-    pub fn create_job(&mut self, id: JobId, spec: &JobSpec, verifiers: &[AccountId]) -> Result<()> {
+    /// Admits a job, which fixes the earliest close of its window (P7).
+    pub fn create_job(&mut self, id: JobId, state: JobState) -> Result<()> {
+        let mut window_deadline_height = None;
+        if let Some(Schedule { owner, run_ms, .. }) = state.schedule.0 {
+            let outstanding_ms = self.add_outstanding_work(owner, run_ms as i64)?;
+            #[cfg(test)]
+            let outstanding_ms =
+                outstanding_ms * u64::from(!crate::tests::Fault::WindowIgnoresQueue.is_planted());
+            let close_blocks =
+                self.rules.compute_close_blocks(&state.terms, run_ms, outstanding_ms);
+            window_deadline_height = Some(self.height + close_blocks);
+        }
         let record = Job {
             status: JobStatus::Queued,
             added_height: self.height,
@@ -95,20 +137,60 @@ impl Ledger<'_> {
             first_challenge_height: None,
             last_elimination_height: None,
             defender: None,
-            window_deadline_height: None,
+            window_deadline_height,
             claim_count: 0,
             eliminated_claim_count: 0,
             settlement: None,
         };
-        let state = self.create_job_state(spec, verifiers);
         self.save_job(JobEntry { id, record, state, stored: None })
     }
 
-    fn create_job_state(&self, spec: &JobSpec, verifiers: &[AccountId]) -> JobState {
-        let pools =
-            [Pool::Executors].into_iter().chain(verifiers.iter().copied().map(Pool::Watchers));
+    /// Adds `change_ms` to the declared time of the unsettled jobs of `owner`. Returns the old sum.
+    pub fn add_outstanding_work(&mut self, owner: AccountId, change_ms: i64) -> Result<u64> {
+        let old_ms = self.get_row::<OutstandingWork>(&owner)?.unwrap_or(0);
+        let new_ms = old_ms.saturating_add_signed(change_ms);
+        self.set_row::<OutstandingWork>(&owner, (new_ms > 0).then_some(&new_ms));
+        Ok(old_ms)
+    }
+
+    /// Derives the initial state of each of `specs`, which belong to the batch `number`.
+    pub fn create_job_states(
+        &self,
+        number: BatchNumber,
+        batch: &Batch,
+        specs: &[JobSpec],
+    ) -> Result<Vec<JobState>> {
+        let mut states = Vec::with_capacity(specs.len());
+        for specs in specs.chunk_by(|left, right| left.program == right.program) {
+            let rates = ProgramRates {
+                declared: self.get_row::<DeclaredRates>(&(number, specs[0].program))?,
+                cap: self.get_row::<ProgramCaps>(&specs[0].program)?,
+            };
+            states.extend(specs.iter().map(|spec| self.create_job_state(batch, spec, rates)));
+        }
+        Ok(states)
+    }
+
+    fn load_initial_state(&self, id: JobId) -> Result<JobState> {
+        let batch = self.get_existing_row::<Batches>(&id.batch)?;
+        let specs = [self.get_existing_row::<JobSpecs>(&id)?];
+        Ok(self.create_job_states(id.batch, &batch, &specs)?.remove(0))
+    }
+
+    fn create_job_state(&self, batch: &Batch, spec: &JobSpec, rates: ProgramRates) -> JobState {
+        let verifiers = batch.spec.verifiers.iter().copied();
+        let pools = [Pool::Executors].into_iter().chain(verifiers.map(Pool::Watchers));
+        let (terms, schedule) = if self.protocol_version < 4 {
+            (crate::v3::terms::compute_job_terms(self.genesis, spec), None)
+        } else {
+            let run_ms = self.rules.compute_run_ms(spec, rates);
+            (
+                self.rules.compute_job_terms(self.validators.get_quorum_count(), spec, rates),
+                Some(Schedule::new(batch.owner, batch.spec.machine_version, run_ms)),
+            )
+        };
         JobState {
-            terms: self.genesis.compute_job_terms(spec),
+            terms,
             step_limit: spec.step_limit,
             runs: pools.map(Run::new).collect(),
             is_claimable: false,
@@ -125,13 +207,13 @@ impl Ledger<'_> {
             signer_reward: Amount::ZERO,
             claimant_reward: Amount::ZERO,
             event_count: 0,
+            schedule: Appended(schedule),
         }
     }
 
     /// Gives a pruned job a new state with idle runs, so that it can be leased again (R8).
     pub fn restore_pruned_job(&self, id: JobId, record: Job) -> Result<JobEntry> {
-        let verifiers = self.get_existing_row::<Batches>(&id.batch)?.spec.verifiers;
-        let mut state = self.create_job_state(&self.get_existing_row::<JobSpecs>(&id)?, &verifiers);
+        let mut state = self.load_initial_state(id)?;
         state.is_claimable = true;
         state.end_runs(&[]);
         Ok(JobEntry { id, record, state, stored: None })
@@ -150,18 +232,24 @@ impl Ledger<'_> {
     pub fn get_unsettled_record(&self, id: JobId) -> Result<Job, PlanError> {
         let record = self.get_row::<Jobs>(&id)?.ok_or(Refusal::UnknownJob(id))?;
         require_condition(record.settlement.is_none(), Refusal::JobSettled(id))?;
+        require_condition(record.status != JobStatus::Aborted, Refusal::JobAborted(id))?;
         Ok(record)
     }
 
     fn load_job_state(&self, id: JobId, record: Job) -> Result<JobEntry> {
-        let state = self.get_existing_row::<JobStates>(&id)?;
-        Ok(JobEntry { id, stored: Some((record.clone(), state.clone())), record, state })
+        let mut state = self.get_existing_row::<JobStates>(&id)?;
+        let stored = Some((record.clone(), state.clone()));
+        if self.protocol_version >= 4 && state.schedule.0.is_none() {
+            state.schedule = self.load_initial_state(id)?.schedule;
+        }
+        Ok(JobEntry { id, stored, record, state })
     }
 
     /// Settles `job` if C7 allows it, and writes it with everything that is derived from it.
     pub fn save_job(&mut self, mut job: JobEntry) -> Result<()> {
         self.settle_if_undisputed(&mut job)?;
         job.update_runs();
+        self.end_obsolete_leases(&mut job)?;
         job.record.status = job.compute_status();
         let JobEntry { id, record, state, stored } = job;
         let (old_record, old_state) =
@@ -172,9 +260,16 @@ impl Ledger<'_> {
         if old_state != Some(&state) {
             self.put_row::<JobStates>(&id, &state);
         }
-        for (index, run) in state.runs.iter().enumerate() {
-            let old_stage = old_state.map_or(RunStage::Idle, |state| state.runs[index].stage);
-            self.move_load(run, old_stage, state.terms.run_steps)?;
+        if let Some(schedule) = &state.schedule.0 {
+            self.move_loads(old_state, &state)?;
+            if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
+                self.add_outstanding_work(schedule.owner, -(schedule.run_ms as i64))?;
+            }
+        } else {
+            for (index, run) in state.runs.iter().enumerate() {
+                let old_stage = old_state.map_or(RunStage::Idle, |state| state.runs[index].stage);
+                self.move_load(run, old_stage, state.terms.run_steps)?;
+            }
         }
         let old_rows = stored.map(|(record, state)| self.derive_job_rows(id, &record, &state));
         self.replace_rows(old_rows.unwrap_or_default(), self.derive_job_rows(id, &record, &state));
@@ -184,30 +279,31 @@ impl Ledger<'_> {
     /// Returns the job's queue entries, execution tasks and timers.
     fn derive_job_rows(&self, id: JobId, record: &Job, state: &JobState) -> Vec<Row> {
         let final_digest = record.settlement.as_ref().map(|settlement| settlement.trace_digest);
-        let run_rows = state.runs.iter().filter_map(|run| match run.stage {
-            RunStage::Idle => None,
-            // No payout waits for a settled job, so it goes to the back (R8).
-            RunStage::Queued if final_digest.is_some() => {
-                Some(encode_row::<QueuedJobs>(&(run.pool, u64::MAX, id), &()))
-            }
-            RunStage::Queued => {
-                // Longest first, except that a job that is late already goes to the front.
-                let is_late = run.expiry_count > 0 || record.first_challenge_height.is_some();
-                let priority =
-                    if is_late { 0 } else { u64::MAX - self.get_queue_steps(record, state) };
-                Some(encode_row::<QueuedJobs>(&(run.pool, priority, id), &()))
-            }
-            RunStage::Assigned(assignment) => {
-                let task = Task::Execute {
-                    assigned_height: assignment.height,
-                    is_claimable: state.is_claimable || run.pool == Pool::Executors,
-                    occupies_slot: assignment.occupies_slot,
-                    leading_trace: final_digest.or(state.get_leading_digest()),
-                };
-                Some(encode_row::<Tasks>(&(assignment.worker, id, TaskKey::Execute), &task))
-            }
-        });
-        let mut rows: Vec<Row> = run_rows.collect();
+        let derive_task_row = |run_index: usize, worker, assigned_height, occupies_slot| {
+            let task = Task::Execute {
+                assigned_height,
+                is_claimable: state.is_claimable || run_index == 0,
+                occupies_slot,
+                leading_trace: final_digest.or(state.get_leading_digest()),
+            };
+            encode_row::<Tasks>(&(worker, id, TaskKey::Execute), &task)
+        };
+        let (job, schedule) = ((id, record, state), state.schedule.0.as_ref());
+        let runs = state.runs.iter().enumerate();
+        let mut rows =
+            Vec::from_iter(runs.filter_map(|(index, run)| match (run.stage, schedule) {
+                (RunStage::Idle, _) => None,
+                (RunStage::Queued, Some(schedule)) => self.derive_queue_row(job, schedule, index),
+                (RunStage::Queued, None) => Some(self.derive_v3_queue_row(job, run)),
+                (RunStage::Assigned(Assignment { worker, height, occupies_slot, .. }), _) => {
+                    Some(derive_task_row(index, worker, height, occupies_slot))
+                }
+            }));
+        rows.extend(state.list_late_leases().iter().map(
+            |LateLease { run_index, lease, .. }| {
+                derive_task_row(usize::from(*run_index), lease.worker, lease.start_height, true)
+            },
+        ));
         if final_digest.is_some() && state.has_open_run() {
             rows.push(encode_row::<ResultRuns>(&id, &()));
         }
@@ -215,22 +311,6 @@ impl Ledger<'_> {
             rows.push(encode_row::<Timers>(&Timer { queue, height, job: id, event }, &()));
         });
         rows
-    }
-
-    /// Returns the length by which a job is queued (S1). In whole blocks, jobs of similar length
-    /// keep the order of their indexes, so the jobs of one block share pages of the state tree
-    /// (journal/linear-cost.md). A job keeps the rule under which it was added.
-    fn get_queue_steps(&self, record: &Job, state: &JobState) -> u64 {
-        let (run_steps, rules) = (state.terms.run_steps, self.rules);
-        match self.version_3_height {
-            Some(height) if record.added_height >= height => {
-                let min_steps = rules.prefetch_steps / SHORT_JOBS_PER_PREFETCH;
-                rules
-                    .compute_run_blocks(run_steps.max(min_steps))
-                    .saturating_mul(rules.steps_per_block)
-            }
-            _ => run_steps,
-        }
     }
 
     fn visit_job_timers(
@@ -255,8 +335,12 @@ impl Ledger<'_> {
                 visit(lease_queue, height, TimerEvent::Lease(index));
             }
         }
+        for (index, late) in (0..).zip(state.list_late_leases()) {
+            let height = late.lease.deadline_height.max(min_height);
+            visit(lease_queue, height, TimerEvent::LateLease(index));
+        }
         if let Some(settlement) = &record.settlement {
-            if state.review.is_none() {
+            if state.review.is_none() && !state.has_late_executor() {
                 let height = match state.has_open_run() {
                     true => self.compute_result_end_height(record),
                     false => settlement.height + self.rules.retention_blocks,
@@ -265,8 +349,9 @@ impl Ledger<'_> {
             }
             return;
         }
+        let window_height = record.window_deadline_height.filter(|_| state.leader.is_some());
         let Some((window_height, first_claim_height)) =
-            record.window_deadline_height.zip(record.first_claim_height)
+            window_height.zip(record.first_claim_height)
         else {
             return;
         };

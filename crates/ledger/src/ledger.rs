@@ -2,6 +2,7 @@
 
 use crate::overlay::Overlay;
 use crate::scheduler::Pool;
+use crate::scheduler::index::{ShareId, WorkerGroup};
 use crate::schema::{ChainState, ChainStates, Version3Heights};
 use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::*;
@@ -39,6 +40,8 @@ pub struct Plan<'t> {
     pub lane: Lane,
     /// What `effect` takes from the account's balance. It excludes the fee.
     pub debit: Amount,
+    /// Whether a job's owner has paid the fee in advance (B3).
+    pub is_prepaid: bool,
     /// Equal for actions of which only one can apply. Defaults to the transaction's identifier.
     pub conflict_key: Option<Hash>,
     pub effect: Effect<'t>,
@@ -50,14 +53,20 @@ impl<'t> Plan<'t> {
     /// Creates a plan in the general lane that takes no funds.
     pub fn new(effect: impl FnOnce(&mut Ledger) -> Result<()> + 't) -> Self {
         let effect = Box::new(effect);
-        Self { lane: Lane::General, debit: Amount::ZERO, conflict_key: None, effect }
+        Self {
+            lane: Lane::General,
+            debit: Amount::ZERO,
+            is_prepaid: false,
+            conflict_key: None,
+            effect,
+        }
     }
 }
 
 /// The state while the block at `height` is applied.
 pub struct Ledger<'a> {
     pub genesis: &'a Genesis,
-    pub rules: &'a Parameters,
+    pub rules: Parameters,
     /// The version of the rules for this block (U1).
     pub protocol_version: u32,
     /// The first height under the rules of version 3, once that is active.
@@ -67,7 +76,10 @@ pub struct Ledger<'a> {
     pub set_index: u32,
     pub height: Height,
     pub chain: ChainState,
-    /// The pools that gained a job or a free slot in this block.
+    /// The shares that gained a job in this block, and the groups whose workers changed.
+    pub changed_shares: BTreeSet<ShareId>,
+    pub changed_groups: BTreeSet<WorkerGroup>,
+    /// Both, under version 3.
     pub changed_pools: BTreeSet<Pool>,
     /// The row of that name, decoded once for all acknowledgements of the block.
     pub shard_holders: std::cell::OnceCell<Vec<storage::ShardHolder>>,
@@ -79,7 +91,7 @@ impl<'a> Ledger<'a> {
         let (set_index, validators) = genesis.load_validators(state)?;
         Ok(Self {
             genesis,
-            rules: &genesis.parameters,
+            rules: genesis.load_parameters(state)?.1,
             protocol_version: genesis.load_protocol_version(state)?,
             version_3_height: match genesis.protocol_version {
                 3.. => Some(0),
@@ -89,6 +101,8 @@ impl<'a> Ledger<'a> {
             set_index,
             height,
             chain: state.get_row::<ChainStates>(&())?.unwrap_or_default(),
+            changed_shares: BTreeSet::new(),
+            changed_groups: BTreeSet::new(),
             changed_pools: BTreeSet::new(),
             shard_holders: Default::default(),
             state: Overlay::new(state),

@@ -13,6 +13,7 @@
 //!   review in bounded batches at the end of the block, so no transaction's cost grows with the
 //!   number of sybils.
 
+mod abort;
 mod accounts;
 mod audit;
 mod batches;
@@ -29,11 +30,11 @@ mod overlay;
 mod payments;
 mod programs;
 mod pruning;
-mod rebalancing;
 mod replays;
 mod result_runs;
 mod results;
 mod review;
+mod rules;
 mod run_checks;
 mod scheduler;
 mod schema;
@@ -45,6 +46,7 @@ mod timers;
 mod traces;
 mod upgrade;
 mod upload_deadlines;
+mod v3;
 mod validators;
 mod workers;
 
@@ -52,4 +54,5 @@ pub use audit::{AuditError, audit_supply};
 pub use cost::estimate_base_cost_us;
 pub use executor::{BlockExecutor, Classification, apply_block};
 pub use genesis::{GenesisError, create_genesis_changes, validate_genesis};
+pub use rules::validate_rule_change;
 pub use validators::find_approved_validators;

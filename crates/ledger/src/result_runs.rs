@@ -77,6 +77,7 @@ impl Ledger<'_> {
         let has_lease = self.has_row::<Tasks>(&(uploader.worker, id, TaskKey::Execute))?;
         require_condition(has_lease, Refusal::JobSettled(id))?;
         let mut job = self.load_job(id)?;
+        job.restore_late_lease(uploader.worker);
         let run_index = job.state.runs.iter().position(|run| {
             run.pool == Pool::Watchers(uploader.account)
                 && matches!(run.stage, RunStage::Assigned(lease) if lease.worker == uploader.worker)

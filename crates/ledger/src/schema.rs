@@ -5,10 +5,9 @@ use crate::job::JobState;
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
-use crate::scheduler::Pool;
+use crate::scheduler::index::{QueueRank, Share, ShareId, WorkerGroup, WorkerRank, WorkerState};
 use crate::timers::Timer;
 use crate::traces::RivalTrace;
-use crate::workers::WorkerRank;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::*;
 
@@ -32,14 +31,6 @@ define_tables! {
     /// The escrow of an incomplete batch that no job's limit has taken yet.
     UnallocatedLimits = 132: BatchNumber => Amount;
     JobStates = 133: JobId => JobState;
-    /// The pools that await scheduling.
-    QueuedPools = 134: Pool => ();
-    /// The same pools, oldest first.
-    PoolOrder = 135: (Height, Pool) => ();
-    /// The jobs that await a worker, lowest priority number first.
-    QueuedJobs = 136: (Pool, u64, JobId) => ();
-    /// The workers with a free slot, least loaded first.
-    AvailableWorkers = 137: (Pool, WorkerRank, WorkerId) => ();
     /// The standing claims of each trace, oldest first.
     TraceClaims = 138: (JobId, Hash, ClaimIndex) => ();
     /// The standing traces other than the leading one, by digest.
@@ -50,6 +41,16 @@ define_tables! {
     Challenges = 141: (JobId, ClaimIndex) => Challenge;
     Games = 142: (JobId, Game) => GameState;
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
+    WorkerStates = 144: WorkerId => WorkerState;
+    /// The workers that are neither suspended nor draining, in the order in which they get leases.
+    RankedWorkers = 145: (WorkerGroup, WorkerRank, WorkerId) => ();
+    /// The jobs that await a worker, by share, rank and job index.
+    JobQueues = 146: (ShareId, QueueRank, u32) => ();
+    Shares = 147: ShareId => Share;
+    /// The owners that may have queued jobs for a group that serves several.
+    WaitingOwners = 148: (WorkerGroup, AccountId) => ();
+    /// The groups that are scheduled at a height even if nothing changes.
+    PendingGroups = 149: (Height, WorkerGroup) => ();
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
     /// The pending checks of payment runs by owner, oldest first.

@@ -4,7 +4,7 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
 use crate::results::UnpaidFee;
 use crate::review::Review;
-use gerdt_types::tables::{Batches, BeneficiaryPayouts, JobSpecs, Replays};
+use gerdt_types::tables::{Batches, BeneficiaryPayouts, ExecutionCounts, JobSpecs, Replays};
 use gerdt_types::*;
 use gerdt_vm::TerminalState;
 use std::collections::BTreeMap;
@@ -46,7 +46,15 @@ impl Ledger<'_> {
             job.record.defender = self.find_oldest_claim(job.id, trace_digest)?;
         }
         let run_claims = self.find_run_claims(job, trace_digest)?;
-        let is_verified = is_replayed || (run_claims.len() > 1 && !run_claims[1..].contains(&None));
+        let is_self_verified =
+            job.state.schedule.0.as_ref().is_some_and(|schedule| schedule.is_self_verified);
+        let have_verifiers_agreed = run_claims.len() > 1 && !run_claims[1..].contains(&None);
+        let is_verified = is_replayed || (have_verifiers_agreed && !is_self_verified);
+        let execution_count =
+            run_claims.iter().flatten().count().saturating_sub(is_self_verified.into());
+        if self.protocol_version >= 4 && execution_count != run_claims.len() {
+            self.put_row::<ExecutionCounts>(&job.id, &(execution_count as u8));
+        }
         let spec = self.get_existing_row::<JobSpecs>(&job.id)?;
         let (status, payout) = settle_outcome(&outcome, spec.limit, self.protocol_version);
         job.record.status = status;

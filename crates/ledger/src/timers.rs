@@ -30,7 +30,7 @@ pub enum TimerEvent {
     Window,
     /// The verification deadline has expired (C6).
     Verification,
-    /// The lease of the run with this index has expired (C5).
+    /// The lease of the run with this index is late (S3). Under version 3 it has expired.
     Lease(u8),
     /// A challenge has reached its next stage (D4, D6, D7).
     Challenge(ClaimIndex),
@@ -39,6 +39,8 @@ pub enum TimerEvent {
     Review,
     /// Ends the runs of a settled job (R8) or, if it has none, deletes its rows (T7).
     Pruning,
+    /// The late lease with this index has expired (S4).
+    LateLease(u8),
 }
 
 /// A deadline. It is its own key, ordered by queue and height.
@@ -112,9 +114,13 @@ impl Ledger<'_> {
         match timer.event {
             TimerEvent::Window => job.state.is_window_expired = true,
             TimerEvent::Verification => job.state.is_verification_expired = true,
-            TimerEvent::Lease(run_index) => {
+            TimerEvent::Lease(run_index) if self.protocol_version < 4 => {
                 work_count = self.expire_lease(&mut job, run_index.into())?
             }
+            TimerEvent::Lease(run_index) => {
+                work_count = self.mark_lease_late(&mut job, run_index.into())?
+            }
+            TimerEvent::LateLease(index) => self.expire_late_lease(&mut job, index.into())?,
             TimerEvent::Challenge(index) => self.fire_challenge_timer(&mut job, index)?,
             TimerEvent::JobReplay => self.request_job_replay(&mut job),
             TimerEvent::Review => {

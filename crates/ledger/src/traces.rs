@@ -182,7 +182,7 @@ impl Ledger<'_> {
         self.delete_row::<RivalOrder>(&(job.id, rival.first_claim));
     }
 
-    /// The window opens for a full W whenever the leading trace changes (C6).
+    /// The window opens again whenever the leading trace changes (C6).
     fn set_leader(&self, job: &mut JobEntry, leader: Option<LeadingTrace>) {
         job.state.leader = leader;
         #[cfg(test)]
@@ -190,7 +190,11 @@ impl Ledger<'_> {
             return;
         }
         job.state.is_window_expired = false;
-        job.record.window_deadline_height =
-            leader.map(|_| self.height + job.state.terms.window_blocks);
+        if self.protocol_version < 4 {
+            job.record.window_deadline_height =
+                leader.map(|_| self.height + job.state.terms.window_blocks);
+        } else if leader.is_some() {
+            job.extend_window(self.height + self.rules.base_window_blocks);
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::ledger::*;
 use crate::schema::{ResultSweepCursor, Version3Heights};
-use gerdt_types::tables::ActiveProtocolVersion;
+use gerdt_types::tables::{ActiveProtocolVersion, Version4Heights};
 use gerdt_types::*;
 
 impl Ledger<'_> {
@@ -15,7 +15,10 @@ impl Ledger<'_> {
                 self.put_row::<ResultSweepCursor>(&(), &JobId { batch: 0, index: 0 });
                 self.put_row::<Version3Heights>(&(), &(self.height + 1));
             }
-            if self.protocol_version < 4 && version >= 4 {
+            if version >= 4 {
+                self.protocol_version = version;
+                self.put_row::<Version4Heights>(&(), &(self.height + 1));
+                self.migrate_scheduler()?;
                 self.queue_version_3_runs()?;
             }
         }

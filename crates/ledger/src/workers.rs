@@ -1,43 +1,15 @@
 //! Worker keys, registration and deposits.
 
 use crate::ledger::*;
-use crate::scheduler::Pool;
-use crate::schema::AvailableWorkers;
-use gerdt_types::limits::MAX_SLOT_COUNT;
+use crate::scheduler::index::WorkerState;
+use crate::schema::WorkerStates;
+use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
 use gerdt_types::tables::{AccountWorkers, Authorizations, Workers};
 use gerdt_types::*;
+use std::collections::BTreeSet;
 
-/// The order in which workers get leases: the steps that a new job would wait for (0 with an idle
-/// core), the share of used cores, and the height of the latest lease.
-pub type WorkerRank = (u64, u32, Height);
-
-/// Returns the rank of a worker that can take a lease.
-pub fn compute_rank(worker: &Worker) -> Option<WorkerRank> {
-    if worker.is_suspended || worker.used_slot_count >= worker.slot_count {
-        return None;
-    }
-    let has_idle_core = worker.used_slot_count < worker.core_count;
-    let wait_steps =
-        if has_idle_core { 0 } else { worker.backlog_steps / u64::from(worker.core_count) };
-    let used_share = worker.used_slot_count * MAX_SLOT_COUNT / worker.core_count;
-    Some((wait_steps, used_share, worker.last_lease_height))
-}
-
-fn get_pool(worker: &Worker) -> Pool {
-    match worker.role {
-        Role::Executor => Pool::Executors,
-        Role::Watcher => Pool::Watchers(worker.account),
-    }
-}
-
-fn derive_worker_rows(id: WorkerId, worker: Option<&Worker>) -> Vec<Row> {
-    let Some(worker) = worker else { return Vec::new() };
-    let mut rows = vec![encode_row::<AccountWorkers>(&(worker.account, worker.role, id), &())];
-    if let Some(rank) = compute_rank(worker) {
-        rows.push(encode_row::<AvailableWorkers>(&(get_pool(worker), rank, id), &()));
-    }
-    rows
-}
+/// A worker's public row, and the scheduler's.
+type WorkerEntry = (Worker, WorkerState);
 
 impl Ledger<'_> {
     pub fn plan_worker_authorization(
@@ -55,22 +27,34 @@ impl Ledger<'_> {
         }))
     }
 
+    /// `owners` is empty for a watcher, and for an executor that serves the default owners (S6).
     pub fn plan_registration(
         &self,
         body: &TransactionBody,
         role: Role,
-        slot_count: u32,
-        core_count: u32,
+        (slot_count, core_count): (u32, u32),
         machine_version: u32,
+        owners: &BTreeSet<AccountId>,
     ) -> PlanResult<'static> {
         self.validate_machine_version(machine_version)?;
         validate_range("slot_count", slot_count.into(), 0..=MAX_SLOT_COUNT.into())?;
         if slot_count > 0 {
             validate_range("core_count", core_count.into(), 1..=slot_count.into())?;
         }
+        validate_range(
+            "the number of owners",
+            owners.len() as u64,
+            0..=MAX_SERVED_OWNER_COUNT as u64,
+        )?;
         let (account, id) = (body.get_account(), body.signer);
-        let old = self.get_row::<Workers>(&id)?;
-        let (used_slot_count, backlog_steps, old_deposit) = match &old {
+        let old = self.load_worker(id)?;
+        let mut state = old.as_ref().map(|old| old.1.clone()).unwrap_or_default();
+        (state.machine_version, state.owners) = (machine_version, owners.clone());
+        // Sybil executors could register for 0.01 each, so only their claims count.
+        if role == Role::Watcher {
+            state.answer_height = self.height;
+        }
+        let (used_slot_count, backlog_steps, old_deposit) = match old.as_ref().map(|old| &old.0) {
             Some(old) if (old.account, old.role) != (account, role) => {
                 Err(Refusal::WorkerConflict)?
             }
@@ -92,7 +76,7 @@ impl Ledger<'_> {
         let debit = worker.deposit - old_deposit;
         let plan = Plan::new(move |ledger| {
             ledger.change_bond(&account, old_deposit, worker.deposit)?;
-            ledger.save_worker(id, old, worker)
+            ledger.save_worker(id, old, (worker, state))
         });
         Ok(Plan { debit, ..plan })
     }
@@ -106,39 +90,91 @@ impl Ledger<'_> {
         }
     }
 
+    fn load_worker(&self, id: WorkerId) -> Result<Option<WorkerEntry>> {
+        let Some(worker) = self.get_row::<Workers>(&id)? else { return Ok(None) };
+        Ok(Some((worker, self.get_row::<WorkerStates>(&id)?.unwrap_or_default())))
+    }
+
     /// Changes the worker `id`, if it is registered.
     pub fn update_worker(&mut self, id: WorkerId, update: impl FnOnce(&mut Worker)) -> Result<()> {
-        let Some(old) = self.get_row::<Workers>(&id)? else { return Ok(()) };
-        let mut worker = old.clone();
-        update(&mut worker);
-        if worker == old { Ok(()) } else { self.save_worker(id, Some(old), worker) }
+        self.update_worker_state(id, |worker, _| update(worker))
     }
 
-    /// Burns the penalty for an expired lease from the deposit, and suspends the worker (B3, S4).
-    pub fn penalize_worker(&mut self, id: WorkerId, job: JobId) -> Result<()> {
-        let Some(old) = self.get_row::<Workers>(&id)? else { return Ok(()) };
-        let penalty = self.rules.lease_penalty.min(old.deposit);
+    /// Changes the worker `id` and its scheduling state, if it is registered.
+    pub fn update_worker_state(
+        &mut self,
+        id: WorkerId,
+        update: impl FnOnce(&mut Worker, &mut WorkerState),
+    ) -> Result<()> {
+        let Some(old) = self.load_worker(id)? else { return Ok(()) };
+        let mut new = old.clone();
+        update(&mut new.0, &mut new.1);
+        if new == old { Ok(()) } else { self.save_worker(id, Some(old), new) }
+    }
+
+    /// Records that the worker `id` is alive, which ranks it ahead of silent ones (S2).
+    pub fn record_answer(&mut self, id: WorkerId) -> Result<()> {
+        let height = self.height;
+        match self.protocol_version {
+            ..4 => Ok(()),
+            _ => self.update_worker_state(id, |_, state| state.answer_height = height),
+        }
+    }
+
+    /// Burns `penalty` from the bonded funds of `account` (B3).
+    pub fn burn_lease_penalty(
+        &mut self,
+        account: AccountId,
+        job: JobId,
+        penalty: Amount,
+    ) -> Result<()> {
         self.chain.burned += penalty;
-        self.record_penalty(old.account, job, |record| record.expired_lease += penalty)?;
-        self.update_account(&old.account, |account| {
+        self.record_penalty(account, job, |record| record.expired_lease += penalty)?;
+        self.update_account(&account, |account| {
             account.bonded -= penalty;
             account.penalties += penalty;
-        })?;
-        let worker = Worker { is_suspended: true, deposit: old.deposit - penalty, ..old };
-        self.save_worker(id, Some(old), worker)
+        })
     }
 
-    /// Writes `worker` and its indexes, and refunds the deposit that it no longer needs. A worker
+    /// Writes a worker and its indexes, and refunds the deposit that it no longer needs. A worker
     /// with no slots and no leases is deleted.
-    fn save_worker(&mut self, id: WorkerId, old: Option<Worker>, mut worker: Worker) -> Result<()> {
-        let deposit = self.compute_deposit(&worker).min(worker.deposit);
+    fn save_worker(
+        &mut self,
+        id: WorkerId,
+        old: Option<WorkerEntry>,
+        mut new: WorkerEntry,
+    ) -> Result<()> {
+        let worker = &mut new.0;
+        let deposit = self.compute_deposit(worker).min(worker.deposit);
         self.change_bond(&worker.account, worker.deposit, deposit)?;
         worker.deposit = deposit;
-        let old = old.as_ref();
-        let new = (worker.slot_count > 0 || worker.used_slot_count > 0).then_some(&worker);
-        self.set_row::<Workers>(&id, new);
-        self.replace_rows(derive_worker_rows(id, old), derive_worker_rows(id, new));
-        self.changed_pools.extend(compute_rank(&worker).map(|_| get_pool(&worker)));
+        let key = (worker.account, worker.role, id);
+        let new = (worker.slot_count > 0 || worker.used_slot_count > 0).then_some(new);
+        if old.is_some() != new.is_some() {
+            self.set_row::<AccountWorkers>(&key, new.as_ref().map(|_| &()));
+        }
+        let [(old_worker, old_state), (worker, state)] =
+            [&old, &new].map(|entry| entry.as_ref().map(|(worker, state)| (worker, state)).unzip());
+        // Every write wakes the worker's long poll.
+        if worker != old_worker {
+            self.set_row::<Workers>(&id, worker);
+        }
+        if self.protocol_version < 4 {
+            self.index_v3_worker(id, old_worker, worker);
+            return Ok(());
+        }
+        if state != old_state {
+            self.set_row::<WorkerStates>(&id, state);
+        }
+        let [old_rows, new_rows] = [&old, &new].map(|entry| match entry {
+            Some((worker, state)) => self.derive_rank_rows(id, worker, state),
+            None => Vec::new(),
+        });
+        self.replace_rows(old_rows, new_rows);
+        // A worker that leaves matters too, because a job may then have no executor (S5).
+        for (worker, state) in old.iter().chain(&new) {
+            self.changed_groups.extend(state.list_groups(worker));
+        }
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! The genesis, which fixes a chain's validators, funds and rules.
 
-use crate::{AccountId, Amount, ChainId, ValidatorSet, hash_value};
+use crate::{AccountId, Amount, ChainId, Hash, ValidatorSet, hash_value};
 use std::collections::BTreeMap;
 
 wire_types! {
@@ -17,15 +17,19 @@ wire_types! {
         pub validators: ValidatorSet,
         pub balances: BTreeMap<AccountId, Amount>,
         pub parameters: Parameters,
+        /// By program, the highest rate in steps per second that its windows assume (C9).
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        pub program_caps: BTreeMap<Hash, u64>,
     }
 
-    /// The tunable rules of a chain.
+    /// The tunable rules of a chain. Validators can change most of them (V5).
+    #[derive(Copy)]
     #[serde(deny_unknown_fields)]
     pub struct Parameters {
         /// The minimum time between blocks (T1).
         pub block_interval_ms: u64,
         pub epoch_length_blocks: u64,
-        /// The speed of the slowest honest worker. It converts a job's steps into blocks.
+        /// The rate of a program that has no declared rate, and the cap of one that has no cap (C9).
         pub steps_per_block: u64,
         pub min_stride_steps: u64,
         /// k, the number of parts in a dissection (D2).
@@ -60,15 +64,38 @@ wire_types! {
         pub min_fee_per_kib: Amount,
         /// What an executor locks for each slot.
         pub slot_deposit: Amount,
-        /// What an expired lease costs (B3).
+        /// The least that an expired lease costs (B3).
         pub lease_penalty: Amount,
+        /// The cores with which an honest watcher checks one owner's jobs (C6). A genesis before
+        /// version 4 has none.
+        #[serde(default, skip_serializing_if = "is_zero")]
+        pub watch_cores: u64,
+    }
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
+}
+
+/// An encoding without a length prefix.
+struct RawBytes<'a>(&'a [u8]);
+
+impl borsh::BorshSerialize for RawBytes<'_> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(self.0)
     }
 }
 
 impl Genesis {
     /// Returns the identifier that every signature on this chain covers.
     pub fn compute_chain_id(&self) -> ChainId {
-        hash_value("genesis", self)
+        let bytes = crate::encode(self);
+        // Version 4 appended these fields to the encoding.
+        let appended_length = match self.protocol_version {
+            ..4 => crate::get_encoded_length(&(self.parameters.watch_cores, &self.program_caps)),
+            _ => 0,
+        };
+        hash_value("genesis", &RawBytes(&bytes[..bytes.len() - appended_length]))
     }
 }
 
@@ -97,6 +124,7 @@ impl Default for Parameters {
             min_fee_per_kib: Amount(1),
             slot_deposit: Amount::from_units(10),
             lease_penalty: Amount::from_units(1),
+            watch_cores: 64,
         }
     }
 }
@@ -107,6 +135,7 @@ impl Parameters {
         Self {
             block_interval_ms: 250,
             steps_per_block: 125_000_000,
+            prefetch_steps: 10_000_000_000,
             base_lease_blocks: 80,
             base_window_blocks: 12,
             base_game_blocks: 160,

@@ -35,7 +35,7 @@ wire_types! {
         pub created_height: Height,
         /// Jobs added so far. The batch is completely submitted at `spec.job_count`.
         pub added_count: u32,
-        /// Jobs that are final or failed.
+        /// Jobs that are final, failed or aborted.
         pub settled_count: u32,
         /// Funds held for the limits and fees of unsettled jobs.
         pub escrow: Amount,
@@ -63,7 +63,7 @@ wire_types! {
     /// The stage of a job.
     #[derive(Copy, PartialOrd, Ord)]
     #[serde(rename_all = "snake_case")]
-    pub enum JobStatus { Queued, Leased, Claimed, Disputed, Final, Failed }
+    pub enum JobStatus { Queued, Leased, Claimed, Disputed, Final, Failed, Aborted }
 
     /// An executor's right to the first claim (C5).
     #[derive(Copy)]
@@ -98,9 +98,11 @@ wire_types! {
         pub last_elimination_height: Option<Height>,
         /// The leading trace's oldest standing claim (D1).
         pub defender: Option<ClaimIndex>,
+        /// The earliest close of the window (C6). From version 4 on it never falls.
         pub window_deadline_height: Option<Height>,
         pub claim_count: u32,
         pub eliminated_claim_count: u32,
+        /// An aborted job never has one.
         pub settlement: Option<Settlement>,
     }
 }
@@ -132,6 +134,13 @@ impl JobSpec {
             input: self.input.clone(),
             data: self.data,
         }
+    }
+}
+
+impl Job {
+    /// Returns whether the job is final, failed or aborted.
+    pub fn has_ended(&self) -> bool {
+        self.settlement.is_some() || self.status == JobStatus::Aborted
     }
 }
 

@@ -30,6 +30,12 @@ pub const MAX_VERIFIER_COUNT: usize = 8;
 /// Jobs that one transaction holds or releases. Each costs a row but only 4 bytes, so this bounds
 /// the rows that a block can write.
 pub const MAX_PAYMENT_CONTROL_COUNT: usize = 16;
+/// Owners that one executor lists.
+pub const MAX_SERVED_OWNER_COUNT: usize = 16;
+/// Programs whose rate one batch declares, and caps or owners in one rule change.
+pub const MAX_RULE_ENTRY_COUNT: usize = 64;
+/// Jobs that one transaction aborts.
+pub const MAX_ABORTED_JOB_COUNT: u32 = 512;
 /// Leases that one worker holds at a time.
 pub const MAX_SLOT_COUNT: u32 = 1024;
 /// Size of a state key.

@@ -49,6 +49,7 @@ impl Action {
     pub fn validate_csv_names(&self) -> Result<(), Refusal> {
         match self {
             Self::CreateBatch(BatchSpec { name, .. })
+            | Self::CreateRatedBatch { spec: BatchSpec { name, .. }, .. }
             | Self::NamedTransfer { name, .. }
             | Self::RecordPaymentRun { name, .. } => validate_csv_name(name),
             Self::AddJobs { jobs, .. } => jobs.iter().try_for_each(JobSpec::validate_csv_names),

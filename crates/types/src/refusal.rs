@@ -102,6 +102,10 @@ wire_types! {
         EmbeddedFormula(String),
         #[error("the action needs protocol version {version}, which the chain has not activated")]
         InactiveProtocol { version: u32 },
+        #[error("job {0} was aborted by its owner")]
+        JobAborted(JobId),
+        #[error("an executor cannot claim for an account that verifies the job (S1)")]
+        VerifierExecutor,
     }
 }
 

@@ -56,7 +56,7 @@ impl TransactionBody {
             | Action::AuthorizeSubmitter { submitter: key, is_authorized: true } => {
                 key.validate_order()
             }
-            Action::CreateBatch(spec) => {
+            Action::CreateBatch(spec) | Action::CreateRatedBatch { spec, .. } => {
                 spec.verifiers.iter().try_for_each(PublicKey::validate_order)
             }
             Action::ApproveValidators { validators, .. } => validators.validate_key_orders(),

@@ -1,10 +1,19 @@
 //! The durations and prices that a chain derives for a job. `docs/sizing.md` explains them.
 
+use crate::limits::MAX_STEP_LIMIT;
 use crate::{Amount, Genesis, JobSpec, Parameters};
 
 /// A job is sized for at least its step limit over this factor, so that an understated
 /// `expected_steps` cannot buy a short window, a short lease or a low fee.
 const MAX_OVERRUN_FACTOR: u64 = 4;
+/// Each full multiple of this memory size adds the price of a job's time once more.
+const MEMORY_PRICE_UNIT_BYTES: u64 = 256 << 20;
+/// No sum of declared times overflows with this limit, which is about 35 years.
+const MAX_RUN_MS: u64 = 1 << 40;
+/// An upper bound on the size of a claim without its checkpoints.
+const CLAIM_BASE_BYTES: u64 = 512;
+/// `prefetch_steps` refers to a core that is this many times faster than `steps_per_block`.
+const PREFETCH_SPEED_FACTOR: u64 = 4;
 
 wire_types! {
     /// What the chain's rules fix for one job (C1).
@@ -27,34 +36,112 @@ wire_types! {
     }
 }
 
+/// The speeds of a job's program in steps per second (C9). `None` means `steps_per_block`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProgramRates {
+    /// What the job's batch declares. Leases and the execution fee follow it.
+    pub declared: Option<u64>,
+    /// What validators have approved. Windows and bonds assume no higher rate.
+    pub cap: Option<u64>,
+}
+
+impl JobSpec {
+    /// Returns the step count that sizes the job's durations and its execution fee.
+    pub fn get_run_steps(&self) -> u64 {
+        self.expected_steps.clamp(self.step_limit.div_ceil(MAX_OVERRUN_FACTOR), self.step_limit)
+    }
+}
+
 impl Parameters {
-    /// Returns the blocks in which the slowest honest worker executes `step_count` steps.
+    /// Returns the blocks that `step_count` steps take at `steps_per_block`.
     pub fn compute_run_blocks(&self, step_count: u64) -> u64 {
         step_count.div_ceil(self.steps_per_block)
+    }
+
+    /// Returns the steps at `steps_per_block` that take as long as `step_count` steps at `rate`.
+    fn normalize_steps(&self, step_count: u64, rate: Option<u64>) -> u64 {
+        let Some(rate) = rate else { return step_count };
+        let dividend =
+            u128::from(step_count.min(MAX_STEP_LIMIT)) * u128::from(self.steps_per_block);
+        let divisor = u128::from(rate.max(1)) * u128::from(self.block_interval_ms);
+        (dividend * 1000).div_ceil(divisor).min(MAX_STEP_LIMIT.into()) as u64
+    }
+
+    fn convert_steps_to_ms(&self, normalized_steps: u64) -> u64 {
+        let dividend = u128::from(normalized_steps) * u128::from(self.block_interval_ms);
+        dividend.div_ceil(self.steps_per_block.into()).min(MAX_RUN_MS.into()) as u64
+    }
+
+    /// Returns the declared time of `spec` (C9).
+    pub fn compute_run_ms(&self, spec: &JobSpec, rates: ProgramRates) -> u64 {
+        self.convert_steps_to_ms(self.normalize_steps(spec.get_run_steps(), rates.declared))
+    }
+
+    /// Returns the declared time per core from which a worker gets no further lease (S2).
+    pub fn compute_prefetch_ms(&self) -> u64 {
+        self.convert_steps_to_ms(self.prefetch_steps / PREFETCH_SPEED_FACTOR)
+    }
+
+    /// Returns the blocks from a job's admission to the earliest close of its window (C6).
+    ///
+    /// `outstanding_ms` is the declared time of the owner's earlier jobs that are not settled. On
+    /// `watch_cores` cores the job starts within that time over their number, and then runs on one.
+    pub fn compute_close_blocks(&self, terms: &JobTerms, run_ms: u64, outstanding_ms: u64) -> u64 {
+        let check_ms = outstanding_ms.div_ceil(self.watch_cores).saturating_add(run_ms);
+        let check_blocks = check_ms.div_ceil(self.block_interval_ms).min(MAX_STEP_LIMIT);
+        terms.window_blocks.max(self.base_window_blocks + check_blocks)
+    }
+
+    /// Returns what the owner pays at admission for the claims of the lease holder and of
+    /// `verifier_count` verifiers, which are then free (B3).
+    pub fn compute_claim_fee(&self, spec: &JobSpec, verifier_count: usize) -> Amount {
+        let stride = gerdt_vm::compute_stride(spec.step_limit, self.min_stride_steps);
+        let checkpoint_bytes = (spec.step_limit / stride) * size_of::<crate::Hash>() as u64;
+        let byte_count = checkpoint_bytes + CLAIM_BASE_BYTES * (1 + verifier_count as u64);
+        Amount((self.min_fee_per_kib.0 * byte_count).div_ceil(1024))
+    }
+
+    /// Derives the terms of `spec` on a chain whose quorum has `quorum_count` validators. They
+    /// saturate for a job beyond the chain's limits.
+    pub fn compute_job_terms(
+        &self,
+        quorum_count: usize,
+        spec: &JobSpec,
+        rates: ProgramRates,
+    ) -> JobTerms {
+        let cap_steps = |step_count| {
+            let capped_steps = self.normalize_steps(step_count, rates.cap);
+            self.normalize_steps(step_count, rates.declared).max(capped_steps)
+        };
+        let compute_price = |normalized_steps: u64| {
+            let memory_factor = 1 + spec.memory_bytes / MEMORY_PRICE_UNIT_BYTES;
+            normalized_steps.saturating_mul(memory_factor).div_ceil(self.steps_per_minor_unit)
+        };
+        let run_steps = spec.get_run_steps();
+        let run_blocks = self.compute_run_blocks(cap_steps(run_steps));
+        let replay_share = compute_price(cap_steps(spec.step_limit))
+            .saturating_mul(self.replay_price_multiplier)
+            .saturating_mul(quorum_count as u64);
+        let bond = self.min_bond.0.saturating_add(spec.limit.0 / self.limit_to_bond_ratio);
+        JobTerms {
+            stride: gerdt_vm::compute_stride(spec.step_limit, self.min_stride_steps),
+            run_steps,
+            window_blocks: self.base_window_blocks.saturating_add(run_blocks),
+            // Each player may have to execute the job again to rebuild its snapshots.
+            game_blocks: self.base_game_blocks.saturating_add(run_blocks.saturating_mul(2)),
+            replay_blocks: self.base_replay_blocks.saturating_add(run_blocks),
+            bond: Amount(bond.max(replay_share.saturating_mul(2))),
+            replay_share: Amount(replay_share),
+            execution_fee: Amount(compute_price(self.normalize_steps(run_steps, rates.declared))),
+        }
     }
 }
 
 impl Genesis {
-    /// Derives the terms of `spec`. They saturate for a job beyond the chain's limits.
+    /// Derives the terms of `spec` under the genesis's parameters, without a declared rate or a
+    /// cap. The stride and `run_steps` are exact for every job of the chain.
     pub fn compute_job_terms(&self, spec: &JobSpec) -> JobTerms {
-        let rules = &self.parameters;
-        let min_steps = spec.step_limit.div_ceil(MAX_OVERRUN_FACTOR);
-        let run_steps = spec.expected_steps.clamp(min_steps, spec.step_limit);
-        let run_blocks = rules.compute_run_blocks(run_steps);
-        let replay_price = (spec.step_limit.div_ceil(rules.steps_per_minor_unit))
-            .saturating_mul(rules.replay_price_multiplier);
-        let replay_share = replay_price.saturating_mul(self.validators.get_quorum_count() as u64);
-        let bond = rules.min_bond.0.saturating_add(spec.limit.0 / rules.limit_to_bond_ratio);
-        JobTerms {
-            stride: gerdt_vm::compute_stride(spec.step_limit, rules.min_stride_steps),
-            run_steps,
-            window_blocks: rules.base_window_blocks.saturating_add(run_blocks),
-            // Each player may have to execute the job again to rebuild its snapshots.
-            game_blocks: rules.base_game_blocks.saturating_add(run_blocks.saturating_mul(2)),
-            replay_blocks: rules.base_replay_blocks.saturating_add(run_blocks),
-            bond: Amount(bond.max(replay_share.saturating_mul(2))),
-            replay_share: Amount(replay_share),
-            execution_fee: Amount(run_steps.div_ceil(rules.steps_per_minor_unit)),
-        }
+        let quorum_count = self.validators.get_quorum_count();
+        self.parameters.compute_job_terms(quorum_count, spec, ProgramRates::default())
     }
 }

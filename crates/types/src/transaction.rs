@@ -7,6 +7,7 @@
 use crate::storage::{DataManifest, ShardCommitment};
 use crate::*;
 use gerdt_vm::{MachineVersion, Witness};
+use std::collections::{BTreeMap, BTreeSet};
 
 wire_types! {
     /// A trace in full, or the digest of one that is on the ledger (C4).
@@ -38,7 +39,8 @@ wire_types! {
         CreateBatch(BatchSpec),
         /// Adds consecutive rows to the account's batch. Row ranges may arrive in any order.
         AddJobs { batch: BatchNumber, first_index: u32, jobs: Vec<JobSpec> },
-        /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5).
+        /// Frees the slots of jobs that a watcher has executed but may not claim yet (C5), or
+        /// declines an executor's leases (S4).
         ReleaseSlots { jobs: Vec<JobId> },
         /// `shards` entitles a lease holder or verifier to store the result (R1). On a settled
         /// job, only the watcher that leases it may claim, and only `shards` takes effect (R8).
@@ -80,6 +82,20 @@ wire_types! {
         /// A validator had room for these encodings for a whole upload period, but lacks its
         /// shards (R3). Since protocol version 2.
         ReportMissingShards { groups: Vec<(u64, u64)> },
+        /// Like `CreateBatch`, and declares the rates of its programs in steps per second (C9). A
+        /// retry is a duplicate whatever its rates.
+        CreateRatedBatch { spec: BatchSpec, rates: BTreeMap<Hash, u64> },
+        /// Like `RegisterWorker` for an executor that serves only `owners` (S6).
+        RegisterExecutor {
+            slot_count: u32,
+            core_count: u32,
+            machine_version: u32,
+            owners: BTreeSet<AccountId>,
+        },
+        /// Aborts those of these jobs of the account's batch that have no claim (S7).
+        AbortJobs { batch: BatchNumber, first_index: u32, job_count: u32 },
+        /// A validator's approval of a change. It replaces the signer's earlier approval (V5).
+        ApproveRules(Box<RuleChange>),
     }
 
     /// The signed part of a transaction.

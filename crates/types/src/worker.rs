@@ -8,7 +8,7 @@ wire_types! {
     pub struct Account {
         /// Funds available for bonds, fees and escrow.
         pub balance: Amount,
-        /// Funds locked in standing claims and worker deposits.
+        /// Funds locked in standing claims, executors' leases and worker deposits.
         pub bonded: Amount,
         /// Lifetime total of bonds lost with eliminated claims (B1).
         pub slashed: Amount,
@@ -24,7 +24,7 @@ wire_types! {
     #[derive(Copy, PartialOrd, Ord)]
     #[serde(rename_all = "snake_case")]
     pub enum Role {
-        /// Receives the jobs of every batch, with the right to the first claim.
+        /// Receives the jobs of the owners that it serves, with the right to the first claim.
         Executor,
         /// Receives the jobs of the batches that name its account as a verifier.
         Watcher,
@@ -42,10 +42,10 @@ wire_types! {
         pub backlog_steps: u64,
         /// The height of its latest lease or registration.
         pub last_lease_height: Height,
-        /// Set when its lease expires or its claim is eliminated. It then gets no new lease until
+        /// Set when its lease is late or its claim is eliminated. It then gets no new lease until
         /// it registers again.
         pub is_suspended: bool,
-        /// Locked funds from which lease penalties are paid.
+        /// The funds that its slots lock.
         pub deposit: Amount,
     }
 

@@ -1,17 +1,18 @@
 //! The worker's configuration file.
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use gerdt_client::files::{self, ConfigFile, FileError};
 use gerdt_client::{Client, ClientOptions, Signer};
 use gerdt_engine::Engine;
-use gerdt_types::{AccountId, Role, limits::MAX_SLOT_COUNT, validate_range};
+use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
+use gerdt_types::{AccountId, Role, validate_range};
 use serde::{Deserialize, Serialize};
 
 use crate::{Capacity, WorkerError, WorkerRuntime};
 
 /// Enough short jobs to keep a core busy during the blocks between a claim and the next lease.
-/// The ledger also bounds a worker's backlog in steps, so long jobs do not fill these slots.
+/// The ledger also bounds a worker's backlog in time, so long jobs do not fill these slots.
 const EXECUTOR_SLOTS_PER_THREAD: u32 = 16;
 /// A watcher's slot also stays occupied until the lease holder has claimed, and needs no deposit.
 const WATCHER_SLOTS_PER_THREAD: u32 = 128;
@@ -26,6 +27,9 @@ pub struct WorkerConfig {
     pub key_file: PathBuf,
     /// The account that has authorized the key and posts the bonds. The default is the key's own.
     pub account: Option<AccountId>,
+    /// The accounts whose jobs an executor runs. The default is the chain's default owners (S6).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub owners: BTreeSet<AccountId>,
     /// Holds the highest verified height. Losing it is safe.
     pub data_dir: PathBuf,
     /// Replaces the URLs in the genesis.
@@ -70,7 +74,14 @@ impl WorkerConfig {
         let default_slot_count = (core_count * slots_per_thread).min(MAX_SLOT_COUNT);
         let slot_count = self.slot_count.unwrap_or(default_slot_count);
         validate_count("slot_count", slot_count.into(), thread_count)?;
-        Ok(Capacity { role, slot_count, core_count })
+        let max_owner_count = if role == Role::Executor { MAX_SERVED_OWNER_COUNT } else { 0 };
+        validate_range(
+            "the number of owners",
+            self.owners.len() as u64,
+            0..=max_owner_count as u64,
+        )
+        .map_err(WorkerError::InvalidConfig)?;
+        Ok(Capacity { role, slot_count, core_count, owners: self.owners.clone() })
     }
 
     pub(crate) fn load_signer(&self) -> Result<Signer, FileError> {

@@ -1,7 +1,7 @@
 //! A watcher that is not a batch's verifier (P5).
 //!
 //! The ledger assigns it nothing, so it polls the jobs that it has selected, executes them in
-//! lease order, and claims only when a standing trace differs from its own. The ordinary daemon
+//! the order that their windows assume (C6), and claims only when a standing trace differs from its own. The ordinary daemon
 //! runs beside it and plays the games of those claims.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use gerdt_client::{ClientError, Signer, decode_rows};
 use gerdt_engine::Priority;
 use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
-use gerdt_types::tables::{BatchNames, Batches, Claims, JobSpecs, Jobs, Table};
+use gerdt_types::tables::{BatchNames, Batches, Claims, DeclaredRates, JobSpecs, Jobs, Table};
 use gerdt_types::*;
 use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
@@ -40,9 +40,9 @@ pub struct JobSelection {
 /// The selected jobs by progress. Each is counted once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Coverage {
-    /// No executor has leased them yet.
+    /// Not yet read since their admission.
     pub queued_count: usize,
-    /// Leased, but not yet executed here.
+    /// Not yet executed here.
     pub backlog_count: usize,
     /// Executed here and unsettled, with no standing trace that differs.
     pub checked_count: usize,
@@ -58,7 +58,9 @@ pub struct Coverage {
 
 struct WatchedJob {
     spec: Arc<JobSpec>,
-    /// Present once the job has been leased.
+    /// Its declared time (C9).
+    run_blocks: u64,
+    /// Present once the job is queued for a core.
     execution: Option<tokio::task::AbortHandle>,
     trace: Option<Trace>,
     /// The claims that have been compared with `trace`.
@@ -166,11 +168,16 @@ impl Watcher {
             if indexes.len() >= batch.added_count as usize {
                 continue;
             }
+            let rates =
+                BTreeMap::from_iter(client.scan_rows::<DeclaredRates>(&number).await?.value);
+            let rules = &client.get_genesis().parameters;
             for (id, spec) in client.scan_rows::<JobSpecs>(&number).await?.value {
                 if indexes.insert(id.index)
                     && (beneficiaries.is_empty() || beneficiaries.contains(&spec.beneficiary))
                 {
-                    self.jobs.insert(id, WatchedJob::new(spec));
+                    let declared = rates.get(&(number, spec.program)).copied();
+                    let run_ms = rules.compute_run_ms(&spec, ProgramRates { declared, cap: None });
+                    self.jobs.insert(id, WatchedJob::new(spec, run_ms / rules.block_interval_ms));
                 }
             }
         }
@@ -187,18 +194,24 @@ impl Watcher {
             ..Jobs::get_prefix_range(&run[run.len() - 1])
         });
         let rows = self.runtime.client.read_ranges(ranges.collect()).await?.value.concat();
-        let (mut changed_ids, mut new_leases) = (Vec::new(), BTreeSet::new());
+        let (mut changed_ids, mut new_jobs) = (Vec::new(), BTreeSet::new());
         for (id, record) in decode_rows::<Jobs>(&rows)? {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
             if let Some(settlement) = record.settlement {
                 self.record_settlement(id, settlement.trace_digest);
+            } else if record.has_ended() {
+                self.jobs
+                    .remove(&id)
+                    .and_then(|job| job.execution)
+                    .inspect(|handle| handle.abort());
             } else if job.execution.is_none() {
-                new_leases.extend(record.lease.map(|lease| (lease.start_height, id)));
+                let deadline_height = record.window_deadline_height.unwrap_or(Height::MAX);
+                new_jobs.insert((deadline_height.saturating_sub(job.run_blocks), id));
             } else if job.trace.is_some() && job.compared_count < record.claim_count {
                 changed_ids.push(id);
             }
         }
-        new_leases.into_iter().for_each(|(_, id)| self.queue_execution(id));
+        new_jobs.into_iter().for_each(|(_, id)| self.queue_execution(id));
         self.compare_claims(changed_ids).await
     }
 
@@ -267,8 +280,9 @@ impl Watcher {
 }
 
 impl WatchedJob {
-    fn new(spec: JobSpec) -> Self {
+    fn new(spec: JobSpec, run_blocks: u64) -> Self {
         Self {
+            run_blocks,
             spec: spec.into(),
             execution: None,
             trace: None,

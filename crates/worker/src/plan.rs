@@ -59,6 +59,7 @@ pub(crate) fn plan_actions(view: &View) -> Plan {
     effects.extend(view.needs_refresh().then_some(Effect::Refresh));
     effects.extend(view.hints.needs_poll().then_some(Effect::PollHints));
     effects.extend(plan_slot_release(view));
+    effects.extend(plan_decline(view));
     if !effects.is_empty() {
         return Plan::Act(effects);
     }
@@ -74,15 +75,16 @@ fn is_registration_pending(view: &View) -> bool {
 }
 
 fn plan_registration(view: &View) -> Option<Effect> {
-    let capacity = view.capacity.filter(|_| !is_registration_pending(view))?;
+    let capacity = view.capacity.as_ref().filter(|_| !is_registration_pending(view))?;
     let active_worker = view.worker.as_ref().filter(|worker| worker.slot_count > 0);
     if view.is_draining {
-        return active_worker.map(|_| Effect::Register(Capacity { slot_count: 0, ..capacity }));
+        return active_worker
+            .map(|_| Effect::Register(Capacity { slot_count: 0, ..capacity.clone() }));
     }
     // Every start registers, because that is where the ledger checks the machine version.
     let is_required = view.registration_height.is_none()
         || active_worker.is_none_or(|worker| worker.is_suspended);
-    is_required.then_some(Effect::Register(capacity))
+    is_required.then(|| Effect::Register(capacity.clone()))
 }
 
 fn plan_spec_fetch(view: &View) -> Option<Effect> {
@@ -117,7 +119,8 @@ fn plan_send(view: &View, id: TaskId, state: &TaskState) -> Option<Effect> {
     let action = create_action(view, id.0, state)?;
     if is_challenge(&state.task, &action) {
         // A window waits for its verifiers (C6), so a watcher first tries the cheap delivery.
-        let is_verifier = view.capacity.is_some_and(|capacity| capacity.role == Role::Watcher);
+        let is_verifier =
+            view.capacity.as_ref().is_some_and(|capacity| capacity.role == Role::Watcher);
         if attempt > 0 || !is_verifier {
             attempt = CHALLENGE_ATTEMPT;
         }
@@ -178,15 +181,28 @@ fn plan_slot_release(view: &View) -> Option<Effect> {
             is_expiring |= view.height >= assigned_height + view.base_lease_blocks / 4;
         }
     }
-    let min_backlog_count = tasks.len().max(2 * view.capacity?.core_count as usize);
+    let min_backlog_count = tasks.len().max(2 * view.capacity.as_ref()?.core_count as usize);
     let needs_jobs = backlog_count <= min_backlog_count
-        && released_count < MAX_RELEASED_JOBS_PER_SLOT * view.capacity?.slot_count;
+        && released_count < MAX_RELEASED_JOBS_PER_SLOT * view.capacity.as_ref()?.slot_count;
     if tasks.is_empty() || !(needs_jobs || is_expiring) {
         return None;
     }
     tasks.truncate(MAX_SLOT_COUNT as usize);
     let action = Action::ReleaseSlots { jobs: tasks.iter().map(|id| id.0).collect() };
     Some(Effect::Send { tasks, action, attempt })
+}
+
+/// Ends an executor's unfinished leases of jobs that another party has claimed. That is free, while
+/// finishing them earns nothing and their expiry is fined (S4).
+fn plan_decline(view: &View) -> Option<Effect> {
+    view.capacity.as_ref().filter(|capacity| capacity.role == Role::Executor)?;
+    let (tasks, attempts): (Vec<_>, Vec<_>) = (view.tasks.iter())
+        .filter(|(_, state)| matches!(state.task, Task::Execute { leading_trace: Some(_), .. }))
+        .filter(|(_, state)| !matches!(state.progress, Progress::Done(_)))
+        .filter_map(|(&id, state)| Some((id, view.get_due_attempt(state)?)))
+        .unzip();
+    let action = Action::ReleaseSlots { jobs: tasks.iter().map(|id: &TaskId| id.0).collect() };
+    Some(Effect::Send { tasks, action, attempt: attempts.into_iter().max()? })
 }
 
 fn get_wait_reason(view: &View) -> WaitReason {

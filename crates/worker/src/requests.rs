@@ -36,14 +36,17 @@ fn find_refusal(result: &Result<Height, WriteError>) -> Option<&Refusal> {
 pub(crate) async fn register_worker(
     client: &Client,
     signer: &Signer,
-    Capacity { role, slot_count, core_count }: Capacity,
+    Capacity { role, slot_count, core_count, owners }: Capacity,
     machine_version: u32,
 ) -> Result<Option<Height>, WorkerError> {
     let register = |machine_version| {
-        client.submit_action(
-            signer,
-            Action::RegisterWorker { role, slot_count, core_count, machine_version },
-        )
+        let action = match owners.clone() {
+            owners if owners.is_empty() => {
+                Action::RegisterWorker { role, slot_count, core_count, machine_version }
+            }
+            owners => Action::RegisterExecutor { slot_count, core_count, machine_version, owners },
+        };
+        client.submit_action(signer, action)
     };
     let mut result = register(machine_version).await;
     // Until protocol version 4 is active, a chain expects machine version 1, which this binary runs too.
@@ -124,8 +127,13 @@ fn log_refusals(transactions: &[Transaction], deliveries: &[Delivery], attempt: 
         };
         let job = transaction.body.action.get_job().map(tracing::field::display);
         // A transaction often races with the end of its game or job.
-        let is_obsolete =
-            matches!(refusal, Refusal::Duplicate | Refusal::GameEnded | Refusal::JobSettled(_));
+        let is_obsolete = matches!(
+            refusal,
+            Refusal::Duplicate
+                | Refusal::GameEnded
+                | Refusal::JobSettled(_)
+                | Refusal::JobAborted(_)
+        );
         if attempt == 0 || is_obsolete {
             tracing::debug!(job, attempt, %refusal, "transaction refused");
         } else {

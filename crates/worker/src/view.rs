@@ -1,11 +1,11 @@
 //! What the daemon knows: its verified rows, and its own progress on each of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gerdt_types::api::{MAX_RESEND_INTERVAL_MS, TurnHints};
-use gerdt_types::{Height, JobId, JobSpec, Parameters, Role, Task, TaskKey, Worker};
+use gerdt_types::{AccountId, Height, JobId, JobSpec, Parameters, Role, Task, TaskKey, Worker};
 
 use crate::{TaskOutput, hints::Hints};
 
@@ -33,11 +33,13 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) type TaskId = (JobId, TaskKey);
 
 /// What a worker offers to the ledger's scheduler.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Capacity {
     pub role: Role,
     pub slot_count: u32,
     pub core_count: u32,
+    /// The owners that an executor lists (S6).
+    pub owners: BTreeSet<AccountId>,
 }
 
 /// The planner's whole input.

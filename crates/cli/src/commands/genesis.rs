@@ -87,6 +87,7 @@ impl CreateArguments {
         }
         let genesis = Genesis {
             protocol_version: PROTOCOL_VERSION,
+            program_caps: Default::default(),
             chain_name: self.chain_name,
             is_test_network: self.test_network,
             currency: self.currency,

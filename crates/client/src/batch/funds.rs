@@ -36,14 +36,21 @@ struct Costs {
 
 impl Costs {
     /// Returns the costs of adding those of `jobs` that are not `is_added`.
-    fn for_missing_jobs(genesis: &Genesis, jobs: &[JobSpec], is_added: &[bool]) -> Self {
+    fn for_missing_jobs(
+        genesis: &Genesis,
+        jobs: &[JobSpec],
+        is_added: &[bool],
+        verifier_count: usize,
+    ) -> Self {
         let mut costs = Self::default();
         let ranges = plan_index_ranges(jobs).into_iter();
         for range in ranges.flat_map(|range| list_missing_ranges(range, is_added)) {
             let jobs = &jobs[range];
             costs.transaction_sizes.push(get_encoded_length(&jobs));
-            jobs.iter()
-                .for_each(|job| costs.add_fixed(genesis.compute_job_terms(job).execution_fee));
+            for job in jobs {
+                costs.add_fixed(genesis.compute_job_terms(job).execution_fee);
+                costs.add_fixed(genesis.parameters.compute_claim_fee(job, verifier_count));
+            }
         }
         costs
     }
@@ -73,7 +80,8 @@ impl Client {
         manifest: Option<&DataManifest>,
     ) -> Result<FundsEstimate, ClientError> {
         let genesis = self.get_genesis();
-        let mut costs = Costs::for_missing_jobs(genesis, jobs, &vec![false; jobs.len()]);
+        let mut costs =
+            Costs::for_missing_jobs(genesis, jobs, &vec![false; jobs.len()], spec.verifiers.len());
         costs.add_fixed(spec.total_limit);
         costs.transaction_sizes.push(get_encoded_length(spec));
         let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond);
@@ -127,13 +135,15 @@ impl Client {
             };
             let is_added = self.fetch_added_flags(batch, jobs.len()).await?;
             let Account { balance, bonded, .. } = self.fetch_account(signer.get_account()).await?;
-            let required =
-                Costs::for_missing_jobs(genesis, jobs, &is_added).compute_total(genesis, 1);
             let added_count = is_added.iter().filter(|&&is_added| is_added).count() as u32;
             // A chunk that was included between the two reads would be charged twice.
-            if self.fetch_batch(batch).await?.added_count != added_count {
+            let record = self.fetch_batch(batch).await?;
+            if record.added_count != added_count {
                 continue;
             }
+            let costs =
+                Costs::for_missing_jobs(genesis, jobs, &is_added, record.spec.verifiers.len());
+            let required = costs.compute_total(genesis, 1);
             stall.take_if(|(count, _)| *count != added_count);
             let (_, start_height) = *stall.get_or_insert((added_count, self.get_height()));
             if balance + bonded < required

@@ -74,6 +74,7 @@ fn create_genesis() -> Genesis {
     });
     Genesis {
         protocol_version: PROTOCOL_VERSION,
+        program_caps: Default::default(),
         chain_name: "mock".into(),
         is_test_network: true,
         currency: "EUR".into(),

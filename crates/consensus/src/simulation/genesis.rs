@@ -18,6 +18,7 @@ pub fn create_validator_set(identities: impl IntoIterator<Item = u8>) -> Validat
 pub fn create_genesis(validator_count: u8, epoch_length_blocks: u64) -> Genesis {
     Genesis {
         protocol_version: PROTOCOL_VERSION,
+        program_caps: Default::default(),
         chain_name: "simulation".into(),
         is_test_network: true,
         currency: "EUR".into(),

@@ -174,6 +174,11 @@ fn fee_rises_to_its_cap_while_the_lane_is_full_and_then_falls() {
     (0..60).for_each(|_| fill_block(&mut chain, SUBMITTER, [false; 4]));
     assert_eq!(get_fee(&mut chain), Amount(100_155));
     let claim = chain.apply_action(EXECUTOR, create_claim(JOB, &chain.create_trace(&truth)));
+    assert_eq!(claim.reserved_funds, Amount::ZERO);
+    let claim = chain.apply_action(
+        WATCHER,
+        create_claim(JOB, &chain.create_trace(&truth.forge_run(70, 300, 0))),
+    );
     assert_eq!(claim.reserved_funds, chain.get_terms().bond + FEE);
     chain.advance_blocks(60);
     assert_eq!(get_fee(&mut chain), Amount(98));

@@ -1,7 +1,7 @@
 //! Claims, windows, payouts and pruning (C2-C7, B4).
 
 use super::support::*;
-use crate::schema::{AvailableWorkers, JobStates, Timers};
+use crate::schema::{JobStates, Shares, Timers, WaitingOwners};
 use gerdt_vm::Status;
 use gerdt_vm::assembler::{A1, ZERO, build_elf, exit_program, jal, load_immediate, store_payout};
 use std::collections::BTreeSet;
@@ -24,8 +24,8 @@ fn verified_job_pays_beneficiary_and_executor() {
     assert_eq!(chain.get_account(WATCHER).bonded, Amount::from_units(110));
 
     let settlement = chain.assert_settles_to(&truth);
-    // Claimed at 2, W = 11, and two of the four validators must propose after the deadline.
-    assert_eq!((settlement.height, settlement.payout, settlement.is_verified), (15, PAYOUT, true));
+    // Leased at 1, W = 11, and two of the four validators must propose after the deadline.
+    assert_eq!((settlement.height, settlement.payout, settlement.is_verified), (14, PAYOUT, true));
     assert_eq!(chain.get_job().status, JobStatus::Final);
     assert_eq!(chain.get_row::<BeneficiaryPayouts>(&(SUBMITTER, hash_name("policy-0"))), PAYOUT);
     let (submitter, fee) = (chain.get_account(SUBMITTER), Amount::from_units(1));
@@ -196,11 +196,12 @@ fn pruning_keeps_only_the_specification_settlement_and_penalties() {
     chain.assert_invariants();
 
     let tables = list_tables(&chain);
+    assert_eq!(&tables - &initial_tables, [BeneficiaryPayouts::ID, Penalties::ID].into());
     assert_eq!(
-        &tables - &initial_tables,
-        [BeneficiaryPayouts::ID, Penalties::ID, AvailableWorkers::ID].into()
+        &initial_tables - &tables,
+        [Tasks::ID, Timers::ID, JobStates::ID, Shares::ID, WaitingOwners::ID, OutstandingWork::ID]
+            .into()
     );
-    assert_eq!(&initial_tables - &tables, [Tasks::ID, Timers::ID, JobStates::ID].into());
     assert_eq!(chain.get_job(), job);
     chain.assert_refused(
         EXECUTOR,

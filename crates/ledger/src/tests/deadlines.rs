@@ -141,7 +141,8 @@ fn full_dispute_lane_cannot_keep_a_challenged_job_open() {
 #[test]
 fn burst_of_40000_windows_and_5000_escalations_is_spread_over_blocks() {
     let (mut genesis, elf) = (create_genesis(45), create_program(100));
-    genesis.parameters.base_game_blocks = 11;
+    // Every window and every game then ends 10 blocks after the claims.
+    (genesis.parameters.base_game_blocks, genesis.parameters.watch_cores) = (10, 45_000);
     let jobs: Vec<_> =
         (0..45_000).map(|index| create_job_spec(index, hash_program(&elf), 1000)).collect();
     let (mut chain, truth) = (TestChain::new(genesis), History::execute_job(&elf, &jobs[0]));
@@ -161,7 +162,7 @@ fn burst_of_40000_windows_and_5000_escalations_is_spread_over_blocks() {
             chain.apply_action(WATCHER, create_claim(id, &wrong));
         }
     }
-    chain.advance_blocks(13);
+    chain.advance_blocks(12);
     for block_count in 0..=10 {
         let counts = (
             chain.get_row::<Batches>(&0).settled_count as usize,

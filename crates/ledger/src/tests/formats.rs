@@ -61,6 +61,7 @@ pub fn record_versioned_scenario(
     submitter: AccountId,
 ) -> (TestChain, Vec<Vec<Transaction>>) {
     let mut genesis = Genesis { protocol_version, ..create_genesis(3) };
+    genesis.parameters.watch_cores *= u64::from(protocol_version >= 4);
     genesis.balances.remove(&SUBMITTER);
     genesis.balances.insert(submitter, INITIAL_BALANCE);
     let initial_chain = TestChain::new(genesis);

@@ -267,7 +267,7 @@ fn window_reopens_when_the_only_right_claim_loses_on_purpose() {
     ]);
 
     let job = chain.get_job();
-    assert_eq!(job.window_deadline_height, Some(job.last_elimination_height.unwrap() + 11));
+    assert_eq!(job.window_deadline_height, Some(job.last_elimination_height.unwrap() + 10));
     let watcher = chain.claim_history(WATCHER, &truth);
     chain.play_games(&[sybil, watcher]);
     chain.assert_settles_to(&truth);

@@ -43,6 +43,8 @@ pub enum Fault {
     WindowNeverReopens,
     /// D3 eliminates every claim on the defender's trace.
     StepEliminatesTrace,
+    /// C6 ignores the work that is ahead of a job.
+    WindowIgnoresQueue,
 }
 
 thread_local! {

@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const READ_DELAY_BLOCKS: u64 = 3;
 /// 2 x 10^9 steps per second at 400 ms per block.
 const STEPS_PER_BLOCK: u64 = 800_000_000;
+/// In steps per second. The slowest jobs take 1.25 times their declared time.
+const DECLARED_RATE: u64 = STEPS_PER_BLOCK * 1000 / 400 * 125 / 150;
 
 struct Night {
     executor_count: usize,
@@ -64,13 +66,13 @@ impl SimulatedWorker {
 }
 
 impl Night {
-    /// Returns the blocks until the last settlement, the compute floor, the longest window, and
-    /// the longest run time plus window of any one job.
-    fn simulate_night(&self) -> [u64; 4] {
+    /// Returns the blocks until the last settlement, the compute floor and the longest window.
+    fn simulate_night(&self) -> [u64; 3] {
         let mut random = ChaCha8Rng::seed_from_u64(read_setting("GERDT_SEED", 0));
         let executor_count = self.executor_count * read_setting("GERDT_NIGHT_SCALE", 1) as usize;
-        let genesis =
-            Genesis { parameters: Parameters::default(), ..create_genesis(executor_count) };
+        let parameters =
+            Parameters { watch_cores: 2 * executor_count as u64, ..Default::default() };
+        let genesis = Genesis { parameters, ..create_genesis(executor_count) };
         let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
         chain.is_audited = false;
         let jobs = Vec::from_iter((0..executor_count * self.jobs_per_executor).map(|index| {
@@ -101,7 +103,7 @@ impl Night {
             }
         }
         chain.apply_action(SUBMITTER, create_upload(&elf));
-        chain.submit_batch(&jobs, &[SUBMITTER]);
+        chain.submit_rated_batch(SUBMITTER, &jobs, &[SUBMITTER], Some(DECLARED_RATE));
         while (chain.get_row::<Batches>(&0).settled_count as usize) < jobs.len() {
             let mut transactions = Vec::new();
             for (account, id, worker) in &mut workers {
@@ -130,16 +132,13 @@ impl Night {
             "floor {floor_blocks}, window {window_blocks}, last check {checked_height}, last settlement {}",
             chain.height - 1
         );
-        let job_blocks = jobs.iter().zip(durations).map(|(job, duration)| {
-            duration.div_ceil(STEPS_PER_BLOCK) + chain.genesis.compute_job_terms(job).window_blocks
-        });
-        [chain.height - 1, floor_blocks, window_blocks, job_blocks.max().unwrap()]
+        [chain.height - 1, floor_blocks, window_blocks]
     }
 
     fn assert_targets(self) {
-        let [elapsed_blocks, floor_blocks, window_blocks, _] = self.simulate_night();
+        let [elapsed_blocks, floor_blocks, window_blocks] = self.simulate_night();
         assert!(elapsed_blocks <= floor_blocks * 110 / 100 + window_blocks);
-        let [elapsed_blocks, floor_blocks, window_blocks, _] =
+        let [elapsed_blocks, floor_blocks, window_blocks] =
             Self { hoarder_percent: 10, ..self }.simulate_night();
         assert!(elapsed_blocks <= floor_blocks * 125 / 100 + 2 * window_blocks);
     }
@@ -158,13 +157,13 @@ fn night_of_synthetic_jobs_meets_its_targets() {
     SYNTHETIC_NIGHT.assert_targets();
 }
 
-/// One job takes as long as the compute floor, so that job bounds the night from below.
+/// One job takes as long as the compute floor, so the window that overlaps it bounds the night.
 #[test]
 fn night_with_few_jobs_per_worker_ends_with_its_longest_job() {
-    let [elapsed_blocks, _, _, job_blocks] =
+    let [elapsed_blocks, _, window_blocks] =
         Night { jobs_per_executor: 6, ..SYNTHETIC_NIGHT }.simulate_night();
-    // One block each for the lease and the claim, and two for the deadline to expire (T4).
-    assert_eq!(elapsed_blocks, job_blocks + READ_DELAY_BLOCKS + 4);
+    // One block for the lease, and two for the deadline to expire (T4).
+    assert_eq!(elapsed_blocks, window_blocks + 3);
 }
 
 #[test]

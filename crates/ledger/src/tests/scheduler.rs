@@ -1,38 +1,57 @@
-//! Leases (S1-S4, C5).
+//! Leases (S1-S7, C5). A job of 1,000 steps takes one block. Its lease is late after 12 blocks and
+//! expires after 48, and each deadline fires two blocks later (T4).
 
 use super::support::*;
-use crate::{scheduler::Pool, schema::QueuedJobs};
+use crate::{scheduler::Pool, schema::JobQueues};
 
-/// Creates a chain with one batch of jobs of `step_limits`, which [`WATCHER`] verifies.
+const BOND: Amount = Amount::from_units(110);
+const SLOT_DEPOSIT: Amount = Amount::from_units(10);
+
+/// Creates a chain with one batch of jobs of `step_limits`, which [`WATCHER`] verifies. A core
+/// prefetches 10 blocks of work.
 fn create_chain(step_limits: &[u64]) -> (TestChain, Trace) {
-    create_versioned_chain(PROTOCOL_VERSION, 10_000, step_limits)
+    create_chain_from(create_genesis(4), step_limits, &[WATCHER])
 }
 
-fn create_versioned_chain(
-    protocol_version: u32,
-    prefetch_steps: u64,
+fn create_chain_from(
+    mut genesis: Genesis,
     step_limits: &[u64],
+    verifiers: &[AccountId],
 ) -> (TestChain, Trace) {
-    let mut genesis = Genesis { protocol_version, ..create_genesis(4) };
-    genesis.parameters.prefetch_steps = prefetch_steps;
+    genesis.parameters.prefetch_steps = 40_000;
     let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
     let jobs = step_limits.iter().enumerate();
     let jobs: Vec<_> =
         jobs.map(|(index, &steps)| create_job_spec(index, hash_program(&elf), steps)).collect();
     chain.apply_action(SUBMITTER, create_upload(&elf));
-    chain.submit_batch(&jobs, &[WATCHER]);
+    chain.submit_batch(&jobs, verifiers);
     let trace = chain.create_trace(&History::execute_job(&elf, &jobs[0]));
     (chain, trace)
 }
 
+fn list_job_ids(chain: &TestChain, worker: WorkerId) -> Vec<JobId> {
+    chain.list_rows::<Tasks>(&worker).iter().map(|((_, job, _), _)| *job).collect()
+}
+
 fn list_job_indexes(chain: &TestChain, worker: WorkerId) -> Vec<u32> {
-    chain.list_rows::<Tasks>(&worker).iter().map(|((_, job, _), _)| job.index).collect()
+    list_job_ids(chain, worker).iter().map(|job| job.index).collect()
+}
+
+fn register_executor(chain: &mut TestChain, account: AccountId, slot_count: u32, core_count: u32) {
+    chain.apply_action(account, create_registration(Role::Executor, slot_count, core_count));
+}
+
+/// Ends blocks until `worker` is suspended.
+fn wait_until_suspended(chain: &mut TestChain, worker: WorkerId) {
+    while !chain.get_row::<Workers>(&worker).is_suspended {
+        chain.advance_blocks(1);
+    }
 }
 
 #[test]
 fn both_pools_get_the_longest_jobs_first() {
     let (mut chain, trace) = create_chain(&[1000, 4000, 2000, 3000]);
-    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 2, 2));
+    register_executor(&mut chain, EXECUTOR, 2, 2);
     chain.apply_action(WATCHER, create_registration(Role::Watcher, 2, 2));
     chain.apply_action(get_sybil(0), create_registration(Role::Watcher, 2, 2));
     chain.advance_blocks(1);
@@ -44,138 +63,324 @@ fn both_pools_get_the_longest_jobs_first() {
     assert_eq!(list_job_indexes(&chain, EXECUTOR), [1, 2]);
 }
 
-fn list_executor_queue(chain: &TestChain) -> Vec<(BatchNumber, u32)> {
-    let rows = chain.list_rows::<QueuedJobs>(&Pool::Executors);
-    rows.iter().map(|((_, _, job), ())| (job.batch, job.index)).collect()
-}
-
 #[test]
-fn version_3_queues_jobs_of_similar_length_by_index() {
-    // A block has 1,000 steps, and a sixteenth of `prefetch_steps` is three blocks.
-    let step_limits = [100, 3000, 3001, 1500, 4000, 4001];
-    for (version, expected) in [(2, [5, 4, 2, 1, 3, 0]), (3, [5, 2, 4, 0, 1, 3])] {
-        let (chain, _) = create_versioned_chain(version, 48_000, &step_limits);
-        assert_eq!(list_executor_queue(&chain), expected.map(|index| (0, index)));
-    }
-}
-
-#[test]
-fn jobs_that_were_added_before_version_3_keep_their_order_and_leave_the_queue() {
-    let (mut chain, _) = create_versioned_chain(2, 10_000, &[1100, 2500, 1200]);
-    chain.activate_protocol(3);
-    let jobs = Vec::from_iter(chain.list_rows::<JobSpecs>(&()).into_iter().map(|row| row.1));
-    chain.submit_batch(&jobs, &[WATCHER]);
-    assert_eq!(list_executor_queue(&chain), [(1, 1), (0, 1), (1, 0), (1, 2), (0, 2), (0, 0)]);
-    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 8));
-    chain.advance_blocks(1);
-    assert_eq!(list_job_indexes(&chain, EXECUTOR), [0, 1, 2, 0, 1, 2]);
-    assert_eq!(list_executor_queue(&chain), []);
+fn a_share_is_ordered_by_batch_then_whole_blocks_then_index() {
+    let (mut chain, _) = create_chain(&[100, 3000, 3001, 1500, 4000, 4001]);
+    chain.submit_batch(&[JobSpec { step_limit: 90_000, ..chain.get_row::<JobSpecs>(&JOB) }], &[]);
+    let rows = chain.list_rows::<JobQueues>(&(Pool::Executors, SUBMITTER));
+    let queue = Vec::from_iter(rows.iter().map(|((_, (_, batch, _), index), ())| (*batch, *index)));
+    assert_eq!(queue, [(0, 5), (0, 2), (0, 4), (0, 1), (0, 3), (0, 0), (1, 0)]);
 }
 
 #[test]
 fn nothing_is_prefetched_behind_a_long_job() {
     let (mut chain, _) = create_chain(&[20_000, 2000, 2000, 2000, 2000, 2000]);
-    chain.apply_action(get_sybil(0), create_registration(Role::Executor, 3, 1));
-    chain.apply_action(get_sybil(1), create_registration(Role::Executor, 3, 1));
+    register_executor(&mut chain, get_sybil(0), 3, 1);
+    register_executor(&mut chain, get_sybil(1), 3, 1);
     chain.advance_blocks(1);
     assert_eq!(list_job_indexes(&chain, get_sybil(0)), [0]);
     assert_eq!(list_job_indexes(&chain, get_sybil(1)), [1, 2, 3]);
     // A lease covers the jobs ahead of it.
     let deadlines = [0, 1, 2, 3]
         .map(|index| chain.get_row::<Jobs>(&get_job_id(index)).lease.unwrap().deadline_height);
-    assert_eq!(deadlines, [21 + 20, 21 + 2, 21 + 4, 21 + 6]);
+    assert_eq!(deadlines, [25, 3, 5, 8].map(|run_blocks| 1 + 4 * (10 + run_blocks)));
+}
+
+/// A worker starts the longest of one block's leases first.
+#[test]
+fn a_long_job_is_not_prefetched_in_the_block_of_a_short_one() {
+    let (mut chain, _) = create_chain(&[1000]);
+    chain.submit_batch(&[JobSpec { step_limit: 90_000, ..chain.get_row::<JobSpecs>(&JOB) }], &[]);
+    register_executor(&mut chain, EXECUTOR, 2, 1);
+    chain.advance_blocks(2);
+    let leases = [0, 1].map(|batch| chain.get_row::<Jobs>(&JobId { batch, index: 0 }).lease);
+    assert_eq!(leases.map(|lease| lease.unwrap().start_height), [1, 2]);
 }
 
 #[test]
-fn hoarding_costs_the_job_one_lease_and_the_hoarder_a_penalty() {
-    let (mut chain, trace) = create_chain(&[1000, 500]);
-    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
-    chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+fn a_verifiers_executor_gets_none_of_its_jobs_and_cannot_claim_for_it() {
+    let (mut chain, trace) = create_chain(&[1000]);
+    let own_executor = get_worker(0);
+    chain.add_worker(WATCHER, own_executor, create_registration(Role::Executor, 4, 4));
+    chain.advance_blocks(3);
+    register_executor(&mut chain, EXECUTOR, 1, 1);
+    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
     chain.advance_blocks(1);
-    let release = Action::ReleaseSlots { jobs: vec![JOB] };
-    chain.assert_refused(EXECUTOR, release.clone(), Refusal::WorkerConflict);
-    assert_eq!(chain.apply_action(WATCHER, release.clone()).lane, Lane::Claim);
-    chain.assert_refused(WATCHER, release, Refusal::Duplicate);
-    chain.advance_blocks(1);
-    chain.apply_action(WATCHER, Action::ReleaseSlots { jobs: vec![JOB, get_job_id(1)] });
-    chain.advance_to_height(24);
-    chain.assert_refused(WATCHER, create_claim(JOB, &trace), Refusal::NotLeaseHolder);
+    assert_eq!(list_job_ids(&chain, EXECUTOR), [JOB]);
+    assert_eq!(list_job_ids(&chain, own_executor), [JobId { batch: 1, index: 0 }]);
 
-    chain.advance_blocks(10);
-    assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::from_units(1));
-    assert_eq!(chain.list_tasks(EXECUTOR), []);
-    let task = Task::Execute {
-        assigned_height: 1,
-        is_claimable: true,
-        occupies_slot: false,
-        leading_trace: None,
-    };
-    assert_eq!(chain.list_tasks(WATCHER)[0], task);
+    chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+    let result = chain.submit_worker_action(WATCHER, own_executor, create_claim(JOB, &trace));
+    assert_eq!(result, Err(Refusal::VerifierExecutor));
     chain.apply_action(WATCHER, create_claim(JOB, &trace));
     assert!(chain.wait_for_settlement().is_verified);
-    assert_eq!(chain.get_account(WATCHER).earnings, Amount::from_units(1));
+    assert_eq!(chain.find_row::<ExecutionCounts>(&JOB), None);
+}
 
-    // A watcher that waits for an executor has no deadline.
-    assert!(!chain.get_row::<Workers>(&WATCHER).is_suspended);
-    let registration = chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
-    assert_eq!(registration.reserved_funds, Amount(101));
+#[test]
+fn the_verifier_claims_first_if_no_other_executor_exists() {
+    let (mut chain, trace) = create_chain(&[1000, 1000]);
+    chain.add_worker(WATCHER, get_worker(0), create_registration(Role::Executor, 4, 4));
+    chain.advance_to_height(11);
+    chain.assert_refused(WATCHER, create_claim(JOB, &trace), Refusal::NotLeaseHolder);
+    chain.advance_blocks(1);
+    chain.apply_action(WATCHER, create_claim(JOB, &trace));
+    assert!(chain.wait_for_settlement().is_verified);
+    assert_eq!(chain.get_row::<ExecutionCounts>(&JOB), 1);
+
+    register_executor(&mut chain, EXECUTOR, 1, 1);
     chain.advance_blocks(1);
     assert_eq!(list_job_indexes(&chain, EXECUTOR), [1]);
 }
 
 #[test]
-fn watchers_cover_for_one_that_dies_before_or_after_executing() {
-    for has_executed in [false, true] {
-        let (mut chain, trace) = create_chain(&[1000]);
-        chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
-        for index in 0..2 {
-            chain.add_worker(WATCHER, get_worker(index), create_registration(Role::Watcher, 4, 1));
-        }
-        chain.advance_blocks(1);
-        if has_executed {
-            chain
-                .submit_worker_action(
-                    WATCHER,
-                    get_worker(0),
-                    Action::ReleaseSlots { jobs: vec![JOB] },
-                )
-                .unwrap();
-        }
-        chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
-        chain.advance_to_height(25);
-        assert_eq!(
-            [0, 1].map(|index| list_job_indexes(&chain, get_worker(index))),
-            [vec![], vec![0]]
-        );
-        chain.submit_worker_action(WATCHER, get_worker(1), create_claim(JOB, &trace)).unwrap();
-        assert!(chain.wait_for_settlement().is_verified);
+fn a_busy_executor_keeps_the_first_claim_from_the_verifier() {
+    let (mut chain, trace) = create_chain(&[90_000, 1000]);
+    register_executor(&mut chain, EXECUTOR, 1, 1);
+    chain.advance_blocks(100);
+    chain.assert_refused(WATCHER, create_claim(get_job_id(1), &trace), Refusal::NotLeaseHolder);
+}
+
+#[test]
+fn the_verifier_claims_first_after_two_late_leases_and_each_hoarder_pays() {
+    let (mut chain, trace) = create_chain(&[1000]);
+    let hoarders = [get_sybil(0), get_sybil(1)];
+    hoarders.iter().for_each(|&account| register_executor(&mut chain, account, 1, 1));
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+    chain.advance_blocks(1);
+    let release = Action::ReleaseSlots { jobs: vec![JOB] };
+    assert_eq!(chain.apply_action(WATCHER, release.clone()).lane, Lane::Claim);
+    chain.assert_refused(WATCHER, release, Refusal::Duplicate);
+    wait_until_suspended(&mut chain, hoarders[0]);
+    assert_eq!(hoarders.map(|account| list_job_indexes(&chain, account)), [[0], [0]]);
+    chain.assert_refused(WATCHER, create_claim(JOB, &trace), Refusal::NotLeaseHolder);
+
+    wait_until_suspended(&mut chain, hoarders[1]);
+    assert_eq!(chain.height, 1 + 2 * (12 + 2) + 1);
+    // A watcher that waits for an executor has no deadline.
+    assert!(!chain.get_row::<Workers>(&WATCHER).is_suspended);
+    chain.apply_action(WATCHER, create_claim(JOB, &trace));
+    assert!(chain.wait_for_settlement().is_verified);
+    assert_eq!(chain.get_account(WATCHER).earnings, Amount::from_units(1));
+    assert_eq!(chain.get_account(hoarders[0]).penalties, Amount::ZERO);
+
+    chain.advance_to_height(70);
+    for account in hoarders.map(|account| chain.get_account(account)) {
+        assert_eq!((account.penalties, account.bonded), (Amount::from_units(2), SLOT_DEPOSIT));
     }
 }
 
 #[test]
-fn expired_job_goes_first_and_its_lease_doubles() {
-    let (mut chain, _) = create_chain(&[1000]);
-    let lease_blocks = [(); 3].map(|()| {
-        chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+fn a_late_executor_that_claims_first_earns_the_fee_and_ends_the_second_lease() {
+    let (mut chain, trace) = create_chain_from(create_genesis(1), &[1000], &[]);
+    [EXECUTOR, get_sybil(0)].iter().for_each(|&id| register_executor(&mut chain, id, 1, 1));
+    wait_until_suspended(&mut chain, EXECUTOR);
+    assert_eq!(chain.get_account(get_sybil(0)).bonded, SLOT_DEPOSIT + BOND);
+    chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+    assert_eq!(chain.list_tasks(get_sybil(0)), []);
+    chain.advance_blocks(100);
+    assert_eq!(chain.get_job().lease.unwrap().account, EXECUTOR);
+    let [first, second] = [EXECUTOR, get_sybil(0)].map(|id| chain.get_account(id));
+    assert_eq!((first.earnings, first.penalties), (Amount::from_units(1), Amount::ZERO));
+    assert_eq!((second.bonded, second.penalties), (SLOT_DEPOSIT, Amount::ZERO));
+}
+
+#[test]
+fn a_claim_after_the_verifiers_earns_no_fee_and_counts_as_no_execution() {
+    for is_settled in [false, true] {
+        let (mut chain, trace) = create_chain(&[1000]);
+        register_executor(&mut chain, EXECUTOR, 1, 1);
+        chain.advance_to_height(26);
+        chain.apply_action(WATCHER, create_claim(JOB, &trace));
+        chain.advance_blocks(if is_settled { 15 } else { 0 });
+        assert_eq!(chain.get_job().settlement.is_some(), is_settled);
+        chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+        chain.advance_blocks(100);
+        let account = chain.get_account(EXECUTOR);
+        assert_eq!((account.earnings, account.penalties), (Amount::ZERO, Amount::ZERO));
+        assert_eq!(chain.get_row::<ExecutionCounts>(&JOB), 1);
+    }
+}
+
+#[test]
+fn only_an_early_decline_of_the_first_lease_is_free() {
+    for (age_blocks, expected) in [(10, [0, 2]), (11, [2, 2])] {
+        let (mut chain, _) = create_chain(&[1000]);
+        let accounts = [get_sybil(0), get_sybil(1)];
+        accounts.iter().for_each(|&account| register_executor(&mut chain, account, 1, 1));
+        chain.advance_blocks(age_blocks);
+        for account in accounts {
+            chain.apply_action(account, Action::ReleaseSlots { jobs: vec![JOB] });
+            chain.advance_blocks(1);
+        }
+        let penalties = accounts.map(|account| chain.get_account(account).penalties);
+        assert_eq!(penalties, expected.map(Amount::from_units));
+    }
+}
+
+#[test]
+fn any_number_of_dead_watchers_costs_a_job_one_late_lease() {
+    for has_executed in [false, true] {
+        let (mut chain, trace) = create_chain(&[1000]);
+        let (registration, live_worker) =
+            (create_registration(Role::Watcher, 4, 1), get_worker(50));
+        register_executor(&mut chain, EXECUTOR, 1, 1);
+        (0..=50)
+            .for_each(|index| chain.add_worker(WATCHER, get_worker(index), registration.clone()));
         chain.advance_blocks(1);
-        let longer_job = JobSpec { step_limit: 9000, ..chain.get_row::<JobSpecs>(&JOB) };
-        chain.submit_batch(&[longer_job], &[]);
-        let lease = chain.get_job().lease.unwrap();
-        chain.advance_to_height(lease.deadline_height + 3);
-        lease.deadline_height - lease.start_height
-    });
-    assert_eq!(lease_blocks, [21, 42, 84]);
+        if has_executed {
+            let release = Action::ReleaseSlots { jobs: vec![JOB] };
+            chain.submit_worker_action(WATCHER, get_worker(0), release).unwrap();
+        }
+        chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+        wait_until_suspended(&mut chain, live_worker);
+        chain.submit_worker_action(WATCHER, live_worker, registration).unwrap();
+        chain.advance_blocks(1);
+        assert_eq!((chain.height, list_job_indexes(&chain, live_worker)), (17, vec![0]));
+        chain.submit_worker_action(WATCHER, live_worker, create_claim(JOB, &trace)).unwrap();
+        assert!(chain.wait_for_settlement().is_verified);
+        assert_eq!(chain.list_tasks(get_worker(0)), []);
+    }
+}
+
+#[test]
+fn workers_that_have_answered_are_preferred() {
+    let (mut chain, trace) = create_chain(&[1000]);
+    register_executor(&mut chain, get_sybil(1), 1, 1);
+    chain.advance_blocks(1);
+    chain.apply_action(get_sybil(1), create_claim(JOB, &trace));
+    register_executor(&mut chain, get_sybil(0), 1, 1);
+    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
+    chain.advance_blocks(1);
+    assert_eq!(list_job_ids(&chain, get_sybil(1)), [JobId { batch: 1, index: 0 }]);
+}
+
+#[test]
+fn only_a_live_workers_expiry_doubles_the_next_lease() {
+    for (is_live, expected) in [(true, [48, 96, 192]), (false, [48; 3])] {
+        let (mut chain, _) = create_chain(&[1000]);
+        let lease_blocks = [(); 3].map(|()| {
+            register_executor(&mut chain, EXECUTOR, 1, 1);
+            chain.advance_blocks(1);
+            let lease = chain.get_job().lease.unwrap();
+            wait_until_suspended(&mut chain, EXECUTOR);
+            if is_live {
+                register_executor(&mut chain, EXECUTOR, 1, 1);
+            }
+            chain.advance_to_height(lease.deadline_height + 3);
+            lease.deadline_height - lease.start_height
+        });
+        assert_eq!(lease_blocks, expected);
+    }
+}
+
+#[test]
+fn an_expiry_ends_only_its_own_lease() {
+    let (mut chain, _) = create_chain(&[90_000, 1000]);
+    register_executor(&mut chain, EXECUTOR, 2, 2);
+    chain.advance_blocks(60);
+    assert_eq!(list_job_indexes(&chain, EXECUTOR), [0]);
+    assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::from_units(2));
+}
+
+#[test]
+fn nobody_is_leased_a_job_whose_bond_it_cannot_fund() {
+    let mut genesis = create_genesis(0);
+    genesis.balances.insert(EXECUTOR, Amount(4 * SLOT_DEPOSIT.0 + 2 * BOND.0 + 1));
+    let (mut chain, trace) = create_chain_from(genesis, &[1000; 4], &[]);
+    register_executor(&mut chain, EXECUTOR, 4, 4);
+    chain.advance_blocks(1);
+    assert_eq!(list_job_indexes(&chain, EXECUTOR), [0, 1]);
+    assert_eq!(chain.get_account(EXECUTOR).balance, Amount::ZERO);
+    for index in 0..2 {
+        chain.apply_action(EXECUTOR, create_claim(get_job_id(index), &trace));
+    }
+    chain.advance_blocks(20);
+    assert_eq!(list_job_indexes(&chain, EXECUTOR), [2, 3]);
+}
+
+#[test]
+fn a_job_that_no_executor_can_fund_blocks_no_other() {
+    let mut genesis = create_genesis(0);
+    genesis.balances.insert(EXECUTOR, Amount::from_units(200));
+    let (mut chain, trace) = create_chain_from(genesis, &[9000, 1000], &[WATCHER]);
+    register_executor(&mut chain, EXECUTOR, 1, 1);
+    let job = JobSpec { limit: Amount::from_units(1_000_000), ..chain.get_row::<JobSpecs>(&JOB) };
+    chain.apply_action(SUBMITTER, Action::AbortJobs { batch: 0, first_index: 0, job_count: 2 });
+    chain.submit_batch(&[job, chain.get_row::<JobSpecs>(&get_job_id(1))], &[WATCHER]);
+    chain.advance_blocks(5);
+    assert_eq!(list_job_ids(&chain, EXECUTOR), [JobId { batch: 1, index: 1 }]);
+    chain.apply_action(WATCHER, create_claim(JobId { batch: 1, index: 0 }, &trace));
+}
+
+#[test]
+fn a_production_executor_serves_the_owners_that_it_lists_or_the_default_ones() {
+    let genesis = Genesis { is_test_network: false, ..create_genesis(1) };
+    let (mut chain, _) = create_chain_from(genesis, &[1000], &[]);
+    let (stranger, amount) = (get_worker(0), Amount::from_units(10_000));
+    chain.apply_action(SUBMITTER, Action::Transfer { recipient: stranger, amount });
+    chain.submit_owned_batch(stranger, &[chain.get_row::<JobSpecs>(&JOB)], &[]);
+    register_executor(&mut chain, EXECUTOR, 4, 4);
+    chain.advance_blocks(1);
+    assert_eq!(list_job_ids(&chain, EXECUTOR), [JOB]);
+
+    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
+    let machine_version = gerdt_vm::MACHINE_VERSION;
+    let owners = [stranger].into();
+    let action = Action::RegisterExecutor { slot_count: 4, core_count: 4, machine_version, owners };
+    chain.apply_action(get_sybil(0), action);
+    chain.advance_blocks(1);
+    assert_eq!(list_job_ids(&chain, get_sybil(0)), [JobId { batch: 1, index: 0 }]);
+}
+
+#[test]
+fn owners_share_both_pools_equally_whatever_their_queues() {
+    let (mut chain, _) = create_chain(&[90_000; 40]);
+    let (owner, job) = (get_sybil(0), chain.get_row::<JobSpecs>(&JOB));
+    let jobs = (0..40).map(|index| create_job_spec(index, job.program, 20_000));
+    chain.submit_owned_batch(owner, &Vec::from_iter(jobs), &[WATCHER]);
+    register_executor(&mut chain, EXECUTOR, 10, 10);
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 10, 10));
+    chain.advance_blocks(1);
+    for worker in [EXECUTOR, WATCHER] {
+        assert_eq!(list_job_indexes(&chain, worker), [0, 1, 2, 3, 4, 0, 1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn an_abort_frees_the_workers_pays_for_leases_and_spares_claimed_jobs() {
+    let (mut chain, trace) = create_chain(&[1000; 3]);
+    register_executor(&mut chain, EXECUTOR, 2, 2);
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 4, 4));
+    chain.advance_blocks(1);
+    chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+    let abort = Action::AbortJobs { batch: 0, first_index: 0, job_count: 512 };
+    chain.assert_refused(EXECUTOR, abort.clone(), Refusal::NotOwner { owner: SUBMITTER });
+    chain.apply_action(SUBMITTER, abort.clone());
+    chain.apply_action(SUBMITTER, abort);
+    chain.advance_blocks(1);
+
+    let statuses = Vec::from_iter(chain.list_rows::<Jobs>(&()).iter().map(|row| row.1.status));
+    assert_eq!(statuses, [JobStatus::Claimed, JobStatus::Aborted, JobStatus::Aborted]);
+    assert_eq!((chain.list_tasks(EXECUTOR), list_job_indexes(&chain, WATCHER)), (vec![], vec![0]));
+    assert_eq!(chain.get_account(EXECUTOR).earnings, Amount::from_units(1));
+    let id = get_job_id(1);
+    chain.assert_refused(EXECUTOR, create_claim(id, &trace), Refusal::JobAborted(id));
+    chain.apply_action(WATCHER, create_claim(JOB, &trace));
+    chain.wait_for_settlement();
+    let batch = chain.get_row::<Batches>(&0);
+    assert_eq!((batch.settled_count, batch.escrow), (3, Amount::ZERO));
 }
 
 #[test]
 fn draining_worker_keeps_the_deposit_of_its_last_lease() {
     let (mut chain, trace) = create_chain(&[1000]);
-    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 2));
+    register_executor(&mut chain, EXECUTOR, 8, 2);
     chain.advance_blocks(1);
-    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 0, 0));
+    register_executor(&mut chain, EXECUTOR, 0, 0);
     chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
     chain.advance_blocks(1);
-    assert_eq!(chain.get_account(EXECUTOR).bonded, Amount::from_units(10));
+    assert_eq!(chain.get_account(EXECUTOR).bonded, SLOT_DEPOSIT + BOND);
     chain.assert_refused(
         EXECUTOR,
         create_registration(Role::Watcher, 1, 1),
@@ -204,70 +409,10 @@ fn block_full_of_new_pools_delays_no_lease() {
 #[test]
 fn hoarder_that_registers_again_does_not_get_the_same_job() {
     let (mut chain, _) = TestChain::with_default_job(&[]);
-    chain.advance_blocks(30);
+    chain.advance_blocks(60);
     for account in [EXECUTOR, get_sybil(0)] {
-        chain.apply_action(account, create_registration(Role::Executor, 1, 1));
+        register_executor(&mut chain, account, 1, 1);
     }
     chain.advance_blocks(1);
     assert_eq!(chain.get_job().lease.unwrap().account, get_sybil(0));
-}
-
-#[test]
-fn first_expiry_ends_the_whole_backlog_for_one_penalty() {
-    let (mut chain, _) = create_chain(&[3000, 3000, 3000]);
-    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 3, 1));
-    chain.advance_blocks(1);
-    assert_eq!(list_job_indexes(&chain, EXECUTOR), [0, 1, 2]);
-    while chain.get_account(EXECUTOR).penalties == Amount::ZERO {
-        chain.advance_blocks(1);
-    }
-    assert_eq!(chain.list_tasks(EXECUTOR), []);
-    chain.apply_action(get_sybil(0), create_registration(Role::Executor, 3, 1));
-    chain.advance_blocks(10);
-    assert_eq!(list_job_indexes(&chain, get_sybil(0)), [0, 1, 2]);
-    assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::from_units(1));
-}
-
-/// Leases all jobs to one watcher or executor, then adds an idle one. Returns the jobs of each.
-fn add_idle_worker(chain: &mut TestChain, role: Role) -> [Vec<u32>; 2] {
-    let workers = [get_worker(0), get_worker(1)];
-    for worker in workers {
-        chain.add_worker(WATCHER, worker, create_registration(role, 16, 1));
-        chain.advance_blocks(2);
-    }
-    workers.map(|worker| list_job_indexes(chain, worker))
-}
-
-#[test]
-fn an_idle_watcher_takes_over_the_last_leases_of_a_loaded_one() {
-    let (mut chain, trace) = create_chain(&[1000; 8]);
-    assert_eq!(add_idle_worker(&mut chain, Role::Watcher), [vec![0, 1, 2, 3, 4], vec![5, 6, 7]]);
-
-    // The first watcher may have executed a job before it learns of the move.
-    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 8));
-    chain.advance_blocks(1);
-    let claim = create_claim(get_job_id(7), &trace);
-    chain.apply_action(EXECUTOR, claim.clone());
-    chain.submit_worker_action(WATCHER, get_worker(0), claim).unwrap();
-    assert_eq!(list_job_indexes(&chain, get_worker(1)), [5, 6]);
-    chain.advance_blocks(1);
-}
-
-#[test]
-fn running_jobs_and_executors_leases_never_move() {
-    let (mut chain, _) = create_chain(&[20_000]);
-    assert_eq!(add_idle_worker(&mut chain, Role::Watcher), [vec![0], vec![]]);
-    let (mut chain, _) = create_chain(&[3000, 4000]);
-    assert_eq!(add_idle_worker(&mut chain, Role::Watcher), [vec![1], vec![0]]);
-    let (mut chain, _) = create_chain(&[1000; 8]);
-    assert_eq!(add_idle_worker(&mut chain, Role::Executor), [Vec::from_iter(0..8), vec![]]);
-}
-
-#[test]
-fn a_dead_watcher_loses_the_leases_that_it_took_over() {
-    let (mut chain, _) = create_chain(&[1000; 8]);
-    add_idle_worker(&mut chain, Role::Watcher);
-    chain.advance_blocks(25);
-    assert!(chain.get_row::<Workers>(&get_worker(1)).is_suspended);
-    assert_eq!(chain.list_tasks(get_worker(1)), []);
 }

@@ -114,12 +114,13 @@ pub(super) fn generate_files(
     balances.insert(submitter, SUBMITTER_BALANCE);
     let genesis = Genesis {
         protocol_version: PROTOCOL_VERSION,
+        program_caps: Default::default(),
         chain_name: "devnet".into(),
         is_test_network: true,
         currency: options.currency.clone(),
         validators: ValidatorSet(validators),
         balances,
-        parameters: options.parameters.clone(),
+        parameters: options.parameters,
     };
     gerdt_ledger::validate_genesis(&genesis)?;
     files::write_genesis(&directory.join(GENESIS_FILE), &genesis)?;

@@ -55,7 +55,7 @@ impl Scenario {
 
     /// Sets the behaviours of a devnet created from [`Self::configure_options`].
     pub fn configure_nodes(&self, devnet: &mut Devnet) -> Result<()> {
-        let rules = devnet.create_client()?.get_genesis().parameters.clone();
+        let rules = devnet.create_client()?.get_genesis().parameters;
         let execution_delay_ms = rules.base_lease_blocks * rules.block_interval_ms / 2;
         let hoarder = WorkerBehavior { claim_policy: ClaimPolicy::Hoard, ..Default::default() };
         let slow_worker = WorkerBehavior { execution_delay_ms, ..Default::default() };

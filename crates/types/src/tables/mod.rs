@@ -154,6 +154,25 @@ define_tables! {
     LaneHeights = 129: () => HeightsByLane;
 }
 
+define_tables! {
+    /// The number of rule changes and the current parameters. Absent while they are the genesis's.
+    ActiveParameters = 80: () => (u32, Parameters);
+    /// By operator key, the digest of the [`RuleChange`] that it approves.
+    RuleApprovals = 81: PublicKey => Hash;
+    /// Approved rates in steps per second, by program (C9).
+    ProgramCaps = 82: Hash => u64;
+    /// The exceptions to [`Genesis::is_default_owner`].
+    DefaultOwners = 83: AccountId => bool;
+    /// Declared rates in steps per second, by batch and program (C9).
+    DeclaredRates = 84: (BatchNumber, Hash) => u64;
+    /// By owner, the declared time in milliseconds of its jobs that are not settled (C6).
+    OutstandingWork = 85: AccountId => u64;
+    /// The parties that executed a settled job, unless they are an executor and all verifiers.
+    ExecutionCounts = 86: JobId => u8;
+    /// The first height under protocol version 4, if a block activated it.
+    Version4Heights = 87: () => Height;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -43,6 +43,7 @@ pub fn create_genesis(ports: &[[u16; 2]]) -> Genesis {
     let accounts = (0..ACCOUNT_COUNT).map(|index| get_account_key(index).get_public_key());
     Genesis {
         protocol_version: PROTOCOL_VERSION,
+        program_caps: Default::default(),
         chain_name: "validator-test".to_owned(),
         is_test_network: true,
         currency: "EUR".to_owned(),

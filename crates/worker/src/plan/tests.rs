@@ -5,7 +5,12 @@ use gerdt_vm::{Status, TerminalState};
 use super::*;
 use crate::view::{SendRecord, TICK_INTERVAL};
 
-const CAPACITY: Capacity = Capacity { role: Role::Watcher, slot_count: 16, core_count: 1 };
+const CAPACITY: Capacity = Capacity {
+    role: Role::Watcher,
+    slot_count: 16,
+    core_count: 1,
+    owners: std::collections::BTreeSet::new(),
+};
 const GAME: Game = Game { defender: 0, interval: Interval { start: 0, end: 100 } };
 
 fn create_task_id(index: u32) -> TaskId {

@@ -42,7 +42,8 @@ async fn a_worker_with_another_machine_version_stops_and_names_both_versions() {
     let options = ClientOptions { validator_urls, ..ClientOptions::default() };
     let client = Client::new(create_genesis(1, 1000), options).unwrap();
     let runtime = WorkerRuntime::new(client, Default::default(), NonZeroUsize::MIN, 0);
-    let capacity = Capacity { role: Role::Executor, slot_count: 1, core_count: 1 };
+    let capacity =
+        Capacity { role: Role::Executor, slot_count: 1, core_count: 1, owners: [].into() };
     let signer = SecretKey::from_seed([1; 32]).into();
     let daemon = run_daemon(runtime, signer, Some(capacity), HonestHooks, pending());
     let result = tokio::time::timeout(Duration::from_secs(120), daemon).await.unwrap();

@@ -44,7 +44,8 @@ impl LedgerModel {
             min_stride_steps: 2,
             dissection_arity: 2,
             base_lease_blocks: 0,
-            base_window_blocks: 0,
+            // The honest claim takes one block to reach the validators.
+            base_window_blocks: 1,
             base_game_blocks: 1,
             base_replay_blocks: 1,
             base_widening_blocks: 0,

@@ -8,7 +8,7 @@ use crate::tests::support::*;
 pub struct ModelState {
     pub chain: TestChain,
     /// Whether the honest account has seen a reason to claim. Its claim takes the longest time
-    /// that P5 allows, W = 1 block, to reach the validators.
+    /// that P5 allows, `base_window_blocks`, to reach the validators.
     pub is_claim_due: bool,
     /// Whether the honest validators have received the honest account's claim.
     pub is_claim_sent: bool,
@@ -70,6 +70,12 @@ impl ModelState {
             let heights = lanes.iter().flat_map(|&lane| &drained_heights[lane as usize]);
             bytes.extend(heights.map(|&height| u8::from(height > deadline)));
         };
+        let earliest_close_height = job.window_deadline_height.unwrap_or(0);
+        append_deadline(
+            vec![u8::from(state.get_schedule().is_unserved)],
+            earliest_close_height,
+            &[],
+        );
         for (timer, ()) in chain.list_rows::<Timers>(&()) {
             append_deadline(encode(&timer.event), timer.height, timer.queue.get_lanes());
         }

@@ -71,20 +71,41 @@ impl TestChain {
     }
 
     pub fn submit_batch(&mut self, jobs: &[JobSpec], verifiers: &[AccountId]) {
+        self.submit_owned_batch(SUBMITTER, jobs, verifiers);
+    }
+
+    pub fn submit_owned_batch(
+        &mut self,
+        owner: AccountId,
+        jobs: &[JobSpec],
+        verifiers: &[AccountId],
+    ) {
+        self.submit_rated_batch(owner, jobs, verifiers, None);
+    }
+
+    /// Declares `rate`, in steps per second, for the first job's program.
+    pub fn submit_rated_batch(
+        &mut self,
+        owner: AccountId,
+        jobs: &[JobSpec],
+        verifiers: &[AccountId],
+        rate: Option<u64>,
+    ) {
         for &verifier in verifiers {
-            self.apply_action(
-                verifier,
-                Action::AuthorizeSubmitter { submitter: SUBMITTER, is_authorized: true },
-            );
+            let action = Action::AuthorizeSubmitter { submitter: owner, is_authorized: true };
+            self.apply_action(verifier, action);
         }
         let batch = self.get_row::<ChainStates>(&()).batch_count;
         let spec = create_batch_spec(&format!("batch-{batch}"), jobs, verifiers);
-        self.apply_action(SUBMITTER, Action::CreateBatch(spec));
+        let action = match rate {
+            Some(rate) => {
+                Action::CreateRatedBatch { spec, rates: [(jobs[0].program, rate)].into() }
+            }
+            None => Action::CreateBatch(spec),
+        };
+        self.apply_action(owner, action);
         for (first_index, jobs) in (0..).step_by(500).zip(jobs.chunks(500)) {
-            self.apply_action(
-                SUBMITTER,
-                Action::AddJobs { batch, first_index, jobs: jobs.to_vec() },
-            );
+            self.apply_action(owner, Action::AddJobs { batch, first_index, jobs: jobs.to_vec() });
         }
     }
 

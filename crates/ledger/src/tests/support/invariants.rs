@@ -3,6 +3,7 @@
 use super::*;
 use crate::scheduler::{Pool, RunStage};
 use crate::schema::*;
+use crate::v3::scheduler::QueuedJobs;
 use std::collections::{BTreeMap, BTreeSet};
 
 impl TestChain {
@@ -10,9 +11,10 @@ impl TestChain {
         crate::audit_supply(&self.genesis, &self.state).unwrap();
         let jobs = self.list_rows::<Jobs>(&());
         let unsettled: BTreeSet<_> =
-            jobs.iter().filter(|(_, job)| job.settlement.is_none()).map(|(id, _)| *id).collect();
+            jobs.iter().filter(|(_, job)| !job.has_ended()).map(|(id, _)| *id).collect();
         self.assert_escrow(&unsettled);
         self.assert_slots();
+        self.assert_scheduler_loads(&unsettled);
         if self.genesis.load_protocol_version(&self.state).unwrap() >= 3
             && self.find_row::<ResultSweepCursor>(&()).is_none()
         {
@@ -69,7 +71,7 @@ impl TestChain {
             let mut expected = self.find_row::<UnallocatedLimits>(&number).unwrap_or_default();
             for id in unsettled.iter().filter(|id| id.batch == number) {
                 let spec = self.get_row::<JobSpecs>(id);
-                expected += spec.limit + self.genesis.compute_job_terms(&spec).execution_fee;
+                expected += spec.limit + self.get_row::<JobStates>(id).terms.execution_fee;
             }
             assert_eq!(batch.escrow, expected);
         }
@@ -85,10 +87,50 @@ impl TestChain {
         }
     }
 
+    /// Checks the sums and indexes of version 4 against the jobs and workers.
+    fn assert_scheduler_loads(&self, unsettled: &BTreeSet<JobId>) {
+        let (mut outstanding_ms, mut backlogs_ms) = (BTreeMap::new(), BTreeMap::<_, u64>::new());
+        let mut leasing_shares = BTreeSet::new();
+        for (id, state) in self.list_rows::<JobStates>(&()) {
+            let Some(schedule) = &state.schedule.0 else { continue };
+            if unsettled.contains(&id) {
+                *outstanding_ms.entry(schedule.owner).or_default() += schedule.run_ms;
+            }
+            for (index, worker) in state.list_slots(schedule) {
+                *backlogs_ms.entry(worker).or_default() += schedule.run_ms;
+                leasing_shares.insert((state.runs[index].pool, schedule.owner));
+                let account = self.get_row::<Workers>(&worker).account;
+                assert!(index > 0 || !state.is_verifier(account), "a verifier executes job {id}");
+            }
+        }
+        assert_eq!(self.list_rows::<OutstandingWork>(&()), Vec::from_iter(outstanding_ms));
+        let shares = self.list_rows::<Shares>(&()).into_iter().filter(|row| row.1.load_ms > 0);
+        assert!(shares.map(|row| row.0).eq(leasing_shares));
+        let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        let mut rank_rows = Vec::new();
+        for (id, state) in self.list_rows::<WorkerStates>(&()) {
+            assert_eq!(state.backlog_ms, backlogs_ms.remove(&id).unwrap_or_default());
+            rank_rows.extend(ledger.derive_rank_rows(id, &self.get_row::<Workers>(&id), &state));
+        }
+        rank_rows.sort();
+        let range = RankedWorkers::get_prefix_range(&());
+        assert_eq!(self.state.scan_bytes(&range, usize::MAX).unwrap(), rank_rows);
+    }
+
     fn assert_bonds(&self, unsettled: &BTreeSet<JobId>) {
         let mut expected = BTreeMap::<AccountId, Amount>::new();
         for (_, worker) in self.list_rows::<Workers>(&()) {
             *expected.entry(worker.account).or_default() += worker.deposit;
+        }
+        for (id, state) in self.list_rows::<JobStates>(&()) {
+            let (Some(schedule), Some(lease)) = (state.schedule.0, self.get_row::<Jobs>(&id).lease)
+            else {
+                continue;
+            };
+            *expected.entry(lease.account).or_default() += schedule.reserved_bond;
+            for late in schedule.late_leases {
+                *expected.entry(late.lease.account).or_default() += late.reserved_bond;
+            }
         }
         for ((id, _), claim) in self.list_rows::<Claims>(&()) {
             if unsettled.contains(&id) && claim.eliminated_by.is_none() {
@@ -110,6 +152,8 @@ impl TestChain {
         let lacks_result_run = |id: &JobId| self.find_row::<ResultRuns>(id).is_none();
         ids.extend(task_keys.filter_map(|(_, id, key)| match key {
             TaskKey::Store => None,
+            // So may an executor's late lease (S4).
+            TaskKey::Execute if self.get_row::<JobStates>(&id).has_late_executor() => None,
             TaskKey::Execute => Some(id).filter(lacks_result_run),
             _ => Some(id),
         }));
@@ -117,6 +161,9 @@ impl TestChain {
         ids.extend(self.list_rows::<Challenges>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<SegmentRequests>(&()).iter().map(|(key, _)| key.0));
         let queued_ids = self.list_rows::<QueuedJobs>(&()).into_iter().map(|(key, _)| key.2);
+        ids.extend(queued_ids.filter(lacks_result_run));
+        let queue_keys = self.list_rows::<JobQueues>(&()).into_iter().map(|(key, _)| key);
+        let queued_ids = queue_keys.map(|(_, (_, batch, _), index)| JobId { batch, index });
         ids.extend(queued_ids.filter(lacks_result_run));
         assert!(ids.is_subset(unsettled), "settled jobs have pending rows: {:?}", &ids - unsettled);
     }

@@ -59,6 +59,7 @@ pub fn create_genesis(sybil_count: usize) -> Genesis {
         [SUBMITTER, EXECUTOR, WATCHER].into_iter().chain((0..sybil_count).map(get_sybil));
     Genesis {
         protocol_version: PROTOCOL_VERSION,
+        program_caps: Default::default(),
         chain_name: "test".into(),
         is_test_network: true,
         currency: "EUR".into(),

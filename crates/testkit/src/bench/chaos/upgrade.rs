@@ -58,6 +58,7 @@ pub fn install_old_release(devnet: &mut Devnet, old_binary: &Path) -> Result<()>
     let mut genesis = files::load_genesis(&path)?;
     genesis.protocol_version =
         files::load_genesis(&directory.path().join(GENESIS_FILE))?.protocol_version;
+    genesis.parameters.watch_cores = 0;
     devnet.set_binary(old_binary);
     Ok(files::write_genesis(&path, &genesis)?)
 }

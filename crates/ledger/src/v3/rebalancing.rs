@@ -4,11 +4,10 @@
 //! batch long after the others (journal/shared-cores.md). Watchers of one account have nothing to
 //! take from one another. Executors do, so their leases never move.
 
+use super::scheduler::{AvailableWorkers, WorkerRank, compute_rank};
 use crate::job::JobEntry;
 use crate::ledger::*;
 use crate::scheduler::Pool;
-use crate::schema::AvailableWorkers;
-use crate::workers::{WorkerRank, compute_rank};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{Tasks, Workers};
 use gerdt_types::*;

@@ -1,16 +1,12 @@
-//! Leases: which worker runs which job (S1-S4).
+//! The scheduler of version 3.
 //!
-//! A job is run once by the executors and once by each verifier's watchers. Each of these pools
-//! has one queue of jobs and one index of available workers, so a lease costs a constant number of
-//! row operations.
+//! Each pool has one queue of jobs and one index of available workers.
 
-use crate::job::JobEntry;
+use crate::job::{JobEntry, JobState};
 use crate::ledger::*;
-use crate::schema::{AvailableWorkers, PoolOrder, QueuedJobs, QueuedPools};
-use crate::workers::{WorkerRank, compute_rank};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::scheduler::{Assignment, Pool, Run, RunStage};
 use gerdt_types::limits::MAX_SLOT_COUNT;
-use gerdt_types::tables::{AccountClaims, KeyPart, Table, Workers};
+use gerdt_types::tables::{AccountClaims, Table, Workers};
 use gerdt_types::*;
 use std::collections::BTreeSet;
 
@@ -30,132 +26,94 @@ const MAX_LEASE_DOUBLING_COUNT: u8 = 6;
 /// the job's step limit.
 const MAX_SETTLED_DOUBLING_COUNT: u8 = 3;
 
-/// The workers that share a queue.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Pool {
-    Executors,
-    Watchers(AccountId),
+/// Jobs are queued as equally long if a core prefetches at least this many of them.
+const SHORT_JOBS_PER_PREFETCH: u64 = 16;
+
+/// The order in which workers get leases: the steps that a new job would wait for (0 with an idle
+/// core), the share of used cores, and the height of the latest lease.
+pub type WorkerRank = (u64, u32, Height);
+
+define_tables! {
+    /// The pools that await scheduling.
+    QueuedPools = 134: Pool => ();
+    /// The same pools, oldest first.
+    PoolOrder = 135: (Height, Pool) => ();
+    /// The jobs that await a worker, lowest priority number first.
+    QueuedJobs = 136: (Pool, u64, JobId) => ();
+    /// The workers with a free slot, least loaded first.
+    AvailableWorkers = 137: (Pool, WorkerRank, WorkerId) => ();
 }
 
-/// One pool's execution of one job.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Run {
-    pub pool: Pool,
-    pub stage: RunStage,
-    pub expiry_count: u8,
-    /// The claim of the verifier, or of the latest lease holder.
-    pub claim: Option<ClaimIndex>,
-}
-
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum RunStage {
-    Idle,
-    Queued,
-    Assigned(Assignment),
-}
-
-/// The lease of an executor or watcher.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Assignment {
-    pub worker: WorkerId,
-    pub height: Height,
-    pub deadline_height: Height,
-    pub occupies_slot: bool,
-}
-
-impl KeyPart for Pool {
-    fn write_key(&self, output: &mut Vec<u8>) {
-        self.serialize(output).expect("writing to a Vec cannot fail");
+/// Returns the rank of a worker that can take a lease.
+pub fn compute_rank(worker: &Worker) -> Option<WorkerRank> {
+    if worker.is_suspended || worker.used_slot_count >= worker.slot_count {
+        return None;
     }
-
-    fn read_key(input: &mut &[u8]) -> Option<Self> {
-        Self::deserialize(input).ok()
-    }
+    let has_idle_core = worker.used_slot_count < worker.core_count;
+    let wait_steps =
+        if has_idle_core { 0 } else { worker.backlog_steps / u64::from(worker.core_count) };
+    let used_share = worker.used_slot_count * MAX_SLOT_COUNT / worker.core_count;
+    Some((wait_steps, used_share, worker.last_lease_height))
 }
 
-impl Run {
-    pub fn new(pool: Pool) -> Self {
-        Self { pool, stage: RunStage::Queued, expiry_count: 0, claim: None }
-    }
-}
-
-impl RunStage {
-    fn get_slot_owner(self) -> Option<WorkerId> {
-        match self {
-            Self::Assigned(Assignment { worker, occupies_slot: true, .. }) => Some(worker),
-            _ => None,
-        }
-    }
-}
-
-impl JobEntry {
-    /// Queues the runs that the job needs and ends those that can no longer claim. A job with no
-    /// standing trace is leased again (C7). The runs of a settled job follow R8 instead.
-    pub fn update_runs(&mut self) {
-        if self.record.settlement.is_some() {
-            return;
-        }
-        let is_open = !self.state.is_window_closed();
-        let has_leader = self.state.leader.is_some();
-        for run in &mut self.state.runs {
-            let is_needed = match run.pool {
-                Pool::Executors => !has_leader,
-                Pool::Watchers(_) => run.claim.is_none(),
-            };
-            run.stage = match run.stage {
-                RunStage::Assigned(_) if is_open && run.claim.is_none() => run.stage,
-                _ if is_open && is_needed => RunStage::Queued,
-                _ => RunStage::Idle,
-            };
-        }
+fn get_pool(worker: &Worker) -> Pool {
+    match worker.role {
+        Role::Executor => Pool::Executors,
+        Role::Watcher => Pool::Watchers(worker.account),
     }
 }
 
 impl Ledger<'_> {
-    /// Frees the slots that `worker` occupies as a watcher of `job_ids`. It uses the claim lane, so
-    /// that a full general lane stops no watcher (P4).
-    pub fn plan_slot_release(&self, worker: WorkerId, job_ids: &[JobId]) -> PlanResult<'static> {
-        validate_range("the number of jobs", job_ids.len() as u64, 1..=MAX_SLOT_COUNT.into())?;
-        let role = self.get_row::<Workers>(&worker)?.map(|worker| worker.role);
-        require_condition(role == Some(Role::Watcher), Refusal::WorkerConflict)?;
-        let mut occupying_ids = BTreeSet::new();
-        for &id in job_ids {
-            let task = self.get_row::<tables::Tasks>(&(worker, id, TaskKey::Execute))?;
-            if matches!(task, Some(Task::Execute { occupies_slot: true, .. })) {
-                occupying_ids.insert(id);
-            }
-        }
-        let first_id = occupying_ids.first().ok_or(Refusal::Duplicate)?;
-        let conflict_key = Some(hash_value("worker slot", &(worker, first_id)));
-        let plan = Plan::new(move |ledger| {
-            occupying_ids.into_iter().try_for_each(|id| ledger.release_slot(worker, id))
-        });
-        Ok(Plan { lane: Lane::Claim, conflict_key, ..plan })
+    /// Writes the difference between the index entries of a worker.
+    pub fn index_v3_worker(&mut self, id: WorkerId, old: Option<&Worker>, new: Option<&Worker>) {
+        let derive_rows = |worker: Option<&Worker>| {
+            let key = worker.and_then(|worker| Some((get_pool(worker), compute_rank(worker)?, id)));
+            Vec::from_iter(key.map(|key| encode_row::<AvailableWorkers>(&key, &())))
+        };
+        self.replace_rows(derive_rows(old), derive_rows(new));
+        self.changed_pools.extend(new.filter(|new| compute_rank(new).is_some()).map(get_pool));
     }
 
-    fn release_slot(&mut self, worker: WorkerId, id: JobId) -> Result<()> {
-        let mut job = self.load_job(id)?;
-        for run in &mut job.state.runs {
-            if let RunStage::Assigned(assignment) = &mut run.stage {
-                assignment.occupies_slot &= assignment.worker != worker;
-            }
-        }
-        self.save_job(job)
+    /// Longest first, except that a late job goes to the front and a settled one to the back.
+    pub fn derive_v3_queue_row(
+        &self,
+        (id, record, state): (JobId, &Job, &JobState),
+        run: &Run,
+    ) -> Row {
+        let priority = if record.settlement.is_some() {
+            u64::MAX
+        } else if run.expiry_count > 0 || record.first_challenge_height.is_some() {
+            0
+        } else {
+            u64::MAX - self.get_queue_steps(record, state)
+        };
+        encode_row::<QueuedJobs>(&(run.pool, priority, id), &())
     }
 
-    /// Lets any account claim (C5). Watchers that were waiting for this get time to do so.
-    pub fn open_claims(&self, job: &mut JobEntry) {
-        if std::mem::replace(&mut job.state.is_claimable, true) {
-            return;
-        }
-        for run in &mut job.state.runs {
-            if let RunStage::Assigned(assignment) = &mut run.stage
-                && !assignment.occupies_slot
-            {
-                let min_height = self.height + self.rules.base_lease_blocks;
-                assignment.deadline_height = assignment.deadline_height.max(min_height);
+    /// Returns the length by which a job is queued (S1). In whole blocks, jobs of similar length
+    /// keep the order of their indexes, so the jobs of one block share pages of the state tree
+    /// (journal/linear-cost.md). A job keeps the rule under which it was added.
+    fn get_queue_steps(&self, record: &Job, state: &JobState) -> u64 {
+        let (run_steps, rules) = (state.terms.run_steps, &self.rules);
+        match self.version_3_height {
+            Some(height) if record.added_height >= height => {
+                let min_steps = rules.prefetch_steps / SHORT_JOBS_PER_PREFETCH;
+                rules
+                    .compute_run_blocks(run_steps.max(min_steps))
+                    .saturating_mul(rules.steps_per_block)
             }
+            _ => run_steps,
         }
+    }
+
+    /// Burns the penalty for an expired lease from the deposit, and suspends the worker.
+    fn penalize_worker(&mut self, id: WorkerId, job: JobId) -> Result<()> {
+        let Some(worker) = self.get_row::<Workers>(&id)? else { return Ok(()) };
+        let penalty = self.rules.lease_penalty.min(worker.deposit);
+        self.burn_lease_penalty(worker.account, job, penalty)?;
+        self.update_worker(id, |worker| {
+            (worker.is_suspended, worker.deposit) = (true, worker.deposit - penalty)
+        })
     }
 
     /// Penalizes the holder of an expired lease and ends its other leases too. Each of those has a
@@ -215,7 +173,7 @@ impl Ledger<'_> {
     }
 
     /// Queues the pools that gained a job or a free slot, unless they are queued already.
-    pub fn queue_changed_pools(&mut self) -> Result<()> {
+    pub fn queue_changed_v3_pools(&mut self) -> Result<()> {
         for pool in std::mem::take(&mut self.changed_pools) {
             if !self.has_row::<QueuedPools>(&pool)? {
                 self.put_row::<QueuedPools>(&pool, &());
@@ -225,8 +183,8 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    pub fn schedule_pools(&mut self) -> Result<()> {
-        self.queue_changed_pools()?;
+    pub fn schedule_v3_pools(&mut self) -> Result<()> {
+        self.queue_changed_v3_pools()?;
         let mut lease_count = 0;
         for ((queued_height, pool), ()) in self.state.scan_rows::<PoolOrder>(&(), POOL_BUDGET)? {
             if lease_count >= LEASE_BUDGET {

@@ -1,0 +1,82 @@
+//! Changes of parameters, caps and default owners by the validators' approval (V5).
+
+use crate::genesis::{validate_parameters, validate_rates};
+use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
+use crate::scheduler::Pool;
+use gerdt_types::limits::MAX_RULE_ENTRY_COUNT;
+use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table};
+use gerdt_types::{
+    Genesis, Parameters, PublicKey, Refusal, RuleChange, StateRead, TableRead, hash_value,
+    validate_range,
+};
+
+/// Checks everything about `change` that needs no state.
+pub fn validate_rule_change(genesis: &Genesis, change: &RuleChange) -> Result<(), Refusal> {
+    let entry_count = change.program_caps.len() + change.default_owners.len();
+    let max_count = MAX_RULE_ENTRY_COUNT as u64;
+    validate_range("the number of caps and owners", entry_count as u64, 0..=max_count)?;
+    validate_rates(change.program_caps.values().flatten())?;
+    validate_parameters(&change.parameters, gerdt_types::PROTOCOL_VERSION)?;
+    let (old, new) = (&genesis.parameters, &change.parameters);
+    // Consensus, stored traces and stored deadlines depend on these.
+    let list_fixed = |rules: &Parameters| {
+        [
+            ("block_interval_ms", rules.block_interval_ms),
+            ("epoch_length_blocks", rules.epoch_length_blocks),
+            ("min_stride_steps", rules.min_stride_steps),
+            ("dissection_arity", rules.dissection_arity.into()),
+            ("verification_blocks", rules.verification_blocks),
+            ("base_widening_blocks", rules.base_widening_blocks),
+            ("retention_blocks", rules.retention_blocks),
+            ("result_retention_blocks", rules.result_retention_blocks),
+            ("base_lease_blocks", rules.base_lease_blocks),
+        ]
+    };
+    for ((field, expected), (_, value)) in list_fixed(old).into_iter().zip(list_fixed(new)) {
+        validate_range(field, value, expected..=expected)?;
+    }
+    // Validators and watchers size their reaction times by the genesis.
+    validate_range("base_window_blocks", new.base_window_blocks, old.base_window_blocks..=u64::MAX)
+}
+
+impl Ledger<'_> {
+    pub fn plan_rule_approval<'t>(
+        &self,
+        signer: PublicKey,
+        change: &'t RuleChange,
+    ) -> PlanResult<'t> {
+        self.validators.find_index(&signer).ok_or(Refusal::NotValidator(signer))?;
+        let index = u64::from(self.genesis.load_parameters(&self.state)?.0);
+        validate_range("the index of the change", change.index.into(), index..=index)?;
+        validate_rule_change(self.genesis, change)?;
+        let digest = change.compute_digest();
+        let is_new = self.get_row::<RuleApprovals>(&signer)? != Some(digest);
+        require_condition(is_new, Refusal::Duplicate)?;
+        let plan = Plan::new(move |ledger| {
+            ledger.put_row::<RuleApprovals>(&signer, &digest);
+            let mut approvals = ledger.state.scan_rows::<RuleApprovals>(&(), usize::MAX)?;
+            approvals.retain(|(key, approved_digest)| {
+                *approved_digest == digest && ledger.validators.find_index(key).is_some()
+            });
+            match approvals.len() >= ledger.validators.get_quorum_count() {
+                true => ledger.adopt_rules(change),
+                false => Ok(()),
+            }
+        });
+        Ok(Plan { conflict_key: Some(hash_value("rule approval slot", &signer)), ..plan })
+    }
+
+    /// The parameters apply from the next block on. An admitted job keeps its terms.
+    fn adopt_rules(&mut self, change: &RuleChange) -> Result<()> {
+        self.delete_rows(self.state.scan_bytes(&RuleApprovals::get_prefix_range(&()), usize::MAX)?);
+        self.put_row::<ActiveParameters>(&(), &(change.index + 1, change.parameters));
+        for (program, cap) in &change.program_caps {
+            self.set_row::<ProgramCaps>(program, cap.as_ref());
+        }
+        for (owner, is_default) in &change.default_owners {
+            self.put_row::<DefaultOwners>(owner, is_default);
+            self.changed_shares.insert((Pool::Executors, *owner));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,271 @@
+//! The scheduler's indexes of queued jobs and available workers, and the loads that order them.
+
+use super::{Pool, RunStage, Schedule};
+use crate::job::JobState;
+use crate::ledger::{Ledger, Result, encode_row};
+use crate::schema::{JobQueues, PendingGroups, RankedWorkers, Shares, WaitingOwners};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::limits::MAX_SLOT_COUNT;
+use gerdt_types::tables::KeyPart;
+use gerdt_types::{AccountId, Height, Job, JobId, Role, Row, Worker, WorkerId};
+use std::collections::BTreeSet;
+
+/// A run with this many late leases gets no further one until the first expires.
+const MAX_LATE_LEASE_COUNT: usize = 4;
+/// A lease adds its declared time to its share's load, within these bounds. A longer job holds no
+/// more than its core, and a shorter one still holds a slot for a round trip.
+const LEASE_LOAD_MS: std::ops::RangeInclusive<u64> = 250..=4000;
+
+/// The jobs of one owner in one pool.
+pub type ShareId = (Pool, AccountId);
+
+/// The order in which workers get leases: the declared time that a new job would wait for (0 with
+/// an idle core, the maximum without a free slot), the share of used cores, the age of the latest
+/// answer, and the height of the latest lease.
+pub type WorkerRank = (u64, u32, u64, Height);
+
+/// The order within a share (S1): the class, the batch, and the complement of the declared blocks.
+pub type QueueRank = (u8, u32, u32);
+
+#[derive(Clone, Copy)]
+pub enum QueueClass {
+    /// A lease of the job has failed, or the job is challenged.
+    Delayed,
+    Ordinary,
+    Unserved,
+    /// No payout waits for it (R8).
+    Settled,
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Share {
+    /// The sum over its leases, each within [`LEASE_LOAD_MS`].
+    pub load_ms: u64,
+    /// The height since which no executor has existed for its first job (S5).
+    pub unserved_height: Option<Height>,
+}
+
+/// The workers that serve the same shares.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum WorkerGroup {
+    /// The executors that list no owners.
+    DefaultExecutors,
+    /// The executors that list this owner.
+    ListingExecutors(AccountId),
+    Watchers(AccountId),
+}
+
+/// What the scheduler keeps for each worker beside its public row.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct WorkerState {
+    pub machine_version: u32,
+    /// The owners that an executor lists (S6).
+    pub owners: BTreeSet<AccountId>,
+    /// The declared time of the jobs in its used slots.
+    pub backlog_ms: u64,
+    /// The height of an executor's latest claim, or of any sign of life of a watcher.
+    pub answer_height: Height,
+}
+
+macro_rules! borsh_key_parts {
+    ($($type:ty),*) => {$(
+        impl KeyPart for $type {
+            fn write_key(&self, output: &mut Vec<u8>) {
+                self.serialize(output).expect("writing to a Vec cannot fail");
+            }
+
+            fn read_key(input: &mut &[u8]) -> Option<Self> {
+                Self::deserialize(input).ok()
+            }
+        }
+    )*};
+}
+
+borsh_key_parts!(Pool, WorkerGroup);
+
+impl WorkerState {
+    pub fn list_groups(&self, worker: &Worker) -> Vec<WorkerGroup> {
+        match worker.role {
+            Role::Watcher => vec![WorkerGroup::Watchers(worker.account)],
+            Role::Executor if self.owners.is_empty() => vec![WorkerGroup::DefaultExecutors],
+            Role::Executor => {
+                self.owners.iter().copied().map(WorkerGroup::ListingExecutors).collect()
+            }
+        }
+    }
+}
+
+impl JobState {
+    /// Returns the run index and the worker of each lease that occupies a slot.
+    pub fn list_slots(&self, schedule: &Schedule) -> Vec<(usize, WorkerId)> {
+        let runs = self.runs.iter().enumerate();
+        let slots = runs.filter_map(|(index, run)| Some((index, run.stage.get_slot_owner()?)));
+        let late_leases = schedule.late_leases.iter();
+        slots.chain(late_leases.map(|late| (late.run_index.into(), late.lease.worker))).collect()
+    }
+
+    fn is_in_queue(&self, schedule: &Schedule, run_index: usize) -> bool {
+        self.runs[run_index].stage == RunStage::Queued
+            && schedule.count_late_leases(run_index) < MAX_LATE_LEASE_COUNT
+    }
+}
+
+impl Schedule {
+    pub fn count_late_leases(&self, run_index: usize) -> usize {
+        self.late_leases.iter().filter(|late| usize::from(late.run_index) == run_index).count()
+    }
+}
+
+impl Ledger<'_> {
+    /// Returns the rank of a worker that is neither suspended nor draining.
+    pub fn compute_worker_rank(&self, worker: &Worker, state: &WorkerState) -> Option<WorkerRank> {
+        if worker.is_suspended || worker.slot_count == 0 {
+            return None;
+        }
+        let wait_ms = match worker.used_slot_count {
+            count if count >= worker.slot_count => u64::MAX,
+            count if count < worker.core_count => 0,
+            _ => state.backlog_ms.div_ceil(worker.core_count.into()),
+        };
+        // Executors compete for fees, so all that have answered in one period rank equally.
+        let answer_rank = match worker.role {
+            Role::Executor => state.answer_height / self.rules.verification_blocks,
+            Role::Watcher => state.answer_height,
+        };
+        let used_share = worker.used_slot_count * MAX_SLOT_COUNT / worker.core_count;
+        Some((wait_ms, used_share, !answer_rank, worker.last_lease_height))
+    }
+
+    pub fn derive_rank_rows(&self, id: WorkerId, worker: &Worker, state: &WorkerState) -> Vec<Row> {
+        let Some(rank) = self.compute_worker_rank(worker, state) else { return Vec::new() };
+        let groups = state.list_groups(worker).into_iter();
+        groups.map(|group| encode_row::<RankedWorkers>(&(group, rank, id), &())).collect()
+    }
+
+    /// Returns the queue entry of the run at `run_index`, if it awaits a worker (S1).
+    pub fn derive_queue_row(
+        &self,
+        (id, record, state): (JobId, &Job, &JobState),
+        schedule: &Schedule,
+        run_index: usize,
+    ) -> Option<Row> {
+        let run = &state.runs[run_index];
+        let has_failed_lease = match run.pool {
+            Pool::Executors => schedule.failed_lease_count > 0,
+            Pool::Watchers(_) => schedule.count_late_leases(run_index) > 0,
+        };
+        let class = if record.settlement.is_some() {
+            QueueClass::Settled
+        } else if schedule.is_unserved && run.pool == Pool::Executors {
+            QueueClass::Unserved
+        } else if has_failed_lease || record.first_challenge_height.is_some() {
+            QueueClass::Delayed
+        } else {
+            QueueClass::Ordinary
+        };
+        // In whole blocks, jobs of similar length keep the order of their indexes, so the jobs of
+        // one block share pages of the state tree (journal/linear-cost.md).
+        let run_blocks = schedule.run_ms.div_ceil(self.rules.block_interval_ms);
+        let rank = (class as u8, id.batch, !u32::try_from(run_blocks).unwrap_or(u32::MAX));
+        let key = ((run.pool, schedule.owner), rank, id.index);
+        state.is_in_queue(schedule, run_index).then(|| encode_row::<JobQueues>(&key, &()))
+    }
+
+    /// Applies a change of a job's leases and queue entries to its workers and shares.
+    pub fn move_loads(&mut self, old: Option<&JobState>, new: &JobState) -> Result<()> {
+        let schedule = new.get_schedule();
+        let old = old.and_then(|old| Some((old, old.schedule.0.as_ref()?)));
+        let old_slots = old.map_or(Vec::new(), |(old, schedule)| old.list_slots(schedule));
+        let new_slots = new.list_slots(schedule);
+        for &slot in new_slots.iter().filter(|slot| !old_slots.contains(slot)) {
+            self.move_slot_load(new, slot, u64::wrapping_add)?;
+        }
+        for &slot in old_slots.iter().filter(|slot| !new_slots.contains(slot)) {
+            self.move_slot_load(new, slot, u64::wrapping_sub)?;
+        }
+        for (index, run) in new.runs.iter().enumerate() {
+            let was_in_queue = old.is_some_and(|(old, schedule)| {
+                old.is_in_queue(schedule, index)
+                    && schedule.count_late_leases(index)
+                        == new.get_schedule().count_late_leases(index)
+            });
+            if !was_in_queue && new.is_in_queue(schedule, index) {
+                self.changed_shares.insert((run.pool, schedule.owner));
+            }
+        }
+        Ok(())
+    }
+
+    /// `operation` adds the load of one lease of `job` or subtracts it.
+    fn move_slot_load(
+        &mut self,
+        job: &JobState,
+        (run_index, worker): (usize, WorkerId),
+        operation: fn(u64, u64) -> u64,
+    ) -> Result<()> {
+        let (schedule, height) = (job.get_schedule(), self.height);
+        self.update_worker_state(worker, |worker, state| {
+            let used_slot_count = operation(worker.used_slot_count.into(), 1) as u32;
+            if used_slot_count > worker.used_slot_count {
+                worker.last_lease_height = height;
+            }
+            worker.used_slot_count = used_slot_count;
+            worker.backlog_steps = operation(worker.backlog_steps, job.terms.run_steps);
+            state.backlog_ms = operation(state.backlog_ms, schedule.run_ms);
+        })?;
+        let load_ms = schedule.run_ms.clamp(*LEASE_LOAD_MS.start(), *LEASE_LOAD_MS.end());
+        self.update_share((job.runs[run_index].pool, schedule.owner), |share| {
+            share.load_ms = operation(share.load_ms, load_ms)
+        })
+    }
+
+    pub fn update_share(&mut self, id: ShareId, update: impl FnOnce(&mut Share)) -> Result<()> {
+        let old = self.get_row::<Shares>(&id)?.unwrap_or_default();
+        let mut share = old.clone();
+        update(&mut share);
+        if share != old {
+            self.set_row::<Shares>(&id, (share != Share::default()).then_some(&share));
+        }
+        Ok(())
+    }
+
+    /// Lists the share `id` under the group that serves many owners, and returns the group through
+    /// which it is scheduled.
+    pub fn register_waiting_share(&mut self, (pool, owner): ShareId) -> Result<WorkerGroup> {
+        let (shared_group, group) = match pool {
+            Pool::Executors => {
+                (WorkerGroup::DefaultExecutors, WorkerGroup::ListingExecutors(owner))
+            }
+            Pool::Watchers(verifier) => {
+                (WorkerGroup::Watchers(verifier), WorkerGroup::Watchers(verifier))
+            }
+        };
+        if pool != Pool::Executors || self.is_default_owner(&owner)? {
+            self.ensure_row::<WaitingOwners>(&(shared_group, owner), &())?;
+        }
+        Ok(group)
+    }
+
+    /// Returns the groups that gained a job or a free slot since the last call.
+    pub fn take_changed_groups(&mut self) -> Result<BTreeSet<WorkerGroup>> {
+        for id in std::mem::take(&mut self.changed_shares) {
+            let group = self.register_waiting_share(id)?;
+            self.changed_groups.insert(group);
+        }
+        Ok(std::mem::take(&mut self.changed_groups))
+    }
+
+    /// Saves the groups that gained a job or a free slot, for the next scheduling.
+    pub fn queue_changed_groups(&mut self) -> Result<()> {
+        for group in self.take_changed_groups()? {
+            self.put_row::<PendingGroups>(&(self.height, group), &());
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::queue_changed_groups`], under either version.
+    pub fn queue_changed_pools(&mut self) -> Result<()> {
+        self.queue_changed_groups()?;
+        self.queue_changed_v3_pools()
+    }
+}

@@ -1,0 +1,349 @@
+//! Assigns queued jobs to workers at the end of a block (S1, S2, S5, S6).
+//!
+//! The share with the least load gets the next lease, for its first job, on the first worker that
+//! can take it. Only shares that gained a job, or whose workers gained a slot, are visited.
+
+use super::Pool;
+use super::index::{ShareId, WorkerGroup, WorkerRank};
+use crate::job::JobEntry;
+use crate::ledger::{Ledger, Result, get_key_range};
+use crate::schema::{JobQueues, PendingGroups, RankedWorkers, Shares, WaitingOwners, WorkerStates};
+use gerdt_types::tables::{AccountClaims, Accounts, DefaultOwners, Table, Workers};
+use gerdt_types::{
+    AccountId, Amount, JobId, KeyRange, StateRead, TableRead, TableRow, Worker, WorkerId,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The jobs that are visited in one block.
+const JOB_BUDGET: usize = 8192;
+/// The workers that are passed over in one block, after which each job tries only its first.
+const SKIP_BUDGET: usize = 16_384;
+/// More than the transactions of one block can change, so that they cannot build a backlog.
+const GROUP_BUDGET: usize = 1 << 16;
+/// Workers that are tried for a job before it goes to an account that has already failed it.
+const MAX_CANDIDATE_COUNT: usize = 8;
+/// How often a share is visited while the funds of its executors are locked.
+const FUNDS_RETRY_BLOCKS: u64 = 4;
+
+/// A position in a share's queue and in the ranks of its workers. A lease only removes a job and
+/// moves a worker back, so neither passes the same deleted rows twice.
+struct ShareCursor {
+    jobs: KeyRange,
+    /// The batch that `workers` refers to. A worker is fit for all of a batch's jobs or for none.
+    batch: Option<u32>,
+    workers: WorkerCursor,
+}
+
+#[derive(Clone, Default)]
+struct WorkerCursor {
+    /// One range for each group that serves the share.
+    ranges: Vec<KeyRange>,
+    /// The largest funds, bonded ones included, of the fit executors that could not pay a bond.
+    max_funds: Option<Amount>,
+}
+
+/// The worker that a job gets.
+enum Match {
+    Found {
+        worker: WorkerId,
+        account: AccountId,
+        wait_ms: u64,
+    },
+    /// The share waits until a worker has a free slot.
+    Busy,
+    /// The share waits for this number of blocks.
+    Retry(u64),
+    /// The job waits, but the next one may find a worker.
+    Excluded,
+    /// There are executors for its batch, but none will ever take this job.
+    Unserved,
+    /// No worker is fit for its batch.
+    Absent,
+}
+
+/// The scheduling of one block.
+struct Matching<'l, 'a> {
+    ledger: &'l mut Ledger<'a>,
+    skipped_count: usize,
+}
+
+impl Ledger<'_> {
+    pub fn is_default_owner(&self, owner: &AccountId) -> Result<bool> {
+        Ok(self.genesis.is_default_owner(owner, self.get_row::<DefaultOwners>(owner)?))
+    }
+
+    pub fn schedule_pools(&mut self) -> Result<()> {
+        if self.protocol_version < 4 {
+            return self.schedule_v3_pools();
+        }
+        let mut cursors = BTreeMap::new();
+        let mut order = BTreeSet::new();
+        for id in self.take_changed_shares()? {
+            let jobs = JobQueues::get_prefix_range(&id);
+            cursors.insert(id, ShareCursor { jobs, batch: None, workers: WorkerCursor::default() });
+            order.insert((self.get_share_load(id)?, id));
+        }
+        let mut matching = Matching { ledger: self, skipped_count: 0 };
+        for _ in 0..JOB_BUDGET {
+            let Some((_, id)) = order.pop_first() else { break };
+            let cursor = cursors.get_mut(&id).expect("every ordered share has a cursor");
+            if matching.visit_next_job(id, cursor)? {
+                order.insert((matching.ledger.get_share_load(id)?, id));
+            }
+        }
+        // A lease frees no slot, and a job that was moved back has been visited.
+        self.changed_groups.clear();
+        order.into_iter().try_for_each(|(_, id)| self.retry_share(id, 1))
+    }
+
+    fn get_share_load(&self, id: ShareId) -> Result<u64> {
+        Ok(self.get_row::<Shares>(&id)?.map_or(0, |share| share.load_ms))
+    }
+
+    fn retry_share(&mut self, id: ShareId, delay_blocks: u64) -> Result<()> {
+        let group = self.register_waiting_share(id)?;
+        self.put_row::<PendingGroups>(&(self.height + delay_blocks, group), &());
+        Ok(())
+    }
+
+    fn take_changed_shares(&mut self) -> Result<BTreeSet<ShareId>> {
+        let mut groups = self.take_changed_groups()?;
+        let range = get_key_range::<PendingGroups>(&(), &(self.height + 1));
+        let rows = self.state.scan_bytes(&range, GROUP_BUDGET)?;
+        for row in &rows {
+            groups.insert(PendingGroups::decode_row(row)?.0.1);
+        }
+        self.delete_rows(rows);
+        let mut shares = BTreeSet::new();
+        for group in groups {
+            let pool = match group {
+                WorkerGroup::ListingExecutors(owner) => {
+                    shares.insert((Pool::Executors, owner));
+                    continue;
+                }
+                WorkerGroup::DefaultExecutors => Pool::Executors,
+                WorkerGroup::Watchers(verifier) => Pool::Watchers(verifier),
+            };
+            let owners = self.state.scan_rows::<WaitingOwners>(&group, GROUP_BUDGET)?;
+            shares.extend(owners.into_iter().map(|((_, owner), ())| (pool, owner)));
+        }
+        Ok(shares)
+    }
+
+    /// Returns the first row of `range`, and starts `range` there.
+    fn peek_row<T: Table>(&self, range: &mut KeyRange) -> Result<Option<TableRow<T>>> {
+        let Some(row) = self.state.scan_bytes(range, 1)?.pop() else { return Ok(None) };
+        let decoded = T::decode_row(&row)?;
+        range.start = row.0;
+        Ok(Some(decoded))
+    }
+}
+
+/// Moves the start of `range` past the key at which it starts.
+fn skip_first_key(range: &mut KeyRange) {
+    range.start.push(0);
+}
+
+impl Matching<'_, '_> {
+    /// Leases or passes the next job of the share `id`. Returns whether the share continues.
+    fn visit_next_job(&mut self, id: ShareId, cursor: &mut ShareCursor) -> Result<bool> {
+        let Some(((_, (_, batch, _), index), ())) =
+            self.ledger.peek_row::<JobQueues>(&mut cursor.jobs)?
+        else {
+            if cursor.batch.is_none() {
+                self.forget_empty_share(id)?;
+            }
+            return Ok(false);
+        };
+        skip_first_key(&mut cursor.jobs);
+        if cursor.batch.replace(batch) != Some(batch) {
+            cursor.workers = self.create_worker_cursor(id)?;
+        }
+        let job = self.ledger.load_job(JobId { batch, index })?;
+        let run_index = job.state.runs.iter().position(|run| run.pool == id.0);
+        let run_index = run_index.expect("a queue entry is derived from a run");
+        let result = self.find_worker(&job, run_index, &mut cursor.workers)?;
+        if !matches!(result, Match::Absent) {
+            self.ledger.update_share(id, |share| share.unserved_height = None)?;
+        }
+        match result {
+            Match::Found { worker, account, wait_ms } => {
+                self.ledger.start_lease(job, run_index, (worker, account), wait_ms).map(|()| true)
+            }
+            Match::Busy => Ok(false),
+            Match::Retry(delay_blocks) => self.ledger.retry_share(id, delay_blocks).map(|()| false),
+            Match::Excluded => Ok(true),
+            Match::Unserved => self.mark_unserved(job),
+            Match::Absent if id.0 == Pool::Executors && self.has_waited_for_executors(id)? => {
+                self.mark_unserved(job)
+            }
+            Match::Absent => Ok(false),
+        }
+    }
+
+    fn forget_empty_share(&mut self, id @ (pool, owner): ShareId) -> Result<()> {
+        let group = match pool {
+            Pool::Executors => WorkerGroup::DefaultExecutors,
+            Pool::Watchers(verifier) => WorkerGroup::Watchers(verifier),
+        };
+        if self.ledger.has_row::<WaitingOwners>(&(group, owner))? {
+            self.ledger.delete_row::<WaitingOwners>(&(group, owner));
+        }
+        self.ledger.update_share(id, |share| share.unserved_height = None)
+    }
+
+    fn create_worker_cursor(&self, (pool, owner): ShareId) -> Result<WorkerCursor> {
+        let groups = match pool {
+            Pool::Watchers(verifier) => vec![WorkerGroup::Watchers(verifier)],
+            Pool::Executors if self.ledger.is_default_owner(&owner)? => {
+                vec![WorkerGroup::ListingExecutors(owner), WorkerGroup::DefaultExecutors]
+            }
+            Pool::Executors => vec![WorkerGroup::ListingExecutors(owner)],
+        };
+        let ranges = groups.iter().map(RankedWorkers::get_prefix_range).collect();
+        Ok(WorkerCursor { ranges, max_funds: None })
+    }
+
+    /// Returns whether the share `id` has had no executor for long enough that none is restarting.
+    fn has_waited_for_executors(&mut self, id: ShareId) -> Result<bool> {
+        let (mut start_height, ledger) = (self.ledger.height, &mut *self.ledger);
+        ledger.update_share(id, |share| {
+            start_height = *share.unserved_height.get_or_insert(start_height)
+        })?;
+        let end_height = start_height + ledger.get_base_late_blocks();
+        if ledger.height < end_height {
+            ledger.retry_share(id, end_height - ledger.height)?;
+        }
+        Ok(ledger.height >= end_height)
+    }
+
+    /// Lets the verifier claim `job` first, and moves it behind the share's other jobs (S5).
+    /// Returns false if it was there already, like all that follow.
+    fn mark_unserved(&mut self, mut job: JobEntry) -> Result<bool> {
+        if std::mem::replace(&mut job.state.get_schedule_mut().is_unserved, true) {
+            return Ok(false);
+        }
+        self.ledger.open_claims(&mut job);
+        self.ledger.save_job(job).map(|()| true)
+    }
+
+    /// Returns the first worker of `cursor` with the index of its range.
+    fn peek_worker(
+        &self,
+        cursor: &mut WorkerCursor,
+    ) -> Result<Option<(WorkerRank, WorkerId, usize)>> {
+        let mut first = None;
+        for (index, range) in cursor.ranges.iter_mut().enumerate() {
+            if let Some(((_, rank, id), ())) = self.ledger.peek_row::<RankedWorkers>(range)? {
+                first = Some(first.unwrap_or((rank, id, index)).min((rank, id, index)));
+            }
+        }
+        Ok(first)
+    }
+
+    /// Finds the worker for a run of `job`. It advances `cursor` past the workers that the batch's
+    /// next jobs need not try.
+    fn find_worker(
+        &mut self,
+        job: &JobEntry,
+        run_index: usize,
+        cursor: &mut WorkerCursor,
+    ) -> Result<Match> {
+        let (bond, run_ms) = (job.state.terms.bond, job.state.get_schedule().run_ms);
+        let prefetch_ms = self.ledger.rules.compute_prefetch_ms();
+        // From the first worker that only this job excludes, the search continues on a copy.
+        let mut own_cursor = None;
+        let (mut fallback, mut fallback_count) = (None, 0);
+        loop {
+            let has_exclusion = own_cursor.is_some();
+            let position = own_cursor.as_mut().unwrap_or(&mut *cursor);
+            let Some(((wait_ms, ..), id, range_index)) = self.peek_worker(position)? else {
+                return Ok(fallback.unwrap_or(match position.max_funds {
+                    Some(funds) if funds >= bond => Match::Retry(FUNDS_RETRY_BLOCKS),
+                    None if !has_exclusion => Match::Absent,
+                    _ if run_index == 0 => Match::Unserved,
+                    _ => Match::Excluded,
+                }));
+            };
+            let worker = self.ledger.get_existing_row::<Workers>(&id)?;
+            let found = Match::Found { worker: id, account: worker.account, wait_ms };
+            if !self.is_fit_for_batch(job, run_index, id, &worker)? {
+            } else if self.is_excluded(job, run_index, id, &worker)? {
+                own_cursor.get_or_insert_with(|| cursor.clone());
+            } else if wait_ms > prefetch_ms {
+                return Ok(fallback.unwrap_or(if has_exclusion {
+                    Match::Excluded
+                } else {
+                    Match::Busy
+                }));
+            } else if let Some(funds) = self.find_missing_bond(job, run_index, &worker)? {
+                position.max_funds = position.max_funds.max(Some(funds));
+            } else if wait_ms > 0
+                && run_ms > prefetch_ms
+                && worker.last_lease_height == self.ledger.height
+            {
+                // A worker starts the longest of one block's leases first, which would make the
+                // others late.
+                return Ok(fallback.unwrap_or(Match::Retry(1)));
+            } else if run_index > 0 || job.find_lease(worker.account).is_none() {
+                return Ok(found);
+            } else {
+                fallback_count += 1;
+                let first = fallback.unwrap_or(found);
+                if fallback_count == MAX_CANDIDATE_COUNT {
+                    return Ok(first);
+                }
+                fallback = Some(first);
+                own_cursor.get_or_insert_with(|| cursor.clone());
+            }
+            self.skipped_count += 1;
+            if self.skipped_count > SKIP_BUDGET {
+                return Ok(fallback.unwrap_or(Match::Retry(1)));
+            }
+            skip_first_key(&mut own_cursor.as_mut().unwrap_or(&mut *cursor).ranges[range_index]);
+        }
+    }
+
+    /// A verifier's own executors would count as both parties (S1).
+    fn is_fit_for_batch(
+        &self,
+        job: &JobEntry,
+        run_index: usize,
+        id: WorkerId,
+        worker: &Worker,
+    ) -> Result<bool> {
+        let machine_version = self.ledger.get_existing_row::<WorkerStates>(&id)?.machine_version;
+        Ok(machine_version >= job.state.get_schedule().machine_version
+            && !(run_index == 0 && job.state.is_verifier(worker.account)))
+    }
+
+    /// Returns whether `worker` holds a late lease of `job`, or cannot claim it again (C4).
+    fn is_excluded(
+        &self,
+        job: &JobEntry,
+        run_index: usize,
+        id: WorkerId,
+        worker: &Worker,
+    ) -> Result<bool> {
+        let late_leases = &job.state.get_schedule().late_leases;
+        Ok(late_leases.iter().any(|late| late.lease.worker == id)
+            || (run_index == 0
+                && job.record.claim_count > 0
+                && self.ledger.has_row::<AccountClaims>(&(job.id, worker.account))?))
+    }
+
+    /// Returns the funds, bonded ones included, of an executor whose balance is below the bond.
+    fn find_missing_bond(
+        &self,
+        job: &JobEntry,
+        run_index: usize,
+        worker: &Worker,
+    ) -> Result<Option<Amount>> {
+        if run_index > 0 {
+            return Ok(None);
+        }
+        let account = self.ledger.get_row::<Accounts>(&worker.account)?.unwrap_or_default();
+        let funds = account.balance + account.bonded - worker.deposit;
+        Ok((account.balance < job.state.terms.bond).then_some(funds))
+    }
+}

@@ -1,0 +1,7 @@
+//! What only protocol version 3 needs: its rules that version 4 replaced, and the migration of its
+//! rows. They must compute the states of release 0.3.0, so they never change.
+
+mod rebalancing;
+pub mod scheduler;
+mod scheduler_migration;
+pub mod terms;

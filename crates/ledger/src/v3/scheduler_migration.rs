@@ -1,0 +1,102 @@
+//! Moves workers, queues and leases from the scheduler of version 3 to that of version 4.
+
+use super::scheduler::{AvailableWorkers, PoolOrder, QueuedJobs, QueuedPools};
+use crate::job::JobEntry;
+use crate::ledger::{Ledger, Result};
+use crate::scheduler::RunStage;
+use crate::scheduler::index::WorkerState;
+use crate::schema::{JobStates, WorkerStates};
+use gerdt_types::tables::{ActiveParameters, Batches, DefaultOwners, Table, Workers};
+use gerdt_types::{JobId, Parameters, Role, StateRead, TableRead, Worker};
+
+/// The job states that are held in memory at a time.
+const PAGE_ROW_COUNT: usize = 4096;
+
+impl Ledger<'_> {
+    pub fn migrate_scheduler(&mut self) -> Result<()> {
+        for range in [
+            QueuedJobs::get_prefix_range(&()),
+            AvailableWorkers::get_prefix_range(&()),
+            QueuedPools::get_prefix_range(&()),
+            PoolOrder::get_prefix_range(&()),
+        ] {
+            self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+        }
+        self.changed_pools.clear();
+        // Executors keep serving the owners that they have served.
+        for (_, batch) in self.state.scan_rows::<Batches>(&(), usize::MAX)? {
+            self.put_row::<DefaultOwners>(&batch.owner, &true);
+        }
+        let watcher_core_count = self.migrate_workers()?;
+        // A lower number than the chain has would lengthen every night until validators change it.
+        self.rules.watch_cores = watcher_core_count.max(Parameters::default().watch_cores);
+        self.put_row::<ActiveParameters>(&(), &(0, self.rules));
+
+        let mut range = JobStates::get_prefix_range(&());
+        loop {
+            let rows = self.state.scan_bytes(&range, PAGE_ROW_COUNT)?;
+            let Some((last_key, _)) = rows.last() else { return self.queue_changed_pools() };
+            range.start = [last_key.as_slice(), &[0]].concat();
+            for row in &rows {
+                let (id, state) = JobStates::decode_row(row)?;
+                // The other jobs are settled, and get their schedule if they are loaded again.
+                if state.has_open_run()
+                    || !self.get_existing_row::<gerdt_types::tables::Jobs>(&id)?.has_ended()
+                {
+                    self.migrate_job(id)?;
+                }
+            }
+        }
+    }
+
+    /// Empties every worker's slots, which the migration of its jobs fills again. Returns the cores
+    /// of all watchers.
+    fn migrate_workers(&mut self) -> Result<u64> {
+        let mut watcher_core_count = 0;
+        for (id, old) in self.state.scan_rows::<Workers>(&(), usize::MAX)? {
+            let worker = Worker { used_slot_count: 0, backlog_steps: 0, ..old };
+            let state = WorkerState { machine_version: 1, ..WorkerState::default() };
+            self.put_row::<Workers>(&id, &worker);
+            self.put_row::<WorkerStates>(&id, &state);
+            self.replace_rows(Vec::new(), self.derive_rank_rows(id, &worker, &state));
+            if worker.role == Role::Watcher && !worker.is_suspended {
+                watcher_core_count += u64::from(worker.core_count);
+            }
+        }
+        Ok(watcher_core_count)
+    }
+
+    /// A lease becomes late when it would have expired, and locks no bond.
+    fn migrate_job(&mut self, id: JobId) -> Result<()> {
+        let mut job = self.load_job(id)?;
+        if !job.record.has_ended() {
+            let schedule = job.state.get_schedule();
+            self.add_outstanding_work(schedule.owner, schedule.run_ms as i64)?;
+            if job.state.leader.is_none() {
+                job.extend_window(self.height + job.state.terms.window_blocks);
+            }
+            self.separate_executor_from_verifiers(&mut job)?;
+        }
+        self.save_job(job)
+    }
+
+    /// Version 3 leased jobs to their verifiers' executors, whose claim counted as both parties'.
+    fn separate_executor_from_verifiers(&mut self, job: &mut JobEntry) -> Result<()> {
+        let Some(lease) = job.record.lease.filter(|lease| job.state.is_verifier(lease.account))
+        else {
+            return Ok(());
+        };
+        match job.state.runs[0].claim {
+            Some(index) => {
+                let is_self_verified = self.get_claim(job.id, index)?.worker == lease.worker;
+                job.state.get_schedule_mut().is_self_verified = is_self_verified;
+            }
+            None => {
+                // The lease never counted towards the worker's slots under version 4.
+                job.record.lease = None;
+                job.state.runs[0].stage = RunStage::Idle;
+            }
+        }
+        Ok(())
+    }
+}
