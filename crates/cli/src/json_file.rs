@@ -3,12 +3,14 @@
 use crate::commands::batch::add_path_context;
 use anyhow::{Result, ensure};
 use gerdt_client::files::get_parent_directory;
+use gerdt_client::files::{MAX_JSON_BYTES, read_file};
 use gerdt_store::DiskFile;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, io::Write, path::Path};
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    add_path_context(path, || Ok(serde_json::from_slice(&fs::read(path)?)?))
+    let bytes = read_file(path, MAX_JSON_BYTES)?;
+    add_path_context(path, || Ok(serde_json::from_slice(&bytes)?))
 }
 
 /// Creates `path`. It accepts an existing file only if that has the same content.
@@ -18,7 +20,8 @@ pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
         if path.is_file() {
             // The page cache may hold content whose sync failed in an earlier attempt.
             fs::File::open(path)?.sync_and_evict()?;
-            ensure!(fs::read(path)? == text.as_bytes(), "the file exists with other content");
+            let is_equal = read_file(path, MAX_JSON_BYTES)? == text.as_bytes();
+            ensure!(is_equal, "the file exists with other content");
         } else {
             let mut file = fs::File::create_new(path)?;
             file.write_all(text.as_bytes())?;

@@ -6,8 +6,10 @@ mod context;
 mod currency;
 mod heap;
 mod json_file;
+mod log_writer;
 mod metrics_server;
 mod output;
+mod process;
 mod progress;
 
 use clap::Parser;
@@ -35,6 +37,7 @@ fn main() -> ExitCode {
             std::process::exit(1)
         });
     }
+    process::raise_descriptor_limit();
     output::initialize_logging(context.json);
     match command.run(&context) {
         Ok(()) => ExitCode::SUCCESS,

@@ -2,9 +2,11 @@
 
 use anyhow::{Context, Result};
 use axum::{Router, routing::get};
-use gerdt_validator::{METRICS_PATH, Metrics};
-use std::net::SocketAddr;
+use gerdt_validator::{METRICS_PATH, Metrics, serve_connections};
+use std::{net::SocketAddr, num::NonZeroUsize};
 use tokio::{net::TcpListener, sync::watch};
+
+const MAX_CONNECTION_COUNT: usize = 32;
 
 /// Serves the latest published metrics, so that a scrape never causes a read of the ledger.
 pub struct MetricsServer {
@@ -21,7 +23,7 @@ impl MetricsServer {
         let (sender, receiver) = watch::channel(Metrics::default());
         let router = Router::new()
             .route(METRICS_PATH, get(async move || receiver.borrow().create_response()));
-        tokio::spawn(axum::serve(listener, router).into_future());
+        tokio::spawn(serve_connections(listener, router, MAX_CONNECTION_COUNT, NonZeroUsize::MIN));
         Ok(Self { url, sender })
     }
 

@@ -1,5 +1,6 @@
 //! Standard output, standard error and logging.
 
+use crate::log_writer::{LogWriter, MAX_MESSAGE_BYTES};
 use anyhow::{Context, Result};
 use std::{
     fmt::Display,
@@ -12,7 +13,7 @@ const DEFAULT_LOG_FILTER: &str = "error,gerdt=info";
 /// Sends logs to stderr, filtered by `RUST_LOG`.
 pub fn initialize_logging(is_json: bool) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| LogWriter);
     match is_json {
         true => builder.json().init(),
         false => builder.with_ansi(io::stderr().is_terminal()).init(),
@@ -30,6 +31,8 @@ pub fn write_stdout(write_data: impl FnOnce(&mut dyn Write) -> io::Result<()>) -
 
 /// Prints a line on stderr. Unlike `eprintln!`, it does not panic when stderr is closed.
 pub fn print_message(message: impl Display) {
+    // Room for the log tail of a devnet node, which an error may include.
+    let message = gerdt_types::abbreviate_text(&message.to_string(), 4 * MAX_MESSAGE_BYTES);
     let _ = writeln!(io::stderr(), "{message}");
 }
 

@@ -16,6 +16,11 @@ use tempfile::{NamedTempFile, PersistError};
 const SECRET_PREFIX: &str = "gerdt-secret-v1:";
 const CONSENSUS_SECRET_PREFIX: &str = "gerdt-consensus-secret-v1:";
 
+/// The limit on a genesis, or another JSON file that operators exchange: about 700,000 balances.
+pub const MAX_JSON_BYTES: u64 = 64 << 20;
+/// The limit on a configuration or key file.
+const MAX_CONFIG_BYTES: u64 = 1 << 20;
+
 /// A file could not be read, parsed or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{}: {reason}", path.display())]
@@ -38,7 +43,7 @@ pub trait ConfigFile: DeserializeOwned {
 
 /// Loads a TOML configuration. Relative paths in it start at the directory of `path`.
 pub fn load_config<T: ConfigFile>(path: &Path) -> Result<T, FileError> {
-    let text = read_text(path)?;
+    let text = read_text(path, MAX_CONFIG_BYTES)?;
     // The library's message quotes the line, which is a secret if `path` is a key file.
     let mut config: T = toml::from_str(&text).map_err(|error| {
         let prefix = text.bytes().take(error.span().map_or(0, |span| span.start));
@@ -68,7 +73,7 @@ pub fn load_genesis(path: &Path) -> Result<Genesis, FileError> {
         currency: String,
     }
 
-    let text = read_text(path)?;
+    let text = read_text(path, MAX_JSON_BYTES)?;
     let Header { protocol_version, currency } =
         serde_json::from_str(&text).map_err(|error| FileError::new(path, error))?;
     validate_protocol_version(protocol_version).map_err(|error| FileError::new(path, error))?;
@@ -110,7 +115,7 @@ pub fn write_consensus_key(path: &Path, key: &ConsensusKey) -> Result<(), FileEr
 
 /// Reads a secret written by [`write_secret`]. Errors never quote the file's content.
 fn read_secret(path: &Path, prefix: &str) -> Result<[u8; 32], FileError> {
-    let text = read_text(path)?;
+    let text = read_text(path, MAX_CONFIG_BYTES)?;
     let digits = text.trim().strip_prefix(prefix);
     digits.and_then(|digits| hex::FromHex::from_hex(digits).ok()).ok_or_else(|| {
         FileError::new(path, format!("expected {prefix:?} and 64 hexadecimal digits"))
@@ -186,8 +191,23 @@ pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn read_text(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|error| FileError::new(path, error))
+/// Reads the file at `path`. A regular file above `max_bytes` is refused without reading it.
+pub fn read_file(path: &Path, max_bytes: u64) -> Result<Vec<u8>, FileError> {
+    let read_bytes = || {
+        let (file, mut bytes) = (File::open(path)?, Vec::new());
+        if file.metadata()?.len() > max_bytes
+            || file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64 > max_bytes
+        {
+            return Err(io::Error::other(format!("it exceeds the limit of {max_bytes} bytes")));
+        }
+        Ok(bytes)
+    };
+    read_bytes().map_err(|error: io::Error| FileError::new(path, error))
+}
+
+/// Like [`read_file`], for UTF-8 text.
+pub fn read_text(path: &Path, max_bytes: u64) -> Result<String, FileError> {
+    String::from_utf8(read_file(path, max_bytes)?).map_err(|error| FileError::new(path, error))
 }
 
 #[cfg(test)]

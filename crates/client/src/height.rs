@@ -3,10 +3,16 @@
 use crate::files::{FileError, get_parent_directory};
 use gerdt_types::{ChainId, Height};
 use parking_lot::Mutex;
-use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs::File,
+    io::{self, Read, Seek},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+};
 
 /// Versions the height file, whose one line is `FORMAT_TAG chain_id height set_index`.
 const FORMAT_TAG: &str = "gerdt-height-v2";
+const MAX_FILE_BYTES: u64 = 512;
 
 /// How far a reply shows the chain to have advanced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,12 +34,16 @@ impl ChainPosition {
 
 pub(crate) struct HeightFloor {
     position: Mutex<ChainPosition>,
-    file: Option<HeightFile>,
+    /// It stays open, so that a later lack of descriptors cannot stop the client.
+    file: Option<(HeightFile, File)>,
 }
 
 impl HeightFloor {
     pub fn open(file: Option<HeightFile>) -> Result<Self, FileError> {
-        let position = file.as_ref().map(|file| file.merge_position(ChainPosition::default()));
+        let file = file.map(HeightFile::open_handle).transpose()?;
+        let position = file
+            .as_ref()
+            .map(|(file, handle)| file.merge_position(handle, ChainPosition::default()));
         Ok(Self { position: position.transpose()?.unwrap_or_default().into(), file })
     }
 
@@ -46,8 +56,8 @@ impl HeightFloor {
         let mut current = self.position.lock();
         let position = current.merge_with(position);
         if position != *current {
-            if let Some(file) = &self.file {
-                file.merge_position(position)?;
+            if let Some((file, handle)) = &self.file {
+                file.merge_position(handle, position)?;
             }
             *current = position;
         }
@@ -63,15 +73,24 @@ pub(crate) struct HeightFile {
 }
 
 impl HeightFile {
+    fn open_handle(self) -> Result<(Self, File), FileError> {
+        let result =
+            File::options().read(true).write(true).create(true).truncate(false).open(&self.path);
+        result.map_err(|error| FileError::new(&self.path, error)).map(|handle| (self, handle))
+    }
+
     /// Stores and returns the maximum of `position` and the stored position.
-    fn merge_position(&self, position: ChainPosition) -> Result<ChainPosition, FileError> {
+    fn merge_position(
+        &self,
+        mut file: &File,
+        position: ChainPosition,
+    ) -> Result<ChainPosition, FileError> {
         let Self { path, chain_id, syncs_writes } = self;
-        let update_file = || -> io::Result<_> {
-            let file =
-                File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let mut update_file = || -> io::Result<_> {
             file.lock()?;
-            let stored =
-                parse_position(&io::read_to_string(&file)?, chain_id).ok_or_else(|| {
+            file.rewind()?;
+            let stored = parse_position(&io::read_to_string(file.take(MAX_FILE_BYTES))?, chain_id)
+                .ok_or_else(|| {
                     io::Error::other(format!(
                         "not a {FORMAT_TAG} file; delete it or set height_file"
                     ))
@@ -92,7 +111,8 @@ impl HeightFile {
             }
             Ok(merged)
         };
-        update_file().map_err(|error| FileError::new(path, error))
+        let result = update_file();
+        file.unlock().and(result).map_err(|error| FileError::new(path, error))
     }
 }
 

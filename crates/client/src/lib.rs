@@ -31,7 +31,7 @@ pub use config::ClientConfig;
 pub use error::{ClientError, ReplyError};
 pub use evidence::{
     BatchEvidence, EvidenceError, EvidenceSummary, ModelMismatch, ModelSummary, RunSummary,
-    verify_evidence,
+    read_bundle, verify_evidence,
 };
 pub use payment::{DecisionSummary, Payment, PaymentExport, PaymentState, RecordedRun};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
@@ -39,6 +39,7 @@ pub use send::{Delivery, split_by_size};
 pub use start_state::OfferHistory;
 pub use status::{NetworkStatus, ValidatorHealth};
 pub use storage::*;
+pub use transport::{InvalidRpcUrl, parse_rpc_url};
 pub use write::{Signer, UnknownCause, WriteError, WriteOutcome};
 
 use gerdt_types::{AmountFormat, ChainId, Genesis, Height};

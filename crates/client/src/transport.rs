@@ -8,13 +8,18 @@ use gerdt_types::{
 };
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use rustix::process::{Resource, getrlimit};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use tokio::sync::Semaphore;
 
 /// Closes the connections left by a fan-out, so that an idle client holds only one.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Result uploads, and idle connections, each get this share of the open file limit.
+const DESCRIPTOR_SHARE_DIVISOR: u64 = 4;
+const MAX_CONNECTION_COUNT: u64 = 8192;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 64 << 10;
 const MAX_ERROR_MESSAGE_CHARS: usize = 300;
@@ -24,6 +29,8 @@ pub(crate) type RpcUrl = Arc<str>;
 
 pub(crate) struct Transport {
     http: reqwest::Client,
+    /// Uploads grow with a worker's leases, and must leave descriptors for its claims and moves.
+    pub upload_permits: Semaphore,
     has_configured_urls: bool,
     endpoints: Mutex<Endpoints>,
 }
@@ -56,16 +63,18 @@ impl Endpoints {
 impl Transport {
     /// Uses `configured_urls`, or if there are none the URLs of the valid set `validators`.
     pub fn new(configured_urls: &[String], validators: &ValidatorSet) -> Result<Self, ClientError> {
-        let is_valid = |url: &str| reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http");
-        if let Some(url) = configured_urls.iter().find(|url| !is_valid(url)) {
-            let reason = format!("validator URL {url:?} does not have the form http://host:port");
-            return Err(ClientError::InvalidConfig(reason));
+        for url in configured_urls {
+            parse_rpc_url(url).map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
         }
+        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let connection_count =
+            (descriptor_count / DESCRIPTOR_SHARE_DIVISOR).clamp(1, MAX_CONNECTION_COUNT) as usize;
         let http = reqwest::Client::builder()
             .no_proxy()
             // A Byzantine validator must not direct requests at other hosts.
             .redirect(reqwest::redirect::Policy::none())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .pool_max_idle_per_host(connection_count.div_ceil(validators.0.len().max(1)))
             .build()
             .map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
         let has_configured_urls = !configured_urls.is_empty();
@@ -73,7 +82,8 @@ impl Transport {
             true => Endpoints::new(configured_urls),
             false => Endpoints::from_validators(validators),
         };
-        Ok(Self { http, has_configured_urls, endpoints: endpoints.into() })
+        let upload_permits = Semaphore::new(connection_count);
+        Ok(Self { http, upload_permits, has_configured_urls, endpoints: endpoints.into() })
     }
 
     /// Switches to the URLs of a new validator set, unless the URLs are configured.
@@ -168,6 +178,21 @@ impl Client {
     }
 }
 
+/// A text is not the base URL of a validator's API.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("validator URL {0:?} is not of the form http://host:port")]
+pub struct InvalidRpcUrl(String);
+
+/// Parses `text` as the requests to it will, and returns its normal form.
+pub fn parse_rpc_url(text: &str) -> Result<String, InvalidRpcUrl> {
+    // The parser would skip whitespace and supply missing slashes.
+    let is_literal = text.starts_with("http://") && !text.contains(char::is_whitespace);
+    let url = reqwest::Url::parse(text).ok().filter(|url| {
+        is_literal && url.port() != Some(0) && url.query().is_none() && url.fragment().is_none()
+    });
+    url.map(String::from).ok_or_else(|| InvalidRpcUrl(text.to_owned()))
+}
+
 fn join_url(rpc_url: &str, path: &str) -> String {
     format!("{}{path}", rpc_url.trim_end_matches('/'))
 }
@@ -195,6 +220,17 @@ async fn read_reply(
 mod tests {
     use super::*;
     use gerdt_types::{PublicKey, ValidatorInfo};
+
+    #[test]
+    fn a_url_to_which_no_request_can_be_sent_is_refused() {
+        for text in ["http://a:1", "http://[::1]:7610/", "http://a.example/proxy"] {
+            assert!(parse_rpc_url(text).is_ok(), "{text}");
+        }
+        for suffix in ["a:76010", "a:0", "a:port", "256.0.0.1:1", ":1", "a:1?x", "a:1#x", "a:1 "] {
+            assert!(parse_rpc_url(&format!("http://{suffix}")).is_err(), "{suffix}");
+        }
+        assert!(parse_rpc_url("https://a:1").is_err() && parse_rpc_url("a:1").is_err());
+    }
 
     #[test]
     fn urls_follow_the_validator_set_unless_configured() {

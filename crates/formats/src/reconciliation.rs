@@ -11,15 +11,21 @@ use crate::{
     payments::{CSV_COLUMNS, NOTICE_COLUMN},
     table::{Schema, read_table},
 };
-use gerdt_client::{BatchEvidence, Payment, files::FileError};
+use gerdt_client::{
+    BatchEvidence, Payment,
+    files::{FileError, read_text},
+};
 use jiff::civil::Date;
 use quick_xml::{Reader, escape::unescape, events::Event};
 use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    fs, io, iter,
+    io, iter,
     path::PathBuf,
 };
+
+/// Far above what an export writes for a payment, or for a file's header.
+const MAX_BYTES_PER_PAYMENT: u64 = 16 << 10;
 
 /// A payment file is not exactly one recorded run.
 #[derive(Debug, thiserror::Error)]
@@ -75,9 +81,9 @@ pub fn reconcile_payments(
 ) -> Result<Reconciliation, FileError> {
     let (mut run_ids, mut reconciliation) = (BTreeSet::new(), Reconciliation::default());
     let mut empty_runs = evidence.summary.runs.iter().filter(|run| run.payment_count == 0);
-    let mut reconcile_file = |path| {
-        let text = fs::read_to_string(path)?;
-        let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
+    let max_bytes = (evidence.payments.len() as u64 + 1) * MAX_BYTES_PER_PAYMENT;
+    let mut reconcile_file = |text: &str| {
+        let text = text.strip_prefix('\u{feff}').unwrap_or(text);
         let matcher = &mut RunMatcher::new(evidence, bank_details);
         let header = text.lines().next().map(|line| line.trim_end_matches(",notice"));
         let run_id = match header {
@@ -96,7 +102,8 @@ pub fn reconcile_payments(
         run_ids.replace(run_id).map_or(Ok(()), |run_id| Err(Mismatch::RepeatedRun(run_id)))
     };
     for path in paths {
-        reconcile_file(path).map_err(|mismatch| FileError::new(path, mismatch))?;
+        reconcile_file(&read_text(path, max_bytes)?)
+            .map_err(|mismatch| FileError::new(path, mismatch))?;
     }
     Ok(reconciliation)
 }

@@ -12,6 +12,9 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must start within this many bytes.
 const HEADER_SEARCH_BYTES: u64 = 16 << 10;
 
+/// Room for the largest input in hexadecimal, and for columns that are ignored.
+const MAX_LINE_BYTES: usize = 1 << 20;
+
 /// A CSV file was rejected. Lines and columns count from 1.
 #[derive(Debug, thiserror::Error)]
 pub enum TableError {
@@ -176,7 +179,7 @@ pub(crate) fn read_table(
     mut visit_row: impl FnMut(&TableRow) -> Result<(), TableError>,
 ) -> Result<(), TableError> {
     let input = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-    let mut input = NewlineNormalizer { input, previous_byte: 0 };
+    let mut input = NewlineNormalizer { input, previous_byte: 0, line_bytes: 0 };
     let mut prefix = Vec::new();
     input.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut prefix)?;
     let has_header = |separator: &u8| {
@@ -236,10 +239,11 @@ fn create_reader<R: Read>(input: R, separator: u8) -> csv::Reader<R> {
     ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(input)
 }
 
-/// Converts CRLF and CR to LF, the only line ending that the CSV reader counts.
+/// Converts CRLF and CR to LF, the only line ending that the CSV reader counts, and bounds each line.
 struct NewlineNormalizer<R> {
     input: R,
     previous_byte: u8,
+    line_bytes: usize,
 }
 
 impl<R: Read> Read for NewlineNormalizer<R> {
@@ -248,6 +252,12 @@ impl<R: Read> Read for NewlineNormalizer<R> {
             let (input_count, mut output_count) = (self.input.read(buffer)?, 0);
             for index in 0..input_count {
                 let byte = buffer[index];
+                self.line_bytes =
+                    if matches!(byte, b'\r' | b'\n') { 0 } else { self.line_bytes + 1 };
+                if self.line_bytes > MAX_LINE_BYTES {
+                    let reason = format!("a line exceeds the limit of {MAX_LINE_BYTES} bytes");
+                    return Err(io::Error::other(reason));
+                }
                 if (std::mem::replace(&mut self.previous_byte, byte), byte) != (b'\r', b'\n') {
                     buffer[output_count] = if byte == b'\r' { b'\n' } else { byte };
                     output_count += 1;

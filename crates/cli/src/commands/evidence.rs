@@ -1,13 +1,13 @@
 //! `gerdt evidence`. Only `export` uses the network or a configuration.
 
 use super::batch::{BatchArgument, add_path_context, print_report};
-use super::vm::{load_data_file, read_file};
+use super::vm::load_data_file;
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{
     BatchError, BatchEvidence, EvidenceSummary, ModelSummary, Payment, ReportRow, RunSummary,
-    files::{AtomicFile, load_genesis},
-    verify_evidence,
+    files::{AtomicFile, load_genesis, read_file},
+    read_bundle, verify_evidence,
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
 use gerdt_formats::{BankDetails, Reconciliation, reconcile_payments, write_csv};
@@ -16,7 +16,6 @@ use gerdt_types::{JobId, hash_program};
 use gerdt_vm::MAX_ELF_BYTES;
 use serde::Serialize;
 use std::{
-    fs,
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -141,7 +140,7 @@ impl Command {
 impl BundleArguments {
     fn load_evidence(&self) -> Result<BatchEvidence> {
         let genesis = load_genesis(&self.genesis)?;
-        add_path_context(&self.file, || Ok(verify_evidence(&fs::read(&self.file)?, &genesis)?))
+        add_path_context(&self.file, || Ok(verify_evidence(&read_bundle(&self.file)?, &genesis)?))
     }
 }
 

@@ -23,6 +23,7 @@ mod worker;
 mod worker_metrics;
 
 use crate::context::{Context, block_on, run_until_interrupted};
+use crate::process::exit_on_signal;
 use anyhow::Result;
 use gerdt_types::Role;
 
@@ -92,7 +93,22 @@ pub enum Command {
 }
 
 impl Command {
+    fn install_signal_handlers(&self) -> Result<()> {
+        match self {
+            Self::Validator(_) | Self::Monitor(_) | Self::Dashboard(_) => exit_on_signal(0),
+            // These clean up or drain first.
+            Self::Demo(_)
+            | Self::Devnet(_)
+            | Self::Bench(_)
+            | Self::Executor(_)
+            | Self::Watcher(_) => Ok(()),
+            _ if std::process::id() == 1 => exit_on_signal(1),
+            _ => Ok(()),
+        }
+    }
+
     pub fn run(self, context: &Context) -> Result<()> {
+        self.install_signal_handlers()?;
         match self {
             Self::Demo(arguments) => run_until_interrupted(arguments.run(context)),
             Self::Devnet(command) => command.run(context),

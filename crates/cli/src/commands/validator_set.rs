@@ -279,13 +279,18 @@ pub fn validate_members(validators: &ValidatorSet) -> Result<()> {
     let mut addresses = std::collections::BTreeSet::new();
     for ValidatorInfo { name, peer_address, rpc_url, .. } in &validators.0 {
         validate_name("validator name", name)?;
-        let uri = rpc_url.parse::<axum::http::Uri>();
+        let rpc_url = gerdt_client::parse_rpc_url(rpc_url)
+            .map_err(|error| anyhow::anyhow!("rpc_url of validator {name:?}: {error}"))?;
         ensure!(
-            uri.is_ok_and(|uri| uri.scheme_str() == Some("http")),
-            "validator {name:?}: rpc_url {rpc_url:?} is not of the form http://host:port"
+            peer_address.rsplit(':').next().is_none_or(|port| port.parse() != Ok(0u16)),
+            "validator {name:?}: peer_address {peer_address:?} has port 0"
         );
-        for address in [peer_address, rpc_url] {
-            ensure!(addresses.insert(address), "validator {name:?} shares {address} with another");
+        for address in [peer_address.to_lowercase(), rpc_url] {
+            ensure!(
+                !addresses.contains(&address),
+                "validator {name:?} shares {address} with another"
+            );
+            addresses.insert(address);
         }
     }
     Ok(())

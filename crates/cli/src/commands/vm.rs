@@ -1,8 +1,8 @@
 //! `gerdt vm run`
 
 use crate::{context::Context, currency::CurrencyArgument, output};
-use anyhow::{Context as _, Result, ensure};
-use gerdt_client::files::AtomicFile;
+use anyhow::{Context as _, Result};
+use gerdt_client::files::{AtomicFile, read_file};
 use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
 };
@@ -13,8 +13,6 @@ use gerdt_vm::{
 };
 use serde::Serialize;
 use std::{
-    fs,
-    io::Read,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -121,19 +119,6 @@ impl Arguments {
             stride: compute_stride(self.step_limit, DEFAULT_STRIDE),
         })
     }
-}
-
-pub(super) fn read_file(path: &Path, limit_bytes: u64) -> Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    fs::File::open(path)
-        .and_then(|file| file.take(limit_bytes + 1).read_to_end(&mut bytes))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(
-        bytes.len() as u64 <= limit_bytes,
-        "{} exceeds the limit of {limit_bytes} bytes",
-        path.display()
-    );
-    Ok(bytes)
 }
 
 /// Reads and hashes the shared data file at `path`.

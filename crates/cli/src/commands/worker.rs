@@ -5,6 +5,7 @@ use crate::{context::Context, heap::start_heap_trimming};
 use anyhow::{Context as _, Result};
 use gerdt_client::files::load_config;
 use gerdt_testkit::adversary::run_adversarial_worker;
+use gerdt_testkit::devnet::{AUTHORIZER_VARIABLE, authorize_watcher};
 use gerdt_types::Role;
 use gerdt_worker::{HonestHooks, run_worker};
 
@@ -22,6 +23,9 @@ impl Command {
     pub async fn run(self, context: &Context, role: Role) -> Result<()> {
         let config = load_config(context.get_config_path()?)?;
         start_worker_metrics(&config, None).await?;
+        if let Some(path) = std::env::var_os(AUTHORIZER_VARIABLE) {
+            authorize_watcher(path.as_ref(), &config).await?;
+        }
         start_heap_trimming();
         match self {
             Self::Run { behavior: None } => Ok(run_worker(config, role, HonestHooks).await?),

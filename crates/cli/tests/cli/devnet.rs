@@ -42,6 +42,21 @@ async fn devnet_starts_stops_and_resumes() {
 }
 
 #[tokio::test]
+async fn a_created_devnet_accepts_a_batch_whichever_nodes_start_first() {
+    let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
+    let guard = DevnetGuard(directory.path());
+    run_command(guard.0, "devnet create --dir . --executors 0 --watchers 1").await;
+    run_command(guard.0, "devnet start --dir . watcher-0").await;
+    run_command(guard.0, "devnet start --dir .").await;
+    std::fs::write(guard.0.join("jobs.csv"), "job_id,beneficiary,limit\na,b,1\n").unwrap();
+    wait_until("the batch is accepted", async || {
+        let mut command = create_command(guard.0, "batch submit jobs.csv --batch-id night");
+        command.output().await.unwrap().status.success()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn batch_survives_killing_every_validator_after_submission() {
     let mut network = TestNetwork::start(DevnetOptions::default()).await;
     network.submit_jobs("night", 6, 1_000_000).await;

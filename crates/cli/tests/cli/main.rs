@@ -14,6 +14,7 @@ mod devnet;
 mod disputes;
 mod evidence;
 mod junk_manifests;
+mod limits;
 mod monitoring;
 mod outage;
 mod payments;

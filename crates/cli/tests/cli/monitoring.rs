@@ -8,12 +8,12 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 const RULE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus");
 
-async fn scrape_metrics(url: &str) -> String {
+pub async fn scrape_metrics(url: &str) -> String {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     http.get(url).send().await.unwrap().text().await.unwrap()
 }
 
-fn find_metrics_url(log: &str) -> Option<&str> {
+pub fn find_metrics_url(log: &str) -> Option<&str> {
     log.split(['"', '=', '\n']).find(|text| text.ends_with("/metrics"))
 }
 

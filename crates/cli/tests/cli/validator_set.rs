@@ -27,6 +27,8 @@ async fn ceremony_is_reproducible_and_detects_tampering() {
         support::run_command(directory, &arguments).await;
         assert_fails(&arguments, "not empty").await;
     }
+    let addresses = "--peer-address e.invalid:1 --rpc-url http://e.invalid:76010";
+    assert_fails(&format!("key generate validator --dir e --name e {addresses}"), "76010").await;
     let account = support::run_command(directory, "key generate account --dir treasury").await;
     let create_arguments = |names: &str, options: &str| {
         let files = String::from_iter(names.chars().map(|name| format!(" {name}/validator.json")));

@@ -23,10 +23,17 @@ use gerdt_types::{
 };
 use gerdt_vm::SharedData;
 use records::read_records;
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::Path,
+};
 use transcript::{Recorder, Replayer};
 
 const MAGIC: &[u8; 15] = b"gerdt evidence\n";
 /// Version 1 lacks the payment runs of protocol version 4.
+/// A bundle is verified in memory. A million jobs with short inputs take under 1 GiB.
+const MAX_BUNDLE_BYTES: u64 = 4 << 30;
 const FORMAT_VERSION: u32 = 2;
 
 /// A bundle could not be exported, or is invalid.
@@ -93,6 +100,20 @@ impl Client {
         };
         Ok(encode(&(MAGIC, FORMAT_VERSION, bundle)))
     }
+}
+
+/// Reads the bundle at `path`. Of an oversized file or one of another format, it reads only the start.
+pub fn read_bundle(path: &Path) -> io::Result<Vec<u8>> {
+    let (file, mut bytes) = (File::open(path)?, Vec::new());
+    (&file).take(MAGIC.len() as u64).read_to_end(&mut bytes)?;
+    if bytes != MAGIC {
+        return Err(io::Error::other(EvidenceError::UnknownFormat));
+    }
+    if file.metadata()?.len() > MAX_BUNDLE_BYTES {
+        return Err(io::Error::other(format!("it exceeds the limit of {MAX_BUNDLE_BYTES} bytes")));
+    }
+    file.take(MAX_BUNDLE_BYTES).read_to_end(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// Verifies the bundle in `bytes` against `genesis` alone, and returns its records.

@@ -171,6 +171,7 @@ impl StorageClient {
         number: EncodingNumber,
         body: Option<Bytes>,
     ) -> (usize, Option<OfferReply>) {
+        let _permit = self.client.shared.transport.upload_permits.acquire().await;
         let outcome = match body {
             Some(body) => self.post_upload(index, RESULT_UPLOAD_PATH, body).await.map(|()| None),
             None => self.offer_result(index, number).await.map(Some),

@@ -11,6 +11,7 @@ mod scenario;
 pub use generate::{DevnetOptions, LOCAL_HOST};
 pub use manifest::{Manifest, Node, NodeRole};
 pub use process::ResourceUsage;
+pub use readiness::authorize_watcher;
 pub use rustix::process::Signal;
 pub use scenario::Scenario;
 
@@ -25,6 +26,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// Names the client configuration with whose key a devnet's watcher authorizes itself. `devnet start`
+/// cannot wait to do that, because the validators may be on machines that start later.
+pub const AUTHORIZER_VARIABLE: &str = "GERDT_DEVNET_AUTHORIZER";
 const CLIENT_CONFIG_FILE: &str = "client.toml";
 const GENESIS_FILE: &str = "genesis.json";
 /// With more nodes than this, workers run at the lowest priority, or they would starve consensus.
@@ -148,11 +152,15 @@ impl Devnet {
         let parent_pipe = self.parent_pipe.as_ref().map(|(reader, _)| reader);
         let is_oversubscribed = self.manifest.nodes.iter().filter(|node| is_selected(node)).count()
             > MAX_NODES_PER_CORE * std::thread::available_parallelism()?.get();
+        // A handle that is not detached runs `start_network` itself.
+        let authorizer_config = parent_pipe.is_none().then(|| self.get_client_config_path());
         let result = (self.manifest.nodes.iter_mut())
             .filter(|node| is_selected(node) && !node.is_running())
             .try_for_each(|node| {
                 let has_low_priority = is_oversubscribed && node.role != NodeRole::Validator;
-                node.spawn_process(&self.binary, parent_pipe, has_low_priority)
+                let config =
+                    authorizer_config.as_deref().filter(|_| node.role == NodeRole::Watcher);
+                node.spawn_process(&self.binary, parent_pipe, has_low_priority, config)
                     .map(|child| self.children.push(child))
             });
         self.save_manifest().and(result)

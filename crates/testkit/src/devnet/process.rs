@@ -29,6 +29,7 @@ impl Node {
         binary: &Path,
         parent_pipe: Option<&PipeReader>,
         has_low_priority: bool,
+        authorizer_config: Option<&Path>,
     ) -> Result<Child> {
         let log = File::options().create(true).append(true).open(self.get_log_path())?;
         let mut command = Command::new(if has_low_priority { Path::new("nice") } else { binary });
@@ -38,6 +39,7 @@ impl Node {
         command.args([&self.role.to_string(), "run", "--config"]).arg(self.get_config_path());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         self.add_clock_environment(&mut command);
+        command.envs(authorizer_config.map(|path| (super::AUTHORIZER_VARIABLE, path)));
         if let Some(behavior) = &self.behavior {
             command.args(["--behavior", &behavior.to_string()]);
         }

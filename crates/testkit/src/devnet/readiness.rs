@@ -2,13 +2,13 @@
 
 use super::{Devnet, LOCAL_HOST, Node, NodeRole};
 use anyhow::{Error, Result, anyhow, bail};
-use gerdt_client::{Client, Signer, UnknownCause, WriteError, files};
+use gerdt_client::{Client, ClientConfig, Signer, UnknownCause, WriteError, files};
 use gerdt_types::{
     AccountId, Action, WorkerId,
     tables::{Authorizations, Workers},
 };
 use gerdt_worker::WorkerConfig;
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 use tokio::time::sleep;
 
 const STAGE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -59,15 +59,7 @@ impl Devnet {
         let keys = (self.list_nodes(NodeRole::Watcher))
             .map(|node| Ok((node.account, read_worker_id(node)?)))
             .collect::<Result<Vec<_>>>()?;
-        loop {
-            match authorize_missing_keys(client, &submitter, &keys).await {
-                Err(WriteError::Unknown(UnknownCause::Read(error))) => {
-                    tracing::info!("authorizing again: {error}");
-                }
-                result => return Ok(result?),
-            }
-            sleep(POLL_INTERVAL).await;
-        }
+        authorize_keys(client, &submitter, &keys).await
     }
 
     async fn wait_for_workers(&self, client: &Client) -> Result<()> {
@@ -81,6 +73,31 @@ impl Devnet {
             sleep(POLL_INTERVAL).await;
         }
         Ok(())
+    }
+}
+
+/// Authorizes the watcher of `config` with the key of the client configuration at `authorizer_path`.
+pub async fn authorize_watcher(authorizer_path: &Path, config: &WorkerConfig) -> Result<()> {
+    let authorizer = ClientConfig { height_file: None, ..ClientConfig::load(authorizer_path)? };
+    let (client, submitter) = (authorizer.create_client()?, authorizer.load_signer()?);
+    let worker = files::read_key(&config.key_file)?.get_public_key();
+    authorize_keys(&client, &submitter, &[(submitter.get_account(), worker)]).await
+}
+
+/// Waits through any outage.
+async fn authorize_keys(
+    client: &Client,
+    submitter: &Signer,
+    keys: &[(AccountId, WorkerId)],
+) -> Result<()> {
+    loop {
+        match authorize_missing_keys(client, submitter, keys).await {
+            Err(WriteError::Unknown(UnknownCause::Read(error))) => {
+                tracing::info!("authorizing again: {error}");
+            }
+            result => return Ok(result?),
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -3,8 +3,11 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use gerdt_types::api::ErrorReply;
+use gerdt_types::{abbreviate_text, api::ErrorReply};
 use std::fmt::Display;
+
+/// A parser's error can quote the whole request, and an error reply has no memory reservation.
+const MAX_ERROR_BYTES: usize = 512;
 
 /// An HTTP status and the text of its [`ErrorReply`].
 #[derive(Debug)]
@@ -24,6 +27,7 @@ impl ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        (self.0, Json(ErrorReply { error: self.1 })).into_response()
+        (self.0, Json(ErrorReply { error: abbreviate_text(&self.1, MAX_ERROR_BYTES) }))
+            .into_response()
     }
 }

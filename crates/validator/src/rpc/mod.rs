@@ -9,6 +9,7 @@ mod routes;
 
 pub(crate) use body::{Encoding, MemoryBudget, decode_limited_request, decode_request};
 pub(crate) use error::ApiError;
+pub use listener::serve_connections;
 
 use crate::Node;
 use anyhow::Context;

@@ -109,6 +109,24 @@ async fn errors_name_the_value_and_the_limit() {
 }
 
 #[tokio::test]
+async fn an_error_reply_is_short_however_long_the_request() {
+    let cluster = Cluster::start(&[None]).await;
+    let body = format!("\"{}\"", "\x7f".repeat(MAX_REQUEST_BYTES - 2));
+    let long_path = format!("/{}", "x".repeat(50_000));
+    for (path, body, expected) in [
+        (QUERY_PATH, &*body, "expected struct Query"),
+        (TRANSACTIONS_PATH, &body, "expected struct Submission"),
+        (TURNS_PATH, &body, "expected struct TurnQuery"),
+        (&long_path, "", "there is no endpoint"),
+    ] {
+        let request = cluster.http.post(cluster.get_url(0, path)).body(body.to_owned());
+        let reply = request.send().await.unwrap().text().await.unwrap();
+        assert!(reply.len() < 1024, "{} bytes", reply.len());
+        assert!(reply.contains(expected), "{reply}");
+    }
+}
+
+#[tokio::test]
 async fn a_validator_that_never_reached_a_quorum_refuses_queries() {
     let mut cluster = Cluster::create(4);
     cluster.start_validator(0, None);

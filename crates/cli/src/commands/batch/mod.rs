@@ -14,10 +14,10 @@ use crate::{
     output::print_message,
 };
 use anyhow::{Context as _, Result, ensure};
-use gerdt_client::Client;
+use gerdt_client::{Client, files::read_file};
 use gerdt_formats::{JobList, ProgramOptions, read_chain_jobs, read_jobs, validate_sample};
 use gerdt_types::{BatchNumber, Genesis};
-use gerdt_vm::SharedData;
+use gerdt_vm::{MAX_ELF_BYTES, SharedData};
 use std::{
     fs,
     path::{Path, PathBuf},
@@ -90,7 +90,8 @@ impl JobsFileArguments {
         let data = self.data.as_deref().map(load_data_file).transpose()?;
         let commitment = data.as_ref().map(|data| data.get_commitment());
         let program = self.program.as_deref().map(|path| {
-            add_path_context(path, || Ok(ProgramOptions::new(fs::read(path)?, commitment)?))
+            let elf = read_file(path, MAX_ELF_BYTES)?;
+            add_path_context(path, || Ok(ProgramOptions::new(elf, commitment)?))
         });
         let program = program.transpose()?;
         let list = add_path_context(&self.jobs_file, || {

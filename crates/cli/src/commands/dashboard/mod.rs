@@ -11,9 +11,12 @@ mod snapshot;
 
 use crate::context::Context;
 use anyhow::{Context as _, Result};
+use gerdt_validator::serve_connections;
 use routes::Dashboard;
-use std::net::SocketAddr;
+use std::{net::SocketAddr, num::NonZeroUsize};
 use tokio::net::TcpListener;
+
+const MAX_CONNECTION_COUNT: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,6 +45,8 @@ impl Arguments {
         };
         context
             .print_data(&serde_json::json!({ "url": url }), |stdout| writeln!(stdout, "{url}"))?;
-        Ok(axum::serve(listener, dashboard.into_router()).await?)
+        let router = dashboard.into_router();
+        serve_connections(listener, router, MAX_CONNECTION_COUNT, NonZeroUsize::MIN).await;
+        Ok(())
     }
 }

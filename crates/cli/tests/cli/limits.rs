@@ -1,0 +1,98 @@
+//! Limits on open files, connections and file sizes, and the handling of signals.
+
+use crate::monitoring::{find_metrics_url, scrape_metrics};
+use crate::support::{BINARY, TestNetwork, wait_until};
+use gerdt_client::files::{load_config, write_config};
+use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_worker::WorkerConfig;
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use std::{fs, io::Write, num::NonZeroUsize, process::Stdio};
+use tokio::{net::TcpStream, process::Command};
+
+#[tokio::test]
+async fn an_executor_outlives_many_uploads_idle_connections_and_a_lack_of_descriptors() {
+    const DESCRIPTOR_COUNT: u64 = 128;
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    network.devnet.kill_nodes(|node| node.role == NodeRole::Executor).unwrap();
+    let node = network.devnet.get_node("executor-0").unwrap();
+    let (config_path, log_path) = (node.get_config_path(), node.get_log_path());
+    let config = WorkerConfig {
+        thread_count: NonZeroUsize::new(16),
+        slot_count: None,
+        metrics_address: "127.0.0.1:0".parse().ok(),
+        ..load_config(&config_path).unwrap()
+    };
+    write_config(&config_path, &config).unwrap();
+    let script =
+        format!("ulimit -n {DESCRIPTOR_COUNT} && exec \"$0\" executor run --config \"$1\"");
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, BINARY]).arg(config_path).kill_on_drop(true);
+    let mut executor = command.stderr(fs::File::create(&log_path).unwrap()).spawn().unwrap();
+    let read_log = || fs::read_to_string(&log_path).unwrap();
+    wait_until("the executor registers", async || read_log().contains("registered")).await;
+
+    let url = find_metrics_url(&read_log()).unwrap().to_owned();
+    let mut connections = Vec::new();
+    for _ in 0..2 * DESCRIPTOR_COUNT {
+        connections.push(TcpStream::connect(url.split('/').nth(2).unwrap()).await.unwrap());
+    }
+    network.submit_results(&[1000; 200]).await;
+    tokio::select! {
+        _ = network.run_command("batch wait night --results") => {}
+        status = executor.wait() => panic!("{status:?}: {}", read_log()),
+    }
+    assert!(!read_log().contains("Too many open files"), "{}", read_log());
+
+    let pid = Pid::from_raw(executor.id().unwrap() as i32);
+    let set_limit = |count| {
+        let limit = Rlimit { current: Some(count), maximum: Some(DESCRIPTOR_COUNT) };
+        prlimit(pid, Resource::Nofile, limit).unwrap();
+    };
+    set_limit(0);
+    network.submit_jobs("second", 1, 1_000_000).await;
+    set_limit(DESCRIPTOR_COUNT);
+    network.assert_settles_correctly("second").await;
+    assert!(executor.try_wait().unwrap().is_none(), "{}", read_log());
+    assert!(scrape_metrics(&url).await.contains("gerdt_worker_slots"));
+}
+
+/// The kernel delivers a signal to PID 1 only if it has a handler, which the exit code shows.
+#[tokio::test]
+async fn a_validator_handles_sigterm() {
+    let network = TestNetwork::create(DevnetOptions::default()).await;
+    let node = network.devnet.get_node("validator-0").unwrap();
+    let mut command = network.create_command("validator run --config");
+    command.arg(node.get_config_path()).stderr(Stdio::null());
+    let mut validator = command.spawn().unwrap();
+    let client = network.devnet.create_validator_client("validator-0").unwrap();
+    wait_until("the validator listens", async || client.fetch_node_status().await.is_ok()).await;
+    kill_process(Pid::from_raw(validator.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert_eq!(validator.wait().await.unwrap().code(), Some(0));
+}
+
+#[tokio::test]
+async fn an_oversized_file_is_refused_without_reading_it() {
+    let network = TestNetwork::create(DevnetOptions::default()).await;
+    for (name, start) in [("huge", "job_id,beneficiary,limit\n"), ("bundle", "gerdt evidence\n")] {
+        let mut file = fs::File::create(network.get_file_path(name)).unwrap();
+        file.write_all(start.as_bytes()).unwrap();
+        // The file is sparse.
+        file.set_len(1 << 40).unwrap();
+    }
+    fs::write(network.get_file_path("key.toml"), "genesis = 'genesis.json'\nkey_file = 'huge'")
+        .unwrap();
+    for (arguments, expected) in [
+        ("batch run-local huge", "a line exceeds the limit"),
+        ("batch run-local huge --program huge", "limit of 4194304 bytes"),
+        ("batch run-local huge --program /dev/zero", "limit of 4194304 bytes"),
+        ("status --config huge", "limit of 1048576 bytes"),
+        ("batch report night --config key.toml", "limit of 1048576 bytes"),
+        ("genesis verify huge", "limit of 67108864 bytes"),
+        ("evidence verify huge --genesis genesis.json", "not an evidence bundle"),
+        ("evidence verify bundle --genesis genesis.json", "limit of 4294967296 bytes"),
+    ] {
+        let error = network.run_failing_command(arguments).await;
+        assert!(error.contains(expected), "{arguments}: {error}");
+    }
+}
