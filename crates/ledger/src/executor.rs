@@ -96,7 +96,7 @@ impl<'a> BlockExecutor<'a> {
             ledger.adopt_validators(validators)?;
         }
         ledger.update_shard_holders()?;
-        ledger.fire_encoding_timers()?;
+        ledger.fire_result_timers()?;
         ledger.expire_data_uploads()?;
         ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;

@@ -45,7 +45,6 @@ mod tests;
 mod timers;
 mod traces;
 mod upgrade;
-mod upload_deadlines;
 mod v3;
 mod validators;
 mod workers;

@@ -1,19 +1,20 @@
-//! Runs after finality, by which a verifier stores a result that it has not committed to (R8).
+//! Runs after finality, by which a verifier stores a result that missed its deadline (R8).
 //!
 //! Such a run is an ordinary lease of the verifier's pool, and ends with an ordinary `Claim`
 //! transaction. So the scheduler bounds each watcher's load, and watchers of every release serve it.
 
 use crate::job::{JobEntry, JobState};
 use crate::ledger::*;
+use crate::results::list_storing_uploaders;
 use crate::scheduler::{Pool, RunStage};
-use crate::schema::{JobStates, ReassignmentTimers, ResultSweepCursor};
+use crate::schema::{JobStates, ResultDeadlines};
 use crate::traces::validate_trace;
 use gerdt_types::storage::*;
-use gerdt_types::tables::{Encodings, JobSpecs, Jobs, Table, Tasks};
+use gerdt_types::tables::{Jobs, ResultRuns, Table, Tasks};
 use gerdt_types::*;
 
-/// The timers that fire in one block, and the jobs that the sweep visits in one block.
-const JOB_BUDGET: usize = 256;
+/// The deadlines that are applied in one block.
+const DEADLINE_BUDGET: usize = 256;
 
 impl JobState {
     pub fn has_open_run(&self) -> bool {
@@ -43,9 +44,13 @@ impl Ledger<'_> {
         record.first_claim_height.unwrap_or(0) + self.rules.result_retention_blocks
     }
 
-    /// Ends the runs of a job that has just settled, except those that its result still needs.
-    pub fn settle_runs(&self, job: &mut JobEntry, uploaders: &[Uploader]) {
-        let pools = self.list_uncommitted_pools(job, uploaders);
+    /// Ends the runs of a job that has just settled. A verifier that is not in `uploaders` gets a
+    /// new one at the result's deadline, or under version 3 at once.
+    pub fn settle_runs(&mut self, job: &mut JobEntry, uploaders: &[Uploader]) {
+        let mut pools = self.list_uncommitted_pools(job, uploaders);
+        if self.protocol_version >= 4 && !std::mem::take(&mut pools).is_empty() {
+            self.schedule_result_deadline(job.id, self.height);
+        }
         job.state.end_runs(&pools);
         job.state.queue_idle_runs(&pools);
     }
@@ -99,6 +104,7 @@ impl Ledger<'_> {
         let plan = Plan::new(move |ledger| {
             if let Some(shards) = shards {
                 ledger.commit_final_result(id, uploader, &settlement.outcome, shards)?;
+                ledger.start_late_upload(id, uploader)?;
             }
             job.state.runs[run_index].stage = RunStage::Idle;
             ledger.save_job(job)
@@ -107,77 +113,25 @@ impl Ledger<'_> {
         Ok(Plan { lane: Lane::Claim, conflict_key, ..plan })
     }
 
-    /// Schedules the next reassignment of a delayed encoding: at 2, 4, 8, ... times the age of its
-    /// backstop. The heights are fixed, so repeated calls write the same timer. The last one is the
-    /// end of its retention, which its own timer exceeds if `verification_blocks` is longer (R5).
-    pub fn schedule_reassignment(
-        &mut self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-    ) -> Result<()> {
-        if self.protocol_version < 3 || encoding.stored_height.is_some() {
-            return Ok(());
-        }
-        let spec = self.get_existing_row::<JobSpecs>(&encoding.job)?;
-        let unit_blocks =
-            self.rules.compute_backstop_blocks(self.genesis.compute_job_run_blocks(&spec));
-        let unit_count = (self.height - encoding.created_height) / unit_blocks + 1;
-        let age_blocks = unit_blocks * unit_count.next_power_of_two().max(2);
-        let height = encoding.created_height + age_blocks.min(self.rules.result_retention_blocks);
-        self.put_row::<ReassignmentTimers>(&(height, number), &());
-        Ok(())
-    }
-
-    pub fn fire_reassignment_timers(&mut self) -> Result<()> {
-        let range = get_key_range::<ReassignmentTimers>(&(), &self.height);
-        for row in self.state.scan_bytes(&range, JOB_BUDGET)? {
-            let ((height, number), ()) = ReassignmentTimers::decode_row(&row)?;
-            self.delete_row::<ReassignmentTimers>(&(height, number));
-            let Some(encoding) = self.get_row::<Encodings>(&number)? else { continue };
-            if self.height > encoding.created_height + self.rules.result_retention_blocks {
-                self.delete_encoding(number, &encoding)?;
-            } else {
-                self.reassign_uploads(number, &encoding)?;
-                self.schedule_reassignment(number, &encoding)?;
+    /// Gives `uploader` the task of its pending encoding, beside that encoding's first uploader.
+    fn start_late_upload(&mut self, id: JobId, uploader: Uploader) -> Result<()> {
+        for (number, encoding) in self.list_encodings(id)? {
+            let is_pending = self.protocol_version >= 4 && encoding.stored_height.is_none();
+            if is_pending && encoding.uploaders.contains(&uploader) {
+                self.start_upload(uploader.worker, id, number);
             }
         }
         Ok(())
     }
 
-    /// Leases the job again to each verifier whose upload of `encoding` is pending, because the
-    /// watcher that has the task may be gone. That watcher is suspended, so another gets the lease.
-    pub fn reassign_uploads(
-        &mut self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-    ) -> Result<()> {
-        if self.protocol_version < 3 || encoding.stored_height.is_some() {
-            return Ok(());
-        }
-        let mut other_encodings = self.list_encodings(encoding.job)?;
-        other_encodings.retain(|row| row.0 != number);
-        let pools = self.queue_result_runs(encoding.job, other_encodings)?;
-        for uploader in &encoding.uploaders {
-            if pools.contains(&Pool::Watchers(uploader.account)) {
-                self.update_worker(uploader.worker, |worker| worker.is_suspended = true)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Queues a run for each verifier that is no uploader of `encodings`, if the job `id` is
-    /// settled. Returns their pools.
-    fn queue_result_runs(
-        &mut self,
-        id: JobId,
-        encodings: Vec<TableRow<Encodings>>,
-    ) -> Result<Vec<Pool>> {
+    /// Queues a run for each verifier that is not in `uploaders`, if the job `id` is settled.
+    /// Returns their pools.
+    pub fn queue_result_runs(&mut self, id: JobId, uploaders: &[Uploader]) -> Result<Vec<Pool>> {
         let mut job = match self.has_row::<JobStates>(&id)? {
             true => self.load_job(id)?,
             false => self.restore_pruned_job(id, self.get_existing_row::<Jobs>(&id)?)?,
         };
-        let uploaders = Vec::from_iter(encodings.into_iter().flat_map(|row| row.1.uploaders));
-        let pools = self.list_uncommitted_pools(&job, &uploaders);
+        let pools = self.list_uncommitted_pools(&job, uploaders);
         if !pools.is_empty() {
             job.state.queue_idle_runs(&pools);
             self.save_job(job)?;
@@ -187,26 +141,59 @@ impl Ledger<'_> {
         Ok(pools)
     }
 
-    /// Applies R8 to the next jobs that earlier rules have left, from the activation of version 3
-    /// until it has visited every job that is not pruned.
-    pub fn continue_result_sweep(&mut self) -> Result<()> {
-        let Some(first_id) = self.get_row::<ResultSweepCursor>(&())? else { return Ok(()) };
-        let range = KeyRange {
-            start: JobStates::encode_key(&first_id),
-            ..JobStates::get_prefix_range(&())
-        };
-        let mut ids = Vec::new();
-        for row in self.state.scan_bytes(&range, JOB_BUDGET + 1)? {
-            ids.push(JobStates::decode_row(&row)?.0);
+    /// Schedules the next deadline of a job that became final at `final_height`: 1, 2, 4, ... upload
+    /// periods later, within the retention. The heights are fixed, so repeated calls write the same row.
+    pub fn schedule_result_deadline(&mut self, id: JobId, final_height: Height) {
+        let period_blocks = self.rules.compute_upload_blocks();
+        let period_count = ((self.height - final_height) / period_blocks + 1).next_power_of_two();
+        let age_blocks = (period_count * period_blocks).min(self.rules.result_retention_blocks);
+        self.put_row::<ResultDeadlines>(&(final_height + age_blocks, id), &());
+    }
+
+    /// Ends a block: deletes expired encodings (R5), and applies the deadlines that are due (R8).
+    pub fn fire_result_timers(&mut self) -> Result<()> {
+        if self.protocol_version < 4 {
+            return self.fire_encoding_timers_v3();
         }
-        self.set_row::<ResultSweepCursor>(&(), ids.get(JOB_BUDGET));
-        for id in ids.into_iter().take(JOB_BUDGET) {
-            let encodings = self.list_encodings(id)?;
-            for (number, encoding) in &encodings {
-                self.schedule_reassignment(*number, encoding)?;
-            }
-            self.queue_result_runs(id, encodings)?;
+        self.continue_result_migration()?;
+        self.expire_encodings()?;
+        let range = get_key_range::<ResultDeadlines>(&(), &self.height);
+        for row in self.state.scan_bytes(&range, DEADLINE_BUDGET)? {
+            let (key, ()) = ResultDeadlines::decode_row(&row)?;
+            self.delete_row::<ResultDeadlines>(&key);
+            self.apply_result_deadline(key.1)?;
         }
         Ok(())
+    }
+
+    /// Marks the pending encodings of the settled job `id` as overdue, and leases it to each
+    /// verifier that has no stored one.
+    fn apply_result_deadline(&mut self, id: JobId) -> Result<()> {
+        let encodings = self.list_encodings(id)?;
+        for (number, _) in encodings.iter().filter(|row| row.1.awaits_first_uploader()) {
+            self.update_encoding(*number, |encoding| encoding.is_overdue = true)?;
+        }
+        if !self.queue_result_runs(id, &list_storing_uploaders(&encodings))?.is_empty() {
+            self.schedule_deadline_if_settled(id)?;
+        }
+        Ok(())
+    }
+
+    pub fn schedule_deadline_if_settled(&mut self, id: JobId) -> Result<()> {
+        if let Some(settlement) = self.get_existing_row::<Jobs>(&id)?.settlement {
+            self.schedule_result_deadline(id, settlement.height);
+        }
+        Ok(())
+    }
+
+    /// Ends the runs that `uploaders` have for the result of job `id`, which is stored now.
+    pub fn end_result_runs(&mut self, id: JobId, uploaders: &[Uploader]) -> Result<()> {
+        if !self.has_row::<ResultRuns>(&id)? {
+            return Ok(());
+        }
+        let mut job = self.load_job(id)?;
+        let pools = self.list_uncommitted_pools(&job, uploaders);
+        job.state.end_runs(&pools);
+        self.save_job(job)
     }
 }

@@ -3,11 +3,11 @@
 //! Nothing here changes a job's record, so finality never waits for a result's bytes (C8).
 
 use crate::ledger::*;
-use crate::schema::{EncodingTimers, UnpaidFees};
+use crate::schema::UnpaidFees;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::limits::{MAX_RESULT_BYTES, MAX_VERIFIER_COUNT};
+use gerdt_types::limits::MAX_VERIFIER_COUNT;
 use gerdt_types::storage::*;
-use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, JobSpecs, Table, Tasks};
+use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, Tasks};
 use gerdt_types::*;
 use gerdt_vm::{Outcome, TerminalState};
 use std::ops::RangeInclusive;
@@ -15,8 +15,8 @@ use std::ops::RangeInclusive;
 /// The uploaders of one job from which a further lease holder's commitment is ignored. Verifiers
 /// are exempt, so a series of lying lease holders cannot exclude them.
 const MAX_LEASE_UPLOADER_COUNT: usize = 2 * MAX_VERIFIER_COUNT;
-/// Encoding timers that fire in one block.
-const TIMER_BUDGET: usize = 1024;
+/// Encodings that expire in one block.
+const EXPIRY_BUDGET: usize = 1024;
 
 /// The execution fee of a final job.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -41,7 +41,7 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let encodings = self.list_encodings(job)?;
         let uploader_count: usize = encodings.iter().map(|row| row.1.uploaders.len()).sum();
-        if !(1..=MAX_RESULT_BYTES).contains(&result_bytes)
+        if result_bytes == 0
             || !self.compute_shard_counts().contains(&shards.shard_count.into())
             || (!is_verifier && uploader_count >= MAX_LEASE_UPLOADER_COUNT)
         {
@@ -116,212 +116,14 @@ impl Ledger<'_> {
         };
         let number = self.get_row::<EncodingCounts>(&())?.unwrap_or(0);
         self.put_row::<EncodingCounts>(&(), &(number + 1));
-        self.save_encoding(number, &encoding, Vec::new());
+        if self.protocol_version < 4 {
+            self.save_encoding_v3(number, &encoding, Vec::new());
+        } else {
+            self.put_row::<Encodings>(&number, &encoding);
+            self.put_row::<JobEncodings>(&(job, number), &());
+            self.start_upload(uploader.worker, job, number);
+        }
         self.set_pending_bit(number, true)
-    }
-
-    /// Deletes the encodings of results other than the final one, and pays or holds `fee`. Returns
-    /// the uploaders of the remaining encodings that stand on the final trace.
-    pub fn settle_result(
-        &mut self,
-        job: JobId,
-        outcome: &Outcome,
-        fee: UnpaidFee,
-    ) -> Result<Vec<Uploader>> {
-        let mut uploaders = Vec::new();
-        for (number, encoding) in self.list_encodings(job)? {
-            if (encoding.result_root, encoding.result_bytes)
-                != (outcome.result_root, outcome.result_bytes)
-            {
-                self.delete_encoding(number, &encoding)?;
-                continue;
-            }
-            if self.protocol_version >= 2 && encoding.stored_height.is_none() {
-                self.remove_eliminated_uploaders(number, &encoding, &fee.candidates)?;
-            }
-            uploaders.extend(encoding.uploaders);
-        }
-        uploaders.retain(|uploader| fee.candidates.contains(&uploader.account));
-        if let (0, Some(recipient)) = (outcome.result_bytes, fee.candidates.first()) {
-            self.pay_earnings(recipient, fee.amount)?;
-        } else if !self.try_release_fee(job, &fee)? {
-            self.put_row::<UnpaidFees>(&job, &fee);
-        }
-        Ok(uploaders)
-    }
-
-    /// A false trace can end in the right result. Nobody should wait for its claimant's upload.
-    fn remove_eliminated_uploaders(
-        &mut self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-        standing_accounts: &[AccountId],
-    ) -> Result<()> {
-        let is_standing = |uploader: &Uploader| standing_accounts.contains(&uploader.account);
-        if is_standing(&encoding.uploaders[0]) {
-            return Ok(());
-        }
-        if !encoding.uploaders.iter().any(is_standing) {
-            return self.delete_encoding(number, encoding);
-        }
-        self.clear_missing_shard_reports(number)?;
-        self.update_encoding(number, |encoding| {
-            encoding.uploaders.retain(is_standing);
-            encoding.is_overdue = false;
-        })
-    }
-
-    /// Moves each due timer to its next height, and deletes the encoding after the last (R3, R5).
-    /// Under protocol version 1 it also marks uploads as overdue, by plain height.
-    pub fn fire_encoding_timers(&mut self) -> Result<()> {
-        let range = get_key_range::<EncodingTimers>(&(), &self.height);
-        for row in self.state.scan_bytes(&range, TIMER_BUDGET)? {
-            let ((timer_height, number), ()) = EncodingTimers::decode_row(&row)?;
-            let encoding = self.get_existing_row::<Encodings>(&number)?;
-            let heights = self.list_timer_heights(&encoding)?;
-            if let Some(next_height) = heights.into_iter().find(|&height| height > timer_height) {
-                let [old_rows, new_rows] = [timer_height, next_height]
-                    .map(|height| self.derive_encoding_rows(number, &encoding, height));
-                self.replace_rows(old_rows, new_rows);
-                self.schedule_reassignment(number, &encoding)?;
-            } else if self.protocol_version == 1 && encoding.awaits_first_uploader() {
-                self.update_encoding(number, |encoding| encoding.is_overdue = true)?;
-            } else {
-                self.delete_encoding(number, &encoding)?;
-                self.reassign_uploads(number, &encoding)?;
-            }
-        }
-        self.fire_reassignment_timers()?;
-        self.continue_result_sweep()
-    }
-
-    /// Returns the height to which every change of `encoding` resets its timer. It reads no row.
-    fn compute_first_timer_height(&self, encoding: &ResultEncoding) -> Height {
-        let rules = self.rules;
-        let age_blocks = match encoding.stored_height {
-            Some(_) => rules.result_retention_blocks,
-            None if encoding.is_overdue => rules.base_lease_blocks + rules.verification_blocks,
-            None if self.protocol_version == 1 => rules.base_lease_blocks,
-            None => rules.compute_backstop_blocks(0),
-        };
-        encoding.created_height + age_blocks
-    }
-
-    /// Returns the last height of the timer of a pending encoding. It exceeds every backstop.
-    fn compute_expiry_height(&self, encoding: &ResultEncoding) -> Height {
-        let abandonment_blocks = self.rules.base_lease_blocks + self.rules.verification_blocks;
-        encoding.created_height + abandonment_blocks.max(self.rules.result_retention_blocks)
-    }
-
-    /// Returns the successive heights of the timer of `encoding`, ascending.
-    fn list_timer_heights(&self, encoding: &ResultEncoding) -> Result<Vec<Height>> {
-        let mut heights = vec![self.compute_first_timer_height(encoding)];
-        if self.protocol_version == 1 || encoding.stored_height.is_some() {
-            return Ok(heights);
-        }
-        if !encoding.is_overdue {
-            let spec = self.get_existing_row::<JobSpecs>(&encoding.job)?;
-            let run_blocks = self.genesis.compute_job_run_blocks(&spec);
-            heights.push(encoding.created_height + self.rules.compute_backstop_blocks(run_blocks));
-        }
-        // Late reports against the first uploader must not delete the tasks of the others.
-        if !encoding.is_overdue || encoding.uploaders.len() > 1 {
-            heights.push(self.compute_expiry_height(encoding));
-        }
-        Ok(heights)
-    }
-
-    /// Returns the height that the timer of `encoding` has in the state. It may date from version 1.
-    fn find_timer_height(
-        &self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-    ) -> Result<Height> {
-        let old_height = encoding.created_height + self.rules.base_lease_blocks;
-        if self.genesis.protocol_version == 1
-            && self.has_row::<EncodingTimers>(&(old_height, number))?
-        {
-            return Ok(old_height);
-        }
-        let first_height = self.compute_first_timer_height(encoding);
-        if self.height >= first_height {
-            for height in self.list_timer_heights(encoding)?.into_iter().skip(1) {
-                if self.has_row::<EncodingTimers>(&(height, number))? {
-                    return Ok(height);
-                }
-            }
-        }
-        Ok(first_height)
-    }
-
-    /// Returns the encoding's own row, its index entry, its timer and its upload tasks.
-    fn derive_encoding_rows(
-        &self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-        timer_height: Height,
-    ) -> Vec<Row> {
-        let is_past_backstop = timer_height == self.compute_expiry_height(encoding);
-        let task_count = match encoding.stored_height {
-            Some(_) => 0,
-            None if encoding.is_overdue || is_past_backstop => usize::MAX,
-            None => 1,
-        };
-        let mut rows = vec![
-            encode_row::<Encodings>(&number, encoding),
-            encode_row::<JobEncodings>(&(encoding.job, number), &()),
-            encode_row::<EncodingTimers>(&(timer_height, number), &()),
-        ];
-        rows.extend(encoding.uploaders.iter().take(task_count).map(|uploader| {
-            encode_row::<Tasks>(
-                &(uploader.worker, encoding.job, TaskKey::Store),
-                &Task::Store { number },
-            )
-        }));
-        rows
-    }
-
-    /// Returns the rows that `encoding` has in the state.
-    fn list_encoding_rows(
-        &self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-    ) -> Result<Vec<Row>> {
-        Ok(self.derive_encoding_rows(number, encoding, self.find_timer_height(number, encoding)?))
-    }
-
-    fn save_encoding(
-        &mut self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-        old_rows: Vec<Row>,
-    ) {
-        let timer_height = self.compute_first_timer_height(encoding);
-        self.replace_rows(old_rows, self.derive_encoding_rows(number, encoding, timer_height));
-    }
-
-    pub fn update_encoding(
-        &mut self,
-        number: EncodingNumber,
-        update: impl FnOnce(&mut ResultEncoding),
-    ) -> Result<()> {
-        let mut encoding = self.get_existing_row::<Encodings>(&number)?;
-        let old_rows = self.list_encoding_rows(number, &encoding)?;
-        update(&mut encoding);
-        self.save_encoding(number, &encoding, old_rows);
-        self.review_unpaid_fee(encoding.job)
-    }
-
-    pub fn delete_encoding(
-        &mut self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-    ) -> Result<()> {
-        self.delete_rows(self.list_encoding_rows(number, encoding)?);
-        if encoding.stored_height.is_none() {
-            self.set_pending_bit(number, false)?;
-        }
-        self.review_unpaid_fee(encoding.job)
     }
 
     pub fn list_encodings(&self, job: JobId) -> Result<Vec<TableRow<Encodings>>> {
@@ -331,36 +133,143 @@ impl Ledger<'_> {
             .collect()
     }
 
-    fn review_unpaid_fee(&mut self, job: JobId) -> Result<()> {
-        if let Some(fee) = self.get_row::<UnpaidFees>(&job)?
-            && self.try_release_fee(job, &fee)?
-        {
+    /// Deletes the encodings of results other than the final one, and pays or holds `fee`. Returns
+    /// the uploaders that need no run for this result (R8).
+    pub fn settle_result(
+        &mut self,
+        job: JobId,
+        outcome: &Outcome,
+        fee: UnpaidFee,
+    ) -> Result<Vec<Uploader>> {
+        if self.protocol_version < 4 {
+            return self.settle_result_v3(job, outcome, fee);
+        }
+        let mut encodings = self.list_encodings(job)?;
+        let is_false = |(_, encoding): &mut TableRow<Encodings>| {
+            (encoding.result_root, encoding.result_bytes)
+                != (outcome.result_root, outcome.result_bytes)
+        };
+        for (number, encoding) in encodings.extract_if(.., is_false) {
+            self.delete_encoding(number, &encoding)?;
+        }
+        if let (0, Some(recipient)) = (outcome.result_bytes, fee.candidates.first()) {
+            self.pay_earnings(recipient, fee.amount)?;
+        } else if !self.try_release_fee(&fee, &encodings)? {
+            self.put_row::<UnpaidFees>(&job, &fee);
+        }
+        if encodings.iter().any(|row| row.1.stored_height.is_none()) {
+            self.schedule_result_deadline(job, self.height);
+        }
+        Ok(list_storing_uploaders(&encodings))
+    }
+
+    /// Applies `update`, and ends the upload of each worker that it removes. If it marks the
+    /// encoding as stored, all uploads end.
+    pub fn update_encoding(
+        &mut self,
+        number: EncodingNumber,
+        update: impl FnOnce(&mut ResultEncoding),
+    ) -> Result<()> {
+        if self.protocol_version < 4 {
+            return self.update_encoding_v3(number, update);
+        }
+        let mut encoding = self.get_existing_row::<Encodings>(&number)?;
+        let (old_uploaders, was_stored) = (encoding.uploaders.clone(), encoding.stored_height);
+        update(&mut encoding);
+        self.put_row::<Encodings>(&number, &encoding);
+        let is_newly_stored = encoding.stored_height != was_stored;
+        for uploader in old_uploaders {
+            if is_newly_stored || !encoding.uploaders.contains(&uploader) {
+                self.end_upload(uploader.worker, encoding.job, number)?;
+            }
+        }
+        if is_newly_stored && encoding.is_overdue {
+            self.end_result_runs(encoding.job, &encoding.uploaders)?;
+        }
+        if is_newly_stored { self.review_unpaid_fee(encoding.job) } else { Ok(()) }
+    }
+
+    pub fn delete_encoding(
+        &mut self,
+        number: EncodingNumber,
+        encoding: &ResultEncoding,
+    ) -> Result<()> {
+        if self.protocol_version < 4 {
+            return self.delete_encoding_v3(number, encoding);
+        }
+        self.delete_row::<Encodings>(&number);
+        self.delete_row::<JobEncodings>(&(encoding.job, number));
+        if encoding.stored_height.is_some() {
+            return Ok(());
+        }
+        for uploader in &encoding.uploaders {
+            self.end_upload(uploader.worker, encoding.job, number)?;
+        }
+        self.set_pending_bit(number, false)?;
+        self.review_unpaid_fee(encoding.job)
+    }
+
+    /// Deletes the encodings that are past their retention (R5). They are numbered in order of
+    /// creation, so they need no timers.
+    pub fn expire_encodings(&mut self) -> Result<()> {
+        let end_height = self.height.saturating_sub(self.rules.result_retention_blocks);
+        let is_expired = |row: &TableRow<Encodings>| row.1.created_height < end_height;
+        if self.get_first_row::<Encodings>(&())?.as_ref().is_some_and(is_expired) {
+            let rows = self.state.scan_rows::<Encodings>(&(), EXPIRY_BUDGET)?;
+            for (number, encoding) in rows.into_iter().take_while(is_expired) {
+                self.delete_encoding(number, &encoding)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn start_upload(&mut self, worker: WorkerId, job: JobId, number: EncodingNumber) {
+        self.put_row::<Tasks>(&(worker, job, TaskKey::Store), &Task::Store { number });
+    }
+
+    /// Most uploaders never get the task, and a write would wake their long polls.
+    fn end_upload(&mut self, worker: WorkerId, job: JobId, number: EncodingNumber) -> Result<()> {
+        let key = (worker, job, TaskKey::Store);
+        if self.get_row::<Tasks>(&key)? == Some(Task::Store { number }) {
+            self.delete_row::<Tasks>(&key);
+        }
+        Ok(())
+    }
+
+    pub fn review_unpaid_fee(&mut self, job: JobId) -> Result<()> {
+        let Some(fee) = self.get_row::<UnpaidFees>(&job)? else { return Ok(()) };
+        let is_released = match self.protocol_version {
+            ..4 => self.try_release_fee_v3(job, &fee)?,
+            _ => self.try_release_fee(&fee, &self.list_encodings(job)?)?,
+        };
+        if is_released {
             self.delete_row::<UnpaidFees>(&job);
         }
         Ok(())
     }
 
-    /// Pays or refunds `fee`. Returns false if that still depends on a pending upload (R4).
-    fn try_release_fee(&mut self, job: JobId, fee: &UnpaidFee) -> Result<bool> {
-        let mut has_overdue_upload = false;
-        for (_, encoding) in self.list_encodings(job)? {
-            let mut accounts =
-                Vec::from_iter(encoding.uploaders.iter().map(|uploader| uploader.account));
-            // The uploader that missed its deadline ranks last.
-            accounts.rotate_left(encoding.is_overdue.into());
-            let Some(recipient) = accounts.iter().find(|account| fee.candidates.contains(account))
-            else {
-                continue;
-            };
-            match encoding.stored_height {
-                Some(_) => return self.pay_earnings(recipient, fee.amount).map(|()| true),
-                None if encoding.is_overdue => has_overdue_upload = true,
-                None => return Ok(false),
-            }
+    /// Pays `fee` to the first candidate with one of `encodings`, or refunds it if there is none.
+    /// Returns false while that candidate's encoding is pending (R4).
+    fn try_release_fee(
+        &mut self,
+        fee: &UnpaidFee,
+        encodings: &[TableRow<Encodings>],
+    ) -> Result<bool> {
+        let find_encoding = |account: &AccountId| {
+            let mut encodings = encodings.iter().map(|row| &row.1);
+            Some((*account, encodings.find(|encoding| encoding.has_uploader(account))?))
+        };
+        match fee.candidates.iter().find_map(find_encoding) {
+            Some((_, encoding)) if encoding.stored_height.is_none() => return Ok(false),
+            Some((recipient, _)) => self.pay_earnings(&recipient, fee.amount)?,
+            None => self.update_account(&fee.owner, |account| account.balance += fee.amount)?,
         }
-        if !has_overdue_upload {
-            self.update_account(&fee.owner, |account| account.balance += fee.amount)?;
-        }
-        Ok(!has_overdue_upload)
+        Ok(true)
     }
+}
+
+/// Returns the uploaders of those `encodings` that are stored.
+pub fn list_storing_uploaders(encodings: &[TableRow<Encodings>]) -> Vec<Uploader> {
+    let stored_rows = encodings.iter().filter(|row| row.1.stored_height.is_some());
+    stored_rows.flat_map(|row| row.1.uploaders.clone()).collect()
 }

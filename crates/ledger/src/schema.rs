@@ -61,14 +61,16 @@ define_tables! {
 }
 
 define_tables! {
-    /// The height at which each encoding becomes every claimant's task, is abandoned or expires.
+    /// Before version 4, the height at which each encoding becomes every claimant's task, is abandoned or expires.
     EncodingTimers = 170: (Height, storage::EncodingNumber) => ();
     /// The execution fees that wait for a result to be stored (B4).
     UnpaidFees = 171: JobId => crate::results::UnpaidFee;
     /// The height at which each pending data file is abandoned.
     DataUploadTimers = 172: (Height, Hash) => ();
-    /// The height at which the verifiers' uploads of a delayed encoding are reassigned (R8).
+    /// Under version 3, the height at which the verifiers' delayed uploads are reassigned.
     ReassignmentTimers = 173: (Height, storage::EncodingNumber) => ();
-    /// The next job of the sweep that follows the activation of version 3.
+    /// The next job of the sweep that follows the activation of version 3 or 4.
     ResultSweepCursor = 174: () => JobId;
+    /// The next deadline of each final job whose result may not be stored yet (R8).
+    ResultDeadlines = 175: (Height, JobId) => ();
 }

@@ -20,6 +20,7 @@ impl Ledger<'_> {
                 self.put_row::<Version4Heights>(&(), &(self.height + 1));
                 self.migrate_scheduler()?;
                 self.queue_version_3_runs()?;
+                self.start_result_migration();
             }
         }
         Ok(())

@@ -35,7 +35,9 @@ pub const DATA_UPLOAD_BLOCKS: u64 = 16_384;
 /// A chunk of a data file costs as much as this many KiB of transactions.
 const CHUNK_FEE_KIB: u64 = 64;
 
-/// The upload backstop, in `base_lease_blocks`: ten upload periods, by default 30 minutes.
+/// The time from finality to a result's first deadline, in `base_lease_blocks` (R8).
+const UPLOAD_LEASE_COUNT: u64 = 3;
+/// Version 3's upload backstop, in `base_lease_blocks`: ten upload periods, by default 30 minutes.
 const BACKSTOP_LEASE_COUNT: u64 = 30;
 
 /// Encodings are numbered in order of creation.
@@ -64,9 +66,9 @@ wire_types! {
         pub result_bytes: u64,
         pub shards: ShardCommitment,
         pub created_height: Height,
-        /// In order of their claims. All but the first upload only once `is_overdue`, or after
-        /// [`Parameters::compute_backstop_blocks`] (R3).
+        /// In order of their claims. The first one uploads (R3).
         pub uploaders: Vec<Uploader>,
+        /// Whether it was still pending at a deadline (R8).
         pub is_overdue: bool,
         /// The height at which 2f+1 validators had acknowledged their shards (R2).
         pub stored_height: Option<Height>,
@@ -179,6 +181,10 @@ impl ShardCommitment {
 }
 
 impl ResultEncoding {
+    pub fn has_uploader(&self, account: &AccountId) -> bool {
+        self.uploaders.iter().any(|uploader| uploader.account == *account)
+    }
+
     /// Returns whether the encoding is neither stored nor overdue.
     pub fn awaits_first_uploader(&self) -> bool {
         self.stored_height.is_none() && !self.is_overdue
@@ -229,8 +235,13 @@ pub fn hash_data_commitment(commitment: &DataCommitment) -> Hash {
 }
 
 impl Parameters {
-    /// Returns the age at which every claimant uploads a pending encoding, even without reports
-    /// (R3). `run_blocks` is the job's run time. The cap leaves half of the retention for the upload.
+    /// Returns the time from a job's finality to the first deadline of its result (R8).
+    pub fn compute_upload_blocks(&self) -> u64 {
+        UPLOAD_LEASE_COUNT * self.base_lease_blocks
+    }
+
+    /// Returns the age at which version 3 makes every claimant upload a pending encoding.
+    /// `run_blocks` is the job's run time. The cap leaves half of the retention for the upload.
     pub fn compute_backstop_blocks(&self, run_blocks: u64) -> u64 {
         let max_blocks = BACKSTOP_LEASE_COUNT * self.base_lease_blocks + run_blocks;
         (self.result_retention_blocks / 2).clamp(self.base_lease_blocks, max_blocks)

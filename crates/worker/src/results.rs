@@ -94,7 +94,7 @@ pub(crate) async fn store_result(
     };
     let mut sender = ResultSender::new(&context.runtime.client, number, result_bytes);
     loop {
-        // Validators time a worker's oldest pending result (R3), so that one goes first.
+        // The oldest result has the earliest deadline (R8), so it goes first.
         let transfer_turn =
             Some(buffer.transfer_turns.wait_for_turn(number, count_turns(TRANSFER_BYTES)).await);
         let search_turn =

@@ -305,7 +305,7 @@ async fn assert_watcher_stores_results(
 
 #[tokio::test]
 async fn a_watcher_stores_a_withheld_result() {
-    assert_watcher_stores_results("withhold", 1, [false, true]).await;
+    assert_watcher_stores_results("withhold", 1, [true, false]).await;
 }
 
 #[tokio::test]
@@ -315,7 +315,7 @@ async fn a_watcher_stores_a_badly_encoded_result_again() {
 
 #[tokio::test]
 async fn a_withheld_encoding_does_not_keep_a_stored_result_pending() {
-    assert_watcher_stores_results("corrupt_and_withhold", 2, [false, true]).await;
+    assert_watcher_stores_results("corrupt_and_withhold", 2, [false, false]).await;
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::{Client, ReplyError, encode_result, files};
 use gerdt_testkit::devnet::DevnetOptions;
-use gerdt_types::tables::{Encodings, MissingShardReports};
+use gerdt_types::tables::Encodings;
 use gerdt_types::{Parameters, decode, encode, storage::*};
 use gerdt_validator::ValidatorConfig;
 use serde_json::json;
@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::{sync::Mutex, task::JoinSet};
 
 const LEASE_BLOCKS: u64 = 20;
-/// The blocks with room after which a validator reports a missing shard.
+/// From finality to the first deadline of a result.
 const PERIOD_BLOCKS: u64 = 3 * LEASE_BLOCKS;
 
 async fn create_network(validator_count: usize) -> TestNetwork {
@@ -64,8 +64,6 @@ impl TestNetwork {
 
     async fn assert_executor_keeps_fees(&self) {
         let client = self.wait_until_stored().await;
-        let encodings = client.scan_rows::<Encodings>(&()).await.unwrap().value;
-        assert_eq!(encodings.iter().find(|row| row.1.is_overdue), None);
         assert_eq!(self.list_fee_recipients(&client).await, [true, false]);
     }
 }
@@ -80,8 +78,8 @@ async fn an_executor_keeps_its_fee_while_validators_refuse_uploads() {
     network.submit_results(&[2_000_000; 4]).await;
     network.run_command("batch wait night").await;
     let client = network.devnet.create_client().unwrap();
-    wait_until("the Byzantine validator has reported the results", async || {
-        client.get_row::<MissingShardReports>(&0).await.unwrap().value.is_some()
+    wait_until("the results are overdue", async || {
+        client.get_row::<Encodings>(&0).await.unwrap().value.unwrap().is_overdue
     })
     .await;
     wait_for_blocks(&client, PERIOD_BLOCKS / 2).await;
@@ -108,7 +106,7 @@ async fn an_executor_keeps_its_fee_when_dispersers_discard_its_results() {
 }
 
 #[tokio::test]
-async fn the_second_claimant_stores_withheld_results_although_offers_mimic_congestion() {
+async fn the_verifier_stores_withheld_results_although_offers_mimic_congestion() {
     // Five reservations of this size fill a validator's capacity.
     const RESULT_SIZES: [u64; 8] = [4 << 20; 8];
     let parameters = Parameters {
@@ -116,10 +114,8 @@ async fn the_second_claimant_stores_withheld_results_although_offers_mimic_conge
         block_interval_ms: 100,
         ..Parameters::for_devnet()
     };
-    let backstop_blocks = parameters.compute_backstop_blocks(0);
     let mut network = TestNetwork::create(DevnetOptions { parameters, ..create_options() }).await;
-    let worker_names = ["executor-0", "watcher-0"];
-    for name in worker_names {
+    for name in ["executor-0", "watcher-0"] {
         network.devnet.set_behavior(name, &json!({ "result_policy": "withhold" })).unwrap();
     }
     network.devnet.start_network().await.unwrap();
@@ -130,27 +126,19 @@ async fn the_second_claimant_stores_withheld_results_although_offers_mimic_conge
     network.submit_results(&RESULT_SIZES).await;
     network.run_command("batch wait night").await;
 
-    // Either worker may claim first. The last claimant restarts as an honest one.
-    let client = network.devnet.create_client().unwrap();
-    let fetch_encoding = async || client.get_row::<Encodings>(&0).await.unwrap().value.unwrap();
-    let account = fetch_encoding().await.uploaders.last().unwrap().account;
-    let has_account = |name: &&str| network.devnet.get_node(name).unwrap().account == account;
-    let honest_name = worker_names.into_iter().find(has_account).unwrap();
+    let honest_name = "watcher-0";
     network.devnet.kill_nodes(|node| node.name == honest_name).unwrap();
     network.devnet.set_behavior(honest_name, &json!({})).unwrap();
     network.devnet.start_nodes(|node| node.name == honest_name).unwrap();
 
-    network.wait_until_stored().await;
-    let encoding = fetch_encoding().await;
-    assert!(!encoding.is_overdue);
-    assert!(encoding.stored_height > Some(encoding.created_height + backstop_blocks));
+    network.assert_executor_keeps_fees().await;
     network.assert_results("shards").await;
 }
 
 #[tokio::test]
 async fn validators_complete_an_upload_that_reached_only_f_plus_one_of_them() {
     let mut network = create_network(4).await;
-    // They count no period until they restart.
+    // They repair nothing until they restart.
     let late_names = ["validator-2", "validator-3"];
     late_names.iter().for_each(|name| network.set_min_free_disk(name, u32::MAX));
     let (client, encoding) = network.settle_withheld_job().await;

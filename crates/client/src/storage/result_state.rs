@@ -1,15 +1,15 @@
 //! The storage state of results, and when a reader stops expecting one (R9).
 
 use crate::{Client, ClientError};
-use gerdt_types::storage::ResultEncoding;
-use gerdt_types::tables::{Encodings, JobSpecs, KeyPart, ResultRuns};
+use gerdt_types::tables::{Encodings, JobSpecs, KeyPart};
 use gerdt_types::{AccountId, Height, Job, JobId, TableRow};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 
-/// A result is overdue this many backstops after finality. The ledger reassigns a verifier's upload
-/// after two (R8), and the next watcher may run the job twice.
-const DEADLINE_BACKSTOP_COUNT: u64 = 4;
+/// A reader waits for a verifier until this many upload periods and run times after finality. By
+/// then the ledger has leased the job to it up to six times (R8).
+const DEADLINE_PERIOD_COUNT: u64 = 40;
+const DEADLINE_RUN_COUNT: u64 = 4;
 
 /// What the ledger says about the bytes of a job's result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -43,35 +43,24 @@ pub(super) struct ResultRecord {
     is_empty: bool,
     final_height: Option<Height>,
     pub encodings: Vec<TableRow<Encodings>>,
-    /// Whether a verifier still has to run the job (R8).
-    pub has_run: bool,
-    /// Whether a run or an upload is outstanding and not overdue.
+    /// Whether the job is final and has verifiers, none of which has a stored encoding yet (R8).
+    is_owed: bool,
+    /// Whether it is owed or has a pending upload, and is not overdue.
     pub is_awaited: bool,
-}
-
-/// Returns whether the only uploader of `encoding` has missed its deadline (R3).
-fn is_withheld(encoding: &ResultEncoding) -> bool {
-    encoding.stored_height.is_none() && encoding.is_overdue && encoding.uploaders.len() == 1
-}
-
-/// Returns whether somebody may still upload `encoding`. A verifier's late upload is reassigned.
-pub(super) fn is_upload_expected(encoding: &ResultEncoding, verifiers: &[AccountId]) -> bool {
-    encoding.stored_height.is_none()
-        && (!is_withheld(encoding) || verifiers.contains(&encoding.uploaders[0].account))
 }
 
 impl ResultRecord {
     fn get_state(&self) -> ResultState {
         let mut encodings = self.encodings.iter().map(|row| &row.1);
         let stored_height = encodings.clone().filter_map(|encoding| encoding.stored_height).max();
-        let has_upload_in_progress = self.is_awaited
-            && encodings.any(|encoding| encoding.stored_height.is_none() && !is_withheld(encoding));
+        let has_upload_in_progress =
+            self.is_awaited && encodings.any(|encoding| encoding.awaits_first_uploader());
         match stored_height {
             _ if self.is_empty => ResultState::Empty,
             Some(height) if !has_upload_in_progress => {
                 ResultState::Stored { height, encoding_count: self.encodings.len() }
             }
-            _ if self.encodings.is_empty() && !self.has_run => ResultState::Absent,
+            _ if self.encodings.is_empty() && !self.is_owed => ResultState::Absent,
             _ => ResultState::Pending { is_overdue: !self.is_awaited },
         }
     }
@@ -119,7 +108,7 @@ impl Client {
         job: &Job,
     ) -> Result<ResultState, ClientError> {
         let verifiers = self.fetch_batch(id.batch).await?.spec.verifiers;
-        let records = self.fetch_result_records(&id, vec![(id, job.clone())], &verifiers).await?;
+        let records = self.fetch_result_records(&id, &[(id, job.clone())], &verifiers).await?;
         Ok(records[0].get_state())
     }
 
@@ -127,26 +116,34 @@ impl Client {
     pub(super) async fn fetch_result_records(
         &self,
         prefix: &impl KeyPart,
-        jobs: Vec<(JobId, Job)>,
+        jobs: &[(JobId, Job)],
         verifiers: &[AccountId],
     ) -> Result<Vec<ResultRecord>, ClientError> {
-        // A run ends by creating an encoding, so reading in this order misses neither.
-        let runs = BTreeMap::from_iter(self.scan_rows::<ResultRuns>(prefix).await?.value);
         let mut encodings_by_job = BTreeMap::<JobId, Vec<_>>::new();
         for row in self.list_encodings(prefix).await? {
             encodings_by_job.entry(row.1.job).or_default().push(row);
         }
-        let mut records = Vec::from_iter(jobs.into_iter().map(|(id, Job { settlement, .. })| {
-            let encodings = encodings_by_job.remove(&id).unwrap_or_default();
-            let has_run = runs.contains_key(&id);
-            let has_upload = encodings.iter().any(|row| is_upload_expected(&row.1, verifiers));
+        let (parameters, height) = (&self.get_genesis().parameters, self.get_height());
+        let mut records = Vec::from_iter(jobs.iter().map(|(id, job)| {
+            let encodings = encodings_by_job.remove(id).unwrap_or_default();
+            let result_bytes = job.settlement.as_ref().map(|last| last.outcome.result_bytes);
+            let end_height =
+                job.first_claim_height.unwrap_or(0) + parameters.result_retention_blocks;
+            let has_stored_encoding = |verifier| {
+                let mut rows = encodings.iter();
+                rows.any(|row| row.1.stored_height.is_some() && row.1.has_uploader(verifier))
+            };
+            let is_owed = result_bytes > Some(0)
+                && height < end_height
+                && !verifiers.is_empty()
+                && !verifiers.iter().any(has_stored_encoding);
             ResultRecord {
-                id,
-                final_height: settlement.as_ref().map(|settlement| settlement.height),
-                is_empty: settlement.is_some_and(|settlement| settlement.outcome.result_bytes == 0),
+                id: *id,
+                final_height: job.settlement.as_ref().map(|settlement| settlement.height),
+                is_empty: result_bytes == Some(0),
+                is_awaited: is_owed || encodings.iter().any(|row| row.1.awaits_first_uploader()),
                 encodings,
-                has_run,
-                is_awaited: has_run || has_upload,
+                is_owed,
             }
         }));
         self.apply_deadlines(&mut records).await?;
@@ -157,9 +154,10 @@ impl Client {
     async fn apply_deadlines(&self, records: &mut [ResultRecord]) -> Result<(), ClientError> {
         let (genesis, height) = (self.get_genesis(), self.get_height());
         let is_late = |record: &ResultRecord, run_blocks| {
-            let backstop_blocks = genesis.parameters.compute_backstop_blocks(run_blocks);
             let age_blocks = height.saturating_sub(record.final_height.unwrap_or(height));
-            age_blocks > DEADLINE_BACKSTOP_COUNT * backstop_blocks
+            age_blocks
+                > DEADLINE_PERIOD_COUNT * genesis.parameters.compute_upload_blocks()
+                    + DEADLINE_RUN_COUNT * run_blocks
         };
         // A run time only extends a deadline, so most jobs need no read of their specification.
         let mut candidates = Vec::from_iter(records);

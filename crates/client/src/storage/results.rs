@@ -1,18 +1,10 @@
 //! The verified download of results, and the wait for their storage.
 
-use super::{ResultCounts, TransferError, result_state::is_upload_expected};
+use super::{ResultCounts, TransferError};
 use crate::{Client, ClientError};
 use gerdt_types::storage::ResultEncoding;
-use gerdt_types::tables::{Encodings, JobEncodings, Jobs, KeyPart, ResultRuns, Table};
+use gerdt_types::tables::{Encodings, JobEncodings, Jobs, KeyPart, Table};
 use gerdt_types::{BatchNumber, JobId, KeyRange, TableRow};
-
-/// Pending encodings, or pending runs, that one poll of [`Client::wait_for_results`] reads.
-const POLLED_ROW_COUNT: usize = 4096;
-
-/// Removes the keys of one poll from the end of `keys`.
-fn take_polled_keys<T>(keys: &mut Vec<T>) -> Vec<T> {
-    keys.split_off(keys.len().saturating_sub(POLLED_ROW_COUNT))
-}
 
 impl Client {
     /// Downloads the result of the final `job` and checks it against its `result_root`.
@@ -41,40 +33,28 @@ impl Client {
     ) -> Result<ResultCounts, ClientError> {
         let verifiers = self.fetch_batch(batch).await?.spec.verifiers;
         let jobs = self.scan_rows::<Jobs>(&batch).await?.value;
-        Ok(ResultCounts::new(&self.fetch_result_records(&batch, jobs, &verifiers).await?))
+        Ok(ResultCounts::new(&self.fetch_result_records(&batch, &jobs, &verifiers).await?))
     }
 
     /// Waits until each result of the settled `batch` is stored, absent or overdue (R9), and returns
     /// their counts. The wait is bounded in blocks, so it lasts while the ledger is halted.
     pub async fn wait_for_results(&self, batch: BatchNumber) -> Result<ResultCounts, ClientError> {
         let verifiers = self.fetch_batch(batch).await?.spec.verifiers;
-        let backstop_blocks = self.get_genesis().parameters.compute_backstop_blocks(0);
+        let jobs = self.scan_rows::<Jobs>(&batch).await?.value;
         loop {
-            let jobs = self.scan_rows::<Jobs>(&batch).await?.value;
-            let records = self.fetch_result_records(&batch, jobs, &verifiers).await?;
-            let (mut run_ids, mut numbers) = (Vec::new(), Vec::new());
-            for record in records.iter().filter(|record| record.is_awaited) {
-                run_ids.extend(record.has_run.then_some(record.id));
-                numbers.extend(record.encodings.iter().map(|row| row.0));
-            }
-            if run_ids.is_empty() && numbers.is_empty() {
+            let records = self.fetch_result_records(&batch, &jobs, &verifiers).await?;
+            // A pass over a large batch is expensive, so only the likely last result is polled.
+            let awaited_records = records.iter().enumerate().filter(|row| row.1.is_awaited);
+            let Some((index, last)) =
+                awaited_records.max_by_key(|(_, record)| record.encodings.last().map(|row| row.0))
+            else {
                 return Ok(ResultCounts::new(&records));
-            }
-            numbers.sort_unstable();
-            // Polls read only the awaited rows. The next pass over the batch applies the deadlines.
-            let end_height = self.get_height() + backstop_blocks;
-            while !(run_ids.is_empty() && numbers.is_empty()) && self.get_height() < end_height {
-                let rows = self.read_encodings(&take_polled_keys(&mut numbers)).await?;
-                let polled_ids = take_polled_keys(&mut run_ids);
-                let runs = self.get_rows::<ResultRuns>(&polled_ids).await?.value;
-                let unpolled_count = numbers.len() + run_ids.len();
-                let expected_rows =
-                    rows.iter().filter(|row| is_upload_expected(&row.1, &verifiers));
-                numbers.extend(expected_rows.map(|row| row.0));
-                run_ids
-                    .extend(polled_ids.iter().zip(runs).filter_map(|(id, run)| run.map(|()| id)));
-                if numbers.len() + run_ids.len() > unpolled_count {
-                    tokio::time::sleep(self.get_block_interval()).await;
+            };
+            let job = &jobs[index..=index];
+            loop {
+                tokio::time::sleep(self.get_block_interval()).await;
+                if !self.fetch_result_records(&last.id, job, &verifiers).await?[0].is_awaited {
+                    break;
                 }
             }
         }

@@ -17,6 +17,7 @@ mod night;
 mod overlay;
 mod payments;
 mod replays;
+mod result_deadlines;
 mod result_runs;
 mod result_simulation;
 mod scale;

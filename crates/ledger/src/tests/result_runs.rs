@@ -1,22 +1,22 @@
-//! Each way in which a job becomes final while its verifier owes no upload (R8).
+//! Each way in which a job becomes final under version 3 while its verifier owes no upload.
 
 use super::support::*;
 use crate::schema::{JobStates, ResultSweepCursor};
 
-const RESULT_RETENTION_BLOCKS: u64 = 4000;
+pub const RESULT_RETENTION_BLOCKS: u64 = 4000;
 /// Twice the backstop of the default job.
 const REASSIGNMENT_BLOCKS: u64 = 2 * (30 * 20 + 1);
-const GOOD_ROOT: u8 = 1;
-const BAD_ROOT: u8 = 2;
+pub const GOOD_ROOT: u8 = 1;
+pub const BAD_ROOT: u8 = 2;
 
 /// One job with a result, and [`WATCHER`] as its verifier.
-struct Scenario {
-    chain: TestChain,
-    truth: History,
+pub struct Scenario {
+    pub chain: TestChain,
+    pub truth: History,
 }
 
 impl Scenario {
-    fn new(protocol_version: u32) -> Self {
+    pub fn new(protocol_version: u32) -> Self {
         let mut genesis = Genesis { protocol_version, ..create_genesis(2) };
         genesis.parameters.result_retention_blocks = RESULT_RETENTION_BLOCKS;
         let (chain, truth) = TestChain::with_job(genesis, &create_result_program(300), &[WATCHER]);
@@ -27,15 +27,15 @@ impl Scenario {
         create_shard_claim(JOB, &self.chain.create_trace(&self.truth), 4, root_byte)
     }
 
-    fn claim_as_executor(&mut self, root_byte: u8) {
+    pub fn claim_as_executor(&mut self, root_byte: u8) {
         self.chain.apply_action(EXECUTOR, self.create_claim(root_byte));
     }
 
-    fn claim_as_watcher(&mut self, index: usize) -> Result<crate::Classification, Refusal> {
+    pub fn claim_as_watcher(&mut self, index: usize) -> Result<crate::Classification, Refusal> {
         self.chain.submit_worker_action(WATCHER, get_worker(index), self.create_claim(GOOD_ROOT))
     }
 
-    fn start_watcher(&mut self, index: usize) {
+    pub fn start_watcher(&mut self, index: usize) {
         self.chain.add_worker(WATCHER, get_worker(index), create_registration(Role::Watcher, 1, 1));
         self.chain.advance_blocks(1);
     }
@@ -51,7 +51,7 @@ impl Scenario {
 
     /// Asserts that watcher `index` is told to run the job, and then to upload encoding `number`.
     #[track_caller]
-    fn assert_watcher_stores(&mut self, index: usize, number: u64) {
+    pub fn assert_watcher_stores(&mut self, index: usize, number: u64) {
         let (record, worker) = (self.chain.get_job(), get_worker(index));
         let final_digest = record.settlement.as_ref().unwrap().trace_digest;
         let task = self.chain.get_row::<Tasks>(&(worker, JOB, TaskKey::Execute));
@@ -69,7 +69,7 @@ impl Scenario {
         assert_eq!(self.chain.get_job(), record);
     }
 
-    fn assert_rows_expire(&mut self) {
+    pub fn assert_rows_expire(&mut self) {
         self.chain.advance_blocks(RESULT_RETENTION_BLOCKS + 2);
         self.chain.assert_no_storage_rows();
         assert!(self.chain.find_row::<JobStates>(&JOB).is_none());

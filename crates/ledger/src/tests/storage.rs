@@ -1,7 +1,7 @@
 //! Encodings, acknowledgements, the execution fee and data files (R1-R7, B4, C1, C8).
 
 use super::support::*;
-use crate::schema::{EncodingTimers, ReassignmentTimers, UnpaidFees};
+use crate::schema::{EncodingTimers, ReassignmentTimers, ResultDeadlines, UnpaidFees};
 use gerdt_types::storage::*;
 use gerdt_vm::SharedData;
 
@@ -12,9 +12,9 @@ fn create_storing_claim(chain: &TestChain, truth: &History, root_byte: u8) -> Ac
     create_shard_claim(JOB, &trace, 4, root_byte)
 }
 
-/// Starts a job whose executor commits to root 1, and whose verifier to `verifier_root_byte`.
+/// Starts a job under version 3, whose executor commits to root 1, and whose verifier to `verifier_root_byte`.
 fn start_claimed_job(verifier_root_byte: u8) -> TestChain {
-    start_versioned_job(PROTOCOL_VERSION, verifier_root_byte)
+    start_versioned_job(3, verifier_root_byte)
 }
 
 fn start_versioned_job(protocol_version: u32, verifier_root_byte: u8) -> TestChain {
@@ -51,6 +51,7 @@ impl TestChain {
             UnpaidFees::ID,
             ResultRuns::ID,
             ReassignmentTimers::ID,
+            ResultDeadlines::ID,
             Tasks::ID,
         ];
         assert_eq!(self.state.keys().find(|key| table_ids.contains(&key[0])), None);
@@ -73,7 +74,7 @@ impl TestChain {
 
 #[test]
 fn fee_waits_for_a_quorum_of_distinct_validators_but_finality_does_not() {
-    let mut chain = start_claimed_job(1);
+    let mut chain = start_versioned_job(PROTOCOL_VERSION, 1);
     assert_eq!(chain.list_tasks(EXECUTOR), [Task::Store { number: 0 }]);
     assert_eq!(chain.list_tasks(WATCHER), []);
     chain.acknowledge_shards(&[0, 3], u64::MAX);
@@ -160,7 +161,7 @@ fn the_backstop_gives_the_verifier_the_task_without_reports_and_moves_no_fee() {
 
 #[test]
 fn a_verifier_that_claims_after_the_backstop_gets_the_task() {
-    let mut genesis = create_genesis(4);
+    let mut genesis = Genesis { protocol_version: 3, ..create_genesis(4) };
     genesis.parameters.result_retention_blocks = 250;
     let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
     chain.apply_action(EXECUTOR, create_storing_claim(&chain, &truth, 1));
@@ -303,7 +304,8 @@ fn finality_deletes_the_encoding_of_a_false_result() {
 #[test]
 fn finality_waits_for_no_upload_of_a_liar_whose_result_is_right() {
     for (verifier_root_byte, number) in [(1, 0), (2, 1)] {
-        let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
+        let genesis = Genesis { protocol_version: 3, ..create_genesis(4) };
+        let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
         let mut false_claim = create_storing_claim(&chain, &truth, 1);
         let Action::Claim { trace: TraceReference::Full(trace), .. } = &mut false_claim else {
             unreachable!()
@@ -364,7 +366,7 @@ fn a_pending_encoding_expires_with_a_retention_below_the_verification_deadline()
 
 #[test]
 fn a_removed_validator_loses_its_acknowledgement_and_the_others_keep_theirs() {
-    let mut chain = start_claimed_job(1);
+    let mut chain = start_versioned_job(PROTOCOL_VERSION, 1);
     chain.acknowledge_shards(&[0, 1], 1);
     std::sync::Arc::make_mut(&mut chain.genesis).validators.0 = create_validators(5).0.split_off(1);
     chain.advance_blocks(1);

@@ -5,3 +5,7 @@ mod rebalancing;
 pub mod scheduler;
 mod scheduler_migration;
 pub mod terms;
+mod reassignment;
+mod result_migration;
+mod results;
+mod upload_deadlines;

@@ -128,7 +128,7 @@ define_tables! {
     DataUploads = 55: Hash => storage::DataUpload;
     /// Stored data files by [`storage::hash_data_commitment`].
     DataFiles = 56: Hash => storage::DataManifest;
-    /// The reports of missing shards by group index: one bitmap per holder index.
+    /// Before version 4, the reports of missing shards by group index: a bitmap per holder index.
     MissingShardReports = 57: u64 => Vec<u64>;
     /// The settled jobs that a verifier still has to run, in order to store their result (R8).
     ResultRuns = 58: JobId => ();

@@ -59,7 +59,7 @@ impl Admission {
         self.reservations.lock().remove(&number)
     }
 
-    /// Notes that an upload was delayed or refused, which restarts every upload period (R3).
+    /// Notes that an upload was delayed or refused, which restarts version 3's upload periods.
     pub fn record_congestion(&self) {
         self.was_congested.store(true, Ordering::Relaxed);
     }

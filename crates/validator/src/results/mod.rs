@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! worker -> admission -> dispersal -> other validators' uploads -> shard_log -> acknowledgement -> ledger
-//!                                                 their shards -> repair -^           deadline -^
+//!                                                 their shards -> repair -^
 //! ```
 //!
 //! The service has one thread and its own connections, so bulk data takes at most one core and
@@ -12,7 +12,6 @@ mod acknowledgement;
 mod admission;
 mod data_files;
 mod data_replication;
-mod deadline;
 mod dispersal;
 mod rebuild;
 mod repair;
@@ -20,6 +19,7 @@ mod routes;
 mod scrub;
 mod shard_log;
 mod uploads;
+mod v3;
 
 pub(crate) use data_files::DataFileStore;
 
@@ -114,7 +114,7 @@ pub(crate) fn start_storage(
     runtime.spawn(async move {
         let Err(error) = tokio::select! {
             outcome = acknowledgement::run_acknowledgement(&service) => outcome,
-            outcome = deadline::run_deadlines(&service) => outcome,
+            outcome = v3::run_deadlines(&service) => outcome,
             outcome = repair::run_repair(&service) => outcome,
             outcome = data_replication::run_replication(&service) => outcome,
             outcome = scrub::run_scrub(&service) => outcome,

@@ -4,7 +4,7 @@ use super::{Service, dispersal::Holders, rebuild::rebuild_shards};
 use futures::TryStreamExt;
 use gerdt_client::DownloadError;
 use gerdt_store::Snapshot;
-use gerdt_types::storage::{EncodingNumber, GROUP_SIZE, get_group_bit};
+use gerdt_types::storage::{EncodingNumber, GROUP_SIZE, ShardCommitment, get_group_bit};
 use gerdt_types::tables::{AcknowledgementGroups, EncodingCounts, Encodings};
 use gerdt_types::{StorageError, TableRead};
 use std::collections::{BTreeMap, BTreeSet};
@@ -109,7 +109,7 @@ impl<'a> Repair<'a> {
         Ok(is_successful)
     }
 
-    /// Returns the number of stored encodings that lack a shard here, and those that are due.
+    /// Returns the number of stored or overdue encodings that lack a shard here, and those that are due.
     async fn find_missing_shards(
         &mut self,
         state: Snapshot,
@@ -117,12 +117,16 @@ impl<'a> Repair<'a> {
         let (mut missing_count, mut due_numbers) = (0, Vec::new());
         let groups =
             BTreeMap::from_iter(state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?);
-        // Pending encodings are not due, and a backlog of them must not cost a read each per pass.
-        let is_decided = |number: &EncodingNumber| {
-            let group = groups.get(&(number / GROUP_SIZE));
-            group.is_none_or(|group| group.pending_bits & get_group_bit(*number) == 0)
+        // A backlog of encodings that too few validators hold must not cost a read each per pass.
+        let required_count =
+            ShardCommitment::compute_required_count(self.holders.members.len() as u16);
+        let is_rebuildable = |number: &EncodingNumber| {
+            groups.get(&(number / GROUP_SIZE)).is_none_or(|group| {
+                group.pending_bits & get_group_bit(*number) == 0
+                    || group.count_acknowledgements(*number) >= required_count
+            })
         };
-        for number in Vec::from_iter(self.incomplete_numbers.extract_if(.., is_decided)) {
+        for number in Vec::from_iter(self.incomplete_numbers.extract_if(.., is_rebuildable)) {
             tokio::task::consume_budget().await;
             let Some(encoding) = state.get_row::<Encodings>(&number)? else { continue };
             if self.service.has_own_shards(&self.holders, number, &encoding) {
@@ -133,6 +137,10 @@ impl<'a> Repair<'a> {
                 missing_count += 1;
                 due_numbers
                     .extend((stored_height + GRACE_BLOCKS <= state.get_height()).then_some(number));
+            } else if encoding.is_overdue {
+                // Its uploader stopped part-way, and the repair completes the quorum.
+                missing_count += 1;
+                due_numbers.push(number);
             }
         }
         Ok((missing_count, due_numbers))

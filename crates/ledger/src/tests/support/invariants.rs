@@ -37,7 +37,8 @@ impl TestChain {
         }
     }
 
-    /// R8: each verifier of a final result has an encoding of it, or a run that will create one.
+    /// R8: each verifier of a final result has a stored encoding of it, unless a deadline is
+    /// scheduled. Under version 3 it has any encoding, or a run that will create one.
     fn assert_verifiers_cover_result(&self, id: JobId, job: &Job) {
         let Some(settlement) = &job.settlement else { return };
         let end_height =
@@ -50,9 +51,17 @@ impl TestChain {
         let mut pools = Vec::from_iter(open_runs.map(|run| run.pool));
         assert!(!pools.contains(&Pool::Executors));
         assert_eq!(self.find_row::<ResultRuns>(&id).is_none(), pools.is_empty());
+        let has_deadlines = self.genesis.load_protocol_version(&self.state).unwrap() >= 4;
+        if self.list_rows::<ResultDeadlines>(&()).iter().any(|((_, job), ())| *job == id) {
+            return;
+        }
+        pools.retain(|_| !has_deadlines);
         for ((_, number), ()) in self.list_rows::<JobEncodings>(&id) {
-            let uploaders = self.get_row::<Encodings>(&number).uploaders;
-            pools.extend(uploaders.iter().map(|uploader| Pool::Watchers(uploader.account)));
+            let encoding = self.get_row::<Encodings>(&number);
+            if encoding.stored_height.is_some() || !has_deadlines {
+                let accounts = encoding.uploaders.iter().map(|uploader| uploader.account);
+                pools.extend(accounts.map(Pool::Watchers));
+            }
         }
         // The result of a lie cannot be computed.
         if self.height > end_height || settlement.outcome.payout != PAYOUT.0 {

@@ -4,6 +4,7 @@ use super::history::{Observation, ObservedFunds, ObservedStatement};
 use super::load::RecordingClient;
 use anyhow::{Result, ensure};
 use gerdt_client::{ReportRow, Verified, decode_rows, verify_evidence};
+use gerdt_types::storage::ResultEncoding;
 use gerdt_types::{tables::*, *};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -127,6 +128,11 @@ impl RecordingClient {
         let expiry_height = client.get_height().checked_sub(retention_blocks);
         let first_encodings: BTreeMap<_, _> =
             encodings.iter().rev().map(|(_, encoding)| (encoding.job, encoding)).collect();
+        // Since version 4, a late upload only delays its fee.
+        let may_lose_fee = |encoding: &ResultEncoding| {
+            encoding.is_overdue
+                && (load.genesis.protocol_version < 4 || encoding.stored_height.is_none())
+        };
         let mut statement = ObservedStatement { nodes: nodes.into(), ..Default::default() };
         for batch in 0..load.count_batches() {
             let number = load.get_batch_number(batch);
@@ -148,7 +154,7 @@ impl RecordingClient {
                 statement.min_earnings += Amount(reward / standing.len() as u64);
                 match first_encodings.get(&job_id) {
                     Some(encoding) if encoding.uploaders[0].account != account => {}
-                    Some(encoding) if encoding.is_overdue => (statement.overdue_uploads)
+                    Some(encoding) if may_lose_fee(encoding) => (statement.overdue_uploads)
                         .push(encoding.created_height..encoding.stored_height.unwrap_or(u64::MAX)),
                     None if !holds_lease || job.first_claim_height <= expiry_height => {}
                     _ => statement.min_earnings += terms.execution_fee,

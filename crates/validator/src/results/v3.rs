@@ -1,4 +1,5 @@
-//! Reports the shards that did not arrive although this validator had room for them (R3).
+//! Reports the shards that did not arrive although this validator had room for them. Only a
+//! chain on protocol version 2 or 3 takes such reports.
 //!
 //! A report can cost an executor its fee, so every doubt about this validator's own availability
 //! restarts the count.
@@ -98,7 +99,12 @@ pub(super) async fn run_deadlines(service: &Arc<Service>) -> anyhow::Result<Infa
     loop {
         let had_room = observe_blocks(service, pass_blocks).await?;
         let state = service.node.get_executed_state();
-        let is_counted = had_room && genesis.load_protocol_version(&state)? >= 2;
+        let version = genesis.load_protocol_version(&state)?;
+        if version >= 4 {
+            drop(state);
+            return std::future::pending().await;
+        }
+        let is_counted = had_room && version >= 2;
         let Some(holders) = service.load_holders(&state)?.filter(|_| is_counted) else {
             periods = UploadPeriods::default();
             continue;

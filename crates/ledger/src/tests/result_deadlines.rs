@@ -1,0 +1,181 @@
+//! A result that is not stored by its deadline becomes a lease of its verifier (R4, R5, R8).
+
+use super::result_runs::{BAD_ROOT, GOOD_ROOT, RESULT_RETENTION_BLOCKS, Scenario};
+use super::support::{
+    EXECUTOR, JOB, SUBMITTER, TestChain, WATCHER, create_claim, create_range_refusal,
+    create_shard_claim, get_validator, get_worker,
+};
+use crate::schema::{EncodingTimers, ReassignmentTimers, ResultDeadlines, ResultSweepCursor};
+use gerdt_types::tables::{Encodings, MissingShardReports, ResultRuns, Table};
+use gerdt_types::{Action, Amount, Height, PROTOCOL_VERSION, Refusal, Task};
+
+/// Three times `base_lease_blocks`.
+const PERIOD_BLOCKS: u64 = 60;
+
+/// Returns a job that the executor, with `executor_root`, and watcher 0 have claimed.
+fn start_claimed_job(protocol_version: u32, executor_root: u8) -> Scenario {
+    let mut scenario = Scenario::new(protocol_version);
+    scenario.start_watcher(0);
+    scenario.claim_as_executor(executor_root);
+    scenario.claim_as_watcher(0).unwrap();
+    scenario
+}
+
+/// Advances until watcher 0 has a lease, and returns the blocks since `final_height`.
+fn wait_for_lease(chain: &mut TestChain, final_height: Height) -> u64 {
+    let is_lease = |task: &Task| matches!(task, Task::Execute { .. });
+    while !chain.list_tasks(get_worker(0)).iter().any(is_lease) {
+        assert!(chain.height < RESULT_RETENTION_BLOCKS, "the job is never leased");
+        chain.advance_blocks(1);
+    }
+    chain.height - final_height
+}
+
+#[test]
+fn a_result_that_is_stored_before_finality_needs_no_deadline_and_expires() {
+    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let chain = &mut scenario.chain;
+    let fee = chain.get_terms().execution_fee;
+    assert_eq!(chain.list_tasks(EXECUTOR), [Task::Store { number: 0 }]);
+    assert_eq!(chain.list_tasks(get_worker(0)), []);
+    chain.acknowledge_shards(&[0, 1, 2], 1);
+    chain.wait_for_settlement();
+    assert_eq!(chain.list_earnings(), [fee, Amount::ZERO]);
+    assert_eq!(chain.list_rows::<ResultDeadlines>(&()), []);
+    let created_height = chain.get_row::<Encodings>(&0).created_height;
+    chain.advance_to_height(created_height + RESULT_RETENTION_BLOCKS + 1);
+    assert!(chain.is_stored(0));
+    chain.advance_blocks(1);
+    chain.assert_no_storage_rows();
+}
+
+#[test]
+fn an_unstored_result_is_leased_at_its_deadline_and_its_fee_does_not_move() {
+    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let fee = scenario.chain.get_terms().execution_fee;
+    let final_height = scenario.chain.wait_for_settlement().height;
+    assert_eq!(wait_for_lease(&mut scenario.chain, final_height), PERIOD_BLOCKS + 3);
+    assert!(scenario.chain.get_row::<Encodings>(&0).is_overdue);
+    assert_eq!(scenario.chain.list_earnings(), [Amount::ZERO; 2]);
+    assert_eq!(scenario.chain.list_tasks(EXECUTOR), [Task::Store { number: 0 }]);
+    scenario.assert_watcher_stores(0, 0);
+    assert_eq!(scenario.chain.list_earnings(), [fee, Amount::ZERO]);
+}
+
+#[test]
+fn a_late_upload_ends_the_lease_that_its_deadline_started() {
+    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let chain = &mut scenario.chain;
+    let final_height = chain.wait_for_settlement().height;
+    wait_for_lease(chain, final_height);
+    chain.acknowledge_shards(&[0, 1, 2], 1);
+    assert_eq!(chain.list_tasks(get_worker(0)), []);
+    chain.advance_blocks(2 * PERIOD_BLOCKS);
+    assert_eq!(chain.find_row::<ResultRuns>(&JOB), None);
+    assert_eq!(chain.list_rows::<ResultDeadlines>(&()), []);
+}
+
+#[test]
+fn the_deadline_doubles_while_a_watcher_claims_but_never_uploads() {
+    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let final_height = scenario.chain.wait_for_settlement().height;
+    let balance = scenario.chain.get_account(SUBMITTER).balance;
+    // The later leases follow the pruning of the job.
+    for period_count in [1, 2, 4, 8, 16, 32] {
+        let age_blocks = wait_for_lease(&mut scenario.chain, final_height);
+        assert_eq!(age_blocks, period_count * PERIOD_BLOCKS + 3);
+        scenario.claim_as_watcher(0).unwrap();
+    }
+    scenario.assert_rows_expire();
+    assert_eq!(scenario.chain.list_earnings(), [Amount::ZERO; 2]);
+    assert!(scenario.chain.get_account(SUBMITTER).balance > balance, "the fee is not refunded");
+}
+
+#[test]
+fn the_lease_of_a_dead_watcher_expires_and_passes_to_another() {
+    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let final_height = scenario.chain.wait_for_settlement().height;
+    wait_for_lease(&mut scenario.chain, final_height);
+    scenario.start_watcher(1);
+    scenario.chain.advance_blocks(25);
+    scenario.assert_watcher_stores(1, 0);
+}
+
+#[test]
+fn a_verifier_without_a_commitment_replaces_a_stored_bad_encoding() {
+    let mut scenario = Scenario::new(PROTOCOL_VERSION);
+    scenario.start_watcher(0);
+    scenario.claim_as_executor(BAD_ROOT);
+    let chain = &mut scenario.chain;
+    chain.acknowledge_shards(&[0, 1, 2], 1);
+    let claim = create_claim(JOB, &chain.create_trace(&scenario.truth));
+    chain.submit_worker_action(WATCHER, get_worker(0), claim).unwrap();
+    let final_height = chain.wait_for_settlement().height;
+    wait_for_lease(chain, final_height);
+    scenario.assert_watcher_stores(0, 1);
+}
+
+#[test]
+fn a_withheld_encoding_that_differs_from_the_stored_one_earns_no_fee_and_starts_no_lease() {
+    let mut scenario = start_claimed_job(PROTOCOL_VERSION, BAD_ROOT);
+    let chain = &mut scenario.chain;
+    assert_eq!(chain.list_tasks(get_worker(0)), [Task::Store { number: 1 }]);
+    chain.acknowledge_shards(&[0, 1, 2], 0b10);
+    chain.wait_for_settlement();
+    chain.advance_blocks(PERIOD_BLOCKS + 3);
+    assert!(chain.get_row::<Encodings>(&0).is_overdue);
+    assert_eq!(chain.find_row::<ResultRuns>(&JOB), None);
+    scenario.assert_rows_expire();
+    assert_eq!(scenario.chain.list_earnings()[0], Amount::ZERO);
+}
+
+#[test]
+fn repeated_commitments_leave_a_verifier_one_encoding_and_one_task() {
+    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let final_height = scenario.chain.wait_for_settlement().height;
+    for root_byte in 2..5 {
+        let chain = &mut scenario.chain;
+        wait_for_lease(chain, final_height);
+        let claim = create_shard_claim(JOB, &chain.create_trace(&scenario.truth), 4, root_byte);
+        chain.submit_worker_action(WATCHER, get_worker(0), claim).unwrap();
+    }
+    assert_eq!(scenario.chain.list_rows::<Encodings>(&()).len(), 2);
+    assert_eq!(scenario.chain.list_tasks(get_worker(0)), [Task::Store { number: 3 }]);
+    scenario.assert_rows_expire();
+}
+
+#[test]
+fn a_report_of_missing_shards_is_refused() {
+    let mut chain = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT).chain;
+    let refusal: Refusal = create_range_refusal("the protocol version", 4, 2, 3);
+    let report = Action::ReportMissingShards { groups: vec![(0, 1)] };
+    chain.assert_refused(get_validator(0), report, refusal);
+}
+
+#[test]
+fn an_upload_that_is_pending_at_activation_is_leased_and_leaves_no_old_row() {
+    // Before finality, after it, after the pruning of the job, and after the backstop.
+    for (block_count, is_reported) in [0, 50, 400, 700]
+        .into_iter()
+        .flat_map(|count| [false, true].map(|is_reported| (count, is_reported)))
+    {
+        let mut scenario = start_claimed_job(3, GOOD_ROOT);
+        let chain = &mut scenario.chain;
+        let fee = chain.get_terms().execution_fee;
+        chain.report_missing_shards(if is_reported { &[2, 3] } else { &[3] }, 1);
+        chain.advance_blocks(block_count);
+        chain.activate_protocol(4);
+        chain.advance_blocks(2);
+        let old_ids = [
+            EncodingTimers::ID,
+            ReassignmentTimers::ID,
+            MissingShardReports::ID,
+            ResultSweepCursor::ID,
+        ];
+        assert_eq!(chain.state.keys().find(|key| old_ids.contains(&key[0])), None);
+        let final_height = chain.wait_for_settlement().height;
+        wait_for_lease(chain, final_height);
+        scenario.assert_watcher_stores(0, 0);
+        assert_eq!(scenario.chain.list_earnings(), [fee, Amount::ZERO]);
+    }
+}
