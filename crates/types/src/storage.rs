@@ -22,7 +22,7 @@ pub const CHUNK_DOWNLOAD_PATH: &str = "/v1/data/download";
 
 /// Encodings in one shard download.
 pub const MAX_DOWNLOAD_COUNT: usize = 256;
-/// The sum of `result_bytes` over the encodings of one shard download.
+/// The sum of `result_bytes` over the encodings of one shard download, unless it has only one.
 pub const MAX_DOWNLOAD_BYTES: u64 = 8 << 20;
 /// Consecutive encodings that share one [`AcknowledgementGroup`].
 pub const GROUP_SIZE: u64 = u64::BITS as u64;

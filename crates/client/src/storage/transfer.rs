@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, interval_at, timeout};
 
+/// The timeout of a request, for each [`TIMEOUT_UNIT_BYTES`] that it or its reply carries.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+const TIMEOUT_UNIT_BYTES: usize = 4 << 20;
 /// After each such interval a download asks further validators, in case some are frozen.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a validator ranks last after a timeout.
@@ -73,9 +75,10 @@ impl StorageClient {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
+        let unit_count = ((body.len() + max_bytes) / TIMEOUT_UNIT_BYTES).max(1) as u32;
         let request =
             self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
-        timeout(REQUEST_TIMEOUT, request).await.map_err(|_| self.record_timeout(index))?
+        timeout(REQUEST_TIMEOUT * unit_count, request).await.map_err(|_| self.record_timeout(index))?
     }
 
     /// Posts `body` to the validator at `index`. Success is unproven: only the ledger says what

@@ -33,9 +33,10 @@ impl Default for Admission {
 }
 
 impl Admission {
-    /// Waits, in order of arrival, for the capacity to disperse a result of `result_bytes`.
+    /// Waits, in order of arrival, for the capacity to disperse a result of `result_bytes`. One whose
+    /// shards exceed the capacity is dispersed alone.
     pub async fn acquire_capacity(&self, result_bytes: u64) -> OwnedSemaphorePermit {
-        let size_bytes = compute_max_encoded_bytes(result_bytes as usize);
+        let size_bytes = compute_max_encoded_bytes(result_bytes as usize).min(DISPERSAL_BYTES);
         if self.capacity.available_permits() < size_bytes {
             self.record_congestion();
         }

@@ -96,7 +96,8 @@ impl Holders {
                 shards[index % shards.len()].clone()
             };
             let queue = &self.queues[index % self.queues.len()];
-            let size_bytes = get_encoded_length(&shard) as u32;
+            // A shard that exceeds the queue's capacity still fits in the empty queue.
+            let size_bytes = get_encoded_length(&shard).min(QUEUE_BYTES / self.queues.len()) as u32;
             if let Ok(permit) = queue.capacity.clone().try_acquire_many_owned(size_bytes) {
                 let receipts = receipts.clone();
                 let _ = queue.sender.send(QueuedShard {

@@ -72,7 +72,7 @@ fn take_batch(
     {
         if let Some(encoding) = state.get_row::<Encodings>(&number)? {
             size_bytes += encoding.result_bytes;
-            if size_bytes > MAX_DOWNLOAD_BYTES {
+            if size_bytes > MAX_DOWNLOAD_BYTES && !batch.is_empty() {
                 break;
             }
             batch.push((number, encoding));
