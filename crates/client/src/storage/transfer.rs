@@ -78,7 +78,9 @@ impl StorageClient {
         let unit_count = ((body.len() + max_bytes) / TIMEOUT_UNIT_BYTES).max(1) as u32;
         let request =
             self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
-        timeout(REQUEST_TIMEOUT * unit_count, request).await.map_err(|_| self.record_timeout(index))?
+        timeout(REQUEST_TIMEOUT * unit_count, request)
+            .await
+            .map_err(|_| self.record_timeout(index))?
     }
 
     /// Posts `body` to the validator at `index`. Success is unproven: only the ledger says what

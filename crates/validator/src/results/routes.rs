@@ -105,7 +105,8 @@ async fn handle_shard_download(
         encodings.push(state.get_row::<Encodings>(number)?);
     }
     let size_bytes: u64 = encodings.iter().flatten().map(|encoding| encoding.result_bytes).sum();
-    if numbers.len() > MAX_DOWNLOAD_COUNT || (numbers.len() > 1 && size_bytes > MAX_DOWNLOAD_BYTES) {
+    if numbers.len() > MAX_DOWNLOAD_COUNT || (numbers.len() > 1 && size_bytes > MAX_DOWNLOAD_BYTES)
+    {
         let reason = format!(
             "the request names {} results of {size_bytes} bytes; the limits are {MAX_DOWNLOAD_COUNT} and {MAX_DOWNLOAD_BYTES}",
             numbers.len()
