@@ -3,7 +3,7 @@
 use crate::disputes::scan_table;
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
-use gerdt_client::{ClientConfig, Signer};
+use gerdt_client::{ClientConfig, Signer, files};
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_types::tables::{Jobs, Traces};
 use gerdt_types::{Action, Amount, Parameters, SecretKey, TraceReference};
@@ -18,16 +18,21 @@ async fn start_without_watcher(parameters: Parameters, result_policy: &str) -> T
     network
 }
 
+async fn create_funded_account(network: &TestNetwork) -> Signer {
+    let signer = Signer::from(SecretKey::from_seed([7; 32]));
+    let (recipient, amount) = (signer.get_account(), Amount::from_units(1000));
+    let (client, submitter) = (network.devnet.create_client(), network.devnet.load_submitter());
+    let transfer = Action::Transfer { recipient, amount };
+    client.unwrap().submit_action(&submitter.unwrap(), transfer).await.unwrap();
+    signer
+}
+
 /// Challenges the only claim from a new account, which then stays silent.
 async fn challenge_claim(network: &TestNetwork) {
     let has_claim = async || !scan_table::<Traces>(network).await.is_empty();
     wait_until("the executor has claimed", has_claim).await;
-    let config = ClientConfig::load(&network.devnet.get_client_config_path()).unwrap();
     let client = network.devnet.create_client().unwrap();
-    let sybil = Signer::from(SecretKey::from_seed([7; 32]));
-    let (recipient, amount) = (sybil.get_account(), Amount::from_units(1000));
-    let transfer = Action::Transfer { recipient, amount };
-    client.submit_action(&config.load_signer().unwrap(), transfer).await.unwrap();
+    let sybil = create_funded_account(network).await;
     let ((job, _), mut trace) = client.scan_rows::<Traces>(&()).await.unwrap().value.remove(0);
     trace.terminal_state.payout += 1;
     let claim = Action::Claim { job, trace: TraceReference::Full(trace.into()), shards: None };
@@ -83,4 +88,22 @@ async fn a_wait_for_a_withheld_result_fails_without_a_working_verifier() {
     let details: Value = network.run_json("job show night job-0").await;
     assert_eq!(details["storage"], json!({ "state": "pending", "is_overdue": true }));
     network.assert_results("recomputation").await;
+}
+
+#[tokio::test]
+async fn a_wait_for_stored_results_ends_although_a_second_verifier_has_no_watcher() {
+    let parameters = Parameters { verification_blocks: 40, ..Parameters::for_devnet() };
+    let network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
+    let submitter = network.devnet.load_submitter().unwrap().get_account();
+    let verifier = create_funded_account(&network).await;
+    let authorization = Action::AuthorizeSubmitter { submitter, is_authorized: true };
+    network.devnet.create_client().unwrap().submit_action(&verifier, authorization).await.unwrap();
+    let config_path = network.devnet.get_client_config_path();
+    let verifiers = vec![submitter, verifier.get_account()];
+    let config = ClientConfig { verifiers, ..ClientConfig::load(&config_path).unwrap() };
+    files::write_config(&config_path, &config).unwrap();
+    network.submit_results(&[20_000]).await;
+    // A wait for the second verifier would last four times the timeout of this call.
+    network.wait_until_stored().await;
+    network.assert_results("shards").await;
 }

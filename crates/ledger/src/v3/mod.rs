@@ -1,11 +1,11 @@
 //! What only protocol version 3 needs: its rules that version 4 replaced, and the migration of its
 //! rows. They must compute the states of release 0.3.0, so they never change.
 
+mod reassignment;
 mod rebalancing;
+mod result_migration;
+mod results;
 pub mod scheduler;
 mod scheduler_migration;
 pub mod terms;
-mod reassignment;
-mod result_migration;
-mod results;
 mod upload_deadlines;
