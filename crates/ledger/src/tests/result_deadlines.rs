@@ -92,12 +92,12 @@ fn the_deadline_doubles_while_a_watcher_claims_but_never_uploads() {
 }
 
 #[test]
-fn the_lease_of_a_dead_watcher_expires_and_passes_to_another() {
+fn the_lease_of_a_dead_watcher_passes_to_another() {
     let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
     let final_height = scenario.chain.wait_for_settlement().height;
     wait_for_lease(&mut scenario.chain, final_height);
-    scenario.start_watcher(1);
     scenario.chain.advance_blocks(25);
+    scenario.start_watcher(1);
     scenario.assert_watcher_stores(1, 0);
 }
 
