@@ -19,6 +19,7 @@ mod query;
 mod read;
 mod send;
 mod start_state;
+mod statement;
 mod status;
 mod storage;
 mod transfer;

@@ -47,6 +47,7 @@ impl Ledger<'_> {
         batch.settled_count += 1;
         batch.escrow -= escrow;
         self.put_row::<Batches>(&id.batch, &batch);
+        self.record_execution_fee(batch.owner, escrow - refund)?;
         self.update_account(&batch.owner, |account| account.balance += refund)?;
 
         job.record.status = JobStatus::Aborted;

@@ -1,26 +1,33 @@
 //! The check that money is conserved.
 
 use crate::schema::{ChainStates, JobStates, UnpaidFees};
-use gerdt_types::tables::{Accounts, Batches, BeneficiaryPayouts, Table};
+use gerdt_types::tables::{Accounts, Batches, BeneficiaryPayouts, IssuedTotals, Table};
 use gerdt_types::*;
 
 /// Why the supply audit failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AuditError {
-    #[error("the state holds {actual} minor units, but the genesis created {expected}")]
+    #[error(
+        "the state holds {actual} minor units, but the genesis and issuances created {expected}"
+    )]
     WrongSupply { expected: u128, actual: u128 },
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
 
-/// Checks that `state` holds exactly the money of `genesis`. It reads every account and job.
+/// Checks that `state` holds exactly the money of `genesis` and of issuances. It reads every account and job.
 pub fn audit_supply(genesis: &Genesis, state: &dyn StateRead) -> Result<(), AuditError> {
-    let expected = genesis.balances.values().map(|balance| u128::from(balance.0)).sum();
+    let expected = genesis.balances.values().map(|balance| u128::from(balance.0)).sum::<u128>()
+        + sum_rows::<IssuedTotals, _>(state, |total| [total])?;
+    let spent_payouts = match genesis.load_protocol_version(state)? {
+        ..4 => sum_rows::<BeneficiaryPayouts, _>(state, |payout| [payout])?,
+        _ => 0,
+    };
     let actual = sum_rows::<Accounts, _>(state, |account| [account.balance, account.bonded])?
         + sum_rows::<Batches, _>(state, |batch| [batch.escrow])?
         + sum_rows::<JobStates, _>(state, |job| [job.signer_reward, job.claimant_reward])?
         + sum_rows::<UnpaidFees, _>(state, |fee| [fee.amount])?
-        + sum_rows::<BeneficiaryPayouts, _>(state, |payout| [payout])?
+        + spent_payouts
         + sum_rows::<ChainStates, _>(state, |chain| [chain.burned])?;
     if actual == expected { Ok(()) } else { Err(AuditError::WrongSupply { expected, actual }) }
 }

@@ -6,7 +6,7 @@
 use crate::ledger::{Ledger, Result};
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_ELF_BYTES, MAX_TRANSACTION_BYTES};
 use gerdt_types::tables::{AcknowledgementGroups, Batches};
-use gerdt_types::{Action, Lane, Transaction, get_encoded_length};
+use gerdt_types::{Action, Lane, MAX_VALIDATOR_COUNT, Transaction, get_encoded_length};
 use gerdt_vm::Program;
 
 /// A transaction's own bytes are copied, hashed and logged at this rate.
@@ -54,6 +54,8 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::Claim { .. } | Action::AcknowledgeData { .. } => 100,
         Action::Dissect { .. } | Action::Select { .. } => 80,
         Action::Prove { .. } => 150,
+        // It reads the approval of every validator.
+        Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,
         // The last attestation settles the job and closes its first claims.
         Action::Attest(_) => 400,
         Action::AcknowledgeShards { groups } | Action::ReportMissingShards { groups } => {

@@ -215,6 +215,7 @@ impl Ledger<'_> {
             Action::NamedTransfer { ref name, recipient, amount } => {
                 self.plan_named_transfer(account, name, recipient, amount)
             }
+            Action::ApproveIssuance(ref issuance) => self.plan_issuance(body.signer, issuance),
             Action::CancelBatch { batch } => self.plan_cancellation(account, batch),
             Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
             // The refusal keeps it out of every mempool. `finish_block` applies it.

@@ -40,6 +40,7 @@ mod scheduler;
 mod schema;
 mod settlement;
 mod shard_holders;
+mod supply;
 #[cfg(test)]
 mod tests;
 mod timers;

@@ -262,7 +262,7 @@ impl Ledger<'_> {
         match fee.candidates.iter().find_map(find_encoding) {
             Some((_, encoding)) if encoding.stored_height.is_none() => return Ok(false),
             Some((recipient, _)) => self.pay_earnings(&recipient, fee.amount)?,
-            None => self.update_account(&fee.owner, |account| account.balance += fee.amount)?,
+            None => self.refund_execution_fee(fee.owner, fee.amount)?,
         }
         Ok(true)
     }

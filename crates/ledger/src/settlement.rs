@@ -4,7 +4,7 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
 use crate::results::UnpaidFee;
 use crate::review::Review;
-use gerdt_types::tables::{Batches, BeneficiaryPayouts, ExecutionCounts, JobSpecs, Replays};
+use gerdt_types::tables::{Batches, ExecutionCounts, JobSpecs, Replays};
 use gerdt_types::*;
 use gerdt_vm::TerminalState;
 use std::collections::BTreeMap;
@@ -88,7 +88,7 @@ impl Ledger<'_> {
         job.state.runs.iter().map(|run| find_claim(run.claim)).collect()
     }
 
-    /// Pays the beneficiary, and refunds the rest of the job's escrow but the execution fee (B4).
+    /// Releases the job's escrow, of which the caller pays the execution fee (B4, B5).
     /// Returns the batch's owner.
     fn release_escrow(
         &mut self,
@@ -102,13 +102,7 @@ impl Ledger<'_> {
         batch.escrow -= spec.limit + fee;
         batch.total_payout += payout;
         self.put_row::<Batches>(&job.id.batch, &batch);
-
-        let key = (batch.owner, hash_name(&spec.beneficiary));
-        let total = self.get_row::<BeneficiaryPayouts>(&key)?.unwrap_or_default() + payout;
-        self.put_row::<BeneficiaryPayouts>(&key, &total);
-
-        let refund = spec.limit - payout;
-        self.update_account(&batch.owner, |account| account.balance += refund)?;
+        self.return_limit(batch.owner, spec, payout, fee)?;
         Ok(batch.owner)
     }
 

@@ -18,6 +18,7 @@ impl Ledger<'_> {
             if version >= 4 {
                 self.protocol_version = version;
                 self.put_row::<Version4Heights>(&(), &(self.height + 1));
+                self.migrate_payouts()?;
                 self.migrate_scheduler()?;
                 self.queue_version_3_runs()?;
                 self.start_result_migration();

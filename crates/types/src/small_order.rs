@@ -52,6 +52,7 @@ impl TransactionBody {
         match &self.action {
             Action::Transfer { recipient: key, .. }
             | Action::NamedTransfer { recipient: key, .. }
+            | Action::ApproveIssuance(crate::Issuance { recipient: key, .. })
             | Action::AuthorizeWorker { worker: key, is_authorized: true }
             | Action::AuthorizeSubmitter { submitter: key, is_authorized: true } => {
                 key.validate_order()

@@ -96,6 +96,8 @@ wire_types! {
         AbortJobs { batch: BatchNumber, first_index: u32, job_count: u32 },
         /// A validator's approval of a change. It replaces the signer's earlier approval (V5).
         ApproveRules(Box<RuleChange>),
+        /// A validator approves new money, in place of its earlier approval (B6).
+        ApproveIssuance(crate::Issuance),
     }
 
     /// The signed part of a transaction.

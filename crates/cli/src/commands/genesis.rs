@@ -31,7 +31,7 @@ pub struct CreateArguments {
     /// The ISO 4217 code of all amounts
     #[arg(long, value_name = "CODE")]
     currency: String,
-    /// An initial balance; repeatable. No money is created later
+    /// An initial balance; repeatable. Only a quorum of validators can add money later
     #[arg(long = "balance", value_name = "ACCOUNT=AMOUNT", required = true)]
     balances: Vec<String>,
     /// A deviation from the production parameters; repeatable

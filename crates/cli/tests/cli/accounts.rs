@@ -6,7 +6,7 @@ use gerdt_testkit::devnet::DevnetOptions;
 use gerdt_types::{Action, Amount, BatchSpec, JobSpec, tables::JobSpecs};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use std::process::Stdio;
+use std::{collections::BTreeMap, process::Stdio};
 use tokio::time::timeout;
 
 const BOND_CONFIG: &str = "--config bond/client.toml";
@@ -129,6 +129,47 @@ async fn independent_watcher_defends_only_its_beneficiary() {
         initial_balance + sum_amounts(&["total_earnings"]),
         sum_amounts(&["slashed_bond", "expired_lease", "total_fees", "bonded", "balance"])
     );
+}
+
+#[tokio::test]
+async fn owner_statement_reconciles_through_a_night_and_an_issuance() {
+    let options = DevnetOptions { lying_executor_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    // Returns the statement's amounts by kind.
+    let reconcile_statement = async || {
+        let rows: Vec<Value> = network.run_json("account statement --totals").await;
+        let mut amounts = BTreeMap::<String, Amount>::new();
+        for row in rows {
+            *amounts.entry(row["kind"].as_str().unwrap().into()).or_default() +=
+                row["amount"].as_str().unwrap().parse().unwrap();
+        }
+        let sum_amounts = |kinds: &[&str]| {
+            kinds.iter().filter_map(|kind| amounts.get(*kind)).copied().sum::<Amount>()
+        };
+        assert_eq!(
+            sum_amounts(&["genesis_balance", "issuance", "total_earnings"]),
+            sum_amounts(&["total_execution_fees", "total_fees", "escrow", "bonded", "balance"]),
+            "{amounts:?}"
+        );
+        amounts
+    };
+    network.submit_jobs("night", 6, 2_000_000).await;
+    wait_until("the escrow is released", async || {
+        !reconcile_statement().await.contains_key("escrow")
+    })
+    .await;
+    let rows = network.assert_settles_correctly("night").await;
+    assert!(rows.iter().any(|row| row.payout > Some(Amount::ZERO)));
+
+    for (index, expected) in ["1 of 3", "2 of 3", "credited", "credited"].into_iter().enumerate() {
+        let key = format!("--operator-key-file nodes/validator-{index}/node.key");
+        let command = format!("account issue {owner} 12.34 --issuance-id refill {key}");
+        let output = network.run_command(&command).await;
+        assert!(output.contains(expected), "{output}");
+    }
+    let amounts = reconcile_statement().await;
+    assert_eq!([amounts["issuance"], amounts["total_execution_fees"]], [Amount(1234), Amount(6)]);
 }
 
 #[tokio::test]

@@ -27,9 +27,9 @@ fn verified_job_pays_beneficiary_and_executor() {
     // Leased at 1, W = 11, and two of the four validators must propose after the deadline.
     assert_eq!((settlement.height, settlement.payout, settlement.is_verified), (14, PAYOUT, true));
     assert_eq!(chain.get_job().status, JobStatus::Final);
-    assert_eq!(chain.get_row::<BeneficiaryPayouts>(&(SUBMITTER, hash_name("policy-0"))), PAYOUT);
+    assert_eq!(chain.get_row::<Batches>(&0).total_payout, PAYOUT);
     let (submitter, fee) = (chain.get_account(SUBMITTER), Amount::from_units(1));
-    assert_eq!(submitter.balance + submitter.fees_paid, INITIAL_BALANCE - PAYOUT - fee);
+    assert_eq!(submitter.balance + submitter.fees_paid, INITIAL_BALANCE - fee);
     assert_eq!(chain.get_account(EXECUTOR).earnings, fee);
     assert_eq!(chain.get_account(WATCHER).bonded, Amount::ZERO);
     chain.assert_refused(get_sybil(0), digest_claim, Refusal::JobSettled(JOB));
@@ -196,7 +196,7 @@ fn pruning_keeps_only_the_specification_settlement_and_penalties() {
     chain.assert_invariants();
 
     let tables = list_tables(&chain);
-    assert_eq!(&tables - &initial_tables, [BeneficiaryPayouts::ID, Penalties::ID].into());
+    assert_eq!(&tables - &initial_tables, [ExecutionFeeTotals::ID, Penalties::ID].into());
     assert_eq!(
         &initial_tables - &tables,
         [Tasks::ID, Timers::ID, JobStates::ID, Shares::ID, WaitingOwners::ID, OutstandingWork::ID]

@@ -24,6 +24,7 @@ mod scale;
 mod scheduler;
 mod simulation;
 mod storage;
+mod supply;
 mod support;
 mod throughput;
 mod upgrade;

@@ -110,7 +110,8 @@ fn job_replay_settles_a_trace_that_nobody_claimed() {
     assert_eq!(chain.assert_settles_to(&truth).payout, PAYOUT);
     assert_eq!(chain.list_eliminations(), [Some(Evidence::JobReplay); 2]);
     let submitter = chain.get_account(SUBMITTER);
-    assert_eq!(submitter.balance + submitter.fees_paid, INITIAL_BALANCE - PAYOUT);
+    assert_eq!(submitter.balance + submitter.fees_paid, INITIAL_BALANCE);
+    chain.assert_reconciles(SUBMITTER);
 }
 
 #[test]

@@ -236,7 +236,7 @@ impl Ledger<'_> {
             }
         }
         if !has_overdue_upload {
-            self.update_account(&fee.owner, |account| account.balance += fee.amount)?;
+            self.refund_execution_fee(fee.owner, fee.amount)?;
         }
         Ok(!has_overdue_upload)
     }

@@ -95,7 +95,7 @@ define_tables! {
     Replays = 18: (JobId, ReplayTarget) => Replay;
     /// The submitters (second) that may name an account (first) as a verifier.
     SubmitterAuthorizations = 19: (AccountId, AccountId) => ();
-    /// Total final payouts by batch owner and [`hash_name`] of the beneficiary.
+    /// Total final payouts by batch owner and [`hash_name`] of the beneficiary, up to version 3.
     BeneficiaryPayouts = 20: (AccountId, Hash) => Amount;
     /// The payment runs from before protocol version 4, which pay every job that they cover.
     Version3PaymentRuns = 40: (BatchNumber, Hash) => PaymentRun;
@@ -147,6 +147,14 @@ define_tables! {
     Penalties = 74: (AccountId, Height, JobId) => Penalty;
     /// The protocol version of the next block. Absent while that is the genesis's.
     ActiveProtocolVersion = 75: () => u32;
+    /// The execution fees of each batch owner's final jobs, less refunds (B4).
+    ExecutionFeeTotals = 76: AccountId => Amount;
+    /// Applied issuances with their heights, by recipient and [`hash_name`] (B6).
+    Issuances = 77: (AccountId, Hash) => (Height, Issuance);
+    /// By operator key, the digest of the last issuance that it approved.
+    IssuanceApprovals = 78: PublicKey => Hash;
+    /// The sum of all issuances.
+    IssuedTotals = 79: () => Amount;
 }
 
 define_tables! {

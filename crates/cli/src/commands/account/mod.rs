@@ -1,5 +1,6 @@
 //! `gerdt account`
 
+mod issuance;
 mod statement;
 mod transfer;
 mod workers;
@@ -17,16 +18,18 @@ use serde_json::json;
 pub enum Command {
     /// Print the balance, the bonds, and lifetime earnings, fees and penalties
     Show(AccountArgument),
-    /// Print every transfer, slashed bond and lease penalty as CSV
+    /// Print every transfer, issuance, slashed bond and lease penalty as CSV
     Statement {
         #[command(flatten)]
         argument: AccountArgument,
-        /// End with lifetime earnings and fees, and the bonded funds and balance that result
+        /// End with the totals and funds that reconcile the statement
         #[arg(long)]
         totals: bool,
     },
     /// Move funds to another account; safe to interrupt and repeat
     Transfer(transfer::TransferArguments),
+    /// As a validator, approve new money for an account; a quorum of equal approvals credits it
+    Issue(issuance::Arguments),
     /// Print each worker's state, capacity and backlog as CSV
     Workers(AccountArgument),
     /// Let worker keys register, claim and move for this account
@@ -76,6 +79,7 @@ impl Command {
             Self::Workers(argument) => {
                 workers::print_workers(context, client, argument.resolve_account(context)?).await
             }
+            Self::Issue(arguments) => arguments.run(context, client).await,
             Self::Transfer(arguments) => arguments.run(context, client).await,
             Self::AuthorizeWorker(workers) | Self::RevokeWorker { workers, .. } => {
                 let create_action = |worker| Action::AuthorizeWorker { worker, is_authorized };

@@ -2,10 +2,10 @@
 
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
-use gerdt_client::{Client, Verified, decode_rows};
+use gerdt_client::{Client, Verified};
 use gerdt_formats::write_csv;
-use gerdt_types::tables::{Accounts, Penalties, SubmitterAuthorizations, Table, Transfers};
-use gerdt_types::{Account, AccountId, Amount, Height};
+use gerdt_types::tables::{Accounts, SubmitterAuthorizations};
+use gerdt_types::{Account, AccountId, Height, Statement};
 use serde::Serialize;
 
 const COLUMNS: [&str; 5] = ["height", "kind", "amount", "reference", "counterparty"];
@@ -17,16 +17,6 @@ struct AccountView {
     #[serde(flatten)]
     funds: Account,
     authorized_submitters: Vec<AccountId>,
-}
-
-#[derive(Serialize)]
-struct StatementRow {
-    height: Height,
-    kind: &'static str,
-    amount: Amount,
-    /// A transfer id, or a job as batch number and index.
-    reference: String,
-    counterparty: Option<AccountId>,
 }
 
 pub async fn print_account(context: &Context, client: &Client, account: AccountId) -> Result<()> {
@@ -59,54 +49,10 @@ pub async fn print_statement(
     account: AccountId,
     has_totals: bool,
 ) -> Result<()> {
-    // One query reads one state, so the totals agree with the items.
-    let ranges = vec![
-        Accounts::get_prefix_range(&account),
-        Transfers::get_prefix_range(&account),
-        Penalties::get_prefix_range(&account),
-    ];
-    let (Verified { height, value: tables }, mut rows) =
-        (client.read_ranges(ranges).await?, Vec::new());
-    for (_, transfer) in decode_rows::<Transfers>(&tables[1])? {
-        let (kind, counterparty) = match transfer.sender == account {
-            true => ("transfer_out", Some(transfer.recipient)),
-            false => ("transfer_in", Some(transfer.sender)),
-        };
-        let (height, amount, reference) = (transfer.height, transfer.amount, transfer.name);
-        rows.push(StatementRow { height, kind, amount, reference, counterparty });
-    }
-    for ((_, height, job), penalty) in decode_rows::<Penalties>(&tables[2])? {
-        for (kind, amount) in
-            [("slashed_bond", penalty.slashed_bond), ("expired_lease", penalty.expired_lease)]
-        {
-            let row = StatementRow {
-                height,
-                kind,
-                amount,
-                reference: format!("job {job}"),
-                counterparty: None,
-            };
-            rows.extend((amount > Amount::ZERO).then_some(row));
-        }
-    }
-    rows.retain(|row| row.height <= height);
-    rows.sort_by_key(|row| row.height);
+    let Verified { height, value: Statement { items: mut rows, totals } } =
+        client.fetch_statement(account).await?;
     if has_totals {
-        let funds = decode_rows::<Accounts>(&tables[0])?.pop().map(|row| row.1).unwrap_or_default();
-        for (kind, amount) in [
-            ("total_earnings", funds.earnings),
-            ("total_fees", funds.fees_paid),
-            ("bonded", funds.bonded),
-            ("balance", funds.balance),
-        ] {
-            rows.push(StatementRow {
-                height,
-                kind,
-                amount,
-                reference: String::new(),
-                counterparty: None,
-            });
-        }
+        rows.extend(totals);
     }
     context.print_data(&rows, |stdout| write_csv(stdout, &COLUMNS, &rows))?;
     context.print_height(height);

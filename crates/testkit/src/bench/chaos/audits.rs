@@ -64,8 +64,15 @@ impl RecordingClient {
 
     async fn read_funds(&self) -> Result<Observation> {
         let Self { load, client, .. } = self;
-        let ranges = [Accounts::ID, Batches::ID, BeneficiaryPayouts::ID, JobSpecs::ID, Jobs::ID]
-            .map(|table_id| KeyRange::from_prefix(vec![table_id]));
+        let ranges = [
+            Accounts::ID,
+            Batches::ID,
+            BeneficiaryPayouts::ID,
+            JobSpecs::ID,
+            Jobs::ID,
+            ActiveProtocolVersion::ID,
+        ]
+        .map(|table_id| KeyRange::from_prefix(vec![table_id]));
         let Verified { height, value: tables } = client.read_ranges(ranges.into()).await?;
         ensure!(height == client.get_height(), "the pages are from several states");
         let mut funds = ObservedFunds { height, ..Default::default() };
@@ -88,6 +95,9 @@ impl RecordingClient {
         let batches = decode_rows::<Batches>(&tables[1])?;
         let escrows = batches.iter().map(|row| row.1.escrow);
         let payouts = decode_rows::<BeneficiaryPayouts>(&tables[2])?.into_iter().map(|row| row.1);
+        let version = decode_rows::<ActiveProtocolVersion>(&tables[5])?.pop().map(|row| row.1);
+        // Version 4 has returned the payouts to their owners (B5).
+        let payouts = payouts.filter(|_| version.unwrap_or(load.genesis.protocol_version) < 4);
         funds.spent_fees -= escrows.chain(payouts).map(to_signed).sum::<i128>();
         // By batch, the limits of its unsettled jobs and the fees of all its jobs.
         let mut liabilities = BTreeMap::<_, (Amount, Amount)>::new();
