@@ -89,7 +89,11 @@ async fn assert_settled_batch_is_unchanged(network: &TestNetwork) {
         network.run_command(&format!("evidence {arguments} --genesis genesis.json")).await;
     }
     network.run_command("payment export settled --run-id morning --output repeated.csv").await;
-    assert_eq!(read_file("repeated.csv"), read_file("payments.csv"));
+    // Earlier releases did not mark a test network's file.
+    let repeated = String::from_utf8(read_file("repeated.csv")).unwrap();
+    let unmarked =
+        repeated.replace(",notice\n", "\n").replace(",TEST NETWORK - DO NOT PAY\n", "\n");
+    assert_eq!(unmarked.as_bytes(), read_file("payments.csv"));
     for index in 0..4 {
         let arguments = format!("result get settled job-{index} --no-recompute --output result");
         network.run_command(&arguments).await;
