@@ -38,6 +38,6 @@ total is the execution fee of final jobs: one row per owner.
 
 A transfer without an id has no record. Totals for those would double the rows that such a transfer writes, for an action that
 no command sends. So the statement shows their net as a remainder. A remainder can hide an error, which is why the tests
-require it to be zero, after every block of a night and during disputes on a running cluster.
+require it to be zero, after every block of the random adversary and during disputes on a running cluster.
 
 Earlier versions did not record execution fees. Activation takes each owner's remainder as its total.

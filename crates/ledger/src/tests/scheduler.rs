@@ -364,6 +364,7 @@ fn an_abort_frees_the_workers_pays_for_leases_and_spares_claimed_jobs() {
     assert_eq!(statuses, [JobStatus::Claimed, JobStatus::Aborted, JobStatus::Aborted]);
     assert_eq!((chain.list_tasks(EXECUTOR), list_job_indexes(&chain, WATCHER)), (vec![], vec![0]));
     assert_eq!(chain.get_account(EXECUTOR).earnings, Amount::from_units(1));
+    chain.assert_reconciles(SUBMITTER);
     let id = get_job_id(1);
     chain.assert_refused(EXECUTOR, create_claim(id, &trace), Refusal::JobAborted(id));
     chain.apply_action(WATCHER, create_claim(JOB, &trace));

@@ -216,6 +216,7 @@ impl Simulation {
     fn find_violation(mut self) -> Option<&'static str> {
         for _ in 0..5000 {
             self.run_block();
+            self.chain.assert_reconciles(SUBMITTER);
             if [EXECUTOR, WATCHER]
                 .iter()
                 .any(|&account| self.chain.get_account(account).slashed > Amount::ZERO)

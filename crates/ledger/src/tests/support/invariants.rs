@@ -9,9 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 impl TestChain {
     pub fn assert_invariants(&self) {
         crate::audit_supply(&self.genesis, &self.state).unwrap();
-        if self.genesis.protocol_version >= 4 {
-            self.assert_reconciles(SUBMITTER);
-        }
         let jobs = self.list_rows::<Jobs>(&());
         let unsettled: BTreeSet<_> =
             jobs.iter().filter(|(_, job)| !job.has_ended()).map(|(id, _)| *id).collect();
