@@ -40,6 +40,7 @@ STATE_CHUNK = {
 EXCHANGES = {
     "/v1/query": (QUERY, 200),
     "/v1/transactions": ({"transactions": TRANSACTIONS, "min_height": 0}, 200),
+    "/v1/receipt": (HASH, 200),
     "/v1/turns": ({"worker": HASH, "after_height": 0, "wait_ms": 0}, 200),
     "/v1/validator-changes": (0, 200),
     "/v1/status": (None, 200),

@@ -17,6 +17,7 @@ mod poller;
 mod program;
 mod query;
 mod read;
+mod receipts;
 mod send;
 mod start_state;
 mod statement;

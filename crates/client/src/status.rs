@@ -81,10 +81,13 @@ impl Client {
             has_quorum = page.height > old_height;
         }
         let activated_version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
+        let protocol_version = activated_version.unwrap_or(self.get_genesis().protocol_version);
         let lane_heights = self.get_row::<LaneHeights>(&()).await?;
         let validators = self.get_validators();
-        let inclusion_heights =
-            compute_inclusion_heights(lane_heights.value.unwrap_or_default(), &validators);
+        let inclusion_heights = compute_inclusion_heights(
+            lane_heights.value.unwrap_or_default(),
+            validators.get_expiry_count(protocol_version),
+        );
         let lags = [Lane::Claim, Lane::Challenge, Lane::Dispute].map(|lane| {
             (lane, lane_heights.height.saturating_sub(inclusion_heights[lane as usize]))
         });
@@ -93,7 +96,7 @@ impl Client {
         Ok(NetworkStatus {
             chain_name: self.get_genesis().chain_name.clone(),
             chain_id: self.get_chain_id(),
-            protocol_version: activated_version.unwrap_or(self.get_genesis().protocol_version),
+            protocol_version,
             height: page.height,
             block_age_s: page.age.as_secs_f64(),
             has_quorum,

@@ -34,7 +34,8 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         | Action::RegisterWorker { .. }
         | Action::CreateBatch(_)
         | Action::CancelBatch { .. }
-        | Action::RegisterData(_) => 30,
+        | Action::RegisterData(_)
+        | Action::Watermark(_) => 30,
         Action::CreateRatedBatch { rates, .. } => 30 + 2 * rates.len() as u64,
         Action::RegisterExecutor { owners, .. } => 30 + 4 * owners.len() as u64,
         Action::AbortJobs { job_count, .. } => {

@@ -85,11 +85,11 @@ impl<'a> BlockExecutor<'a> {
         Ok(Ok(planned.classification))
     }
 
-    /// Applies the header's bits, then expiries, then new leases (T5).
+    /// Applies expiries, then new leases (T5).
     fn finish_block(self, block: &Block) -> Result<Changes> {
         let (mut ledger, header) = (self.ledger, &block.header);
         ledger.adjust_fees(header, self.applied_bytes);
-        let inclusion_heights = ledger.record_drained_bits(header)?;
+        let inclusion_heights = ledger.advance_lanes(header)?;
         ledger.fire_timers(inclusion_heights)?;
         ledger.schedule_pools()?;
         if let Some(validators) = &header.next_validators {
@@ -218,6 +218,7 @@ impl Ledger<'_> {
             Action::ApproveIssuance(ref issuance) => self.plan_issuance(body.signer, issuance),
             Action::CancelBatch { batch } => self.plan_cancellation(account, batch),
             Action::Attest(ref statement) => self.plan_attestation(body.signer, statement),
+            Action::Watermark(watermark) => self.plan_watermark(body.signer, watermark),
             // The refusal keeps it out of every mempool. `finish_block` applies it.
             Action::ActivateProtocol { .. } => Err(Refusal::ProposerOnly.into()),
         }

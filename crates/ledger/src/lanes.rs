@@ -1,6 +1,6 @@
 //! The inclusion height (T4) and the fee (B3) of each lane.
 
-use crate::ledger::{Ledger, Result};
+use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_FEE_MULTIPLIER, MAX_TRANSACTION_BYTES};
 use gerdt_types::tables::LaneHeights;
 use gerdt_types::*;
@@ -9,10 +9,10 @@ use gerdt_types::*;
 const FEE_CHANGE_DIVISOR: u64 = 8;
 
 impl Ledger<'_> {
-    /// Moves, attestations and acknowledgements are free, because each turn admits only one (B3).
+    /// Moves and validators' statements are free, because each turn admits only one (B3).
     pub fn compute_fee(&self, action: &Action, lane: Lane, byte_count: usize) -> Amount {
         let is_move = action.get_job().is_some() && !matches!(action, Action::Claim { .. });
-        if is_move || action.is_acknowledgement() {
+        if is_move || action.is_acknowledgement() || matches!(action, Action::Watermark(_)) {
             return Amount::ZERO;
         }
         let fee_per_kib = self.rules.min_fee_per_kib + self.chain.fee_surcharges[lane as usize];
@@ -35,16 +35,69 @@ impl Ledger<'_> {
         }
     }
 
-    /// Records the proposer's `drained` bits and returns each lane's inclusion height (T4).
-    pub fn record_drained_bits(&mut self, header: &Header) -> Result<InclusionHeights> {
-        let mut lanes = self.get_row::<LaneHeights>(&())?.unwrap_or_default();
-        for (heights, is_drained) in lanes.iter_mut().zip(header.drained) {
+    /// The transaction is free, so it must raise one of its signer's heights.
+    pub fn plan_watermark(&self, signer: PublicKey, watermark: Watermark) -> PlanResult<'static> {
+        let Watermark { set_index, final_height, end_heights } = watermark;
+        let index = self.validators.find_index(&signer).ok_or(Refusal::NotValidator(signer))?;
+        validate_range(
+            "set_index",
+            set_index.into(),
+            self.set_index.into()..=self.set_index.into(),
+        )?;
+        validate_range("final_height", final_height, 0..=self.height - 1)?;
+        let (mut lanes, mut is_raised) =
+            (self.get_row::<LaneHeights>(&())?.unwrap_or_default(), false);
+        for (heights, end_height) in lanes.iter_mut().zip(end_heights) {
+            validate_range("the end height", end_height, 0..=final_height + 1)?;
             heights.resize(self.validators.0.len(), 0);
-            if is_drained && let Some(height) = heights.get_mut(usize::from(header.proposer)) {
-                *height = self.height;
-            }
+            let height = &mut heights[usize::from(index)];
+            is_raised |= end_height > *height;
+            *height = end_height.max(*height);
         }
+        require_condition(is_raised, Refusal::Duplicate)?;
+        let plan = Plan::new(move |ledger| {
+            ledger.put_row::<LaneHeights>(&(), &lanes);
+            Ok(())
+        });
+        Ok(Plan { conflict_key: Some(hash_value("watermark slot", &signer)), ..plan })
+    }
+
+    /// Returns each lane's inclusion height at the end of the block with `header` (T4).
+    pub fn advance_lanes(&mut self, header: &Header) -> Result<InclusionHeights> {
+        if self.protocol_version <= 3 {
+            self.record_drained_bits(header)?;
+        }
+        self.get_inclusion_heights(&self.validators)
+    }
+
+    /// Gives the current validators their heights, after they have succeeded `previous` (V4).
+    pub fn hand_over_lanes(&mut self, previous: &ValidatorSet) -> Result<()> {
+        match self.protocol_version {
+            ..=3 => self.hand_over_drained_heights(previous),
+            _ => self.restart_watermarks(previous),
+        }
+    }
+
+    /// Starts every validator at the inclusion heights that `previous` reached under this block's
+    /// rules. What had not expired under one quorum must not count toward another.
+    pub fn restart_watermarks(&mut self, previous: &ValidatorSet) -> Result<()> {
+        let lanes = self
+            .get_inclusion_heights(previous)?
+            .map(|height| vec![height; self.validators.0.len()]);
         self.put_row::<LaneHeights>(&(), &lanes);
-        Ok(compute_inclusion_heights(lanes, &self.validators))
+        Ok(())
+    }
+
+    fn get_inclusion_heights(&self, validators: &ValidatorSet) -> Result<InclusionHeights> {
+        let expiry_count = validators.get_expiry_count(self.protocol_version);
+        #[cfg(test)]
+        let expiry_count = match crate::tests::Fault::MinorityExpiresDeadlines.is_planted() {
+            true => validators.get_max_faulty_count() + 1,
+            false => expiry_count,
+        };
+        Ok(compute_inclusion_heights(
+            self.get_row::<LaneHeights>(&())?.unwrap_or_default(),
+            expiry_count,
+        ))
     }
 }

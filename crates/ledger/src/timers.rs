@@ -63,6 +63,11 @@ impl TimerQueue {
         Self::Pruning,
     ];
 
+    /// Returns the first deadline that has not expired, unless the queue goes by plain height.
+    fn find_end_height(self, inclusion_heights: &InclusionHeights) -> Option<Height> {
+        self.get_lanes().iter().map(|&lane| inclusion_heights[lane as usize]).min()
+    }
+
     /// Returns the lanes whose inclusion height must exceed a deadline (T4).
     pub fn get_lanes(self) -> &'static [Lane] {
         match self {
@@ -88,12 +93,33 @@ impl KeyPart for Timer {
     }
 }
 
+/// Returns whether a deadline in `state` expires at the inclusion heights `new`, but not at `old`.
+/// Validators sign a watermark at once only if it does, so this must cover everything that waits
+/// for an inclusion height.
+pub fn has_deadline_between(
+    state: &dyn StateRead,
+    old: &InclusionHeights,
+    new: &InclusionHeights,
+) -> Result<bool> {
+    for queue in TimerQueue::ALL {
+        if let [Some(start), Some(end)] = [old, new].map(|heights| queue.find_end_height(heights))
+            && start < end
+            && !(state.scan_bytes(
+                &get_key_range::<Timers>(&(queue as u8, start), &(queue as u8, end)),
+                1,
+            )?)
+            .is_empty()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 impl Ledger<'_> {
     pub fn fire_timers(&mut self, inclusion_heights: [Height; Lane::ALL.len()]) -> Result<()> {
         for queue in TimerQueue::ALL {
-            let lane_heights =
-                queue.get_lanes().iter().map(|&lane| inclusion_heights[lane as usize]);
-            let end_height = lane_heights.min().unwrap_or(self.height + 1);
+            let end_height = queue.find_end_height(&inclusion_heights).unwrap_or(self.height + 1);
             let range = get_key_range::<Timers>(&(queue as u8), &(queue as u8, end_height));
             let mut work_count = 0;
             for row in self.state.scan_bytes(&range, QUEUE_BUDGET)? {

@@ -16,6 +16,7 @@ impl Ledger<'_> {
                 self.put_row::<Version3Heights>(&(), &(self.height + 1));
             }
             if version >= 4 {
+                self.restart_watermarks(&self.validators.clone())?;
                 self.protocol_version = version;
                 self.put_row::<Version4Heights>(&(), &(self.height + 1));
                 self.migrate_payouts()?;

@@ -68,11 +68,7 @@ impl Ledger<'_> {
         let range = ValidatorApprovals::get_prefix_range(&());
         self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
 
-        let lanes = self.get_existing_row::<LaneHeights>(&())?.map(|heights| {
-            let indexes = next.0.iter().map(|member| previous.find_index(&member.operator_key));
-            indexes.map(|index| index.map_or(0, |index| heights[usize::from(index)])).collect()
-        });
-        self.put_row::<LaneHeights>(&(), &lanes);
+        self.hand_over_lanes(&previous)?;
         self.review_attestations()?;
         self.review_data_acknowledgements()
     }

@@ -13,6 +13,9 @@ pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 pub const QUERY_PATH: &str = "/v1/query";
 /// `POST` [`Submission`], returns one [`Admission`] per transaction.
 pub const TRANSACTIONS_PATH: &str = "/v1/transactions";
+/// `POST` a transaction's identifier. Returns its [`crate::PendingReceipt`], if it is a challenge
+/// that the validator has answered with [`Admission::Pending`] and that still waits for a block.
+pub const RECEIPT_PATH: &str = "/v1/receipt";
 /// `POST` [`TurnQuery`], returns [`TurnHints`].
 pub const TURNS_PATH: &str = "/v1/turns";
 /// `GET`, returns [`NodeStatus`] as JSON.
@@ -23,7 +26,7 @@ pub const VALIDATOR_CHANGES_PATH: &str = "/v1/validator-changes";
 /// The size limit of the body of a [`Query`] or [`Submission`].
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// A sender repeats a claim or move to all validators at least this often until it is included.
-/// A validator that lost transactions relies on that before it sets a `drained` bit again (T3).
+/// A validator that lost transactions relies on that before it signs a watermark again (T3).
 pub const MAX_RESEND_INTERVAL_MS: u64 = 3000;
 
 wire_types! {
@@ -122,7 +125,7 @@ wire_types! {
         pub transaction_count: u64,
         /// Memory in use, including each transaction's index entries.
         pub memory_bytes: u64,
-        /// False while the validator must leave the lane's `drained` bit clear (T3).
+        /// False while the validator must not vouch for the lane (T3).
         pub is_synced: bool,
     }
 }

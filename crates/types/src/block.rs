@@ -28,7 +28,8 @@ wire_types! {
         pub timestamp_ms: u64,
         /// The state after an earlier block, which keeps execution off the voting path.
         pub state: StateCommitment,
-        /// One bit per lane, indexed by `lane as usize` (T3).
+        /// By `lane as usize`, whether the proposer left no transaction behind. It steers the fees
+        /// (B3), and up to protocol version 3 it also expired deadlines.
         pub drained: [bool; 4],
         pub transactions_hash: Hash,
         /// The number of validator set changes before this epoch.

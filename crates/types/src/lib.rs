@@ -48,7 +48,9 @@ pub use encoding::*;
 pub use genesis::*;
 pub use gerdt_vm::Hash;
 pub use ids::*;
-pub use inclusion::{HeightsByLane, InclusionHeights, compute_inclusion_heights};
+pub use inclusion::{
+    HeightsByLane, InclusionHeights, PendingReceipt, Watermark, compute_inclusion_heights,
+};
 pub use job::*;
 pub use keys::*;
 pub use names::*;

@@ -98,6 +98,8 @@ wire_types! {
         ApproveRules(Box<RuleChange>),
         /// A validator approves new money, in place of its earlier approval (B6).
         ApproveIssuance(crate::Issuance),
+        /// Lets deadlines expire (T4). Since protocol version 4.
+        Watermark(Watermark),
     }
 
     /// The signed part of a transaction.
@@ -166,7 +168,7 @@ impl Action {
     pub fn is_idempotent(&self) -> bool {
         self.get_job().is_some()
             || self.is_acknowledgement()
-            || matches!(self, Self::ReleaseSlots { .. })
+            || matches!(self, Self::ReleaseSlots { .. } | Self::Watermark(_))
     }
 
     /// Returns whether this is a validator's statement about stored or missing bytes.

@@ -3,7 +3,7 @@
 use crate::{CertifiedState, SyncReply};
 use gerdt_consensus::{ConsensusHooks, Payload};
 use gerdt_types::api::QueryReply;
-use gerdt_types::{Action, Height, Lane, Transaction};
+use gerdt_types::{Action, Height, Lane, Transaction, Watermark};
 use std::sync::Arc;
 
 /// Alters an honest validator. Each default is the honest behaviour. A node accepts hooks only if
@@ -21,6 +21,9 @@ pub trait ValidatorHooks: Send + Sync {
 
     /// Alters the payload that this validator proposes at `height`.
     fn alter_payload(&self, _payload: &mut Payload, _height: Height) {}
+
+    /// Alters a watermark before the validator decides whether it is due.
+    fn alter_watermark(&self, _watermark: &mut Watermark) {}
 
     /// Alters an action before the operator key signs it.
     fn alter_action(&self, _action: &mut Action) {}

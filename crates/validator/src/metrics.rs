@@ -80,7 +80,7 @@ fn convert_status(status: NodeStatus) -> Metrics {
     for (index, (name, help)) in [
         ("gerdt_mempool_transactions", "Pending transactions"),
         ("gerdt_mempool_bytes", "Memory of pending transactions"),
-        ("gerdt_mempool_synced", "1 while the drained bit may be set"),
+        ("gerdt_mempool_synced", "1 while the validator may vouch for the lane"),
     ]
     .into_iter()
     .enumerate()

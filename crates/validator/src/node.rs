@@ -10,7 +10,8 @@ use gerdt_consensus::{ConsensusHandle, VotingState, describe_clock_offset};
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{Admission, NodeStatus, Query, QueryReply};
 use gerdt_types::{
-    Action, ChainId, Genesis, Height, PROTOCOL_VERSION, SecretKey, StorageError, Transaction,
+    Action, ChainId, Genesis, Hash, Height, PROTOCOL_VERSION, PendingReceipt, SecretKey,
+    StorageError, Transaction,
 };
 use parking_lot::Mutex;
 use std::{
@@ -126,6 +127,13 @@ impl Node {
         self.get_served_state()?;
         let admissions = self.get_mempool().admit_transactions(transactions, Origin::Client);
         admissions.map_err(|error| self.stop_serving(error))
+    }
+
+    /// Returns the receipt for the pending challenge `id` (T3). Blocking.
+    pub fn sign_receipt(&self, id: &Hash) -> Result<Option<PendingReceipt>, Unavailable> {
+        self.get_served_state()?;
+        let receipt = self.get_mempool().sign_receipt(&self.0.operator_key, id);
+        receipt.map_err(|error| self.stop_serving(error))
     }
 
     /// Submits the idempotent `action` under the operator key. Repeating it is cheap. Blocking.

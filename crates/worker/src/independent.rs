@@ -311,8 +311,25 @@ async fn execute_job(runtime: Arc<WorkerRuntime>, id: JobId, spec: Arc<JobSpec>)
 
 /// Sends `action` to every validator at the pace that T3 requires, until the task is aborted.
 async fn repeat_claim(runtime: Arc<WorkerRuntime>, signer: Arc<Signer>, action: Action) {
+    let (client, mut receipt_height) = (&runtime.client, None);
+    let claim = Transaction::sign(
+        &client.get_chain_id(),
+        &signer.key,
+        signer.principal,
+        None,
+        action.clone(),
+    );
     loop {
-        let send = send_actions(&runtime.client, &signer, vec![action.clone()], CHALLENGE_ATTEMPT);
+        let send = async {
+            send_actions(client, &signer, vec![action.clone()], CHALLENGE_ATTEMPT).await;
+            if receipt_height.is_none()
+                && let Some(height) = client.fetch_receipt_height(&claim).await
+            {
+                receipt_height = Some(height);
+                let job = action.get_job().map(tracing::field::display);
+                tracing::info!(job, height, "a quorum of validators has saved the challenge");
+            }
+        };
         let _ = tokio::join!(timeout(RESEND_INTERVAL, send), sleep(RESEND_INTERVAL));
     }
 }

@@ -1,7 +1,9 @@
 //! Batches and transfers on real processes while one of four validators misbehaves or fails.
 
 use crate::support::{TestNetwork, wait_until};
-use gerdt_testkit::adversary::{ReplyPolicy, Strategy, ValidatorBehavior, WorkerBehavior};
+use gerdt_testkit::adversary::{
+    ReplyPolicy, Strategy, ValidatorBehavior, WatermarkPolicy, WorkerBehavior,
+};
 use gerdt_testkit::devnet::{Devnet, DevnetOptions, Node, Signal};
 use gerdt_types::api::{NodeStatus, STATUS_PATH};
 use serde_json::Value;
@@ -86,6 +88,7 @@ async fn an_equivocator_with_false_replays_and_stale_replies_changes_no_outcome(
     settle_disputed_jobs(Strategy::Silent, |_| ValidatorBehavior {
         equivocates: true,
         falsifies_replays: true,
+        watermark_policy: WatermarkPolicy::Future,
         reply_policy: ReplyPolicy::Stale,
         ..Default::default()
     })

@@ -103,9 +103,9 @@ async fn status_and_metrics_show_that_windows_are_not_closing() {
     let mut options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
     options.parameters.block_interval_ms = 100;
     let mut network = TestNetwork::create(options).await;
-    let names = ["validator-0", "validator-1", "validator-2"];
+    let names = ["validator-0", "validator-1"];
     for name in names {
-        network.devnet.set_behavior(name, &json!({ "drained_bit": false })).unwrap();
+        network.devnet.set_behavior(name, &json!({ "watermark_policy": "withheld" })).unwrap();
     }
     network.devnet.start_network().await.unwrap();
     wait_until("status reports the stall", async || {

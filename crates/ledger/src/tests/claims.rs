@@ -196,7 +196,10 @@ fn pruning_keeps_only_the_specification_settlement_and_penalties() {
     chain.assert_invariants();
 
     let tables = list_tables(&chain);
-    assert_eq!(&tables - &initial_tables, [ExecutionFeeTotals::ID, Penalties::ID].into());
+    assert_eq!(
+        &tables - &initial_tables,
+        [ExecutionFeeTotals::ID, Penalties::ID, LaneHeights::ID].into()
+    );
     assert_eq!(
         &initial_tables - &tables,
         [Tasks::ID, Timers::ID, JobStates::ID, Shares::ID, WaitingOwners::ID, OutstandingWork::ID]

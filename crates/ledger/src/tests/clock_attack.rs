@@ -4,12 +4,12 @@
 use super::support::*;
 
 const VALIDATOR_COUNT: usize = 100;
-/// The first validators propose no honest transaction, and report every lane as drained.
-const CENSOR_COUNT: u64 = 33;
+/// The first validators propose no honest transaction, and vouch for every lane.
+const CENSOR_COUNT: usize = 33;
 
 fn advance_censored_blocks(chain: &mut TestChain, block_count: u64) {
     for _ in 0..block_count {
-        chain.end_block((chain.height % CENSOR_COUNT) as ValidatorIndex, ALL_DRAINED, Vec::new());
+        chain.end_vouched_block(0..CENSOR_COUNT);
     }
 }
 
@@ -21,7 +21,7 @@ fn run_attack(claim_offset: i64, move_offset: i64, outage_blocks: u64, sybil_lie
     let claimant = chain.claim_history(EXECUTOR, &truth.forge_run(100, 300, 0));
     let window_deadline = chain.get_job().window_deadline_height.unwrap();
     while chain.height < window_deadline - 1 {
-        chain.end_block(99 - chain.get_proposer(), ALL_DRAINED, Vec::new());
+        chain.end_vouched_block(0..VALIDATOR_COUNT);
     }
     advance_censored_blocks(&mut chain, 1u64.strict_add_signed(claim_offset));
     let sybil = chain.claim_history(get_sybil(0), &truth.forge_run(sybil_lie_step, 300, 1));
@@ -36,10 +36,8 @@ fn run_attack(claim_offset: i64, move_offset: i64, outage_blocks: u64, sybil_lie
     assert_eq!(chain.list_eliminations().iter().flatten().count(), 1);
 
     advance_censored_blocks(&mut chain, outage_blocks);
-    // The honest leaders return with empty mempools, and so with their bits clear (T3).
-    for proposer in CENSOR_COUNT as ValidatorIndex..VALIDATOR_COUNT as ValidatorIndex {
-        chain.end_block(proposer, create_bits(&Lane::ALL), Vec::new());
-    }
+    // The honest leaders return with empty mempools, and so without watermarks (T3).
+    advance_censored_blocks(&mut chain, (VALIDATOR_COUNT - CENSOR_COUNT) as u64);
     assert_eq!(chain.get_job().settlement, None);
 
     chain.claim_history(WATCHER, &truth);

@@ -15,14 +15,14 @@ fn start_lie(validator_count: usize) -> (TestChain, History, Height) {
 fn challenge_around_the_deadline_survives_f_censoring_leaders_in_a_row() {
     for offset in [-1, 0, 1] {
         let (mut chain, truth, deadline) = start_lie(100);
-        // The censors propose three times each, as after an outage of the honest leaders.
         while chain.height < deadline.strict_add_signed(offset) {
-            chain.end_block(99 - chain.get_proposer(), ALL_DRAINED, Vec::new());
+            chain.end_vouched_block(0..66);
         }
-        (0..99).for_each(|turn| chain.end_block(turn % 33, ALL_DRAINED, Vec::new()));
+        // The censors propose three times each. They and the 33 without a receipt vouch for it all.
+        (0..99).for_each(|_| chain.end_vouched_block(0..66));
 
         let mut unchallenged = chain.clone();
-        unchallenged.end_block(33, ALL_DRAINED, Vec::new());
+        unchallenged.end_vouched_block([66]);
         assert_eq!(unchallenged.get_job().status, JobStatus::Final);
 
         chain.claim_history(WATCHER, &truth);
@@ -68,18 +68,18 @@ fn lease_and_verification_deadlines_wait_for_the_claim_and_challenge_lanes() {
 }
 
 /// A sybil's first challenge moves the pending honest one into the dispute lane, whose earlier
-/// bits say nothing about it.
+/// watermarks say nothing about it.
 #[test]
 fn late_first_challenge_restarts_the_wait_for_the_dispute_lane() {
     let (mut chain, truth, _) = start_lie(4);
     chain.advance_congested_blocks(30, &[Lane::Challenge]);
     chain.claim_history(get_sybil(0), &truth.forge_run(1, 300, 1));
-    chain.end_block(1, ALL_DRAINED, Vec::new());
-    chain.end_block(0, ALL_DRAINED, Vec::new());
+    chain.end_vouched_block(0..4);
+    chain.end_vouched_block([0, 2]);
     let claim = create_claim(JOB, &chain.create_trace(&truth));
     assert_eq!(chain.clone().apply_action(WATCHER, claim.clone()).lane, Lane::Dispute);
 
-    chain.end_block(1, ALL_DRAINED, Vec::new());
+    chain.end_vouched_block([1]);
     chain.assert_refused(WATCHER, claim, Refusal::WindowClosed);
 }
 

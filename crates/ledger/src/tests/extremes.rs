@@ -91,8 +91,9 @@ fn extreme_value_in_any_field_breaks_no_invariant() {
 }
 
 #[test]
-fn proposer_outside_the_validator_set_expires_no_deadline() {
-    let (mut chain, truth) = TestChain::with_default_job(&[]);
+fn proposer_outside_the_validator_set_expires_no_deadline_in_version_3() {
+    let genesis = Genesis { protocol_version: 3, ..create_genesis(4) };
+    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
     chain.claim_history(EXECUTOR, &truth);
     (4..40)
         .chain([ValidatorIndex::MAX])

@@ -30,6 +30,7 @@ mod throughput;
 mod upgrade;
 mod v3_recordings;
 mod validators;
+mod watermarks;
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
@@ -47,6 +48,8 @@ pub enum Fault {
     StepEliminatesTrace,
     /// C6 ignores the work that is ahead of a job.
     WindowIgnoresQueue,
+    /// T4 needs f+1 watermarks instead of 2f+1.
+    MinorityExpiresDeadlines,
 }
 
 thread_local! {

@@ -21,9 +21,11 @@ struct Simulation {
     histories: Vec<Vec<History>>,
     /// The index of the history that each sybil claimed.
     claimed_indexes: BTreeMap<(AccountId, JobId), usize>,
-    /// Honest transactions by conflict key, with the height by which every validator has them.
+    /// Honest transactions by conflict key, with the height by which 2f+1 validators have them.
     mempool: BTreeMap<Hash, (Height, Transaction)>,
     old_transactions: Vec<Transaction>,
+    /// Signed watermarks that no block has included yet.
+    watermarks: Vec<Transaction>,
     is_verifier: bool,
     /// Probabilities per block, in percent. With zero, that party is dead.
     claim_percent: u32,
@@ -74,6 +76,7 @@ impl Simulation {
             claimed_indexes: BTreeMap::new(),
             mempool: BTreeMap::new(),
             old_transactions: Vec::new(),
+            watermarks: Vec::new(),
             is_verifier,
             sybil_move_percent,
             honest_move_percent,
@@ -169,15 +172,36 @@ impl Simulation {
         claims.collect()
     }
 
+    /// Validators 0 and 1 vouch for everything. Each honest transaction has their receipts, and
+    /// those of only three of the five others.
+    fn sign_watermarks(&mut self) {
+        let mut end_heights = [[self.chain.height; 4]; 7];
+        for (key, (height, transaction)) in &self.mempool {
+            if *height <= self.chain.height
+                && let Ok(classification) = self.chain.check_transaction(transaction)
+            {
+                for offset in 0..3 {
+                    let heights = &mut end_heights[2 + (usize::from(key.0[0]) + offset) % 5];
+                    let end_height = &mut heights[classification.lane as usize];
+                    *end_height = (*end_height).min(height - 1);
+                }
+            }
+        }
+        let signers = end_heights.into_iter().enumerate();
+        self.watermarks
+            .extend(signers.map(|(index, heights)| self.chain.create_watermark(index, heights)));
+    }
+
     fn run_block(&mut self) {
         for (account, action) in self.plan_honest_actions() {
             let transaction = self.chain.create_transaction(account, account, action);
             if let Ok(classification) = self.chain.check_transaction(&transaction) {
-                // A watcher may take all of W = 11 blocks to react.
-                let height = self.chain.height + self.random.random_range(0..=11);
+                // A watcher may take all of `base_window_blocks` = 10 to react (C6).
+                let height = self.chain.height + self.random.random_range(0..=10);
                 self.mempool.entry(classification.conflict_key).or_insert((height, transaction));
             }
         }
+        self.sign_watermarks();
         let registrant = *[WATCHER, EXECUTOR, get_sybil(0), get_sybil(1), get_sybil(2)]
             .choose(&mut self.random)
             .unwrap();
@@ -193,7 +217,7 @@ impl Simulation {
         transactions.retain(|_| self.random.random_ratio(4, 5));
         transactions.extend(self.old_transactions.sample(&mut self.random, 3).cloned());
 
-        // An honest proposer includes a lane's honest transactions or leaves its bit clear (T3).
+        // An honest proposer includes the honest transactions of each lane that has room.
         let proposer = self.random.random_range(0..7);
         let drained = [(); 4].map(|()| proposer < 2 || self.random.random_ratio(2, 3));
         let has_room = |transaction: &&Transaction| {
@@ -205,8 +229,9 @@ impl Simulation {
         };
         let received = self.mempool.values().filter(|(height, _)| *height <= self.chain.height);
         transactions.extend(received.map(|(_, transaction)| transaction).filter(has_room).cloned());
+        transactions.extend(self.watermarks.extract_if(.., |_| self.random.random_ratio(2, 3)));
         transactions.shuffle(&mut self.random);
-        self.chain.end_block(proposer, drained, transactions);
+        self.chain.end_block_with(transactions);
         self.mempool.retain(|_, (_, transaction)| {
             !self.chain.check_transaction(transaction).is_err_and(|refusal| refusal.is_permanent())
         });
@@ -271,6 +296,7 @@ fn random_adversary_finds_each_planted_fault() {
         (Fault::TimeoutEliminates, "P3"),
         (Fault::WindowNeverReopens, "P5"),
         (Fault::StepEliminatesTrace, "P3"),
+        (Fault::MinorityExpiresDeadlines, "P5"),
     ] {
         PLANTED_FAULT.set(Some(fault));
         let seed = (0..5000).find(|&seed| Simulation::new(seed).find_violation() == Some(expected));

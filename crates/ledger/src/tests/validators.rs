@@ -98,11 +98,30 @@ fn set_that_could_halt_the_chain_is_never_approved() {
 }
 
 #[test]
-fn drained_heights_follow_their_validators() {
-    let (mut chain, _) = create_chain(&[0, 1, 2, 3]);
+fn drained_heights_follow_their_validators_in_version_3() {
+    let genesis =
+        Genesis { protocol_version: 3, validators: create_set(&[0, 1, 2, 3]), ..create_genesis(0) };
+    let mut chain = TestChain::new(genesis);
     chain.advance_to_height(8);
     chain.end_epoch(&[3, 4, 1, 2]);
     assert_eq!(chain.get_row::<LaneHeights>(&())[0], [7, 0, 5, 6]);
+}
+
+/// Validators 0 and 3 to 6 could hold a challenge. The other two and the Byzantine 0 are a quorum
+/// of the successor, so their watermarks from before the switch must not count after it.
+#[test]
+fn watermarks_of_the_previous_set_expire_nothing_under_its_successor() {
+    let (mut chain, truth) = create_chain(&[0, 1, 2, 3, 4, 5, 6]);
+    chain.claim_history(EXECUTOR, &truth);
+    chain.claim_history(WATCHER, &truth);
+    chain.advance_congested_blocks(20, &Lane::ALL);
+    let old_watermarks = chain.create_watermarks(0..3, ALL_DRAINED);
+    chain.end_block_with(old_watermarks.clone());
+    chain.end_epoch(&[0, 1, 2, 3]);
+    chain.end_block_with(old_watermarks);
+    assert_eq!(chain.get_job().status, JobStatus::Claimed);
+    chain.end_vouched_block(0..3);
+    assert_eq!(chain.get_job().status, JobStatus::Final);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What only protocol version 3 needs: its rules that version 4 replaced, and the migration of its
 //! rows. They must compute the states of release 0.3.0, so they never change.
 
+mod drained_bits;
 mod reassignment;
 mod rebalancing;
 mod result_migration;

@@ -9,6 +9,6 @@ mod worker;
 pub use results::ResultPolicy;
 pub use sybil::Sybil;
 pub use sync::SyncPolicy;
-pub use validator::{ReplyPolicy, ValidatorBehavior};
+pub use validator::{ReplyPolicy, ValidatorBehavior, WatermarkPolicy};
 pub(crate) use worker::ensure_test_network;
 pub use worker::{ClaimPolicy, LiePosition, Strategy, WorkerBehavior, run_adversarial_worker};

@@ -6,7 +6,8 @@ use gerdt_types::api::QueryReply;
 use gerdt_types::limits::MAX_BLOCK_BYTES;
 use gerdt_types::proof::ProofNode;
 use gerdt_types::{
-    AccountId, Action, Height, Lane, ReplayStatement, Transaction, get_encoded_length, hash_value,
+    AccountId, Action, Height, Lane, ReplayStatement, Transaction, Watermark, get_encoded_length,
+    hash_value,
 };
 use gerdt_validator::{CertifiedState, Payload, SyncReply, ValidatorHooks};
 use parking_lot::Mutex;
@@ -23,12 +24,15 @@ const MAX_HELD_MOVE_COUNT: usize = 4096;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ValidatorBehavior {
-    /// Acknowledges and discards these accounts' transactions, and still sets its `drained` bits.
+    /// Acknowledges and discards these accounts' transactions, and still vouches for their lanes.
     pub censored_accounts: BTreeSet<AccountId>,
     /// Does the same to every transaction of these lanes.
     pub censored_lanes: BTreeSet<Lane>,
-    /// Replaces every `drained` bit.
+    /// Replaces every `drained` bit. It also selects the `false` or the `withheld` watermarks.
     pub drained_bit: Option<bool>,
+    /// Omitted from JSON when honest, so that release 0.3.0 accepts the rest.
+    #[serde(skip_serializing_if = "WatermarkPolicy::is_honest")]
+    pub watermark_policy: WatermarkPolicy,
     /// Holds each move back, and proposes it this many blocks later, even if it is obsolete.
     pub move_delay_blocks: Option<u64>,
     /// Replaces the wait before a proposal. The validator then also votes without waiting (T1).
@@ -47,6 +51,25 @@ pub struct ValidatorBehavior {
     pub sync_policy: SyncPolicy,
 }
 
+/// Which watermarks a validator signs (T3).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WatermarkPolicy {
+    #[default]
+    Honest,
+    Withheld,
+    /// Vouches for every lane and executed height, whatever it holds.
+    False,
+    /// Vouches for heights that the chain has not reached.
+    Future,
+}
+
+impl WatermarkPolicy {
+    fn is_honest(&self) -> bool {
+        *self == Self::Honest
+    }
+}
+
 /// How a validator answers queries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,7 +83,7 @@ pub enum ReplyPolicy {
 }
 
 impl ValidatorBehavior {
-    /// Returns a validator that proposes empty blocks and reports every lane as drained.
+    /// Returns a validator that proposes empty blocks and vouches for every lane.
     pub fn create_censor() -> Self {
         Self { censored_lanes: Lane::ALL.into(), drained_bit: Some(true), ..Self::default() }
     }
@@ -128,6 +151,23 @@ impl ValidatorHooks for ByzantineValidator {
         }
         if let Some(delay_blocks) = self.behavior.move_delay_blocks {
             self.release_moves(&mut payload.transactions, height, delay_blocks);
+        }
+    }
+
+    fn alter_watermark(&self, watermark: &mut Watermark) {
+        let policy = match self.behavior.drained_bit {
+            Some(true) => WatermarkPolicy::False,
+            Some(false) => WatermarkPolicy::Withheld,
+            None => self.behavior.watermark_policy,
+        };
+        match policy {
+            WatermarkPolicy::Honest => {}
+            WatermarkPolicy::Withheld => watermark.end_heights.fill(0),
+            WatermarkPolicy::False => watermark.end_heights.fill(watermark.final_height + 1),
+            WatermarkPolicy::Future => {
+                watermark.final_height += 1 << 32;
+                watermark.end_heights.fill(watermark.final_height);
+            }
         }
     }
 

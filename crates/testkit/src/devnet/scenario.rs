@@ -17,7 +17,7 @@ pub struct Scenario {
     /// Executors, among --executors, that delay each job by half of the shortest lease
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub slow_executors: u16,
-    /// Validators that propose empty blocks and report every lane as drained
+    /// Validators that propose empty blocks and sign false watermarks
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub censors: u16,
     /// Use the production block interval, leases and windows

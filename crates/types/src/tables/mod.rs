@@ -158,7 +158,7 @@ define_tables! {
 }
 
 define_tables! {
-    /// What each validator has vouched for (T4). Its identifier dates from when no client read it.
+    /// The end heights of each validator's watermarks (T4). Its identifier dates from when no client read it.
     LaneHeights = 129: () => HeightsByLane;
 }
 

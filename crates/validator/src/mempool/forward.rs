@@ -18,7 +18,7 @@ use gerdt_types::{Lane, ValidatorSet, encode};
 use std::time::Duration;
 
 /// The current leader has usually proposed already, and the next may be full, down or censoring.
-const LEADER_COUNT: usize = 4;
+pub const LEADER_COUNT: usize = 4;
 /// The pause after each forwarding, in which further transactions accumulate into a batch.
 const BATCH_DELAY: Duration = Duration::from_millis(40);
 /// The new bodies that all validators together may send to one leader in a tick without a request.
@@ -64,8 +64,9 @@ impl Forwarder {
             node.report_fault(error);
             return self;
         }
-        let pool = &mut node.get_mempool().contents.lock().pool;
-        pool.tick += 1;
+        let mut contents = node.get_mempool().contents.lock();
+        contents.advance_tick();
+        let pool = &mut contents.pool;
         if !node.get_consensus().is_caught_up() {
             // On an old state, valid transactions are refused.
             pool.lane_syncs.fill(LaneSync::Lost { tick: pool.tick });

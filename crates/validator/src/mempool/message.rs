@@ -27,6 +27,8 @@ pub enum Message {
     InventoryRequest { lane: Lane, round: Tick, min_age_ticks: Tick },
     /// The complete reply to an [`Message::InventoryRequest`].
     Inventory { lane: Lane, round: Tick, ids: Vec<Hash> },
+    /// The sender's own watermark. Since protocol version 4.
+    Watermark(Box<Transaction>),
 }
 
 impl Message {
@@ -38,7 +40,9 @@ impl Message {
             }
             Self::Announce(ids) => encode_list(ids, usize::MAX, Self::Announce),
             Self::Fetch(ids) => encode_list(ids, usize::MAX, Self::Fetch),
-            Self::InventoryRequest { .. } | Self::Inventory { .. } => vec![encode(self).into()],
+            Self::InventoryRequest { .. } | Self::Inventory { .. } | Self::Watermark(_) => {
+                vec![encode(self).into()]
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 //! Only a valid transaction occupies memory, so invalid traffic displaces nothing and holds no
 //! window open. A transaction leaves with the block that includes or invalidates it.
 
+mod admission;
 mod checker;
 mod forward;
 mod message;
@@ -17,24 +18,31 @@ mod selection;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod v3;
+mod watermarks;
 
 pub(crate) use selection::Selection;
 
 use crate::preview::Preview;
-use crate::signatures::{SignedDigest, to_signed_digest, verify_each_signature};
+use crate::signatures::{SignedDigest, to_signed_digest};
 use crate::{Node, ValidatorHooks};
-use checker::{Checker, PoolChecker, PoolStates};
+use checker::{Checker, PoolStates};
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 use gerdt_store::{Snapshot, Store};
-use gerdt_types::api::{Admission, LaneStatus, MAX_RESEND_INTERVAL_MS};
-use gerdt_types::{ChainId, Genesis, Hash, JobId, Lane, Refusal, StorageError, Transaction};
+use gerdt_types::api::{LaneStatus, MAX_RESEND_INTERVAL_MS};
+use gerdt_types::{ChainId, Genesis, Hash, Height, JobId, Lane, StorageError, Transaction};
 use parking_lot::Mutex;
 use pool::Pool;
 use read_set::RecordingState;
 use saved::SavedChallenges;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 use throttle::Throttle;
 use tokio::sync::Notify;
+use watermarks::Watermarks;
 
 /// The mempool's clock. It advances about once per block interval, even while the chain is halted.
 type Tick = u64;
@@ -45,6 +53,8 @@ const LANE_CAPACITY_BYTES: [usize; 4] = [32 << 20, 32 << 20, 96 << 20, 32 << 20]
 /// that they cannot take the funds of a claim in the same block.
 const LANE_PRIORITY: [Lane; 4] = [Lane::Claim, Lane::Challenge, Lane::Dispute, Lane::General];
 const MIN_TICK_INTERVAL_MS: u64 = 100;
+/// Bounds the memory of [`Contents::tick_heights`], whatever the genesis says.
+const MAX_TICK_HEIGHT_COUNT: u64 = 4096;
 
 /// Where a transaction came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,8 +83,19 @@ struct Contents {
     state: Snapshot,
     pool: Pool,
     throttle: Throttle,
+    watermarks: Watermarks,
+    /// The executed height at each tick of the last half of `base_window_blocks`, oldest first.
+    tick_heights: VecDeque<Height>,
     /// Clients' transactions that have not been forwarded yet.
     submitted_ids: Vec<Hash>,
+}
+
+impl Contents {
+    fn advance_tick(&mut self) {
+        self.pool.tick += 1;
+        self.tick_heights.pop_front();
+        self.tick_heights.push_back(self.state.get_height());
+    }
 }
 
 impl Mempool {
@@ -84,117 +105,33 @@ impl Mempool {
         preview: Arc<Preview>,
         hooks: Arc<dyn ValidatorHooks>,
     ) -> Result<Self, StorageError> {
-        let (state, pool) = (store.get_snapshot(), Pool::new(LANE_CAPACITY_BYTES));
+        let (state, mut pool) = (store.get_snapshot(), Pool::new(LANE_CAPACITY_BYTES));
+        pool.has_watermarks = genesis.load_protocol_version(&state)? >= 4;
         let interval_ms = genesis.parameters.block_interval_ms.max(MIN_TICK_INTERVAL_MS);
-        let throttle = Throttle::new(interval_ms);
+        let half_window_ms = genesis
+            .parameters
+            .base_window_blocks
+            .saturating_mul(genesis.parameters.block_interval_ms)
+            / 2;
+        let tick_count = (half_window_ms / interval_ms).min(MAX_TICK_HEIGHT_COUNT) + 1;
+        let contents = Contents {
+            tick_heights: vec![state.get_height(); tick_count as usize].into(),
+            state,
+            pool,
+            throttle: Throttle::new(interval_ms),
+            watermarks: Watermarks::default(),
+            submitted_ids: Vec::new(),
+        };
         Ok(Self {
             preview,
             chain_id: genesis.compute_chain_id(),
             tick_interval: Duration::from_millis(interval_ms),
             genesis,
             hooks,
-            contents: Mutex::new(Contents { state, pool, throttle, submitted_ids: Vec::new() }),
+            contents: Mutex::new(contents),
             saved: SavedChallenges::load(store)?,
             submission_signal: Notify::new(),
         })
-    }
-
-    /// Checks `transactions`, cheapest test first, and keeps the valid ones.
-    pub fn admit_transactions(
-        &self,
-        transactions: Vec<Transaction>,
-        origin: Origin,
-    ) -> Result<Vec<Admission>, StorageError> {
-        let mut admissions = vec![Admission::Pending; transactions.len()];
-        let ids = self.compute_ids(&transactions);
-        let mut unknown: Vec<_> = ids.into_iter().zip(transactions).zip(&mut admissions).collect();
-        let mut has_challenge = false;
-        let mut confirm_pending = |pool: &mut Pool, id: &Hash| {
-            let entry = pool.get_entry(id).filter(|_| origin == Origin::Client);
-            let Some(entry) = entry.filter(|entry| entry.is_challenge()) else {
-                return Admission::Pending;
-            };
-            let lane = entry.verdict.lane;
-            if !self.saved.add_challenge(entry) {
-                pool.record_loss(lane);
-                return Admission::Overloaded(lane);
-            }
-            has_challenge = true;
-            Admission::Pending
-        };
-        let states = {
-            let mut contents = self.contents.lock();
-            unknown.retain_mut(|((id, _), admission)| {
-                **admission = confirm_pending(&mut contents.pool, id);
-                contents.pool.get_entry(id).is_none()
-            });
-            // A storm has more moves than the lane holds, and peers offer the excess again and
-            // again. A move's lane is fixed, so it is refused without reading the state.
-            let mut move_bytes = 0;
-            unknown.retain_mut(|((id, transaction), admission)| {
-                let is_full = transaction.body.action.is_move()
-                    && contents.pool.refuse_excess_move(*id, transaction, &mut move_bytes);
-                if is_full {
-                    **admission = Admission::Overloaded(Lane::Dispute);
-                }
-                !is_full
-            });
-            self.get_states(&contents.state)
-        };
-
-        let checker = PoolChecker::new(&self.genesis, &states)?;
-        let mut candidates = Vec::new();
-        for ((id, transaction), admission) in unknown {
-            match checker.check_transaction(&transaction, &id)? {
-                Ok(verdict) => candidates.push((id, transaction, verdict, admission)),
-                Err(refusal) => *admission = Admission::Refused(refusal),
-            }
-        }
-        {
-            let pool = &mut self.contents.lock().pool;
-            candidates.retain_mut(|(id, transaction, verdict, admission)| {
-                let is_full = pool.refuse_if_full(*id, transaction, verdict.lane);
-                if is_full {
-                    **admission = Admission::Overloaded(verdict.lane);
-                }
-                !is_full
-            });
-        }
-        let signatures =
-            candidates.iter().map(|(id, transaction, ..)| to_signed_digest(*id, transaction));
-        let signature_verdicts = verify_each_signature(&Vec::from_iter(signatures));
-
-        let mut contents = self.contents.lock();
-        let Contents { state: current_state, pool, submitted_ids, .. } = &mut *contents;
-        // A block that executed during the checks above may have changed a verdict.
-        let has_advanced = current_state.get_height() != states.executed.snapshot.get_height();
-        let new_states = self.get_states(current_state);
-        let new_checker =
-            has_advanced.then(|| PoolChecker::new(&self.genesis, &new_states)).transpose()?;
-        for ((id, transaction, verdict, admission), is_signed) in
-            candidates.into_iter().zip(signature_verdicts)
-        {
-            let verdict = match &new_checker {
-                _ if !is_signed => Err(Refusal::InvalidSignature),
-                Some(checker) => checker.check_transaction(&transaction, &id)?,
-                None => Ok(verdict),
-            };
-            *admission = match verdict {
-                Ok(verdict) if self.hooks.is_censored(&transaction, verdict.lane) => continue,
-                Ok(verdict) => pool.admit_transaction(id, transaction, verdict),
-                Err(refusal) => Admission::Refused(refusal),
-            };
-            if origin == Origin::Client && *admission == Admission::Pending {
-                submitted_ids.push(id);
-                self.submission_signal.notify_one();
-                *admission = confirm_pending(pool, &id);
-            }
-        }
-        drop(contents);
-        if has_challenge {
-            self.saved.write_changes()?;
-        }
-        Ok(admissions)
     }
 
     /// Notes that a leader proposed `transactions`, and returns the signatures not yet verified.
@@ -240,6 +177,10 @@ pub(crate) fn start_dissemination(
     context
         .child("forwarder")
         .spawn(|context| forward::run_forwarder(context, forwarder_node, sender));
+    let (signer_node, sender) = (node.clone(), channel.0.clone());
+    context
+        .child("watermarks")
+        .spawn(|context| watermarks::run_signer(context, signer_node, sender));
     let (node, (sender, receiver)) = (node.clone(), channel);
     context
         .child("receiver")

@@ -30,6 +30,8 @@ pub struct Entry {
     pub verdict: Verdict,
     pub item: QueueItem,
     pub admission_tick: Tick,
+    /// The first height that this validator's watermarks did not cover yet at the admission (T3).
+    pub admission_height: Height,
     /// From this tick on the transaction is overdue, and is offered to the upcoming leaders again.
     pub overdue_tick: Tick,
     /// The first block that overwrote a row of `verdict.reads`.
@@ -47,6 +49,8 @@ pub struct Pool {
     pub lane_syncs: [LaneSync; 4],
     /// The transactions that peers have fetched. It halves at each tick.
     pub fetched_count: usize,
+    /// Whether the executed state is of protocol version 4 or later.
+    pub has_watermarks: bool,
     lane_capacity_bytes: [usize; 4],
     lanes: [LaneQueue; 4],
     entries: HashMap<Hash, Box<Entry>>,
@@ -64,6 +68,7 @@ impl Pool {
             tick: 0,
             lane_syncs: Lane::ALL.map(|_| LaneSync::Lost { tick: 0 }),
             fetched_count: 0,
+            has_watermarks: false,
             lane_capacity_bytes,
             lanes: Default::default(),
             entries: HashMap::new(),
@@ -141,8 +146,8 @@ impl Pool {
         }
     }
 
-    /// Returns whether `lane` has no room for `transaction`, and if so records the loss (T3). The
-    /// signature may be unchecked: a full lane's bit is clear anyway.
+    /// Returns whether `lane` has no room for `transaction`, and if so records the overflow (T3). The
+    /// signature may be unchecked: a full lane holds its watermark anyway.
     pub fn refuse_if_full(&mut self, id: Hash, transaction: &Transaction, lane: Lane) -> bool {
         self.refuse_item(
             &self.create_item(id, transaction, lane),
@@ -173,12 +178,25 @@ impl Pool {
     fn refuse_item(&mut self, item: &QueueItem, lane: Lane, capacity_bytes: usize) -> bool {
         let is_full = self.lanes[lane as usize].would_refuse(item, capacity_bytes);
         if is_full {
-            self.record_loss(lane);
+            self.record_overflow(lane);
         }
         is_full
     }
 
-    /// Keeps the bit of `lane` clear until the lane is synced again (T3).
+    /// Returns whether a client's challenge that does not fit in `lane` waits on disk instead.
+    pub fn has_disk_backlog(&self, lane: Lane) -> bool {
+        self.has_watermarks && matches!(lane, Lane::Challenge | Lane::Dispute)
+    }
+
+    /// Notes that `lane` had no memory for a valid transaction. A saved challenge holds the
+    /// watermark by itself, and only for as long as it is valid.
+    pub fn record_overflow(&mut self, lane: Lane) {
+        if !self.has_disk_backlog(lane) {
+            self.record_loss(lane);
+        }
+    }
+
+    /// Holds the watermark of `lane` until the lane is synced again (T3).
     pub fn record_loss(&mut self, lane: Lane) {
         self.lane_syncs[lane as usize] = LaneSync::Lost { tick: self.tick };
     }
@@ -199,6 +217,7 @@ impl Pool {
         id: Hash,
         transaction: Transaction,
         verdict: Verdict,
+        admission_height: Height,
     ) -> Admission {
         if self.entries.contains_key(&id) {
             return Admission::Pending;
@@ -211,6 +230,7 @@ impl Pool {
             verdict,
             item,
             admission_tick,
+            admission_height,
             overdue_tick,
             stale_height: None,
         }))
@@ -266,7 +286,7 @@ impl Pool {
 
         while self.lanes[lane as usize].get_memory_bytes() > self.lane_capacity_bytes[lane as usize]
         {
-            self.record_loss(lane);
+            self.record_overflow(lane);
             let evicted_id = self.lanes[lane as usize].select_eviction(&item);
             self.remove_entry(&evicted_id);
             if evicted_id == item.id {

@@ -19,6 +19,8 @@ const MAX_REQUESTED_ID_COUNT: usize = 16_384;
 const MAX_INVENTORY_ID_COUNT: usize = 512;
 /// An honest peer asks once per lane and tick at most; the rest allows for delayed messages.
 const MAX_INVENTORY_COUNT_PER_TICK: usize = 8;
+/// An honest peer sends one per block at most; the rest allows for blocks that execute in a burst.
+const MAX_WATERMARK_COUNT_PER_TICK: usize = 16;
 /// How long a peer is ignored after a message that no honest validator sends.
 const MUTE_TICKS: Tick = 256;
 
@@ -55,6 +57,7 @@ struct PeerUsage {
     served_bytes: usize,
     requested_id_count: usize,
     inventory_count: usize,
+    watermark_count: usize,
 }
 
 #[derive(Default)]
@@ -83,6 +86,16 @@ impl MessageHandler {
                 Some(Message::Transactions(batch)) => {
                     transactions.extend(batch);
                     senders.resize(transactions.len(), sender);
+                }
+                Some(Message::Watermark(transaction)) => {
+                    let usage = self.usage.entry(sender).or_default();
+                    usage.watermark_count += 1;
+                    if usage.watermark_count <= MAX_WATERMARK_COUNT_PER_TICK
+                        && (transaction.body.signer != sender
+                            || !mempool.admit_watermark(*transaction))
+                    {
+                        self.mute_peer(sender);
+                    }
                 }
                 Some(message) => {
                     let reply =
@@ -123,7 +136,7 @@ impl MessageHandler {
     ) -> Option<Message> {
         let usage = self.usage.entry(peer).or_default();
         match message {
-            Message::Transactions(_) => None,
+            Message::Transactions(_) | Message::Watermark(_) => None,
             Message::Announce(ids) => self.request_missing(pool, peer, ids),
             Message::Fetch(ids) => {
                 let entries = ids.iter().filter_map(|id| pool.get_entry(id)).take_while(|entry| {

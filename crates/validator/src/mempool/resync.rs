@@ -1,4 +1,4 @@
-//! Whether a validator may set a lane's `drained` bit (T3).
+//! Whether a validator may vouch for a lane (T3).
 //!
 //! A restart, a refusal for lack of memory and an eviction each lose valid transactions. Asking
 //! peers does not suffice to recover them, because every honest validator may have lost the same

@@ -7,6 +7,7 @@
 use super::checker::PoolChecker;
 use super::pool::{Entry, Pool};
 use super::read_set::WriteSet;
+use super::saved::is_challenge;
 use super::{Contents, Mempool};
 use gerdt_store::Snapshot;
 use gerdt_types::tables::{Accounts, Table};
@@ -28,6 +29,11 @@ impl Mempool {
         let included_ids = self.compute_ids(&block.transactions);
         let contents = &mut *self.contents.lock();
         contents.throttle.record_block(&block.header);
+        contents.watermarks.record_execution(block.header.height, &included_ids);
+        if block.header.next_validators.is_some() {
+            // Receipts of the old set may not bind a quorum of the new one, so senders must repeat.
+            Lane::ALL.into_iter().for_each(|lane| contents.pool.record_loss(lane));
+        }
         for id in &included_ids {
             contents.pool.remove_entry(id);
         }
@@ -77,6 +83,7 @@ impl Mempool {
         new_state: Snapshot,
     ) -> Result<(), StorageError> {
         *state = new_state;
+        pool.has_watermarks = self.genesis.load_protocol_version(state)? >= 4;
         let states = self.get_states(state);
         let checker = PoolChecker::new(&self.genesis, &states)?;
         let entries = Lane::ALL.into_iter().flat_map(|lane| pool.list_lane_by_age(lane));
@@ -127,7 +134,9 @@ fn remove_unfunded_entries(pool: &mut Pool, changes: &Changes) -> Result<(), Sto
         (pool.list_entries_mut())
             .filter(|entry| balances.contains_key(&entry.transaction.body.get_account())),
     );
-    entries.sort_unstable_by_key(|entry| (!entry.is_challenge(), entry.item.sequence));
+    entries.sort_unstable_by_key(|entry| {
+        (!is_challenge(&entry.transaction, entry.verdict.lane), entry.item.sequence)
+    });
     let mut unfunded_ids = Vec::new();
     for entry in entries {
         let balance = balances.entry(entry.transaction.body.get_account()).or_default();

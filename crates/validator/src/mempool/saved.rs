@@ -1,14 +1,13 @@
 //! Keeps clients' challenges on disk until they are included or invalid (T3).
 //!
-//! A challenge that every honest validator has admitted is in time (T4), even if its sender then
+//! A challenge that 2f+1 validators have saved is in time (T4), even if its sender then
 //! dies. A restart or an eviction must not lose it, so the validator repeats it in the sender's
 //! place: at each tick it admits again every saved challenge that the pool lacks.
 
-use super::pool::Entry;
 use super::{Mempool, Origin};
 use gerdt_store::Store;
 use gerdt_types::api::Admission;
-use gerdt_types::{Action, Changes, Hash, KeyRange, Lane, StorageError, Transaction};
+use gerdt_types::{Action, Changes, Hash, Height, KeyRange, Lane, StorageError, Transaction};
 use gerdt_types::{decode, encode};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -27,29 +26,40 @@ pub struct SavedChallenges {
     store: Arc<Store>,
     /// Held during a write, so that a caller whose rows another thread took waits for them.
     write_lock: Mutex<()>,
+    /// Held while challenges are restored, so that only one thread removes rows.
+    restore_lock: Mutex<()>,
     index: Mutex<Index>,
+}
+
+#[derive(Clone, Copy)]
+struct IndexRow {
+    /// The last known lane.
+    lane: Lane,
+    /// The charged size.
+    size_bytes: usize,
+    /// The height of its receipt. Absent if an earlier process admitted it.
+    admission_height: Option<Height>,
 }
 
 #[derive(Default)]
 struct Index {
-    /// The last known lane and the charged size of each challenge.
-    rows: BTreeMap<Hash, (Lane, usize)>,
+    rows: BTreeMap<Hash, IndexRow>,
     lane_bytes: [usize; 4],
     /// A deletion waits here for the next write: a row that outlives it is only refused again.
     unwritten_changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
 impl Index {
-    fn insert_row(&mut self, id: Hash, lane: Lane, size_bytes: usize) {
-        let size_bytes = size_bytes.max(MIN_ROW_BYTES);
-        self.rows.insert(id, (lane, size_bytes));
-        self.lane_bytes[lane as usize] += size_bytes;
+    fn insert_row(&mut self, id: Hash, mut row: IndexRow) {
+        row.size_bytes = row.size_bytes.max(MIN_ROW_BYTES);
+        self.rows.insert(id, row);
+        self.lane_bytes[row.lane as usize] += row.size_bytes;
     }
 
-    fn remove_row(&mut self, id: &Hash) -> usize {
-        let (lane, size_bytes) = self.rows.remove(id).expect("only one task removes rows");
-        self.lane_bytes[lane as usize] -= size_bytes;
-        size_bytes
+    fn remove_row(&mut self, id: &Hash) -> IndexRow {
+        let row = self.rows.remove(id).expect("only one thread removes rows");
+        self.lane_bytes[row.lane as usize] -= row.size_bytes;
+        row
     }
 }
 
@@ -57,12 +67,10 @@ fn encode_key(id: &Hash) -> Vec<u8> {
     [KEY_PREFIX, &id.0].concat()
 }
 
-impl Entry {
-    /// Returns whether this is a claim that races a window: a challenge, or on a challenged job.
-    pub fn is_challenge(&self) -> bool {
-        matches!(self.transaction.body.action, Action::Claim { .. })
-            && matches!(self.verdict.lane, Lane::Challenge | Lane::Dispute)
-    }
+/// Returns whether `transaction` is a claim that races a window: a challenge, or on a challenged job.
+pub fn is_challenge(transaction: &Transaction, lane: Lane) -> bool {
+    matches!(transaction.body.action, Action::Claim { .. })
+        && matches!(lane, Lane::Challenge | Lane::Dispute)
 }
 
 impl SavedChallenges {
@@ -72,25 +80,55 @@ impl SavedChallenges {
         while let rows @ [.., (last_key, _)] = &store.scan_local(&range, PAGE_ROW_COUNT)?[..] {
             for (key, value) in rows {
                 let (lane, _): (Lane, Transaction) = decode(value)?;
-                index.insert_row(decode(&key[KEY_PREFIX.len()..])?, lane, value.len());
+                let row = IndexRow { lane, size_bytes: value.len(), admission_height: None };
+                index.insert_row(decode(&key[KEY_PREFIX.len()..])?, row);
             }
             range.start = [last_key.as_slice(), &[0]].concat();
         }
-        Ok(Self { store, write_lock: Mutex::new(()), index: Mutex::new(index) })
+        Ok(Self {
+            store,
+            write_lock: Mutex::new(()),
+            restore_lock: Mutex::new(()),
+            index: Mutex::new(index),
+        })
     }
 
-    /// Adds `entry` to the next write. Returns false if its lane has no room on disk.
-    pub fn add_challenge(&self, Entry { transaction, verdict, item, .. }: &Entry) -> bool {
+    /// Adds a challenge that was admitted at `height` to the next write. Returns false if `lane`
+    /// has no room on disk.
+    pub fn add_challenge(
+        &self,
+        id: Hash,
+        transaction: &Transaction,
+        lane: Lane,
+        height: Height,
+    ) -> bool {
         let mut index = self.index.lock();
-        if !index.rows.contains_key(&item.id) {
-            if index.lane_bytes[verdict.lane as usize] >= MAX_LANE_BYTES {
+        if !index.rows.contains_key(&id) {
+            if index.lane_bytes[lane as usize] >= MAX_LANE_BYTES {
                 return false;
             }
-            let value = encode(&(verdict.lane, transaction));
-            index.insert_row(item.id, verdict.lane, value.len());
-            index.unwritten_changes.insert(encode_key(&item.id), Some(value));
+            let value = encode(&(lane, transaction));
+            index.insert_row(
+                id,
+                IndexRow { lane, size_bytes: value.len(), admission_height: Some(height) },
+            );
+            index.unwritten_changes.insert(encode_key(&id), Some(value));
         }
         true
+    }
+
+    /// Returns [`IndexRow::admission_height`], if the challenge `id` is saved.
+    pub fn find_admission_height(&self, id: &Hash) -> Option<Option<Height>> {
+        self.index.lock().rows.get(id).map(|row| row.admission_height)
+    }
+
+    /// Passes each challenge's identifier, last known lane and earliest possible receipt height.
+    pub fn visit_challenges(&self, mut visit: impl FnMut(&Hash, Lane, Height)) {
+        let index = self.index.lock();
+        index
+            .rows
+            .iter()
+            .for_each(|(id, row)| visit(id, row.lane, row.admission_height.unwrap_or(0)));
     }
 
     /// Returns once every challenge added so far is on disk. Concurrent callers share a write.
@@ -103,12 +141,13 @@ impl SavedChallenges {
 
 impl Mempool {
     /// Admits each saved challenge that the pool lacks, or deletes it if it is included or invalid.
-    /// A lane that cannot take all of its challenges records a loss, which keeps its bit clear.
+    /// A lane that cannot take all of its challenges records an overflow.
     pub(super) fn restore_challenges(&self) -> Result<(), StorageError> {
+        let _restore_guard = self.saved.restore_lock.lock();
         let mut missing_ids: [Vec<Hash>; 4] = Default::default();
         {
             let (contents, index) = (self.contents.lock(), self.saved.index.lock());
-            for (id, (lane, _)) in &index.rows {
+            for (id, IndexRow { lane, .. }) in &index.rows {
                 missing_ids[*lane as usize]
                     .extend(contents.pool.get_entry(id).is_none().then_some(id));
             }
@@ -116,7 +155,7 @@ impl Mempool {
         for (lane, ids) in Lane::ALL.into_iter().zip(missing_ids) {
             for page in ids.chunks(PAGE_ROW_COUNT) {
                 if !self.restore_page(lane, page)? {
-                    self.contents.lock().pool.record_loss(lane);
+                    self.contents.lock().pool.record_overflow(lane);
                     break;
                 }
             }
@@ -139,8 +178,8 @@ impl Mempool {
             match admission {
                 Admission::Pending => {}
                 Admission::Overloaded(new_lane) => {
-                    let size_bytes = index.remove_row(id);
-                    index.insert_row(*id, *new_lane, size_bytes);
+                    let row = index.remove_row(id);
+                    index.insert_row(*id, IndexRow { lane: *new_lane, ..row });
                 }
                 Admission::Refused(_) | Admission::Conflicting => {
                     index.remove_row(id);

@@ -1,17 +1,16 @@
-//! Chooses a block's transactions and `drained` bits (T2, T3).
+//! Chooses a block's watermarks, transactions and `drained` bits (T2).
 //!
 //! A leader normally judges its transactions on the state after the block's ancestors. If it has
 //! not computed that state in time, it uses the verdicts of the executed state. The ledger skips a
-//! transaction that has become invalid, so only the bits need care: see [`Candidate::lane`].
+//! transaction that has become invalid, so only the bits of version 3 need care: see [`Candidate::lane`].
 
 use super::pool::{Entry, Pool};
 use super::read_set::RecordingState;
-use super::resync::LaneSync;
-use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs};
+use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs, v3};
 use gerdt_ledger::estimate_base_cost_us;
 use gerdt_store::Snapshot;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
-use gerdt_types::{Action, Block, Hash, Lane, StorageError, Transaction};
+use gerdt_types::{Action, Block, Hash, Lane, StorageError, Transaction, get_encoded_length};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
@@ -21,9 +20,6 @@ const LANE_COST_PERCENT: u64 = 60;
 /// still serves it. Shedding load in this order lets execution catch up.
 const MAX_UNCHECKED_LAG_BLOCKS: [(Lane, usize); 4] =
     [(Lane::Claim, 8), (Lane::Challenge, 8), (Lane::Dispute, 6), (Lane::General, 2)];
-/// A validator cannot admit a challenge before it has executed the claim, so its lag shortens the
-/// window. It sets no bit if the lag exceeds both this and half of `base_window_blocks`.
-const TOLERATED_LAG_BLOCKS: u64 = 4;
 
 /// A leader considers only this many entries of the `dispute` lane. A block holds fewer.
 const MAX_DISPUTE_CANDIDATE_COUNT: usize = 8192;
@@ -71,12 +67,14 @@ impl Mempool {
     ) -> Result<Selection, StorageError> {
         let ids = ancestors.iter().flat_map(|block| self.compute_ids(&block.transactions));
         let included_ids = HashSet::from_iter(ids);
-        let Contents { pool, throttle, .. } = &mut *self.contents.lock();
+        let Contents { state, pool, throttle, watermarks, .. } = &mut *self.contents.lock();
         let (mut lanes, is_truncated) = list_candidates(pool, checker, &included_ids, ancestors)?;
 
         let parameters = &self.genesis.parameters;
         let dispute_percent = throttle.get_share_percent();
-        let mut free_bytes = MAX_BLOCK_BYTES;
+        let mut watermarks = watermarks.select_transactions(checker, &included_ids)?;
+        let mut free_bytes =
+            MAX_BLOCK_BYTES - watermarks.iter().map(get_encoded_length).sum::<usize>();
         for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
             for &lane in served_lanes {
                 let percent = if lane == Lane::Dispute { dispute_percent } else { 100 };
@@ -88,35 +86,33 @@ impl Mempool {
             }
         }
 
-        let max_lag_blocks = TOLERATED_LAG_BLOCKS.max(parameters.base_window_blocks / 2);
-        let may_set_bits = ancestors.len() as u64 <= max_lag_blocks
-            && lanes
-                .iter()
-                .flat_map(|lane| &lane.remaining)
-                .all(|candidate| candidate.lane.is_some());
-        let mut synced = pool.lane_syncs.each_ref().map(|sync| *sync == LaneSync::Synced);
-        // A lost first challenge belongs to the `dispute` lane once another one is included.
-        synced[Lane::Dispute as usize] &= synced[Lane::Challenge as usize];
+        let mut permitted_bits = [true; 4];
+        if self.genesis.load_protocol_version(state)? <= 3 {
+            let mut remaining = lanes.iter().flat_map(|lane| &lane.remaining);
+            let has_unknown_lane = remaining.any(|candidate| candidate.lane.is_none());
+            permitted_bits =
+                v3::list_permitted_bits(pool, parameters, ancestors.len(), has_unknown_lane);
+        }
         let mut remaining = lanes.each_ref().map(|lane| lane.remaining.len());
         remaining[Lane::Dispute as usize] += usize::from(is_truncated);
-        let drained =
-            std::array::from_fn(|index| may_set_bits && remaining[index] == 0 && synced[index]);
+        let drained = std::array::from_fn(|index| permitted_bits[index] && remaining[index] == 0);
         tracing::debug!(
             selected = ?lanes.each_ref().map(|lane| lane.selected.len()),
             ?remaining,
-            ?synced,
-            may_set_bits,
+            ?permitted_bits,
+            watermark_count = watermarks.len(),
             dispute_percent,
             lag_blocks = ancestors.len(),
             is_checked = checker.is_some(),
             "filled a block"
         );
         let selected = LANE_PRIORITY.into_iter().flat_map(|lane| &lanes[lane as usize].selected);
-        let (ids, transactions): (Vec<_>, Vec<_>) =
+        let (ids, mut transactions): (Vec<_>, Vec<_>) =
             selected.map(|entry| (entry.item.id, entry.transaction.clone())).unzip();
         for (id, transaction) in ids.iter().zip(&transactions) {
             pool.mark_proposed(id, transaction);
         }
+        transactions.append(&mut watermarks);
         Ok(Selection { transactions, drained })
     }
 }

@@ -6,7 +6,8 @@ use crate::metrics::METRICS_PATH;
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use bytes::Bytes;
 use gerdt_types::{
-    PROTOCOL_VERSION, api::*, certificate::FinalityProof, start_state::*, storage::*,
+    Hash, PROTOCOL_VERSION, PendingReceipt, api::*, certificate::FinalityProof, start_state::*,
+    storage::*,
 };
 use schemars::{JsonSchema, SchemaGenerator, generate::SchemaSettings};
 use serde_json::{Map, Value, json};
@@ -43,6 +44,14 @@ const ENDPOINTS: &[Endpoint] = &[
         request: Some(describe_either_encoding::<Submission>),
         reply: describe_either_encoding::<Vec<Admission>>,
         reply_description: "One unproven admission per transaction",
+    },
+    Endpoint {
+        path: RECEIPT_PATH,
+        operation_id: "get_receipt",
+        summary: "Get the signed receipt for the pending challenge with the given identifier",
+        request: Some(describe_either_encoding::<Hash>),
+        reply: describe_either_encoding::<Option<PendingReceipt>>,
+        reply_description: "The receipt, or null if the validator has saved no such challenge",
     },
     Endpoint {
         path: TURNS_PATH,

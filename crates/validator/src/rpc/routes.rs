@@ -10,8 +10,8 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use gerdt_client::split_by_size;
 use gerdt_types::api::{
-    NodeStatus, QUERY_PATH, Query, STATUS_PATH, Submission, TRANSACTIONS_PATH, TURNS_PATH,
-    TurnHints, TurnQuery, VALIDATOR_CHANGES_PATH,
+    NodeStatus, QUERY_PATH, Query, RECEIPT_PATH, STATUS_PATH, Submission, TRANSACTIONS_PATH,
+    TURNS_PATH, TurnHints, TurnQuery, VALIDATOR_CHANGES_PATH,
 };
 use gerdt_types::get_encoded_length;
 use gerdt_types::limits::{
@@ -56,6 +56,7 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
     Router::new()
         .route(QUERY_PATH, post(handle_query))
         .route(TRANSACTIONS_PATH, post(handle_submission))
+        .route(RECEIPT_PATH, post(handle_receipt))
         .route(TURNS_PATH, post(handle_turn_query))
         .route(VALIDATOR_CHANGES_PATH, post(handle_validator_changes))
         .route(STATUS_PATH, get(handle_status))
@@ -195,6 +196,18 @@ async fn handle_submission(
         admissions.extend(api.queues.run_task(WorkKind::Admission, &quota, admit_chunk).await?);
     }
     Ok(encoding.create_response(&admissions, reservation))
+}
+
+async fn handle_receipt(
+    State(api): State<Arc<ApiState>>,
+    Extension(quota): Extension<Arc<SourceQuota>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let (mut reservation, node) = (api.request_budget.create_reservation(), api.node.clone());
+    let (id, encoding) = decode_request(request, &mut reservation).await?;
+    let sign_receipt = move || node.sign_receipt(&id).map_err(ApiError::from_unavailable);
+    let receipt = api.queues.run_task(WorkKind::Admission, &quota, sign_receipt).await?;
+    Ok(encoding.create_response(&receipt, reservation))
 }
 
 fn validate_limit(name: &str, value: usize, limit: usize) -> Result<(), ApiError> {

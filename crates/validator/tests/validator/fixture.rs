@@ -79,6 +79,7 @@ pub fn sign_transfer(
 pub fn sign_lease_setup(genesis: &Genesis) -> [Transaction; 4] {
     let bytes = assembler::build_elf(&[assembler::ecall()], &[]);
     let program = hash_program(&bytes);
+    let machine_version = if genesis.protocol_version < 4 { 1 } else { MACHINE_VERSION };
     let jobs = (0..JOB_COUNT).map(|index| JobSpec {
         name: index.to_string(),
         beneficiary: "payee".to_owned(),
@@ -92,7 +93,7 @@ pub fn sign_lease_setup(genesis: &Genesis) -> [Transaction; 4] {
     });
     let batch = BatchSpec {
         name: "batch".to_owned(),
-        machine_version: MACHINE_VERSION,
+        machine_version,
         job_count: JOB_COUNT,
         total_limit: Amount(JOB_COUNT.into()),
         jobs_digest: program,
@@ -102,7 +103,7 @@ pub fn sign_lease_setup(genesis: &Genesis) -> [Transaction; 4] {
         role: Role::Executor,
         slot_count: JOB_COUNT,
         core_count: JOB_COUNT,
-        machine_version: MACHINE_VERSION,
+        machine_version,
     };
     let actions = [
         (SUBMITTER, Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes }),

@@ -7,3 +7,4 @@ mod fixture;
 mod fuzzing;
 mod replication;
 mod upgrade;
+mod watermarks;

@@ -2,8 +2,8 @@
 //!
 //! The job runs 5 steps in 3 segments, with k = 2. One account is honest, but the adversary decides
 //! whether and when each of its transactions lands, which covers crashes, eviction and held moves.
-//! The adversary also owns the other accounts and one of four validators, picks the proposers, and
-//! can fill any lane. Honest validators follow T3 and attest only true statements.
+//! The adversary also owns the other accounts and one of four validators, decides when each watermark
+//! lands, and can fill any lane. Honest validators follow T3 and attest only true statements.
 //!
 //! `GERDT_MODEL_SYBIL_COUNT` and `GERDT_MODEL_LIE_COUNT` (up to 5) enlarge the search.
 
@@ -221,6 +221,11 @@ fn timeout_that_eliminates_violates_p1() {
 #[test]
 fn window_that_never_reopens_violates_p5() {
     assert_fault_violates(Fault::WindowNeverReopens, "P5");
+}
+
+#[test]
+fn expiry_at_f_plus_one_watermarks_violates_p5() {
+    assert_fault_violates(Fault::MinorityExpiresDeadlines, "P5");
 }
 
 #[test]

@@ -10,7 +10,7 @@ pub struct ModelState {
     /// Whether the honest account has seen a reason to claim. Its claim takes the longest time
     /// that P5 allows, `base_window_blocks`, to reach the validators.
     pub is_claim_due: bool,
-    /// Whether the honest validators have received the honest account's claim.
+    /// Whether validators 0 to 2 have given a receipt for the honest account's claim.
     pub is_claim_sent: bool,
     /// Its lane, if it was valid on the state after the open block's ancestors (T2).
     pub pending_lane: Option<Lane>,
@@ -64,10 +64,11 @@ impl ModelState {
         )));
         bytes.extend(state.runs.iter().map(|run| u8::from(run.stage == RunStage::Queued)));
 
-        let drained_heights = chain.get_row::<LaneHeights>(&());
+        let lane_heights =
+            chain.find_row::<LaneHeights>(&()).unwrap_or_else(|| [(); 4].map(|()| vec![0; 4]));
         let mut append_deadline = |tag: Vec<u8>, deadline: Height, lanes: &[Lane]| {
             bytes.extend(encode(&(tag, (deadline + 1).saturating_sub(chain.height))));
-            let heights = lanes.iter().flat_map(|&lane| &drained_heights[lane as usize]);
+            let heights = lanes.iter().flat_map(|&lane| &lane_heights[lane as usize]);
             bytes.extend(heights.map(|&height| u8::from(height > deadline)));
         };
         let earliest_close_height = job.window_deadline_height.unwrap_or(0);

@@ -10,11 +10,12 @@ pub enum ModelAction {
     Submit(AccountId, Action),
     /// The Byzantine validator attests a false statement, then f+1 honest ones this one.
     Certify(ReplayStatement),
-    /// The Byzantine validator ends the block with every bit set.
+    /// The block ends with watermarks for every lane: of the Byzantine validator, and of an honest
+    /// one that was restarting and so gave no receipt.
     EndByzantineBlock,
-    /// An honest validator ends the block with every bit set that T3 allows.
+    /// The block ends with the watermark that T3 allows an honest validator that gave a receipt.
     EndHonestBlock,
-    /// The block ends with no bit set.
+    /// The block ends with no watermark.
     EndCongestedBlock,
 }
 
@@ -84,19 +85,19 @@ impl LedgerModel {
                 state.chain.apply_action(get_validator(0), Action::Attest(forged));
                 state.chain.certify_statement(&statement);
             }
-            ModelAction::EndByzantineBlock => self.end_block(&mut state, 0, ALL_DRAINED),
-            ModelAction::EndCongestedBlock => self.end_block(&mut state, 0, [false; 4]),
+            ModelAction::EndByzantineBlock => self.end_block(&mut state, &[0, 3], ALL_DRAINED),
+            ModelAction::EndCongestedBlock => self.end_block(&mut state, &[], [false; 4]),
             ModelAction::EndHonestBlock => {
                 let drained = create_bits(state.pending_lane.as_slice());
-                self.end_block(&mut state, 1, drained);
+                self.end_block(&mut state, &[1], drained);
             }
         }
         Some(state)
     }
 
-    fn end_block(&self, state: &mut ModelState, proposer: ValidatorIndex, drained: [bool; 4]) {
+    fn end_block(&self, state: &mut ModelState, signers: &[usize], drained: [bool; 4]) {
         let chain = &mut state.chain;
-        chain.end_block(proposer, drained, Vec::new());
+        chain.end_block_with(chain.create_watermarks(signers.iter().copied(), drained));
         if self.find_honest_claim(chain).is_some() {
             let is_delayed = chain.get_job().first_challenge_height.is_some()
                 && !chain.get_row::<JobStates>(&JOB).is_job_replay_requested;

@@ -196,12 +196,14 @@ impl TestChain {
         assert_eq!(self.submit_action(account, action), Err(expected));
     }
 
+    /// From version 4 on, a quorum vouches for the `drained` lanes.
     pub fn create_block(
         &self,
         proposer: ValidatorIndex,
         drained: [bool; 4],
-        transactions: Vec<Transaction>,
+        mut transactions: Vec<Transaction>,
     ) -> Block {
+        transactions.extend(self.create_due_watermarks(drained));
         // The ledger reads only three fields, so the others are all zero.
         let zero_header = Header::deserialize(&mut &[0; 1024][..]).unwrap();
         Block {

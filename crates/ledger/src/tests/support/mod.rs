@@ -5,6 +5,7 @@ mod history;
 mod invariants;
 mod meter;
 mod player;
+mod watermarks;
 
 pub use chain::*;
 pub use gerdt_types::{tables::*, *};

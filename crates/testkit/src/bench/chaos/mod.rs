@@ -25,7 +25,8 @@ pub use schedule::FaultKind;
 
 use super::{BenchNetwork, BenchReport, NetworkOptions};
 use crate::adversary::{
-    ReplyPolicy, ResultPolicy, Strategy, SyncPolicy, ValidatorBehavior, WorkerBehavior,
+    ReplyPolicy, ResultPolicy, Strategy, SyncPolicy, ValidatorBehavior, WatermarkPolicy,
+    WorkerBehavior,
 };
 use crate::devnet::{Devnet, DevnetOptions, Node, NodeRole};
 use anyhow::{Context, Result, ensure};
@@ -256,7 +257,16 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
             devnet.set_behavior(&format!("executor-{index}"), &behavior)?;
         }
         for index in 0..byzantine_count {
-            devnet.set_behavior(&format!("validator-{index}"), &choose_behavior(&mut rng))?;
+            let mut behavior = choose_behavior(&mut rng);
+            // A censor's watermarks are false. Earlier releases know only `drained_bit`.
+            match (seed.wrapping_add(index as u64) % 3, &options.upgrade_from) {
+                (0, Some(_)) => _ = behavior.drained_bit.get_or_insert(false),
+                (_, Some(_)) => {}
+                (0, None) => behavior.watermark_policy = WatermarkPolicy::Withheld,
+                (1, None) => behavior.watermark_policy = WatermarkPolicy::False,
+                (_, None) => behavior.watermark_policy = WatermarkPolicy::Future,
+            }
+            devnet.set_behavior(&format!("validator-{index}"), &behavior)?;
         }
         if let Some(binary) = &options.upgrade_from {
             upgrade::install_old_release(devnet, binary)?;

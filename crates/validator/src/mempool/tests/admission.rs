@@ -47,7 +47,7 @@ fn a_forged_copy_neither_blocks_a_transaction_nor_inherits_its_verification() {
 
 #[test]
 fn a_flood_on_one_job_makes_room_for_another_and_clears_only_the_bits_of_challenges() {
-    let chain = TestChain::with_capacity(200_000);
+    let chain = TestChain::with_version(3).set_capacity(200_000);
     chain
         .execute_block((0..2).map(|job_index| chain.sign_claim(LEASE_HOLDER, job_index)).collect());
     let admissions: Vec<_> =
@@ -70,7 +70,7 @@ fn a_flood_on_one_job_makes_room_for_another_and_clears_only_the_bits_of_challen
 
 #[test]
 fn a_new_pool_sets_no_bit() {
-    let chain = TestChain::new();
+    let chain = TestChain::with_version(3);
     chain.get_mempool().contents.lock().pool = Pool::new(LANE_CAPACITY_BYTES);
     assert_eq!(chain.select_transactions(&[]).drained, [false; 4]);
 }
@@ -80,7 +80,7 @@ fn excess_moves_are_refused_unchecked_only_if_the_lane_is_three_quarters_full() 
     let move_bytes =
         get_encoded_length(&TestChain::new().sign_invalid_move(0)) + queue::ENTRY_OVERHEAD_BYTES;
     for (pending_count, expected_checked_count) in [(0, 200), (74, 200), (90, 10), (100, 0)] {
-        let chain = TestChain::with_capacity(100 * move_bytes);
+        let chain = TestChain::with_version(3).set_capacity(100 * move_bytes);
         chain.insert_invalid_moves(pending_count);
         let mempool = chain.get_mempool();
         let moves = (100..300).map(|index| chain.sign_invalid_move(index)).collect();

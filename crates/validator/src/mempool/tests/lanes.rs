@@ -93,7 +93,7 @@ fn a_block_is_applied_once_and_its_sibling_separately() {
 
 #[test]
 fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
-    let chain = TestChain::new();
+    let chain = TestChain::with_version(3);
     let claims = [(LEASE_HOLDER, 0), (2, 0), (LEASE_HOLDER, 1)];
     chain.execute_block(
         claims.map(|(account_index, job_index)| chain.sign_claim(account_index, job_index)).into(),
@@ -122,7 +122,7 @@ fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
 
 #[test]
 fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit() {
-    let chain = TestChain::new();
+    let chain = TestChain::with_version(3);
     // The lease expires, so any account may make the first claim (C5).
     let honest_claim = chain.sign_claim(2, 0);
     while chain.admit_transaction(&honest_claim) != Admission::Pending {

@@ -6,6 +6,7 @@ mod lanes;
 mod peers;
 mod revalidation;
 mod saved;
+mod watermarks;
 
 use super::pool::Verdict;
 use super::resync::LaneSync;
@@ -14,6 +15,7 @@ use crate::execution::Executor;
 use crate::fixture::*;
 use crate::hooks::HonestHooks;
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
+use gerdt_types::api::Admission;
 use gerdt_types::*;
 
 struct TestChain {
@@ -25,19 +27,28 @@ struct TestChain {
 impl TestChain {
     /// Creates a chain whose jobs are leased to [`LEASE_HOLDER`], and a mempool that is synced.
     fn new() -> Self {
-        let genesis =
-            Arc::new(Genesis { parameters: Parameters::default(), ..create_genesis(&[[1, 2]]) });
-        let chain = Self::open(genesis, MemoryDisk::default());
+        Self::with_version(PROTOCOL_VERSION)
+    }
+
+    fn with_version(protocol_version: u32) -> Self {
+        let genesis = Genesis {
+            protocol_version,
+            parameters: Parameters::default(),
+            ..create_genesis(&[[1, 2]])
+        };
+        let chain = Self::open(genesis.into(), MemoryDisk::default());
         chain.get_mempool().contents.lock().pool.lane_syncs.fill(LaneSync::Synced);
         chain.lease_jobs();
         chain
     }
 
-    fn with_capacity(lane_capacity_bytes: usize) -> Self {
-        let (chain, mut pool) = (Self::new(), Pool::new([lane_capacity_bytes; 4]));
+    /// Replaces the pool with an empty and synced one.
+    fn set_capacity(self, lane_capacity_bytes: usize) -> Self {
+        let mut pool = Pool::new([lane_capacity_bytes; 4]);
         pool.lane_syncs.fill(LaneSync::Synced);
-        chain.get_mempool().contents.lock().pool = pool;
-        chain
+        pool.has_watermarks = self.genesis.protocol_version >= 4;
+        self.get_mempool().contents.lock().pool = pool;
+        self
     }
 
     fn open(genesis: Arc<Genesis>, disk: MemoryDisk) -> Self {
@@ -94,7 +105,7 @@ impl TestChain {
                 cost_us: 0,
             };
             let admission =
-                mempool.contents.lock().pool.admit_transaction(id, transaction, verdict);
+                mempool.contents.lock().pool.admit_transaction(id, transaction, verdict, 0);
             assert_eq!(admission, Admission::Pending);
         }
     }

@@ -11,7 +11,7 @@ struct TestPeer {
 
 impl TestPeer {
     fn new() -> Self {
-        Self { chain: TestChain::new(), handler: MessageHandler::default() }
+        Self { chain: TestChain::with_version(3), handler: MessageHandler::default() }
     }
 
     /// Delivers `message` from the validator `sender_index`, and returns the reply.
@@ -118,6 +118,7 @@ fn fuzzed_messages_add_no_transaction() {
         Message::Fetch(ids.clone()),
         Message::InventoryRequest { lane, round: 1, min_age_ticks: 0 },
         Message::Inventory { lane, round: 1, ids },
+        Message::Watermark(held.into()),
     ];
     gerdt_fuzz::fuzz_decoder(5000, &messages.each_ref().map(encode), |bytes| {
         let message = PeerMessage { sender: PublicKey([1; 32]), bytes: bytes.to_vec().into() };

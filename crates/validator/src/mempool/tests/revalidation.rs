@@ -10,15 +10,15 @@ const WORKER_INDEX: u8 = 5;
 
 impl TestChain {
     /// Creates a chain with a claim on job 0, and a backlog of transfers that stay valid.
-    fn with_backlog(lane_capacity_bytes: usize) -> Self {
-        let chain = Self::with_capacity(lane_capacity_bytes);
+    fn with_backlog() -> Self {
+        let chain = Self::new();
         chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
         let transfers = (0..5000).map(|salt| sign_transfer(&chain.genesis, 3, salt, Amount(1)));
         chain.get_mempool().admit_transactions(transfers.collect(), Origin::Peer).unwrap();
         chain
     }
 
-    fn sign_challenge(
+    pub fn sign_challenge(
         &self,
         account_index: u8,
         key_index: u8,
@@ -36,7 +36,7 @@ impl TestChain {
         SYBIL_INDEXES.map(|index| sign_action(&self.genesis, index, 0, action.clone())).collect()
     }
 
-    fn get_next_expiry(&self) -> Option<Expiry> {
+    pub fn get_next_expiry(&self) -> Option<Expiry> {
         Some(Expiry { height: self.executor.executed_state.borrow().get_height() + 1, salt: 0 })
     }
 
@@ -56,7 +56,7 @@ impl TestChain {
 
 #[test]
 fn challenges_leave_with_the_block_at_their_expiry_height() {
-    let chain = TestChain::with_backlog(8 << 20);
+    let chain = TestChain::with_backlog();
     let expiry = chain.get_next_expiry();
     let challenges = SYBIL_INDEXES.map(|index| chain.sign_challenge(index, index, expiry));
     chain.assert_block_removes(challenges, Vec::new());
@@ -64,7 +64,7 @@ fn challenges_leave_with_the_block_at_their_expiry_height() {
 
 #[test]
 fn challenges_leave_with_the_block_that_takes_their_funds() {
-    let chain = TestChain::with_backlog(8 << 20);
+    let chain = TestChain::with_backlog();
     let amount = INITIAL_BALANCE - Amount::from_units(1);
     let withdrawals = SYBIL_INDEXES.map(|index| sign_transfer(&chain.genesis, index, 0, amount));
     let challenges = SYBIL_INDEXES.map(|index| chain.sign_claim(index, 0));
@@ -73,7 +73,7 @@ fn challenges_leave_with_the_block_that_takes_their_funds() {
 
 #[test]
 fn challenges_leave_with_the_block_that_revokes_their_key() {
-    let chain = TestChain::with_backlog(8 << 20);
+    let chain = TestChain::with_backlog();
     chain.execute_block(chain.sign_authorizations(true));
     let challenges = SYBIL_INDEXES.map(|index| chain.sign_challenge(index, WORKER_INDEX, None));
     chain.assert_block_removes(challenges, chain.sign_authorizations(false));
@@ -81,7 +81,7 @@ fn challenges_leave_with_the_block_that_revokes_their_key() {
 
 #[test]
 fn a_challenge_keeps_its_funds_before_an_older_transfer() {
-    let chain = TestChain::with_backlog(8 << 20);
+    let chain = TestChain::with_backlog();
     let half = Amount(INITIAL_BALANCE.0 / 2);
     let transfer = sign_transfer(&chain.genesis, 2, 0, half - Amount::from_units(1));
     assert_eq!(chain.admit_transaction(&transfer), Admission::Pending);
@@ -90,16 +90,17 @@ fn a_challenge_keeps_its_funds_before_an_older_transfer() {
 
 #[test]
 fn the_oldest_entries_leave_although_no_row_that_they_read_has_changed() {
-    let chain = TestChain::with_backlog(8 << 20);
+    let chain = TestChain::with_backlog();
     chain.insert_invalid_moves(100);
     chain.assert_block_removes([].into_iter(), Vec::new());
 }
 
 #[test]
 fn a_lane_that_overflowed_with_expiring_challenges_resyncs() {
-    let [chain, peer] = [(); 2].map(|()| TestChain::with_backlog(200_000));
+    let [chain, peer] = [(); 2].map(|()| TestChain::with_version(3).set_capacity(200_000));
     // Each validator holds challenges that the other would refuse as expired.
     for (chain, indexes) in [(&chain, 10..20), (&peer, 20..30)] {
+        chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
         let challenges =
             indexes.map(|index| chain.sign_challenge(index, index, chain.get_next_expiry()));
         let admissions =

@@ -1,17 +1,17 @@
-//! Challenges whose sender dies after their admission (T3, T4).
+//! Challenges whose sender dies after their admission, on a chain of version 3.
 
 use super::*;
 
 impl TestChain {
     /// Creates a chain on which the lease holder has claimed the first two jobs.
     fn with_claims(lane_capacity_bytes: usize) -> Self {
-        let chain = Self::with_capacity(lane_capacity_bytes);
+        let chain = Self::with_version(3).set_capacity(lane_capacity_bytes);
         chain.execute_block((0..2).map(|index| chain.sign_claim(LEASE_HOLDER, index)).collect());
         chain
     }
 
     /// Runs a tick after a resync with peers that have lost the same transactions.
-    fn finish_resync(&self) {
+    pub fn finish_resync(&self) {
         self.get_mempool().contents.lock().pool.lane_syncs.fill(LaneSync::Synced);
         self.get_mempool().restore_challenges().unwrap();
     }

@@ -1,0 +1,137 @@
+//! Decides which transactions enter the pool, and saves clients' challenges (T3, B3).
+
+use super::checker::PoolChecker;
+use super::pool::Pool;
+use super::saved::is_challenge;
+use super::{Contents, Mempool, Origin};
+use crate::signatures::{to_signed_digest, verify_each_signature};
+use gerdt_types::api::Admission;
+use gerdt_types::{Hash, Height, Lane, Refusal, StorageError, Transaction};
+
+impl Mempool {
+    /// Checks `transactions`, cheapest test first, and keeps the valid ones.
+    pub fn admit_transactions(
+        &self,
+        transactions: Vec<Transaction>,
+        origin: Origin,
+    ) -> Result<Vec<Admission>, StorageError> {
+        let mut admissions = vec![Admission::Pending; transactions.len()];
+        let ids = self.compute_ids(&transactions);
+        let mut unknown: Vec<_> = ids.into_iter().zip(transactions).zip(&mut admissions).collect();
+        let must_save = |transaction: &Transaction, lane| {
+            origin == Origin::Client && is_challenge(transaction, lane)
+        };
+        let mut has_challenge = false;
+        let states = {
+            let Contents { state, pool, .. } = &mut *self.contents.lock();
+            unknown.retain_mut(|((id, transaction), admission)| {
+                let Some(entry) = pool.get_entry(id) else { return true };
+                let lane = entry.verdict.lane;
+                if must_save(transaction, lane) {
+                    // The identifier excludes the signature, and only the pool's copy is verified.
+                    transaction.signature = entry.transaction.signature;
+                    **admission =
+                        self.save_challenge(pool, *id, transaction, lane, state.get_height() + 1);
+                    has_challenge = true;
+                }
+                false
+            });
+            // A storm has more moves than the lane holds, and peers offer the excess again and
+            // again. A move's lane is fixed, so it is refused without reading the state.
+            let mut move_bytes = 0;
+            unknown.retain_mut(|((id, transaction), admission)| {
+                let is_full = transaction.body.action.is_move()
+                    && pool.refuse_excess_move(*id, transaction, &mut move_bytes);
+                if is_full {
+                    **admission = Admission::Overloaded(Lane::Dispute);
+                }
+                !is_full
+            });
+            self.get_states(state)
+        };
+
+        let checker = PoolChecker::new(&self.genesis, &states)?;
+        let mut candidates = Vec::new();
+        for ((id, transaction), admission) in unknown {
+            match checker.check_transaction(&transaction, &id)? {
+                Ok(verdict) => candidates.push((id, transaction, verdict, admission)),
+                Err(refusal) => *admission = Admission::Refused(refusal),
+            }
+        }
+        {
+            let pool = &mut self.contents.lock().pool;
+            candidates.retain_mut(|(id, transaction, verdict, admission)| {
+                let may_wait_on_disk =
+                    must_save(transaction, verdict.lane) && pool.has_disk_backlog(verdict.lane);
+                let is_full =
+                    !may_wait_on_disk && pool.refuse_if_full(*id, transaction, verdict.lane);
+                if is_full {
+                    **admission = Admission::Overloaded(verdict.lane);
+                }
+                !is_full
+            });
+        }
+        let signatures =
+            candidates.iter().map(|(id, transaction, ..)| to_signed_digest(*id, transaction));
+        let signature_verdicts = verify_each_signature(&Vec::from_iter(signatures));
+
+        let mut contents = self.contents.lock();
+        let Contents { state: current_state, pool, submitted_ids, .. } = &mut *contents;
+        // A block that executed during the checks above may have changed a verdict.
+        let has_advanced = current_state.get_height() != states.executed.snapshot.get_height();
+        let (height, new_states) = (current_state.get_height() + 1, self.get_states(current_state));
+        let new_checker =
+            has_advanced.then(|| PoolChecker::new(&self.genesis, &new_states)).transpose()?;
+        for ((id, transaction, verdict, admission), is_signed) in
+            candidates.into_iter().zip(signature_verdicts)
+        {
+            let verdict = match &new_checker {
+                _ if !is_signed => Err(Refusal::InvalidSignature),
+                Some(checker) => checker.check_transaction(&transaction, &id)?,
+                None => Ok(verdict),
+            };
+            let (lane, verdict) = match verdict {
+                Ok(verdict) if self.hooks.is_censored(&transaction, verdict.lane) => continue,
+                Ok(verdict) => (verdict.lane, verdict),
+                Err(refusal) => {
+                    *admission = Admission::Refused(refusal);
+                    continue;
+                }
+            };
+            let challenge = must_save(&transaction, lane).then(|| transaction.clone());
+            *admission = pool.admit_transaction(id, transaction, verdict, height);
+            if origin == Origin::Client && *admission == Admission::Pending {
+                submitted_ids.push(id);
+                self.submission_signal.notify_one();
+            }
+            let is_excess =
+                *admission == Admission::Overloaded(lane) && pool.has_disk_backlog(lane);
+            if let Some(challenge) =
+                challenge.filter(|_| *admission == Admission::Pending || is_excess)
+            {
+                *admission = self.save_challenge(pool, id, &challenge, lane, height);
+                has_challenge = true;
+            }
+        }
+        drop(contents);
+        if has_challenge {
+            self.saved.write_changes()?;
+        }
+        Ok(admissions)
+    }
+
+    fn save_challenge(
+        &self,
+        pool: &mut Pool,
+        id: Hash,
+        challenge: &Transaction,
+        lane: Lane,
+        height: Height,
+    ) -> Admission {
+        if self.saved.add_challenge(id, challenge, lane, height) {
+            return Admission::Pending;
+        }
+        pool.record_loss(lane);
+        Admission::Overloaded(lane)
+    }
+}
