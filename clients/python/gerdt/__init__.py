@@ -4,6 +4,7 @@ from gerdt import errors
 from gerdt._client import Client, verify_evidence
 from gerdt._jobs import ProgramJob, WorkloadJob
 from gerdt._records import (
+    BatchPlan,
     CancelledBatch,
     DecisionSummary,
     Evidence,
@@ -21,6 +22,7 @@ from gerdt._records import (
 )
 
 __all__ = [
+    "BatchPlan",
     "CancelledBatch",
     "Client",
     "DecisionSummary",

@@ -7,11 +7,12 @@ from collections.abc import Sequence
 from datetime import date
 from decimal import Decimal
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, Unpack
 
 from gerdt import _native
-from gerdt._jobs import FilePath, Jobs, create_table
+from gerdt._jobs import FilePath, Jobs, SubmitOptions, create_table
 from gerdt._records import (
+    BatchPlan,
     CancelledBatch,
     DecisionSummary,
     Evidence,
@@ -29,7 +30,19 @@ from gerdt._records import (
 )
 from gerdt.errors import InvalidInputError
 
-AMOUNT_FIELDS = ("payout", "total", "total_limit", "total_payout", "unexported_payout")
+AMOUNT_FIELDS = (
+    "payout",
+    "total",
+    "total_limit",
+    "total_payout",
+    "unexported_payout",
+    "total_fees",
+    "max_bond",
+    "total_bond",
+    "min_required",
+    "available",
+    "escrow",
+)
 
 
 def decode_json(text: str) -> Any:
@@ -63,15 +76,21 @@ class Client:
         """Return the height of the latest reply, which never decreases. This sends no request."""
         return self._native.get_height()
 
+    def plan_batch(
+        self, batch_id: str, jobs: Jobs, **options: Unpack[SubmitOptions]
+    ) -> BatchPlan | None:
+        """Make the checks of `submit_batch` and project the batch, without spending anything.
+
+        Return `None` if the batch exists already.
+        """
+        plan = decode_json(self._native.plan_batch(batch_id, create_table(jobs, options)))
+        if plan is None:
+            return None
+        plan["rates"] = {row["program"]: row["rate"] for row in plan["rates"]}
+        return create_record(BatchPlan, plan)
+
     def submit_batch(
-        self,
-        batch_id: str,
-        jobs: Jobs,
-        *,
-        program: bytes | None = None,
-        data: bytes | None = None,
-        no_data: bool = False,
-        no_verifier: bool = False,
+        self, batch_id: str, jobs: Jobs, **options: Unpack[SubmitOptions]
     ) -> SubmittedBatch:
         """Submit a batch, and return once all of it is in final blocks.
 
@@ -85,9 +104,10 @@ class Client:
             no_data: Run without `data` although `program` refers to a data file.
             no_verifier: Name no verifier. A wrong result then becomes final unless some watcher
                 challenges it.
+            allow_failures: Submit even if every sampled job fails.
+            rate: Declare this speed in steps per second instead of measuring it.
         """
-        table = create_table(jobs, program, data, no_data)
-        reply = self._native.submit_batch(batch_id, table, no_verifier)
+        reply = self._native.submit_batch(batch_id, create_table(jobs, options))
         return create_record(SubmittedBatch, decode_json(reply))
 
     def cancel_batch(self, batch_id: str) -> CancelledBatch:

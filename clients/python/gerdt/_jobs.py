@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, fields
 from decimal import Decimal
 from pathlib import Path
+from typing import TypedDict
 
 from gerdt.errors import InvalidInputError
 
@@ -44,24 +45,39 @@ class ProgramJob:
 Jobs = FilePath | Iterable[WorkloadJob] | Iterable[ProgramJob]
 
 
+class SubmitOptions(TypedDict, total=False):
+    """The keyword arguments of `Client.submit_batch` and `Client.plan_batch`."""
+
+    program: bytes | None
+    data: bytes | None
+    no_data: bool
+    no_verifier: bool
+    allow_failures: bool
+    rate: int | None
+
+
 @dataclass(frozen=True)
 class JobTable:
     """The input of the native parser. `file_name` is `None` if `csv` is generated."""
 
     csv: bytes
     file_name: str | None
-    program: bytes | None
-    data: bytes | None
-    no_data: bool
+    program: bytes | None = None
+    data: bytes | None = None
+    no_data: bool = False
+    no_verifier: bool = False
+    allow_failures: bool = False
+    rate: int | None = None
 
 
-def create_table(jobs: Jobs, program: bytes | None, data: bytes | None, no_data: bool) -> JobTable:
+def create_table(jobs: Jobs, options: SubmitOptions) -> JobTable:
+    program, data = options.get("program"), options.get("data")
     if data is not None and program is None:
         raise InvalidInputError("data requires program")
-    if data is not None and no_data:
+    if data is not None and options.get("no_data"):
         raise InvalidInputError("no_data excludes data")
     if isinstance(jobs, str | os.PathLike):
-        return JobTable(Path(jobs).read_bytes(), repr(os.fspath(jobs)), program, data, no_data)
+        return JobTable(Path(jobs).read_bytes(), repr(os.fspath(jobs)), **options)
     job_class = WorkloadJob if program is None else ProgramJob
     names = [field.name for field in fields(job_class)]
     output = io.StringIO()
@@ -75,7 +91,7 @@ def create_table(jobs: Jobs, program: bytes | None, data: bytes | None, no_data:
                 f"{condition} program, expected {job_class.__name__}"
             )
         writer.writerow([format_cell(index, name, getattr(job, name)) for name in names])
-    return JobTable(output.getvalue().encode(errors="surrogatepass"), None, program, data, no_data)
+    return JobTable(output.getvalue().encode(errors="surrogatepass"), None, **options)
 
 
 def format_cell(index: int, name: str, value: object) -> str:

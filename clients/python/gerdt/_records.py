@@ -48,6 +48,28 @@ class NetworkStatus:
 
 
 @dataclass(frozen=True, slots=True)
+class BatchPlan:
+    """The costs and projected duration of a batch. `rates` is in steps per second, by program."""
+
+    height: int
+    job_count: int
+    rates: dict[str, int]
+    work_s: float
+    total_limit: Decimal
+    total_fees: Decimal
+    max_bond: Decimal
+    total_bond: Decimal
+    min_required: Decimal
+    available: Decimal
+    executor_core_count: int
+    is_default_owner: bool
+    duration_s: float
+    limited_by: Literal[
+        "window", "executor_cores", "verifier_cores", "verifier_funds", "watch_cores"
+    ]
+
+
+@dataclass(frozen=True, slots=True)
 class SubmittedBatch:
     """A batch whose jobs are all in final blocks at `height`."""
 

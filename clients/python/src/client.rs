@@ -4,7 +4,8 @@ use crate::error::{Error, InvalidInputError, WaitTimeoutError};
 use crate::runtime::{Runtime, load_amount_format};
 use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, Signer};
 use gerdt_formats::{
-    JobList, ProgramOptions, TableError, export_payments, read_chain_jobs, validate_sample,
+    JobList, ProgramOptions, SampleOptions, TableError, choose_rates, export_payments,
+    read_chain_jobs, validate_sample,
 };
 use gerdt_types::{AmountFormat, BatchNumber, Genesis};
 use gerdt_vm::SharedData;
@@ -37,6 +38,22 @@ impl Context {
         Ok(self.client.find_batch(self.config.resolve_batch_owner()?, batch_id).await?)
     }
 
+    fn prepare_submission(
+        &self,
+        name: String,
+        table: JobTable,
+    ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>), Error> {
+        let (genesis, signer) = (self.client.get_genesis(), self.config.load_signer()?);
+        let verifiers =
+            if table.no_verifier { Vec::new() } else { self.config.resolve_verifiers(&signer) };
+        let rate = table.rate;
+        let (list, data) = table.parse_jobs(genesis).map_err(Error::new::<InvalidInputError>)?;
+        let rates = choose_rates(&list, data.as_ref(), &genesis.parameters, rate);
+        let rates = rates.map_err(Error::new::<InvalidInputError>)?;
+        let JobList { jobs, programs } = list;
+        Ok((signer, BatchRequest { name, jobs, programs, verifiers, rates }, data))
+    }
+
     async fn prepare_write(&self, batch_id: &str) -> Result<(Signer, BatchNumber), Error> {
         Ok((self.config.load_signer()?, self.find_batch(batch_id).await?))
     }
@@ -50,6 +67,9 @@ struct JobTable {
     program: Option<Vec<u8>>,
     data: Option<Vec<u8>>,
     no_data: bool,
+    no_verifier: bool,
+    allow_failures: bool,
+    rate: Option<u64>,
 }
 
 impl JobTable {
@@ -70,8 +90,11 @@ impl JobTable {
             }
         })?;
         if has_program && !list.jobs.is_empty() {
-            validate_sample(&list, data.as_ref(), self.no_data)
-                .map_err(|error| error.to_string())?;
+            let options = SampleOptions {
+                allows_absent_data: self.no_data,
+                allows_failures: self.allow_failures,
+            };
+            validate_sample(&list, data.as_ref(), options).map_err(|error| error.to_string())?;
         }
         Ok((list, data))
     }
@@ -104,22 +127,20 @@ impl NativeClient {
         self.context.client.get_height()
     }
 
-    fn submit_batch(
-        &self,
-        py: Python<'_>,
-        batch_id: String,
-        table: JobTable,
-        no_verifier: bool,
-    ) -> PyResult<String> {
+    fn plan_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let Context { config, client } = &*context;
-            let (JobList { jobs, programs }, data) =
-                table.parse_jobs(client.get_genesis()).map_err(Error::new::<InvalidInputError>)?;
-            let signer = config.load_signer()?;
-            let verifiers =
-                if no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
-            let request = BatchRequest { name: batch_id, jobs, programs, verifiers };
+            let (signer, request, data) = context.prepare_submission(batch_id, table)?;
+            let plan = context.client.plan_batch(signer.get_account(), &request, data.as_deref());
+            Ok(encode_json(&plan.await?))
+        })
+    }
+
+    fn submit_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let (signer, request, data) = context.prepare_submission(batch_id, table)?;
+            let client = &context.client;
             if let Some(data) = data {
                 client.validate_submission(signer.get_account(), &request, Some(&data)).await?;
                 client.upload_data(&signer, &data).await?;

@@ -63,6 +63,7 @@ impl From<BatchError> for Error {
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
             | NoWatcher(_)
+            | UnfundedVerifier { .. }
             | InsufficientFunds { .. }
             | FundsExhausted { .. }
             | PaymentExported(_) => Self::new::<RefusedError>(error),

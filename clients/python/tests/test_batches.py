@@ -67,6 +67,16 @@ def test_forgotten_data_and_rounded_ids_are_refused(client):
     assert client.submit_batch("forgotten", [job], program=program, no_data=True).job_count == 1
 
 
+def test_plan_follows_the_rate_and_submits_nothing(client):
+    jobs = [create_job(steps=10**9)]
+    fast, slow = (client.plan_batch("planned", jobs, rate=rate) for rate in [10**9, 10**6])
+    assert (fast.work_s, slow.work_s, slow.total_limit) == (1, 1000, jobs[0].limit)
+    assert slow.total_fees > fast.total_fees
+    assert slow.duration_s > 1000 > fast.duration_s
+    with pytest.raises(errors.NotFoundError, match="no batch"):
+        client.fetch_report("planned")
+
+
 def test_amounts_are_exact_in_any_decimal_context(client):
     limits = [Decimal("1.500"), Decimal("1.23457E+5"), Decimal("0.07"), 1000]
     jobs = [create_job(job_id=str(limit), limit=limit) for limit in limits]

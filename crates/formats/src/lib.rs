@@ -12,6 +12,7 @@ mod number;
 mod output;
 mod pain001;
 mod payments;
+mod rates;
 mod reconciliation;
 mod sample;
 mod scheme;
@@ -23,8 +24,9 @@ pub use export::{ExportError, ExportRequest, ExportSummary, PaymentFormat, expor
 pub use iban::{Iban, IbanError};
 pub use jobs::{JobList, ProgramOptions, read_chain_jobs, read_jobs};
 pub use payments::{Notice, PaymentFile};
+pub use rates::{ProgramSpeed, choose_rates, measure_programs};
 pub use reconciliation::{Reconciliation, reconcile_payments};
-pub use sample::{SampleError, validate_sample};
+pub use sample::{SampleError, SampleOptions, validate_sample};
 pub use scheme::SchemeViolation;
 pub use table::{TableError, write_csv};
 pub use validation::RejectedPayments;

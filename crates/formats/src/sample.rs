@@ -4,29 +4,24 @@
 //! wrong payout from them, so no dispute can correct it. See `journal/absent-inputs.md`.
 
 use crate::JobList;
-use cpu_time::ThreadTime;
-use gerdt_engine::{
-    Cancellation, Engine, EngineError, Execution, JobDefinition, LoadedProgram, SnapshotCache,
-};
+use crate::rates::{MAX_RUN_TIME, execute_prefix};
+use gerdt_engine::{Engine, EngineError, LoadedProgram};
 use gerdt_types::JobSpec;
 use gerdt_vm::{
-    Instruction, MAX_DATA_BYTES, Machine, MachineConfig, Program, SharedData, Status,
-    TerminalState, decode_instruction,
+    Instruction, MAX_DATA_BYTES, Machine, Program, SharedData, Status, decode_instruction,
     layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, PARAMETERS_BASE, PROGRAM_BASE},
 };
 use rayon::prelude::*;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 /// Jobs that are sampled at even distances in the file.
 const SAMPLE_JOB_COUNT: usize = 8;
 /// Steps of each sampled job whose loads are observed, on the reference interpreter.
 const OBSERVED_STEP_COUNT: u64 = 1 << 25;
-/// The CPU time after which the engine leaves a sampled job unfinished.
-const SAMPLE_CPU_TIME: Duration = Duration::from_secs(2);
 /// String functions read whole words, up to the zero after a text file.
 const OVERREAD_BYTES: u64 = 64;
 
-/// A sampled job shows that the batch lacks an input.
+/// A sampled job shows that the batch has a wrong input.
 #[derive(Debug, thiserror::Error)]
 pub enum SampleError {
     #[error(
@@ -43,8 +38,20 @@ pub enum SampleError {
          the file is truncated or belongs to another program"
     )]
     ShortData { job_id: String, offset: u64, length_bytes: u64 },
+    #[error(
+        "every sampled job fails; job {job_id:?}: {status}. Check its input and limits with \
+         `gerdt batch run-local`, or pass --allow-failures (Python: allow_failures)"
+    )]
+    Failures { job_id: String, status: Status },
     #[error("cannot execute a sample of the jobs: {0}")]
     Engine(#[from] EngineError),
+}
+
+/// The findings of a sample that the user accepts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SampleOptions {
+    pub allows_absent_data: bool,
+    pub allows_failures: bool,
 }
 
 /// What the start of a job has read.
@@ -53,6 +60,7 @@ struct Loads {
     has_input: bool,
     has_data_length: bool,
     max_data_offset: Option<u64>,
+    failure: Option<Status>,
 }
 
 /// Checks a sample of `list`, whose jobs all run one program with `data`.
@@ -62,9 +70,11 @@ struct Loads {
 pub fn validate_sample(
     list: &JobList,
     data: Option<&Arc<SharedData>>,
-    allows_absent_data: bool,
+    SampleOptions { allows_absent_data, allows_failures }: SampleOptions,
 ) -> Result<(), SampleError> {
-    let (elf, jobs) = (&list.programs[0], select_sample(&list.jobs));
+    let blank_job = list.jobs.iter().find(|job| job.input.is_empty());
+    let jobs = select_sample(&Vec::from_iter(&list.jobs), SAMPLE_JOB_COUNT, blank_job);
+    let elf = &list.programs[0];
     let program = Arc::new(Program::from_elf(elf).map_err(EngineError::from)?);
     let loads: Vec<_> =
         jobs.par_iter().map(|job| observe_loads(&program, job, data)).collect::<Result<_, _>>()?;
@@ -87,21 +97,34 @@ pub fn validate_sample(
             _ => {}
         }
     }
-    if length_bytes > 0 || allows_absent_data {
-        return Ok(());
-    }
     let lacks_data = match loads.iter().any(|loads| loads.has_data_length) {
+        _ if length_bytes > 0 || allows_absent_data => false,
         true => !has_payout(&LoadedProgram::load(elf, Engine::default())?, &jobs, data)?,
         // The read may follow the observed steps, or be in a job outside the sample.
         false => has_data_address(&program),
     };
-    if lacks_data { Err(SampleError::AbsentData) } else { Ok(()) }
+    if lacks_data {
+        return Err(SampleError::AbsentData);
+    }
+    // The failures of a batch that is no larger than the sample cost less than its refusal.
+    let may_fail = allows_failures || list.jobs.len() <= SAMPLE_JOB_COUNT;
+    match loads.iter().map(|loads| loads.failure).collect::<Option<Vec<_>>>() {
+        Some(failures) if !may_fail => {
+            Err(SampleError::Failures { job_id: jobs[0].name.clone(), status: failures[0] })
+        }
+        _ => Ok(()),
+    }
 }
 
-fn select_sample(jobs: &[JobSpec]) -> Vec<&JobSpec> {
-    let mut sample =
-        Vec::from_iter(jobs.iter().step_by(jobs.len().div_ceil(SAMPLE_JOB_COUNT).max(1)));
-    sample.extend(jobs.iter().find(|job| job.input.is_empty()).filter(|job| !sample.contains(job)));
+/// Returns up to `count` of `jobs` at even distances, and `special_job`.
+pub(crate) fn select_sample<'a>(
+    jobs: &[&'a JobSpec],
+    count: usize,
+    special_job: Option<&'a JobSpec>,
+) -> Vec<&'a JobSpec> {
+    let distance = jobs.len().div_ceil(count.max(1)).max(1);
+    let mut sample = Vec::from_iter(jobs.iter().copied().step_by(distance));
+    sample.extend(special_job.filter(|job| !sample.contains(job)));
     sample
 }
 
@@ -121,6 +144,8 @@ fn observe_loads(
         }
         _ => {}
     });
+    loads.failure = Some(machine.get_cpu().status)
+        .filter(|status| !matches!(status, Status::Running | Status::Halted));
     Ok(loads)
 }
 
@@ -137,32 +162,7 @@ fn has_payout(
     jobs: &[&JobSpec],
     data: Option<&Arc<SharedData>>,
 ) -> Result<bool, EngineError> {
-    let states: Vec<_> =
-        jobs.par_iter().map(|job| execute_prefix(program, job, data)).collect::<Result<_, _>>()?;
-    Ok(states.iter().any(|state| state.status == Status::Halted && state.payout > 0))
-}
-
-/// Executes `job` under growing step limits, until it ends or a run nears [`SAMPLE_CPU_TIME`].
-fn execute_prefix(
-    program: &Arc<LoadedProgram>,
-    job: &JobSpec,
-    data: Option<&Arc<SharedData>>,
-) -> Result<TerminalState, EngineError> {
-    const MAX_GROWTH_FACTOR: f64 = 16.0;
-    let mut step_limit = job.step_limit.min(1 << 22);
-    loop {
-        let config = MachineConfig { step_limit, ..job.to_machine_config() };
-        let (program, data) = (program.clone(), data.cloned());
-        let definition = JobDefinition { program, config, data, stride: step_limit };
-        let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
-        let start_time = ThreadTime::now();
-        let state = execution.compute_trace(&Cancellation::default())?.trace.terminal_state;
-        let growth_factor = SAMPLE_CPU_TIME.div_duration_f64(start_time.elapsed());
-        if state.status != Status::StepLimit || step_limit == job.step_limit || growth_factor < 2.0
-        {
-            return Ok(state);
-        }
-        let next_limit = step_limit as f64 * growth_factor.min(MAX_GROWTH_FACTOR);
-        step_limit = job.step_limit.min(next_limit as u64);
-    }
+    let runs = jobs.par_iter().map(|job| execute_prefix(program, job, data, MAX_RUN_TIME));
+    let runs = runs.collect::<Result<Vec<_>, _>>()?;
+    Ok(runs.iter().any(|run| run.state.status == Status::Halted && run.state.payout > 0))
 }

@@ -148,6 +148,40 @@ async fn a_forgotten_program_or_data_file_is_refused_before_any_request() {
 }
 
 #[tokio::test]
+async fn a_dry_run_spends_nothing_and_states_what_the_submission_costs() {
+    let network =
+        TestNetwork::start(DevnetOptions { executor_count: 0, ..Default::default() }).await;
+    let rows = String::from_iter((0..5).map(|index| format!("{index},b,10,1e11,montecarlo,0\n")));
+    let text = format!("job_id,beneficiary,limit,steps,kernel,result_bytes\n{rows}");
+    fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+    let parse_amount = |value: &Value| value.as_str().unwrap().parse::<Amount>().unwrap();
+    let fetch_balance =
+        async || parse_amount(&network.run_json::<Value>("account show").await["balance"]);
+    let balance = fetch_balance().await;
+
+    let command = "batch submit jobs.csv --batch-id night";
+    let text = network.run_command(&format!("{command} --dry-run")).await;
+    for expected in ["steps/s", "escrow  50.00 EUR", "fees", "bonds", "finish", "no executor"] {
+        assert!(text.contains(expected), "{text}");
+    }
+    let plan: Value = network.run_json(&format!("{command} --dry-run --rate 1e7")).await;
+    // Five jobs of 10,000 s on the verifier's two cores.
+    assert_eq!((&plan["work_s"], &plan["limited_by"]), (&5e4.into(), &"verifier_cores".into()));
+    assert!((25_000.0..25_010.0).contains(&plan["duration_s"].as_f64().unwrap()), "{plan}");
+    assert_eq!(fetch_balance().await, balance);
+
+    network.run_command(&format!("{command} --rate 1e7")).await;
+    let expected = parse_amount(&plan["total_limit"]) + parse_amount(&plan["total_fees"]);
+    let spent = balance - fetch_balance().await;
+    assert!(spent <= expected && expected - spent < Amount(5), "{spent} of {expected}");
+
+    network.run_command("batch submit jobs.csv --batch-id measured").await;
+    let rates = crate::disputes::scan_table::<gerdt_types::tables::DeclaredRates>(&network).await;
+    assert_eq!((rates.len(), rates[0].1), (2, 10_000_000));
+    assert!(network.run_command(&format!("{command} --dry-run")).await.contains("exists"));
+}
+
+#[tokio::test]
 async fn a_closed_pipe_is_not_an_error() {
     let directory = tempfile::tempdir().unwrap();
     let rows: String = (0..200).map(|index| format!("job-{index},a,1,9,montecarlo,0\n")).collect();

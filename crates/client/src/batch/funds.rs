@@ -4,7 +4,7 @@
 //! balance that the account's watchers use for bonds meanwhile.
 
 use super::order::{list_missing_ranges, plan_index_ranges};
-use super::{BatchError, BatchRequest};
+use super::{BatchError, BatchRequest, pricing::Pricing};
 use crate::{Client, ClientError, Signer, program::CHUNK_BYTES};
 use gerdt_types::storage::{DataManifest, hash_data_commitment};
 use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
@@ -16,8 +16,14 @@ const ENVELOPE_BYTES: usize = 160;
 const FEE_DECAY_BLOCKS: u64 = 64;
 
 /// The balance that a submission needs, and the balance that the account has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct FundsEstimate {
+    pub total_limit: Amount,
+    /// Execution, data and transaction fees, at the minimum fee.
+    pub total_fees: Amount,
+    /// The largest bond, and the sum of those that an executor or verifier posts for the jobs.
+    pub max_bond: Amount,
+    pub total_bond: Amount,
     /// With transaction fees at their minimum.
     pub min_required: Amount,
     /// With transaction fees at their cap.
@@ -37,7 +43,7 @@ struct Costs {
 impl Costs {
     /// Returns the costs of adding those of `jobs` that are not `is_added`.
     fn for_missing_jobs(
-        genesis: &Genesis,
+        pricing: &Pricing,
         jobs: &[JobSpec],
         is_added: &[bool],
         verifier_count: usize,
@@ -48,8 +54,7 @@ impl Costs {
             let jobs = &jobs[range];
             costs.transaction_sizes.push(get_encoded_length(&jobs));
             for job in jobs {
-                costs.add_fixed(genesis.compute_job_terms(job).execution_fee);
-                costs.add_fixed(genesis.parameters.compute_claim_fee(job, verifier_count));
+                costs.add_fixed(pricing.compute_job_fees(job, verifier_count));
             }
         }
         costs
@@ -60,8 +65,8 @@ impl Costs {
     }
 
     /// Returns the total if transactions cost `fee_multiplier` times the minimum fee.
-    fn compute_total(&self, genesis: &Genesis, fee_multiplier: u64) -> Amount {
-        let fee_per_kib = genesis.parameters.min_fee_per_kib.0.saturating_mul(fee_multiplier);
+    fn compute_total(&self, pricing: &Pricing, fee_multiplier: u64) -> Amount {
+        let fee_per_kib = pricing.parameters.min_fee_per_kib.0.saturating_mul(fee_multiplier);
         let compute_fee = |size: &usize| {
             fee_per_kib.saturating_mul((size + ENVELOPE_BYTES) as u64).div_ceil(1024)
         };
@@ -75,18 +80,18 @@ impl Client {
     pub(super) async fn estimate_funds(
         &self,
         account: AccountId,
-        BatchRequest { jobs, programs, .. }: &BatchRequest,
+        BatchRequest { jobs, programs, rates, .. }: &BatchRequest,
         spec: &BatchSpec,
         manifest: Option<&DataManifest>,
     ) -> Result<FundsEstimate, ClientError> {
-        let genesis = self.get_genesis();
+        let pricing = self.fetch_pricing(rates.clone()).await?;
         let mut costs =
-            Costs::for_missing_jobs(genesis, jobs, &vec![false; jobs.len()], spec.verifiers.len());
-        costs.add_fixed(spec.total_limit);
+            Costs::for_missing_jobs(&pricing, jobs, &vec![false; jobs.len()], spec.verifiers.len());
         costs.transaction_sizes.push(get_encoded_length(spec));
-        let bonds = jobs.iter().map(|job| genesis.compute_job_terms(job).bond);
-        let bond = bonds.max().filter(|_| spec.verifiers.contains(&account)).unwrap_or_default();
-        costs.add_fixed(bond);
+        let bonds = jobs.iter().map(|job| pricing.compute_terms(job).bond);
+        let max_bond = bonds.clone().max().unwrap_or_default();
+        let total_bond = Amount(bonds.map(|bond| bond.0).fold(0, u64::saturating_add));
+        let bond = if spec.verifiers.contains(&account) { max_bond } else { Amount::ZERO };
         let hashes = Vec::from_iter(programs.iter().map(|elf| hash_program(elf)));
         let (Account { balance: available, .. }, records) =
             tokio::try_join!(self.fetch_account(account), self.get_rows::<Programs>(&hashes))?;
@@ -97,18 +102,25 @@ impl Client {
             && self.get_row::<DataUploads>(&manifest.compute_id()).await?.value.is_none()
             && self.get_row::<DataFiles>(&hash_data_commitment(commitment)).await?.value.is_none()
         {
-            costs.add_fixed(genesis.parameters.compute_data_fee(commitment.length_bytes));
+            costs.add_fixed(pricing.parameters.compute_data_fee(commitment.length_bytes));
             costs.transaction_sizes.push(get_encoded_length(manifest));
         }
+        let total_fees = costs.compute_total(&pricing, 1);
+        costs.add_fixed(spec.total_limit);
+        costs.add_fixed(bond);
         Ok(FundsEstimate {
-            min_required: costs.compute_total(genesis, 1),
-            max_required: costs.compute_total(genesis, MAX_FEE_MULTIPLIER),
+            total_limit: spec.total_limit,
+            total_fees,
+            max_bond,
+            total_bond,
+            min_required: costs.compute_total(&pricing, 1),
+            max_required: costs.compute_total(&pricing, MAX_FEE_MULTIPLIER),
             bond,
             available,
         })
     }
 
-    async fn fetch_account(&self, account: AccountId) -> Result<Account, ClientError> {
+    pub(super) async fn fetch_account(&self, account: AccountId) -> Result<Account, ClientError> {
         Ok(self.get_row::<Accounts>(&account).await?.value.unwrap_or_default())
     }
 
@@ -121,7 +133,6 @@ impl Client {
         jobs: &[JobSpec],
         on_progress: &mut impl FnMut(u32),
     ) -> Result<(), BatchError> {
-        let genesis = self.get_genesis();
         // The number of added jobs, and the height since which it has not changed.
         let mut stall = None;
         loop {
@@ -141,13 +152,14 @@ impl Client {
             if record.added_count != added_count {
                 continue;
             }
+            let pricing = self.fetch_batch_pricing(batch).await?;
             let costs =
-                Costs::for_missing_jobs(genesis, jobs, &is_added, record.spec.verifiers.len());
-            let required = costs.compute_total(genesis, 1);
+                Costs::for_missing_jobs(&pricing, jobs, &is_added, record.spec.verifiers.len());
+            let required = costs.compute_total(&pricing, 1);
             stall.take_if(|(count, _)| *count != added_count);
             let (_, start_height) = *stall.get_or_insert((added_count, self.get_height()));
             if balance + bonded < required
-                || self.get_height() > start_height + compute_max_wait_blocks(genesis, jobs)
+                || self.get_height() > start_height + compute_max_wait_blocks(&pricing, jobs)
             {
                 return Err(BatchError::FundsExhausted {
                     added_count,
@@ -166,9 +178,9 @@ impl Client {
 }
 
 /// Returns the blocks within which fees fall and a bond returns, even if its job is disputed (P2).
-fn compute_max_wait_blocks(genesis: &Genesis, jobs: &[JobSpec]) -> u64 {
+fn compute_max_wait_blocks(pricing: &Pricing, jobs: &[JobSpec]) -> u64 {
     let durations = jobs.iter().map(|job| {
-        let terms = genesis.compute_job_terms(job);
+        let terms = pricing.compute_terms(job);
         terms.window_blocks + terms.game_blocks + terms.replay_blocks
     });
     FEE_DECAY_BLOCKS + durations.max().unwrap_or(0)

@@ -1,10 +1,13 @@
 //! Batches: submission, progress, reports and job details.
 
 mod cancel;
+mod capacity;
 mod funds;
 mod job;
 mod order;
 mod outcomes;
+mod plan;
+mod pricing;
 mod report;
 mod submit;
 mod timeline;
@@ -13,6 +16,7 @@ pub use cancel::CancelledBatch;
 pub use funds::FundsEstimate;
 pub use job::JobDetails;
 pub use outcomes::OutcomeCounts;
+pub use plan::{BatchPlan, Bottleneck, PlannedRate};
 pub use report::ReportRow;
 pub use submit::{BatchRequest, SubmittedBatch};
 pub use timeline::TimelineEntry;
@@ -49,6 +53,11 @@ pub enum BatchError {
     Conflict { name: String, field: &'static str },
     #[error("verifier {0} has no registered watcher, so nobody would check the results")]
     NoWatcher(AccountId),
+    #[error(
+        "verifier {verifier} has {funds} for bonds, but needs {required} to check the batch before \
+         its verification deadline; add funds to that account"
+    )]
+    UnfundedVerifier { verifier: AccountId, funds: Amount, required: Amount },
     #[error("the batch's limits, fees and bond need {required}, but the balance is {available}")]
     InsufficientFunds { required: Amount, available: Amount },
     #[error(

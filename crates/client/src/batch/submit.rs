@@ -5,18 +5,21 @@ use super::{BatchError, FundsEstimate, validate_complete};
 use crate::{Client, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
-    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Height, JobSpec, Role, hash_value,
-    limits::MAX_BATCH_JOB_COUNT,
+    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_value,
+    limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT},
     storage::DataManifest,
-    tables::{AccountWorkers, JobNames, Programs, Workers},
-    validate_csv_name, validate_name,
+    tables::{JobNames, Programs},
+    validate_csv_name, validate_name, validate_range,
 };
 use gerdt_vm::{MachineVersion, SharedData};
 use serde::Serialize;
-use std::{collections::HashSet, sync::OnceLock};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::OnceLock,
+};
 
 /// A batch to submit.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct BatchRequest {
     pub name: String,
     pub jobs: Vec<JobSpec>,
@@ -24,6 +27,8 @@ pub struct BatchRequest {
     pub programs: Vec<Vec<u8>>,
     /// The accounts that check every job (C6). With none, only a replay verifies a job.
     pub verifiers: Vec<AccountId>,
+    /// By program, in steps per second (C9). A program without one has the chain's default rate.
+    pub rates: BTreeMap<Hash, u64>,
 }
 
 /// A batch whose jobs are all in final blocks.
@@ -55,6 +60,10 @@ impl BatchRequest {
             job.validate()
                 .and(job.validate_csv_names())
                 .map_err(|error| format!("job {:?}: {error}", job.name))?;
+        }
+        for &rate in self.rates.values() {
+            validate_range("the rate", rate, 1..=MAX_STEP_LIMIT)
+                .map_err(|error| error.to_string())?;
         }
         let total_limit = (self.jobs.iter())
             .try_fold(Amount::ZERO, |total, job| total.checked_add(job.limit))
@@ -125,15 +134,25 @@ impl Client {
             .map_err(|error| BatchError::InvalidBatch(error.to_string()))?;
         let accepted_estimate = OnceLock::new();
         let validate_state = || async {
-            let (verdict, estimate) = tokio::join!(
-                try_join_all(spec.verifiers.iter().map(|&id| self.validate_verifier(id))),
+            let (capacities, estimate) = tokio::try_join!(
+                self.fetch_verifier_capacities(&spec.verifiers),
                 self.estimate_funds(account, request, spec, manifest)
-            );
-            verdict?;
-            let estimate = estimate?;
+            )?;
+            let verifiers = spec.verifiers.iter().copied().zip(capacities.iter());
+            if let Some((verifier, _)) = verifiers.clone().find(|row| row.1.core_count == 0) {
+                return Err(BatchError::NoWatcher(verifier));
+            }
             let FundsEstimate { min_required: required, available, .. } = estimate;
             if available < required {
                 return Err(BatchError::InsufficientFunds { required, available });
+            }
+            let deadline_blocks = self.get_genesis().parameters.verification_blocks;
+            for (verifier, capacity) in verifiers {
+                let funds = capacity.compute_bond_funds(&estimate, verifier == account);
+                let required = estimate.compute_min_bond_funds(deadline_blocks);
+                if funds < required {
+                    return Err(BatchError::UnfundedVerifier { verifier, funds, required });
+                }
             }
             accepted_estimate.get_or_init(|| estimate);
             Ok(())
@@ -160,20 +179,18 @@ impl Client {
             return self.find_batch(signer.get_account(), &spec.name).await;
         }
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
-        let machine_version = self.validate_jobs(&request.jobs).await? as u32;
-        let action = Action::CreateBatch(BatchSpec { machine_version, ..spec.clone() });
+        let fetch_pricing = async { Ok(self.fetch_pricing(BTreeMap::new()).await?) };
+        let (version, pricing) =
+            tokio::try_join!(self.validate_jobs(&request.jobs), fetch_pricing)?;
+        let new_spec = BatchSpec { machine_version: version as u32, ..spec.clone() };
+        let action = match pricing.has_version_4 && !request.rates.is_empty() {
+            true => Action::CreateRatedBatch { spec: new_spec, rates: request.rates.clone() },
+            false => Action::CreateBatch(new_spec),
+        };
         let outcome = self.submit_action(signer, action).await;
         // A concurrent submission may have created the batch first.
         let number = self.find_batch(signer.get_account(), &spec.name).await;
         number.map_err(|error| outcome.err().map_or(error, BatchError::Write))
-    }
-
-    async fn validate_verifier(&self, verifier: AccountId) -> Result<(), BatchError> {
-        let rows = self.scan_rows::<AccountWorkers>(&(verifier, Role::Watcher)).await?.value;
-        let worker_ids: Vec<_> = rows.into_iter().map(|((_, _, worker), ())| worker).collect();
-        let watchers = self.get_rows::<Workers>(&worker_ids).await?.value;
-        let has_watcher = watchers.iter().flatten().any(|watcher| watcher.slot_count > 0);
-        has_watcher.then_some(()).ok_or(BatchError::NoWatcher(verifier))
     }
 
     /// Returns the latest machine version among the programs of `jobs`.

@@ -22,6 +22,7 @@ pub fn create_request(job_count: u32) -> BatchRequest {
         data: None,
     });
     BatchRequest {
+        rates: Default::default(),
         name: "night".into(),
         jobs: jobs.collect(),
         programs: vec![elf],

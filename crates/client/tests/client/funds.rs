@@ -100,3 +100,25 @@ async fn a_submission_waits_for_bonded_funds_but_not_forever() {
     let (outcome, ()) = tokio::join!(client.submit_batch(&signer, &request, drop), release_deposit);
     assert_eq!(outcome.unwrap().job_count, 2000);
 }
+
+#[tokio::test]
+async fn a_batch_is_refused_until_its_verifier_can_fund_a_bond() {
+    let network = Network::start().await;
+    let (client, owner, signer) = (network.create_client(), create_signer(1), create_signer(0));
+    let (verifier, submitter) = (signer.get_account(), owner.get_account());
+    register_worker(&client, &signer, Role::Watcher).await;
+    let consent = Action::AuthorizeSubmitter { submitter, is_authorized: true };
+    client.submit_action(&signer, consent).await.unwrap();
+    let request = BatchRequest { verifiers: vec![verifier], ..create_request(10) };
+    let plan = client.plan_batch(submitter, &request, None).await.unwrap().unwrap();
+
+    let (required, funds) = (plan.funds.max_bond, plan.funds.max_bond - Amount(1));
+    reduce_balance(&network, &signer, funds).await;
+    let balance = network.get_balance(submitter);
+    let outcome = client.submit_batch(&owner, &request, drop).await;
+    assert_eq!(outcome, Err(BatchError::UnfundedVerifier { verifier, funds, required }));
+    assert_eq!(network.get_balance(submitter), balance);
+
+    add_funds(&client, &signer, Amount(1)).await;
+    client.submit_batch(&owner, &request, drop).await.unwrap();
+}

@@ -1,6 +1,6 @@
 //! A sample of the jobs reveals an absent input or data file.
 
-use gerdt_formats::{ProgramOptions, SampleError, read_jobs, validate_sample};
+use gerdt_formats::{ProgramOptions, SampleError, SampleOptions, read_jobs, validate_sample};
 use gerdt_vm::{
     SharedData,
     assembler::{
@@ -25,7 +25,11 @@ fn validate_jobs(
     let text = format!("job_id,beneficiary,limit,step_limit,input\n{}", String::from_iter(rows));
     let program = ProgramOptions::new(elf.into(), data.as_ref().map(|data| data.get_commitment()));
     let list = read_jobs(text.as_bytes(), Some(program.unwrap())).unwrap();
-    validate_sample(&list, data.as_ref(), allows_absent_data)
+    validate_sample(
+        &list,
+        data.as_ref(),
+        SampleOptions { allows_absent_data, allows_failures: false },
+    )
 }
 
 /// Builds a program that runs `code` and pays A1.
@@ -85,4 +89,14 @@ fn a_blank_input_that_the_program_reads_is_refused() {
     assert!(matches!(&result, Err(SampleError::AbsentInput(id)) if id == "57"), "{result:?}");
     inputs[57] = "hex:00";
     validate_jobs(&elf, &inputs, None, false).unwrap();
+}
+
+#[test]
+fn a_large_batch_whose_whole_sample_fails_is_refused() {
+    let mut inputs = ["3.2 250000"; 20];
+    let error = validate_jobs(FLOOD_ELF, &inputs, Some(2), false).unwrap_err().to_string();
+    assert!(error.starts_with("every sampled job fails; job \"0\""), "{error}");
+    validate_jobs(FLOOD_ELF, &inputs[..8], Some(2), false).unwrap();
+    inputs[0] = "3.2 250000 10";
+    validate_jobs(FLOOD_ELF, &inputs, Some(2), false).unwrap();
 }

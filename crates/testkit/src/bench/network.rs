@@ -92,7 +92,9 @@ impl BenchNetwork {
 
     /// Submits `list` as a new batch that the submitter's watchers verify.
     pub async fn submit_jobs(&self, list: JobList) -> Result<BatchNumber> {
+        let parameters = &self.client.get_genesis().parameters;
         let request = BatchRequest {
+            rates: gerdt_formats::choose_rates(&list, None, parameters, None)?,
             name: format!("bench-{:016x}", rand::random::<u64>()),
             jobs: list.jobs,
             programs: list.programs,

@@ -1,6 +1,7 @@
 //! `gerdt batch`, and the arguments that name a batch or a jobs file.
 
 mod cancel;
+mod plan;
 mod report;
 mod run_local;
 mod submit;
@@ -15,8 +16,10 @@ use crate::{
 };
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, files::read_file};
-use gerdt_formats::{JobList, ProgramOptions, read_chain_jobs, read_jobs, validate_sample};
-use gerdt_types::{BatchNumber, Genesis};
+use gerdt_formats::{
+    JobList, ProgramOptions, SampleOptions, read_chain_jobs, read_jobs, validate_sample,
+};
+use gerdt_types::{BatchNumber, Genesis, limits::MAX_STEP_LIMIT};
 use gerdt_vm::{MAX_ELF_BYTES, SharedData};
 use std::{
     fs,
@@ -86,7 +89,11 @@ struct JobsFileArguments {
 
 impl JobsFileArguments {
     /// Reads the files and checks a sample of the jobs. `genesis` is absent for a local run.
-    fn load_jobs(&self, genesis: Option<&Genesis>) -> Result<(JobList, Option<Arc<SharedData>>)> {
+    pub fn load_jobs(
+        &self,
+        genesis: Option<&Genesis>,
+        allows_failures: bool,
+    ) -> Result<(JobList, Option<Arc<SharedData>>)> {
         let data = self.data.as_deref().map(load_data_file).transpose()?;
         let commitment = data.as_ref().map(|data| data.get_commitment());
         let program = self.program.as_deref().map(|path| {
@@ -103,12 +110,20 @@ impl JobsFileArguments {
             ensure!(!list.jobs.is_empty(), "the file has a header but no jobs");
             Ok(list)
         })?;
+        let options = SampleOptions { allows_absent_data: self.no_data, allows_failures };
         match self.program {
-            Some(_) => validate_sample(&list, data.as_ref(), self.no_data)?,
+            Some(_) => validate_sample(&list, data.as_ref(), options)?,
             None => print_message("no --program: these jobs run built-in test workloads"),
         }
         Ok((list, data))
     }
+}
+
+/// Parses steps per second, such as `2500000000` or `2.5e9`.
+pub fn parse_rate(text: &str) -> Result<u64> {
+    let rate = text.parse::<f64>()?;
+    ensure!((1.0..=MAX_STEP_LIMIT as f64).contains(&rate), "expected 1 to {MAX_STEP_LIMIT}");
+    Ok(rate as u64)
 }
 
 /// Runs `operation`, and names `path` in its error.

@@ -20,7 +20,7 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, context: &Context) -> Result<()> {
         self.currency.initialize_format(context)?;
-        let (list, data) = self.input.load_jobs(None)?;
+        let (list, data) = self.input.load_jobs(None, true)?;
         let progress = Progress::new("jobs executed", list.jobs.len() as u64);
         let run =
             execute_jobs_with_data(&list, data, self.engine.unwrap_or_default(), move || {

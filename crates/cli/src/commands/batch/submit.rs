@@ -1,10 +1,10 @@
 //! `gerdt batch submit`
 
-use super::JobsFileArguments;
+use super::{JobsFileArguments, parse_rate, plan::write_plan};
 use crate::{context::Context, output::print_message, progress::Progress};
 use anyhow::{Result, bail};
 use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
-use gerdt_formats::JobList;
+use gerdt_formats::{JobList, choose_rates};
 use gerdt_types::{AccountId, Amount, tables::Accounts};
 
 #[derive(clap::Args)]
@@ -17,30 +17,47 @@ pub struct Arguments {
     /// Name no verifier: a wrong result then becomes final unless some watcher challenges it
     #[arg(long)]
     no_verifier: bool,
+    /// Print the rate, fees, bonds and projected finish, and submit nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Declare this speed instead of measuring it; use it if the workers are slower than this machine
+    #[arg(long, value_name = "STEPS_PER_SECOND", value_parser = parse_rate)]
+    rate: Option<u64>,
+    /// Submit even if every sampled job fails
+    #[arg(long)]
+    allow_failures: bool,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = context.load_client_config()?;
         let (client, signer) = (config.create_client()?, config.load_signer()?);
-        let (JobList { jobs, programs }, data) =
-            self.input.load_jobs(Some(client.get_genesis()))?;
+        let genesis = client.get_genesis();
+        let (list, data) = self.input.load_jobs(Some(genesis), self.allow_failures)?;
+        let rates = choose_rates(&list, data.as_ref(), &genesis.parameters, self.rate)?;
         let verifiers =
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
-        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers };
+        let JobList { jobs, programs } = list;
+        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates };
         let account = signer.get_account();
-        let low_funds = match client.validate_submission(account, &request, data.as_deref()).await {
+        let plan = match client.plan_batch(account, &request, data.as_deref()).await {
             Err(error @ BatchError::NoWatcher(_)) => {
                 bail!("{error}; start `gerdt watcher run` or pass --no-verifier")
             }
-            result => result?.filter(|estimate| estimate.available < estimate.max_required),
+            result => result?,
         };
-        if let Some(FundsEstimate { min_required, max_required, available, .. }) = low_funds {
-            print_message(format_args!(
-                "warning: the batch needs {min_required}, or up to {max_required} if congestion \
-                 raises the fees; a balance of {available} could then run out before the last job"
-            ));
+        if self.dry_run {
+            return context.print_data(&plan, |stdout| match &plan {
+                Some(plan) => write_plan(stdout, plan, &genesis.currency),
+                None => writeln!(stdout, "batch {} exists with these jobs", request.name),
+            });
         }
+        if let Some(plan) = &plan {
+            // Like every message, it may be lost.
+            let _ = write_plan(&mut std::io::stderr(), plan, &genesis.currency);
+        }
+        let low_funds =
+            plan.map(|plan| plan.funds).filter(|funds| funds.available < funds.max_required);
         if let Some(data) = data {
             print_message(format_args!(
                 "replicating the data file ({} bytes)",

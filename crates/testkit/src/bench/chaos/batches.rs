@@ -122,6 +122,7 @@ impl RecordingClient {
                 || execute_jobs_with_data(&list, data.clone(), Engine::default(), || ());
             let rows = block_in_place(execute_jobs)?.rows;
             let request = BatchRequest {
+                rates: Default::default(),
                 name: load.format_name(index),
                 jobs: list.jobs,
                 programs: list.programs,

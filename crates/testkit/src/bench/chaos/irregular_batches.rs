@@ -38,6 +38,7 @@ impl RecordingClient {
             let rows = block_in_place(|| execute_jobs(&list, Engine::default(), || ()))?.rows;
             let traces = block_in_place(|| compute_traces(&load.genesis, &list))?;
             let request = BatchRequest {
+                rates: Default::default(),
                 name: load.format_name(round) + "-unverified",
                 jobs: list.jobs,
                 programs: list.programs,

@@ -1,0 +1,142 @@
+//! What a batch will cost and how long it will take, before anything is spent.
+
+use super::capacity::VerifierCapacity;
+use super::{BatchError, BatchRequest, FundsEstimate};
+use crate::Client;
+use gerdt_types::{AccountId, Amount, Hash, Height, tables::OutstandingWork};
+use gerdt_vm::SharedData;
+use serde::Serialize;
+
+/// The blocks from submission to the first lease, and from a window's close to its proof.
+const LATENCY_BLOCKS: u64 = 10;
+/// A verifier that waits for funds claims after the window, so its bond returns this soon.
+const BOND_TURNOVER_BLOCKS: u64 = 4;
+
+/// The projection of a batch that has not been submitted.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct BatchPlan {
+    pub height: Height,
+    pub job_count: usize,
+    pub rates: Vec<PlannedRate>,
+    /// The declared time of all jobs on one core.
+    pub work_s: f64,
+    #[serde(flatten)]
+    pub funds: FundsEstimate,
+    pub executor_core_count: u64,
+    /// Whether the executors that list no owners serve this one (S6).
+    pub is_default_owner: bool,
+    /// The time from submission to the last final payout, without disputes or other owners' jobs.
+    pub duration_s: f64,
+    pub limited_by: Bottleneck,
+}
+
+/// The speed of a program in steps per second (C9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct PlannedRate {
+    pub program: Hash,
+    /// Leases and fees assume it.
+    pub rate: u64,
+    /// Windows and bonds assume no higher rate.
+    pub cap: u64,
+}
+
+/// What decides a batch's duration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Bottleneck {
+    VerifierFunds,
+    /// The chain parameter, over which the ledger spreads an owner's work (C6).
+    WatchCores,
+    VerifierCores,
+    ExecutorCores,
+    /// The window of the longest job.
+    Window,
+}
+
+impl VerifierCapacity {
+    /// Returns what remains for bonds. A verifier that `is_owner` first pays for the batch.
+    pub(super) fn compute_bond_funds(&self, estimate: &FundsEstimate, is_owner: bool) -> Amount {
+        let costs = estimate.total_limit.0.saturating_add(estimate.total_fees.0);
+        Amount(self.funds.0.saturating_sub(if is_owner { costs } else { 0 }))
+    }
+}
+
+impl FundsEstimate {
+    /// Returns the funds with which a verifier can post every bond within `block_count` blocks.
+    pub(super) fn compute_min_bond_funds(&self, block_count: u64) -> Amount {
+        let turnover_count = (block_count / BOND_TURNOVER_BLOCKS).max(1);
+        self.max_bond.max(Amount(self.total_bond.0.div_ceil(turnover_count)))
+    }
+}
+
+impl Client {
+    /// Makes the checks of [`Client::validate_submission`] and projects the batch. It spends
+    /// nothing, and returns `None` if the batch exists already.
+    pub async fn plan_batch(
+        &self,
+        account: AccountId,
+        request: &BatchRequest,
+        data: Option<&SharedData>,
+    ) -> Result<Option<BatchPlan>, BatchError> {
+        let fetch_capacities = async {
+            Ok(tokio::try_join!(
+                self.fetch_pricing(request.rates.clone()),
+                self.get_row::<OutstandingWork>(&account),
+                self.fetch_executor_capacity(account, &request.verifiers),
+                self.fetch_verifier_capacities(&request.verifiers),
+            )?)
+        };
+        let (funds, (pricing, outstanding, executors, verifiers)) =
+            tokio::try_join!(self.validate_submission(account, request, data), fetch_capacities)?;
+        let Some(funds) = funds else { return Ok(None) };
+
+        let (parameters, jobs) = (&pricing.parameters, &request.jobs);
+        let run_times_ms = jobs.iter().map(|job| pricing.compute_run_ms(job));
+        let (work_ms, longest_ms) =
+            run_times_ms.fold((0, 0), |(sum, max), run_ms| (sum + run_ms, run_ms.max(max)));
+        let queued_ms = outstanding.value.unwrap_or(0) + work_ms;
+        let compute_blocks = |core_count: u64| {
+            let run_ms = queued_ms.div_ceil(core_count).max(longest_ms);
+            parameters.base_window_blocks + run_ms.div_ceil(parameters.block_interval_ms)
+        };
+        let window_blocks = jobs.iter().map(|job| pricing.compute_terms(job).window_blocks).max();
+        let mut bounds = vec![(window_blocks.unwrap_or(0), Bottleneck::Window)];
+        let mut core_counts = vec![
+            (executors.core_count, Bottleneck::ExecutorCores),
+            (parameters.watch_cores, Bottleneck::WatchCores),
+        ];
+        for (&id, verifier) in request.verifiers.iter().zip(verifiers) {
+            core_counts.push((verifier.core_count, Bottleneck::VerifierCores));
+            let bond_funds = verifier.compute_bond_funds(&funds, id == account);
+            let turnover_count = funds.total_bond.0 / bond_funds.0.max(1);
+            bounds.push((
+                turnover_count.saturating_mul(BOND_TURNOVER_BLOCKS),
+                Bottleneck::VerifierFunds,
+            ));
+        }
+        core_counts.retain(|&(count, _)| count > 0);
+        bounds.extend(core_counts.into_iter().map(|(count, name)| (compute_blocks(count), name)));
+        let (blocks, limited_by) = bounds.into_iter().max().expect("the window is a bound");
+
+        let default_rate =
+            parameters.steps_per_block.saturating_mul(1000) / parameters.block_interval_ms;
+        let programs = std::collections::BTreeSet::from_iter(jobs.iter().map(|job| job.program));
+        let rates = programs.into_iter().map(|program| {
+            let rates = pricing.get_rates(&program);
+            let [rate, cap] = [rates.declared, rates.cap].map(|rate| rate.unwrap_or(default_rate));
+            PlannedRate { program, rate, cap }
+        });
+        Ok(Some(BatchPlan {
+            height: outstanding.height,
+            job_count: jobs.len(),
+            rates: rates.collect(),
+            work_s: work_ms as f64 / 1e3,
+            funds,
+            executor_core_count: executors.core_count,
+            is_default_owner: executors.is_default_owner,
+            duration_s: (blocks + LATENCY_BLOCKS) as f64 * parameters.block_interval_ms as f64
+                / 1e3,
+            limited_by,
+        }))
+    }
+}
