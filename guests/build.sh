@@ -1,19 +1,15 @@
 #!/usr/bin/env bash
-# Rebuilds the ELF files in elf/, which are committed so that cargo alone builds the product.
-# Step counts depend on the compiler: afterwards, `cargo test -p gerdt-engine` checks the cost table
-# in crates/engine/src/workloads.rs and the digest in self_test.rs.
+# Rebuilds the programs of machine version 2 in elf/ and the runtime, which are committed so that cargo alone builds the
+# product. Afterwards, `cargo test -p gerdt-engine` checks the cost table in crates/engine/src/workloads.rs and the
+# digest in self_test.rs.
+#
+# The other files in elf/ are for machine version 1. They stay as this script built them in release 0.3.0, because
+# stored jobs name the kernels by hash, and benchmarks of all releases run the same binaries.
 set -eu
 cd "$(dirname "$0")"
-warnings=(-Wall -Wextra -Werror)
-# The kernels keep gcc's default tuning, so that benchmarks of all versions run the same binaries.
-for source in kernels/*.c; do
-    sdk/gerdt-cc "${warnings[@]}" -mstrict-align -mtune=rocket -fschedule-insns -fmove-loop-invariants \
-        -Wl,--defsym=__stack_bytes=32768 "$source" -o "elf/$(basename "$source" .c).elf"
-done
-for source in benchmarks/*.c examples/*.c; do
-    sdk/gerdt-cc "${warnings[@]}" "$source" -o "elf/$(basename "$source" .c).elf"
-done
-for source in kernels/*.c benchmarks/*.c; do
-    sdk/gerdt-clang "${warnings[@]}" "$source" -o "elf/$(basename "$source" .c).clang.elf"
+runtime/build.sh ../crates/vm/src/runtime.bin
+sdk/gerdt-cc -Wall -Wextra -Werror -ffinite-math-only -fno-math-errno kernels/inundation.c -o elf/inundation.elf
+for name in montecarlo scatter stencil; do
+    sdk/gerdt-cc -Wall -Wextra -Werror -nostdlib -Wl,-z,separate-code kernels/start.S kernels/$name.c -o elf/$name.v2.elf
 done
 chmod a-x elf/*.elf

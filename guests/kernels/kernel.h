@@ -1,35 +1,11 @@
-/* What the synthetic workloads share: their input, random numbers, result and payout. */
+/* What the synthetic workloads share: how they read their input, and their result and payout. */
 #ifndef KERNEL_H
 #define KERNEL_H
 
 #include "gerdt.h"
-
-struct kernel_input {
-    uint64_t iteration_count;
-    uint64_t seed;
-    uint64_t result_bytes;
-};
+#include "random.h"
 
 static inline struct kernel_input read_input(void) { return *(const struct kernel_input *)gerdt_get_input(); }
-
-/* SplitMix64: a bijection in which every output bit depends on every bit of `value`. */
-static inline uint64_t mix_bits(uint64_t value) {
-    value += 0x9e3779b97f4a7c15;
-    value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-    value = (value ^ value >> 27) * 0x94d049bb133111eb;
-    return value ^ value >> 31;
-}
-
-/* Returns a non-zero generator state. */
-static inline uint64_t seed_random(uint64_t seed) { return mix_bits(seed) | 1; }
-
-/* Advances the xorshift64 generator at `state`. */
-static inline uint64_t generate_random(uint64_t *state) {
-    *state ^= *state << 13;
-    *state ^= *state >> 7;
-    *state ^= *state << 17;
-    return *state;
-}
 
 /* Maps `checksum` to minor units: zero for one job in five, otherwise about log-uniform
  * from 100.00 to 409,600.00. */
@@ -41,7 +17,7 @@ static inline uint64_t compute_payout(uint64_t checksum) {
 
 /* Sets the payout and `result_bytes` of incompressible result from the whole run's `checksum`. */
 static inline void write_output(uint64_t checksum, uint64_t result_bytes) {
-    uint64_t *words = gerdt_get_result_buffer();
+    uint64_t *words = (uint64_t *)gerdt_get_result_buffer();
     uint64_t word = mix_bits(checksum), increment = seed_random(word);
     gerdt_set_payout(compute_payout(checksum));
     gerdt_set_result_length(result_bytes);

@@ -1,40 +1,24 @@
-/* The interface between a model and the Gerdt machine.
- *
- * A model is a C program whose main() returns 0. Any other exit code fails the job.
+/* Optional direct access to a job's input, data file, result and payout, for C and C++.
  * Linked with native.c, the same source runs on the host. */
 #ifndef GERDT_H
 #define GERDT_H
 
+#include "gerdt_machine.h"
+
 #include <stddef.h>
-#include <stdint.h>
 
-#define GERDT_MAX_INPUT_BYTES (64u << 10)
-#define GERDT_MAX_DATA_BYTES (256u << 20)
-#define GERDT_MAX_RESULT_BYTES (4u << 20)
-#define GERDT_MAX_PAYOUT ((int64_t)1 << 53)
-#define GERDT_INVALID_PAYOUT INT64_MIN
+#ifdef __cplusplus
+extern "C" {
+#endif
 
-struct gerdt_input_region {
-    uint8_t bytes[GERDT_MAX_INPUT_BYTES];
-    uint64_t input_length;
-    uint64_t data_length;
-    uint64_t ram_end;
-};
-
-struct gerdt_output_region {
-    uint8_t bytes[GERDT_MAX_RESULT_BYTES];
-    int64_t payout;
-    uint64_t result_length;
-};
-
-#if defined(__riscv) && !defined(__linux__)
-#define GERDT_OUTPUT ((struct gerdt_output_region *)0x48000000)
-#define GERDT_INPUT ((const struct gerdt_input_region *)0x50000000)
-#define GERDT_DATA ((const uint8_t *)0x60000000)
+/* Once a model uses the result buffer, its standard output goes to standard error instead of into the result. */
+#ifdef __riscv
+static inline void gerdt_divert_standard_output(void) {
+    if (GERDT_MACHINE_VERSION > 1 && !GERDT_OUTPUT->is_standard_output_diverted)
+        __asm__ volatile("li a7, %0\necall" : : "i"(GERDT_DIVERT_STANDARD_OUTPUT) : "a0", "a7", "memory");
+}
 #else
-extern struct gerdt_output_region GERDT_OUTPUT[1];
-extern struct gerdt_input_region GERDT_INPUT[1];
-extern uint8_t GERDT_DATA[];
+void gerdt_divert_standard_output(void);
 #endif
 
 /* Returns the job's read-only input. The rest of its region is zero. */
@@ -50,10 +34,16 @@ static inline const void *gerdt_get_data(void) { return GERDT_DATA; }
 static inline size_t gerdt_get_data_length(void) { return GERDT_INPUT->data_length; }
 
 /* Returns the zero-initialized, 8-byte-aligned buffer of GERDT_MAX_RESULT_BYTES for the result. */
-static inline void *gerdt_get_result_buffer(void) { return GERDT_OUTPUT->bytes; }
+static inline void *gerdt_get_result_buffer(void) {
+    gerdt_divert_standard_output();
+    return GERDT_OUTPUT->bytes;
+}
 
 /* Makes the first `byte_count` bytes of the result buffer the job's result. */
-static inline void gerdt_set_result_length(size_t byte_count) { GERDT_OUTPUT->result_length = byte_count; }
+static inline void gerdt_set_result_length(size_t byte_count) {
+    gerdt_divert_standard_output();
+    GERDT_OUTPUT->result_length = byte_count;
+}
 
 /* Sets the payout in minor units, such as cents. A negative value pays 0, and the ledger caps a positive one
  * at the job's limit. A magnitude above GERDT_MAX_PAYOUT fails the job. */
@@ -81,5 +71,9 @@ static inline void gerdt_set_payout_unsigned(uint64_t minor_units) { GERDT_OUTPU
     ((__typeof__(+(minor_units)))0.5 > 0  ? gerdt_set_payout_double((double)(minor_units))  \
      : (__typeof__(+(minor_units)))-1 < 1 ? gerdt_set_payout_signed((int64_t)(minor_units)) \
                                           : gerdt_set_payout_unsigned((uint64_t)(minor_units)))
+
+#ifdef __cplusplus
+}
+#endif
 
 #endif

@@ -9,7 +9,6 @@
 #include <limits.h>
 #include <math.h>
 #include <setjmp.h>
-#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -190,16 +189,12 @@ static void check_allocation(void) {
     print_line("allocation %zu %d %d", error_count, !malloc(huge_size), !calloc(huge_size / 2, 4));
 }
 
-static void handle_signal(int signal_number) { print_line("signal %d", signal_number == SIGTERM); }
-
 static void check_control_flow(void) {
     static jmp_buf context;
     volatile int jump_count = 0;
     if (setjmp(context) != 3)
         longjmp(context, ++jump_count);
     print_line("jumps %d", jump_count);
-    signal(SIGTERM, handle_signal);
-    raise(SIGTERM);
 }
 
 static void check_calendar(void) {

@@ -39,6 +39,8 @@ pub struct JobOutput {
     pub trace: Trace,
     /// Empty unless the guest halted.
     pub result: Vec<u8>,
+    /// The last 64 KiB of standard error, also of a guest that failed.
+    pub standard_error: Vec<u8>,
     /// The final pc and registers.
     pub cpu: Cpu,
 }
@@ -96,16 +98,17 @@ impl Execution {
     /// Runs the job to its end. A repeated call only recomputes the result, from the last snapshot.
     pub fn compute_trace(&self, cancellation: &Cancellation) -> Result<JobOutput, EngineError> {
         let (mut trace, instance) = self.run.ensure_trace(cancellation)?;
-        let read_output =
-            |instance: &mut Instance| (instance.read_result(), instance.get_cpu().clone());
-        let (result, cpu) = match instance {
+        let read_output = |instance: &mut Instance| {
+            (instance.read_result(), instance.read_standard_error(), instance.get_cpu().clone())
+        };
+        let (result, standard_error, cpu) = match instance {
             Some(mut instance) => read_output(&mut instance),
             None => self.run.inspect_state(u64::MAX, cancellation, read_output)?,
         };
         if let Some(alteration) = self.alteration {
             trace = alteration.alter_trace(&trace, self.run.job.stride);
         }
-        Ok(JobOutput { trace, result, cpu })
+        Ok(JobOutput { trace, result, standard_error, cpu })
     }
 
     /// Computes the state hash at each of `steps`. Ascending order is fastest.

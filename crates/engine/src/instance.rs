@@ -162,6 +162,10 @@ impl Instance {
         gerdt_vm::read_result(&self.cpu, self.memory.update_tree())
     }
 
+    pub fn read_standard_error(&mut self) -> Vec<u8> {
+        gerdt_vm::read_standard_error(&self.cpu, self.memory.update_tree())
+    }
+
     pub fn export_state(&mut self) -> Vec<u8> {
         gerdt_vm::export_state(&self.cpu, self.memory.update_tree())
     }

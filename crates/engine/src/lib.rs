@@ -8,7 +8,7 @@
 //!
 //! let workload = Workload { kernel: Kernel::Montecarlo, steps: 50_000, seed: 7, result_bytes: 64 };
 //! let job = JobDefinition {
-//!     program: LoadedProgram::load(workload.kernel.get_elf(), Engine::default())?,
+//!     program: LoadedProgram::load(workload.get_elf(), Engine::default())?,
 //!     config: workload.create_machine_config(),
 //!     data: None,
 //!     stride: 10_000,

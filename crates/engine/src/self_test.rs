@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The digest of the correct traces.
-const EXPECTED_DIGEST: &str = "1ffcff9ec689882a8bf284aba85302530a26c4a8c60c6903ff4ee73b91aa2061";
+const EXPECTED_DIGEST: &str = "64d1c25dc59a942ab8a3f6202945a6b46a1b8e3a28418820d3e13b3f3bfe7507";
 
 /// Runs known jobs on `engine` and compares their traces with the recorded ones.
 ///

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use gerdt_types::{Amount, Hash, JobSpec, hash_program};
 use gerdt_vm::MachineConfig;
-use gerdt_vm::layout::v1::MAX_RESULT_BYTES;
+use gerdt_vm::layout::{MAX_RESULT_BYTES, v1};
 use serde::{Deserialize, Serialize};
 
 /// The default of [`Workload::steps`].
@@ -30,38 +30,69 @@ pub enum Kernel {
     Montecarlo,
     /// Random writes over 16 MiB.
     Scatter,
+    /// Floating-point shallow water on 8 MiB, for machine version 2.
+    Inundation,
 }
 
 serde_plain::derive_display_from_serialize!(Kernel);
 serde_plain::derive_fromstr_from_deserialize!(Kernel);
 
+/// A committed ELF file of a kernel.
+struct Build {
+    kernel: Kernel,
+    elf: &'static [u8],
+    hash: Hash,
+    /// The measured mean cost of one iteration.
+    iteration_steps: u64,
+}
+
+/// By ascending machine version.
+static BUILDS: LazyLock<[Build; 7]> = LazyLock::new(|| {
+    let files: [(Kernel, &[u8], u64); 7] = [
+        (Kernel::Stencil, include_bytes!("../../../guests/elf/stencil.elf"), 48_940),
+        (Kernel::Montecarlo, include_bytes!("../../../guests/elf/montecarlo.elf"), 1_947),
+        (Kernel::Scatter, include_bytes!("../../../guests/elf/scatter.elf"), 17),
+        (Kernel::Stencil, include_bytes!("../../../guests/elf/stencil.v2.elf"), 53_003),
+        (Kernel::Montecarlo, include_bytes!("../../../guests/elf/montecarlo.v2.elf"), 2_080),
+        (Kernel::Scatter, include_bytes!("../../../guests/elf/scatter.v2.elf"), 17),
+        (Kernel::Inundation, include_bytes!("../../../guests/elf/inundation.elf"), 42_396),
+    ];
+    files.map(|(kernel, elf, iteration_steps)| Build {
+        kernel,
+        elf,
+        hash: hash_program(elf),
+        iteration_steps,
+    })
+});
+
+/// Returns the built-in ELF files that any of `jobs` runs.
+pub fn list_programs(jobs: &[JobSpec]) -> Vec<Vec<u8>> {
+    let builds = BUILDS.iter().filter(|build| jobs.iter().any(|job| job.program == build.hash));
+    builds.map(|build| build.elf.to_vec()).collect()
+}
+
 impl Kernel {
     /// Every kernel.
-    pub const ALL: [Self; 3] = [Self::Stencil, Self::Montecarlo, Self::Scatter];
+    pub const ALL: [Self; 4] = [Self::Stencil, Self::Montecarlo, Self::Scatter, Self::Inundation];
+    /// The kernels for machine version 1, which every protocol version runs.
+    pub const INTEGER: [Self; 3] = [Self::Stencil, Self::Montecarlo, Self::Scatter];
 
-    /// Returns the kernel's ELF file.
+    /// Returns the kernel's ELF file for the first machine version that runs it.
     pub fn get_elf(self) -> &'static [u8] {
-        match self {
-            Self::Stencil => include_bytes!("../../../guests/elf/stencil.elf"),
-            Self::Montecarlo => include_bytes!("../../../guests/elf/montecarlo.elf"),
-            Self::Scatter => include_bytes!("../../../guests/elf/scatter.elf"),
-        }
+        self.find_build(0).elf
     }
 
-    /// Returns the hash by which a job names the kernel's ELF file.
+    /// Returns the hash by which a job names [`Self::get_elf`].
     pub fn get_program_hash(self) -> Hash {
-        static HASHES: LazyLock<[Hash; 3]> =
-            LazyLock::new(|| Kernel::ALL.map(|kernel| hash_program(kernel.get_elf())));
-        HASHES[self as usize]
+        self.find_build(0).hash
     }
 
-    /// Returns the measured mean cost of one iteration of the committed ELF file.
-    fn get_iteration_steps(self) -> u64 {
-        match self {
-            Self::Stencil => 48_940,
-            Self::Montecarlo => 1_947,
-            Self::Scatter => 17,
-        }
+    /// Returns the first build whose machine holds `result_bytes`, or else the latest.
+    fn find_build(self, result_bytes: u64) -> &'static Build {
+        let mut builds = BUILDS.iter().filter(|build| build.kernel == self);
+        let build =
+            if result_bytes <= v1::MAX_RESULT_BYTES { builds.next() } else { builds.next_back() };
+        build.expect("every kernel has a build")
     }
 
     fn get_memory_bytes(self) -> u64 {
@@ -70,6 +101,7 @@ impl Kernel {
             Self::Stencil => (8 << 20) + STACK_BYTES,
             Self::Montecarlo => STACK_BYTES,
             Self::Scatter => (16 << 20) + STACK_BYTES,
+            Self::Inundation => 9 << 20,
         }
     }
 }
@@ -97,9 +129,14 @@ impl Default for Workload {
 }
 
 impl Workload {
+    /// Returns the ELF file that the job runs. A result above 4 MiB needs machine version 2.
+    pub fn get_elf(&self) -> &'static [u8] {
+        self.kernel.find_build(self.result_bytes).elf
+    }
+
     /// Creates the job that runs this workload and pays `beneficiary` at most `limit`.
     pub fn create_job_spec(&self, name: String, beneficiary: String, limit: Amount) -> JobSpec {
-        let iteration_steps = self.kernel.get_iteration_steps();
+        let Build { hash, iteration_steps, .. } = *self.kernel.find_build(self.result_bytes);
         let output_steps =
             self.result_bytes.min(MAX_RESULT_BYTES).div_ceil(8) * STEPS_PER_RESULT_WORD;
         let expected_steps = self.steps.max(output_steps + iteration_steps);
@@ -108,7 +145,7 @@ impl Workload {
             name,
             beneficiary,
             limit,
-            program: self.kernel.get_program_hash(),
+            program: hash,
             expected_steps,
             step_limit: expected_steps.saturating_add(expected_steps / 8 + STEP_LIMIT_SLACK),
             memory_bytes: self.kernel.get_memory_bytes(),

@@ -104,10 +104,7 @@ fn read_job_table(
     validate_long_ids("beneficiary", jobs.iter().map(|job| &*job.beneficiary))?;
     let programs = match program {
         Some(program) => vec![program.elf],
-        None => (Kernel::ALL.into_iter())
-            .filter(|kernel| jobs.iter().any(|job| job.program == kernel.get_program_hash()))
-            .map(|kernel| kernel.get_elf().to_vec())
-            .collect(),
+        None => gerdt_engine::workloads::list_programs(&jobs),
     };
     Ok(JobList { jobs, programs })
 }
@@ -187,10 +184,8 @@ fn infer_decimal_mark(row: &TableRow) -> Result<Option<char>, TableError> {
 fn parse_workload(row: &TableRow, has_default_kernel: bool) -> Result<Workload, TableError> {
     let parse_kernel = |text: &str| text.to_lowercase().parse::<Kernel>();
     let steps = row.parse_optional("steps", parse_in_range(1..=MAX_WORKLOAD_STEPS))?;
-    let result_bytes = row.parse_optional(
-        "result_bytes",
-        parse_in_range(0..=gerdt_vm::layout::v1::MAX_RESULT_BYTES),
-    )?;
+    let result_bytes =
+        row.parse_optional("result_bytes", parse_in_range(0..=gerdt_vm::MAX_RESULT_BYTES))?;
     let default = Workload::default();
     let kernel = row.parse_optional("kernel", parse_kernel)?;
     let kernel = kernel.or(has_default_kernel.then_some(default.kernel)).ok_or_else(|| {

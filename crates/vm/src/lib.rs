@@ -38,6 +38,7 @@ mod output;
 mod payout;
 mod program;
 mod proof;
+mod runtime;
 mod state;
 mod step;
 mod transfer;
@@ -62,6 +63,7 @@ pub use output::{compute_result_root, compute_state_hash, create_terminal_state,
 pub use payout::{Failure, MAX_PAYOUT};
 pub use program::{Program, ProgramCommitment};
 pub use proof::LeafProof;
+pub use runtime::read_standard_error;
 pub use state::{Cpu, Extension, Outcome, OutcomeError, Status, TerminalState, Trap};
 pub use step::{EXIT_SYSCALL, Memory, execute_step, split_access};
 pub use transfer::{

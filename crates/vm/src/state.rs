@@ -58,7 +58,7 @@ pub enum Trap {
     #[error("stack exceeds {} bytes", v2::RESULT_BASE - v2::STACK_BASE)]
     StackOverflow,
     /// The runtime of machine version 2 has failed the job with this code.
-    #[error("runtime failure {0}")]
+    #[error("{}", crate::runtime::describe_failure(*.0))]
     Runtime(u64),
 }
 

@@ -13,19 +13,20 @@ use gerdt_vm::{
 };
 use serde::Serialize;
 use std::{
+    io::Write as _,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run one program locally and print its final state as JSON; a guest's failure is not an error
+    /// Run one program locally and print its standard error, and its final state as JSON; a guest's failure is not an error
     Run(Arguments),
 }
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A static RV64IM executable linked at 0x10000
+    /// A static RV64GC executable
     program: PathBuf,
     /// How instructions are executed; `interpreter` runs on every processor
     #[arg(long, default_value_t)]
@@ -72,7 +73,9 @@ impl Arguments {
         self.currency.initialize_format(context)?;
         let file = self.output.as_deref().map(AtomicFile::create).transpose()?;
         let execution = Execution::new(self.load_job()?, SnapshotCache::new(0).into())?;
-        let JobOutput { trace, result, cpu } = execution.compute_trace(&Cancellation::default())?;
+        let JobOutput { trace, result, standard_error, cpu } =
+            execution.compute_trace(&Cancellation::default())?;
+        std::io::stderr().write_all(&standard_error)?;
         let state = trace.terminal_state;
         if let Some(file) = file {
             file.commit(|output| output.write_all(&result))?;

@@ -93,6 +93,18 @@ async fn negative_invalid_and_capped_payouts_are_reported() {
 }
 
 #[tokio::test]
+async fn both_machine_versions_and_a_large_result_settle_in_one_batch() {
+    let network = TestNetwork::start(DevnetOptions::default()).await;
+    let text = "job_id,beneficiary,limit,steps,kernel,result_bytes\nsmall,a,500000,1000000,stencil,9\n\
+        large,a,500000,1000000,stencil,33554432\nfloat,a,500000,1000000,inundation,9\n";
+    fs::write(network.get_file_path("night.csv"), text).unwrap();
+    network.run_command("batch submit night.csv --batch-id night").await;
+    network.assert_settles_correctly("night").await;
+    network.run_command("result get night large --no-recompute --output result").await;
+    assert_eq!(fs::metadata(network.get_file_path("result")).unwrap().len(), 32 << 20);
+}
+
+#[tokio::test]
 async fn commands_report_a_lost_quorum_and_a_retry_succeeds() {
     let mut network =
         TestNetwork::start(DevnetOptions { executor_count: 0, ..Default::default() }).await;

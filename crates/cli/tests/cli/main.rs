@@ -17,6 +17,7 @@ mod junk_manifests;
 mod limits;
 mod monitoring;
 mod outage;
+mod own_model;
 mod payments;
 mod rejoin;
 mod replays;

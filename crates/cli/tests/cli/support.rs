@@ -84,11 +84,11 @@ impl TestNetwork {
         run_json(self.directory.path(), arguments).await
     }
 
-    /// Writes `BATCH_ID.csv` with jobs of every kernel, and submits it.
+    /// Writes `BATCH_ID.csv` with jobs of every integer kernel, and submits it.
     pub async fn submit_jobs(&self, batch_id: &str, job_count: usize, step_count: u64) {
         let mut text = "job_id,beneficiary,limit,steps,seed,kernel,result_bytes\n".to_owned();
         for (index, kernel) in
-            (0..job_count).zip(gerdt_engine::workloads::Kernel::ALL.iter().cycle())
+            (0..job_count).zip(gerdt_engine::workloads::Kernel::INTEGER.iter().cycle())
         {
             text += &format!(
                 "job-{index},policy-{},250000.00,{step_count},{index},{kernel},20000\n",

@@ -27,6 +27,6 @@ fn vm_run_reports_the_final_state_on_every_engine() {
 fn bench_vm_agrees_with_native_builds_and_witnesses() {
     let command = "bench vm --json --steps 1 --repeats 1 --sybils 3 --dispute-steps 5000000";
     let report = run_json_command(&Vec::from_iter(command.split(' ')));
-    assert_eq!(report["programs"].as_array().unwrap().len(), 16);
+    assert_eq!(report["programs"].as_array().unwrap().len(), 20);
     assert_eq!([&report["wrong_payouts"], &report["honest_bonds_slashed"]], [0, 0]);
 }

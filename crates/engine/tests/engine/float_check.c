@@ -1,5 +1,5 @@
 /* Compares the SDK's double arithmetic with the host's. The argument is the number of operand pairs. */
-#include "float.c"
+#include "v1/float.c"
 
 #include <math.h>
 #include <stdio.h>

@@ -11,11 +11,15 @@ use gerdt_vm::{MachineConfig, SharedData, Status, Trap};
 
 use crate::support::{FLOOD_ELF, create_execution, run_workload};
 
-const GUESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
+pub const GUESTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
 
-fn compile_native(sources: &[&str], binary: &Path) {
+pub fn compile_native(sources: &[&str], binary: &Path) {
     let mut compiler = Command::new("cc");
-    compiler.args(["-O2", "-Isdk"]).args(sources).args(["-lm", "-o"]).arg(binary);
+    compiler
+        .args(["-O2", "-ffp-contract=off", "-Isdk"])
+        .args(sources)
+        .args(["-lm", "-o"])
+        .arg(binary);
     assert!(compiler.current_dir(GUESTS_DIRECTORY).status().unwrap().success());
 }
 
@@ -34,7 +38,7 @@ fn run_native(arguments: &[&str], input: &[u8], data: &[u8]) -> (u64, Vec<u8>) {
     (report["payout"].as_u64().unwrap(), output.stdout)
 }
 
-fn run_guest(elf: &[u8], engine: Engine, input: &[u8], data: &[u8]) -> JobOutput {
+pub fn run_guest(elf: &[u8], engine: Engine, input: &[u8], data: &[u8]) -> JobOutput {
     let program = LoadedProgram::load(elf, engine).unwrap();
     let data = Arc::new(SharedData::new(data.to_vec()).unwrap());
     let config = MachineConfig {
@@ -47,68 +51,76 @@ fn run_guest(elf: &[u8], engine: Engine, input: &[u8], data: &[u8]) -> JobOutput
     create_execution(&job).compute_trace(&Cancellation::default()).unwrap()
 }
 
+/// Runs `command` in `guests/` with an output path as its last argument, and returns the output.
+pub fn build_file(command: &mut Command) -> Vec<u8> {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let output = command.arg(&path).current_dir(GUESTS_DIRECTORY).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    std::fs::read(path).unwrap()
+}
+
 /// Compiles `arguments`, which are relative to `guests/`, with the SDK's `compiler`.
-fn compile_guest(compiler: &str, arguments: &[&str]) -> Vec<u8> {
-    let elf = tempfile::NamedTempFile::new().unwrap().into_temp_path();
-    let mut command = Command::new(Path::new(GUESTS_DIRECTORY).join("sdk").join(compiler));
-    command.args(arguments).arg("-o").arg(&elf).current_dir(GUESTS_DIRECTORY);
-    assert!(command.status().unwrap().success());
-    std::fs::read(elf).unwrap()
+pub fn compile_guest(compiler: &str, arguments: &[&str]) -> Vec<u8> {
+    build_file(Command::new(format!("{GUESTS_DIRECTORY}/sdk/{compiler}")).args(arguments).arg("-o"))
 }
 
 #[test]
-#[ignore = "needs riscv64-unknown-elf-gcc, clang and picolibc"]
+#[ignore = "needs clang, and gcc for both machine versions"]
 fn c_library_equals_the_native_one() {
-    let arguments = ["-fno-builtin", "-DSKIP_DECIMAL_ROUNDING", "tests/library.c"];
-    let (payout, expected) = run_native(&arguments, b"", &[]);
-    for compiler in ["gerdt-cc", "gerdt-clang"] {
-        let output = run_guest(&compile_guest(compiler, &arguments), Engine::default(), b"", &[]);
-        assert_eq!([output.trace.terminal_state.payout, payout], [4200; 2]);
-        assert_eq!(String::from_utf8_lossy(&output.result), String::from_utf8_lossy(&expected));
+    // picolibc's last decimal digit differs from glibc's.
+    for (version, option) in [("1", "-DSKIP_DECIMAL_ROUNDING"), ("2", "-O2")] {
+        let arguments = ["--machine", version, option, "-fno-builtin", "tests/library.c"];
+        let (payout, expected) = run_native(&arguments[2..], b"", &[]);
+        for compiler in ["gerdt-cc", "gerdt-clang"] {
+            let output =
+                run_guest(&compile_guest(compiler, &arguments), Engine::default(), b"", &[]);
+            assert_eq!([output.trace.terminal_state.payout, payout], [4200; 2]);
+            assert_eq!(String::from_utf8_lossy(&output.result), String::from_utf8_lossy(&expected));
+        }
     }
 }
 
 #[test]
-#[ignore = "needs riscv64-unknown-elf-gcc and picolibc"]
+#[ignore = "needs gcc for both machine versions"]
 fn negative_losses_pay_nothing_and_invalid_ones_fail() {
-    for options in ["-O2", "-ffast-math"] {
-        let elf = compile_guest("gerdt-cc", &[options, "tests/payout.c"]);
-        let get_payout = |input: String| {
+    for options in [["1", "-O2"], ["2", "-O2"], ["2", "-ffast-math"]] {
+        let elf =
+            compile_guest("gerdt-cc", &["--machine", options[0], options[1], "tests/payout.c"]);
+        let assert_payout = |loss: &str, conversion: &str, expected: Option<u64>| {
+            let input = format!("{loss} {conversion}");
             let output = run_guest(&elf, Engine::default(), input.as_bytes(), &[]);
-            output.trace.terminal_state.get_outcome().unwrap().get_payout().ok()
+            let actual = output.trace.terminal_state.get_outcome().unwrap().get_payout().ok();
+            assert_eq!(actual, expected, "{input} with {options:?}");
         };
         for conversion in ["double", "float", "llround", "int64_t", "int", "uint64_t", "unsigned"] {
-            for (loss, expected) in [
-                ("4200", Some(4200)),
-                ("-500000", Some(0)),
-                ("nan", None),
-                ("inf", None),
-                ("1e30", None),
-            ] {
-                let input = format!("{loss} {conversion}");
-                assert_eq!(get_payout(input), expected, "{loss} {conversion} {options}");
+            assert_payout("4200", conversion, Some(4200));
+            assert_payout("-500000", conversion, Some(0));
+            for loss in ["nan", "inf", "1e30"] {
+                assert_payout(loss, conversion, None);
             }
         }
         for (loss, expected) in
             [("41.5", Some(42)), ("-1", Some(0)), ("-nan", None), ("-inf", None)]
         {
-            assert_eq!(get_payout(format!("{loss} double")), expected, "{loss} {options}");
+            assert_payout(loss, "double", expected);
         }
     }
 }
 
 #[test]
-#[ignore = "needs riscv64-unknown-elf-gcc and picolibc"]
+#[ignore = "needs gcc for both machine versions"]
 fn stack_overflow_traps() {
-    let elf = compile_guest("gerdt-cc", &["tests/stack.c"]);
-    // Each input is the size of a frame and the number of frames.
-    for input in ["1048576 1", "1000 7000"] {
-        let output = run_guest(&elf, Engine::default(), input.as_bytes(), &[]);
-        assert_eq!(output.trace.terminal_state.payout, 4200, "{input}");
-    }
-    for input in ["16 10000000", "1048576 20", "20000000 1", "70000000 1", "900000000 1"] {
-        let output = run_guest(&elf, Engine::default(), input.as_bytes(), &[]);
-        assert_eq!(output.cpu.status, Status::Trapped(Trap::StoreFault), "{input}");
+    for (version, trap) in [("1", Trap::StoreFault), ("2", Trap::StackOverflow)] {
+        let elf = compile_guest("gerdt-cc", &["--machine", version, "tests/stack.c"]);
+        // Each input is the size of a frame and the number of frames.
+        for input in ["1048576 1", "1000 7000"] {
+            let output = run_guest(&elf, Engine::default(), input.as_bytes(), &[]);
+            assert_eq!(output.trace.terminal_state.payout, 4200, "{input}");
+        }
+        for input in ["16 10000000", "1048576 20", "20000000 1", "70000000 1", "900000000 1"] {
+            let output = run_guest(&elf, Engine::default(), input.as_bytes(), &[]);
+            assert_eq!(output.cpu.status, Status::Trapped(trap), "{input}");
+        }
     }
 }
 
@@ -148,7 +160,7 @@ fn libm_example_equals_its_native_build() {
 
 #[test]
 #[ignore = "needs riscv64-unknown-elf-gcc and picolibc"]
-fn runtime_supports_the_c_library() {
+fn version_1_runtime_supports_the_c_library() {
     const SOURCE: &str = r#"
         #include "gerdt.h"
         #include <assert.h>
@@ -192,14 +204,11 @@ fn runtime_supports_the_c_library() {
             exit(0);
         }"#;
     let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("model.c"), SOURCE).unwrap();
+    let source = directory.path().join("model.c");
+    std::fs::write(&source, SOURCE).unwrap();
     for storage in ["-DSTORAGE=", "-DSTORAGE=_Thread_local"] {
-        let mut compiler = Command::new(Path::new(GUESTS_DIRECTORY).join("sdk/gerdt-cc"));
-        compiler
-            .args([storage, "-fno-builtin", "model.c", "-o", "model.elf"])
-            .current_dir(&directory);
-        assert!(compiler.status().unwrap().success());
-        let elf = std::fs::read(directory.path().join("model.elf")).unwrap();
+        let arguments = ["--machine", "1", storage, "-fno-builtin", source.to_str().unwrap()];
+        let elf = compile_guest("gerdt-cc", &arguments);
         assert_eq!(run_guest(&elf, Engine::default(), b"", &[]).trace.terminal_state.payout, 115);
         let status = run_guest(&elf, Engine::default(), b"x", &[]).cpu.status;
         assert_eq!(status, Status::Trapped(Trap::ExitCode(134)));

@@ -6,6 +6,7 @@ mod extensions;
 mod games;
 mod generator;
 mod guests;
+mod stock_programs;
 mod support;
 mod translation;
 mod workloads;

@@ -7,7 +7,7 @@ use gerdt_vm::Machine;
 pub const FLOOD_ELF: &[u8] = include_bytes!("../../../../guests/elf/flood.elf");
 
 pub fn create_job(workload: Workload, stride: u64) -> JobDefinition {
-    let program = LoadedProgram::load(workload.kernel.get_elf(), Engine::default()).unwrap();
+    let program = LoadedProgram::load(workload.get_elf(), Engine::default()).unwrap();
     JobDefinition { program, config: workload.create_machine_config(), data: None, stride }
 }
 

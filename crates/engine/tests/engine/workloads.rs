@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gerdt_engine::workloads::{DEFAULT_RESULT_BYTES, Kernel, Workload};
-use gerdt_vm::layout::v1::MAX_RESULT_BYTES;
+use gerdt_vm::layout::{MAX_RESULT_BYTES, v1};
 use gerdt_vm::{Status, Trap, compute_result_root};
 
 use crate::support::run_workload;
@@ -11,7 +11,11 @@ use crate::support::run_workload;
 #[test]
 fn step_count_is_within_one_percent_of_the_request() {
     for kernel in Kernel::ALL {
-        for (steps, result_bytes) in [(30_000_000, 0), (10_000_000, DEFAULT_RESULT_BYTES)] {
+        for (steps, result_bytes) in [
+            (30_000_000, 0),
+            (10_000_000, DEFAULT_RESULT_BYTES),
+            (30_000_000, v1::MAX_RESULT_BYTES + 1),
+        ] {
             let output = run_workload(Workload { kernel, steps, seed: steps, result_bytes });
             let step_count = output.trace.terminal_state.step_count;
             assert!(
@@ -25,7 +29,9 @@ fn step_count_is_within_one_percent_of_the_request() {
 #[test]
 fn smallest_jobs_halt_with_the_requested_result() {
     for kernel in Kernel::ALL {
-        for (steps, result_bytes) in [(0, 0), (1, 1), (1000, 4097), (1, MAX_RESULT_BYTES)] {
+        for (steps, result_bytes) in
+            [(0, 0), (1, 1), (1000, 4097), (1, v1::MAX_RESULT_BYTES), (1, MAX_RESULT_BYTES)]
+        {
             let output = run_workload(Workload { kernel, steps, seed: 0, result_bytes });
             assert_eq!(output.trace.terminal_state.status, Status::Halted);
             assert_eq!(output.result.len() as u64, result_bytes);

@@ -75,7 +75,7 @@ impl JobOptions {
         // The reciprocal of a bounded Pareto variate of index 1 is uniform.
         let reciprocal_steps =
             rng.random_range((self.max_steps as f64).recip()..=(self.min_steps as f64).recip());
-        let kernel = Kernel::ALL[rng.random_range(0..Kernel::ALL.len())];
+        let kernel = Kernel::INTEGER[rng.random_range(0..Kernel::INTEGER.len())];
         let (steps, seed) = (reciprocal_steps.recip().round() as u64, rng.random::<u64>());
         // A log-uniform rank approximates Zipf's law.
         let beneficiary_rank = BENEFICIARY_COUNT.powf(rng.random()) as u32;

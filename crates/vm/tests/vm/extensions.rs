@@ -81,9 +81,7 @@ impl CaseProgram {
     fn run_on_machine(&self) -> Vec<u8> {
         let mut machine = self.create_machine();
         machine.run_until(u64::MAX);
-        assert!(
-            machine.get_cpu().registers[A4 as usize] == machine.get_cpu().registers[S0 as usize]
-        );
+        assert_eq!(machine.get_cpu().status, gerdt_vm::Status::Halted);
         let pages =
             (RAM_START / PAGE_BYTES..).flat_map(|index| machine.get_memory().get_page(index));
         pages.take(self.records.len() * CASE_BYTES).copied().collect()

@@ -50,7 +50,7 @@ pub struct FloodOptions {
     /// Steps of the attacked job
     #[arg(long, value_name = "N", default_value_t = 10_000_000_000, conflicts_with = "jobs")]
     pub steps: u64,
-    /// Kernel of the attacked job: stencil, montecarlo or scatter
+    /// Kernel of the attacked job: stencil, montecarlo, scatter or inundation
     #[arg(long, default_value_t, conflicts_with = "jobs")]
     pub kernel: Kernel,
     /// One-core executor processes to start, of which one defends

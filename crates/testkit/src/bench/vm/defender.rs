@@ -38,7 +38,7 @@ impl VmBench {
             seed: options.seed,
             ..Workload::default()
         };
-        let program = LoadedProgram::load(workload.kernel.get_elf(), options.engine)?;
+        let program = LoadedProgram::load(workload.get_elf(), options.engine)?;
         let execution = self.create_execution(&program, workload.create_machine_config())?;
         let (job, start_time) = (execution.get_job(), ThreadTime::now());
         let trace = execution.compute_trace(cancellation)?.trace;

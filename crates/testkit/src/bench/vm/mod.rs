@@ -34,7 +34,7 @@ pub struct VmOptions {
     /// Challengers of one job, each with a lie at its own step
     #[arg(long, default_value_t = 500)]
     pub sybils: u32,
-    /// The disputed job's kernel: stencil, montecarlo or scatter
+    /// The disputed job's kernel: stencil, montecarlo, scatter or inundation
     #[arg(long, default_value_t, value_name = "KERNEL")]
     pub dispute_kernel: Kernel,
     /// The disputed job's steps
@@ -110,7 +110,7 @@ impl VmBench {
         // Just enough steps to write to every page.
         let workload =
             Workload { kernel: Kernel::Scatter, steps: 2_000_000, ..Workload::default() };
-        let program = LoadedProgram::load(workload.kernel.get_elf(), self.options.engine)?;
+        let program = LoadedProgram::load(workload.get_elf(), self.options.engine)?;
         let measure_job = |_| {
             let start_time = ThreadTime::now();
             self.create_execution(&program, workload.create_machine_config())?

@@ -27,7 +27,8 @@ pub fn build_bundled_programs(directory: &Path) -> Result<Vec<ProgramPair>> {
     for source in files.map(|file| file.path()).filter(|path| has_extension(path, "c")) {
         let output = Path::new("elf").join(source.file_stem().unwrap_or_default());
         let mut compiler = Command::new("cc");
-        compiler.args(["-O2", "-Isdk", "sdk/native.c"]).arg(source).arg("-o").arg(output);
+        compiler.args(["-O2", "-ffp-contract=off", "-Isdk", "sdk/native.c"]);
+        compiler.arg(source).args(["-lm", "-o"]).arg(output);
         let status =
             compiler.current_dir(directory).status().context("cannot run the C compiler cc")?;
         ensure!(status.success(), "cc failed on {}: {status}", source.display());

@@ -1,0 +1,282 @@
+/* The files of a job. Opening any other fails the job: a program that carried on without its file could compute a
+ * different number than it does natively. */
+#include "runtime.h"
+
+#include <asm/stat.h>
+#include <asm/unistd.h>
+#include <linux/fcntl.h>
+#include <linux/fs.h>
+#include <linux/stat.h>
+
+#define MAX_DESCRIPTOR_COUNT 1024
+#define MAX_PAYOUT_BYTES 1024
+#define STANDARD_ERROR_BYTES (64u << 10)
+/* A ring buffer with the last bytes of standard error. */
+#define STANDARD_ERROR_RING ((uint8_t *)0x7e010000)
+
+/* The first three equal their descriptors. */
+enum file { STANDARD_INPUT, STANDARD_OUTPUT, STANDARD_ERROR, DATA, PAYOUT, NULL_DEVICE, ABSENT };
+
+/* Duplicated descriptors share one. */
+struct open_file {
+    enum file file;
+    int flags;
+    size_t offset, descriptor_count;
+};
+
+static struct open_file open_files[MAX_DESCRIPTOR_COUNT], *descriptors[MAX_DESCRIPTOR_COUNT];
+/* Zeros follow the text. */
+static char payout_text[MAX_PAYOUT_BYTES + 1];
+static uint64_t payout_length;
+static bool has_payout_file;
+
+/* Returns what follows `prefix` in `text`, or NULL. */
+static const char *strip_prefix(const char *text, const char *prefix) {
+    while (*prefix)
+        if (*text++ != *prefix++)
+            return NULL;
+    return text;
+}
+
+static void write_standard_error(const void *buffer, size_t byte_count) {
+    for (size_t index = 0; index < byte_count; index++)
+        STANDARD_ERROR_RING[GERDT_OUTPUT->standard_error_length++ % STANDARD_ERROR_BYTES] = ((const uint8_t *)buffer)[index];
+}
+
+static void print_text(const char *text) {
+    while (*text)
+        write_standard_error(text++, 1);
+}
+
+/* The working directory is the root. */
+static enum file resolve_path(const char *path) {
+    static const char *const names[] = {"dev/stdin", "dev/stdout", "dev/stderr", "data", "payout_minor_units", "dev/null"};
+    const char *name = path, *remainder;
+    while ((remainder = strip_prefix(name, "/")) || (remainder = strip_prefix(name, "./")))
+        name = remainder;
+    for (enum file file = 0; file < ABSENT; file++)
+        if ((remainder = strip_prefix(name, names[file])) && !*remainder)
+            return file;
+    /* Language runtimes probe these, and have defaults. */
+    if (strip_prefix(path, "/proc/") || strip_prefix(path, "/sys/") || strip_prefix(path, "/etc/localtime"))
+        return ABSENT;
+    print_text("gerdt: a job has no file named ");
+    print_text(path);
+    print_text("\n");
+    fail_job(UNKNOWN_FILE, 0);
+}
+
+static struct open_file *get_open_file(unsigned descriptor) {
+    return descriptor < MAX_DESCRIPTOR_COUNT ? descriptors[descriptor] : NULL;
+}
+
+static bool is_seekable(enum file file) { return file != STANDARD_ERROR && file != NULL_DEVICE; }
+
+struct content {
+    uint8_t *bytes;
+    size_t length;
+};
+
+static struct content get_content(enum file file) {
+    switch (file) {
+    case STANDARD_INPUT: return (struct content){(uint8_t *)GERDT_INPUT->bytes, GERDT_INPUT->input_length};
+    case STANDARD_OUTPUT: return (struct content){GERDT_OUTPUT->bytes, GERDT_OUTPUT->result_length};
+    case DATA: return (struct content){(uint8_t *)GERDT_DATA, GERDT_INPUT->data_length};
+    case PAYOUT: return (struct content){(uint8_t *)payout_text, payout_length};
+    default: return (struct content){NULL, 0};
+    }
+}
+
+/* Bytes past a file's end are always zero. */
+static void resize_file(enum file file, size_t length) {
+    struct content content = get_content(file);
+    if (file == STANDARD_INPUT || file == DATA)
+        fail_job(READ_ONLY_FILE, 0);
+    if (length < content.length)
+        zero_bytes(content.bytes + length, content.length - length);
+    if (file == STANDARD_OUTPUT) {
+        GERDT_OUTPUT->result_length = length;
+        /* The machine traps with the limit's name. */
+        if (length > GERDT_MAX_RESULT_BYTES)
+            exit_machine(0);
+    } else if (file == PAYOUT && (payout_length = length) > MAX_PAYOUT_BYTES) {
+        fail_job(PAYOUT_NOT_A_NUMBER, 0);
+    }
+}
+
+static long allocate_descriptor(struct open_file *open_file, unsigned descriptor) {
+    while (get_open_file(descriptor))
+        descriptor++;
+    if (descriptor >= MAX_DESCRIPTOR_COUNT)
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_openat);
+    descriptors[descriptor] = open_file;
+    open_file->descriptor_count++;
+    return descriptor;
+}
+
+static long create_open_file(enum file file, int flags) {
+    struct open_file *open_file = open_files;
+    while (open_file->descriptor_count && open_file < open_files + MAX_DESCRIPTOR_COUNT - 1)
+        open_file++;
+    open_file->file = file;
+    open_file->flags = flags;
+    open_file->offset = 0;
+    return allocate_descriptor(open_file, 0);
+}
+
+void open_standard_streams(void) {
+    for (enum file file = STANDARD_INPUT; file <= STANDARD_ERROR; file++)
+        create_open_file(file, file == STANDARD_INPUT ? O_RDONLY : O_WRONLY);
+}
+
+long open_file(const char *path, int flags) {
+    enum file file = resolve_path(path);
+    if (file <= STANDARD_ERROR)
+        return duplicate_descriptor(file, 0);
+    if (file == ABSENT || (file == PAYOUT && !has_payout_file && !(flags & O_CREAT)))
+        return -ENOENT;
+    if (file == DATA && GERDT_INPUT->data_length == 0)
+        fail_job(MISSING_DATA_FILE, 0);
+    if (flags & O_CREAT && flags & O_EXCL && (file != PAYOUT || has_payout_file))
+        return -EEXIST;
+    has_payout_file |= file == PAYOUT;
+    if (flags & O_TRUNC)
+        resize_file(file, 0);
+    return create_open_file(file, flags & (O_ACCMODE | O_APPEND));
+}
+
+long close_file(unsigned descriptor) {
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file)
+        return -EBADF;
+    open_file->descriptor_count--;
+    descriptors[descriptor] = NULL;
+    return 0;
+}
+
+long duplicate_descriptor(unsigned descriptor, unsigned first_candidate) {
+    struct open_file *open_file = get_open_file(descriptor);
+    return open_file ? allocate_descriptor(open_file, first_candidate) : -EBADF;
+}
+
+long replace_descriptor(unsigned descriptor, unsigned replaced_descriptor) {
+    if (descriptor == replaced_descriptor)
+        return -EINVAL;
+    if (get_open_file(descriptor))
+        close_file(replaced_descriptor);
+    return duplicate_descriptor(descriptor, replaced_descriptor);
+}
+
+long control_file(unsigned descriptor, int command, long argument) {
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file)
+        return -EBADF;
+    switch (command) {
+    case F_DUPFD:
+    case F_DUPFD_CLOEXEC: return allocate_descriptor(open_file, argument);
+    case F_GETFD:
+    case F_SETFD: return 0;
+    case F_GETFL: return open_file->flags;
+    case F_SETFL: open_file->flags = (open_file->flags & O_ACCMODE) | (argument & O_APPEND); return 0;
+    default: fail_job(UNSUPPORTED_ARGUMENTS, __NR_fcntl);
+    }
+}
+
+long seek_file(unsigned descriptor, long offset, int origin) {
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file)
+        return -EBADF;
+    if (!is_seekable(open_file->file))
+        return open_file->file == NULL_DEVICE ? 0 : -ESPIPE;
+    if (origin < SEEK_SET || origin > SEEK_END)
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_lseek);
+    offset += origin == SEEK_CUR ? open_file->offset : origin == SEEK_END ? get_content(open_file->file).length : 0;
+    return offset < 0 ? -EINVAL : (long)(open_file->offset = offset);
+}
+
+long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *offset) {
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file || (open_file->flags & O_ACCMODE) == O_WRONLY)
+        return -EBADF;
+    struct content content = get_content(open_file->file);
+    offset = offset ? offset : &open_file->offset;
+    size_t remaining_bytes = *offset < content.length ? content.length - *offset : 0;
+    byte_count = byte_count < remaining_bytes ? byte_count : remaining_bytes;
+    copy_bytes(buffer, content.bytes + *offset, byte_count);
+    *offset += byte_count;
+    return byte_count;
+}
+
+long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size_t *offset) {
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file || (open_file->flags & O_ACCMODE) == O_RDONLY)
+        return -EBADF;
+    if (open_file->file == STANDARD_ERROR)
+        write_standard_error(buffer, byte_count);
+    if (!is_seekable(open_file->file) || byte_count == 0)
+        return byte_count;
+    struct content content = get_content(open_file->file);
+    offset = offset ? offset : &open_file->offset;
+    size_t start = open_file->flags & O_APPEND ? content.length : *offset;
+    if ((long)(start | byte_count) < 0)
+        return -EINVAL;
+    *offset = start + byte_count;
+    resize_file(open_file->file, *offset > content.length ? *offset : content.length);
+    copy_bytes(content.bytes + start, buffer, byte_count);
+    return byte_count;
+}
+
+long truncate_file(unsigned descriptor, size_t length) {
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file)
+        return -EBADF;
+    if (!is_seekable(open_file->file) || (open_file->flags & O_ACCMODE) == O_RDONLY)
+        return -EINVAL;
+    resize_file(open_file->file, length);
+    return 0;
+}
+
+static long describe_file(enum file file, struct stat *status) {
+    zero_bytes(status, sizeof *status);
+    status->st_ino = file + 1;
+    status->st_mode = (is_seekable(file) ? S_IFREG : S_IFCHR) | 0666;
+    status->st_nlink = 1;
+    status->st_size = get_content(file).length;
+    status->st_blksize = PAGE_BYTES;
+    status->st_blocks = (status->st_size + 511) / 512;
+    return 0;
+}
+
+long describe_descriptor(unsigned descriptor, struct stat *status) {
+    struct open_file *open_file = get_open_file(descriptor);
+    return open_file ? describe_file(open_file->file, status) : -EBADF;
+}
+
+long describe_path(const char *path, struct stat *status) {
+    enum file file = resolve_path(path);
+    bool is_absent = file == ABSENT || (file == DATA && !GERDT_INPUT->data_length) || (file == PAYOUT && !has_payout_file);
+    return is_absent ? -ENOENT : describe_file(file, status);
+}
+
+const uint8_t *get_immutable_bytes(unsigned descriptor) {
+    struct open_file *open_file = get_open_file(descriptor);
+    bool is_immutable = open_file && (open_file->file == STANDARD_INPUT || open_file->file == DATA);
+    return is_immutable ? get_content(open_file->file).bytes : NULL;
+}
+
+void divert_standard_output(void) {
+    write_standard_error(GERDT_OUTPUT->bytes, GERDT_OUTPUT->result_length);
+    resize_file(STANDARD_OUTPUT, 0);
+    for (size_t index = 0; index < MAX_DESCRIPTOR_COUNT; index++)
+        if (open_files[index].file == STANDARD_OUTPUT)
+            open_files[index].file = STANDARD_ERROR;
+    GERDT_OUTPUT->is_standard_output_diverted = true;
+}
+
+void apply_payout_file(void) {
+    for (size_t index = 0; index < payout_length; index++)
+        if (!payout_text[index])
+            fail_job(PAYOUT_NOT_A_NUMBER, 0);
+    if (has_payout_file)
+        GERDT_OUTPUT->payout = parse_payout(payout_text);
+}

@@ -1,0 +1,67 @@
+/* The runtime of machine version 2: it starts a static Linux program and handles its system calls.
+ *
+ * It runs inside the guest, so one system call is many ordinary steps, each with a small witness. The loader copies it
+ * into every program image, so any change to the compiled bytes is a new machine version. */
+#ifndef RUNTIME_H
+#define RUNTIME_H
+
+#include <linux/errno.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#include "../sdk/gerdt_machine.h"
+
+#define PAGE_BYTES 4096ul
+#define STACK_BYTES (16ul << 20)
+#define PROCESS_ID 1
+
+/* crates/vm/src/runtime.rs describes each reason. */
+enum failure_reason {
+    UNSUPPORTED_SYSTEM_CALL,
+    UNSUPPORTED_ARGUMENTS,
+    UNKNOWN_FILE,
+    MISSING_DATA_FILE,
+    READ_ONLY_FILE,
+    OUT_OF_MEMORY,
+    SIGNAL,
+    PAYOUT_NOT_A_NUMBER,
+    PAYOUT_ROUNDED,
+};
+
+/* system_calls.c */
+_Noreturn void fail_job(enum failure_reason reason, uint32_t detail);
+_Noreturn void exit_machine(long exit_code);
+void fill_random(uint8_t *buffer, size_t byte_count);
+
+/* memory.c */
+void copy_bytes(void *destination, const void *source, size_t byte_count);
+void zero_bytes(void *destination, size_t byte_count);
+void initialize_heap(uintptr_t image_end);
+long set_break(uintptr_t address);
+long map_memory(size_t byte_count, int protection, int flags, int descriptor, size_t offset);
+long unmap_memory(uintptr_t address, size_t byte_count);
+
+/* files.c */
+struct stat;
+void open_standard_streams(void);
+long open_file(const char *path, int flags);
+long close_file(unsigned descriptor);
+long duplicate_descriptor(unsigned descriptor, unsigned first_candidate);
+long replace_descriptor(unsigned descriptor, unsigned replaced_descriptor);
+long control_file(unsigned descriptor, int command, long argument);
+long seek_file(unsigned descriptor, long offset, int origin);
+/* These use and advance the file's own offset if `offset` is NULL. */
+long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *offset);
+long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size_t *offset);
+long truncate_file(unsigned descriptor, size_t length);
+long describe_descriptor(unsigned descriptor, struct stat *status);
+long describe_path(const char *path, struct stat *status);
+const uint8_t *get_immutable_bytes(unsigned descriptor);
+void divert_standard_output(void);
+void apply_payout_file(void);
+
+/* payout.c */
+int64_t parse_payout(const char *text);
+
+#endif

@@ -1,0 +1,194 @@
+/* Linux system calls for one thread, with a constant clock and a fixed random sequence. */
+#include "runtime.h"
+
+#include <asm/stat.h>
+#include <asm/unistd.h>
+#include <linux/fcntl.h>
+#include <linux/futex.h>
+#include <linux/mman.h>
+#include <linux/poll.h>
+#include <linux/resource.h>
+#include <linux/sysinfo.h>
+#include <linux/times.h>
+#include <linux/uio.h>
+#include <linux/utsname.h>
+
+/* Newer than the headers of Debian 12. */
+#define NR_RISCV_HWPROBE 258
+/* The kernel's structures for signals. */
+#define SIGNAL_ACTION_BYTES 24
+#define SIGNAL_SET_BYTES 8
+#define SIGNAL_STACK_BYTES 24
+#define TIME_BYTES 16
+
+/* An ecall inside the runtime ends the job: as an exit for __NR_exit, otherwise as a failure. */
+static _Noreturn void call_machine(long number, long value) {
+    register long a0 __asm__("a0") = value, a7 __asm__("a7") = number;
+    __asm__ volatile("ecall" : : "r"(a0), "r"(a7) : "memory");
+    __builtin_unreachable();
+}
+
+void exit_machine(long exit_code) { call_machine(__NR_exit, exit_code); }
+
+void fail_job(enum failure_reason reason, uint32_t detail) { call_machine(0, (long)reason << 32 | detail); }
+
+/* The top bytes of SplitMix64, from the same seed in every job. */
+void fill_random(uint8_t *buffer, size_t byte_count) {
+    static uint64_t state;
+    while (byte_count--) {
+        uint64_t bits = state += 0x9e3779b97f4a7c15;
+        bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
+        *buffer++ = (bits ^ bits >> 27) * 0x94d049bb133111eb >> 56;
+    }
+}
+
+/* Returns success with `byte_count` zeros in the optional `output`. */
+static long return_zeros(long output, size_t byte_count) {
+    if (output)
+        zero_bytes((void *)output, byte_count);
+    return 0;
+}
+
+static long transfer_vectors(bool is_write, unsigned descriptor, const struct iovec *vectors, size_t vector_count) {
+    long total_bytes = 0;
+    for (; vector_count--; vectors++) {
+        long byte_count = is_write ? write_file(descriptor, vectors->iov_base, vectors->iov_len, NULL)
+                                   : read_file(descriptor, vectors->iov_base, vectors->iov_len, NULL);
+        if (byte_count < 0)
+            return byte_count;
+        total_bytes += byte_count;
+    }
+    return total_bytes;
+}
+
+/* Every file is always ready. */
+static long poll_files(struct pollfd *requests, size_t request_count) {
+    long ready_count = 0;
+    for (; request_count--; requests++) {
+        bool is_open = control_file(requests->fd, F_GETFD, 0) == 0;
+        requests->revents = requests->fd < 0 ? 0 : is_open ? requests->events & (POLLIN | POLLOUT) : POLLNVAL;
+        ready_count += requests->revents != 0;
+    }
+    return ready_count;
+}
+
+static long get_resource_limit(int resource, struct rlimit *limit) {
+    if (limit)
+        limit->rlim_cur = limit->rlim_max = resource == RLIMIT_STACK ? STACK_BYTES : resource == RLIMIT_NOFILE ? 1024 : RLIM_INFINITY;
+    return 0;
+}
+
+/* glibc's qsort() is only stable for arrays below a quarter of the host's memory, so this is not `memory_bytes`. */
+static long describe_system(struct sysinfo *system) {
+    zero_bytes(system, sizeof *system);
+    system->totalram = system->freeram = 16ul << 30;
+    system->procs = system->mem_unit = 1;
+    return 0;
+}
+
+static long describe_kernel(struct new_utsname *kernel) {
+    zero_bytes(kernel, sizeof *kernel);
+    copy_bytes(kernel->sysname, "Linux", 5);
+    copy_bytes(kernel->nodename, "gerdt", 5);
+    copy_bytes(kernel->release, "6.1.0", 5);
+    copy_bytes(kernel->machine, "riscv64", 7);
+    return 0;
+}
+
+long handle_system_call(long number, const long *arguments) {
+    long first = arguments[0], second = arguments[1], third = arguments[2];
+    size_t offset = arguments[3];
+    struct stat status;
+    switch (number) {
+    case __NR_exit:
+    case __NR_exit_group:
+        if ((int)first == 0)
+            apply_payout_file();
+        exit_machine((int)first);
+
+    case __NR_openat: return open_file((const char *)second, third);
+    case __NR_close: return close_file(first);
+    case __NR_dup: return duplicate_descriptor(first, 0);
+    case __NR_dup3: return replace_descriptor(first, second);
+    case __NR_fcntl: return control_file(first, second, third);
+    case __NR_lseek: return seek_file(first, second, third);
+    case __NR_read: return read_file(first, (void *)second, third, NULL);
+    case __NR_write: return write_file(first, (const void *)second, third, NULL);
+    case __NR_pread64: return read_file(first, (void *)second, third, &offset);
+    case __NR_pwrite64: return write_file(first, (const void *)second, third, &offset);
+    case __NR_readv:
+    case __NR_writev: return transfer_vectors(number == __NR_writev, first, (const struct iovec *)second, third);
+    case __NR_ftruncate: return truncate_file(first, second);
+    case __NR_fstat: return describe_descriptor(first, (struct stat *)second);
+    case __NR_newfstatat:
+        return *(const char *)second ? describe_path((const char *)second, (struct stat *)third)
+                                     : describe_descriptor(first, (struct stat *)third);
+    case __NR_faccessat: return describe_path((const char *)second, &status);
+    case __NR_readlinkat: return describe_path((const char *)second, &status) ?: -EINVAL;
+    case __NR_ppoll: return poll_files((struct pollfd *)first, second);
+    case __NR_getcwd: return second < 2 ? -ERANGE : (copy_bytes((void *)first, "/", 2), 2);
+    case __NR_ioctl: return -ENOTTY;
+    case GERDT_DIVERT_STANDARD_OUTPUT: divert_standard_output(); return 0;
+
+    case __NR_brk: return set_break(first);
+    case __NR_mmap: return map_memory(second, third, arguments[3], arguments[4], arguments[5]);
+    case __NR_munmap: return unmap_memory(first, second);
+    /* realloc() then allocates and copies. */
+    case __NR_mremap: return -ENOMEM;
+    case __NR_madvise:
+        if (third == MADV_DONTNEED && (uintptr_t)first < GERDT_INPUT->ram_end)
+            zero_bytes((void *)first, (second + PAGE_BYTES - 1) & -PAGE_BYTES);
+        return 0;
+
+    case __NR_clock_gettime:
+    case __NR_clock_getres: return return_zeros(second, TIME_BYTES);
+    case __NR_gettimeofday: return return_zeros(first, TIME_BYTES) | return_zeros(second, 2 * sizeof(int));
+    case __NR_times: return return_zeros(first, sizeof(struct tms));
+    case __NR_getrusage: return return_zeros(second, sizeof(struct rusage));
+    case __NR_getrandom: fill_random((uint8_t *)first, second); return second;
+    case __NR_getrlimit: return get_resource_limit(first, (struct rlimit *)second);
+    case __NR_prlimit64: return get_resource_limit(second, (struct rlimit *)arguments[3]);
+    case __NR_sysinfo: return describe_system((struct sysinfo *)first);
+    case __NR_uname: return describe_kernel((struct new_utsname *)first);
+    case __NR_sched_getaffinity: return second < 8 ? -EINVAL : (*(uint64_t *)third = 1, 8);
+    case __NR_getpid:
+    case __NR_gettid:
+    case __NR_set_tid_address: return PROCESS_ID;
+
+    /* Handlers are accepted and never run, because every signal fails the job. */
+    case __NR_rt_sigaction: return return_zeros(third, SIGNAL_ACTION_BYTES);
+    case __NR_rt_sigprocmask: return return_zeros(third, SIGNAL_SET_BYTES);
+    case __NR_sigaltstack: return return_zeros(second, SIGNAL_STACK_BYTES);
+    case __NR_kill:
+    case __NR_tkill: fail_job(SIGNAL, second);
+    case __NR_tgkill: fail_job(SIGNAL, third);
+    /* Nothing could end a wait. */
+    case __NR_futex:
+        if ((second & FUTEX_CMD_MASK) != FUTEX_WAKE)
+            fail_job(UNSUPPORTED_ARGUMENTS, number);
+        return 0;
+
+    case __NR_mprotect:
+    case __NR_fsync:
+    case __NR_fdatasync:
+    case __NR_fadvise64:
+    case __NR_nanosleep:
+    case __NR_clock_nanosleep:
+    case __NR_sched_yield:
+    case __NR_set_robust_list:
+    case __NR_getppid:
+    case __NR_getuid:
+    case __NR_geteuid:
+    case __NR_getgid:
+    case __NR_getegid: return 0;
+
+    /* Libraries probe for these, and fall back on the calls above. */
+    case __NR_statx:
+    case __NR_faccessat2:
+    case __NR_rseq:
+    case __NR_clone3:
+    case NR_RISCV_HWPROBE: return -ENOSYS;
+
+    default: fail_job(UNSUPPORTED_SYSTEM_CALL, number);
+    }
+}
