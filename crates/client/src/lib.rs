@@ -35,7 +35,9 @@ pub use evidence::{
     BatchEvidence, EvidenceError, EvidenceSummary, ModelMismatch, ModelSummary, RunSummary,
     read_bundle, verify_evidence,
 };
-pub use payment::{DecisionSummary, Payment, PaymentExport, PaymentState, RecordedRun};
+pub use payment::{
+    DecisionSummary, Payment, PaymentExport, PaymentRecords, PaymentState, RecordedRun,
+};
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};
 pub use start_state::OfferHistory;

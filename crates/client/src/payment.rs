@@ -4,8 +4,7 @@ mod decisions;
 mod states;
 
 pub use decisions::DecisionSummary;
-pub(crate) use states::PaymentRecords;
-pub use states::{Payment, PaymentState};
+pub use states::{Payment, PaymentRecords, PaymentState};
 
 use crate::{BatchError, Client, ClientError, Signer, decode_rows, poller::BlockPoller};
 use gerdt_types::{

@@ -101,6 +101,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;
         ledger.continue_run_checks()?;
+        ledger.record_block_time(header);
         if let Some(version) = block.find_activated_version() {
             ledger.activate_protocol(version)?;
         }

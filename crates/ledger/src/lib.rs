@@ -17,6 +17,7 @@ mod abort;
 mod accounts;
 mod audit;
 mod batches;
+mod block_times;
 mod claims;
 mod cost;
 mod data_files;

@@ -73,6 +73,10 @@ impl<'a> Overlay<'a> {
         })
     }
 
+    pub fn has_writes(&self, table_id: u8) -> bool {
+        self.tables.get(usize::from(table_id)).is_some_and(|table| !table.is_empty())
+    }
+
     pub fn into_changes(self) -> Changes {
         let mut changes = Vec::with_capacity(self.tables.iter().map(BTreeMap::len).sum());
         let writes = self.tables.iter().flatten();

@@ -24,7 +24,7 @@ wire_types! {
         /// The proposer's index in the epoch's validator set.
         pub proposer: ValidatorIndex,
         /// Unix time, for display: within 60 s of the median of the validators' clocks. It decreases
-        /// only after more than f of those were ahead. The ledger never reads it.
+        /// only after more than f of those were ahead. No rule depends on it.
         pub timestamp_ms: u64,
         /// The state after an earlier block, which keeps execution off the voting path.
         pub state: StateCommitment,

@@ -44,8 +44,33 @@ impl Browser {
         let session =
             post_command(&base_url, json!({ "capabilities": { "alwaysMatch": options } })).await;
         browser.session_url = format!("{base_url}/{}", session["sessionId"].as_str().unwrap());
-        post_command(&format!("{}/url", browser.session_url), json!({ "url": url })).await;
+        browser.load_url(url).await;
         browser
+    }
+
+    pub async fn load_url(&self, url: &str) {
+        post_command(&format!("{}/url", self.session_url), json!({ "url": url })).await;
+    }
+
+    /// Emulates a phone whose screen is `width_px` wide.
+    pub async fn set_screen_width(&self, width_px: u32) {
+        let params =
+            json!({ "width": width_px, "height": 800, "deviceScaleFactor": 1, "mobile": true });
+        let body = json!({ "cmd": "Emulation.setDeviceMetricsOverride", "params": params });
+        post_command(&format!("{}/goog/cdp/execute", self.session_url), body).await;
+    }
+
+    pub async fn get_text(&self, selector: &str) -> String {
+        let text = self.run_script(selector, "return element?.textContent").await;
+        text.as_str().unwrap_or_default().to_owned()
+    }
+
+    /// Clicks the first match of `selector`, once there is one.
+    pub async fn click_element(&self, selector: &str) {
+        wait_until(&format!("{selector} exists"), async || {
+            self.run_script(selector, "element?.click(); return element !== null").await == true
+        })
+        .await;
     }
 
     /// Runs `script` with `element` bound to the first match of `selector`.
@@ -57,8 +82,7 @@ impl Browser {
 
     pub async fn wait_for_text(&self, selector: &str, expected: &str) {
         wait_until(&format!("{selector} contains {expected:?}"), async || {
-            let text = self.run_script(selector, "return element?.textContent").await;
-            text.as_str().is_some_and(|text| text.contains(expected))
+            self.get_text(selector).await.contains(expected)
         })
         .await;
     }

@@ -57,7 +57,7 @@ impl Payment {
 }
 
 /// The rows that, with its jobs, decide a batch's payments.
-pub(crate) struct PaymentRecords {
+pub struct PaymentRecords {
     version_3_runs: Vec<PaymentRun>,
     checked_runs: Vec<PaymentRun>,
     duplicates: HashMap<(JobId, Height), String>,
@@ -66,7 +66,7 @@ pub(crate) struct PaymentRecords {
 
 impl PaymentRecords {
     /// The runs must be read before all other rows. Every later state agrees on what they pay.
-    pub fn new(
+    pub(crate) fn new(
         version_3_runs: Vec<TableRow<Version3PaymentRuns>>,
         checked_runs: Vec<TableRow<PaymentRuns>>,
         duplicates: Vec<TableRow<DuplicatePayments>>,
@@ -79,7 +79,7 @@ impl PaymentRecords {
     }
 
     /// Returns the payment of each of `jobs`. A duplicate that no run has examined is `Payable`.
-    pub fn derive_payments(
+    pub(crate) fn derive_payments(
         &self,
         chain_id: ChainId,
         batch: BatchNumber,
@@ -102,8 +102,14 @@ impl PaymentRecords {
         payments.collect()
     }
 
+    /// Returns whether `job` is payable unless [`Client::find_paying_batches`] finds it.
+    pub fn needs_lookup(&self, id: JobId, job: &Job) -> bool {
+        self.derive_state(id, job).0 == PaymentState::Payable
+            && !self.controls.get(&id).is_some_and(|row| row.decision.allows_duplicate())
+    }
+
     /// Also returns the name of an exported job's run, or of the batch that has paid a duplicate.
-    fn derive_state(&self, id: JobId, job: &Job) -> (PaymentState, Option<&String>) {
+    pub fn derive_state(&self, id: JobId, job: &Job) -> (PaymentState, Option<&String>) {
         let height = match job.get_payable_height(self.controls.get(&id).copied()) {
             Ok(height) => height,
             Err(PaymentExclusion::Unsettled) => return (PaymentState::Unsettled, None),
@@ -134,11 +140,9 @@ impl Client {
         let records = self.fetch_payment_records(batch).await?;
         let jobs = self.fetch_jobs(batch).await?.value;
         let mut payments = records.derive_payments(self.get_chain_id(), batch, &jobs);
-        let candidates = (0..).zip(&jobs).filter_map(|(index, (spec, _))| {
+        let candidates = (0..).zip(&jobs).filter_map(|(index, (spec, job))| {
             let id = JobId { batch, index };
-            let is_candidate = payments[index as usize].state == PaymentState::Payable
-                && !records.controls.get(&id).is_some_and(|row| row.decision.allows_duplicate());
-            is_candidate.then_some((id, spec))
+            records.needs_lookup(id, job).then_some((id, spec))
         });
         let owner = self.fetch_batch(batch).await?.owner;
         for (id, batch_name) in self.find_paying_batches(owner, candidates.collect()).await? {
@@ -148,7 +152,8 @@ impl Client {
         Ok(payments)
     }
 
-    async fn fetch_payment_records(
+    /// Returns the runs and decisions of a batch. Read its jobs afterwards.
+    pub async fn fetch_payment_records(
         &self,
         batch: BatchNumber,
     ) -> Result<PaymentRecords, ClientError> {
@@ -170,7 +175,7 @@ impl Client {
     }
 
     /// Returns those of `jobs` that another batch of `owner` has paid, with the name of that batch.
-    pub(super) async fn find_paying_batches(
+    pub async fn find_paying_batches(
         &self,
         owner: AccountId,
         jobs: Vec<(JobId, &JobSpec)>,

@@ -111,6 +111,8 @@ define_tables! {
     PaidJobs = 45: (AccountId, JobFingerprint) => JobId;
     /// By job and payable height, what a run has excluded, with the name of the batch that paid it.
     DuplicatePayments = 46: (JobId, Height) => String;
+    /// The `timestamp_ms` of each block that created a batch or settled a job, since version 4.
+    BlockTimes = 47: Height => u64;
 }
 
 define_tables! {

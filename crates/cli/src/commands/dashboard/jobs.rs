@@ -1,6 +1,7 @@
 //! One page of a batch's jobs.
 
-use super::snapshot::BatchSnapshot;
+use super::snapshot::{BatchSnapshot, DisplayStatus, JobView};
+use gerdt_client::PaymentState;
 use gerdt_types::{Amount, Job, JobStatus};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -13,28 +14,33 @@ enum JobFilter {
     All,
     Unsettled,
     Fraud,
-    Unverified,
     #[serde(untagged)]
-    Status(JobStatus),
+    Status(DisplayStatus),
 }
 
+/// The fields of the page's route.
 #[derive(Deserialize)]
 pub struct JobQuery {
     filter: JobFilter,
+    payment: Option<PaymentState>,
+    run: Option<String>,
     /// A part of the job id or beneficiary, in any letter case.
     search: String,
+    #[serde(rename = "page")]
     page_index: usize,
 }
 
 #[derive(Serialize)]
-struct JobRow {
+pub struct JobRow {
     index: u32,
     job_id: String,
     beneficiary: String,
-    status: JobStatus,
+    status: DisplayStatus,
     limit: Amount,
     payout: Option<Amount>,
     description: String,
+    payment: PaymentState,
+    payment_source: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -45,43 +51,68 @@ pub struct JobPage {
     rows: Vec<JobRow>,
 }
 
-impl JobFilter {
-    fn matches_job(self, job: &Job) -> bool {
-        match self {
-            Self::All => true,
-            Self::Unsettled => job.settlement.is_none(),
-            Self::Fraud => job.eliminated_claim_count > 0,
-            Self::Unverified => job.settlement.as_ref().is_some_and(|row| !row.is_verified),
-            Self::Status(status) => job.status == status,
+/// How well a name matches a search, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum MatchRank {
+    Exact,
+    OtherCase,
+    Partial,
+}
+
+impl JobRow {
+    pub fn new(view: &JobView, snapshot: &BatchSnapshot) -> Self {
+        Self {
+            index: view.index,
+            job_id: view.spec.name.clone(),
+            beneficiary: view.spec.beneficiary.clone(),
+            status: view.get_status(),
+            limit: view.spec.limit,
+            payout: view.job.settlement.as_ref().map(|settlement| settlement.payout),
+            description: describe_job(view.job, snapshot),
+            payment: view.payment,
+            payment_source: view.payment_source.cloned(),
         }
     }
 }
 
 impl JobQuery {
-    /// Lists disputed jobs first, then the other unsettled ones, each by descending limit.
+    /// Lists exact matches first. Then come disputed jobs and the other unsettled ones, each by
+    /// descending limit.
     pub fn select_page(&self, snapshot: &BatchSnapshot) -> JobPage {
-        let search = self.search.trim().to_lowercase();
-        let matches_text = |text: &str| search.is_empty() || text.to_lowercase().contains(&search);
-        let mut jobs = Vec::from_iter(snapshot.iter_jobs().filter(|(_, spec, job)| {
-            self.filter.matches_job(job)
-                && (matches_text(&spec.name) || matches_text(&spec.beneficiary))
-        }));
-        jobs.sort_by_cached_key(|(_, spec, job)| {
-            (job.settlement.is_some(), job.status != JobStatus::Disputed, Reverse(spec.limit))
-        });
+        let (search, lowercase_search) = (self.search.trim(), self.search.trim().to_lowercase());
+        let rank_name = |name: &str| match name.to_lowercase() {
+            _ if name == search => Some(MatchRank::Exact),
+            name if name == lowercase_search => Some(MatchRank::OtherCase),
+            name => name.contains(&lowercase_search).then_some(MatchRank::Partial),
+        };
+        let matches =
+            snapshot.iter_jobs().filter(|view| self.matches_job(view)).filter_map(|view| {
+                let JobView { spec, job, .. } = view;
+                let name_rank = rank_name(&spec.name);
+                let rank = name_rank.into_iter().chain(rank_name(&spec.beneficiary)).min()?;
+                let is_beneficiary_match = rank != MatchRank::Partial && name_rank != Some(rank);
+                let urgency = (job.has_ended(), job.status != JobStatus::Disputed);
+                Some(((rank, is_beneficiary_match, urgency, Reverse(spec.limit)), view))
+            });
+        let mut jobs = Vec::from_iter(matches);
+        jobs.sort_by_key(|(order, _)| *order);
         let page_count = jobs.len().div_ceil(PAGE_SIZE).max(1);
         let page_index = self.page_index.min(page_count - 1);
         let page = jobs.iter().skip(page_index * PAGE_SIZE).take(PAGE_SIZE);
-        let rows = page.map(|&(index, spec, job)| JobRow {
-            index,
-            job_id: spec.name.clone(),
-            beneficiary: spec.beneficiary.clone(),
-            status: job.status,
-            limit: spec.limit,
-            payout: job.settlement.as_ref().map(|settlement| settlement.payout),
-            description: describe_job(job, snapshot),
-        });
-        JobPage { match_count: jobs.len(), page_index, page_count, rows: rows.collect() }
+        let rows = page.map(|(_, view)| JobRow::new(view, snapshot)).collect();
+        JobPage { match_count: jobs.len(), page_index, page_count, rows }
+    }
+
+    fn matches_job(&self, view: &JobView) -> bool {
+        let run_id = view.payment_source.filter(|_| view.payment == PaymentState::Exported);
+        self.payment.is_none_or(|state| state == view.payment)
+            && (self.run.is_none() || self.run.as_ref() == run_id)
+            && match self.filter {
+                JobFilter::All => true,
+                JobFilter::Unsettled => !view.job.has_ended(),
+                JobFilter::Fraud => view.job.eliminated_claim_count > 0,
+                JobFilter::Status(status) => view.get_status() == status,
+            }
     }
 }
 
@@ -89,7 +120,7 @@ impl JobQuery {
 fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
     let (height, has_verifier) = (snapshot.height, !snapshot.batch.spec.verifiers.is_empty());
     if let Some(settlement) = &job.settlement {
-        let verification = if settlement.is_verified { "verified" } else { "unverified" };
+        let verification = if settlement.is_verified { "verified" } else { "nobody checked it" };
         return match (settlement.describe_failure(), job.eliminated_claim_count) {
             (Some(failure), _) => format!("{verification}; {failure}"),
             (_, 0) => verification.to_owned(),
@@ -97,6 +128,7 @@ fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
         };
     }
     match (job.status, job.lease, job.window_deadline_height) {
+        (JobStatus::Aborted, ..) => "aborted by its owner".to_owned(),
         (JobStatus::Queued, ..) => "awaits an executor".to_owned(),
         (JobStatus::Leased, Some(lease), _) => {
             format!("lease ends in {} blocks", lease.deadline_height.saturating_sub(height))

@@ -3,9 +3,11 @@
 //! This process checks the proofs, aggregates and paginates. The browser receives totals and one
 //! page of jobs, so its work does not grow with the batch.
 
+mod dispute;
 mod jobs;
 mod network;
 mod overview;
+mod projection;
 mod routes;
 mod snapshot;
 

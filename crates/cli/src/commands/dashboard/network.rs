@@ -1,6 +1,5 @@
 //! The quorum, the validators' health and the measured block rate.
 
-use super::overview::PROJECTION_WINDOW;
 use gerdt_client::{Client, ValidatorHealth};
 use gerdt_types::Height;
 use serde::Serialize;
@@ -11,6 +10,8 @@ use std::{
 use tokio::sync::watch;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// The period over which the block rate is measured.
+const SAMPLE_PERIOD: Duration = Duration::from_mins(1);
 /// Over fewer blocks, the interval of the genesis is the better estimate.
 const MIN_SAMPLE_BLOCKS: Height = 20;
 
@@ -19,8 +20,11 @@ pub struct NetworkView {
     chain_name: String,
     height: Height,
     pub has_quorum: bool,
+    /// Without a quorum, the age of the latest final block. Otherwise zero.
+    pub outage_s: f64,
+    pub has_stalled_lane: bool,
     quorum_count: usize,
-    pub block_interval_s: f64,
+    block_interval_s: f64,
     validators: Vec<ValidatorHealth>,
 }
 
@@ -39,7 +43,7 @@ pub async fn start_polling(client: Client) -> watch::Receiver<NetworkView> {
 
 async fn fetch_view(client: &Client, samples: &mut VecDeque<(Instant, Height)>) -> NetworkView {
     let status = client.fetch_status().await;
-    samples.retain(|(time, _)| time.elapsed() < PROJECTION_WINDOW);
+    samples.retain(|(time, _)| time.elapsed() < SAMPLE_PERIOD);
     samples.extend(status.iter().map(|status| (Instant::now(), status.height)));
     let genesis = client.get_genesis();
     let block_interval_s = match samples.front().zip(samples.back()) {
@@ -53,7 +57,9 @@ async fn fetch_view(client: &Client, samples: &mut VecDeque<(Instant, Height)>) 
     NetworkView {
         chain_name: genesis.chain_name.clone(),
         height: client.get_height(),
-        has_quorum: status.is_ok_and(|status| status.has_quorum),
+        has_quorum: status.as_ref().is_ok_and(|status| status.has_quorum),
+        outage_s: status.iter().find(|row| !row.has_quorum).map_or(0.0, |row| row.block_age_s),
+        has_stalled_lane: status.is_ok_and(|status| !status.stalled_lanes.is_empty()),
         quorum_count: client.get_validators().get_quorum_count(),
         block_interval_s,
         validators: client.probe_validators().await,

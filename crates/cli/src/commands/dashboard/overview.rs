@@ -1,167 +1,130 @@
-//! A batch's totals and its projected finish. Times are Unix seconds, estimated from heights.
+//! A batch's totals, and what keeps it from finishing.
 
-use super::snapshot::BatchSnapshot;
-use gerdt_types::{Amount, Height, JobStatus};
+use super::{
+    network::NetworkView,
+    projection::{Progress, Projection},
+    snapshot::{BatchSnapshot, DisplayStatus},
+};
+use gerdt_client::PaymentState;
+use gerdt_types::{Amount, JobStatus, Role};
 use jiff::civil::Time;
 use serde::Serialize;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-/// The period whose settlement rate is extrapolated, as in the alert `GerdtCutoffAtRisk`.
-pub const PROJECTION_WINDOW: Duration = Duration::from_mins(30);
-/// A batch of 20-minute jobs settles none for this long, so until then that is no sign of a fault.
-const FIRST_SETTLEMENT_S: f64 = 90.0 * 60.0;
-const DAY_S: f64 = 86_400.0;
-const CHART_SEGMENT_COUNT: u64 = 120;
-
-/// Converts heights to times.
-#[derive(Clone, Copy)]
-pub struct ChainClock {
-    pub now_s: f64,
-    pub height: Height,
-    pub block_interval_s: f64,
-    pub has_quorum: bool,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Total {
+    pub count: usize,
+    pub value: Amount,
 }
 
 #[derive(Default, Serialize)]
-struct StatusTotal {
-    count: usize,
-    /// Payouts of settled jobs, limits of the others.
-    value: Amount,
-}
-
-#[derive(Serialize)]
 pub struct Overview {
+    /// How long ago the ledger was known to be in this state.
+    age_s: f64,
     job_count: u32,
-    added_count: u32,
-    totals: BTreeMap<JobStatus, StatusTotal>,
+    settled_count: usize,
+    /// Jobs that are neither settled nor aborted, submitted or not.
+    unsettled_count: usize,
     fraud_count: usize,
-    unverified_count: usize,
+    totals: BTreeMap<DisplayStatus, Total>,
+    payments: BTreeMap<PaymentState, Total>,
+    runs: BTreeMap<String, Total>,
+    blockers: Vec<String>,
     projection: Projection,
 }
 
-#[derive(Debug, PartialEq, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Verdict {
-    Settled,
-    OnTime,
-    AtRisk,
-    Missed,
-    Unknown,
-}
-
-#[derive(Serialize)]
-struct Projection {
-    verdict: Verdict,
-    finish_s: Option<f64>,
-    cutoff_s: f64,
-    /// Times with the number of jobs settled by then.
-    history: Vec<(f64, usize)>,
-}
-
-impl ChainClock {
-    fn estimate_time(&self, height: Height) -> f64 {
-        self.now_s - (self.height as f64 - height as f64) * self.block_interval_s
+impl Total {
+    pub fn add_job(&mut self, value: Amount) {
+        self.count += 1;
+        self.value += value;
     }
 }
 
 impl Overview {
-    pub fn new(snapshot: &BatchSnapshot, clock: ChainClock, cutoff: Time) -> Self {
-        let mut totals = BTreeMap::<_, StatusTotal>::new();
-        let (mut fraud_count, mut unverified_count, mut heights) = (0, 0, Vec::new());
-        for (_, spec, job) in snapshot.iter_jobs() {
-            let (total, settlement) =
-                (totals.entry(job.status).or_default(), job.settlement.as_ref());
-            total.count += 1;
-            total.value += settlement.map_or(spec.limit, |settlement| settlement.payout);
-            fraud_count += usize::from(job.eliminated_claim_count > 0);
-            unverified_count += usize::from(settlement.is_some_and(|row| !row.is_verified));
-            heights.extend(settlement.map(|settlement| settlement.height));
-        }
-        heights.sort_unstable();
-        let batch = &snapshot.batch;
-        let (job_count, added_count) = (batch.spec.job_count, batch.added_count);
-        let projection =
-            Projection::new(batch.created_height, job_count as usize, &heights, clock, cutoff);
-        Self { job_count, added_count, totals, fraud_count, unverified_count, projection }
-    }
-}
-
-impl Projection {
-    /// `settled_heights` is sorted and lies between `created_height` and `clock.height`.
-    fn new(
-        created_height: Height,
-        job_count: usize,
-        settled_heights: &[Height],
-        clock: ChainClock,
-        cutoff: Time,
-    ) -> Self {
-        let count_settled = |height| settled_heights.partition_point(|&settled| settled <= height);
-        let created_s = clock.estimate_time(created_height);
-        let cutoff_offset_s = cutoff.duration_since(Time::midnight()).as_secs_f64();
-        let cutoff_s = ((created_s - cutoff_offset_s) / DAY_S).ceil() * DAY_S + cutoff_offset_s;
-
-        let window_blocks = (PROJECTION_WINDOW.as_secs_f64() / clock.block_interval_s) as Height;
-        let window_start = clock.height.saturating_sub(window_blocks).max(created_height);
-        let window_s = clock.now_s - clock.estimate_time(window_start);
-        let recent_count = settled_heights.len() - count_settled(window_start);
-        let unsettled_count = job_count.saturating_sub(settled_heights.len());
-        let (end_height, finish_s) = if unsettled_count == 0 {
-            let height = settled_heights.last().copied().unwrap_or(created_height);
-            (height, Some(clock.estimate_time(height)))
-        } else {
-            let remaining_s = window_s * unsettled_count as f64 / recent_count as f64;
-            (
-                clock.height,
-                (clock.has_quorum && recent_count > 0).then_some(clock.now_s + remaining_s),
-            )
-        };
-        // The second term leaves half of the time before a near cut-off for a response.
-        let is_starting =
-            clock.now_s - created_s < FIRST_SETTLEMENT_S.min((cutoff_s - created_s) / 2.0);
-        let verdict = match finish_s {
-            _ if unsettled_count == 0 => Verdict::Settled,
-            _ if clock.now_s > cutoff_s => Verdict::Missed,
-            Some(finish_s) if finish_s <= cutoff_s => Verdict::OnTime,
-            None if clock.has_quorum && settled_heights.is_empty() && is_starting => {
-                Verdict::Unknown
+    pub fn new(snapshot: &BatchSnapshot, network: &NetworkView, now_s: f64, cutoff: Time) -> Self {
+        let get_time_s = |height| snapshot.block_times.get(&height).map(|ms| *ms as f64 / 1000.0);
+        let (mut overview, mut progress) = (Self::default(), Progress::default());
+        let (mut added_count, mut added_limit) = (0, Amount::ZERO);
+        for view in snapshot.iter_jobs() {
+            let (status, payout, limit) = (view.get_status(), view.get_payout(), view.spec.limit);
+            let has_payout = matches!(
+                status,
+                DisplayStatus::Unverified | DisplayStatus::Ledger(JobStatus::Final)
+            );
+            overview.totals.entry(status).or_default().add_job(if has_payout {
+                payout
+            } else {
+                limit
+            });
+            let value = if view.payment == PaymentState::Failed { limit } else { payout };
+            overview.payments.entry(view.payment).or_default().add_job(value);
+            if let (PaymentState::Exported, Some(run_id)) = (view.payment, view.payment_source) {
+                overview.runs.entry(run_id.clone()).or_default().add_job(value);
             }
-            _ => Verdict::AtRisk,
-        };
-        let history = (0..=CHART_SEGMENT_COUNT)
-            .map(|index| {
-                created_height + (end_height - created_height) * index / CHART_SEGMENT_COUNT
-            })
-            .map(|height| (clock.estimate_time(height), count_settled(height)));
-        Self { verdict, finish_s, cutoff_s, history: history.collect() }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn projection_extrapolates_the_recent_rate_and_keeps_a_missed_cutoff() {
-        // One block per second from midnight; 4 jobs are submitted at 1,000 and due at 7,200.
-        let cases: [(_, &[Height], _, _); 9] = [
-            (1200, &[], true, (Verdict::Unknown, None)),
-            (1200, &[1100, 1200], true, (Verdict::OnTime, Some(1400.0))),
-            (1200, &[1100, 1200], false, (Verdict::AtRisk, None)),
-            (3500, &[1100, 3400], true, (Verdict::OnTime, Some(7100.0))),
-            (4000, &[1100, 3400], true, (Verdict::AtRisk, Some(7600.0))),
-            (4000, &[1100, 1200], true, (Verdict::AtRisk, None)),
-            (4200, &[], true, (Verdict::AtRisk, None)),
-            (7300, &[1100], true, (Verdict::Missed, None)),
-            (9000, &[1100, 1200, 1200, 1500], false, (Verdict::Settled, Some(1500.0))),
-        ];
-        for (height, settled_heights, has_quorum, expected) in cases {
-            let clock =
-                ChainClock { now_s: height as f64, height, block_interval_s: 1.0, has_quorum };
-            let projection =
-                Projection::new(1000, 4, settled_heights, clock, "02:00".parse().unwrap());
-            assert_eq!((projection.verdict, projection.finish_s), expected, "height {height}");
-            assert_eq!(projection.cutoff_s, 7200.0);
-            assert_eq!(projection.history.last().unwrap().1, settled_heights.len());
+            overview.fraud_count += usize::from(view.job.eliminated_claim_count > 0);
+            if let Some(settlement) = &view.job.settlement {
+                overview.settled_count += 1;
+                progress
+                    .settlements
+                    .extend(get_time_s(settlement.height).map(|time_s| (time_s, payout)));
+            } else if !view.job.has_ended() {
+                overview.unsettled_count += 1;
+                progress.unsettled_limit += limit;
+            }
+            (added_count, added_limit) = (added_count + 1, added_limit + limit);
         }
+        let batch = &snapshot.batch;
+        overview.job_count = batch.spec.job_count;
+        overview.unsettled_count += batch.spec.job_count.saturating_sub(added_count) as usize;
+        overview.age_s = snapshot.fetch_time.elapsed().as_secs_f64().max(network.outage_s);
+        overview.blockers = overview.list_blockers(snapshot, network);
+        progress.settlements.sort_by(|left, right| left.0.total_cmp(&right.0));
+        progress.created_s = get_time_s(batch.created_height);
+        progress.unsettled_count = overview.unsettled_count;
+        if batch.added_count < batch.spec.job_count {
+            progress.unsettled_limit += batch.spec.total_limit - added_limit;
+        }
+        progress.is_blocked = !overview.blockers.is_empty();
+        overview.projection = Projection::new(&progress, now_s, cutoff);
+        overview
+    }
+
+    /// Names each condition under which a job cannot be paid until somebody acts.
+    fn list_blockers(&self, snapshot: &BatchSnapshot, network: &NetworkView) -> Vec<String> {
+        let mut blockers = Vec::new();
+        let (spec, added_count) = (&snapshot.batch.spec, snapshot.batch.added_count);
+        if self.unsettled_count > 0 {
+            if !network.has_quorum {
+                blockers.push("The validators have no quorum.".to_owned());
+            } else if network.has_stalled_lane {
+                blockers.push("Deadlines do not expire; see `gerdt status`.".to_owned());
+            }
+            if added_count < spec.job_count {
+                blockers.push(format!(
+                    "Only {added_count} of {} jobs are submitted. If no submission is running, repeat or cancel it.",
+                    spec.job_count
+                ));
+            }
+            let get_workers =
+                |role| snapshot.active_workers.iter().filter(move |row| row.role == role);
+            let is_queued = self.totals.contains_key(&DisplayStatus::Ledger(JobStatus::Queued));
+            if is_queued && get_workers(Role::Executor).next().is_none() {
+                blockers.push("No executor takes leases.".to_owned());
+            }
+            for verifier in &spec.verifiers {
+                if get_workers(Role::Watcher).all(|watcher| watcher.account != *verifier) {
+                    blockers.push(format!("Verifier {verifier:.8} has no running watcher."));
+                }
+            }
+            if spec.verifiers.is_empty() {
+                blockers
+                    .push("The batch has no verifier, so its jobs will need a release.".to_owned());
+            }
+        }
+        if let Some(Total { count, .. }) = self.payments.get(&PaymentState::Unverified) {
+            blockers
+                .push(format!("{count} unverified job(s) stay unpaid until they are released."));
+        }
+        blockers
     }
 }

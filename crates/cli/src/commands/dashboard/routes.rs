@@ -1,21 +1,22 @@
 //! The embedded assets and the JSON endpoints that they call.
 
 use super::{
-    jobs::{JobPage, JobQuery},
+    dispute::fetch_dispute_sides,
+    jobs::{JobPage, JobQuery, JobRow},
     network::NetworkView,
-    overview::{ChainClock, Overview},
+    overview::Overview,
     snapshot::SnapshotCache,
 };
 use axum::{
     Json, Router,
     extract::{Path, Query, State},
     http::{StatusCode, header},
-    response::{IntoResponse, Response},
+    response::{Html, IntoResponse, Response},
     routing::get,
 };
 use gerdt_client::{BatchError, Client};
 use gerdt_types::{
-    AccountId, BatchNumber, JobId,
+    AccountId, BatchNumber, JobId, Settlement,
     tables::{BatchNames, Batches},
 };
 use serde_json::{Value, json};
@@ -32,6 +33,7 @@ const ASSETS: [(&str, &str, &str); 6] = [
     ("/jobs.js", "text/javascript", include_str!("assets/jobs.js")),
 ];
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
+const NOT_FOUND_PAGE: &str = "<!doctype html>No such page. <a href=\"/\">Open the dashboard</a>";
 
 pub struct Dashboard {
     pub client: Client,
@@ -76,7 +78,7 @@ impl Dashboard {
             ];
             router = router.route(path, get((headers, content)));
         }
-        router.with_state(Arc::new(self))
+        router.fallback((StatusCode::NOT_FOUND, Html(NOT_FOUND_PAGE))).with_state(Arc::new(self))
     }
 }
 
@@ -101,11 +103,9 @@ async fn get_overview(
     Path(batch): Path<BatchNumber>,
 ) -> ApiResult<Overview> {
     let snapshot = dashboard.snapshots.fetch_snapshot(&dashboard.client, batch).await?;
-    let NetworkView { block_interval_s, has_quorum, .. } = *dashboard.network.borrow();
+    let network = dashboard.network.borrow().clone();
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-    let clock =
-        ChainClock { now_s, height: dashboard.client.get_height(), block_interval_s, has_quorum };
-    Ok(Json(Overview::new(&snapshot, clock, dashboard.cutoff)))
+    Ok(Json(Overview::new(&snapshot, &network, now_s, dashboard.cutoff)))
 }
 
 async fn list_jobs(
@@ -118,11 +118,20 @@ async fn list_jobs(
 }
 
 async fn get_job(dashboard: SharedDashboard, Path(id): Path<JobId>) -> ApiResult<Value> {
-    let details = dashboard.client.fetch_job_details(id).await?;
+    let client = &dashboard.client;
+    let snapshot = dashboard.snapshots.fetch_snapshot(client, id.batch).await?;
+    let view = snapshot.iter_jobs().find(|view| view.index == id.index);
+    let view = view.ok_or_else(|| BatchError::UnknownJob(id.to_string()))?;
+    let details = client.fetch_job_details(id).await?;
+    let settlement = view.job.settlement.as_ref();
     Ok(Json(json!({
-        "timeline": details.create_timeline(),
+        "row": JobRow::new(&view, &snapshot),
+        "failure": settlement.and_then(Settlement::describe_failure),
+        "settled_ms": settlement.and_then(|row| snapshot.block_times.get(&row.height)),
         "storage": details.storage.to_string(),
-        "spec": details.spec,
-        "job": details.job,
+        "sides": fetch_dispute_sides(client, &snapshot.batch, &details).await?,
+        "claim_count": details.job.claim_count,
+        "eliminated_count": details.job.eliminated_claim_count,
+        "timeline": details.create_timeline(),
     })))
 }

@@ -1,81 +1,209 @@
-//! The jobs of recently viewed batches, shared by all browsers.
+//! The jobs, payments and block times of recently viewed batches, shared by all browsers.
 
 use super::routes::ApiError;
 use axum::http::StatusCode;
-use gerdt_client::{Client, Verified};
+use gerdt_client::{Client, ClientError, PaymentRecords, PaymentState, Verified, decode_rows};
 use gerdt_types::{
-    Batch, BatchNumber, Height, Job, JobId, JobSpec, TableRow,
-    tables::{Batches, JobSpecs, Jobs},
+    Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, TableRow, Worker,
+    tables::{Batches, BlockTimes, JobSpecs, Jobs, Table, Workers},
 };
+use serde::{Deserialize, Serialize};
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::sync::Mutex;
 
 const MAX_AGE: Duration = Duration::from_secs(2);
+/// Looking up a whole batch among the owner's paid jobs takes a proof per job.
+const MAX_LOOKUP_AGE: Duration = Duration::from_secs(20);
 const MAX_CACHED_BATCH_COUNT: usize = 4;
 
-pub struct BatchSnapshot {
-    number: BatchNumber,
-    fetch_time: Instant,
-    pub height: Height,
-    pub batch: Batch,
-    specs: Arc<HashMap<JobId, JobSpec>>,
-    jobs: Vec<TableRow<Jobs>>,
+/// A job's status, in which an outcome that nobody confirmed is neither final nor failed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DisplayStatus {
+    Unverified,
+    #[serde(untagged)]
+    Ledger(JobStatus),
 }
 
-/// Snapshots, the most recently fetched first.
-#[derive(Default)]
-pub struct SnapshotCache(Mutex<VecDeque<Arc<BatchSnapshot>>>);
+/// One job of a snapshot.
+pub struct JobView<'a> {
+    pub index: u32,
+    pub spec: &'a JobSpec,
+    pub job: &'a Job,
+    pub payment: PaymentState,
+    /// The run of an exported job, or the batch that has paid a duplicate.
+    pub payment_source: Option<&'a String>,
+}
 
-impl BatchSnapshot {
-    /// Returns the submitted jobs with their indexes, in order.
-    pub fn iter_jobs(&self) -> impl Iterator<Item = (u32, &JobSpec, &Job)> {
-        self.jobs.iter().filter_map(|(id, job)| Some((id.index, self.specs.get(id)?, job)))
+pub struct BatchSnapshot {
+    pub fetch_time: Instant,
+    pub height: Height,
+    pub batch: Batch,
+    /// Unix milliseconds of the batch's creation and settlements, from protocol version 4 on.
+    pub block_times: BTreeMap<Height, u64>,
+    /// The workers that can take a lease. Read only while jobs are unsettled.
+    pub active_workers: Vec<Worker>,
+    specs: Arc<HashMap<JobId, JobSpec>>,
+    jobs: Arc<Vec<TableRow<Jobs>>>,
+    records: PaymentRecords,
+    /// For each payable job, the other batch that has paid it.
+    paying_batches: HashMap<JobId, Option<String>>,
+    lookup_time: Instant,
+}
+
+/// Locked during a read, so that concurrent requests for one batch share it.
+/// The time is the end of that read.
+type SnapshotSlot = Arc<Mutex<Option<(Instant, Arc<BatchSnapshot>)>>>;
+
+/// The most recently requested batch is first.
+#[derive(Default)]
+pub struct SnapshotCache(Mutex<VecDeque<(BatchNumber, SnapshotSlot)>>);
+
+impl JobView<'_> {
+    pub fn get_status(&self) -> DisplayStatus {
+        match &self.job.settlement {
+            Some(settlement) if !settlement.is_verified => DisplayStatus::Unverified,
+            _ if self.job.has_failed() => DisplayStatus::Ledger(JobStatus::Failed),
+            _ => DisplayStatus::Ledger(self.job.status),
+        }
     }
 
-    fn is_current(&self) -> bool {
-        self.batch.settled_count == self.batch.spec.job_count || self.fetch_time.elapsed() < MAX_AGE
+    /// Returns the payout, which is zero while the job is unsettled.
+    pub fn get_payout(&self) -> Amount {
+        self.job.settlement.as_ref().map_or(Amount::ZERO, |settlement| settlement.payout)
+    }
+}
+
+impl BatchSnapshot {
+    /// Returns the submitted jobs in order.
+    pub fn iter_jobs(&self) -> impl Iterator<Item = JobView<'_>> {
+        self.jobs.iter().filter_map(|(id, job)| {
+            let (payment, payment_source) = match self.paying_batches.get(id) {
+                Some(Some(batch_name)) => (PaymentState::Duplicate, Some(batch_name)),
+                _ => self.records.derive_state(*id, job),
+            };
+            Some(JobView {
+                index: id.index,
+                spec: self.specs.get(id)?,
+                job,
+                payment,
+                payment_source,
+            })
+        })
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.batch.settled_count == self.batch.spec.job_count
+    }
+
+    /// Reads what can have changed since `previous`.
+    async fn fetch(
+        client: &Client,
+        number: BatchNumber,
+        previous: Option<&Self>,
+    ) -> Result<Self, ApiError> {
+        // The batch is read before the jobs, so they are settled whenever it says so.
+        let Verified { height, value: batch } = client.get_row::<Batches>(&number).await?;
+        let fetch_time = Instant::now();
+        let batch = batch.ok_or_else(|| {
+            ApiError(StatusCode::NOT_FOUND, format!("no batch has number {number}"))
+        })?;
+        let records = client.fetch_payment_records(number).await?;
+        let (jobs, active_workers) = match previous.filter(|snapshot| snapshot.is_settled()) {
+            Some(snapshot) => (snapshot.jobs.clone(), Vec::new()),
+            None => {
+                let (jobs, workers) = tokio::try_join!(
+                    client.scan_rows::<Jobs>(&number),
+                    client.scan_rows::<Workers>(&())
+                )?;
+                let workers = workers.value.into_iter().map(|(_, worker)| worker);
+                let workers = workers.filter(|row| row.slot_count > 0 && !row.is_suspended);
+                (Arc::new(jobs.value), workers.collect())
+            }
+        };
+        // Specifications never change, and their inputs can be far larger than the other rows.
+        let specs = match previous.filter(|snapshot| snapshot.specs.len() >= jobs.len()) {
+            Some(snapshot) => snapshot.specs.clone(),
+            None => {
+                Arc::new(HashMap::from_iter(client.scan_rows::<JobSpecs>(&number).await?.value))
+            }
+        };
+        let mut snapshot = Self {
+            fetch_time,
+            height,
+            batch,
+            block_times: previous.map(|snapshot| snapshot.block_times.clone()).unwrap_or_default(),
+            active_workers,
+            specs,
+            jobs,
+            records,
+            paying_batches: HashMap::new(),
+            lookup_time: fetch_time,
+        };
+        snapshot.extend_block_times(client).await?;
+        snapshot.find_duplicates(client, previous).await?;
+        Ok(snapshot)
+    }
+
+    async fn extend_block_times(&mut self, client: &Client) -> Result<(), ClientError> {
+        let created_height = self.batch.created_height;
+        let heights = self.jobs.iter().filter_map(|(_, job)| Some(job.settlement.as_ref()?.height));
+        let end_height = heights.fold(created_height, Height::max) + 1;
+        let start_height = self.block_times.keys().last().map_or(created_height, |last| last + 1);
+        if start_height < end_height {
+            let [start, end] = [start_height, end_height].map(|key| BlockTimes::encode_key(&key));
+            let rows = client.read_ranges(vec![KeyRange { start, end: Some(end) }]).await?.value;
+            self.block_times.extend(decode_rows::<BlockTimes>(&rows[0])?);
+        }
+        Ok(())
+    }
+
+    /// Fills `paying_batches`, and reuses the recent lookups of `previous`.
+    async fn find_duplicates(
+        &mut self,
+        client: &Client,
+        previous: Option<&Self>,
+    ) -> Result<(), ClientError> {
+        let previous = previous.filter(|snapshot| snapshot.lookup_time.elapsed() < MAX_LOOKUP_AGE);
+        self.lookup_time = previous.map_or(self.fetch_time, |snapshot| snapshot.lookup_time);
+        let mut new_jobs = Vec::new();
+        for (id, _) in self.jobs.iter().filter(|(id, job)| self.records.needs_lookup(*id, job)) {
+            let known = previous.and_then(|snapshot| snapshot.paying_batches.get(id));
+            new_jobs.extend(self.specs.get(id).filter(|_| known.is_none()).map(|spec| (*id, spec)));
+            self.paying_batches.insert(*id, known.cloned().flatten());
+        }
+        let duplicates = client.find_paying_batches(self.batch.owner, new_jobs).await?;
+        self.paying_batches.extend(duplicates.into_iter().map(|(id, name)| (id, Some(name))));
+        Ok(())
     }
 }
 
 impl SnapshotCache {
-    /// Holds the lock while it reads, so that concurrent requests share one read.
     pub async fn fetch_snapshot(
         &self,
         client: &Client,
         number: BatchNumber,
     ) -> Result<Arc<BatchSnapshot>, ApiError> {
-        let mut snapshots = self.0.lock().await;
-        let mut specs = match snapshots.iter().find(|snapshot| snapshot.number == number) {
-            Some(snapshot) if snapshot.is_current() => return Ok(snapshot.clone()),
-            Some(snapshot) => snapshot.specs.clone(),
-            None => Arc::default(),
-        };
-        // The batch is read first, so the jobs are settled whenever it says so.
-        let batch = client.get_row::<Batches>(&number).await?.value;
-        let batch = batch.ok_or_else(|| {
-            ApiError(StatusCode::NOT_FOUND, format!("no batch has number {number}"))
-        })?;
-        let Verified { height, value: jobs } = client.scan_rows::<Jobs>(&number).await?;
-        // Specifications never change, and their inputs can be far larger than the other rows.
-        if specs.len() < jobs.len() {
-            specs =
-                Arc::new(HashMap::from_iter(client.scan_rows::<JobSpecs>(&number).await?.value));
+        let mut slot = self.select_slot(number).await.lock_owned().await;
+        if let Some((_, snapshot)) = slot.as_ref().filter(|(time, _)| time.elapsed() < MAX_AGE) {
+            return Ok(snapshot.clone());
         }
-        let snapshot = Arc::new(BatchSnapshot {
-            number,
-            fetch_time: Instant::now(),
-            height,
-            batch,
-            specs,
-            jobs,
-        });
-        snapshots.retain(|snapshot| snapshot.number != number);
-        snapshots.push_front(snapshot.clone());
-        snapshots.truncate(MAX_CACHED_BATCH_COUNT);
+        let previous = slot.as_ref().map(|(_, snapshot)| &**snapshot);
+        let snapshot = Arc::new(BatchSnapshot::fetch(client, number, previous).await?);
+        *slot = Some((Instant::now(), snapshot.clone()));
         Ok(snapshot)
+    }
+
+    async fn select_slot(&self, number: BatchNumber) -> SnapshotSlot {
+        let mut slots = self.0.lock().await;
+        let index = slots.iter().position(|(slot_number, _)| *slot_number == number);
+        let (_, slot) = index.and_then(|index| slots.remove(index)).unwrap_or_default();
+        slots.push_front((number, slot.clone()));
+        slots.truncate(MAX_CACHED_BATCH_COUNT);
+        slot
     }
 }

@@ -19,14 +19,21 @@ export function createBadge(className, text, title = "") {
   return createElement("span", { class: `badge ${className}`, title }, text);
 }
 
-/** Replaces the children of element `id` if they differ, and keeps the focus on its link. */
+/**
+ * Replaces the children of element `id` if they differ. The focus stays on the link with the same
+ * `data-key`. If that is gone, it moves to the parent and never to another link.
+ */
 export function setChildren(id, ...children) {
   const parent = document.getElementById(id);
   const replacement = populateElement(parent.cloneNode(), {}, children);
   if (replacement.isEqualNode(parent)) return;
-  const focusIndex = [...parent.querySelectorAll("a")].indexOf(document.activeElement);
+  const focusKey = parent.contains(document.activeElement) && document.activeElement.dataset.key;
   parent.replaceChildren(...replacement.childNodes);
-  parent.querySelectorAll("a")[focusIndex]?.focus({ preventScroll: true });
+  if (!focusKey) return;
+  const link = [...parent.querySelectorAll("a[href]")].find(
+    (link) => link.dataset.key === focusKey,
+  );
+  (link ?? parent).focus({ preventScroll: true });
 }
 
 /** Returns the selection, which the URL's fragment stores. */
@@ -36,13 +43,22 @@ export function getRoute() {
 }
 
 export function formatRoute(route) {
-  return `#${new URLSearchParams(route)}`;
+  const entries = Object.entries(route).filter(([, value]) => value !== undefined && value !== "");
+  return `#${new URLSearchParams(entries)}`;
 }
 
-export function createFilterLink(route, filter, ...children) {
-  const href = formatRoute({ batch: route.batch, search: route.search, filter });
-  const attributes = { href, class: filter, "aria-current": route.filter === filter };
+/** Creates a link that lists the jobs of `selection`, which is one `filter`, `payment` or `run`. */
+export function createFilterLink(route, selection, className, ...children) {
+  const target = { filter: "all", ...selection };
+  const isCurrent = ["filter", "payment", "run"].every((name) => route[name] === target[name]);
+  const href = formatRoute({ batch: route.batch, search: route.search, ...target });
+  const key = JSON.stringify(selection);
+  const attributes = { href, class: className, "aria-current": isCurrent, "data-key": key };
   return createElement("a", attributes, ...children);
+}
+
+export function createMutedText(text) {
+  return createElement("small", { class: "muted" }, text);
 }
 
 export const formatCount = new Intl.NumberFormat("en").format;
@@ -50,6 +66,6 @@ export const formatCount = new Intl.NumberFormat("en").format;
 export const formatAmount = (text) => text.replace(/^\d+/, (units) => formatCount(BigInt(units)));
 
 export function formatTime(unixSeconds) {
-  const options = { dateStyle: "medium", timeStyle: "short", timeZone: "UTC" };
+  const options = { dateStyle: "medium", timeStyle: "medium", timeZone: "UTC" };
   return `${new Date(unixSeconds * 1000).toLocaleString("en-GB", options)} UTC`;
 }

@@ -3,24 +3,35 @@
 import {
   createBadge,
   createElement,
+  createMutedText,
   formatAmount,
   formatCount,
   formatRoute,
+  formatTime,
   setChildren,
 } from "./dom.js";
 
+function createPaymentBadge({ payment }) {
+  return createBadge(payment, payment.replace("_", " "));
+}
+
+function describePaymentSource({ payment, payment_source }) {
+  if (payment_source === null) return "";
+  return `${payment === "exported" ? "run" : "paid in"} ${payment_source}`;
+}
+
 function createJobRow(route, row) {
-  const link = createElement("a", { href: formatRoute({ ...route, job: row.index }) }, row.job_id);
-  return createElement(
-    "tr",
-    { "aria-current": Number(route.job) === row.index },
-    createElement("td", { title: row.job_id }, link),
-    createElement("td", { title: row.beneficiary }, row.beneficiary),
-    createElement("td", {}, createBadge(row.status, row.status)),
-    createElement("td", { class: "muted", title: row.description }, row.description),
-    createElement("td", { class: "number" }, formatAmount(row.limit)),
-    createElement("td", { class: "number" }, row.payout === null ? "–" : formatAmount(row.payout)),
-  );
+  const href = formatRoute({ ...route, job: row.index });
+  const link = createElement("a", { href, "data-key": row.index }, row.job_id);
+  const payout = row.payout === null ? "–" : formatAmount(row.payout);
+  const cells = [
+    [link, row.beneficiary],
+    [createBadge(row.status, row.status), row.description],
+    [row.payment === "unsettled" ? "" : createPaymentBadge(row), describePaymentSource(row)],
+    [createElement("b", {}, payout), `limit ${formatAmount(row.limit)}`],
+  ].map(([content, note]) => createElement("td", {}, content, createMutedText(note)));
+  cells.at(-1).className = "number";
+  return createElement("tr", { "aria-current": Number(route.job) === row.index }, ...cells);
 }
 
 export function renderJobPage(route, { rows, match_count, page_index, page_count }) {
@@ -29,7 +40,8 @@ export function renderJobPage(route, { rows, match_count, page_index, page_count
   const links = Object.entries({ Previous: page_index - 1, Next: page_index + 1 }).map(
     ([label, page]) => {
       const href = formatRoute({ ...route, page });
-      const attributes = page >= 0 && page < page_count ? { href } : { class: "muted" };
+      const attributes =
+        page >= 0 && page < page_count ? { href, "data-key": label } : { class: "muted" };
       return createElement("a", attributes, label);
     },
   );
@@ -52,27 +64,65 @@ function createTimelineItem({ height, description, disputed_steps }, maxSteps) {
   return item;
 }
 
+function createSideItem(side, isSettled, currency) {
+  const { party, claim_count, payout, failure, refutation, bonds } = side;
+  const claimants = claim_count > 1 ? `${party} and ${formatCount(claim_count - 1)} more` : party;
+  const outcome =
+    payout === null ? (failure ?? "another outcome") : `${formatAmount(payout)} ${currency}`;
+  const standing = isSettled ? ["ok", "upheld"] : ["warning", "stands"];
+  const badge = createBadge(...(refutation ? ["error", "refuted"] : standing));
+  const decision = refutation
+    ? ` ${refutation}, and slashed ${formatAmount(bonds)} ${currency}.`
+    : "";
+  const text = [`${claimants} claimed `, createElement("b", {}, outcome), `.${decision}`];
+  return createElement(
+    "li",
+    {},
+    createElement("span", {}, badge),
+    createElement("span", {}, ...text),
+  );
+}
+
+function createDisputeSummary({ row, sides, claim_count, eliminated_count }, currency) {
+  if (sides.length === 0 && eliminated_count === 0) return [];
+  const items = sides.map((side) => createSideItem(side, row.payout !== null, currency));
+  const shownCount = sides.reduce((sum, side) => sum + side.claim_count, 0);
+  if (shownCount < claim_count) {
+    const text = `${formatCount(eliminated_count)} of ${formatCount(claim_count)} claims are refuted.`;
+    const note = sides.length === 0 ? " The ledger has pruned them." : "";
+    items.push(createElement("li", {}, createElement("span", {}), createMutedText(text + note)));
+  }
+  return [createElement("ul", { id: "dispute", "aria-label": "Dispute" }, ...items)];
+}
+
 export function renderJob(details, currency) {
   if (details === null) {
     setChildren("job", createElement("p", { class: "muted" }, "No job matches."));
     return;
   }
-  const { spec, job, storage, timeline } = details;
-  const payout = job.settlement ? formatAmount(job.settlement.payout) : "unsettled";
+  const { row, failure, settled_ms, storage, timeline } = details;
+  const payout = row.payout === null ? "none" : formatAmount(row.payout);
   const fields = {
-    Beneficiary: spec.beneficiary,
-    Payout: `${payout} (limit ${formatAmount(spec.limit)} ${currency})`,
-    Result: storage,
+    Beneficiary: [row.beneficiary],
+    Payout: [`${payout} (limit ${formatAmount(row.limit)} ${currency})`],
+    Failure: failure && [failure],
+    Warning: row.status === "unverified" && ["Nobody checked this outcome. It may be false."],
+    Payment: row.payment !== "unsettled" && [
+      createPaymentBadge(row),
+      ` ${describePaymentSource(row)}`,
+    ],
+    Settled: settled_ms && [formatTime(settled_ms / 1000)],
+    Result: [storage],
   };
-  const definitions = Object.entries(fields).flatMap(([name, value]) => [
-    createElement("dt", {}, name),
-    createElement("dd", {}, value),
-  ]);
+  const definitions = Object.entries(fields).flatMap(([name, value]) =>
+    value ? [createElement("dt", {}, name), createElement("dd", {}, ...value)] : [],
+  );
   const maxSteps = timeline.reduce((max, entry) => Math.max(max, entry.disputed_steps ?? 0), 1);
   setChildren(
     "job",
-    createElement("h2", {}, `${spec.name} `, createBadge(job.status, job.status)),
+    createElement("h2", {}, `${row.job_id} `, createBadge(row.status, row.status)),
     createElement("dl", {}, ...definitions),
+    ...createDisputeSummary(details, currency),
     createElement("ol", {}, ...timeline.map((entry) => createTimelineItem(entry, maxSteps))),
   );
 }

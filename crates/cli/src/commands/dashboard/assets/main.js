@@ -1,90 +1,157 @@
 // Polling and navigation.
 
-import { createElement, formatRoute, getRoute, setChildren } from "./dom.js";
+import { createBadge, createElement, formatRoute, getRoute, setChildren } from "./dom.js";
 import { renderJob, renderJobPage } from "./jobs.js";
 import { renderNetwork, renderOverview } from "./overview.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 60_000;
+const MAX_FRESH_AGE_S = 10;
 const batchSelect = document.getElementById("batch");
 const searchInput = document.getElementById("search");
-/** Identifies the latest refresh, so that a slower, older one renders nothing. */
-let latestRefreshId = 0;
+const jobList = document.getElementById("jobs");
+/** The number of the batch whose figures are shown, and the `Date.now()` at which they were true. */
+let shown = null;
+let batchPolling = new AbortController();
 
-async function fetchJson(path) {
-  const response = await fetch(`api/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+async function fetchJson(path, signal) {
+  const signals = [signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)];
+  const response = await fetch(`api/${path}`, { signal: AbortSignal.any(signals) });
+  if (response.ok) return response.json();
+  throw Object.assign(new Error(await response.text()), { status: response.status });
 }
 
-function renderError(id, error) {
-  setChildren(id, `Cannot refresh, so the figures below may be outdated: ${error.message}`);
+function formatRefreshError(error) {
+  return `Cannot refresh, so the figures below may be outdated: ${error.message}`;
 }
 
-async function refreshNetwork() {
-  await fetchJson("network").then(renderNetwork, (error) => renderError("network-error", error));
+async function refreshNetwork(signal) {
+  try {
+    renderNetwork(await fetchJson("network", signal));
+  } catch (error) {
+    setChildren("network-error", formatRefreshError(error));
+    setChildren("quorum", createBadge("warning", "unknown"));
+  }
 }
 
-/** Fetches what `route` selects. The defaults are the newest batch and the first listed job. */
-async function fetchBatchView(route) {
-  const { batches, currency } = await fetchJson("batches");
-  const options = batches.map(({ number, name }) =>
-    createElement("option", { value: number }, name),
+function renderAge() {
+  if (shown === null) return setChildren("age");
+  const age = Math.max(0, Math.round((Date.now() - shown.timeMs) / 1000));
+  const text = `data ${age < 120 ? `${age} s` : `${Math.floor(age / 60)} min`} old`;
+  setChildren("age", createBadge(age > MAX_FRESH_AGE_S ? "error" : "", text));
+}
+
+/** Removes every figure of the shown batch. */
+function clearBatch(message) {
+  shown = null;
+  for (const { id } of document.querySelectorAll("[data-batch]")) setChildren(id);
+  setChildren("projection", message);
+  renderAge();
+}
+
+/** Returns the number of the batch that `route` selects by number or name, by default the newest. */
+function selectBatch(route, batches) {
+  const options = batches.map((batch) =>
+    createElement("option", { value: batch.number }, batch.name),
   );
   setChildren("batch", ...options);
-  if (batches.length === 0) return null;
-  const batch = Number(route.batch ?? batches[0].number);
-  if (!batches.some(({ number }) => number === batch)) {
-    throw new Error(`the account has no batch number ${route.batch}`);
-  }
-  const { filter, search } = route;
-  const query = new URLSearchParams({ filter, search, page_index: route.page });
-  const [overview, page] = await Promise.all([
-    fetchJson(`batches/${batch}`),
-    fetchJson(`batches/${batch}/jobs?${query}`),
-  ]);
-  const job = route.job ?? page.rows[0]?.index;
-  const jobPath = `batches/${batch}/jobs/${Number(job)}`;
-  const details = job === undefined ? null : await fetchJson(jobPath);
-  return { route: { ...route, batch, job }, currency, overview, page, details };
+  const key = route.batch ?? String(batches[0].number);
+  const batch =
+    batches.find(({ number }) => String(number) === key) ??
+    batches.find(({ name }) => name === key);
+  batchSelect.value = batch?.number;
+  if (batch?.number !== shown?.batch) clearBatch("Loading…");
+  if (!batch) throw Object.assign(new Error(`the account has no batch "${key}"`), { status: 404 });
+  return batch.number;
 }
 
-function renderBatchView(view) {
-  setChildren("batch-error");
-  if (view === null) {
-    setChildren("projection", "This account has no batch. Submit one with gerdt batch submit.");
-    return;
-  }
-  batchSelect.value = view.route.batch;
-  renderOverview(view.route, view.overview, view.currency);
-  renderJobPage(view.route, view.page);
-  renderJob(view.details, view.currency);
-}
-
-async function refreshBatch() {
-  const refreshId = ++latestRefreshId;
-  const route = getRoute();
-  searchInput.value = route.search;
+/** The default job is the first listed one. */
+async function fetchJob(batch, job, signal) {
+  if (job === undefined) return null;
   try {
-    const view = await fetchBatchView(route);
-    if (refreshId === latestRefreshId) renderBatchView(view);
+    return await fetchJson(`batches/${batch}/jobs/${Number(job)}`, signal);
   } catch (error) {
-    if (refreshId === latestRefreshId) renderError("batch-error", error);
+    if (error.status < 500) return null;
+    throw error;
   }
 }
 
-async function startPolling(refreshView) {
-  if (!document.hidden) await refreshView();
-  setTimeout(startPolling, POLL_INTERVAL_MS, refreshView);
+async function loadBatch(route, signal) {
+  const { batches, currency } = await fetchJson("batches", signal);
+  if (batches.length === 0) {
+    return clearBatch("This account has no batch. Submit one with gerdt batch submit.");
+  }
+  const batch = selectBatch(route, batches);
+  const [overview, page] = await Promise.all([
+    fetchJson(`batches/${batch}`, signal),
+    fetchJson(`batches/${batch}/jobs?${new URLSearchParams(route)}`, signal),
+  ]);
+  const timeMs = Date.now() - overview.age_s * 1000;
+  const job = route.job ?? page.rows[0]?.index;
+  const details = await fetchJob(batch, job, signal);
+  shown = { batch, timeMs };
+  renderOverview({ ...route, batch }, overview, currency);
+  renderJobPage({ ...route, batch, job }, page);
+  renderJob(details, currency);
+  renderAge();
+  jobList.ariaBusy = false;
+}
+
+async function refreshBatch(signal) {
+  try {
+    await loadBatch(getRoute(), signal);
+    setChildren("batch-error");
+  } catch (error) {
+    if (signal.aborted) return;
+    if (error.status < 500) {
+      clearBatch("");
+      const link = createElement("a", { href: "#", "data-key": "newest" }, "Show the newest batch");
+      setChildren("batch-error", `This address is invalid: ${error.message}. `, link);
+    } else if (shown === null) {
+      clearBatch("");
+      setChildren("batch-error", `Cannot load the batch: ${error.message}`);
+    } else {
+      setChildren("batch-error", formatRefreshError(error));
+    }
+  }
+}
+
+async function startPolling(refreshView, signal) {
+  if (signal.aborted) return;
+  if (!document.hidden) await refreshView(signal);
+  setTimeout(startPolling, POLL_INTERVAL_MS, refreshView, signal);
+}
+
+/** Cancels the requests for the previous route, and hides its batch if the new one differs. */
+function followRoute() {
+  const route = getRoute();
+  batchPolling.abort();
+  batchPolling = new AbortController();
+  searchInput.value = route.search;
+  jobList.ariaBusy = true;
+  if (route.batch !== String(shown?.batch)) {
+    clearBatch("Loading…");
+    batchSelect.value = route.batch;
+  }
+  startPolling(refreshBatch, batchPolling.signal);
 }
 
 batchSelect.addEventListener("change", () => {
+  clearBatch("Loading…");
   location.hash = formatRoute({ batch: batchSelect.value });
 });
 searchInput.addEventListener("input", () => {
-  const { filter } = getRoute();
-  location.replace(formatRoute({ batch: batchSelect.value, filter, search: searchInput.value }));
+  const { job: _job, page: _page, ...route } = getRoute();
+  const batch = shown?.batch ?? route.batch;
+  location.replace(formatRoute({ ...route, batch, search: searchInput.value }));
 });
-addEventListener("hashchange", refreshBatch);
-startPolling(refreshNetwork);
-startPolling(refreshBatch);
+jobList.addEventListener("click", ({ target }) => {
+  // In one column the job's panel is below the list.
+  if (target.closest("a") && matchMedia("(width < 1000px)").matches) {
+    document.getElementById("job").scrollIntoView();
+  }
+});
+addEventListener("hashchange", followRoute);
+setInterval(renderAge, 1000);
+startPolling(refreshNetwork, new AbortController().signal);
+followRoute();

@@ -1,9 +1,10 @@
-// Totals by status, the projected finish and validator health.
+// Totals by status and payment state, the projected finish and validator health.
 
 import {
   createBadge,
   createElement,
   createFilterLink,
+  createMutedText,
   createSvgElement,
   formatAmount,
   formatCount,
@@ -16,56 +17,117 @@ const VALUE_LABELS = {
   leased: "limits",
   claimed: "limits",
   disputed: "limits",
+  unverified: "unchecked",
   final: "payouts",
-  failed: "payouts",
+  failed: "limits",
+  aborted: "limits",
 };
+const PAYMENT_STATES = [
+  "payable",
+  "exported",
+  "held",
+  "unverified",
+  "duplicate",
+  "failed",
+  "no_payout",
+];
 const VERDICT_BADGES = {
   settled: ["ok", "settled"],
+  settled_late: ["error", "settled late"],
+  blocked: ["error", "blocked"],
+  untimed: ["", "no certified times"],
   on_time: ["ok", "on time"],
   at_risk: ["error", "at risk"],
   missed: ["error", "cut-off missed"],
   unknown: ["warning", "no estimate yet"],
 };
-const CHART = { width: 760, top: 16, bottom: 112 };
+const CHART = { top: 16, bottom: 182 };
 /** A cut-off beyond this multiple of the batch's duration would flatten the chart. */
 const MAX_CHART_SPAN_FACTOR = 4;
 
 export function renderOverview(route, overview, currency) {
-  const cards = Object.entries(VALUE_LABELS).map(([status, label]) => {
+  const formatValue = (value) => `${formatAmount(value)} ${currency}`;
+  const labels = Object.entries(VALUE_LABELS).filter(
+    ([status]) => status !== "aborted" || overview.totals.aborted,
+  );
+  const cards = labels.map(([status, label]) => {
     const { count, value } = overview.totals[status] ?? { count: 0, value: "0" };
     return createFilterLink(
       route,
+      { filter: status },
       status,
       createElement("b", {}, status),
       createElement("strong", {}, formatCount(count)),
-      createElement("small", { class: "muted" }, `${formatAmount(value)} ${currency} ${label}`),
+      createMutedText(`${formatValue(value)} ${label}`),
     );
   });
   setChildren("totals", ...cards);
 
-  const [, settledCount] = overview.projection.history.at(-1);
   const filters = [
     ["all", "All", overview.job_count],
-    ["unsettled", "Blocking", overview.job_count - settledCount],
+    ["unsettled", "Blocking", overview.unsettled_count],
     ["fraud", "Proven fraud", overview.fraud_count],
-    ["unverified", "Unverified", overview.unverified_count],
-  ].map(([name, label, count]) => createFilterLink(route, name, `${label} ${formatCount(count)}`));
+  ].map(([filter, label, count]) =>
+    createFilterLink(route, { filter }, filter, `${label} ${formatCount(count)}`),
+  );
   setChildren("filters", ...filters);
-  renderProjection(overview, settledCount);
-  renderChart(overview.projection, overview.job_count);
+  renderPayments(route, overview, formatValue);
+  renderProjection(overview, formatValue);
+  renderChart(overview.projection, overview.settled_count + overview.unsettled_count);
 }
 
-function renderProjection({ projection, job_count, added_count }, settledCount) {
-  const parts = [`${formatCount(settledCount)} of ${formatCount(job_count)} settled`];
-  if (added_count < job_count) parts.push(`only ${formatCount(added_count)} submitted`);
-  if (projection.finish_s !== null) parts.push(`finish about ${formatTime(projection.finish_s)}`);
-  parts.push(`cut-off ${formatTime(projection.cutoff_s)}`);
+function renderPayments(route, { payments, runs }, formatValue) {
+  const createRow = (selection, className, label, { count, value }) =>
+    createFilterLink(
+      route,
+      selection,
+      className,
+      createElement("b", {}, label),
+      createElement("span", { class: "number" }, formatCount(count)),
+      createElement("span", { class: "number" }, formatValue(value)),
+    );
+  const runRows = Object.entries(runs).map(([run, total]) =>
+    createRow({ run }, "run", `run ${run}`, total),
+  );
+  const rows = PAYMENT_STATES.filter((state) => payments[state]).flatMap((payment) => {
+    const label = payment === "failed" ? "failed (limits)" : payment.replace("_", " ");
+    const row = createRow({ payment }, payment, label, payments[payment]);
+    return payment === "exported" ? [row, ...runRows] : [row];
+  });
+  setChildren("payments", ...(rows.length > 0 ? rows : [createMutedText("No job is settled.")]));
+}
+
+function renderProjection(overview, formatValue) {
+  const { projection, job_count, settled_count, unsettled_count, blockers } = overview;
+  const { verdict, finish_s, cutoff_s, late, overdue } = projection;
+  const parts = [`${formatCount(settled_count)} of ${formatCount(job_count)} settled`];
+  if (overview.totals.aborted) parts.push(`${formatCount(overview.totals.aborted.count)} aborted`);
+  if (finish_s !== null) {
+    parts.push(`${unsettled_count > 0 ? "finish about" : "finished"} ${formatTime(finish_s)}`);
+  }
+  parts.push(
+    cutoff_s === null ? "submitted before protocol version 4" : `cut-off ${formatTime(cutoff_s)}`,
+  );
+  const problems = [...blockers];
+  if (overdue.count > 0) {
+    problems.push(
+      `${formatCount(overdue.count)} job(s) with limits of ${formatValue(overdue.value)} are overdue.`,
+    );
+  }
+  if (late.count > 0) {
+    problems.push(
+      `${formatCount(late.count)} job(s) paying ${formatValue(late.value)} settled after the cut-off.`,
+    );
+  }
   setChildren("projection", parts.join(" · "));
-  setChildren("verdict", createBadge(...VERDICT_BADGES[projection.verdict]));
+  setChildren("blockers", ...problems.map((text) => createElement("li", {}, text)));
+  setChildren("verdict", createBadge(...VERDICT_BADGES[verdict]));
 }
 
 function renderChart({ history, finish_s, cutoff_s }, jobCount) {
-  const { width, top, bottom } = CHART;
+  if (history.length === 0) return setChildren("chart");
+  const { top, bottom } = CHART;
+  const width = document.getElementById("chart").clientWidth;
   const [start] = history[0];
   const latest = history.at(-1);
   const duration = Math.max((finish_s ?? latest[0]) - start, 1);
@@ -81,9 +143,14 @@ function renderChart({ history, finish_s, cutoff_s }, jobCount) {
     const x = scaleTime(time);
     return createSvgElement("text", { x, y, "text-anchor": x < width / 2 ? "start" : "end" }, text);
   };
+  // A slope would show jobs settling between two blocks, for example during an outage.
+  const steps = history.flatMap((sample, index) => [
+    [sample[0], history[index - 1]?.[1] ?? 0],
+    sample,
+  ]);
   const shapes = [
-    createShape("polygon", "", [[start, 0], ...history, [latest[0], 0]]),
-    createShape("polyline", "ok", history),
+    createShape("polygon", "", [...steps, [latest[0], 0]]),
+    createShape("polyline", "ok", steps),
     createLabel(start, bottom + 15, formatTime(start)),
     createLabel(start + span, bottom + 15, formatTime(start + span)),
   ];
