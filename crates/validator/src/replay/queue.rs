@@ -98,7 +98,7 @@ impl ReplayQueue {
         share.waiting[usize::from(entry.is_large)].remove(&entry);
         share.running_count -= usize::from(was_running);
         // The kernel counts in ticks, so a short execution can be measured as 0.
-        share.cpu_time_ms += cpu_time_ms + u64::from(was_running);
+        share.cpu_time_ms += cpu_time_ms.max(was_running.into());
         if share.running_count == 0 && share.waiting.iter().all(BTreeSet::is_empty) {
             self.shares.entry(entry.class).or_default().remove(&entry.owner);
         }
