@@ -8,9 +8,10 @@ use gerdt_types::{
 };
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use reqwest::{Method, RequestBuilder};
 use rustix::process::{Resource, getrlimit};
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 use tokio::sync::Semaphore;
@@ -20,6 +21,7 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Result uploads, and idle connections, each get this share of the open file limit.
 const DESCRIPTOR_SHARE_DIVISOR: u64 = 4;
 const MAX_CONNECTION_COUNT: u64 = 8192;
+const HTTPS_PREFIX: &str = "https://";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 64 << 10;
 const MAX_ERROR_MESSAGE_CHARS: usize = 300;
@@ -29,6 +31,9 @@ pub(crate) type RpcUrl = Arc<str>;
 
 pub(crate) struct Transport {
     http: reqwest::Client,
+    /// Created on first use, because that loads the system's root certificates, which may be absent.
+    https: OnceLock<Result<reqwest::Client, ReplyError>>,
+    max_idle_count_per_host: usize,
     /// Uploads grow with a worker's leases, and must leave descriptors for its claims and moves.
     pub upload_permits: Semaphore,
     has_configured_urls: bool,
@@ -69,12 +74,9 @@ impl Transport {
         let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let connection_count =
             (descriptor_count / DESCRIPTOR_SHARE_DIVISOR).clamp(1, MAX_CONNECTION_COUNT) as usize;
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            // A Byzantine validator must not direct requests at other hosts.
-            .redirect(reqwest::redirect::Policy::none())
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .pool_max_idle_per_host(connection_count.div_ceil(validators.0.len().max(1)))
+        let max_idle_count_per_host = connection_count.div_ceil(validators.0.len().max(1));
+        let http = configure_client(max_idle_count_per_host)
+            .tls_certs_only([])
             .build()
             .map_err(|error| ClientError::InvalidConfig(error.to_string()))?;
         let has_configured_urls = !configured_urls.is_empty();
@@ -83,7 +85,28 @@ impl Transport {
             false => Endpoints::from_validators(validators),
         };
         let upload_permits = Semaphore::new(connection_count);
-        Ok(Self { http, upload_permits, has_configured_urls, endpoints: endpoints.into() })
+        Ok(Self {
+            http,
+            https: OnceLock::new(),
+            max_idle_count_per_host,
+            upload_permits,
+            has_configured_urls,
+            endpoints: endpoints.into(),
+        })
+    }
+
+    fn create_request(
+        &self,
+        method: Method,
+        rpc_url: &str,
+        path: &str,
+    ) -> Result<RequestBuilder, ReplyError> {
+        let create_https_client = || Ok(configure_client(self.max_idle_count_per_host).build()?);
+        let client = match rpc_url.starts_with(HTTPS_PREFIX) {
+            true => self.https.get_or_init(create_https_client).as_ref().map_err(Clone::clone)?,
+            false => &self.http,
+        };
+        Ok(client.request(method, format!("{}{path}", rpc_url.trim_end_matches('/'))))
     }
 
     /// Switches to the URLs of a new validator set, unless the URLs are configured.
@@ -158,7 +181,7 @@ impl Client {
 
     /// Returns the unproven report of the validator at `url` about itself.
     pub async fn fetch_node_status_from(&self, url: &str) -> Result<NodeStatus, ReplyError> {
-        let request = self.shared.transport.http.get(join_url(url, STATUS_PATH));
+        let request = self.shared.transport.create_request(Method::GET, url, STATUS_PATH)?;
         let body = read_reply(request.timeout(STATUS_TIMEOUT), MAX_STATUS_BYTES).await?;
         serde_json::from_slice(&body).map_err(|error| DecodeError(error.to_string()).into())
     }
@@ -172,7 +195,7 @@ impl Client {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
-        let request = self.shared.transport.http.post(join_url(rpc_url, path));
+        let request = self.shared.transport.create_request(Method::POST, rpc_url, path)?;
         let request = request.header(reqwest::header::CONTENT_TYPE, BINARY_CONTENT_TYPE);
         read_reply(request.body(body), max_bytes).await
     }
@@ -180,27 +203,30 @@ impl Client {
 
 /// A text is not the base URL of a validator's API.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("validator URL {0:?} is not of the form http://host:port")]
+#[error("validator URL {0:?} is not of the form http://host:port or https://host:port")]
 pub struct InvalidRpcUrl(String);
 
 /// Parses `text` as the requests to it will, and returns its normal form.
 pub fn parse_rpc_url(text: &str) -> Result<String, InvalidRpcUrl> {
     // The parser would skip whitespace and supply missing slashes.
-    let is_literal = text.starts_with("http://") && !text.contains(char::is_whitespace);
+    let has_scheme = text.starts_with("http://") || text.starts_with(HTTPS_PREFIX);
+    let is_literal = has_scheme && !text.contains(char::is_whitespace);
     let url = reqwest::Url::parse(text).ok().filter(|url| {
         is_literal && url.port() != Some(0) && url.query().is_none() && url.fragment().is_none()
     });
     url.map(String::from).ok_or_else(|| InvalidRpcUrl(text.to_owned()))
 }
 
-fn join_url(rpc_url: &str, path: &str) -> String {
-    format!("{}{path}", rpc_url.trim_end_matches('/'))
+fn configure_client(max_idle_count_per_host: usize) -> reqwest::ClientBuilder {
+    reqwest::Client::builder()
+        .no_proxy()
+        // A Byzantine validator must not direct requests at other hosts.
+        .redirect(reqwest::redirect::Policy::none())
+        .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+        .pool_max_idle_per_host(max_idle_count_per_host)
 }
 
-async fn read_reply(
-    request: reqwest::RequestBuilder,
-    max_bytes: usize,
-) -> Result<Vec<u8>, ReplyError> {
+async fn read_reply(request: RequestBuilder, max_bytes: usize) -> Result<Vec<u8>, ReplyError> {
     let mut response = request.send().await?;
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
@@ -223,13 +249,13 @@ mod tests {
 
     #[test]
     fn a_url_to_which_no_request_can_be_sent_is_refused() {
-        for text in ["http://a:1", "http://[::1]:7610/", "http://a.example/proxy"] {
+        for text in ["http://a:1", "https://a", "http://[::1]:7610/", "http://a.example/proxy"] {
             assert!(parse_rpc_url(text).is_ok(), "{text}");
         }
         for suffix in ["a:76010", "a:0", "a:port", "256.0.0.1:1", ":1", "a:1?x", "a:1#x", "a:1 "] {
             assert!(parse_rpc_url(&format!("http://{suffix}")).is_err(), "{suffix}");
         }
-        assert!(parse_rpc_url("https://a:1").is_err() && parse_rpc_url("a:1").is_err());
+        assert!(parse_rpc_url("ftp://a:1").is_err() && parse_rpc_url("a:1").is_err());
     }
 
     #[test]

@@ -39,6 +39,8 @@ pub struct ValidatorConfig {
     /// Limits on result shards and data files.
     #[serde(default)]
     pub storage: crate::StorageConfig,
+    /// Makes `rpc_address` serve HTTPS in place of HTTP.
+    pub tls: Option<crate::TlsConfig>,
 }
 
 fn get_loopback_address<const PORT: u16>() -> SocketAddr {
@@ -58,8 +60,13 @@ impl ValidatorConfig {
 
 impl ConfigFile for ValidatorConfig {
     fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
-        let Self { genesis, operator_key_file, consensus_key_file, data_dir, .. } = self;
-        vec![genesis, operator_key_file, consensus_key_file, data_dir]
+        let Self { genesis, operator_key_file, consensus_key_file, data_dir, tls, .. } = self;
+        let tls_paths =
+            tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        [genesis, operator_key_file, consensus_key_file, data_dir]
+            .into_iter()
+            .chain(tls_paths)
+            .collect()
     }
 }
 

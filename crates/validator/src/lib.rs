@@ -52,6 +52,6 @@ pub use replay::{
     serve_replay_requests,
 };
 pub use results::StorageConfig;
-pub use rpc::serve_connections;
+pub use rpc::{TlsConfig, serve_connections};
 pub use start::{NodeConfig, RunningNode, start_node};
 pub use sync::{MIN_RETAINED_BLOCK_COUNT, Offer, PartId, SyncReply};

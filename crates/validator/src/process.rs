@@ -50,7 +50,7 @@ pub fn run_validator_until(
         retained_block_count: config.retained_block_count,
         hooks,
     };
-    let mut server = RpcServer::bind(rpc_address, thread_count)?;
+    let mut server = RpcServer::bind(rpc_address, config.tls.as_ref(), thread_count)?;
     let storage_runtime = create_storage_runtime()?;
 
     run_on_tokio(&data_dir.join("consensus"), async |context| {

@@ -58,7 +58,7 @@ pub struct ValidatorArguments {
     /// Where other validators reach this one
     #[arg(long, value_name = "HOST:PORT")]
     peer_address: String,
-    /// Where clients and workers reach it, as http://HOST:PORT
+    /// Where clients and workers reach it, as http://HOST:PORT, or https://HOST:PORT with tls.crt and tls.key in the directory
     #[arg(long, value_name = "URL")]
     rpc_url: String,
     /// Copy this operator key, in order to rotate only the consensus key. Then copy the new
@@ -125,11 +125,14 @@ impl ValidatorArguments {
             rpc_url,
         };
         validate_members(&ValidatorSet(vec![identity.clone()]))?;
-        let config = json!({
+        let mut config = json!({
             "operator_key_file": "operator.key",
             "consensus_key_file": "consensus.key",
             "data_dir": "data",
         });
+        if identity.rpc_url.starts_with("https://") {
+            config["tls"] = json!({ "certificate_file": "tls.crt", "key_file": "tls.key" });
+        }
         output.create_config("validator.toml", config)?;
         write_consensus_key(&output.directory.join("consensus.key"), &consensus)?;
         output.create_key("operator.key", operator)?;

@@ -1,10 +1,9 @@
 //! Amounts have the ISO 4217 minor unit of the chain's currency.
 
-use crate::support::*;
+use crate::support::{CommandNetwork, TestNetwork, run_failing_command, run_json};
 use gerdt_testkit::devnet::DevnetOptions;
 use serde_json::Value;
-use std::{fs, path::PathBuf};
-use tempfile::TempDir;
+use std::fs;
 
 /// The workload pays more than this, so the payout is the limit.
 const JOBS: &str =
@@ -12,35 +11,15 @@ const JOBS: &str =
 const BANK_DETAILS: &str = "beneficiary,name,iban\nus,Exchange,DE89370400440532013000\n\
                             payee,Polder BV,NL91ABNA0417164300\n";
 
-/// A devnet that only commands use, because this process formats amounts in EUR.
-struct CommandNetwork(TempDir);
-
-impl CommandNetwork {
-    async fn run_command(&self, arguments: &str) -> String {
-        run_command(self.0.path(), arguments).await
-    }
-
-    fn get_file_path(&self, file_name: &str) -> PathBuf {
-        self.0.path().join(file_name)
-    }
-}
-
-impl Drop for CommandNetwork {
-    fn drop(&mut self) {
-        let mut command = create_command(self.0.path(), "devnet down --dir .");
-        command.as_std_mut().output().unwrap();
-    }
-}
-
 async fn settle_in_currency(currency: &str, limit: &str, inexact_limit: &str) {
-    let _permit = acquire_network_permit().await;
-    let network = CommandNetwork(TempDir::with_prefix("gerdt-test-").unwrap());
+    // This process formats amounts in EUR, so only commands can use the network.
+    let network = CommandNetwork::create().await;
     let shape = "--validators 1 --executors 1 --watchers 1";
     network.run_command(&format!("devnet up --dir . {shape} --currency {currency}")).await;
     fs::write(network.get_file_path("bank.csv"), BANK_DETAILS).unwrap();
     fs::write(network.get_file_path("jobs.csv"), JOBS.replace("LIMIT", inexact_limit)).unwrap();
     let submission = "batch submit jobs.csv --batch-id night";
-    let error = run_failing_command(network.0.path(), submission).await;
+    let error = run_failing_command(network.get_directory(), submission).await;
     assert!(error.contains("(limit)") && error.contains("decimals"), "{error}");
 
     fs::write(network.get_file_path("jobs.csv"), JOBS.replace("LIMIT", limit)).unwrap();
@@ -48,7 +27,7 @@ async fn settle_in_currency(currency: &str, limit: &str, inexact_limit: &str) {
     assert!(
         network.run_command("batch wait night").await.contains(&format!(" {limit} {currency}"))
     );
-    let job: Value = run_json(network.0.path(), "job show night claim").await;
+    let job: Value = run_json(network.get_directory(), "job show night claim").await;
     assert!(job.to_string().contains(&format!(r#""limit":"{limit}""#)), "{job}");
     for command in ["batch report night", "batch run-local jobs.csv", "payment list night"] {
         let output = network.run_command(command).await;

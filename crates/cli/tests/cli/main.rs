@@ -13,6 +13,7 @@ mod demo;
 mod devnet;
 mod disputes;
 mod evidence;
+mod https;
 mod junk_manifests;
 mod limits;
 mod monitoring;

@@ -126,6 +126,41 @@ impl Drop for TestNetwork {
     }
 }
 
+/// The directory of a devnet that a test creates and starts by commands. Dropping it stops the nodes.
+pub struct CommandNetwork {
+    directory: TempDir,
+    _permit: SemaphorePermit<'static>,
+}
+
+impl CommandNetwork {
+    pub async fn create() -> Self {
+        let permit = acquire_network_permit().await;
+        Self { directory: TempDir::with_prefix("gerdt-test-").unwrap(), _permit: permit }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn get_file_path(&self, file_name: &str) -> PathBuf {
+        self.get_directory().join(file_name)
+    }
+
+    pub fn write_file(&self, file_name: &str, text: &str) {
+        fs::write(self.get_file_path(file_name), text).unwrap();
+    }
+
+    pub async fn run_command(&self, arguments: &str) -> String {
+        run_command(self.get_directory(), arguments).await
+    }
+}
+
+impl Drop for CommandNetwork {
+    fn drop(&mut self) {
+        create_command(self.get_directory(), "devnet down --dir .").as_std_mut().output().unwrap();
+    }
+}
+
 /// Creates a command that runs in `directory` with the `client.toml` of that directory.
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(BINARY);

@@ -174,6 +174,7 @@ impl Generator<'_> {
             data_dir: "data".into(),
             peer_address: (listen_ip, peer_port).into(),
             rpc_address: (listen_ip, rpc_port).into(),
+            tls: None,
             bootstrap_urls: Vec::new(),
             thread_count: self.options.validator_thread_count,
             retained_block_count: self.options.retained_block_count,

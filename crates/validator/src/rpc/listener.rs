@@ -15,13 +15,16 @@ use hyper_util::service::TowerToHyperService;
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
 use std::{cmp::Reverse, convert::Infallible, num::NonZeroUsize, sync::Arc, time::Duration};
-use tokio::{net::TcpListener, sync::oneshot, task::JoinSet};
+use tokio::{net::TcpListener, sync::oneshot, task::JoinSet, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
 
 /// The time within which a connection must send its next request's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(2 * MAX_QUERY_WAIT_MS as u64);
 /// A client that reads nothing for this long is disconnected, which frees its reply.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The limit on a connection's read buffer, and so on a request's headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
@@ -92,7 +95,18 @@ async fn route_request(
 
 /// Serves `router`. Each connection beyond `max_connection_count` evicts another.
 pub async fn serve_connections(
+    listener: TcpListener,
+    router: Router,
+    max_connection_count: usize,
+    thread_count: NonZeroUsize,
+) {
+    serve_streams(listener, None, router, max_connection_count, thread_count).await;
+}
+
+/// Like [`serve_connections`], over TLS if there is an `acceptor`.
+pub(super) async fn serve_streams(
     mut listener: TcpListener,
+    acceptor: Option<TlsAcceptor>,
     router: Router,
     max_connection_count: usize,
     thread_count: NonZeroUsize,
@@ -125,7 +139,16 @@ pub async fn serve_connections(
         let router = router.clone();
         let service =
             service_fn(move |request| route_request(router.clone(), quota.clone(), request));
-        let connection = builder.serve_connection(TokioIo::new(Box::pin(stream)), service);
+        let (builder, acceptor, stream) = (builder.clone(), acceptor.clone(), Box::pin(stream));
+        let connection = async move {
+            let stream = match acceptor {
+                Some(acceptor) => Either::Left(Box::new(
+                    timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??,
+                )),
+                None => Either::Right(stream),
+            };
+            anyhow::Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
+        };
         tasks.spawn(async move {
             tokio::select! {
                 result = connection => if let Err(error) = result {

@@ -6,10 +6,12 @@ mod fairness;
 mod listener;
 mod openapi;
 mod routes;
+mod tls;
 
 pub(crate) use body::{Encoding, MemoryBudget, decode_limited_request, decode_request};
 pub(crate) use error::ApiError;
 pub use listener::serve_connections;
+pub use tls::TlsConfig;
 
 use crate::Node;
 use anyhow::Context;
@@ -29,13 +31,19 @@ const RPC_NICENESS: i32 = 4;
 pub(crate) struct RpcServer {
     runtime: Runtime,
     listener: Option<tokio::net::TcpListener>,
+    acceptor: Option<tokio_rustls::TlsAcceptor>,
     thread_count: NonZeroUsize,
     max_connection_count: usize,
 }
 
 impl RpcServer {
     /// Binds `address`. Call it outside any asynchronous runtime.
-    pub fn bind(address: SocketAddr, thread_count: NonZeroUsize) -> anyhow::Result<Self> {
+    pub fn bind(
+        address: SocketAddr,
+        tls: Option<&TlsConfig>,
+        thread_count: NonZeroUsize,
+    ) -> anyhow::Result<Self> {
+        let acceptor = tls.map(TlsConfig::load_acceptor).transpose()?;
         // Clients get half of the descriptors, so they cannot make the store fail to open a file.
         let descriptor_count = raise_descriptor_limit(2 * MAX_CONNECTION_COUNT)?;
         let work_thread_count: usize = fairness::count_work_threads(thread_count).iter().sum();
@@ -52,7 +60,7 @@ impl RpcServer {
         let listener = (runtime.block_on(async { create_listener(address) }))
             .with_context(|| format!("cannot listen on rpc_address {address}"))?;
         let max_connection_count = descriptor_count as usize / 2;
-        Ok(Self { runtime, listener: Some(listener), thread_count, max_connection_count })
+        Ok(Self { runtime, listener: Some(listener), acceptor, thread_count, max_connection_count })
     }
 
     /// Starts serving the API of `node` and `service_routes`.
@@ -70,8 +78,9 @@ impl RpcServer {
                 )
             });
         let listener = self.listener.take().expect("a server serves one node");
-        self.runtime.spawn(listener::serve_connections(
+        self.runtime.spawn(listener::serve_streams(
             listener,
+            self.acceptor.take(),
             router,
             self.max_connection_count,
             self.thread_count,

@@ -62,7 +62,7 @@ impl Load {
         Ok(Arc::new(Self {
             history: History::default(),
             genesis,
-            http: reqwest::Client::builder().no_proxy().build()?,
+            http: reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?,
             submitter: network.submitter.clone(),
             validators: network.devnet.list_nodes(NodeRole::Validator).cloned().collect(),
             honest_accounts: network.honest_accounts.clone(),

@@ -1,0 +1,78 @@
+//! Validators serve their API over TLS, and every role verifies their certificates.
+
+use crate::support::{CommandNetwork, create_command, run_failing_command, wait_until};
+use std::fs;
+
+/// Writes the self-signed certificate `NAME.crt` for `host`, and `NAME.key`.
+fn write_certificate(network: &CommandNetwork, name: &str, host: &str) -> String {
+    let identity = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
+    network.write_file(&format!("{name}.key"), &identity.signing_key.serialize_pem());
+    network.write_file(&format!("{name}.crt"), &identity.cert.pem());
+    identity.cert.pem()
+}
+
+#[tokio::test]
+async fn night_settles_over_https_and_an_unverified_validator_is_refused() {
+    let network = CommandNetwork::create().await;
+    network.run_command("devnet create --dir . --executors 1 --watchers 1").await;
+    let read_file = |name: &str| fs::read_to_string(network.get_file_path(name)).unwrap();
+    network.write_file("genesis.json", &read_file("genesis.json").replace("http://", "https://"));
+    // The last validator's certificate is trusted, but names another host.
+    let certificates = [("local", "127.0.0.1"), ("other", "other.invalid")]
+        .map(|(name, host)| write_certificate(&network, name, host));
+    network.write_file("roots.pem", &certificates.concat());
+    let configure_tls = |index: usize, certificate: &str, key: &str| {
+        let path = format!("nodes/validator-{index}/config.toml");
+        let text = read_file(&path);
+        let base = text.split("[tls]").next().unwrap();
+        let files = format!("certificate_file = '../../{certificate}'\nkey_file = '../../{key}'");
+        network.write_file(&path, &format!("{base}[tls]\n{files}\n"));
+    };
+    for (certificate, key, expected) in [
+        ("absent.crt", "local.key", "cannot read tls.certificate_file"),
+        ("local.key", "local.key", "has no PEM certificate"),
+        ("local.crt", "local.crt", "cannot read a PEM private key"),
+        ("local.crt", "other.key", "cannot use the key"),
+    ] {
+        configure_tls(0, certificate, key);
+        let command = "validator run --config nodes/validator-0/config.toml";
+        let error = run_failing_command(network.get_directory(), command).await;
+        assert!(error.contains(expected), "{error}");
+    }
+    for (index, name) in ["local", "local", "local", "other"].into_iter().enumerate() {
+        configure_tls(index, &format!("{name}.crt"), &format!("{name}.key"));
+    }
+
+    // Returns the output of a command that trusts the certificates in `roots_name`.
+    let run_trusting = async |roots_name: &str, arguments: &str| {
+        let mut command = create_command(network.get_directory(), arguments);
+        command.env("SSL_CERT_FILE", network.get_file_path(roots_name)).env_remove("SSL_CERT_DIR");
+        let output = command.output().await.unwrap();
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+        if output.status.success() { Ok(stdout) } else { Err(stderr) }
+    };
+    let run_command = async |arguments: &str| run_trusting("roots.pem", arguments).await;
+    run_command("devnet start --dir .").await.unwrap();
+    let watcher = network.run_command("key show nodes/watcher-0/node.key").await;
+    let authorization = format!("account authorize-worker {}", watcher.trim());
+    wait_until("the watcher is authorized", async || run_command(&authorization).await.is_ok())
+        .await;
+    network
+        .write_file("jobs.csv", "job_id,beneficiary,limit,steps,seed\nclaim,payee,45,1000000,1\n");
+    let submission = "batch submit jobs.csv --batch-id night";
+    wait_until("the batch is saved", async || run_command(submission).await.is_ok()).await;
+    let summary = run_command("batch wait night --results --timeout 600").await.unwrap();
+    assert!(summary.contains("45.00 EUR"), "{summary}");
+    run_command("result get night claim --no-recompute --output result").await.unwrap();
+
+    let genesis =
+        gerdt_client::files::load_genesis(&network.get_file_path("genesis.json")).unwrap();
+    let refuse_validator = async |index: usize, roots_name: &str| {
+        let urls = format!("validator_urls = ['{}']", genesis.validators.0[index].rpc_url);
+        network.write_file(&format!("{index}.toml"), &format!("genesis = 'genesis.json'\n{urls}"));
+        let error = run_trusting(roots_name, &format!("status --config {index}.toml")).await;
+        assert!(error.as_ref().is_err_and(|text| text.contains("certificate")), "{error:?}");
+    };
+    tokio::join!(refuse_validator(3, "roots.pem"), refuse_validator(0, "other.crt"));
+}

@@ -1,0 +1,44 @@
+//! The certificate of the HTTP API.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::{path::PathBuf, sync::Arc};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs::{Ticketer, default_provider};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+
+/// The `[tls]` table of a validator's configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The PEM certificate for the host of `rpc_url`, followed by its intermediate certificates.
+    pub certificate_file: PathBuf,
+    /// The certificate's PEM private key.
+    pub key_file: PathBuf,
+}
+
+impl TlsConfig {
+    pub(crate) fn load_acceptor(&self) -> Result<TlsAcceptor> {
+        let (certificate_path, key_path) =
+            (self.certificate_file.display(), self.key_file.display());
+        let chain = CertificateDer::pem_file_iter(&self.certificate_file)
+            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+            .with_context(|| format!("cannot read tls.certificate_file {certificate_path}"))?;
+        ensure!(
+            !chain.is_empty(),
+            "tls.certificate_file {certificate_path} has no PEM certificate"
+        );
+        let key = PrivateKeyDer::from_pem_file(&self.key_file).with_context(|| {
+            format!("cannot read a PEM private key from tls.key_file {key_path}")
+        })?;
+        let mut config = (ServerConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key))
+        .with_context(|| format!("cannot use the key {key_path} with {certificate_path}"))?;
+        // Thousands of workers reconnect after each idle period. The default cache resumes only 256.
+        config.ticketer = Ticketer::new()?;
+        Ok(Arc::new(config).into())
+    }
+}
