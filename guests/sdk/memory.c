@@ -96,3 +96,7 @@ int memcmp(const void *left, const void *right, size_t byte_count) {
     }
     return 0;
 }
+
+/* glibc defines these beside its memcmp(), which a call to either would link as a duplicate. clang emits bcmp(). */
+int bcmp(const void *, const void *, size_t) __attribute__((alias("memcmp")));
+int __memcmpeq(const void *, const void *, size_t) __attribute__((alias("memcmp")));

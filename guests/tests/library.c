@@ -13,6 +13,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <strings.h>
 #include <time.h>
 
 #define COUNT(array) (sizeof(array) / sizeof *(array))
@@ -158,6 +159,8 @@ static void check_strings_and_searching(void) {
                strcspn("level=3", "=:"), strcmp("\xe9", "z") > 0);
     for (int code = EOF; code <= UCHAR_MAX; code++)
         print_line("%d: %d%d%d%d %d", code, !isalpha(code), !isspace(code), !ispunct(code), !isxdigit(code), toupper(code));
+    /* clang turns some calls of memcmp() into bcmp(). */
+    print_line("%d %d", !bcmp(padded, "ab", 3), !bcmp(padded, "ac", 3));
     int values[500];
     FOR_EACH(index, values)
         values[index] = (int)(generate_random() % 200) - 100;
