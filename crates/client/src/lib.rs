@@ -23,9 +23,9 @@ mod start_state;
 mod statement;
 mod status;
 mod storage;
+mod tasks;
 mod transfer;
 mod transport;
-mod turns;
 mod write;
 
 pub use batch::*;

@@ -57,6 +57,8 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::Prove { .. } => 150,
         // It reads the approval of every validator.
         Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,
+        // A witness, the signature of its assertion, and an elimination.
+        Action::Refute(_) => 250,
         // The last attestation settles the job and closes its first claims.
         Action::Attest(_) => 400,
         Action::AcknowledgeShards { groups } | Action::ReportMissingShards { groups } => {

@@ -200,6 +200,7 @@ impl Ledger<'_> {
                 self.plan_selection(account, job, game, dissection_hash, part_index)
             }
             Action::Prove { job, game, ref witness } => self.plan_proof(job, game, witness),
+            Action::Refute(ref refutation) => self.plan_refutation(refutation),
             Action::AcknowledgeShards { ref groups } => {
                 self.plan_shard_acknowledgement(body.signer, groups)
             }
@@ -254,7 +255,8 @@ impl Ledger<'_> {
             | Action::Claim { .. }
             | Action::Dissect { .. }
             | Action::Select { .. }
-            | Action::Prove { .. } => {}
+            | Action::Prove { .. }
+            | Action::Refute(_) => {}
             _ => Err(Refusal::AccountKeyRequired)?,
         }
         let is_authorized = self.has_row::<Authorizations>(&(account, signer))?;

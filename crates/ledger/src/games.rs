@@ -1,49 +1,14 @@
-//! Bisection from one segment to one step (D1-D3).
+//! The start and the end of a game (D1, D3). Its moves never reach the ledger.
 
 use crate::job::JobEntry;
-use crate::ledger::*;
-use crate::schema::Games;
+use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::traces::TraceHashes;
-use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::{AccountClaims, Claims, Tasks};
-use gerdt_types::*;
-use gerdt_vm::Witness;
-
-/// What the defender asserts about one interval. All challengers in the interval share it.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct GameState {
-    defender_worker: WorkerId,
-    start_hash: Hash,
-    end_hash: Hash,
-    challenger_count: u32,
-    stage: GameStage,
-}
-
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
-enum GameStage {
-    /// The interval awaits its dissection, or its witness if it has one step.
-    Open,
-    Dissected(Vec<Hash>),
-    /// A witness has shown that the defender's `end_hash` is right.
-    Proven,
-}
-
-impl GameState {
-    pub fn is_proven(&self) -> bool {
-        self.stage == GameStage::Proven
-    }
-}
-
-fn create_move_plan<'t>(
-    turn: &impl BorshSerialize,
-    effect: impl FnOnce(&mut Ledger) -> Result<()> + 't,
-) -> PlanResult<'t> {
-    Ok(Plan {
-        lane: Lane::Dispute,
-        conflict_key: Some(hash_value("turn", turn)),
-        ..Plan::new(effect)
-    })
-}
+use gerdt_types::game::{Move, Pairing, Refutation, SignedMove};
+use gerdt_types::tables::{AccountClaims, Authorizations, GameTasks};
+use gerdt_types::{
+    Claim, ClaimIndex, DisputeEventKind, Evidence, Game, Hash, Interval, JobId, Lane, Refusal,
+    Task, TaskKey, Trace, WorkerId, hash_value,
+};
 
 impl Ledger<'_> {
     /// Starts the game of the new challenge `claim` on `trace` (D1).
@@ -68,181 +33,84 @@ impl Ledger<'_> {
             .step_count
             .clamp(start + 1, start + job.state.terms.stride);
         let game = Game { defender, interval: Interval { start, end } };
-        let hashes = [segment.start_hash, leading_hashes.get_end_hash(segment.index)];
         self.record_event(job, DisputeEventKind::Challenged { claim: index, game });
-        self.join_game(job, claim, game, hashes)
-    }
-
-    /// Moves `claim` into `game`, for whose ends the defender asserts the given hashes.
-    fn join_game(
-        &mut self,
-        job: &mut JobEntry,
-        claim: &mut Claim,
-        game: Game,
-        [start_hash, end_hash]: [Hash; 2],
-    ) -> Result<()> {
-        let id = job.id;
-        let mut state = match self.get_row::<Games>(&(id, game))? {
-            Some(state) => state,
-            None => GameState {
-                defender_worker: self.get_claim(id, game.defender)?.worker,
-                start_hash,
-                end_hash,
-                challenger_count: 0,
-                stage: GameStage::Open,
-            },
-        };
-        state.challenger_count += 1;
+        if self.protocol_version < 4 {
+            let hashes = [segment.start_hash, leading_hashes.get_end_hash(segment.index)];
+            return self.join_version_3_game(job, claim, game, hashes);
+        }
         claim.game = Some(game);
-        if state.is_proven() {
-            self.request_review(job);
-        }
-        if state.challenger_count == 1 && state.stage == GameStage::Open {
-            let is_step = game.interval.get_step_count() == 1;
-            let task = if is_step { Task::Prove { game } } else { Task::Dissect { game } };
-            self.put_row::<Tasks>(&(state.defender_worker, id, TaskKey::Move(game)), &task);
-        }
-        self.put_row::<Games>(&(id, game), &state);
-        self.assign_challenger_turn(id, claim.worker, game, state)
+        self.set_play_tasks(job.id, index, claim.worker, game, true)
     }
 
     /// Takes `claim` out of its game, if it is in one. The caller writes `claim`.
     pub fn leave_game(&mut self, id: JobId, claim: &mut Claim) -> Result<()> {
-        let Some(game) = claim.game.take() else { return Ok(()) };
-        let mut state = self.get_existing_row::<Games>(&(id, game))?;
-        state.challenger_count -= 1;
-        if state.challenger_count == 0 && state.stage == GameStage::Open {
-            self.delete_row::<Tasks>(&(state.defender_worker, id, TaskKey::Move(game)));
+        if self.protocol_version < 4 {
+            return self.leave_version_3_game(id, claim);
         }
-        self.delete_row::<Tasks>(&(claim.worker, id, TaskKey::Move(game)));
-        self.put_row::<Games>(&(id, game), &state);
+        let Some(game) = claim.game.take() else { return Ok(()) };
+        let index = self.get_existing_row::<AccountClaims>(&(id, claim.account))?;
+        self.set_play_tasks(id, index, claim.worker, game, false)
+    }
+
+    /// Writes or deletes the tasks of both players of the challenge `index`, which `worker` signed.
+    pub fn set_play_tasks(
+        &mut self,
+        id: JobId,
+        index: ClaimIndex,
+        worker: WorkerId,
+        Game { defender, interval }: Game,
+        is_assigned: bool,
+    ) -> Result<()> {
+        let players = [(index, worker), (defender, self.get_claim(id, defender)?.worker)];
+        for [(claim, worker), (opponent, opponent_worker)] in [players, [players[1], players[0]]] {
+            let task = Task::Play(Pairing { claim, opponent, opponent_worker, interval });
+            let key = (worker, id, TaskKey::Play { claim, opponent });
+            self.set_row::<GameTasks>(&key, is_assigned.then_some(&task));
+        }
         Ok(())
     }
 
-    /// Gives the challenger `worker` the task that `game` has for it, if any.
-    pub fn assign_challenger_turn(
-        &mut self,
-        id: JobId,
-        worker: WorkerId,
-        game: Game,
-        state: GameState,
-    ) -> Result<()> {
-        let task = match state.stage {
-            GameStage::Open if game.interval.get_step_count() == 1 => Task::Prove { game },
-            GameStage::Dissected(interior_hashes) => Task::Select { game, interior_hashes },
-            GameStage::Open | GameStage::Proven => return Ok(()),
-        };
-        self.ensure_row::<Tasks>(&(worker, id, TaskKey::Move(game)), &task)
-    }
-
-    /// Loads a game whose defender still stands. Games never restart against the next one (D1).
-    fn load_game(&self, id: JobId, game: Game) -> Result<(JobEntry, GameState), PlanError> {
-        let job = self.load_unsettled_job(id)?;
-        let state = self.get_row::<Games>(&(id, game))?.ok_or(Refusal::UnknownTurn)?;
-        require_condition(job.record.defender == Some(game.defender), Refusal::GameEnded)?;
-        Ok((job, state))
-    }
-
-    /// Ends the defender's turn. The review passes the result on to the challengers.
-    fn advance_game(&mut self, job: &mut JobEntry, game: Game, state: GameState, stage: GameStage) {
-        self.delete_row::<Tasks>(&(state.defender_worker, job.id, TaskKey::Move(game)));
-        self.put_row::<Games>(&(job.id, game), &GameState { stage, ..state });
-        self.request_review(job);
-    }
-
-    /// D2.
-    pub fn plan_dissection<'t>(
-        &self,
-        account: AccountId,
-        id: JobId,
-        game: Game,
-        interior_hashes: &'t [Hash],
-    ) -> PlanResult<'t> {
-        let (mut job, state) = self.load_game(id, game)?;
-        let owner = self.get_claim(id, game.defender)?.account;
-        require_condition(account == owner, Refusal::NotOwner { owner })?;
-        require_condition(state.stage == GameStage::Open, Refusal::Duplicate)?;
-        require_condition(state.challenger_count > 0, Refusal::UnknownTurn)?;
-        let step_count = game.interval.get_step_count();
-        validate_range("the interval's step count", step_count, 2..=u64::MAX)?;
-        let expected = step_count.min(self.rules.dissection_arity.into()) - 1;
-        validate_range(
-            "the number of interior hashes",
-            interior_hashes.len() as u64,
-            expected..=expected,
+    /// Eliminates the claim whose key has signed a false assertion. Anyone may show that (D3).
+    pub fn plan_refutation<'t>(&self, refutation: &'t Refutation) -> PlanResult<'t> {
+        let &Refutation { key, assertion, signature, ref witness } = refutation;
+        let mut job = self.load_unsettled_job(key.job)?;
+        require_condition(key.claim < job.record.claim_count, Refusal::UnknownTurn)?;
+        let Claim { account, worker, eliminated_by, .. } = self.get_claim(key.job, key.claim)?;
+        require_condition(eliminated_by.is_none(), Refusal::Duplicate)?;
+        let task_key = TaskKey::Play { claim: key.claim, opponent: key.opponent };
+        require_condition(
+            self.has_row::<GameTasks>(&(worker, key.job, task_key))?,
+            Refusal::GameEnded,
         )?;
-        create_move_plan(&(id, game), move |ledger| {
-            ledger.advance_game(
-                &mut job,
-                game,
-                state,
-                GameStage::Dissected(interior_hashes.to_vec()),
-            );
-            ledger.save_job(job)
-        })
-    }
+        // A stolen key can no longer lose the account's bonds once it is revoked.
+        let is_authorized =
+            worker == account || self.has_row::<Authorizations>(&(account, worker))?;
+        require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer: worker })?;
 
-    /// D2.
-    pub fn plan_selection(
-        &self,
-        account: AccountId,
-        id: JobId,
-        game: Game,
-        dissection_hash: Hash,
-        part_index: u32,
-    ) -> PlanResult<'static> {
-        let (mut job, state) = self.load_game(id, game)?;
-        let index = self.get_row::<AccountClaims>(&(id, account))?.ok_or(Refusal::UnknownTurn)?;
-        let mut claim = self.get_claim(id, index)?;
-        let current = claim.game.ok_or(Refusal::GameEnded)?;
-        let is_answered = current.interval.get_step_count() < game.interval.get_step_count();
-        require_condition(!is_answered, Refusal::Duplicate)?;
-        require_condition(current == game, Refusal::UnknownTurn)?;
-        let GameStage::Dissected(interior_hashes) = state.stage else { Err(Refusal::UnknownTurn)? };
-        let expected = hash_dissection(&interior_hashes);
-        let refusal = Refusal::WrongDissection { expected, actual: dissection_hash };
-        require_condition(dissection_hash == expected, refusal)?;
-        validate_range("part_index", part_index.into(), 0..=interior_hashes.len() as u64)?;
-
-        create_move_plan(&(id, game, index), move |ledger| {
-            let part_index = part_index as usize;
-            let interval = game.interval.split_parts(ledger.rules.dissection_arity)[part_index];
-            let part = Game { interval, ..game };
-            let hashes = [&[state.start_hash], &interior_hashes[..], &[state.end_hash]].concat();
-            ledger.leave_game(id, &mut claim)?;
-            ledger.join_game(
-                &mut job,
-                &mut claim,
-                part,
-                [hashes[part_index], hashes[part_index + 1]],
-            )?;
-            ledger.put_row::<Claims>(&(id, index), &claim);
-            ledger.record_event(&mut job, DisputeEventKind::Selected { claim: index, interval });
-            ledger.save_job(job)
-        })
-    }
-
-    /// D3.
-    pub fn plan_proof<'t>(&self, id: JobId, game: Game, witness: &'t Witness) -> PlanResult<'t> {
-        let (mut job, state) = self.load_game(id, game)?;
-        validate_range("the interval's step count", game.interval.get_step_count(), 1..=1)?;
-        require_condition(state.stage == GameStage::Open, Refusal::Duplicate)?;
-        let post_state = gerdt_vm::verify_step(&state.start_hash, witness)
+        let end_hash = gerdt_vm::verify_step(&assertion.start_hash, witness)
             .map_err(|error| Refusal::InvalidWitness { reason: error.to_string() })?;
+        let reason = "it confirms the assertion".to_owned();
+        require_condition(end_hash != assertion.end_hash, Refusal::InvalidWitness { reason })?;
+        let signed = SignedMove { key, content: Move::Assertion(assertion), signature };
+        let chain_id = self.chain_id.get_or_init(|| self.genesis.compute_chain_id());
+        let is_signed = signed.verify_signature(chain_id, &worker);
+        #[cfg(test)]
+        let is_signed = is_signed || signature == crate::tests::create_stub_signature(worker);
+        require_condition(is_signed, Refusal::InvalidSignature)?;
 
-        create_move_plan(&(id, game), move |ledger| {
-            let (step, is_defender_right) = (game.interval.start, post_state == state.end_hash);
+        let plan = Plan::new(move |ledger| {
+            let (step, is_defender_right) =
+                (assertion.step, job.record.defender != Some(key.claim));
             let (pc, instruction) = (witness.get_pc().unwrap_or(0), witness.get_instruction_word());
             let event = DisputeEventKind::StepExecuted { step, pc, instruction, is_defender_right };
             ledger.record_event(&mut job, event);
-            if is_defender_right {
-                ledger.advance_game(&mut job, game, state, GameStage::Proven);
-            } else {
-                ledger.eliminate_claim(&mut job, game.defender, Evidence::Step { step })?;
-                #[cfg(test)]
-                crate::tests::eliminate_trace_if_planted(ledger, &mut job, game.defender)?;
-            }
+            ledger.record_event(&mut job, DisputeEventKind::Refuted(refutation.clone().into()));
+            ledger.eliminate_claim(&mut job, key.claim, Evidence::Step { step })?;
+            #[cfg(test)]
+            crate::tests::eliminate_trace_if_planted(ledger, &mut job, key.claim)?;
             ledger.save_job(job)
-        })
+        });
+        let conflict_key = Some(hash_value("refutation slot", &(key.job, key.claim)));
+        Ok(Plan { lane: Lane::Dispute, conflict_key, ..plan })
     }
 }

@@ -83,6 +83,8 @@ pub struct Ledger<'a> {
     pub changed_pools: BTreeSet<Pool>,
     /// The row of that name, decoded once for all acknowledgements of the block.
     pub shard_holders: std::cell::OnceCell<Vec<storage::ShardHolder>>,
+    /// Hashing the genesis is slow, so it is done at most once per block.
+    pub chain_id: std::cell::OnceCell<ChainId>,
     pub state: Overlay<'a>,
 }
 
@@ -105,6 +107,7 @@ impl<'a> Ledger<'a> {
             changed_groups: BTreeSet::new(),
             changed_pools: BTreeSet::new(),
             shard_holders: Default::default(),
+            chain_id: Default::default(),
             state: Overlay::new(state),
         })
     }

@@ -1,12 +1,12 @@
 //! The review, which brings each claim of a job up to date with the job's evidence and deadlines.
 //!
-//! One dissection, witness, certificate or settlement can affect any number of claims. Its
+//! One refutation, certificate or settlement can affect any number of claims. Its
 //! transaction records the fact and requests a review, which visits the claims in bounded batches.
 //! The job does not settle by C7 while a review is pending, so late evidence is never lost.
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
-use crate::schema::{Challenges, Games, Timers};
+use crate::schema::{Challenges, Timers};
 use crate::timers::{Timer, TimerEvent, TimerQueue};
 use crate::traces::{Segment, TraceHashes};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -91,20 +91,14 @@ impl Ledger<'_> {
                 return self.eliminate_claim(job, index, Evidence::SegmentReplay { segment_index });
             }
         }
-        if let Some(game) = claim.game {
-            let state = self.get_existing_row::<Games>(&(job.id, game))?;
-            if state.is_proven() {
-                return self.eliminate_claim(
-                    job,
-                    index,
-                    Evidence::Step { step: game.interval.start },
-                );
-            } else if job.record.defender == Some(game.defender) {
-                self.assign_challenger_turn(job.id, claim.worker, game, state)?;
-            } else {
-                self.leave_game(job.id, &mut claim)?;
-                self.put_row::<Claims>(&(job.id, index), &claim);
-            }
+        if self.protocol_version < 4
+            && let Some(evidence) = self.review_version_3_game(job, &claim)?
+        {
+            return self.eliminate_claim(job, index, evidence);
+        }
+        if claim.game.is_some_and(|game| job.record.defender != Some(game.defender)) {
+            self.leave_game(job.id, &mut claim)?;
+            self.put_row::<Claims>(&(job.id, index), &claim);
         }
         self.review_challenge(job, index, &claim)
     }

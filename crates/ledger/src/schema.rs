@@ -1,6 +1,5 @@
 //! The tables that only the ledger reads. Their records are defined beside their rules.
 
-use crate::games::GameState;
 use crate::job::JobState;
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
@@ -8,6 +7,7 @@ use crate::review::Challenge;
 use crate::scheduler::index::{QueueRank, Share, ShareId, WorkerGroup, WorkerRank, WorkerState};
 use crate::timers::Timer;
 use crate::traces::RivalTrace;
+use crate::v3::games::GameState;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::*;
 
@@ -39,6 +39,7 @@ define_tables! {
     RivalOrder = 140: (JobId, ClaimIndex) => Hash;
     /// The standing claims that were admitted as challenges.
     Challenges = 141: (JobId, ClaimIndex) => Challenge;
+    /// Only up to protocol version 3.
     Games = 142: (JobId, Game) => GameState;
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
     WorkerStates = 144: WorkerId => WorkerState;

@@ -21,6 +21,7 @@ impl Ledger<'_> {
                 self.put_row::<Version4Heights>(&(), &(self.height + 1));
                 self.migrate_payouts()?;
                 self.migrate_scheduler()?;
+                self.migrate_version_3_games()?;
                 self.queue_version_3_runs()?;
                 self.start_result_migration();
             }

@@ -3,7 +3,7 @@
 //! Bodies are JSON, or the canonical encoding when the request's content type is
 //! [`BINARY_CONTENT_TYPE`].
 
-use crate::{ChainId, Height, JobId, KeyRange, Lane, PublicKey, Refusal, Task, Transaction};
+use crate::{ChainId, Height, KeyRange, Lane, PublicKey, Refusal, Transaction};
 use crate::{certificate::FinalityProof, proof::RangeProof};
 use std::collections::BTreeMap;
 
@@ -16,8 +16,6 @@ pub const TRANSACTIONS_PATH: &str = "/v1/transactions";
 /// `POST` a transaction's identifier. Returns its [`crate::PendingReceipt`], if it is a challenge
 /// that the validator has answered with [`Admission::Pending`] and that still waits for a block.
 pub const RECEIPT_PATH: &str = "/v1/receipt";
-/// `POST` [`TurnQuery`], returns [`TurnHints`].
-pub const TURNS_PATH: &str = "/v1/turns";
 /// `GET`, returns [`NodeStatus`] as JSON.
 pub const STATUS_PATH: &str = "/v1/status";
 /// `POST` the number of validator set changes already known, as a `u32`. Returns the
@@ -51,23 +49,6 @@ wire_types! {
         pub finality: FinalityProof,
         /// One per range, in order. A reply that reaches a size limit omits trailing ranges.
         pub proofs: Vec<RangeProof>,
-    }
-
-    /// Waits for a proposed block that gives a worker a turn in a game.
-    pub struct TurnQuery {
-        pub worker: PublicKey,
-        /// Only blocks above this height count.
-        pub after_height: Height,
-        /// After this time the validator replies with `after_height` and no turn.
-        pub wait_ms: u32,
-    }
-
-    /// One validator's unproven report of turns in blocks that may never become final.
-    pub struct TurnHints {
-        /// The highest block that the report covers.
-        pub height: Height,
-        /// It may omit any turn. The worker's rows of `Tasks` have them all.
-        pub turns: Vec<(JobId, Task)>,
     }
 
     /// Transactions for the mempool.

@@ -31,7 +31,7 @@ wire_types! {
         JobReplay,
     }
 
-    /// A position in a game, shared by all challengers that reach it (D1, D2).
+    /// The opponent of a challenge, and the steps that their game covers (D1).
     #[derive(Copy, PartialOrd, Ord)]
     pub struct Game {
         pub defender: ClaimIndex,
@@ -88,11 +88,14 @@ wire_types! {
     #[serde(rename_all = "snake_case")]
     pub enum DisputeEventKind {
         Challenged { claim: ClaimIndex, game: Game },
+        /// Only up to protocol version 3.
         Selected { claim: ClaimIndex, interval: Interval },
         /// `instruction` is absent when the step fetched none.
         StepExecuted { step: u64, pc: u64, instruction: Option<u32>, is_defender_right: bool },
         ReplayRequested { target: ReplayTarget },
         Eliminated { claim: ClaimIndex, evidence: Evidence },
+        /// The proof behind the preceding `StepExecuted`. Since protocol version 4.
+        Refuted(Box<crate::game::Refutation>),
     }
 }
 
@@ -154,6 +157,10 @@ impl ReplayStatement {
 impl Interval {
     pub fn get_step_count(&self) -> u64 {
         self.end.saturating_sub(self.start)
+    }
+
+    pub fn contains_interval(&self, other: Self) -> bool {
+        self.start <= other.start && other.end <= self.end
     }
 
     /// Splits the interval into min(`arity`, step count) parts (D2).

@@ -138,7 +138,7 @@ impl Parameters {
             prefetch_steps: 10_000_000_000,
             base_lease_blocks: 80,
             base_window_blocks: 12,
-            base_game_blocks: 160,
+            base_game_blocks: 80,
             base_replay_blocks: 30,
             base_widening_blocks: 12,
             ..Self::default()

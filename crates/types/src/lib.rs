@@ -13,6 +13,7 @@ pub mod certificate;
 mod changes;
 mod currency;
 mod dispute;
+pub mod game;
 mod genesis;
 mod ids;
 mod inclusion;

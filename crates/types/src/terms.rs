@@ -29,7 +29,7 @@ wire_types! {
         /// R (D6).
         pub replay_blocks: u64,
         pub bond: Amount,
-        /// The price of 2f+1 replays to the step limit; at most half of `bond` (B2).
+        /// The price of 2f+1 replays to the step limit; less than half of `bond` (B2).
         pub replay_share: Amount,
         /// Escrowed when the job is added (B4).
         pub execution_fee: Amount,
@@ -123,14 +123,18 @@ impl Parameters {
             .saturating_mul(self.replay_price_multiplier)
             .saturating_mul(quorum_count as u64);
         let bond = self.min_bond.0.saturating_add(spec.limit.0 / self.limit_to_bond_ratio);
+        // Half of a slashed bond is burned, and the winner gets what the replay share leaves (B2).
+        let min_bond = self.min_bond.0.saturating_add(replay_share.saturating_mul(2));
+        let stride = gerdt_vm::compute_stride(spec.step_limit, self.min_stride_steps);
+        let segment_blocks = self.compute_run_blocks(cap_steps(stride.min(run_steps)));
         JobTerms {
-            stride: gerdt_vm::compute_stride(spec.step_limit, self.min_stride_steps),
+            stride,
             run_steps,
             window_blocks: self.base_window_blocks.saturating_add(run_blocks),
-            // Each player may have to execute the job again to rebuild its snapshots.
-            game_blocks: self.base_game_blocks.saturating_add(run_blocks.saturating_mul(2)),
+            // A player reaches the disputed segment from a snapshot, and dissects it.
+            game_blocks: self.base_game_blocks.saturating_add(segment_blocks.saturating_mul(2)),
             replay_blocks: self.base_replay_blocks.saturating_add(run_blocks),
-            bond: Amount(bond.max(replay_share.saturating_mul(2))),
+            bond: Amount(bond.max(min_bond)),
             replay_share: Amount(replay_share),
             execution_fee: Amount(compute_price(self.normalize_steps(run_steps, rates.declared))),
         }

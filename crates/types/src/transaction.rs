@@ -45,6 +45,7 @@ wire_types! {
         /// `shards` entitles a lease holder or verifier to store the result (R1). On a settled
         /// job, only the watcher that leases it may claim, and only `shards` takes effect (R8).
         Claim { job: JobId, trace: TraceReference, shards: Option<ShardCommitment> },
+        /// This and the next two are the moves of protocol version 3.
         Dissect { job: JobId, game: Game, interior_hashes: Vec<Hash> },
         Select { job: JobId, game: Game, dissection_hash: Hash, part_index: u32 },
         Prove { job: JobId, game: Game, witness: Box<Witness> },
@@ -100,6 +101,8 @@ wire_types! {
         ApproveIssuance(crate::Issuance),
         /// Lets deadlines expire (T4). Since protocol version 4.
         Watermark(Watermark),
+        /// Ends a game: the claim that signed the assertion is eliminated (D3).
+        Refute(Box<game::Refutation>),
     }
 
     /// The signed part of a transaction.
@@ -181,9 +184,12 @@ impl Action {
         )
     }
 
-    /// Returns whether this is a move of a game (D2, D3). Its lane is always `dispute`.
+    /// Returns whether this is a refutation (D3), or a move of version 3. Its lane is always `dispute`.
     pub fn is_move(&self) -> bool {
-        matches!(self, Self::Dissect { .. } | Self::Select { .. } | Self::Prove { .. })
+        matches!(
+            self,
+            Self::Dissect { .. } | Self::Select { .. } | Self::Prove { .. } | Self::Refute(_)
+        )
     }
 
     /// Returns the job of a claim, move or attestation.
@@ -196,6 +202,7 @@ impl Action {
             | Self::Attest(
                 ReplayStatement::Segment { job, .. } | ReplayStatement::Job { job, .. },
             ) => Some(*job),
+            Self::Refute(refutation) => Some(refutation.key.job),
             _ => None,
         }
     }

@@ -57,6 +57,7 @@ wire_types! {
         Move(Game),
         SupplyState { segment_index: u32 },
         Store,
+        Play { claim: ClaimIndex, opponent: ClaimIndex },
     }
 
     /// Something that the ledger awaits from a worker. The row is deleted once it is done or
@@ -72,15 +73,15 @@ wire_types! {
             /// A claim may name this trace by its digest (C4).
             leading_trace: Option<Hash>,
         },
-        /// Post the interior hashes of `game.interval` (D2).
+        /// This and the next two are the turns of protocol version 3.
         Dissect { game: Game },
-        /// Select the first part of `game.interval` whose end is wrong (D2).
         Select { game: Game, interior_hashes: Vec<Hash> },
-        /// Post a witness for the single step of `game.interval` (D3).
         Prove { game: Game },
         /// Send the state that starts the segment to its replay committee (D5).
         SupplyState { claim: ClaimIndex, segment_index: u32, start_hash: Hash },
         /// Upload the result as the encoding with this number (R3).
         Store { number: crate::storage::EncodingNumber },
+        /// Play this game through relays (D2). It is a row of [`crate::tables::GameTasks`].
+        Play(crate::game::Pairing),
     }
 }

@@ -104,7 +104,7 @@ impl Executor {
         genesis.load_protocol_version(&state)?;
         let applier = BlockApplier::new(genesis.clone());
         Ok(Self {
-            mempool: Mempool::new(genesis, store.clone(), applier.preview.clone(), hooks)?,
+            mempool: Mempool::new(genesis, store.clone(), hooks)?,
             applier,
             store,
             publisher: Publisher::default(),

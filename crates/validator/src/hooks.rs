@@ -3,6 +3,7 @@
 use crate::{CertifiedState, SyncReply};
 use gerdt_consensus::{ConsensusHooks, Payload};
 use gerdt_types::api::QueryReply;
+use gerdt_types::game::SignedMove;
 use gerdt_types::{Action, Height, Lane, Transaction, Watermark};
 use std::sync::Arc;
 
@@ -27,6 +28,11 @@ pub trait ValidatorHooks: Send + Sync {
 
     /// Alters an action before the operator key signs it.
     fn alter_action(&self, _action: &mut Action) {}
+
+    /// Alters a verified move, and returns whether to relay it.
+    fn alter_relayed_move(&self, _signed: &mut SignedMove) -> bool {
+        true
+    }
 
     /// Chooses the state from which a query is answered.
     fn select_state(&self, latest: Arc<CertifiedState>) -> Arc<CertifiedState> {

@@ -3,6 +3,7 @@
 use crate::execution::Executor;
 use crate::hooks::HonestHooks;
 use crate::mempool::{Mempool, Origin};
+use crate::relay::GameNotices;
 use crate::results::DataFileStore;
 use crate::{CertifiedState, NodeConfig, ValidatorHooks};
 use anyhow::ensure;
@@ -43,6 +44,7 @@ struct NodeState {
     executor: Executor,
     component_statuses: Mutex<BTreeMap<String, String>>,
     data_files: OnceLock<Arc<DataFileStore>>,
+    game_notices: GameNotices,
     faults: mpsc::Sender<anyhow::Error>,
 }
 
@@ -68,6 +70,7 @@ impl Node {
             consensus,
             component_statuses: Mutex::default(),
             data_files: OnceLock::new(),
+            game_notices: GameNotices::default(),
             faults,
         })))
     }
@@ -198,6 +201,10 @@ impl Node {
     /// Returns the cell that the storage service fills when it starts.
     pub(crate) fn get_data_files(&self) -> &OnceLock<Arc<DataFileStore>> {
         &self.0.data_files
+    }
+
+    pub(crate) fn get_game_notices(&self) -> &GameNotices {
+        &self.0.game_notices
     }
 
     pub(crate) fn get_hooks(&self) -> &dyn ValidatorHooks {

@@ -1,6 +1,5 @@
 //! Applies each block at most once, whether a proposal or final execution asks first.
 
-use crate::preview::Preview;
 use gerdt_ledger::apply_block;
 use gerdt_store::{PreparedCommit, Snapshot};
 use gerdt_types::{Block, Genesis, Hash, Height, StorageError};
@@ -22,14 +21,13 @@ type ResultCell = Arc<Mutex<Option<AppliedBlock>>>;
 
 /// The results of blocks that are not committed yet. All methods block.
 pub(crate) struct BlockApplier {
-    pub preview: Arc<Preview>,
     genesis: Arc<Genesis>,
     results: Mutex<BTreeMap<(Height, Hash), ResultCell>>,
 }
 
 impl BlockApplier {
     pub fn new(genesis: Arc<Genesis>) -> Self {
-        Self { preview: Arc::default(), genesis, results: Mutex::default() }
+        Self { genesis, results: Mutex::default() }
     }
 
     /// Returns the result of `block`. Its hash determines the rows of `parent_state`.
@@ -50,9 +48,6 @@ impl BlockApplier {
         let tree_start = Instant::now();
         let commit = parent_state.prepare_commit(block.header.height, changes)?;
         let applied = AppliedBlock { commit, execution_time, tree_time: tree_start.elapsed() };
-        if result.is_none() {
-            self.preview.record_block(&applied.commit)?;
-        }
         Ok(result.insert(applied).clone())
     }
 

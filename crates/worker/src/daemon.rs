@@ -7,8 +7,8 @@ use std::time::Instant;
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
-use gerdt_types::tables::{Table, Tasks, Workers};
-use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task, api::TurnHints};
+use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
+use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task};
 
 use crate::plan::{Effect, Plan, plan_actions};
 use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
@@ -19,7 +19,6 @@ use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerR
 enum Event {
     Polled(RangeWatch, Result<Verified<Vec<Vec<Row>>>, ClientError>),
     Refreshed(Result<Verified<Vec<Vec<Row>>>, ClientError>),
-    PolledHints(Option<TurnHints>),
     Registered(Result<Option<Height>, WorkerError>),
     FetchedSpecs(Result<Vec<(JobId, Arc<JobSpec>)>, ClientError>),
     FinishedTask(TaskId, TaskOutput),
@@ -53,7 +52,11 @@ pub async fn run_daemon(
         runtime: &runtime,
         signer: &signer,
         hooks: &hooks,
-        ranges: vec![Workers::get_prefix_range(&worker), Tasks::get_prefix_range(&worker)],
+        ranges: vec![
+            Workers::get_prefix_range(&worker),
+            Tasks::get_prefix_range(&worker),
+            GameTasks::get_prefix_range(&worker),
+        ],
         view: View::new(capacity, &runtime.client.get_genesis().parameters),
         futures: FuturesUnordered::new(),
         running_tasks: BTreeMap::new(),
@@ -96,9 +99,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
     }
 
     fn start_poll(&self, mut watch: RangeWatch) {
-        let delay = self.view.get_poll_delay();
         self.push_future(async move {
-            tokio::time::sleep(delay).await;
             let result = watch.wait_for_update().await;
             Event::Polled(watch, result)
         });
@@ -113,10 +114,6 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             Event::Refreshed(result) => {
                 self.view.is_refreshing = false;
                 skip_outage(result)?.map(|update| self.apply_update(update)).transpose()?;
-            }
-            Event::PolledHints(hints) => {
-                self.view.hints.is_polling = false;
-                hints.into_iter().for_each(|hints| self.view.add_hints(hints));
             }
             Event::Registered(result) => {
                 self.view.is_registering = false;
@@ -146,7 +143,8 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         }
         (self.view.height, self.view.read_time) = (update.height, Instant::now());
         self.view.worker = decode_rows::<Workers>(&update.value[0])?.pop().map(|row| row.1);
-        let rows = decode_rows::<Tasks>(&update.value[1])?;
+        let mut rows = decode_rows::<Tasks>(&update.value[1])?;
+        rows.extend(decode_rows::<GameTasks>(&update.value[2])?);
         let tasks = rows.into_iter().map(|((_, job, key), task)| ((job, key), task));
         for id in self.view.replace_tasks(tasks) {
             self.running_tasks.remove(&id).inspect(|handle| handle.abort());
@@ -169,12 +167,6 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 Effect::Refresh => {
                     (self.view.is_refreshing, self.view.refresh_time) = (true, self.view.now);
                     self.push_future(client.read_ranges(self.ranges.clone()).map(Event::Refreshed));
-                }
-                Effect::PollHints => {
-                    self.view.hints.is_polling = true;
-                    let poll =
-                        client.poll_turn_hints(signer.key.get_public_key(), self.view.hints.height);
-                    self.push_future(poll.map(Event::PolledHints));
                 }
                 Effect::FetchSpecs(jobs) => {
                     self.view.is_fetching_specs = true;

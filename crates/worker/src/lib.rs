@@ -11,9 +11,7 @@ mod config;
 mod core_queue;
 mod daemon;
 mod error;
-#[cfg(test)]
-mod fuzzing;
-mod hints;
+mod game;
 mod independent;
 mod plan;
 mod requests;
@@ -27,6 +25,7 @@ mod view;
 pub use config::WorkerConfig;
 pub use daemon::run_daemon;
 pub use error::WorkerError;
+pub use game::{GameChannel, play_game};
 pub use independent::{Coverage, JobSelection, run_independent_watcher};
 pub use runtime::WorkerRuntime;
 pub use supply::supply_state;

@@ -28,7 +28,6 @@ pub(crate) enum Effect {
     Register(Capacity),
     /// Read the worker's rows without waiting for a change.
     Refresh,
-    PollHints,
     FetchSpecs(Vec<JobId>),
     StartTask(TaskId),
     Send {
@@ -57,7 +56,6 @@ pub(crate) fn plan_actions(view: &View) -> Plan {
     effects.extend(plan_task_starts(view));
     effects.extend(view.tasks.iter().filter_map(|(&id, state)| plan_send(view, id, state)));
     effects.extend(view.needs_refresh().then_some(Effect::Refresh));
-    effects.extend(view.hints.needs_poll().then_some(Effect::PollHints));
     effects.extend(plan_slot_release(view));
     effects.extend(plan_decline(view));
     if !effects.is_empty() {

@@ -9,8 +9,6 @@ use gerdt_types::{Action, Height, JobId, JobSpec, Refusal, Transaction, tables::
 use crate::{Capacity, WorkerError};
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The retries of a hinted move end at about the time when its turn is certified.
-const MAX_EARLY_MOVE_RETRY_COUNT: u32 = 3;
 
 /// Logs a network outage and returns `None` for it. Any other error is local and fatal.
 pub(crate) fn skip_outage<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
@@ -100,24 +98,8 @@ pub(crate) async fn send_actions(
     let sign_action = |action| {
         Transaction::sign(&client.get_chain_id(), &signer.key, signer.principal, None, action)
     };
-    let mut transactions = Vec::from_iter(actions.into_iter().map(sign_action));
-    let block_interval = Duration::from_millis(client.get_genesis().parameters.block_interval_ms);
-    for retry_count in 0.. {
-        let deliveries = client.send_transactions(&transactions, attempt).await;
-        log_refusals(&transactions, &deliveries, attempt);
-        let mut deliveries = deliveries.iter();
-        transactions.retain(|_| deliveries.next().is_some_and(is_early_move));
-        if transactions.is_empty() || retry_count == MAX_EARLY_MOVE_RETRY_COUNT {
-            break;
-        }
-        tokio::time::sleep(block_interval * (1 << retry_count) / 2).await;
-    }
-}
-
-/// Whether most recipients had not yet applied the proposal that holds the move's turn.
-fn is_early_move(delivery: &Delivery) -> bool {
-    let refusals = delivery.refusals.iter().filter(|refusal| **refusal == Refusal::UnknownTurn);
-    refusals.count() > delivery.pending_count
+    let transactions = Vec::from_iter(actions.into_iter().map(sign_action));
+    log_refusals(&transactions, &client.send_transactions(&transactions, attempt).await, attempt);
 }
 
 fn log_refusals(transactions: &[Transaction], deliveries: &[Delivery], attempt: u32) {

@@ -14,6 +14,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
+use crate::game::GameResources;
 use crate::{
     WorkerError, backlog::Backlog, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep,
 };
@@ -34,6 +35,7 @@ pub struct WorkerRuntime {
     pub(crate) core_queue: Option<CoreQueue>,
     pub(crate) supply_permits: Semaphore,
     pub(crate) sweep: Sweep,
+    pub(crate) games: GameResources,
     engine: Engine,
     snapshots: Arc<SnapshotCache>,
     programs: Mutex<LruCache<Hash, Arc<OnceCell<Arc<LoadedProgram>>>>>,
@@ -62,6 +64,7 @@ impl WorkerRuntime {
             pool: ComputePool::new(thread_count),
             supply_permits: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),
             sweep: Sweep::default(),
+            games: GameResources::default(),
             engine,
             snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
             programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),

@@ -1,16 +1,16 @@
 //! The computation that answers one task.
 
-use std::sync::Arc;
+use std::{future::pending, sync::Arc, time::Duration};
 
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
-use gerdt_types::{Action, Game, Hash, JobId, JobSpec, ReplayTarget, Task, Trace, hash_dissection};
+use gerdt_types::{Action, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
 
 use crate::core_queue::read_clock_ms;
 use crate::results::{execute_job, store_result};
 use crate::sweep::{get_prepared_rank, is_move_prepared};
-use crate::{WorkerError, WorkerRuntime, supply_state};
+use crate::{WorkerError, WorkerRuntime, play_game, supply_state};
 
 /// A shorter job takes less time than handing a core from one process to the next.
 const MIN_QUEUED_STEPS: u64 = 1 << 25;
@@ -60,44 +60,21 @@ impl WorkerHooks for HonestHooks {
 
 /// Answers `context.task` correctly for `context.execution`.
 pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerError> {
-    let job = context.job;
-    let action = match context.task {
-        Task::Execute { .. } => return execute_job(&context).await,
-        Task::Store { number } => return store_result(&context, number).await,
-        Task::Dissect { game } => {
-            Action::Dissect { job, game, interior_hashes: context.compute_dissection(game).await? }
-        }
-        Task::Select { game, ref interior_hashes } => {
-            let own_hashes = context.compute_dissection(game).await?;
-            let part_index = find_disputed_part(&own_hashes, interior_hashes);
-            Action::Select {
-                job,
-                game,
-                dissection_hash: hash_dissection(interior_hashes),
-                part_index,
-            }
-        }
-        Task::Prove { game } => {
-            let witness = context.run_engine(move |execution, cancellation| {
-                execution.create_witness(game.interval.start, cancellation)
-            });
-            Action::Prove { job, game, witness: witness.await?.into() }
-        }
+    match context.task {
+        Task::Execute { .. } => execute_job(&context).await,
+        Task::Store { number } => store_result(&context, number).await,
+        Task::Play(pairing) => play_game(&context, pairing, Duration::ZERO).await,
+        // The activation of version 4 replaces these, unless a replay decides the game first.
+        Task::Dissect { .. } | Task::Select { .. } | Task::Prove { .. } => pending().await,
         Task::SupplyState { segment_index, start_hash, .. } => {
             let step = context.get_start_step(segment_index);
             let target = ReplayTarget::Segment { segment_index, start_hash };
             let supply = supply_state(&context, target, move |execution, cancellation| {
                 execution.export_state(step, cancellation)
             });
-            return supply.await;
+            supply.await
         }
-    };
-    Ok(TaskOutput::Action(action))
-}
-
-/// Returns the first part whose end hashes differ. The interval's own end is always disputed (D2).
-fn find_disputed_part(own_hashes: &[Hash], defender_hashes: &[Hash]) -> u32 {
-    own_hashes.iter().zip(defender_hashes).take_while(|(own, other)| own == other).count() as u32
+    }
 }
 
 impl TaskContext {
@@ -118,26 +95,40 @@ impl TaskContext {
         .await
     }
 
-    /// Runs `work` on a core: executions in order of arrival, and dispute moves ahead of them.
+    /// Runs `work` on a core: executions in order of arrival, and start states ahead of them.
     pub async fn run_engine<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
-        let rank_step = |step| Priority::Urgent(self.runtime.sweep.compute_rank(self.job, step));
         let priority = match self.task {
             Task::Execute { assigned_height, .. } => Priority::Background([assigned_height, 0, 0]),
-            Task::Store { .. } => Priority::Background([self.runtime.client.get_height(), 0, 0]),
-            Task::Dissect { game } | Task::Select { game, .. } | Task::Prove { game } => {
-                match is_move_prepared(&self.execution, &self.spec, game.interval, self.get_arity())
-                {
-                    true => Priority::Urgent(get_prepared_rank(game.interval.start)),
-                    false => rank_step(game.interval.start),
-                }
-            }
             Task::SupplyState { segment_index, .. } => {
-                rank_step(self.get_start_step(segment_index))
+                let step = self.get_start_step(segment_index);
+                Priority::Urgent(self.runtime.sweep.compute_rank(self.job, step))
             }
+            _ => Priority::Background([self.runtime.client.get_height(), 0, 0]),
         };
+        self.run_with_priority(priority, work).await
+    }
+
+    /// Runs `work`, which computes a move on `interval`, ahead of every execution.
+    pub(crate) async fn run_move<T: Send + 'static>(
+        &self,
+        interval: Interval,
+        work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
+        let rank = match is_move_prepared(&self.execution, &self.spec, interval, self.get_arity()) {
+            true => get_prepared_rank(interval.start),
+            false => self.runtime.sweep.compute_rank(self.job, interval.start),
+        };
+        self.run_with_priority(Priority::Urgent(rank), work).await
+    }
+
+    async fn run_with_priority<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
+    ) -> Result<T, EngineError> {
         let (runtime, execution) = (self.runtime.clone(), self.execution.clone());
         let work = move |cancellation: &Cancellation| {
             if let Priority::Urgent(rank) = priority {
@@ -148,32 +139,11 @@ impl TaskContext {
         self.runtime.pool.run_work(priority, work).await
     }
 
-    fn get_arity(&self) -> u32 {
+    pub fn get_arity(&self) -> u32 {
         self.runtime.client.get_genesis().parameters.dissection_arity
     }
 
     fn get_start_step(&self, segment_index: u32) -> u64 {
         u64::from(segment_index) * self.execution.get_job().stride
-    }
-
-    async fn compute_dissection(&self, game: Game) -> Result<Vec<Hash>, EngineError> {
-        let arity = self.get_arity();
-        self.run_engine(move |execution, cancellation| {
-            execution.compute_dissection(game.interval, arity, cancellation)
-        })
-        .await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn disputed_part_ends_at_the_first_wrong_hash() {
-        let [first, second, wrong] = [1, 2, 9].map(|byte| Hash([byte; 32]));
-        assert_eq!(find_disputed_part(&[first, second], &[wrong, second]), 0);
-        assert_eq!(find_disputed_part(&[first, second], &[first, wrong]), 1);
-        assert_eq!(find_disputed_part(&[first, second], &[first, second]), 2);
     }
 }

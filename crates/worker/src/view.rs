@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use gerdt_types::api::{MAX_RESEND_INTERVAL_MS, TurnHints};
+use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
 use gerdt_types::{AccountId, Height, JobId, JobSpec, Parameters, Role, Task, TaskKey, Worker};
 
-use crate::{TaskOutput, hints::Hints};
+use crate::TaskOutput;
 
 /// Blocks after which a transaction without effect is sent again. A certified state usually shows
 /// the effect after four, plus one for each censoring leader.
@@ -21,11 +21,6 @@ pub(crate) const RESEND_ATTEMPT: u32 = 1;
 /// The attempt number of a challenge that races a window. Its fan-out is all validators.
 pub(crate) const CHALLENGE_ATTEMPT: u32 = u32::MAX;
 const MIN_REFRESH_INTERVAL_BLOCKS: u32 = 4;
-/// Each poll proves all of a worker's tasks. In a storm most turns only wait for block space, and
-/// proving them at every block would make its cost quadratic.
-const MAX_PROVEN_TURNS_PER_BLOCK: usize = 128;
-/// The pause also delays new leases, so it stays far below their length.
-const MAX_POLL_DELAY_BLOCKS: usize = 8;
 /// The period of planning while a transaction awaits its effect.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -54,9 +49,7 @@ pub(crate) struct View {
     pub height: Height,
     pub read_time: Instant,
     pub worker: Option<Worker>,
-    /// The verified tasks, and the accepted `hints`.
     pub tasks: BTreeMap<TaskId, TaskState>,
-    pub hints: Hints,
     pub specs: BTreeMap<JobId, Arc<JobSpec>>,
     /// Calls to validators that have not returned, each with any number of transactions.
     pub active_send_count: usize,
@@ -114,7 +107,6 @@ impl View {
             read_time: Instant::now(),
             worker: None,
             tasks: BTreeMap::new(),
-            hints: Hints::new(parameters.dissection_arity),
             specs: BTreeMap::new(),
             active_send_count: 0,
             is_refreshing: false,
@@ -127,8 +119,6 @@ impl View {
 
     /// Replaces the tasks by `rows`, and returns those whose running work is no longer needed.
     pub fn replace_tasks(&mut self, rows: impl IntoIterator<Item = (TaskId, Task)>) -> Vec<TaskId> {
-        let mut rows = BTreeMap::from_iter(rows);
-        self.hints.extend_rows(self.height, &mut rows, &self.specs);
         let mut obsolete_tasks = std::mem::take(&mut self.tasks);
         let mut old_specs = std::mem::take(&mut self.specs);
         for (id, task) in rows {
@@ -140,31 +130,10 @@ impl View {
                 old => obsolete_tasks.extend(old.map(|old| (id, old))),
             }
             self.tasks.insert(id, state);
-            self.specs.extend(old_specs.remove_entry(&id.0).or_else(|| self.hints.get_spec(id.0)));
+            self.specs.extend(old_specs.remove_entry(&id.0));
         }
         obsolete_tasks.retain(|_, state| state.progress == Progress::Running);
         obsolete_tasks.into_keys().collect()
-    }
-
-    /// Adds the turns of `hints` that are ahead of the verified state.
-    pub fn add_hints(&mut self, hints: TurnHints) {
-        let is_ahead = hints.height > self.height;
-        let is_new = |id: &TaskId| is_ahead && !self.tasks.contains_key(id);
-        for (id, task) in self.hints.accept_hints(hints, is_new) {
-            self.tasks.insert(id, TaskState { task, progress: Progress::New, last_send: None });
-            self.specs.extend(self.hints.get_spec(id.0));
-        }
-    }
-
-    /// Returns the pause before the next long poll.
-    pub fn get_poll_delay(&self) -> Duration {
-        let moves = self.tasks.iter().filter(|((_, key), _)| matches!(key, TaskKey::Move(_)));
-        let mut jobs =
-            Vec::from_iter(moves.filter_map(|(id, state)| state.last_send.and(Some(id.0))));
-        // The games of a flood advance together, so they count as one.
-        jobs.dedup();
-        self.block_interval
-            * (jobs.len() / MAX_PROVEN_TURNS_PER_BLOCK).min(MAX_POLL_DELAY_BLOCKS) as u32
     }
 
     /// Whether the worker uploads the result of `job`, or probably will. The block that includes

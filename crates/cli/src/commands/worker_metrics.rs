@@ -3,7 +3,7 @@
 use crate::metrics_server::MetricsServer;
 use anyhow::Result;
 use gerdt_client::{Client, ClientConfig, ClientError, decode_rows, files::read_key};
-use gerdt_types::tables::{Accounts, Table, Tasks, Workers};
+use gerdt_types::tables::{Accounts, Table, Workers};
 use gerdt_types::{Account, AccountId, PublicKey, TaskKey, Worker};
 use gerdt_validator::Metrics;
 use gerdt_worker::{Coverage, WorkerConfig};
@@ -39,13 +39,12 @@ impl WorkerReader {
         let ranges = vec![
             Accounts::get_prefix_range(&self.account),
             Workers::get_prefix_range(&self.signer),
-            Tasks::get_prefix_range(&self.signer),
         ];
         let rows = self.client.read_ranges(ranges).await?.value;
         Ok(WorkerRows {
             account: decode_rows::<Accounts>(&rows[0])?.pop().map(|row| row.1).unwrap_or_default(),
             worker: decode_rows::<Workers>(&rows[1])?.pop().map(|row| row.1),
-            tasks: decode_rows::<Tasks>(&rows[2])?.into_iter().map(|((.., key), _)| key).collect(),
+            tasks: self.client.fetch_task_keys(&[self.signer]).await?.concat(),
         })
     }
 }
@@ -91,7 +90,7 @@ impl WorkerRows {
         for task in &self.tasks {
             let index = match task {
                 TaskKey::Execute => 0,
-                TaskKey::Move(_) => 1,
+                TaskKey::Move(_) | TaskKey::Play { .. } => 1,
                 TaskKey::SupplyState { .. } => 2,
                 TaskKey::Store => 3,
             };

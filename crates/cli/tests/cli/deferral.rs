@@ -1,17 +1,21 @@
-//! In a backlog, validators defer the replays of games that have moved recently (D7).
+//! In a backlog, validators defer the replays of games whose players report progress (D7).
 
 use crate::disputes::{UNREACHED_BLOCKS, create_network, list_eliminations, scan_table};
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::Signer;
 use gerdt_testkit::adversary::{Strategy, Sybil};
 use gerdt_testkit::{bench::disputes::fetch_replay_counters, devnet::NodeRole};
-use gerdt_types::tables::{JobSpecs, Jobs, Tasks, Traces};
-use gerdt_types::{Action, Amount, Evidence, Height, Parameters, Task, hash_dissection};
+use gerdt_types::game::{
+    MAX_POSTED_MESSAGE_COUNT, MOVES_PATH, MoveKey, RelayMessage, SignedNotice,
+};
+use gerdt_types::tables::{JobSpecs, Jobs, Traces};
+use gerdt_types::{Action, Amount, Evidence, Height, JobId, Parameters, encode};
+use std::time::Duration;
 
 const JOB_COUNT: usize = 96;
 /// Each of the four validators may start 16 replays before it has a backlog.
 const MAX_UNDEFERRED_JOB_COUNT: usize = 4 * 16;
-const GAME_BLOCKS: u64 = 160;
+const GAME_BLOCKS: u64 = 40;
 
 /// Returns the height of the earliest inclusion.
 async fn submit_actions(network: &TestNetwork, signer: &Signer, actions: Vec<Action>) -> Height {
@@ -37,17 +41,28 @@ async fn challenge_jobs(network: &TestNetwork, sybil: &Sybil) -> Height {
     submit_actions(network, &sybil.signer, challenges.collect()).await
 }
 
-async fn list_selections(network: &TestNetwork) -> Vec<Action> {
-    let tasks = scan_table::<Tasks>(network).await.into_iter();
-    Vec::from_iter(tasks.filter_map(|((_, job, _), task)| {
-        let Task::Select { game, interior_hashes } = task else { return None };
-        let dissection_hash = hash_dissection(&interior_hashes);
-        Some(Action::Select { job, game, dissection_hash, part_index: 0 })
-    }))
+/// Tells every validator, for ever, that `sybil` is computing a move on each job.
+async fn repeat_notices(network: &TestNetwork, sybil: &Sybil) {
+    let client = network.devnet.create_client().unwrap();
+    let notices = Vec::from_iter((0..JOB_COUNT as u32).map(|index| {
+        let key = MoveKey { job: JobId { batch: 0, index }, claim: 1, opponent: 0 };
+        RelayMessage::Notice(SignedNotice::sign(&client.get_chain_id(), &sybil.signer.key, key))
+    }));
+    loop {
+        for validator in &client.get_validators().0 {
+            for chunk in notices.chunks(MAX_POSTED_MESSAGE_COUNT) {
+                client
+                    .post_bytes(&validator.rpc_url, MOVES_PATH, encode(&chunk).into(), 1000)
+                    .await
+                    .unwrap();
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
 }
 
 #[tokio::test]
-async fn late_selection_defers_a_replay_until_the_game_has_stopped() {
+async fn endless_notices_defer_a_backlog_of_replays_for_a_bounded_time() {
     let parameters = Parameters {
         base_game_blocks: GAME_BLOCKS,
         base_lease_blocks: UNREACHED_BLOCKS,
@@ -61,24 +76,14 @@ async fn late_selection_defers_a_replay_until_the_game_has_stopped() {
     network.submit_jobs("batch", JOB_COUNT, 100_000).await;
     let sybil = Sybil::generate(1, Strategy::Silent);
     let challenge_height = challenge_jobs(&network, &sybil).await;
+    tokio::select! {
+        _ = network.assert_settles_correctly("batch") => {}
+        () = repeat_notices(&network, &sybil) => {}
+    }
 
-    // The sybil's only move may land in any block of the last quarter of G.
-    let client = network.devnet.create_client().unwrap();
-    wait_until("three quarters of G have passed and every game awaits a selection", async || {
-        client.fetch_height().await.unwrap() >= challenge_height + GAME_BLOCKS * 3 / 4
-            && list_selections(&network).await.len() == JOB_COUNT
-    })
-    .await;
-    let selection_height =
-        submit_actions(&network, &sybil.signer, list_selections(&network).await).await;
-    network.devnet.start_nodes(|node| node.role == NodeRole::Watcher).unwrap();
-
-    network.assert_settles_correctly("batch").await;
-    let eliminations = list_eliminations(&network).await;
-    assert_eq!(eliminations.len(), JOB_COUNT);
-    assert!(!eliminations.iter().any(|evidence| matches!(evidence, Evidence::Step { .. })));
+    assert_eq!(list_eliminations(&network).await, [Evidence::JobReplay; JOB_COUNT]);
     let early_job_count = (scan_table::<Jobs>(&network).await.iter())
-        .filter(|(_, job)| job.last_elimination_height < Some(selection_height + GAME_BLOCKS / 2))
+        .filter(|(_, job)| job.last_elimination_height < Some(challenge_height + 3 * GAME_BLOCKS))
         .count();
     assert!(early_job_count <= MAX_UNDEFERRED_JOB_COUNT, "{early_job_count} jobs ended early");
     let counters = fetch_replay_counters(&network.devnet).await.unwrap();

@@ -3,8 +3,9 @@
 use crate::support::{TestNetwork, acquire_network_permit, run_json, wait_until};
 use gerdt_testkit::adversary::{ClaimPolicy, Strategy, Sybil, WorkerBehavior};
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
+use gerdt_types::game::{MAILBOX_PATH, MailboxPage, MailboxQuery};
 use gerdt_types::tables::{Claims, JobSpecs, Table, Tasks, Traces, Workers};
-use gerdt_types::{Action, Amount, Evidence, Parameters, TableRow};
+use gerdt_types::{Action, Amount, Evidence, Parameters, TableRow, decode, encode};
 use gerdt_worker::WorkerRuntime;
 use serde_json::Value;
 use std::num::NonZeroUsize;
@@ -50,13 +51,19 @@ async fn both_players_resume_a_game_after_losing_their_disks() {
         dissection_arity: 4,
         ..Parameters::for_devnet()
     };
-    let mut network = create_network(parameters, &[WorkerBehavior::create_liar(1)]).await;
+    let liar = WorkerBehavior::create_liar(1);
+    let mut network =
+        create_network(parameters, &[WorkerBehavior { move_delay_ms: 500, ..liar }]).await;
     network.devnet.start_network().await.unwrap();
     network.submit_jobs("batch", 1, 2_000_000).await;
-    wait_until("the first selection is made", async || {
-        let mut games =
-            scan_table::<Claims>(&network).await.into_iter().filter_map(|row| row.1.game);
-        games.any(|game| game.interval.get_step_count() < 1_000_000)
+    let client = network.devnet.create_client().unwrap();
+    let recipient = network.devnet.get_node("executor-0").unwrap().account;
+    let url = client.get_validators().list_relays(&recipient)[0].rpc_url.clone();
+    wait_until("the watcher has reached the third round", async || {
+        let query = encode(&MailboxQuery { recipient, after_sequence: 0, wait_ms: 0 });
+        let reply = client.post_bytes(&url, MAILBOX_PATH, query.into(), 1 << 20).await.unwrap();
+        let moves = decode::<MailboxPage>(&reply).unwrap().moves;
+        moves.iter().any(|signed| signed.content.get_interval().get_step_count() < 200_000)
     })
     .await;
 
@@ -65,7 +72,12 @@ async fn both_players_resume_a_game_after_losing_their_disks() {
         std::fs::remove_dir_all(&network.devnet.get_node(name).unwrap().data_dir).unwrap();
     }
     network.devnet.start_nodes(|_| true).unwrap();
+    // The relays forget every move too.
+    network.devnet.kill_nodes(|node| node.role == NodeRole::Validator).unwrap();
+    network.devnet.start_network().await.unwrap();
     network.assert_settles_correctly("batch").await;
+    let timeline = network.run_command("job show batch job-0").await;
+    assert!(timeline.contains("claim 0 signed that step"), "{timeline}");
     assert!(matches!(list_eliminations(&network).await[..], [Evidence::Step { .. }]));
 }
 

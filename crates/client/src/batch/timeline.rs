@@ -1,6 +1,7 @@
 //! A job's history in words.
 
 use super::JobDetails;
+use gerdt_types::game::StepAssertion;
 use gerdt_types::{DisputeEventKind, Evidence, Height, Interval, ReplayTarget};
 use serde::Serialize;
 
@@ -9,7 +10,7 @@ use serde::Serialize;
 pub struct TimelineEntry {
     pub height: Height,
     pub description: String,
-    /// The length of the disputed interval after a challenge or selection.
+    /// The length of the disputed interval after a challenge, selection or refutation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disputed_steps: Option<u64>,
 }
@@ -35,6 +36,7 @@ impl JobDetails {
             disputed_steps: match event.kind {
                 DisputeEventKind::Challenged { game, .. } => Some(game.interval.get_step_count()),
                 DisputeEventKind::Selected { interval, .. } => Some(interval.get_step_count()),
+                DisputeEventKind::Refuted(_) => Some(1),
                 _ => None,
             },
         });
@@ -80,6 +82,17 @@ fn describe_event(event: &DisputeEventKind) -> String {
         }
         DisputeEventKind::ReplayRequested { target: ReplayTarget::Job } => {
             "escalated: validators replay the whole job".to_owned()
+        }
+        DisputeEventKind::Refuted(ref refutation) => {
+            let StepAssertion { step, start_hash, end_hash } = refutation.assertion;
+            let true_hash = gerdt_vm::verify_step(&start_hash, &refutation.witness)
+                .map_or_else(|error| error.to_string(), |hash| format!("{:.8}", hash.to_string()));
+            format!(
+                "claim {} signed that step {step} leads from state {:.8} to {:.8}; the witness gives {true_hash}",
+                refutation.key.claim,
+                start_hash.to_string(),
+                end_hash.to_string()
+            )
         }
         DisputeEventKind::Eliminated { claim, evidence } => {
             let evidence = match evidence {

@@ -187,9 +187,9 @@ fn understated_expected_steps_buy_at_most_a_quarter_of_the_run_time() {
         stride: 3_906_250_000,
         run_steps: 1_000_000_000_000,
         window_blocks: 5150,
-        game_blocks: 10_300,
+        game_blocks: 340,
         replay_blocks: 6500,
-        bond: Amount::from_units(2 * 67 * 40),
+        bond: Amount::from_units(100 + 2 * 67 * 40),
         replay_share: Amount::from_units(67 * 40),
         execution_fee: Amount::from_units(1),
     };

@@ -27,12 +27,9 @@ fn run_attack(claim_offset: i64, move_offset: i64, outage_blocks: u64, sybil_lie
     let sybil = chain.claim_history(get_sybil(0), &truth.forge_run(sybil_lie_step, 300, 1));
     let game_blocks = chain.get_terms().game_blocks;
     advance_censored_blocks(&mut chain, game_blocks.strict_add_signed(move_offset));
-    for player in [&claimant, &sybil].repeat(8) {
-        for action in chain.plan_moves(player) {
-            chain.apply_action(player.account, action);
-        }
-        advance_censored_blocks(&mut chain, 1);
-    }
+    let (account, refutation) = chain.plan_refutations(&[claimant, sybil.clone()]).remove(0);
+    chain.apply_action(account, refutation);
+    advance_censored_blocks(&mut chain, 16);
     assert_eq!(chain.list_eliminations().iter().flatten().count(), 1);
 
     advance_censored_blocks(&mut chain, outage_blocks);

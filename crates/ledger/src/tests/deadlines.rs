@@ -84,21 +84,19 @@ fn late_first_challenge_restarts_the_wait_for_the_dispute_lane() {
 }
 
 #[test]
-fn moves_in_the_last_block_by_both_sides_do_not_postpone_escalation() {
-    for offset in [-1, 0, 1] {
+fn refutation_after_the_escalation_cancels_the_replay_and_refunds_nothing() {
+    for offset in [1, 2] {
         let (mut chain, truth) = TestChain::with_default_job(&[]);
         let players = [
             chain.claim_history(EXECUTOR, &truth),
             chain.claim_history(get_sybil(0), &truth.forge_run(100, 300, 0)),
         ];
         let deadline = chain.height + chain.get_terms().game_blocks;
-        chain.play_round(&players);
         // Escalation goes by plain height, so no lane needs to drain.
         chain.advance_congested_blocks(
             deadline.strict_add_signed(offset) - chain.height,
             &Lane::ALL,
         );
-        assert_eq!(chain.play_round(&players) + chain.play_round(&players), 2);
         assert_eq!(chain.list_rows::<Replays>(&())[0].1.requested_height, deadline);
 
         // The game goes on, and its evidence cancels the replay.
@@ -118,15 +116,8 @@ fn full_dispute_lane_cannot_keep_a_challenged_job_open() {
         chain.claim_history(get_sybil(0), &truth.forge_run(1, 300, 0)),
     ];
     let terms = chain.get_terms();
-    while chain.get_job().status == JobStatus::Disputed {
-        let (account, mut moves) = players
-            .iter()
-            .map(|player| (player.account, chain.plan_moves(player)))
-            .find(|(_, moves)| !moves.is_empty())
-            .unwrap();
-        chain.apply_action(account, moves.remove(0));
-        chain.advance_congested_blocks(1, &[Lane::Dispute]);
-    }
+    let (account, refutation) = chain.plan_refutations(&players).remove(0);
+    chain.apply_action(account, refutation);
     // Waiting for a verifier is no reason for a replay.
     chain.advance_congested_blocks(100, &[Lane::Dispute]);
     chain.claim_history(WATCHER, &truth);

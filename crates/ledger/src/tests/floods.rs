@@ -33,10 +33,9 @@ fn time_to_finality_is_flat_in_the_number_of_sybils_that_play() {
 #[test]
 fn time_to_finality_is_flat_in_the_number_of_sybils_that_stall() {
     let heights = [1, 50, 500].map(|sybil_count| {
-        let (mut chain, truth, players) = start_flood(sybil_count, 2);
+        let (mut chain, truth, _) = start_flood(sybil_count, 2);
         while chain.list_replay_targets().is_empty() {
-            let is_sybil_turn = chain.height % 10 == 0;
-            chain.play_round(if is_sybil_turn { &players } else { &players[..1] });
+            chain.advance_blocks(1);
         }
         chain.serve_replays(&truth);
         chain.assert_settles_to(&truth).height

@@ -104,16 +104,15 @@ pub fn record_versioned_scenario(
             create_claim(JOB, &initial_chain.create_trace(history)),
         );
     }
-    for player in [&Player { account: EXECUTOR, history: truth.clone() }, &sybils[0]]
-        .into_iter()
-        .cycle()
-        .take(7)
-    {
-        recorder.record_action(
-            player.account,
-            player.account,
-            recorder.chain.plan_moves(player).remove(0),
-        );
+    let players = [Player { account: EXECUTOR, history: truth.clone() }, sybils[0].clone()];
+    if let Some((account, refutation)) = recorder.chain.plan_refutations(&players).pop() {
+        recorder.record_action(account, account, refutation);
+        recorder.record_empty_blocks(6);
+    } else {
+        for player in players.iter().cycle().take(7) {
+            let action = recorder.chain.plan_moves(player).remove(0);
+            recorder.record_action(player.account, player.account, action);
+        }
     }
     recorder.record_empty_blocks(35);
     recorder.record_certificate(&truth, recorder.chain.list_replay_targets()[0]);

@@ -1,6 +1,7 @@
 //! Bisection to one step (D1-D3).
 
 use super::support::*;
+use gerdt_types::game::{Move, MoveKey, Refutation, SignedMove, StepAssertion};
 use gerdt_vm::assembler::*;
 use gerdt_vm::{Status, TerminalState, Trap};
 
@@ -36,25 +37,24 @@ fn lie_is_narrowed_to_one_instruction_and_slashed() {
         chain.claim_history(WATCHER, &truth),
     ];
     assert_eq!(chain.get_job().status, JobStatus::Disputed);
-    chain.play_games(&players);
+    let Some((WATCHER, Action::Refute(refutation))) = chain.plan_refutations(&players).pop() else {
+        panic!("expected the watcher's refutation")
+    };
+    chain.apply_action(WATCHER, Action::Refute(refutation.clone()));
     assert!(chain.assert_settles_to(&truth).is_verified);
 
-    let create_selection =
-        |start, end| DisputeEventKind::Selected { claim: 1, interval: Interval { start, end } };
     let expected = [
         DisputeEventKind::Challenged {
             claim: 1,
             game: Game { defender: 0, interval: Interval { start: 64, end: 128 } },
         },
-        create_selection(96, 112),
-        create_selection(100, 104),
-        create_selection(100, 101),
         DisputeEventKind::StepExecuted {
             step: 100,
             pc: 0x10000 + 400,
             instruction: Some(addi(A2, A2, 1)),
             is_defender_right: false,
         },
+        DisputeEventKind::Refuted(refutation),
         DisputeEventKind::Eliminated { claim: 0, evidence: Evidence::Step { step: 100 } },
     ];
     let events = chain.list_rows::<DisputeEvents>(&JOB).into_iter();
@@ -274,102 +274,107 @@ fn window_reopens_when_the_only_right_claim_loses_on_purpose() {
 }
 
 #[test]
-fn late_challenger_reuses_the_dissections_and_the_proof() {
-    let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);
-    let players = [
-        chain.claim_history(EXECUTOR, &truth),
-        chain.claim_history(get_sybil(0), &truth.forge_run(70, 300, 0)),
-    ];
-    chain.play_games(&players);
-    let late_sybil = chain.claim_history(get_sybil(1), &truth.forge_run(70, 300, 1));
-    chain.play_games(&[late_sybil]);
-    let evidence = Some(Evidence::Step { step: 69 });
-    assert_eq!(chain.list_eliminations(), [None, evidence, evidence]);
-}
-
-#[test]
-fn challenge_that_starts_at_a_proven_step_is_eliminated_at_once() {
-    let (mut chain, truth) = TestChain::with_job(create_genesis(2), &create_program(65), &[]);
-    let players = [
-        chain.claim_history(EXECUTOR, &truth),
-        chain.claim_history(get_sybil(0), &truth.forge_run(65, 65, 0)),
-    ];
-    chain.play_games(&players);
-    chain.claim_history(get_sybil(1), &truth.forge_run(65, 65, 1));
-    chain.advance_blocks(1);
-    assert_eq!(chain.list_eliminations()[2], Some(Evidence::Step { step: 64 }));
-}
-
-#[test]
-fn move_is_bound_to_its_owner_job_game_and_dissection() {
+fn only_a_false_assertion_that_a_player_signed_eliminates_its_claim() {
     let (mut chain, truth) = TestChain::with_default_job(&[]);
-    chain.submit_batch(&[chain.get_row::<JobSpecs>(&JOB)], &[]);
-    let (job, other_job, challenger) = (JOB, JobId { batch: 1, index: 0 }, get_sybil(0));
-    let defender = chain.claim_history(EXECUTOR, &truth);
-    let sybils = [(0, 70), (1, 200)]
-        .map(|(index, step)| chain.claim_history(get_sybil(index), &truth.forge_run(step, 300, 0)));
+    let lie = truth.forge_run(70, 300, 0);
+    chain.claim_history(EXECUTOR, &truth);
+    let (key, witness) =
+        (MoveKey { job: JOB, claim: 0, opponent: 1 }, truth.get_witness(69).unwrap());
+    let [true_assertion, false_assertion] =
+        [&truth, &lie].map(|history| history.create_assertion(69));
+    // An unchallenged claim cannot be withdrawn in this way.
+    let concession = create_refutation(key, EXECUTOR, false_assertion, witness);
+    chain.assert_refused(EXECUTOR, concession, Refusal::GameEnded);
 
-    let dissection = chain.plan_moves(&defender).remove(0);
-    let Action::Dissect { game, interior_hashes, .. } = dissection.clone() else {
-        panic!("expected a dissection")
+    let sybil = chain.claim_history(get_sybil(0), &lie).account;
+    let refutation = create_refutation(
+        MoveKey { claim: 1, opponent: 0, ..key },
+        sybil,
+        false_assertion,
+        witness,
+    );
+    for (action, expected) in [
+        (create_refutation(key, EXECUTOR, true_assertion, witness), "confirms the assertion"),
+        (
+            create_refutation(key, EXECUTOR, true_assertion, truth.get_witness(68).unwrap()),
+            "witness is invalid",
+        ),
+        (create_refutation(key, sybil, false_assertion, witness), "signature"),
+        (
+            create_refutation(MoveKey { claim: 2, ..key }, sybil, false_assertion, witness),
+            "no game",
+        ),
+        (
+            create_refutation(MoveKey { opponent: 2, ..key }, EXECUTOR, false_assertion, witness),
+            "ended",
+        ),
+        (
+            Action::Dissect {
+                job: JOB,
+                game: chain.get_row::<Claims>(&(JOB, 1)).game.unwrap(),
+                interior_hashes: Vec::new(),
+            },
+            "ended",
+        ),
+    ] {
+        let refusal = chain.submit_action(sybil, action).unwrap_err().to_string();
+        assert!(refusal.contains(expected), "{refusal}");
+    }
+    // Anyone may refute, even without funds, and earns nothing by it.
+    chain.apply_action(get_worker(0), refutation.clone());
+    chain.assert_refused(EXECUTOR, refutation, Refusal::Duplicate);
+    assert_eq!(chain.list_eliminations(), [None, Some(Evidence::Step { step: 69 })]);
+    chain.assert_settles_to(&truth);
+    assert_eq!(chain.get_account(get_worker(0)), Account::default());
+}
+
+#[test]
+fn real_signature_counts_only_for_its_assertion_and_while_its_key_is_authorized() {
+    let (mut chain, truth) = TestChain::with_default_job(&[]);
+    let (lie, secret_key) = (truth.forge_run(70, 300, 0), SecretKey::from_seed([7; 32]));
+    let (account, worker) = (get_sybil(0), secret_key.get_public_key());
+    chain.claim_history(EXECUTOR, &truth);
+    chain.apply_action(account, Action::AuthorizeWorker { worker, is_authorized: true });
+    chain
+        .submit_worker_action(account, worker, create_claim(JOB, &chain.create_trace(&lie)))
+        .unwrap();
+
+    let (key, assertion) = (MoveKey { job: JOB, claim: 1, opponent: 0 }, lie.create_assertion(69));
+    let signature =
+        SignedMove::sign(&chain.chain_id, &secret_key, key, Move::Assertion(assertion)).signature;
+    let witness = truth.get_witness(69).unwrap();
+    let create_action = |assertion| {
+        Action::Refute(Refutation { key, assertion, signature, witness: witness.clone() }.into())
     };
-    let create_dissection = |job, game, count| Action::Dissect {
-        job,
-        game,
-        interior_hashes: interior_hashes[..count].to_vec(),
-    };
-    chain.assert_refused(challenger, dissection.clone(), Refusal::NotOwner { owner: EXECUTOR });
-    chain.assert_refused(EXECUTOR, create_dissection(other_job, game, 3), Refusal::UnknownTurn);
-    chain.assert_refused(
-        challenger,
-        create_dissection(job, Game { defender: 1, ..game }, 3),
-        Refusal::UnknownTurn,
-    );
-    chain.assert_refused(
-        EXECUTOR,
-        create_dissection(job, game, 2),
-        create_range_refusal("the number of interior hashes", 2, 3, 3),
-    );
+    let altered = StepAssertion { end_hash: Hash([1; 32]), ..assertion };
+    chain.assert_refused(EXECUTOR, create_action(altered), Refusal::InvalidSignature);
+    chain.clone().apply_action(EXECUTOR, create_action(assertion));
 
-    let (expected, actual) = (hash_dissection(&interior_hashes), Hash([0; 32]));
-    let create_selection =
-        |dissection_hash, part_index| Action::Select { job, game, dissection_hash, part_index };
-    chain.assert_refused(challenger, create_selection(expected, 0), Refusal::UnknownTurn);
-    chain.apply_action(EXECUTOR, dissection.clone());
-    chain.assert_refused(EXECUTOR, dissection, Refusal::Duplicate);
-    chain.assert_refused(
-        challenger,
-        create_selection(actual, 0),
-        Refusal::WrongDissection { expected, actual },
-    );
-    chain.assert_refused(
-        challenger,
-        create_selection(expected, 4),
-        create_range_refusal("part_index", 4, 0, 3),
-    );
-    chain.assert_refused(get_sybil(1), create_selection(expected, 0), Refusal::UnknownTurn);
-    chain.assert_refused(WATCHER, create_selection(expected, 0), Refusal::UnknownTurn);
-    chain.apply_action(challenger, create_selection(expected, 0));
-    chain.assert_refused(challenger, create_selection(expected, 1), Refusal::Duplicate);
+    chain.apply_action(account, Action::AuthorizeWorker { worker, is_authorized: false });
+    let expected = Refusal::UnauthorizedWorker { account, signer: worker };
+    chain.assert_refused(EXECUTOR, create_action(assertion), expected);
+}
 
-    let players = [&sybils[..], &[defender]].concat();
-    let game = loop {
-        chain.play_round(&players);
-        if let [Task::Prove { game }] = chain.list_tasks(challenger)[..] {
-            break game;
+#[test]
+fn version_3_game_ends_by_one_refutation_after_an_activation_at_any_move() {
+    let genesis = Genesis { protocol_version: 3, ..create_genesis(0) };
+    let (initial_chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
+    let lie = truth.forge_run(100, 300, 0);
+    for (histories, liar_index) in [([&lie, &truth], 0), ([&truth, &lie], 1)] {
+        for move_count in 0..=7 {
+            let mut chain = initial_chain.clone();
+            let players = [
+                chain.claim_history(EXECUTOR, histories[0]),
+                chain.claim_history(WATCHER, histories[1]),
+            ];
+            (0..move_count).for_each(|_| assert!(chain.play_round(&players) > 0));
+            chain.activate_protocol(4);
+            assert!(chain.list_rows::<crate::schema::Games>(&()).is_empty());
+            assert!(players.iter().all(|player| chain.plan_moves(player).is_empty()));
+            assert_eq!(chain.play_round(&players), usize::from(move_count < 7));
+            assert_eq!(chain.list_eliminations()[liar_index], Some(Evidence::Step { step: 99 }));
+            chain.assert_settles_to(&truth);
+            assert_eq!(chain.get_account(players[1 - liar_index].account).slashed, Amount::ZERO);
         }
-    };
-    let create_proof = |job, step| Action::Prove {
-        job,
-        game,
-        witness: truth.get_witness(step).unwrap().clone().into(),
-    };
-    assert!(matches!(
-        chain.submit_action(challenger, create_proof(job, 199)),
-        Err(Refusal::InvalidWitness { .. })
-    ));
-    chain.assert_refused(challenger, create_proof(other_job, 69), Refusal::UnknownTurn);
-    // Anyone may prove, even without funds.
-    chain.apply_action(get_worker(0), create_proof(job, 69));
-    chain.assert_refused(challenger, create_proof(job, 69), Refusal::Duplicate);
+    }
 }

@@ -6,10 +6,11 @@ mod claims;
 mod clock_attack;
 mod costs;
 mod deadlines;
+mod dispute_prices;
 mod extremes;
-mod false_hints;
 mod floods;
 mod formats;
+mod game_model;
 mod games;
 mod machine_2;
 mod model;
@@ -34,7 +35,7 @@ mod watermarks;
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
-use gerdt_types::{ClaimIndex, Evidence};
+use gerdt_types::{ClaimIndex, Evidence, Signature, WorkerId};
 use std::cell::Cell;
 
 /// A deliberate violation of a rule, which the checkers must detect.
@@ -44,7 +45,7 @@ pub enum Fault {
     TimeoutEliminates,
     /// C6 does not open the window again when the leading trace changes.
     WindowNeverReopens,
-    /// D3 eliminates every claim on the defender's trace.
+    /// D3 eliminates every claim on the refuted claim's trace.
     StepEliminatesTrace,
     /// C6 ignores the work that is ahead of a job.
     WindowIgnoresQueue,
@@ -74,4 +75,9 @@ pub fn eliminate_trace_if_planted(
         ledger.eliminate_claim(job, index, Evidence::JobReplay)?;
     }
     Ok(())
+}
+
+/// Returns what counts as a signature by `signer` in tests, whose keys have no secret half.
+pub fn create_stub_signature(signer: WorkerId) -> Signature {
+    Signature(std::array::from_fn(|index| signer.0[index % 32]))
 }

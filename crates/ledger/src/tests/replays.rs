@@ -235,32 +235,21 @@ fn committees_rotate_and_widen() {
 }
 
 #[test]
-fn game_abandoned_at_any_stage_by_either_side_ends_correctly() {
+fn game_whose_refutation_never_arrives_ends_correctly() {
     let (initial_chain, truth) = TestChain::with_default_job(&[]);
     let lie = truth.forge_run(100, 300, 0);
     for (histories, honest_account) in [([&truth, &lie], EXECUTOR), ([&lie, &truth], WATCHER)] {
-        for (round_count, survivors) in
-            (0..=6).flat_map(|count| [0..0, 0..1, 1..2].map(|range| (count, range)))
-        {
-            let mut chain = initial_chain.clone();
-            let players = [
-                chain.claim_history(EXECUTOR, histories[0]),
-                chain.claim_history(WATCHER, histories[1]),
-            ];
-            (0..round_count).for_each(|_| assert_eq!(chain.play_round(&players), 1));
-            let late_moves =
-                players.each_ref().map(|player| (player.account, chain.plan_moves(player)));
-            chain.play_games(&players[survivors]);
-            chain.advance_to_height(45);
-            chain.serve_replays(&truth);
-            chain.assert_settles_to(&truth);
-            assert_eq!(chain.get_account(honest_account).slashed, Amount::ZERO);
-            for (account, moves) in late_moves {
-                moves.into_iter().for_each(|action| {
-                    chain.assert_refused(account, action, Refusal::JobSettled(JOB))
-                });
-            }
-        }
+        let mut chain = initial_chain.clone();
+        let players = [
+            chain.claim_history(EXECUTOR, histories[0]),
+            chain.claim_history(WATCHER, histories[1]),
+        ];
+        let (account, late_refutation) = chain.plan_refutations(&players).remove(0);
+        chain.advance_to_height(45);
+        chain.serve_replays(&truth);
+        chain.assert_settles_to(&truth);
+        assert_eq!(chain.get_account(honest_account).slashed, Amount::ZERO);
+        chain.assert_refused(account, late_refutation, Refusal::JobSettled(JOB));
     }
 }
 

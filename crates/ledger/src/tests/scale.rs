@@ -131,13 +131,16 @@ fn measure_load(load: Load) -> usize {
                         (key, key, create_claim(job, &chain.create_trace(history)))
                     }));
                 }
-                Task::Prove { .. } if lies.contains_key(&worker) => {}
-                _ => actions.extend(
-                    lies.get(&worker)
-                        .unwrap_or(&truth)
-                        .plan_move(job, &task, 16)
-                        .map(|action| (account, worker, action)),
-                ),
+                _ => {}
+            }
+        }
+        for ((worker, job, _), task) in chain.list_rows::<GameTasks>(&()) {
+            if let Task::Play(pairing) = task
+                && let Some(lie) = lies.get(&pairing.opponent_worker)
+            {
+                actions.extend(
+                    truth.play_game(job, &task, lie, 16).map(|action| (worker, worker, action)),
+                );
             }
         }
         let transactions = actions

@@ -133,20 +133,23 @@ impl Simulation {
 
     fn plan_moves(&mut self) -> Vec<(AccountId, Action)> {
         let arity = self.chain.genesis.parameters.dissection_arity;
-        let moves = self.chain.list_rows::<Tasks>(&()).into_iter().filter_map(
-            |((account, id, _), task)| {
-                let histories = &self.histories[id.index as usize];
-                let (history, probability) = match self.claimed_indexes.get(&(account, id)) {
+        let tasks = self.chain.list_rows::<GameTasks>(&()).into_iter();
+        let moves = tasks.filter_map(|((account, id, _), task)| {
+            let Task::Play(pairing) = task else { return None };
+            let histories = &self.histories[id.index as usize];
+            // A game ends only if both of its players move.
+            let [own, opponent] = [account, pairing.opponent_worker].map(|player| {
+                let (history, probability) = match self.claimed_indexes.get(&(player, id)) {
                     None => (&histories[0], self.honest_move_percent),
                     Some(_) if self.random.random() => {
                         (histories.choose(&mut self.random)?, self.sybil_move_percent)
                     }
                     Some(&index) => (&histories[index], self.sybil_move_percent),
                 };
-                let action = history.plan_move(id, &task, arity)?;
-                self.random.random_ratio(probability, 100).then_some((account, action))
-            },
-        );
+                self.random.random_ratio(probability, 100).then_some(history)
+            });
+            Some((account, own?.play_game(id, &task, opponent?, arity)?))
+        });
         moves.collect()
     }
 

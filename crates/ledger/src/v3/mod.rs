@@ -2,6 +2,7 @@
 //! rows. They must compute the states of release 0.3.0, so they never change.
 
 mod drained_bits;
+pub mod games;
 mod reassignment;
 mod rebalancing;
 mod result_migration;

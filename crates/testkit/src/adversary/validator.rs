@@ -3,6 +3,7 @@
 use super::SyncPolicy;
 use gerdt_consensus::ConsensusHooks;
 use gerdt_types::api::QueryReply;
+use gerdt_types::game::{Move, SignedMove};
 use gerdt_types::limits::MAX_BLOCK_BYTES;
 use gerdt_types::proof::ProofNode;
 use gerdt_types::{
@@ -26,14 +27,14 @@ const MAX_HELD_MOVE_COUNT: usize = 4096;
 pub struct ValidatorBehavior {
     /// Acknowledges and discards these accounts' transactions, and still vouches for their lanes.
     pub censored_accounts: BTreeSet<AccountId>,
-    /// Does the same to every transaction of these lanes.
+    /// Does the same to every transaction of these lanes. With `dispute`, it relays no move.
     pub censored_lanes: BTreeSet<Lane>,
     /// Replaces every `drained` bit. It also selects the `false` or the `withheld` watermarks.
     pub drained_bit: Option<bool>,
     /// Omitted from JSON when honest, so that release 0.3.0 accepts the rest.
     #[serde(skip_serializing_if = "WatermarkPolicy::is_honest")]
     pub watermark_policy: WatermarkPolicy,
-    /// Holds each move back, and proposes it this many blocks later, even if it is obsolete.
+    /// Holds each refutation back, and proposes it this many blocks later, even if it is obsolete.
     pub move_delay_blocks: Option<u64>,
     /// Replaces the wait before a proposal. The validator then also votes without waiting (T1).
     pub proposal_delay_ms: Option<u64>,
@@ -78,7 +79,7 @@ pub enum ReplyPolicy {
     Honest,
     /// Answers from the first state that it served, with valid proofs.
     Stale,
-    /// In turn alters the rows, omits them, and overstates the height.
+    /// In turn alters the rows, omits them, and overstates the height. It alters every relayed move.
     Forged,
 }
 
@@ -131,11 +132,7 @@ impl ValidatorHooks for ByzantineValidator {
     }
 
     fn is_censored(&self, transaction: &Transaction, lane: Lane) -> bool {
-        let is_move = matches!(
-            transaction.body.action,
-            Action::Dissect { .. } | Action::Select { .. } | Action::Prove { .. }
-        );
-        if is_move && self.behavior.move_delay_blocks.is_some() {
+        if transaction.body.action.is_move() && self.behavior.move_delay_blocks.is_some() {
             let mut held_moves = self.held_moves.lock();
             held_moves.push_back((None, transaction.clone()));
             held_moves.truncate(MAX_HELD_MOVE_COUNT);
@@ -183,6 +180,18 @@ impl ValidatorHooks for ByzantineValidator {
             }
             _ => {}
         }
+    }
+
+    fn alter_relayed_move(&self, signed: &mut SignedMove) -> bool {
+        if self.behavior.reply_policy == ReplyPolicy::Forged {
+            match &mut signed.content {
+                Move::Dissection { interior_hashes, .. } => interior_hashes.reverse(),
+                Move::Assertion(assertion) => assertion.end_hash = assertion.start_hash,
+            }
+        }
+        // A censor of accounts does not know which account's worker has signed, so it drops all.
+        !self.behavior.censored_lanes.contains(&Lane::Dispute)
+            && self.behavior.censored_accounts.is_empty()
     }
 
     fn select_state(&self, latest: Arc<CertifiedState>) -> Arc<CertifiedState> {

@@ -5,9 +5,13 @@ use std::{future::pending, time::Duration};
 use anyhow::ensure;
 use gerdt_client::files::load_genesis;
 use gerdt_engine::Alteration;
-use gerdt_types::{Genesis, JobId, ReplayTarget, Role, Task, Trace, hash_value, tables::Traces};
+use gerdt_types::game::{Move, Pairing, Refutation, SignedMove, StepAssertion};
+use gerdt_types::{
+    Action, Genesis, JobId, ReplayTarget, Role, Task, Trace, hash_value, tables::Traces,
+};
 use gerdt_worker::{
-    TaskContext, TaskOutput, WorkerConfig, WorkerError, WorkerHooks, run_worker, supply_state,
+    GameChannel, TaskContext, TaskOutput, WorkerConfig, WorkerError, WorkerHooks, play_game,
+    run_worker, supply_state,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -26,6 +30,8 @@ pub struct WorkerBehavior {
     pub result_policy: super::ResultPolicy,
     /// Added to every execution.
     pub execution_delay_ms: u64,
+    /// Added to every move of a game that the worker plays promptly.
+    pub move_delay_ms: u64,
     /// Replaces the machine version of this build.
     pub machine_version: Option<u32>,
 }
@@ -65,7 +71,7 @@ pub enum Strategy {
     Stall,
     /// Never moves, and supplies no start state.
     Silent,
-    /// Moves promptly and wrongly, so that even a right claim is eliminated.
+    /// Loses on purpose, so that even a right claim is eliminated.
     Lose,
 }
 
@@ -115,19 +121,34 @@ impl WorkerBehavior {
         Alteration { first_wrong_step, salt: self.seed }
     }
 
-    /// Waits until the strategy makes its next move.
-    pub(super) async fn delay_move(&self, context: &TaskContext) {
+    /// Returns the pause before each move. For a silent worker it never returns.
+    pub(super) async fn get_move_delay(&self, context: &TaskContext) -> Duration {
         match self.strategy {
-            Strategy::Play | Strategy::Lose => {}
+            Strategy::Play | Strategy::Lose => Duration::from_millis(self.move_delay_ms),
             Strategy::Stall => {
                 let genesis = context.runtime.client.get_genesis();
                 let game_blocks = genesis.compute_job_terms(&context.spec).game_blocks;
                 let game_ms = game_blocks * genesis.parameters.block_interval_ms;
-                sleep(Duration::from_millis(game_ms) / STALLER_MOVES_PER_GAME).await;
+                Duration::from_millis(game_ms) / STALLER_MOVES_PER_GAME
             }
             Strategy::Silent => pending().await,
         }
     }
+}
+
+/// Refutes the worker's own claim, with a false assertion about step 0.
+async fn concede_game(context: &TaskContext, pairing: Pairing) -> Result<TaskOutput, WorkerError> {
+    let run = context.run_engine(|execution, cancellation| {
+        Ok((
+            execution.compute_hashes(&[0], cancellation)?[0],
+            execution.create_witness(0, cancellation)?,
+        ))
+    });
+    let (start_hash, witness) = run.await?;
+    let assertion = StepAssertion { step: 0, start_hash, end_hash: start_hash };
+    let SignedMove { key, signature, .. } =
+        GameChannel::open(context, pairing).sign_move(Move::Assertion(assertion));
+    Ok(TaskOutput::Action(Action::Refute(Refutation { key, assertion, signature, witness }.into())))
 }
 
 impl WorkerHooks for WorkerBehavior {
@@ -148,19 +169,17 @@ impl WorkerHooks for WorkerBehavior {
             return supply.await;
         }
         let is_lease = matches!(context.task, Task::Execute { .. });
-        if is_lease {
-            sleep(Duration::from_millis(self.execution_delay_ms)).await;
-        } else {
-            self.delay_move(&context).await;
+        let delay = match is_lease {
+            true => Duration::from_millis(self.execution_delay_ms),
+            false => self.get_move_delay(&context).await,
+        };
+        if !matches!(context.task, Task::Play(_)) {
+            sleep(delay).await;
         }
         match self.claim_policy {
             ClaimPolicy::Hoard if is_lease => return pending().await,
             ClaimPolicy::Copy if is_lease => {
                 return Ok(TaskOutput::Trace(wait_for_trace(&context).await?.into(), None));
-            }
-            _ if !is_lease && self.strategy == Strategy::Lose => {
-                let alteration = Alteration { first_wrong_step: 1, salt: !self.seed };
-                context.execution = context.execution.derive_altered(alteration);
             }
             ClaimPolicy::Lie(position) => {
                 let step_count = context.spec.expected_steps;
@@ -169,7 +188,13 @@ impl WorkerHooks for WorkerBehavior {
             }
             _ => {}
         }
-        self.result_policy.perform_task(context).await
+        match context.task {
+            Task::Play(pairing) if self.strategy == Strategy::Lose => {
+                concede_game(&context, pairing).await
+            }
+            Task::Play(pairing) => play_game(&context, pairing, delay).await,
+            _ => self.result_policy.perform_task(context).await,
+        }
     }
 }
 

@@ -88,6 +88,7 @@ impl KeyPart for TaskKey {
             Self::Move(game) => (1u8, game).write_key(output),
             Self::SupplyState { segment_index } => (2u8, segment_index).write_key(output),
             Self::Store => 3u8.write_key(output),
+            Self::Play { claim, opponent } => (4u8, claim, opponent).write_key(output),
         }
     }
 
@@ -97,6 +98,7 @@ impl KeyPart for TaskKey {
             1 => read_part(input).map(Self::Move),
             2 => Some(Self::SupplyState { segment_index: read_part(input)? }),
             3 => Some(Self::Store),
+            4 => Some(Self::Play { claim: read_part(input)?, opponent: read_part(input)? }),
             _ => None,
         }
     }

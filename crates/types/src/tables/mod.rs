@@ -103,6 +103,8 @@ define_tables! {
     PaymentCutoffs = 41: BatchNumber => Height;
     /// Holds and releases.
     PaymentControls = 42: JobId => PaymentControl;
+    /// Both players' tasks in each game. Workers of release 0.3.0 could not decode them in [`Tasks`].
+    GameTasks = 21: (WorkerId, JobId, TaskKey) => Task;
     /// Payment runs by batch and [`hash_name`], once the ledger has checked them for duplicates.
     PaymentRuns = 43: (BatchNumber, Hash) => PaymentRun;
     /// The recorded runs whose check has not ended.

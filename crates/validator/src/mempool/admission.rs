@@ -1,7 +1,8 @@
 //! Decides which transactions enter the pool, and saves clients' challenges (T3, B3).
 
-use super::checker::PoolChecker;
+use super::checker::Checker;
 use super::pool::Pool;
+use super::read_set::RecordingState;
 use super::saved::is_challenge;
 use super::{Contents, Mempool, Origin};
 use crate::signatures::{to_signed_digest, verify_each_signature};
@@ -22,7 +23,7 @@ impl Mempool {
             origin == Origin::Client && is_challenge(transaction, lane)
         };
         let mut has_challenge = false;
-        let states = {
+        let checked_state = {
             let Contents { state, pool, .. } = &mut *self.contents.lock();
             unknown.retain_mut(|((id, transaction), admission)| {
                 let Some(entry) = pool.get_entry(id) else { return true };
@@ -36,21 +37,10 @@ impl Mempool {
                 }
                 false
             });
-            // A storm has more moves than the lane holds, and peers offer the excess again and
-            // again. A move's lane is fixed, so it is refused without reading the state.
-            let mut move_bytes = 0;
-            unknown.retain_mut(|((id, transaction), admission)| {
-                let is_full = transaction.body.action.is_move()
-                    && pool.refuse_excess_move(*id, transaction, &mut move_bytes);
-                if is_full {
-                    **admission = Admission::Overloaded(Lane::Dispute);
-                }
-                !is_full
-            });
-            self.get_states(state)
+            RecordingState::new(state.clone())
         };
 
-        let checker = PoolChecker::new(&self.genesis, &states)?;
+        let checker = Checker::new(&self.genesis, &checked_state)?;
         let mut candidates = Vec::new();
         for ((id, transaction), admission) in unknown {
             match checker.check_transaction(&transaction, &id)? {
@@ -78,10 +68,11 @@ impl Mempool {
         let mut contents = self.contents.lock();
         let Contents { state: current_state, pool, submitted_ids, .. } = &mut *contents;
         // A block that executed during the checks above may have changed a verdict.
-        let has_advanced = current_state.get_height() != states.executed.snapshot.get_height();
-        let (height, new_states) = (current_state.get_height() + 1, self.get_states(current_state));
+        let has_advanced = current_state.get_height() != checked_state.snapshot.get_height();
+        let (height, latest_state) =
+            (current_state.get_height() + 1, RecordingState::new(current_state.clone()));
         let new_checker =
-            has_advanced.then(|| PoolChecker::new(&self.genesis, &new_states)).transpose()?;
+            has_advanced.then(|| Checker::new(&self.genesis, &latest_state)).transpose()?;
         for ((id, transaction, verdict, admission), is_signed) in
             candidates.into_iter().zip(signature_verdicts)
         {

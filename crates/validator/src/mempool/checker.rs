@@ -43,39 +43,3 @@ impl<'a> Checker<'a> {
         }))
     }
 }
-
-/// The states on which the pool's transactions are judged.
-pub struct PoolStates {
-    pub executed: RecordingState,
-    /// The state after the latest applied proposal, if that is not executed yet.
-    pub proposed: Option<RecordingState>,
-}
-
-/// Judges transactions on the executed state, and a move whose turn it lacks on the proposed one.
-pub struct PoolChecker<'a> {
-    executed: Checker<'a>,
-    proposed: Option<Checker<'a>>,
-}
-
-impl<'a> PoolChecker<'a> {
-    pub fn new(genesis: &'a Genesis, states: &'a PoolStates) -> Result<Self, StorageError> {
-        let create_checker = |state| Checker::new(genesis, state);
-        let proposed = states.proposed.as_ref().map(create_checker).transpose()?;
-        Ok(Self { executed: create_checker(&states.executed)?, proposed })
-    }
-
-    pub fn check_transaction(
-        &self,
-        transaction: &Transaction,
-        id: &Hash,
-    ) -> Result<Result<Verdict, Refusal>, StorageError> {
-        // Most moves are valid on the proposed state, so it is tried first. Its refusal does not
-        // count, because the proposal may be orphaned.
-        if let Some(proposed) = self.proposed.as_ref().filter(|_| transaction.body.action.is_move())
-            && let Ok(verdict) = proposed.check_transaction(transaction, id)?
-        {
-            return Ok(Ok(verdict));
-        }
-        self.executed.check_transaction(transaction, id)
-    }
-}

@@ -17,30 +17,26 @@ mod saved;
 mod selection;
 #[cfg(test)]
 mod tests;
-mod throttle;
 mod v3;
 mod watermarks;
 
 pub(crate) use selection::Selection;
 
-use crate::preview::Preview;
 use crate::signatures::{SignedDigest, to_signed_digest};
 use crate::{Node, ValidatorHooks};
-use checker::{Checker, PoolStates};
+use checker::Checker;
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{LaneStatus, MAX_RESEND_INTERVAL_MS};
 use gerdt_types::{ChainId, Genesis, Hash, Height, JobId, Lane, StorageError, Transaction};
 use parking_lot::Mutex;
 use pool::Pool;
-use read_set::RecordingState;
 use saved::SavedChallenges;
 use std::{
     collections::{BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
-use throttle::Throttle;
 use tokio::sync::Notify;
 use watermarks::Watermarks;
 
@@ -67,7 +63,6 @@ pub(crate) enum Origin {
 
 /// The pending transactions of one validator. All methods block.
 pub(crate) struct Mempool {
-    preview: Arc<Preview>,
     genesis: Arc<Genesis>,
     chain_id: ChainId,
     hooks: Arc<dyn ValidatorHooks>,
@@ -82,7 +77,6 @@ struct Contents {
     /// The state on which every entry's lane is current.
     state: Snapshot,
     pool: Pool,
-    throttle: Throttle,
     watermarks: Watermarks,
     /// The executed height at each tick of the last half of `base_window_blocks`, oldest first.
     tick_heights: VecDeque<Height>,
@@ -102,7 +96,6 @@ impl Mempool {
     pub fn new(
         genesis: Arc<Genesis>,
         store: Arc<Store>,
-        preview: Arc<Preview>,
         hooks: Arc<dyn ValidatorHooks>,
     ) -> Result<Self, StorageError> {
         let (state, mut pool) = (store.get_snapshot(), Pool::new(LANE_CAPACITY_BYTES));
@@ -118,12 +111,10 @@ impl Mempool {
             tick_heights: vec![state.get_height(); tick_count as usize].into(),
             state,
             pool,
-            throttle: Throttle::new(interval_ms),
             watermarks: Watermarks::default(),
             submitted_ids: Vec::new(),
         };
         Ok(Self {
-            preview,
             chain_id: genesis.compute_chain_id(),
             tick_interval: Duration::from_millis(interval_ms),
             genesis,
@@ -152,14 +143,6 @@ impl Mempool {
     /// Returns the time within which every sender has repeated a lost transaction, with slack.
     fn get_resend_ticks(&self) -> Tick {
         (2 * MAX_RESEND_INTERVAL_MS).div_ceil(self.tick_interval.as_millis() as u64)
-    }
-
-    fn get_states(&self, executed: &Snapshot) -> PoolStates {
-        let proposed = self.preview.get_state_above(executed.get_height());
-        PoolStates {
-            executed: RecordingState::new(executed.clone()),
-            proposed: proposed.map(RecordingState::new),
-        }
     }
 
     fn compute_ids(&self, transactions: &[Transaction]) -> Vec<Hash> {

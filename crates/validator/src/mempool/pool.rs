@@ -149,34 +149,9 @@ impl Pool {
     /// Returns whether `lane` has no room for `transaction`, and if so records the overflow (T3). The
     /// signature may be unchecked: a full lane holds its watermark anyway.
     pub fn refuse_if_full(&mut self, id: Hash, transaction: &Transaction, lane: Lane) -> bool {
-        self.refuse_item(
-            &self.create_item(id, transaction, lane),
-            lane,
-            self.lane_capacity_bytes[lane as usize],
-        )
-    }
-
-    /// Like [`Self::refuse_if_full`], for an unchecked move. `batch_bytes` accumulates the memory
-    /// of the batch's earlier moves. Those may be invalid, so they count for at most a quarter of
-    /// the capacity: only a lane that is otherwise three quarters full refuses because of them.
-    pub fn refuse_excess_move(
-        &mut self,
-        id: Hash,
-        transaction: &Transaction,
-        batch_bytes: &mut usize,
-    ) -> bool {
-        let item = self.create_item(id, transaction, Lane::Dispute);
-        let capacity_bytes = self.lane_capacity_bytes[Lane::Dispute as usize];
-        let reserved_bytes = (*batch_bytes).min(capacity_bytes / 4);
-        let is_full = self.refuse_item(&item, Lane::Dispute, capacity_bytes - reserved_bytes);
-        if !is_full {
-            *batch_bytes += item.get_memory_bytes();
-        }
-        is_full
-    }
-
-    fn refuse_item(&mut self, item: &QueueItem, lane: Lane, capacity_bytes: usize) -> bool {
-        let is_full = self.lanes[lane as usize].would_refuse(item, capacity_bytes);
+        let (item, capacity_bytes) =
+            (self.create_item(id, transaction, lane), self.lane_capacity_bytes[lane as usize]);
+        let is_full = self.lanes[lane as usize].would_refuse(&item, capacity_bytes);
         if is_full {
             self.record_overflow(lane);
         }

@@ -4,8 +4,9 @@
 //! All three are compared after every block. What else can change it, such as a lane's fee, is
 //! found by checking the oldest entries of each lane, because only those can delay a deadline.
 
-use super::checker::PoolChecker;
+use super::checker::Checker;
 use super::pool::{Entry, Pool};
+use super::read_set::RecordingState;
 use super::read_set::WriteSet;
 use super::saved::is_challenge;
 use super::{Contents, Mempool};
@@ -28,7 +29,6 @@ impl Mempool {
     ) -> Result<(), StorageError> {
         let included_ids = self.compute_ids(&block.transactions);
         let contents = &mut *self.contents.lock();
-        contents.throttle.record_block(&block.header);
         contents.watermarks.record_execution(block.header.height, &included_ids);
         if block.header.next_validators.is_some() {
             // Receipts of the old set may not bind a quorum of the new one, so senders must repeat.
@@ -46,8 +46,8 @@ impl Mempool {
         if pool.is_empty() {
             return Ok(());
         }
-        let states = self.get_states(state);
-        let checker = PoolChecker::new(&self.genesis, &states)?;
+        let checked_state = RecordingState::new(state.clone());
+        let checker = Checker::new(&self.genesis, &checked_state)?;
         let stale_ids = pool.mark_stale_entries(state.get_height(), &WriteSet::new(changes));
         let mut verdicts = Vec::new();
         let mut read_counts = [0; Lane::ALL.len()];
@@ -84,8 +84,8 @@ impl Mempool {
     ) -> Result<(), StorageError> {
         *state = new_state;
         pool.has_watermarks = self.genesis.load_protocol_version(state)? >= 4;
-        let states = self.get_states(state);
-        let checker = PoolChecker::new(&self.genesis, &states)?;
+        let checked_state = RecordingState::new(state.clone());
+        let checker = Checker::new(&self.genesis, &checked_state)?;
         let entries = Lane::ALL.into_iter().flat_map(|lane| pool.list_lane_by_age(lane));
         let verdicts = entries.map(|Entry { transaction, item, .. }| {
             Ok((item.id, checker.check_transaction(transaction, &item.id)?.ok()))
@@ -152,7 +152,7 @@ fn remove_unfunded_entries(pool: &mut Pool, changes: &Changes) -> Result<(), Sto
 /// Removes the oldest entries of `lane` up to the first valid one.
 fn remove_invalid_prefix(
     pool: &mut Pool,
-    checker: &PoolChecker,
+    checker: &Checker,
     lane: Lane,
 ) -> Result<(), StorageError> {
     loop {

@@ -67,22 +67,20 @@ impl Mempool {
     ) -> Result<Selection, StorageError> {
         let ids = ancestors.iter().flat_map(|block| self.compute_ids(&block.transactions));
         let included_ids = HashSet::from_iter(ids);
-        let Contents { state, pool, throttle, watermarks, .. } = &mut *self.contents.lock();
+        let Contents { state, pool, watermarks, .. } = &mut *self.contents.lock();
         let (mut lanes, is_truncated) = list_candidates(pool, checker, &included_ids, ancestors)?;
 
         let parameters = &self.genesis.parameters;
-        let dispute_percent = throttle.get_share_percent();
         let mut watermarks = watermarks.select_transactions(checker, &included_ids)?;
         let mut free_bytes =
             MAX_BLOCK_BYTES - watermarks.iter().map(get_encoded_length).sum::<usize>();
         for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
             for &lane in served_lanes {
-                let percent = if lane == Lane::Dispute { dispute_percent } else { 100 };
-                let max_cost_us = self.get_max_lane_cost_us() * percent / 100;
-                let max_bytes = lane_limit_bytes.min(MAX_BLOCK_BYTES * percent as usize / 100);
                 let candidates = &mut lanes[lane as usize];
-                let limit_bytes = free_bytes.min(max_bytes - candidates.get_selected_bytes());
-                free_bytes -= candidates.fill_space(checker, limit_bytes, max_cost_us)?;
+                let limit_bytes =
+                    free_bytes.min(lane_limit_bytes - candidates.get_selected_bytes());
+                free_bytes -=
+                    candidates.fill_space(checker, limit_bytes, self.get_max_lane_cost_us())?;
             }
         }
 
@@ -101,7 +99,6 @@ impl Mempool {
             ?remaining,
             ?permitted_bits,
             watermark_count = watermarks.len(),
-            dispute_percent,
             lag_blocks = ancestors.len(),
             is_checked = checker.is_some(),
             "filled a block"
@@ -198,7 +195,7 @@ fn list_candidates<'a>(
         new_lanes.insert(item.id, lane);
     }
     let mut lanes: [LaneCandidates; 4] = Default::default();
-    // In this order, a job's further challenges queue behind the other jobs' moves.
+    // In this order, a job's further challenges queue behind the other jobs' transactions.
     let mut disputes = pool.list_lane(Lane::Dispute).filter(is_pending);
     let others = [Lane::General, Lane::Challenge, Lane::Claim].map(|lane| pool.list_lane(lane));
     let others = others.into_iter().flatten().filter(is_pending);

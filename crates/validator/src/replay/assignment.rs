@@ -34,18 +34,13 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    /// Returns `None` if `operator` is not a validator, or has already attested. An earlier
-    /// request counts as made at `min_height`.
+    /// Returns `None` if `operator` is not a validator, or has already attested.
     pub fn derive(
         genesis: &Genesis,
         operator: &PublicKey,
         state: &impl StateRead,
-        (key, mut replay): TableRow<Replays>,
-        min_height: Height,
+        (key, replay): TableRow<Replays>,
     ) -> Result<Option<Self>, StorageError> {
-        let delay_blocks = min_height.saturating_sub(replay.requested_height);
-        replay.requested_height += delay_blocks;
-        replay.widening_height += delay_blocks;
         let validators = &genesis.load_validators(state)?.1;
         let index = validators.find_index(operator).filter(|_| !replay.has_attested(operator));
         let Some(index) = index else { return Ok(None) };

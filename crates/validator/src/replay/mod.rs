@@ -56,7 +56,6 @@ struct TaskSet {
     /// Each task with its start height.
     tasks: BTreeMap<Vec<u8>, (u64, task::TaskHandle)>,
     height: Option<u64>,
-    deferral: deferral::StormDeferral,
 }
 
 impl RunningNode {
@@ -119,16 +118,7 @@ impl<E: Runtime> ReplayService<E> {
     ) -> Result<TaskSet, StorageError> {
         let genesis = self.node.get_genesis();
         let operator = self.node.get_operator_key().get_public_key();
-        let turn_count = self.node.get_executor().applier.preview.get_mean_turn_count();
-        if set.deferral.end_if_due(state.get_height(), turn_count) {
-            // Scans the whole table, for the rows that were skipped.
-            set.height = None;
-        }
         for key in list_changed_keys(&set, state)? {
-            set.deferral.start_if_due(state.get_height(), turn_count, set.tasks.len());
-            if set.deferral.is_active() && !set.tasks.contains_key(&key) {
-                continue;
-            }
             let Some(value) = state.snapshot.get_bytes(&key)? else {
                 set.tasks.remove(&key);
                 continue;
@@ -142,7 +132,6 @@ impl<E: Runtime> ReplayService<E> {
                     &operator,
                     &state.snapshot,
                     Replays::decode_row(&row)?,
-                    set.deferral.end_height,
                 )?
                 && assignment.start_height < old_start_height
             {

@@ -18,23 +18,24 @@ pub enum WorkKind {
     Admission,
     SmallProof,
     LargeProof,
+    Relay,
 }
 
 /// Returns the number of threads of each [`WorkKind`].
-pub fn count_work_threads(thread_count: NonZeroUsize) -> [usize; 3] {
+pub fn count_work_threads(thread_count: NonZeroUsize) -> [usize; 4] {
     let count = thread_count.get();
-    [count, count, count.div_ceil(2)]
+    [count, count, count.div_ceil(2), count]
 }
 
 /// One semaphore per [`WorkKind`], with a permit for each of its threads.
-fn create_thread_permits(thread_count: NonZeroUsize) -> [Semaphore; 3] {
+fn create_thread_permits(thread_count: NonZeroUsize) -> [Semaphore; 4] {
     count_work_threads(thread_count).map(Semaphore::new)
 }
 
 /// What the connections of one address share. It is an extension of each of their requests.
 pub struct SourceQuota {
     requests: Semaphore,
-    queue_positions: [Semaphore; 3],
+    queue_positions: [Semaphore; 4],
 }
 
 impl SourceQuota {
@@ -57,7 +58,7 @@ impl SourceQuota {
 }
 
 /// A first-in, first-out queue for the threads of each [`WorkKind`].
-pub struct WorkQueues([Arc<Semaphore>; 3]);
+pub struct WorkQueues([Arc<Semaphore>; 4]);
 
 impl WorkQueues {
     pub fn new(thread_count: NonZeroUsize) -> Self {

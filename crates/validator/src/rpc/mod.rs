@@ -4,6 +4,7 @@ mod body;
 mod error;
 mod fairness;
 mod listener;
+mod moves;
 mod openapi;
 mod routes;
 mod tls;
@@ -65,7 +66,8 @@ impl RpcServer {
 
     /// Starts serving the API of `node` and `service_routes`.
     pub fn serve_node(&mut self, node: Node, service_routes: Router) {
-        let router = routes::create_routes(node, self.thread_count)
+        let router = routes::create_routes(node.clone(), self.thread_count)
+            .merge(moves::create_routes(node, self.thread_count))
             .merge(openapi::create_routes())
             .merge(service_routes)
             .fallback(async |uri: Uri| {

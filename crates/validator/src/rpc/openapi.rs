@@ -5,6 +5,7 @@
 use crate::metrics::METRICS_PATH;
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use bytes::Bytes;
+use gerdt_types::game::{MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, RelayMessage};
 use gerdt_types::{
     Hash, PROTOCOL_VERSION, PendingReceipt, api::*, certificate::FinalityProof, start_state::*,
     storage::*,
@@ -54,12 +55,20 @@ const ENDPOINTS: &[Endpoint] = &[
         reply_description: "The receipt, or null if the validator has saved no such challenge",
     },
     Endpoint {
-        path: TURNS_PATH,
-        operation_id: "wait_for_turns",
-        summary: "Wait for a proposed block that gives a worker a turn in a game",
-        request: Some(describe_either_encoding::<TurnQuery>),
-        reply: describe_either_encoding::<TurnHints>,
-        reply_description: "Unproven turns, which may never become final",
+        path: MOVES_PATH,
+        operation_id: "post_moves",
+        summary: "Give this validator moves to relay, and notices that games are in progress",
+        request: Some(describe_either_encoding::<Vec<RelayMessage>>),
+        reply: describe_binary,
+        reply_description: "Empty",
+    },
+    Endpoint {
+        path: MAILBOX_PATH,
+        operation_id: "wait_for_moves",
+        summary: "Wait for the moves that are addressed to a worker",
+        request: Some(describe_either_encoding::<MailboxQuery>),
+        reply: describe_either_encoding::<MailboxPage>,
+        reply_description: "The latest move of each opponent, which the worker verifies",
     },
     Endpoint {
         path: VALIDATOR_CHANGES_PATH,

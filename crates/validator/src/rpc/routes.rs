@@ -11,7 +11,7 @@ use axum::{Extension, Json, Router};
 use gerdt_client::split_by_size;
 use gerdt_types::api::{
     NodeStatus, QUERY_PATH, Query, RECEIPT_PATH, STATUS_PATH, Submission, TRANSACTIONS_PATH,
-    TURNS_PATH, TurnHints, TurnQuery, VALIDATOR_CHANGES_PATH,
+    VALIDATOR_CHANGES_PATH,
 };
 use gerdt_types::get_encoded_length;
 use gerdt_types::limits::{
@@ -57,7 +57,6 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
         .route(QUERY_PATH, post(handle_query))
         .route(TRANSACTIONS_PATH, post(handle_submission))
         .route(RECEIPT_PATH, post(handle_receipt))
-        .route(TURNS_PATH, post(handle_turn_query))
         .route(VALIDATOR_CHANGES_PATH, post(handle_validator_changes))
         .route(STATUS_PATH, get(handle_status))
         .with_state(Arc::new(state))
@@ -84,29 +83,12 @@ async fn handle_validator_changes(
     Ok(encoding.create_response(&page, reservation))
 }
 
-async fn handle_turn_query(
-    State(api): State<Arc<ApiState>>,
-    request: Request,
-) -> Result<Response, ApiError> {
-    let (TurnQuery { worker, after_height, wait_ms }, encoding) =
-        decode_request(request, &mut api.request_budget.create_reservation()).await?;
-    let preview = &api.node.get_executor().applier.preview;
-    let turns = preview.wait_for_turns(
-        worker,
-        after_height,
-        compute_content_bytes(UNMETERED_BYTES, encoding),
-    );
-    let hints = (timeout(limit_wait(wait_ms), turns).await)
-        .unwrap_or(TurnHints { height: after_height, turns: Vec::new() });
-    Ok(encoding.create_response(&hints, api.reply_budget.create_reservation()))
-}
-
-fn limit_wait(wait_ms: u32) -> Duration {
+pub(super) fn limit_wait(wait_ms: u32) -> Duration {
     Duration::from_millis(wait_ms.min(MAX_QUERY_WAIT_MS).into())
 }
 
 /// Returns the canonical bytes that fit in a reply of `reply_bytes`.
-fn compute_content_bytes(reply_bytes: usize, encoding: Encoding) -> usize {
+pub(super) fn compute_content_bytes(reply_bytes: usize, encoding: Encoding) -> usize {
     match encoding {
         Encoding::Binary => reply_bytes,
         Encoding::Json => reply_bytes / JSON_EXPANSION_FACTOR,
@@ -210,7 +192,7 @@ async fn handle_receipt(
     Ok(encoding.create_response(&receipt, reservation))
 }
 
-fn validate_limit(name: &str, value: usize, limit: usize) -> Result<(), ApiError> {
+pub(super) fn validate_limit(name: &str, value: usize, limit: usize) -> Result<(), ApiError> {
     if value > limit {
         return Err(ApiError::from_bad_request(format!(
             "the {name} is {value}; the limit is {limit}"

@@ -116,7 +116,7 @@ async fn an_error_reply_is_short_however_long_the_request() {
     for (path, body, expected) in [
         (QUERY_PATH, &*body, "expected struct Query"),
         (TRANSACTIONS_PATH, &body, "expected struct Submission"),
-        (TURNS_PATH, &body, "expected struct TurnQuery"),
+        (gerdt_types::game::MAILBOX_PATH, &body, "expected struct MailboxQuery"),
         (&long_path, "", "there is no endpoint"),
     ] {
         let request = cluster.http.post(cluster.get_url(0, path)).body(body.to_owned());

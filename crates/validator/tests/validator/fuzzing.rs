@@ -2,6 +2,9 @@
 
 use crate::{api::create_query, cluster::Cluster, fixture::*};
 use futures::StreamExt;
+use gerdt_types::game::{
+    MAILBOX_PATH, MOVES_PATH, MailboxQuery, Move, MoveKey, RelayMessage, SignedMove,
+};
 use gerdt_types::{api::*, start_state::*, storage::*, *};
 
 /// A path, a content type and a body.
@@ -28,13 +31,20 @@ fn create_samples(genesis: &Genesis) -> Vec<Request> {
     let action = Action::Transfer { recipient: PublicKey([0xed; 32]), amount: Amount(1) };
     let (transactions, min_height) = (vec![sign_action(genesis, 0, 0, action)], 0);
     let shards = vec![(0, Shard { index: 0, siblings: vec![Hash([1; 32])], bytes: vec![1; 8] })];
+    let key = MoveKey { job: JobId { batch: 0, index: 0 }, claim: 0, opponent: 1 };
+    let content = Move::Dissection {
+        interval: Interval { start: 0, end: 2 },
+        interior_hashes: vec![Hash([1; 32])],
+    };
+    let signed = SignedMove { key, content, signature: Signature([0; 64]) };
     let id = ChunkId { manifest_id: Hash([1; 32]), index: 0 };
     [
         encode_requests(QUERY_PATH, Query { wait_ms: 0, ..create_query(None) }),
         encode_requests(TRANSACTIONS_PATH, Submission { transactions, min_height }),
+        encode_requests(MOVES_PATH, vec![RelayMessage::Move(signed)]),
         encode_requests(
-            TURNS_PATH,
-            TurnQuery { worker: PublicKey([1; 32]), after_height: 0, wait_ms: 0 },
+            MAILBOX_PATH,
+            MailboxQuery { recipient: PublicKey([1; 32]), after_sequence: 0, wait_ms: 0 },
         ),
         encode_requests(VALIDATOR_CHANGES_PATH, 0u32),
         encode_requests(START_STATE_PATH, create_state_chunk(genesis)),

@@ -10,7 +10,7 @@ pub use transfer::BondCommand;
 use crate::context::Context;
 use anyhow::{Result, ensure};
 use gerdt_client::Client;
-use gerdt_types::tables::{Authorizations, SubmitterAuthorizations, Table, Tasks};
+use gerdt_types::tables::{Authorizations, SubmitterAuthorizations, Table};
 use gerdt_types::{AccountId, Action, PublicKey, WorkerId};
 use serde_json::json;
 
@@ -143,8 +143,7 @@ impl KeyArguments {
 }
 
 async fn validate_drained(client: &Client, workers: &[WorkerId]) -> Result<()> {
-    let tasks = client.read_ranges(workers.iter().map(Tasks::get_prefix_range).collect()).await?;
-    for (worker, rows) in workers.iter().zip(tasks.value) {
+    for (worker, rows) in workers.iter().zip(client.fetch_task_keys(workers).await?) {
         ensure!(
             rows.is_empty(),
             "worker {worker} has {} task(s): drain it with SIGTERM first, or pass --force",

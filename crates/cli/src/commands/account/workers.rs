@@ -4,7 +4,7 @@ use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
 use gerdt_client::{Client, Verified};
 use gerdt_formats::write_csv;
-use gerdt_types::tables::{AccountWorkers, Authorizations, Table, Tasks, Workers};
+use gerdt_types::tables::{AccountWorkers, Authorizations, Workers};
 use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -66,7 +66,7 @@ pub async fn print_workers(context: &Context, client: &Client, account: AccountI
     let ids = authorized.map(|(key, ())| key.1).chain(registered.map(|(key, ())| key.2));
     let ids = Vec::from_iter(BTreeSet::from_iter(ids));
     let records = client.get_rows::<Workers>(&ids).await?.value;
-    let tasks = client.read_ranges(ids.iter().map(Tasks::get_prefix_range).collect()).await?.value;
+    let tasks = client.fetch_task_keys(&ids).await?;
     let rows =
         Vec::from_iter(ids.into_iter().zip(records).zip(tasks).map(|((id, record), tasks)| {
             WorkerRow::new(

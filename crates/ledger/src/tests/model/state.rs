@@ -88,11 +88,7 @@ impl ModelState {
                 challenge.escalation_height.map_or(0, |height| height + state.terms.replay_blocks);
             append_deadline(encode(&(key, challenge.segment)), deadline, &[]);
         }
-        // Games against an eliminated defender matter only until the pending review has run.
-        let mut games = chain.list_rows::<Games>(&());
-        games
-            .retain(|((_, game), _)| state.review.is_some() || job.defender == Some(game.defender));
-        bytes.extend(encode(&(games, chain.list_rows::<RivalOrder>(&()))));
+        bytes.extend(encode(&chain.list_rows::<RivalOrder>(&())));
         bytes
     }
 }

@@ -40,12 +40,10 @@ impl LedgerModel {
             let traces = self.histories.iter().map(|history| chain.create_trace(history));
             actions.extend(traces.map(|trace| Submit(sybil, create_claim(JOB, &trace))));
         }
-        for ((account, ..), task) in chain.list_rows::<Tasks>(&()) {
-            let moves = match account == self.honest_account {
-                true => Vec::from_iter(self.histories[0].plan_move(JOB, &task, 2)),
-                false => self.list_adversarial_moves(&task),
-            };
-            actions.extend(moves.into_iter().map(|action| Submit(account, action)));
+        for ((account, ..), task) in chain.list_rows::<GameTasks>(&()) {
+            actions.extend(
+                self.create_refutation(account, &task).map(|action| Submit(account, action)),
+            );
         }
         for target in chain.list_replay_targets() {
             // The first history that contains a state holds its true successor.
@@ -55,18 +53,16 @@ impl LedgerModel {
         }
     }
 
-    /// A sybil may select any part, and post the hashes of any history, not only its own.
-    fn list_adversarial_moves(&self, task: &Task) -> Vec<Action> {
-        if let Task::Select { game, ref interior_hashes } = *task {
-            let dissection_hash = hash_dissection(interior_hashes);
-            return [0, 1]
-                .map(|part_index| Action::Select { job: JOB, game, dissection_hash, part_index })
-                .into();
+    /// A sybil may sign a false assertion at any time, which covers every way of losing a game. The
+    /// honest account signs only true ones (`game_model.rs`), which the ledger must not accept.
+    fn create_refutation(&self, signer: AccountId, task: &Task) -> Option<Action> {
+        let Task::Play(pairing) = task else { return None };
+        let mut assertion = self.histories[0].create_assertion(0);
+        if signer != self.honest_account {
+            assertion.end_hash = Hash([0; 32]);
         }
-        let mut moves: Vec<_> =
-            self.histories.iter().filter_map(|history| history.plan_move(JOB, task, 2)).collect();
-        moves.dedup();
-        moves
+        let witness = self.histories[0].get_witness(0)?;
+        Some(create_refutation(pairing.get_own_key(JOB), signer, assertion, witness))
     }
 
     pub fn apply_action(&self, mut state: ModelState, action: ModelAction) -> Option<ModelState> {

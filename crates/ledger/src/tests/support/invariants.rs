@@ -166,6 +166,7 @@ impl TestChain {
             TaskKey::Execute => Some(id).filter(lacks_result_run),
             _ => Some(id),
         }));
+        ids.extend(self.list_rows::<GameTasks>(&()).iter().map(|(key, _)| key.1));
         ids.extend(self.list_rows::<Replays>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<Challenges>(&()).iter().map(|(key, _)| key.0));
         ids.extend(self.list_rows::<SegmentRequests>(&()).iter().map(|(key, _)| key.0));

@@ -1,6 +1,8 @@
 //! Claimants and replaying validators.
 
 use super::*;
+use gerdt_types::game::{Move, MoveKey, Refutation, StepAssertion};
+use gerdt_vm::Witness;
 
 /// An account that plays correctly on its own history, which may be forged.
 #[derive(Clone)]
@@ -9,8 +11,57 @@ pub struct Player {
     pub history: History,
 }
 
+/// Returns a refutation of `assertion`, as signed by `signer`.
+pub fn create_refutation(
+    key: MoveKey,
+    signer: WorkerId,
+    assertion: StepAssertion,
+    witness: &Witness,
+) -> Action {
+    let signature = crate::tests::create_stub_signature(signer);
+    Action::Refute(Refutation { key, assertion, signature, witness: witness.clone() }.into())
+}
+
 impl History {
-    /// Returns the move that answers `task`, if this history has one.
+    fn create_move(&self, interval: Interval, arity: u32) -> Move {
+        let steps = interval.get_interior_steps(arity);
+        if steps.is_empty() {
+            return Move::Assertion(self.create_assertion(interval.start));
+        }
+        let interior_hashes = steps.into_iter().map(|step| self.get_hash(step)).collect();
+        Move::Dissection { interval, interior_hashes }
+    }
+
+    pub fn create_assertion(&self, step: u64) -> StepAssertion {
+        StepAssertion { step, start_hash: self.get_hash(step), end_hash: self.get_hash(step + 1) }
+    }
+
+    /// Plays `task` against `opponent`. Returns the witness against the opponent's assertion, if this
+    /// history has one. The ledger refuses it if that assertion is true.
+    pub fn play_game(
+        &self,
+        job: JobId,
+        task: &Task,
+        opponent: &Self,
+        arity: u32,
+    ) -> Option<Action> {
+        let &Task::Play(pairing) = task else { return None };
+        let mut interval = pairing.interval;
+        while interval.get_step_count() > 1 {
+            let reply = opponent.create_move(interval, arity);
+            interval = self.create_move(interval, arity).find_next_interval(&reply, arity)?;
+        }
+        let (key, assertion) =
+            (pairing.get_opponent_key(job), opponent.create_assertion(interval.start));
+        Some(create_refutation(
+            key,
+            pairing.opponent_worker,
+            assertion,
+            self.get_witness(interval.start)?,
+        ))
+    }
+
+    /// Returns the transaction of protocol version 3 that answers `task`, if this history has one.
     pub fn plan_move(&self, job: JobId, task: &Task, arity: u32) -> Option<Action> {
         match *task {
             Task::Dissect { game } => {
@@ -85,19 +136,42 @@ impl TestChain {
             .collect()
     }
 
-    /// Ends a block with every move that `players` have. Returns the number of moves.
-    pub fn play_round(&mut self, players: &[Player]) -> usize {
-        let mut transactions = Vec::new();
-        for player in players {
-            for action in self.plan_moves(player) {
-                let transaction = self.create_transaction(player.account, player.account, action);
-                let classification = self.check_transaction(&transaction).unwrap();
-                assert_eq!(
-                    (classification.lane, classification.reserved_funds),
-                    (Lane::Dispute, Amount::ZERO)
-                );
-                transactions.push(transaction);
+    /// Plays every game between two of `players`, and returns the valid refutations with their senders.
+    pub fn plan_refutations(&mut self, players: &[Player]) -> Vec<(AccountId, Action)> {
+        let (arity, mut refutations) = (self.genesis.parameters.dissection_arity, Vec::new());
+        for Player { account, history } in players {
+            for ((_, job, _), task) in self.list_rows::<GameTasks>(account) {
+                let Task::Play(pairing) = &task else { continue };
+                let opponent =
+                    players.iter().find(|other| other.account == pairing.opponent_worker);
+                let action =
+                    opponent.and_then(|other| history.play_game(job, &task, &other.history, arity));
+                refutations.extend(action.map(|action| (*account, action)));
             }
+        }
+        refutations.retain(|(account, action)| {
+            let transaction = self.create_transaction(*account, *account, action.clone());
+            !matches!(self.check_transaction(&transaction), Err(Refusal::InvalidWitness { .. }))
+        });
+        refutations
+    }
+
+    /// Ends a block with every transaction that the games of `players` yield. Returns their number.
+    pub fn play_round(&mut self, players: &[Player]) -> usize {
+        let mut actions = self.plan_refutations(players);
+        for player in players {
+            actions
+                .extend(self.plan_moves(player).into_iter().map(|action| (player.account, action)));
+        }
+        let mut transactions = Vec::new();
+        for (account, action) in actions {
+            let transaction = self.create_transaction(account, account, action);
+            let classification = self.check_transaction(&transaction).unwrap();
+            assert_eq!(
+                (classification.lane, classification.reserved_funds),
+                (Lane::Dispute, Amount::ZERO)
+            );
+            transactions.push(transaction);
         }
         let move_count = transactions.len();
         self.end_block(self.get_proposer(), ALL_DRAINED, transactions);

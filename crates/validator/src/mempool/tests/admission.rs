@@ -74,21 +74,3 @@ fn a_new_pool_sets_no_bit() {
     chain.get_mempool().contents.lock().pool = Pool::new(LANE_CAPACITY_BYTES);
     assert_eq!(chain.select_transactions(&[]).drained, [false; 4]);
 }
-
-#[test]
-fn excess_moves_are_refused_unchecked_only_if_the_lane_is_three_quarters_full() {
-    let move_bytes =
-        get_encoded_length(&TestChain::new().sign_invalid_move(0)) + queue::ENTRY_OVERHEAD_BYTES;
-    for (pending_count, expected_checked_count) in [(0, 200), (74, 200), (90, 10), (100, 0)] {
-        let chain = TestChain::with_version(3).set_capacity(100 * move_bytes);
-        chain.insert_invalid_moves(pending_count);
-        let mempool = chain.get_mempool();
-        let moves = (100..300).map(|index| chain.sign_invalid_move(index)).collect();
-        let admissions = mempool.admit_transactions(moves, Origin::Peer).unwrap();
-        let (checked, unchecked) = admissions.split_at(expected_checked_count);
-        assert!(checked.iter().all(|admission| matches!(admission, Admission::Refused(_))));
-        assert_eq!(unchecked, vec![Admission::Overloaded(Lane::Dispute); unchecked.len()]);
-        let status = &mempool.get_lane_statuses()[Lane::Dispute as usize];
-        assert_eq!(status.is_synced, unchecked.is_empty());
-    }
-}

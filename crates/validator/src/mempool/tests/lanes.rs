@@ -161,22 +161,6 @@ fn each_lane_has_a_cost_budget_and_a_costly_backlog_sheds_the_general_lane() {
 }
 
 #[test]
-fn late_blocks_shrink_the_dispute_lane_but_not_below_its_reserved_space() {
-    let chain = TestChain::new();
-    chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0), chain.sign_claim(2, 0)]);
-    admit_sybil_claims(&chain, 0);
-    let mut header = chain.create_block(Vec::new()).header.clone();
-    for _ in 0..2 {
-        header.view += 1;
-        header.timestamp_ms += 3 * chain.genesis.parameters.block_interval_ms;
-        chain.get_mempool().contents.lock().throttle.record_block(&header);
-    }
-    let Selection { transactions, drained } = chain.select_transactions(&[]);
-    assert!((LANE_RESERVED_BYTES..MAX_BLOCK_BYTES / 2).contains(&sum_bytes(&transactions)));
-    assert_eq!(drained, [true, true, false, true]);
-}
-
-#[test]
 fn disputes_that_a_leader_has_not_considered_clear_the_bit() {
     let chain = TestChain::new();
     for (move_count, expected) in [(8192, true), (8193, false)] {
