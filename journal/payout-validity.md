@@ -36,7 +36,7 @@ but is not failed.
 
 ## The C library
 
-A program that prints some 5,000 lines which the C standard fixes was compared with its native build. Besides the known
+A program that prints 2,500 lines which the C standard fixes was compared with its native build. Besides the known
 faults (exit handlers, the stack) it found: `malloc` aligned to 8 bytes, `trunc` wrong from 2^64, `fma` rounding twice,
 and an unsigned `char`. These are corrected for machine version 1. picolibc 1.8 also prints `%.0f` of 0.5 as 1, prints the
 shortest digits for `%.17g`, and parsed 4 of 300 `float`s one unit off. The fix for those is glibc, on version 2.

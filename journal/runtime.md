@@ -50,3 +50,12 @@ pay 0.42. C++ streams print six digits by default, so 8734568 becomes `8.73457e+
 
 Release 0.3.0 discarded `printf` and gave models a result buffer. Both now share memory, so a log line would overwrite a
 recompiled model's result. The first use of the buffer moves standard output to standard error.
+
+## What was run
+
+- The example settled on a devnet with a lying executor in C, C++, Fortran and Rust, with equal payouts and results. Rust's
+  standard library was built with `-Zbuild-std`, so no test covers Rust.
+- 20 third-party libraries from gcc and clang, and 11 floating-point models from the SDK and from the plain compilers, gave
+  their native builds' results: 62 of 62. The libraries found one fault: clang's `bcmp` linked a second `memcmp`.
+- C++ exceptions, `std::filesystem`, OpenMP on one processor, and Fortran's namelists and stream files work. A Fortran
+  scratch file fails as `unsupported system call umask`.
