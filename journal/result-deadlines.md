@@ -39,3 +39,24 @@ Version 3's sweep then covers the verifiers that have no encoding.
 
 `batch wait --results` used to wait for every verifier's run, and so for two hours on a second verifier without
 watchers. It now needs one verifier's stored encoding, and reads no scheduler row.
+
+## Storage in the simulation
+
+The seeded simulation submitted only transfers, because result storage ran on its own Tokio runtime. Its decisions now
+sit in `ShardStore` and `RepairPlanner`, which use no socket, thread or clock. A simulated night runs them on a disk that
+tears and fails, with an executor that withholds a third of its results and sends another third to only f+1 holders.
+After every step, the correct validators' disks must restore each stored result after a power loss. HTTP, the
+dispersal's queues and the download's hedging are still tested only with real processes.
+
+## Shards straight from workers
+
+Not built, because the links of the reference cluster rule it out. These are computed times for 40,000 results of 2 MB,
+100 validators and 48 worker machines, all at 1 Gbit/s.
+
+| Path | Into a validator | Out of a worker machine | Shard requests per validator |
+|---|--:|--:|--:|
+| Through a disperser | 3.15 GB, 26 s | 1.67 GB, 13 s | About 5,000 |
+| Straight to the holders | 2.35 GB, 19 s | 4.9 GB, 39 s | Up to 40,000 |
+
+The erasure code triples the bytes, and the workers have half as many links as the validators. A worker with 20 results
+in a night also has nothing to batch. Direct upload would win only with more than 72 worker links, and by at most 7 s.

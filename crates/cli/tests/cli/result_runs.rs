@@ -6,7 +6,7 @@ use crate::support::{TestNetwork, wait_until};
 use gerdt_client::{ClientConfig, Signer, files};
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_types::tables::{Jobs, Traces};
-use gerdt_types::{Action, Amount, Parameters, SecretKey, TraceReference};
+use gerdt_types::{Action, Amount, Parameters, Role, SecretKey, TraceReference};
 use serde_json::{Value, json};
 
 /// Starts a network whose executor has `result_policy`, and whose watcher is registered but dead.
@@ -91,13 +91,18 @@ async fn a_wait_for_a_withheld_result_fails_without_a_working_verifier() {
 }
 
 #[tokio::test]
-async fn a_wait_for_stored_results_ends_although_a_second_verifier_has_no_watcher() {
+async fn a_wait_for_stored_results_ends_although_the_watcher_of_a_second_verifier_is_dead() {
     let parameters = Parameters { verification_blocks: 40, ..Parameters::for_devnet() };
     let network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
     let submitter = network.devnet.load_submitter().unwrap().get_account();
     let verifier = create_funded_account(&network).await;
     let authorization = Action::AuthorizeSubmitter { submitter, is_authorized: true };
-    network.devnet.create_client().unwrap().submit_action(&verifier, authorization).await.unwrap();
+    let (role, slot_count, core_count, machine_version) = (Role::Watcher, 1, 1, 1);
+    let registration = Action::RegisterWorker { role, slot_count, core_count, machine_version };
+    let client = network.devnet.create_client().unwrap();
+    for action in [authorization, registration] {
+        client.submit_action(&verifier, action).await.unwrap();
+    }
     let config_path = network.devnet.get_client_config_path();
     let verifiers = vec![submitter, verifier.get_account()];
     let config = ClientConfig { verifiers, ..ClientConfig::load(&config_path).unwrap() };

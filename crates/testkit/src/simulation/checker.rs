@@ -7,7 +7,7 @@ use gerdt_types::certificate::FinalityVerifier;
 use gerdt_types::limits::{MAX_QUERY_BYTES, MAX_QUERY_ROW_COUNT};
 use gerdt_types::tables::{Accounts, Receipts, Table};
 use gerdt_types::{AccountId, Genesis, Hash, Height, PublicKey, Receipt, StateCommitment};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Receives one minor unit with each transfer.
 pub(super) const RECIPIENT: AccountId = PublicKey([0xee; 32]);
@@ -26,11 +26,13 @@ pub enum Violation {
     InvalidReply,
     /// A receipt was absent from a state at or above its height.
     LostReceipt,
+    /// The correct validators' disks could not restore a stored result after a power loss.
+    LostResult,
     /// A validator answered before it had caught up, or with a lower height than before.
     StaleReply,
     /// A validator with a healthy disk stopped.
     UnexpectedExit,
-    /// A connected quorum did not settle every transfer.
+    /// A connected quorum did not settle every transfer, or settle and store every job.
     NoProgress,
 }
 
@@ -39,6 +41,8 @@ pub(super) struct Checker {
     query: Query,
     /// Every receipt that any validator has proven, by transaction.
     pub receipts: BTreeMap<Hash, Receipt>,
+    /// The transactions of the night, whose receipts are not checked.
+    pub ignored_ids: BTreeSet<Hash>,
     state_roots: BTreeMap<Height, Hash>,
     /// Each machine's last reply. Verifying it again would only cost time.
     last_replies: BTreeMap<usize, (QueryReply, Option<Height>)>,
@@ -58,6 +62,7 @@ impl Checker {
             verifier: FinalityVerifier::new(genesis).expect("the simulated genesis is valid"),
             query,
             receipts: BTreeMap::new(),
+            ignored_ids: BTreeSet::new(),
             state_roots: BTreeMap::new(),
             last_replies: BTreeMap::new(),
             violations: BTreeMap::new(),
@@ -160,7 +165,7 @@ impl Checker {
         let mut receipts = BTreeMap::new();
         for row in verify_rows(0)? {
             let ((_, id), receipt) = Receipts::decode_row(&row)?;
-            receipts.insert(id, receipt);
+            receipts.extend((!self.ignored_ids.contains(&id)).then_some((id, receipt)));
         }
         let account = verify_rows(1)?.first().map(Accounts::decode_row).transpose()?;
         let (balance, receipt_count) = (account.map_or(0, |row| row.1.balance.0), receipts.len());

@@ -3,7 +3,9 @@
 use super::checker::{Checker, RECIPIENT};
 use super::machine::{Backup, Machine};
 use super::{Report, Scenario, Violation, planted_bugs::SimulationHooks};
+use super::{night::Night, shards::list_lost_results};
 use gerdt_consensus::simulation::{SimulatedIdentity, Simulation, create_genesis};
+use gerdt_store::Snapshot;
 use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
 use gerdt_types::{Action, Amount, ChainId, Expiry, Hash, SecretKey, Transaction};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
@@ -24,6 +26,7 @@ pub(super) struct Cluster {
     /// The quorum of validators that neither equivocate nor lose synced data.
     pub correct_indices: Range<usize>,
     checker: Checker,
+    night: Option<Night>,
     chain_id: ChainId,
     client_key: SecretKey,
     pending_transfers: BTreeMap<Hash, Transaction>,
@@ -36,13 +39,18 @@ impl Cluster {
         let client_key = SecretKey::from_seed([1; 32]);
         let mut genesis = create_genesis(validator_count, scenario.epoch_length_blocks);
         genesis.balances.insert(client_key.get_public_key(), Amount::from_units(1_000_000));
+        let night = (scenario.job_count > 0)
+            .then(|| Night::new(&mut genesis, scenario.job_count).expect("the job is valid"));
         let genesis = Arc::new(genesis);
         let hooks = Vec::from_iter(
             (0..validator_count).map(|_| Arc::new(SimulationHooks::new(planted_bug))),
         );
         let machines = (0..validator_count).chain(0..twin_count).map(|index| {
             let config = SimulatedIdentity(index).create_config(genesis.clone());
-            Machine::new(simulation.create_host(), config, hooks[usize::from(index)].clone())
+            let mut machine =
+                Machine::new(simulation.create_host(), config, hooks[usize::from(index)].clone());
+            machine.stores_results = night.is_some();
+            machine
         });
         let faulty_count = genesis.validators.get_max_faulty_count().max(twin_count.into());
         let mut cluster = Self {
@@ -51,6 +59,7 @@ impl Cluster {
             amnesic_indices: twin_count.into()..faulty_count,
             correct_indices: faulty_count..validator_count.into(),
             checker: Checker::new(&genesis),
+            night,
             chain_id: genesis.compute_chain_id(),
             client_key,
             pending_transfers: BTreeMap::new(),
@@ -124,6 +133,25 @@ impl Cluster {
         self.wait_for_receipt().await;
     }
 
+    /// Requires every job to be paid and stored, and then every correct validator to repair its
+    /// shards, so that any f+1 of them restore every result.
+    pub async fn complete_night(&mut self) {
+        let is_complete = |cluster: &Self| {
+            let Some(night) = &cluster.night else { return anyhow::Ok(true) };
+            let Some(state) = cluster.get_latest_state() else { return Ok(false) };
+            let mut is_complete = night.is_complete(&state)?;
+            let machines = &cluster.machines[cluster.correct_indices.clone()];
+            for subset in machines.windows(cluster.correct_indices.start + 1) {
+                is_complete = is_complete && list_lost_results(subset, &state)?.is_empty();
+            }
+            Ok(is_complete)
+        };
+        if self.night.is_some() {
+            self.require_progress(|cluster| is_complete(cluster).expect("the disks are readable"))
+                .await;
+        }
+    }
+
     /// Requires each correct validator to answer from a state that must hold every known receipt.
     ///
     /// It runs after a violation too: a chain that lost blocks first shows as a stale reply, and
@@ -169,7 +197,27 @@ impl Cluster {
         self.query_count += 1;
         if self.query_count.is_multiple_of(QUERIES_PER_SUBMISSION) {
             self.submit_transfers();
+            self.run_night_step().expect("a disk in memory is readable");
         }
+    }
+
+    /// Returns the highest executed state of a running validator.
+    fn get_latest_state(&self) -> Option<Snapshot> {
+        let nodes = self.machines.iter().filter_map(Machine::get_node);
+        nodes.map(|node| node.get_executed_state()).max_by_key(Snapshot::get_height)
+    }
+
+    fn run_night_step(&mut self) -> anyhow::Result<()> {
+        let Some((night, state)) = self.night.as_ref().zip(self.get_latest_state()) else {
+            return Ok(());
+        };
+        self.checker.ignored_ids.extend(night.run_step(&state, &self.machines)?);
+        self.machines.iter().for_each(|machine| machine.repair_shards(&self.machines));
+        let numbers = list_lost_results(&self.machines[self.correct_indices.clone()], &state)?;
+        if !numbers.is_empty() {
+            self.checker.record_violation(Violation::LostResult, format!("encodings {numbers:?}"));
+        }
+        Ok(())
     }
 
     /// Sends a new transfer, and again each one that has no receipt, to every validator.

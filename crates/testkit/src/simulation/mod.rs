@@ -1,7 +1,7 @@
 //! The shipped validator in a seeded simulation with faulty disks, partitions and twins.
 //!
 //! Everything except the HTTP server runs: handshakes, consensus, mempool, ledger and store. A
-//! client submits transfers throughout, and the `checker` tests every vote, state root and reply.
+//! client submits transfers throughout, workers may run a `night` with its `shards`, and the `checker` tests every vote, state root and reply.
 //! At the end only a quorum is repaired, and it must settle every transfer.
 //!
 //! The first f validators may be faulty. Some are *twins*, two machines with one key, which
@@ -11,7 +11,9 @@ mod checker;
 mod cluster;
 mod faults;
 mod machine;
+mod night;
 mod planted_bugs;
+mod shards;
 #[cfg(test)]
 mod tests;
 
@@ -35,6 +37,8 @@ pub struct Scenario {
     /// Each injected fault is drawn from these.
     pub faults: &'static [Fault],
     pub fault_count: usize,
+    /// The jobs that workers settle and store meanwhile. With 0 there is no result storage.
+    pub job_count: usize,
     pub planted_bug: Option<PlantedBug>,
 }
 
@@ -63,6 +67,7 @@ pub fn run_scenario(scenario: &Scenario) -> Report {
             faults::inject_fault(&mut cluster, fault).await;
         }
         cluster.settle_with_quorum().await;
+        cluster.complete_night().await;
         cluster.read_back_receipts().await;
         Report { injected_faults, ..cluster.into_report() }
     })

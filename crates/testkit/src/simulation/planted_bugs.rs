@@ -11,6 +11,8 @@ pub enum PlantedBug {
     DisabledVotingGuard,
     /// A power loss drops everything written since the start of the process.
     IgnoredSyncs,
+    /// The same for the shards alone.
+    IgnoredShardSyncs,
     /// At every eighth height, queries are answered from the first such state.
     RegressingState,
     /// Replies carry a header that the certificate does not sign.

@@ -13,6 +13,7 @@ fn create_scenario(faults: &'static [Fault], fault_count: usize) -> Scenario {
         twin_count: 0,
         faults,
         fault_count,
+        job_count: 0,
         planted_bug: None,
     }
 }
@@ -91,6 +92,19 @@ fn all_faults_together_break_no_promise() {
         twin_count: 1,
         ..create_scenario(ALL_FAULTS, 16)
     });
+}
+
+#[test]
+fn every_job_is_paid_and_its_result_stays_stored_through_power_losses_and_lost_disks() {
+    let faults = &[PowerLoss, TotalPowerLoss, FullDisk, Partition, OldDisk, EmptyDisk];
+    assert_no_violation(Scenario { job_count: 24, ..create_scenario(faults, 10) });
+}
+
+#[test]
+fn acknowledging_unsynced_shards_loses_a_result() {
+    let planted_bug = Some(PlantedBug::IgnoredShardSyncs);
+    let scenario = Scenario { job_count: 3, planted_bug, ..create_scenario(&[PowerLoss], 1) };
+    assert_violation(scenario, Violation::LostResult);
 }
 
 #[test]

@@ -3,12 +3,11 @@
 //! Each holder has a bounded queue and one request in flight, so a frozen holder costs a fixed
 //! amount of memory. It rebuilds what its queue dropped by repair.
 
+use super::HolderPosition;
 use crate::Node;
 use bytes::Bytes;
 use gerdt_client::{Client, ReplyError, StorageClient};
-use gerdt_types::storage::{
-    EncodingNumber, SHARD_UPLOAD_PATH, Shard, ShardCommitment, ShardHolder, ShardUpload,
-};
+use gerdt_types::storage::{EncodingNumber, SHARD_UPLOAD_PATH, Shard, ShardHolder, ShardUpload};
 use gerdt_types::{Height, encode, get_encoded_length};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -30,7 +29,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// The validators that hold shards, with a queue to each (R6).
 pub struct Holders {
     pub members: Vec<ShardHolder>,
-    pub own_index: usize,
+    pub position: HolderPosition,
     pub endpoints: StorageClient,
     queues: Vec<ShardQueue>,
 }
@@ -57,7 +56,7 @@ impl Holders {
     /// when the value is dropped.
     pub fn start(node: &Node, client: &Client, members: Vec<ShardHolder>) -> Option<Self> {
         let operator_key = node.get_operator_key().get_public_key();
-        let own_index = members.iter().position(|member| member.operator_key == operator_key)?;
+        let position = HolderPosition::find(&members, operator_key)?;
         let urls = members.iter().map(|member| member.rpc_url.clone()).collect();
         let endpoints = StorageClient::new(client.clone(), urls);
         let start_queue = |index| {
@@ -66,15 +65,7 @@ impl Holders {
             ShardQueue { sender, capacity: Semaphore::new(QUEUE_BYTES / members.len()).into() }
         };
         let queues = (0..members.len()).map(start_queue).collect();
-        Some(Self { members, own_index, endpoints, queues })
-    }
-
-    /// Returns the indexes of the shards that this validator must hold.
-    pub fn list_own_indexes(
-        &self,
-        commitment: ShardCommitment,
-    ) -> impl Iterator<Item = u16> + use<> {
-        commitment.list_assigned_indexes(self.own_index, self.members.len())
+        Some(Self { members, position, endpoints, queues })
     }
 
     /// Sends each holder, this one included, its part of `shards`. Returns whether about 2f+1

@@ -1,27 +1,30 @@
 //! Storage of result shards and data files (R1-R7 in `docs/results.md`).
 //!
 //! ```text
-//! worker -> admission -> dispersal -> other validators' uploads -> shard_log -> acknowledgement -> ledger
+//! worker -> admission -> dispersal -> other validators' uploads -> shard_store -> acknowledgement -> ledger
 //!                                                 their shards -> repair -^
 //! ```
 //!
 //! The service has one thread and its own connections, so bulk data takes at most one core and
 //! never queues in front of a vote or a claim.
 
-mod acknowledgement;
 mod admission;
 mod data_files;
 mod data_replication;
 mod dispersal;
 mod rebuild;
 mod repair;
+mod repair_planner;
 mod routes;
 mod scrub;
 mod shard_log;
+mod shard_store;
 mod uploads;
 mod v3;
 
 pub(crate) use data_files::DataFileStore;
+pub use repair_planner::{RepairPlan, RepairPlanner};
+pub use shard_store::{HolderPosition, ShardStore};
 
 use crate::Node;
 use admission::Admission;
@@ -29,19 +32,18 @@ use anyhow::Context;
 use dispersal::Holders;
 use gerdt_client::{Client, ClientOptions};
 use gerdt_store::{Snapshot, SystemDisk};
-use gerdt_types::storage::{EncodingNumber, ResultEncoding, hash_data_commitment};
+use gerdt_types::storage::hash_data_commitment;
 use gerdt_types::tables::{DataFiles, ShardHolders};
 use gerdt_types::{Height, TableRead};
 use gerdt_vm::{DataCommitment, SharedData};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use shard_log::ShardLog;
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, atomic::AtomicU64};
-use std::{io, num::NonZeroU32, time::Duration};
+use std::{convert::Infallible, io, num::NonZeroU32, time::Duration};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
+use tokio::time::{MissedTickBehavior, interval};
 
 const CONCURRENT_READ_COUNT: usize = 2;
 /// On a contended core, a consensus or execution thread gets nine times the CPU time of this service.
@@ -78,14 +80,12 @@ struct Service {
     admission: Admission,
     /// The results that this process has sent to their holders.
     dispersal_count: AtomicU64,
-    shards: ShardLog,
+    shards: ShardStore,
     data_files: Arc<DataFileStore>,
     /// Bounds the downloads that are read from disk but not yet charged to a memory budget.
     read_permits: Semaphore,
     /// The holders as of a height.
     holders: Mutex<(Height, Option<Arc<Holders>>)>,
-    /// Encodings of which a shard failed its check when it was read.
-    damaged_numbers: Mutex<BTreeSet<EncodingNumber>>,
 }
 
 /// Starts the service and returns its routes. It runs until `runtime` is dropped.
@@ -103,17 +103,16 @@ pub(crate) fn start_storage(
         client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
         admission: Admission::default(),
         dispersal_count: AtomicU64::default(),
-        shards: ShardLog::open(open_disk("shards")?).context("cannot open the shard log")?,
+        shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
         read_permits: Semaphore::new(CONCURRENT_READ_COUNT),
         holders: Mutex::default(),
-        damaged_numbers: Mutex::default(),
     });
     node.get_data_files().get_or_init(|| service.data_files.clone());
     let routes = routes::create_routes(service.clone(), runtime.handle().clone());
     runtime.spawn(async move {
         let Err(error) = tokio::select! {
-            outcome = acknowledgement::run_acknowledgement(&service) => outcome,
+            outcome = run_acknowledgement(&service) => outcome,
             outcome = v3::run_deadlines(&service) => outcome,
             outcome = repair::run_repair(&service) => outcome,
             outcome = data_replication::run_replication(&service) => outcome,
@@ -122,6 +121,15 @@ pub(crate) fn start_storage(
         service.node.report_fault(error.context("result storage failed"));
     });
     Ok(routes)
+}
+
+async fn run_acknowledgement(service: &Arc<Service>) -> anyhow::Result<Infallible> {
+    let mut timer = interval(service.get_block_interval());
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        timer.tick().await;
+        service.run_blocking(|service| service.shards.acknowledge_shards(&service.node)).await?;
+    }
 }
 
 /// Creates the runtime for [`start_storage`]. Create and drop it outside any other runtime.
@@ -165,18 +173,6 @@ impl Service {
             }
             self.node.wait_for_execution(min_height).await;
         }
-    }
-
-    /// Returns whether this validator has all its shards of `encoding`, durable or not.
-    fn has_own_shards(
-        &self,
-        holders: &Holders,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-    ) -> bool {
-        holders
-            .list_own_indexes(encoding.shards)
-            .all(|index| self.shards.has_shard((number, index)))
     }
 
     /// Returns the time that `repair_mib_per_s` allots to a download of `size_bytes`.

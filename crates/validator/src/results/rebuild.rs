@@ -2,10 +2,10 @@
 
 use super::{Service, dispersal::Holders};
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
-use gerdt_client::{DownloadError, encode_result};
+use gerdt_client::DownloadError;
 use gerdt_types::storage::{EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT};
 use gerdt_types::tables::Encodings;
-use gerdt_types::{StorageError, TableRead, TableRow, encode};
+use gerdt_types::{StorageError, TableRead, TableRow};
 use std::sync::Arc;
 use tokio::time::{Duration, Instant, sleep_until};
 
@@ -89,21 +89,21 @@ async fn rebuild_batch(
 ) -> anyhow::Result<BatchOutcomes> {
     let (results, mut outcomes) = (holders.endpoints.download_results(&batch).await, Vec::new());
     for ((number, encoding), result) in batch.into_iter().zip(results) {
-        let shards = result.and_then(|result| {
-            encode_result(&result, encoding.shards).ok_or(DownloadError::BadEncoding)
-        });
-        match &shards {
-            Ok(shards) => holders.list_own_indexes(encoding.shards).try_for_each(|index| {
-                service.shards.append_shard((number, index), &encode(&shards[usize::from(index)]))
-            })?,
-            Err(DownloadError::BadEncoding) => {
+        let (shards, position) = (&service.shards, holders.position);
+        let outcome = match result {
+            Ok(result) if shards.accept_result(position, (number, &encoding), &result)? => Ok(()),
+            Ok(_) | Err(DownloadError::BadEncoding) => {
                 tracing::warn!(number, job = %encoding.job, "the shards do not encode the result");
+                Err(DownloadError::BadEncoding)
             }
-            Err(error) => tracing::debug!(number, %error, "cannot rebuild a shard yet"),
-        }
-        outcomes.push((number, shards.map(drop)));
+            Err(error) => {
+                tracing::debug!(number, %error, "cannot rebuild a shard yet");
+                Err(error)
+            }
+        };
+        outcomes.push((number, outcome));
         tokio::task::yield_now().await;
     }
-    service.run_blocking(|service| service.shards.sync_shards()).await?;
+    service.run_blocking(|service| service.shards.log.sync_shards()).await?;
     Ok(outcomes)
 }

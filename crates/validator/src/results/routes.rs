@@ -118,7 +118,7 @@ async fn handle_shard_download(
     let read_lists = move |service: &Service| {
         let read_list = |(number, encoding): (_, Option<ResultEncoding>)| {
             let Some(encoding) = encoding else { return Ok(Vec::new()) };
-            let mut shards = service.read_verified_shards(number, &encoding)?;
+            let mut shards = service.shards.read_verified_shards((number, &encoding))?;
             for shard in &mut shards {
                 service.node.get_hooks().alter_stored_bytes(&mut shard.bytes);
             }
@@ -138,8 +138,9 @@ fn select_served_shards(
 ) -> Vec<Shard> {
     let mut max_count = 1;
     if let Some(holders) = holders {
-        let is_assigned =
-            |shard: &Shard| holders.list_own_indexes(commitment).any(|index| index == shard.index);
+        let is_assigned = |shard: &Shard| {
+            holders.position.list_shard_indexes(commitment).any(|index| index == shard.index)
+        };
         shards.sort_by_key(|shard| !is_assigned(shard));
         max_count = usize::from(commitment.shard_count).div_ceil(holders.members.len());
     }

@@ -2,9 +2,8 @@
 //! still have intact copies (R6, R7).
 
 use super::Service;
-use gerdt_client::verify_shard;
-use gerdt_types::storage::{ChunkId, EncodingNumber, ResultEncoding, Shard};
-use gerdt_types::{TableRead, decode, tables::Encodings};
+use gerdt_types::storage::{ChunkId, EncodingNumber};
+use gerdt_types::{TableRead, tables::Encodings};
 use std::{convert::Infallible, io, sync::Arc};
 use tokio::time::{Duration, Instant, sleep, sleep_until};
 
@@ -26,7 +25,7 @@ pub(super) async fn run_scrub(service: &Arc<Service>) -> anyhow::Result<Infallib
     loop {
         let next_pass_time = Instant::now() + PASS_INTERVAL;
         let (chunk_ids, numbers) =
-            (service.data_files.list_chunk_ids(), service.shards.list_numbers());
+            (service.data_files.list_chunk_ids(), service.shards.log.list_numbers());
         let scope = format!("{} chunks, {} results", chunk_ids.len(), numbers.len());
         publish_status(format!("running; {scope}"));
         // Data files come first, because nobody can recompute them.
@@ -52,28 +51,8 @@ impl Service {
     fn scrub_shards(&self, number: EncodingNumber) -> anyhow::Result<usize> {
         let encoding = self.node.get_executed_state().get_row::<Encodings>(&number)?;
         let Some(encoding) = encoding else { return Ok(0) };
-        let shards = self.read_verified_shards(number, &encoding)?;
-        self.shards.evict_cache(number)?;
+        let shards = self.shards.read_verified_shards((number, &encoding))?;
+        self.shards.log.evict_cache(number)?;
         Ok(shards.iter().map(|shard| shard.bytes.len()).sum())
-    }
-
-    /// Returns the intact shards of an encoding, and has damaged ones repaired.
-    pub(super) fn read_verified_shards(
-        &self,
-        number: EncodingNumber,
-        encoding: &ResultEncoding,
-    ) -> io::Result<Vec<Shard>> {
-        let mut shards = Vec::new();
-        for (key, payload) in self.shards.read_shards(number)? {
-            if let Some(shard) = decode(&payload).ok().filter(|shard| verify_shard(encoding, shard))
-            {
-                shards.push(shard);
-            } else {
-                tracing::warn!(number, "a shard is damaged and will be repaired");
-                self.shards.forget_shard(key);
-                self.damaged_numbers.lock().insert(number);
-            }
-        }
-        Ok(shards)
     }
 }

@@ -3,11 +3,11 @@
 use super::routes::{HandlerError, create_refusal};
 use super::{Service, dispersal::Holders};
 use axum::http::StatusCode;
-use gerdt_client::{encode_result, verify_shard};
+use gerdt_client::encode_result;
 use gerdt_store::Snapshot;
 use gerdt_types::storage::*;
 use gerdt_types::tables::{DataUploads, Encodings};
-use gerdt_types::{Height, TableRead, encode};
+use gerdt_types::{Height, TableRead};
 use std::sync::{Arc, atomic::Ordering};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Duration, Instant, timeout_at};
@@ -62,7 +62,8 @@ pub(super) async fn handle_result_offer(
     let deadline = Instant::now() + OFFER_TIMEOUT;
     let (state, holders) = prepare_upload(&service, min_height, deadline).await?;
     let is_needed = |encoding: &ResultEncoding| {
-        encoding.stored_height.is_none() && !service.has_own_shards(&holders, number, encoding)
+        encoding.stored_height.is_none()
+            && !service.shards.has_own_shards(holders.position, (number, encoding))
     };
     let Some(encoding) = state.get_row::<Encodings>(&number)?.filter(is_needed) else {
         return Ok(OfferReply::Held);
@@ -125,14 +126,11 @@ pub(super) async fn handle_shard_upload(
         tokio::task::consume_budget().await;
         // A liar's encoding may be deleted while its shard shares a batch with others.
         let Some(encoding) = state.get_row::<Encodings>(&number)? else { continue };
-        let is_assigned =
-            holders.list_own_indexes(encoding.shards).any(|index| index == shard.index);
-        if !is_assigned || !verify_shard(&encoding, &shard) {
+        if !service.shards.accept_shard(holders.position, (number, &encoding), &shard)? {
             let reason =
                 format!("shard {} is not this validator's shard of encoding {number}", shard.index);
             return Err(create_refusal(StatusCode::BAD_REQUEST, reason));
         }
-        service.shards.append_shard((number, shard.index), &encode(&shard))?;
     }
     Ok(())
 }

@@ -156,12 +156,12 @@ async fn list_backlogs(
     let (mut backlogs, mut rebuildable_numbers) = (Backlogs::new(), BTreeSet::new());
     for (group_index, group) in state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)? {
         let reports = state.get_row::<MissingShardReports>(&group_index)?.unwrap_or_default();
-        let reportable_bits = group.get_reportable_bits(&reports, holders.own_index);
+        let reportable_bits = group.get_reportable_bits(&reports, holders.position.index);
         for number in list_group_members(group_index, group.pending_bits) {
             tokio::task::consume_budget().await;
             let Some(encoding) = state.get_row::<Encodings>(&number)? else { continue };
             let backlog = backlogs.entry(encoding.uploaders[0].worker).or_default();
-            if service.has_own_shards(holders, number, &encoding) {
+            if service.shards.has_own_shards(holders.position, (number, &encoding)) {
                 backlog.first_held_number.get_or_insert(number);
             } else if !encoding.is_overdue && reportable_bits & get_group_bit(number) != 0 {
                 backlog.missing_numbers.push(number);

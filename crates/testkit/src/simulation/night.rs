@@ -1,0 +1,169 @@
+//! A batch with an executor and a watcher, which act on their tasks in a validator's state.
+//!
+//! The executor withholds every third result and sends every other third to only f+1 holders.
+
+use super::machine::Machine;
+use gerdt_client::{compute_shard_commitment, encode_result};
+use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache};
+use gerdt_store::Snapshot;
+use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
+use gerdt_types::storage::{EncodingNumber, Shard, ShardCommitment};
+use gerdt_types::tables::{Batches, Encodings, Jobs, Programs, Tasks, Workers};
+use gerdt_types::{
+    Action, Amount, BatchSpec, ChainId, Expiry, Genesis, Hash, JobSpec, Role, SecretKey,
+    StorageError, TableRead, Task, Trace, TraceReference, Transaction, hash_program, hash_value,
+};
+use gerdt_vm::assembler::{A1, A2, T6, build_elf, exit_program, load_immediate, sd, store_payout};
+use std::collections::BTreeSet;
+
+/// The length of each result, and each payout in minor units.
+const RESULT_BYTES: u64 = 3000;
+const JOBS_PER_ADDITION: usize = 3;
+/// Jobs are added at this interval, so that every fault meets results in each stage.
+const ADDITION_INTERVAL_BLOCKS: u64 = 12;
+
+pub(super) struct Night {
+    chain_id: ChainId,
+    /// The batch's owner, which is its verifier and its watcher too.
+    owner_key: SecretKey,
+    executor_key: SecretKey,
+    elf: Vec<u8>,
+    jobs: Vec<JobSpec>,
+    /// What every job computes.
+    trace: Trace,
+    commitment: ShardCommitment,
+    shards: Vec<Shard>,
+}
+
+fn create_program() -> Vec<u8> {
+    let mut code = load_immediate(A1, RESULT_BYTES);
+    code.extend(load_immediate(A2, gerdt_vm::layout::v1::RESULT_BASE));
+    // The first store makes the shards differ. The result's length follows the payout.
+    code.extend([vec![sd(A1, A2, 0)], store_payout(A1), vec![sd(A1, T6, 8)]].concat());
+    build_elf(&[code, exit_program(0)].concat(), &[])
+}
+
+impl Night {
+    /// Funds the workers in `genesis`, and shortens its windows and leases.
+    pub fn new(genesis: &mut Genesis, job_count: usize) -> anyhow::Result<Self> {
+        let [owner_key, executor_key] = [[2; 32], [3; 32]].map(SecretKey::from_seed);
+        for key in [&owner_key, &executor_key] {
+            genesis.balances.insert(key.get_public_key(), Amount::from_units(1_000_000));
+        }
+        (genesis.parameters.base_lease_blocks, genesis.parameters.base_window_blocks) = (12, 4);
+        let elf = create_program();
+        let jobs = Vec::from_iter((0..job_count).map(|index| JobSpec {
+            name: format!("job-{index}"),
+            beneficiary: "policy".into(),
+            limit: Amount(RESULT_BYTES),
+            program: hash_program(&elf),
+            expected_steps: 100,
+            step_limit: 100,
+            memory_bytes: 0,
+            input: Vec::new(),
+            data: None,
+        }));
+        let definition = JobDefinition {
+            program: LoadedProgram::load(&elf, Engine::default())?,
+            config: jobs[0].to_machine_config(),
+            data: None,
+            stride: genesis.compute_job_terms(&jobs[0]).stride,
+        };
+        let execution = Execution::new(definition, SnapshotCache::new(0).into())?;
+        let output = execution.compute_trace(&Cancellation::default())?;
+        let commitment =
+            compute_shard_commitment(&output.result, genesis.validators.0.len() as u16);
+        let shards = encode_result(&output.result, commitment).expect("it is the result's own");
+        let (chain_id, trace) = (genesis.compute_chain_id(), output.trace);
+        Ok(Self { chain_id, owner_key, executor_key, elf, jobs, trace, commitment, shards })
+    }
+
+    /// Sends what `state` asks of the owner and the workers to every running machine, and returns
+    /// the identifiers of the transactions.
+    pub fn run_step(
+        &self,
+        state: &Snapshot,
+        machines: &[Machine],
+    ) -> Result<BTreeSet<Hash>, StorageError> {
+        let mut actions =
+            Vec::from_iter(self.plan_submission(state)?.map(|own| (&self.owner_key, own)));
+        for (key, role) in [(&self.executor_key, Role::Executor), (&self.owner_key, Role::Watcher)]
+        {
+            let worker = key.get_public_key();
+            if state.get_row::<Workers>(&worker)?.is_none_or(|worker| worker.is_suspended) {
+                let (slot_count, core_count, machine_version) = (8, 8, 1);
+                let action =
+                    Action::RegisterWorker { role, slot_count, core_count, machine_version };
+                actions.push((key, action));
+            }
+            for ((_, job, _), task) in state.scan_rows::<Tasks>(&worker, usize::MAX)? {
+                if let Task::Execute { is_claimable: true, .. } = task {
+                    let trace = TraceReference::Full(self.trace.clone().into());
+                    actions
+                        .push((key, Action::Claim { job, trace, shards: Some(self.commitment) }));
+                } else if let Task::Store { number } = task {
+                    let shard_count = match (role, job.index % 3) {
+                        (Role::Executor, 1) => 0,
+                        (Role::Executor, 2) => self.commitment.get_required_count(),
+                        _ => self.shards.len(),
+                    };
+                    self.upload_shards(number, &machines[..shard_count]);
+                }
+            }
+        }
+        // A new salt in each block lets a worker register again.
+        let expiry =
+            Expiry { height: MAX_TRANSACTION_LIFETIME_BLOCKS, salt: state.get_height() as u32 };
+        let transactions = Vec::from_iter(actions.into_iter().map(|(key, action)| {
+            let expiry = (!action.is_idempotent()).then_some(expiry);
+            Transaction::sign(&self.chain_id, key, None, expiry, action)
+        }));
+        for node in machines.iter().filter_map(Machine::get_node) {
+            let _ = node.submit_transactions(transactions.clone());
+        }
+        Ok(transactions.iter().map(|sent| sent.body.compute_id(&self.chain_id)).collect())
+    }
+
+    fn plan_submission(&self, state: &Snapshot) -> Result<Option<Action>, StorageError> {
+        let program = hash_program(&self.elf);
+        if state.get_row::<Programs>(&program)?.is_none() {
+            let (chunk_index, chunk_count, bytes) = (0, 1, self.elf.clone());
+            return Ok(Some(Action::UploadProgram { program, chunk_index, chunk_count, bytes }));
+        }
+        if state.get_row::<Batches>(&0)?.is_none() {
+            return Ok(Some(Action::CreateBatch(BatchSpec {
+                name: "night".into(),
+                machine_version: 1,
+                job_count: self.jobs.len() as u32,
+                total_limit: self.jobs.iter().map(|job| job.limit).sum(),
+                jobs_digest: hash_value("jobs", &self.jobs),
+                verifiers: vec![self.owner_key.get_public_key()],
+            })));
+        }
+        let added_jobs = state.scan_rows::<Jobs>(&(), usize::MAX)?;
+        let due_height =
+            added_jobs.last().map_or(0, |row| row.1.added_height + ADDITION_INTERVAL_BLOCKS);
+        let jobs = self.jobs[added_jobs.len()..].chunks(JOBS_PER_ADDITION).next();
+        Ok(jobs.filter(|_| state.get_height() >= due_height).map(|jobs| Action::AddJobs {
+            batch: 0,
+            first_index: added_jobs.len() as u32,
+            jobs: jobs.into(),
+        }))
+    }
+
+    fn upload_shards(&self, number: EncodingNumber, holders: &[Machine]) {
+        for machine in holders {
+            self.shards.iter().for_each(|shard| machine.upload_shard(number, shard));
+        }
+    }
+
+    /// Returns whether every job in `state` has its right payout and a stored result.
+    pub fn is_complete(&self, state: &Snapshot) -> Result<bool, StorageError> {
+        let jobs = state.scan_rows::<Jobs>(&(), usize::MAX)?.into_iter();
+        let payouts = jobs.filter_map(|(_, job)| Some(job.settlement?.payout));
+        let encodings = state.scan_rows::<Encodings>(&(), usize::MAX)?.into_iter();
+        let stored_jobs = encodings.filter_map(|(_, row)| row.stored_height.map(|_| row.job));
+        Ok(payouts.eq(self.jobs.iter().map(|job| job.limit))
+            && BTreeSet::from_iter(stored_jobs).len() == self.jobs.len())
+    }
+}
