@@ -35,9 +35,20 @@ The rejected options were argued, not built. After the eviction a lost write is 
 
 ## On a real disk
 
-ext4 on a loop device whose sparse backing file sits on a tmpfs fails writebacks when the tmpfs is full. It showed a
-second fault that no simulation had: in 6 of 6 rounds the first restart of 0.3.0 panicked in the library's `syncfs`,
-which still reported the previous process's error. The validator now consumes that error first.
+ext4 on a loop device whose sparse backing file sits on a tmpfs fails writebacks when the tmpfs is full. Each round fills
+it under a validator, frees it, restarts the validator, and then remounts the file system and starts it again.
 
-An idle chain did not corrupt its log in those rounds: its records are so small that the next append dirties the lost
-page again. The simulated disk never heals a page in this way.
+| Binary, on Linux 7.3 | Restart | After the remount |
+|---|---|---|
+| 0.3.0, idle chain | Runs | Runs: its records are so small that the next append dirties the lost page again |
+| 0.3.0, batches arriving | Runs | `log is corrupt` in 6 of 6 rounds |
+| With the eviction, batches arriving | Stops on `EIO` | Runs in 12 of 12 rounds, half of them with the consensus files on that disk |
+
+The expectation was that an evicted lost page reads as zeros. It does after a remount, but until then ext4 keeps a stale
+`delalloc` extent in memory and fails the read. Treating unreadable blocks as a torn tail would heal the state log
+without a remount, but a transient device error would then truncate confirmed blocks, and the library's files would
+still fail. So the validator stops, and its message asks for the remount.
+
+The real disk showed one more fault that no simulation had. With the consensus files on it, the first restart of 0.3.0
+panicked in the library's `syncfs` in 6 of 6 rounds, because Linux still reported the previous process's error. The
+validator now consumes that error first.

@@ -5,7 +5,8 @@ use gerdt_types::{ChainId, Height, UnsupportedVersion, ValidatorSetError};
 use std::{fmt::Display, net::SocketAddr};
 
 pub(crate) const STORAGE_RECOVERY_ADVICE: &str = "If the disk is full, free space and restart. If \
-    data is damaged, delete the data directory; the node then recovers from its peers";
+    a read fails after a failed write, remount the file system or reboot first. If data is damaged, \
+    delete the data directory; the node then recovers from its peers";
 
 /// A fatal error of the consensus layer.
 #[derive(Debug, thiserror::Error)]

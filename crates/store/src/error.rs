@@ -9,7 +9,10 @@ pub(crate) type Result<T> = std::result::Result<T, StoreError>;
 /// Why a store operation failed. A node must stop on any of these.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    #[error("state store I/O failed: {0}")]
+    #[error(
+        "state store I/O failed: {0}; if the disk is full, free space and restart; \
+         if a read fails after a failed write, remount the file system or reboot first"
+    )]
     Io(#[from] io::Error),
     #[error(
         "state store file {file_name} is corrupt at offset {offset}: {reason}; \
