@@ -88,20 +88,20 @@ impl HeightFile {
         let Self { path, chain_id, syncs_writes } = self;
         let mut update_file = || -> io::Result<_> {
             file.lock()?;
+            let text = io::read_to_string(file.take(MAX_FILE_BYTES))?;
             file.rewind()?;
-            let stored = parse_position(&io::read_to_string(file.take(MAX_FILE_BYTES))?, chain_id)
-                .ok_or_else(|| {
-                    io::Error::other(format!(
-                        "not a {FORMAT_TAG} file; delete it or set height_file"
-                    ))
-                })?;
+            let stored = parse_position(&text, chain_id).ok_or_else(|| {
+                io::Error::other(format!("not a {FORMAT_TAG} file; delete it or set height_file"))
+            })?;
             let merged @ ChainPosition { height, set_index } = stored.merge_with(position);
-            // An unchanged line is written again: if its last sync failed, it is only in the page
-            // cache, and a sync alone would succeed without writing it.
-            if merged != ChainPosition::default() {
+            if merged != stored {
                 // The line has a fixed length below one sector, so it is overwritten atomically.
                 let line = format!("{FORMAT_TAG} {chain_id} {height:020} {set_index:010}\n");
                 file.write_all_at(line.as_bytes(), 0)?;
+            } else {
+                // If its last sync failed, the text is only in the page cache, and a sync alone
+                // would succeed without writing it.
+                file.write_all_at(text.as_bytes(), 0)?;
             }
             if *syncs_writes {
                 file.sync_data()?;
