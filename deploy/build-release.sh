@@ -9,7 +9,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 cd "$repository"
 
 root=$staging_directory/root
-cargo install --quiet --locked --no-track --path crates/cli --root "$root"
+cargo install --quiet --locked --no-track --no-default-features --path crates/cli --root "$root"
 version=$("$root/bin/gerdt" --version)
 name=gerdt-${version#gerdt }-$(rustc --print host-tuple)
 cp --recursive --parents CHANGELOG.md LICENSE README.md docs journal \

@@ -9,11 +9,13 @@ use gerdt_types::{Interval, Trace};
 use gerdt_vm::{Cpu, Hash, InitialMemory, MachineConfig, SharedData, Witness, compute_stride};
 use parking_lot::Mutex;
 
+#[cfg(feature = "forgery")]
+use crate::Alteration;
 use crate::dissection::{MAX_LOGGED_STEPS, MAX_PARTIAL_SNAPSHOT_STEPS, list_nested_steps};
 use crate::instance::Instance;
 use crate::snapshot::CHUNK_BYTES;
 use crate::snapshot_cache::{CachePartition, SnapshotOrigin};
-use crate::{Alteration, Cancellation, EngineError, LoadedProgram, SnapshotCache};
+use crate::{Cancellation, EngineError, LoadedProgram, SnapshotCache};
 
 /// Steps between snapshots, per byte of snapshot, in a job's first run. Most jobs are never disputed.
 const TRACE_STEPS_PER_BYTE: u64 = 256;
@@ -52,6 +54,7 @@ pub struct JobOutput {
 #[derive(Clone)]
 pub struct Execution {
     run: Arc<Run>,
+    #[cfg(feature = "forgery")]
     alteration: Option<Alteration>,
 }
 
@@ -77,7 +80,11 @@ impl Execution {
             trace: Mutex::default(),
             commitment_time: Mutex::default(),
         };
-        Ok(Self { run: Arc::new(run), alteration: None })
+        Ok(Self {
+            run: Arc::new(run),
+            #[cfg(feature = "forgery")]
+            alteration: None,
+        })
     }
 
     /// Returns the job that this execution runs.
@@ -91,13 +98,14 @@ impl Execution {
     }
 
     /// Returns a liar's view of the same run. Its witnesses, states and result remain the honest ones.
+    #[cfg(feature = "forgery")]
     pub fn derive_altered(&self, alteration: Alteration) -> Self {
         Self { run: self.run.clone(), alteration: Some(alteration) }
     }
 
     /// Runs the job to its end. A repeated call only recomputes the result, from the last snapshot.
     pub fn compute_trace(&self, cancellation: &Cancellation) -> Result<JobOutput, EngineError> {
-        let (mut trace, instance) = self.run.ensure_trace(cancellation)?;
+        let (trace, instance) = self.run.ensure_trace(cancellation)?;
         let read_output = |instance: &mut Instance| {
             (instance.read_result(), instance.read_standard_error(), instance.get_cpu().clone())
         };
@@ -105,9 +113,11 @@ impl Execution {
             Some(mut instance) => read_output(&mut instance),
             None => self.run.inspect_state(u64::MAX, cancellation, read_output)?,
         };
-        if let Some(alteration) = self.alteration {
-            trace = alteration.alter_trace(&trace, self.run.job.stride);
-        }
+        #[cfg(feature = "forgery")]
+        let trace = match self.alteration {
+            Some(alteration) => alteration.alter_trace(&trace, self.run.job.stride),
+            None => trace,
+        };
         Ok(JobOutput { trace, result, standard_error, cpu })
     }
 
@@ -117,9 +127,20 @@ impl Execution {
         steps: &[u64],
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
-        let Some(alteration) = self.alteration else {
-            return self.run.compute_hashes(steps, cancellation);
-        };
+        #[cfg(feature = "forgery")]
+        if let Some(alteration) = self.alteration {
+            return self.compute_altered_hashes(alteration, steps, cancellation);
+        }
+        self.run.compute_hashes(steps, cancellation)
+    }
+
+    #[cfg(feature = "forgery")]
+    fn compute_altered_hashes(
+        &self,
+        alteration: Alteration,
+        steps: &[u64],
+        cancellation: &Cancellation,
+    ) -> Result<Vec<Hash>, EngineError> {
         let honest_state = self.run.ensure_trace(cancellation)?.0.terminal_state;
         let fabricate_hash = |&step: &u64| alteration.fabricate_hash(step, &honest_state);
         let honest_steps: Vec<u64> =
@@ -141,7 +162,11 @@ impl Execution {
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
         let steps = interval.get_interior_steps(arity);
-        if self.alteration.is_some() || self.has_cached_move(interval, arity) {
+        #[cfg(feature = "forgery")]
+        if let Some(alteration) = self.alteration {
+            return self.compute_altered_hashes(alteration, &steps, cancellation);
+        }
+        if self.has_cached_move(interval, arity) {
             return self.compute_hashes(&steps, cancellation);
         }
         let mut instance = self.run.seek_step(None, interval.start, cancellation)?;
@@ -201,7 +226,7 @@ impl Execution {
 
 impl fmt::Debug for Execution {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("Execution").field(&self.run.job).field(&self.alteration).finish()
+        formatter.debug_tuple("Execution").field(&self.run.job).finish()
     }
 }
 

@@ -24,6 +24,7 @@
 
 #[allow(unsafe_code)]
 mod address_space;
+#[cfg(feature = "forgery")]
 mod alteration;
 mod cancellation;
 mod dissection;
@@ -51,6 +52,7 @@ mod tree_level;
 mod undo_log;
 pub mod workloads;
 
+#[cfg(feature = "forgery")]
 pub use alteration::Alteration;
 pub use cancellation::Cancellation;
 pub use error::EngineError;

@@ -1,7 +1,9 @@
 //! Local networks, adversaries and benchmarks.
 
+#[cfg(feature = "adversaries")]
 pub mod adversary;
+#[cfg(feature = "adversaries")]
 pub mod bench;
 pub mod devnet;
-pub mod reference;
+#[cfg(feature = "adversaries")]
 pub mod simulation;

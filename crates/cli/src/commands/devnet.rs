@@ -2,7 +2,10 @@
 
 use crate::context::{Context, run_until_interrupted};
 use anyhow::{Result, ensure};
-use gerdt_testkit::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, Scenario};
+use gerdt_testkit::devnet::{
+    AUTHORIZER_VARIABLE, Devnet, DevnetOptions, LOCAL_HOST, NodeRole, authorize_watcher,
+};
+use gerdt_worker::WorkerConfig;
 use std::{env::current_exe, path::PathBuf};
 
 #[derive(clap::Subcommand)]
@@ -58,8 +61,12 @@ pub struct Shape {
     /// The ISO 4217 code of all amounts
     #[arg(long, value_name = "CODE", default_value = "EUR")]
     currency: String,
+    #[cfg(feature = "adversaries")]
     #[command(flatten)]
-    scenario: Scenario,
+    scenario: gerdt_testkit::devnet::Scenario,
+    #[cfg(not(feature = "adversaries"))]
+    #[command(flatten)]
+    rules: gerdt_testkit::devnet::RuleOptions,
 }
 
 impl Shape {
@@ -71,10 +78,29 @@ impl Shape {
             currency: self.currency.clone(),
             ..base_options
         };
+        Ok(self.write_devnet(options)?.detach())
+    }
+
+    #[cfg(feature = "adversaries")]
+    fn write_devnet(&self, options: DevnetOptions) -> Result<Devnet> {
         let options = self.scenario.configure_options(options)?;
         let mut devnet = Devnet::create(&current_exe()?, &self.location.dir, &options)?;
         self.scenario.configure_nodes(&mut devnet)?;
-        Ok(devnet.detach())
+        Ok(devnet)
+    }
+
+    #[cfg(not(feature = "adversaries"))]
+    fn write_devnet(&self, mut options: DevnetOptions) -> Result<Devnet> {
+        self.rules.configure_parameters(&mut options.parameters);
+        Devnet::create(&current_exe()?, &self.location.dir, &options)
+    }
+}
+
+/// Authorizes the key of a watcher that `devnet start` has launched. Does nothing for other workers.
+pub async fn authorize_devnet_watcher(config: &WorkerConfig) -> Result<()> {
+    match std::env::var_os(AUTHORIZER_VARIABLE) {
+        Some(path) => authorize_watcher(path.as_ref(), config).await,
+        None => Ok(()),
     }
 }
 

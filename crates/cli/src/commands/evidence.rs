@@ -11,7 +11,7 @@ use gerdt_client::{
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
 use gerdt_formats::{BankDetails, Reconciliation, reconcile_payments, write_csv};
-use gerdt_testkit::reference::compute_output;
+use gerdt_reference::compute_output;
 use gerdt_types::{JobId, hash_program};
 use gerdt_vm::MAX_ELF_BYTES;
 use serde::Serialize;

@@ -1,9 +1,13 @@
 //! One module per command. Doc comments on variants and arguments are the help text.
 
 mod account;
+#[cfg(feature = "adversaries")]
+mod adversary;
 pub mod batch;
+#[cfg(feature = "adversaries")]
 mod bench;
 mod dashboard;
+#[cfg(feature = "adversaries")]
 mod demo;
 mod devnet;
 mod evidence;
@@ -22,7 +26,7 @@ mod watch;
 mod worker;
 mod worker_metrics;
 
-use crate::context::{Context, block_on, run_until_interrupted};
+use crate::context::{Context, block_on};
 use crate::process::exit_on_signal;
 use anyhow::Result;
 use gerdt_types::Role;
@@ -30,12 +34,14 @@ use gerdt_types::Role;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Settle a small batch on a temporary network with a lying executor
+    #[cfg(feature = "adversaries")]
     Demo(demo::Arguments),
     /// Run a test network of real processes
     #[command(subcommand)]
     Devnet(devnet::Command),
     /// Measure a scenario on real processes and check every answer
     #[command(subcommand)]
+    #[cfg(feature = "adversaries")]
     Bench(bench::Command),
     /// Show the certified height and whether blocks are becoming final
     Status(status::Arguments),
@@ -97,11 +103,9 @@ impl Command {
         match self {
             Self::Validator(_) | Self::Monitor(_) | Self::Dashboard(_) => exit_on_signal(0),
             // These clean up or drain first.
-            Self::Demo(_)
-            | Self::Devnet(_)
-            | Self::Bench(_)
-            | Self::Executor(_)
-            | Self::Watcher(_) => Ok(()),
+            #[cfg(feature = "adversaries")]
+            Self::Demo(_) | Self::Bench(_) => Ok(()),
+            Self::Devnet(_) | Self::Executor(_) | Self::Watcher(_) => Ok(()),
             _ if std::process::id() == 1 => exit_on_signal(1),
             _ => Ok(()),
         }
@@ -110,8 +114,10 @@ impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         self.install_signal_handlers()?;
         match self {
-            Self::Demo(arguments) => run_until_interrupted(arguments.run(context)),
+            #[cfg(feature = "adversaries")]
+            Self::Demo(arguments) => crate::context::run_until_interrupted(arguments.run(context)),
             Self::Devnet(command) => command.run(context),
+            #[cfg(feature = "adversaries")]
             Self::Bench(command) => command.run(context),
             Self::Status(arguments) => block_on(arguments.run(context)),
             Self::Batch(command) => command.run(context),

@@ -5,7 +5,7 @@ use crate::{context::Context, output::print_message};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, JobDetails, TransferError, files::AtomicFile};
 use gerdt_engine::{ComputePool, Engine, LoadedProgram, Priority};
-use gerdt_testkit::reference::compute_output;
+use gerdt_reference::compute_output;
 use gerdt_types::{Hash, Height, JobId, JobSpec};
 use gerdt_vm::{SharedData, compute_result_root};
 use serde::Serialize;

@@ -4,8 +4,7 @@ use crate::context::{Context, block_on};
 use anyhow::Result;
 use gerdt_client::files::load_config;
 use gerdt_engine::Engine;
-use gerdt_testkit::adversary::ValidatorBehavior;
-use gerdt_validator::{SubprocessRunner, run_validator, serve_replay_requests};
+use gerdt_validator::{SubprocessRunner, ValidatorHooks, run_validator, serve_replay_requests};
 use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
@@ -13,8 +12,9 @@ pub enum Command {
     /// Run the validator that --config describes, until it is stopped
     Run {
         /// Misbehave as this JSON describes. It is refused outside a test network
-        #[arg(long, hide = true, value_name = "JSON", value_parser = parse_behavior)]
-        behavior: Option<ValidatorBehavior>,
+        #[cfg(feature = "adversaries")]
+        #[arg(long, hide = true, value_name = "JSON")]
+        behavior: Option<String>,
     },
     /// Execute replays for the validator that started this process
     #[command(hide = true)]
@@ -28,20 +28,21 @@ fn create_replay_command(engine: Engine) -> tokio::process::Command {
     command
 }
 
-fn parse_behavior(json: &str) -> serde_json::Result<ValidatorBehavior> {
-    serde_json::from_str(json)
+fn start_validator(context: &Context, hooks: Option<Arc<dyn ValidatorHooks>>) -> Result<()> {
+    crate::allocator::apply_validator_options()?;
+    let config = load_config(context.get_config_path()?)?;
+    let runner = block_on(SubprocessRunner::new(create_replay_command))?;
+    run_validator(config, hooks, Arc::new(runner))
 }
 
 impl Command {
     pub fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Run { behavior } => {
-                crate::allocator::apply_validator_options()?;
-                let hooks = behavior.map(ValidatorBehavior::into_hooks);
-                let config = load_config(context.get_config_path()?)?;
-                let runner = block_on(SubprocessRunner::new(create_replay_command))?;
-                run_validator(config, hooks, Arc::new(runner))
+            #[cfg(feature = "adversaries")]
+            Self::Run { behavior: Some(json) } => {
+                start_validator(context, Some(super::adversary::create_validator_hooks(&json)?))
             }
+            Self::Run { .. } => start_validator(context, None),
             Self::Replay { engine } => serve_replay_requests(engine),
         }
     }

@@ -7,12 +7,12 @@ use super::{
     Violations,
 };
 use crate::devnet::{DevnetOptions, NodeRole, Scenario, Signal};
-use crate::reference::{ReferenceRun, execute_jobs};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use gerdt_client::ReportRow;
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
+use gerdt_reference::{ReferenceRun, execute_jobs};
 use gerdt_types::{Batch, BatchNumber, tables::Batches};
 use std::{
     collections::BTreeMap,

@@ -2,6 +2,7 @@
 
 use super::{CLIENT_CONFIG_FILE, GENESIS_FILE, Manifest, Node, NodeRole};
 use super::{manifest::get_data_directory, ports::PortAllocator};
+#[cfg(feature = "adversaries")]
 use crate::adversary::WorkerBehavior;
 use anyhow::{Result, ensure};
 use gerdt_client::{ClientConfig, files};
@@ -102,7 +103,9 @@ pub(super) fn generate_files(
         let mut node = generator.create_node(role, index, host)?;
         if role == NodeRole::Watcher {
             node.account = submitter;
-        } else if index < options.lying_executor_count {
+        }
+        #[cfg(feature = "adversaries")]
+        if role == NodeRole::Executor && index < options.lying_executor_count {
             node.behavior = Some(serde_json::to_value(WorkerBehavior::create_liar(index as u64))?);
         }
         generator.write_worker(&node)?;

@@ -6,13 +6,17 @@ mod manifest;
 mod ports;
 mod process;
 mod readiness;
+mod rules;
+#[cfg(feature = "adversaries")]
 mod scenario;
 
 pub use generate::{DevnetOptions, LOCAL_HOST};
 pub use manifest::{Manifest, Node, NodeRole};
 pub use process::ResourceUsage;
 pub use readiness::authorize_watcher;
+pub use rules::RuleOptions;
 pub use rustix::process::Signal;
+#[cfg(feature = "adversaries")]
 pub use scenario::Scenario;
 
 use anyhow::{Context, Result, ensure};

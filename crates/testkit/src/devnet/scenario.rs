@@ -1,9 +1,8 @@
 //! The adversaries and rules that `devnet` and `bench night` take on the command line.
 
-use super::{Devnet, DevnetOptions, NodeRole};
+use super::{Devnet, DevnetOptions, NodeRole, RuleOptions};
 use crate::adversary::{ClaimPolicy, ValidatorBehavior, WorkerBehavior};
 use anyhow::{Result, ensure};
-use gerdt_types::Parameters;
 
 /// Deviations from an honest network with short windows.
 #[derive(Clone, Debug, clap::Args)]
@@ -20,12 +19,8 @@ pub struct Scenario {
     /// Validators that propose empty blocks and sign false watermarks
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub censors: u16,
-    /// Use the production block interval, leases and windows
-    #[arg(long)]
-    pub production_rules: bool,
-    /// Delete settled jobs' traces and results after this many blocks [default: one and seven days]
-    #[arg(long, value_name = "N")]
-    pub retention_blocks: Option<u64>,
+    #[command(flatten)]
+    pub rules: RuleOptions,
 }
 
 impl Scenario {
@@ -43,13 +38,7 @@ impl Scenario {
         );
         validate_censor_count(self.censors.into(), validator_count)?;
         options.lying_executor_count = self.lying_executors.into();
-        if self.production_rules {
-            options.parameters = Parameters::default();
-        }
-        if let Some(block_count) = self.retention_blocks {
-            options.parameters.retention_blocks = block_count;
-            options.parameters.result_retention_blocks = block_count;
-        }
+        self.rules.configure_parameters(&mut options.parameters);
         Ok(options)
     }
 

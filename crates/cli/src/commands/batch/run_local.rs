@@ -4,7 +4,7 @@ use super::{JobsFileArguments, report::print_report};
 use crate::{context::Context, currency::CurrencyArgument, progress::Progress};
 use anyhow::Result;
 use gerdt_engine::Engine;
-use gerdt_testkit::reference::execute_jobs_with_data;
+use gerdt_reference::execute_jobs_with_data;
 
 #[derive(clap::Args)]
 pub struct Arguments {

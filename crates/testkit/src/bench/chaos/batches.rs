@@ -3,11 +3,12 @@
 use super::history::Observation;
 use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient, join_tasks};
 use crate::adversary::{Strategy, Sybil};
-use crate::{bench::JobOptions, reference::execute_jobs_with_data};
+use crate::bench::JobOptions;
 use anyhow::Result;
 use gerdt_client::{BatchRequest, Client, ReportRow, SubmittedBatch};
 use gerdt_engine::Engine;
 use gerdt_formats::{JobList, ProgramOptions, read_jobs};
+use gerdt_reference::execute_jobs_with_data;
 use gerdt_types::tables::{Jobs, Traces};
 use gerdt_types::{Action, Amount, JobId, JobStatus, SecretKey, Trace, Transaction};
 use gerdt_vm::SharedData;

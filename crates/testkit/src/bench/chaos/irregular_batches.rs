@@ -3,11 +3,12 @@
 use super::history::Observation;
 use super::load::{POLL_INTERVAL, RecordingClient, join_tasks};
 use super::writes::get_saved_height;
-use crate::{bench::JobOptions, reference::execute_jobs};
+use crate::bench::JobOptions;
 use anyhow::Result;
 use gerdt_client::{BatchRequest, ReportRow};
 use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache};
 use gerdt_formats::JobList;
+use gerdt_reference::execute_jobs;
 use gerdt_types::*;
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;

@@ -4,11 +4,11 @@ use super::options::RESULT_BYTES;
 use crate::bench::{
     BenchNetwork, Distribution, HeightClock, JobOptions, Violations, phases::measure_phases,
 };
-use crate::reference::execute_jobs;
 use anyhow::Result;
 use gerdt_client::ReportRow;
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
+use gerdt_reference::execute_jobs;
 use gerdt_types::BatchNumber;
 
 const JOBS_PER_BATCH: u32 = 8;

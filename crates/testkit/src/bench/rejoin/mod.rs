@@ -9,11 +9,11 @@ pub use setup::{SetupOptions, prepare_host};
 
 use super::{BenchNetwork, BenchReport, JobOptions, NetworkOptions, Violations};
 use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST};
-use crate::reference::execute_jobs;
 use anyhow::{Context, Result, ensure};
 use gerdt_client::ReportRow;
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
+use gerdt_reference::execute_jobs;
 use gerdt_validator::MIN_RETAINED_BLOCK_COUNT;
 use load::Load;
 use std::time::{Duration, Instant};
