@@ -7,6 +7,8 @@ use crate::{ChainId, Height, KeyRange, Lane, PublicKey, Refusal, Transaction};
 use crate::{certificate::FinalityProof, proof::RangeProof};
 use std::collections::BTreeMap;
 
+pub use crate::component_states::ComponentStates;
+
 /// Selects the canonical encoding for a request and its reply.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
 /// `POST` [`Query`], returns [`QueryReply`].
@@ -98,6 +100,8 @@ wire_types! {
         pub subscriber_count: u64,
         /// What each component is doing or waiting for, by component name.
         pub components: BTreeMap<String, String>,
+        /// Absent from release 0.3.0.
+        pub states: Option<ComponentStates>,
     }
 
     /// One lane of a validator's mempool.

@@ -11,6 +11,7 @@ pub mod api;
 mod block;
 pub mod certificate;
 mod changes;
+mod component_states;
 mod currency;
 mod dispute;
 pub mod game;

@@ -44,7 +44,7 @@ pub use config::ValidatorConfig;
 pub use gerdt_consensus::Payload;
 pub use hooks::ValidatorHooks;
 pub use metrics::{METRICS_PATH, Metrics};
-pub use next_key::{NEXT_KEY_COMPONENT, get_next_key_path};
+pub use next_key::get_next_key_path;
 pub use node::{Node, Unavailable};
 pub use process::{run_validator, run_validator_until};
 pub use replay::{

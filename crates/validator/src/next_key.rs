@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// The status component with the next consensus key in hexadecimal, `none`, or a read error.
-pub const NEXT_KEY_COMPONENT: &str = "next_key";
+const NEXT_KEY_COMPONENT: &str = "next_key";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the file of the key that follows the one in `consensus_key_file`.
@@ -29,13 +29,15 @@ pub(crate) async fn watch_next_key(context: impl Runtime, node: Node, path: Path
 
 /// An unreadable file is not fatal: it may be half copied, and the current key still votes.
 fn load_next_key(node: &Node, path: &Path) {
-    let description = match path.exists().then(|| read_consensus_key(path)) {
-        None => "none".to_owned(),
-        Some(Err(error)) => error.to_string(),
+    let (next_key, description) = match path.exists().then(|| read_consensus_key(path)) {
+        None => (None, "none".to_owned()),
+        Some(Err(error)) => (None, error.to_string()),
         Some(Ok(key)) => {
             node.get_consensus().add_consensus_key(key.clone());
-            hex::encode(key.get_public_key())
+            let public_key = hex::encode(key.get_public_key());
+            (Some(public_key.clone()), public_key)
         }
     };
+    node.update_component_states(|states| states.next_consensus_key = next_key);
     node.set_component_status(NEXT_KEY_COMPONENT, description);
 }

@@ -9,7 +9,7 @@ use crate::{CertifiedState, NodeConfig, ValidatorHooks};
 use anyhow::ensure;
 use gerdt_consensus::{ConsensusHandle, VotingState, describe_clock_offset};
 use gerdt_store::{Snapshot, Store};
-use gerdt_types::api::{Admission, NodeStatus, Query, QueryReply};
+use gerdt_types::api::{Admission, ComponentStates, NodeStatus, Query, QueryReply};
 use gerdt_types::{
     Action, ChainId, Genesis, Hash, Height, PROTOCOL_VERSION, PendingReceipt, SecretKey,
     StorageError, Transaction,
@@ -43,6 +43,7 @@ struct NodeState {
     consensus: ConsensusHandle,
     executor: Executor,
     component_statuses: Mutex<BTreeMap<String, String>>,
+    component_states: Mutex<ComponentStates>,
     data_files: OnceLock<Arc<DataFileStore>>,
     game_notices: GameNotices,
     faults: mpsc::Sender<anyhow::Error>,
@@ -69,6 +70,7 @@ impl Node {
             hooks,
             consensus,
             component_statuses: Mutex::default(),
+            component_states: Mutex::default(),
             data_files: OnceLock::new(),
             game_notices: GameNotices::default(),
             faults,
@@ -166,12 +168,19 @@ impl Node {
         self.0.component_statuses.lock().insert(component.to_owned(), description);
     }
 
+    /// Changes the typed part of the status. Call it before [`Self::set_component_status`].
+    pub fn update_component_states(&self, update: impl FnOnce(&mut ComponentStates)) {
+        update(&mut self.0.component_states.lock());
+    }
+
     /// Returns this validator's report about itself. Blocking.
     pub fn get_status(&self) -> NodeStatus {
         let consensus = self.0.consensus.get_status();
         let mut components = self.0.component_statuses.lock().clone();
         components.insert("consensus".to_owned(), consensus.voting.to_string());
         components.insert("clock".to_owned(), describe_clock_offset(consensus.clock_offset_ms));
+        let mut states = self.0.component_states.lock().clone();
+        states.is_outside_set = consensus.voting == VotingState::NotMember;
         NodeStatus {
             protocol_version: PROTOCOL_VERSION,
             chain_id: self.0.chain_id,
@@ -187,6 +196,7 @@ impl Node {
             lanes: self.get_mempool().get_lane_statuses(),
             subscriber_count: self.0.executor.publisher.count_subscribers() as u64,
             components,
+            states: Some(states),
         }
     }
 

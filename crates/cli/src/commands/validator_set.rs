@@ -7,7 +7,6 @@ use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
 use gerdt_types::tables::{ActiveValidators, Table, ValidatorApprovals, ValidatorChanges};
 use gerdt_types::*;
-use gerdt_validator::NEXT_KEY_COMPONENT;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::io::{self, Write};
@@ -218,8 +217,7 @@ impl Membership {
                 return None;
             }
             let status = client.fetch_node_status_from(&member.rpc_url).await.ok();
-            let reported_key =
-                status.and_then(|mut status| status.components.remove(NEXT_KEY_COMPONENT));
+            let reported_key = status.and_then(|status| status.get_states().next_consensus_key);
             (reported_key != Some(hex::encode(next_key))).then_some(&member.name)
         });
         for name in futures::future::join_all(checks).await.into_iter().flatten() {

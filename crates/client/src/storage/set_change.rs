@@ -43,11 +43,7 @@ impl Client {
     }
 
     async fn is_repair_complete(&self, validator: &ValidatorInfo) -> bool {
-        let Ok(status) = self.fetch_node_status_from(&validator.rpc_url).await else {
-            return false;
-        };
-        ["results", "data files"].into_iter().all(|component| {
-            status.components.get(component).is_some_and(|text| text.starts_with("complete"))
-        })
+        let status = self.fetch_node_status_from(&validator.rpc_url).await;
+        status.is_ok_and(|status| status.get_states().is_repair_complete())
     }
 }

@@ -154,6 +154,10 @@ impl<E: Runtime> ReplayService<E> {
         let mut counters = self.counters.lock();
         counters.insert("pending_replays", pending_count as u64);
         let pairs = Vec::from_iter(counters.iter().map(|(name, value)| format!("{name}={value}")));
+        self.node.update_component_states(|states| {
+            states.replay_counters =
+                counters.iter().map(|(&name, &value)| (name.into(), value)).collect();
+        });
         self.node.set_component_status("replay", pairs.join(" "));
     }
 }

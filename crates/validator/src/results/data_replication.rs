@@ -79,6 +79,9 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
         let summary = if missing_count == 0 { "complete" } else { "repairing" };
         let description =
             format!("{summary}; {} files, {missing_count} chunks missing", files.len());
+        service
+            .node
+            .update_component_states(|states| states.has_all_data_files = missing_count == 0);
         service.node.set_component_status(STATUS_COMPONENT, description);
     }
 }

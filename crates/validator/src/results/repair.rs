@@ -43,6 +43,7 @@ pub(super) async fn run_repair(service: &Arc<Service>) -> anyhow::Result<Infalli
             has_failure = !repair.run_pass(state).await?;
         } else {
             let description = "waiting for a current state in which this validator holds shards";
+            service.node.update_component_states(|states| states.has_all_shards = false);
             service.node.set_component_status(STATUS_COMPONENT, description.into());
         }
         pass_interval =
@@ -99,9 +100,12 @@ impl<'a> Repair<'a> {
 
     fn publish_status(&self, missing_count: usize) -> std::io::Result<()> {
         let summary = if missing_count == 0 { "complete" } else { "repairing" };
+        let shortage = self.service.find_disk_shortage()?;
+        let is_complete = missing_count == 0 && shortage.is_none();
+        self.service.node.update_component_states(|states| states.has_all_shards = is_complete);
         let description = format!(
             "{}; {} shards held, {missing_count} missing, {} repaired, {} badly encoded, {} lost, {} results dispersed",
-            self.service.find_disk_shortage()?.as_deref().unwrap_or(summary),
+            shortage.as_deref().unwrap_or(summary),
             self.service.shards.log.count_shards(),
             self.repaired_count,
             self.bad_encoding_count,

@@ -11,8 +11,6 @@ use gerdt_validator::{ValidatorConfig, get_next_key_path};
 use std::sync::atomic::Ordering;
 use tokio::time::sleep;
 
-const RETIRED_STATUS: &str = "keys are not in the validator set";
-
 impl RecordingClient {
     /// Changes the set until the load has ended and `spare` is a member. `rotates_keys` requires
     /// an injector, which restarts `spare`.
@@ -78,9 +76,12 @@ impl RecordingClient {
     /// Replaces the key once `spare` reports that it is retired. A proven read could deadlock:
     /// the block that proves the change may need a vote with the new key.
     async fn install_key(&self, spare: &Node, key: &ConsensusKey) -> Result<()> {
-        while !self.load.fetch_status(spare).await.is_ok_and(|status| {
-            status.components.get("consensus").is_some_and(|text| text.ends_with(RETIRED_STATUS))
-        }) {
+        while !self
+            .load
+            .fetch_status(spare)
+            .await
+            .is_ok_and(|status| status.get_states().is_outside_set)
+        {
             sleep(POLL_INTERVAL).await;
         }
         let temporary_path = spare.get_file_path("rotated.key");

@@ -163,9 +163,7 @@ impl Load {
             if let Ok(status) = self.fetch_status(validator).await
                 && status.is_voting
                 && status.executed_height >= min_height
-                && ["results", "data files"].iter().all(|name| {
-                    status.components.get(*name).is_some_and(|text| text.starts_with("complete"))
-                })
+                && status.get_states().is_repair_complete()
             {
                 return status.finalized_height;
             }

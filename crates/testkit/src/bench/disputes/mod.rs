@@ -164,12 +164,11 @@ pub async fn fetch_replay_counters(devnet: &Devnet) -> Result<BTreeMap<String, u
         anyhow::Ok(Client::new(genesis.clone(), options)?.fetch_node_status().await?)
     });
     let statuses = futures::future::join_all(requests).await;
-    let texts = statuses.iter().flatten().filter_map(|status| status.components.get("replay"));
     let mut totals = BTreeMap::new();
     for (name, value) in
-        texts.flat_map(|text| text.split(' ')).filter_map(|pair| pair.split_once('='))
+        statuses.iter().flatten().flat_map(|status| status.get_states().replay_counters)
     {
-        *totals.entry(name.to_owned()).or_default() += value.parse::<u64>()?;
+        *totals.entry(name).or_default() += value;
     }
     Ok(totals)
 }

@@ -96,9 +96,7 @@ pub(super) async fn measure_rejoin(
     info!(rejoin_s, rejoined.height, "the validator votes");
 
     let time_repair = async {
-        let has_shards = |status: &NodeStatus| {
-            status.components.get("results").is_some_and(|text| text.starts_with("complete"))
-        };
+        let has_shards = |status: &NodeStatus| status.get_states().has_all_shards;
         let time_limit = Duration::from_secs(options.shard_timeout.into());
         let status = timeout(time_limit, wait_for_status(devnet, has_shards)).await;
         Ok(status.ok().transpose()?.map(|_| started.time.elapsed().as_secs_f64()))

@@ -1,0 +1,62 @@
+//! The part of a validator's status that programs act on.
+
+use crate::api::NodeStatus;
+use std::collections::BTreeMap;
+
+wire_types! {
+    /// The facts that [`NodeStatus::components`] describes in words.
+    #[derive(Default)]
+    pub struct ComponentStates {
+        /// The validator's keys are not in the current validator set.
+        pub is_outside_set: bool,
+        /// It holds its shard of every stored result, and has room for more.
+        pub has_all_shards: bool,
+        pub has_all_data_files: bool,
+        /// The consensus key that it has loaded for a rotation, in hexadecimal.
+        pub next_consensus_key: Option<String>,
+        pub replay_counters: BTreeMap<String, u64>,
+    }
+}
+
+impl NodeStatus {
+    /// Returns `states`. A validator of release 0.3.0 sends none, but its texts no longer change.
+    pub fn get_states(&self) -> ComponentStates {
+        self.states.clone().unwrap_or_else(|| {
+            let get_text = |name| self.components.get(name).map_or("", String::as_str);
+            ComponentStates {
+                is_outside_set: get_text("consensus").ends_with("not in the validator set"),
+                has_all_shards: get_text("results").starts_with("complete"),
+                has_all_data_files: get_text("data files").starts_with("complete"),
+                next_consensus_key: Some(get_text("next_key").to_owned())
+                    .filter(|text| !text.is_empty() && hex::decode(text).is_ok()),
+                replay_counters: BTreeMap::new(),
+            }
+        })
+    }
+}
+
+impl ComponentStates {
+    pub fn is_repair_complete(&self) -> bool {
+        self.has_all_shards && self.has_all_data_files
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_count_only_in_a_status_without_states() {
+        let mut status: NodeStatus =
+            borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+        for (results, expected) in [("repairing; 1 missing", false), ("complete; 0 missing", true)]
+        {
+            let texts = [("results", results), ("data files", "complete"), ("next_key", "none")];
+            status.components = texts.map(|(name, text)| (name.into(), text.into())).into();
+            assert_eq!(status.get_states().is_repair_complete(), expected);
+            assert_eq!(status.get_states().next_consensus_key, None);
+        }
+        status.states = Some(ComponentStates::default());
+        assert!(!status.get_states().is_repair_complete());
+    }
+}
