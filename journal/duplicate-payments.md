@@ -46,3 +46,27 @@ publishes the run after its last job. One owner's checks run in order, which dec
   The table also tells which runs paid a wrapped negative payout.
 - One queue for all owners lets a 1,000,000-job batch delay every export by 123 blocks per run. Owners now take turns
   of 1,024 jobs, and a run pays a fee per job of its batch.
+
+## Cost
+
+Batches of 40,000 jobs on a local network of 4 validators, optimized development build, one run each. The machine was
+shared: its load average on 32 cores is given, and the second set is several times slower for that reason alone.
+
+| Command | Paid jobs in the index | Load | Seconds |
+|---|---|---|---|
+| `payment list`, 24,420 payable | 7,579: one page | 57 | 0.6 |
+| `payment export`, 24,420 payments | 7,579 | 57 | 2.5 |
+| `payment export`, empty run | 31,999 | 57 | 2.6 |
+| `payment export`, repeated | 31,999 | 57 | 0.5 |
+| `payment list` of the shuffled copy, 32,001 lookups | 31,999: a proof per job | 190 | 8.3 |
+| `payment export` of that copy: 2 payments that the first batch held, 31,999 duplicates | 31,999 | 190 | 15.2 |
+| `payment export`, repeated | 32,001 | 190 | 1.4 |
+| `payment release --all-duplicates` | 32,001 | 190 | 5.8 |
+| `payment export` after that, 31,999 payments | 32,001 | 190 | 4.9 |
+
+An empty run takes as long as a full one, so the check costs its 5 blocks and not its computation. A validator spent 0.7 s
+on the last run, or 17 µs per job, and 2.3 s on the run that marked duplicates.
+
+Once an owner's index exceeds one page, the client's lookups are the largest part of an export. They serve the
+preview and the bank checks, not correctness, and grow only with the logarithm of the history. An export that passes those
+checks for every candidate could skip them; that is not built.

@@ -82,7 +82,7 @@ pub enum ExportError {
     RejectedPayments(#[from] RejectedPayments),
     #[error("no run was recorded: {0}")]
     Unrecorded(Box<ExportError>),
-    #[error("no payment is ready and pain.001 requires one")]
+    #[error("no payment is ready and pain.001 requires one; `gerdt payment list` shows why")]
     NoPayableJob,
     #[error("run {0:?} has no payment and pain.001 requires one; there is nothing to send")]
     EmptyRun(String),
