@@ -13,7 +13,7 @@ async fn every_promise_holds_under_seeded_faults() {
     assert_ne!(report["fault_counts"], json!({}));
     assert!(report["clock_step_count"].as_u64() > Some(0));
     let kinds = "submission report saved_transfer payment_run download header evidence funds \
-                 statement validator_change submission_without_verifier cancellation";
+                 statement validator_change submission_without_verifier cancellation resubmission";
     for kind in kinds.split(' ') {
         assert!(report["event_counts"][kind].as_u64() > Some(0), "no {kind} in {report}");
     }

@@ -30,6 +30,11 @@ pub enum Observation {
         expected_rows: Vec<ReportRow>,
         has_verifier: bool,
     },
+    /// The jobs of `batch` are copies of those with the same ids in `original_batch`.
+    Resubmission {
+        batch: usize,
+        original_batch: usize,
+    },
     /// The jobs that one transaction added to a batch, by index. None after a proven refusal.
     Chunk {
         number: BatchNumber,
@@ -201,6 +206,7 @@ pub struct ObservedStatement {
 impl Observation {
     pub fn get_kind(&self) -> &'static str {
         match self {
+            Self::Resubmission { .. } => "resubmission",
             Self::Submission { has_verifier: true, .. } => "submission",
             Self::Submission { has_verifier: false, .. } => "submission_without_verifier",
             Self::Chunk { job_ids, .. } if job_ids.is_empty() => "refused_chunk",

@@ -58,20 +58,23 @@ impl RecordingClient {
                 }))
             }));
             let name = load.format_name(round) + "-cancelled";
-            self.submit_and_cancel(name, &request.jobs, &rows, &mut rng).await;
+            let copy = self.submit_and_cancel(name, &request.jobs, &rows, &mut rng).await;
+            let resubmission = Observation::Resubmission { batch: copy, original_batch: batch };
+            self.record_call("resubmit jobs", async { Ok(resubmission) }).await;
             sleep(ROUND_INTERVAL).await;
         }
         join_tasks(&mut challengers).await
     }
 
     /// Adds some chunks of `jobs`, and cancels the batch while one more is under way (B5).
+    /// Returns the batch's index.
     async fn submit_and_cancel(
         &self,
         name: String,
         jobs: &[JobSpec],
         rows: &[ReportRow],
         rng: &mut ChaCha8Rng,
-    ) {
+    ) -> usize {
         let Self { load, client, .. } = self;
         let number = self.create_batch(&name, jobs).await;
         let mut chunk_indexes = Vec::from_iter(0..CHUNK_COUNT);
@@ -107,8 +110,9 @@ impl RecordingClient {
                 false => create_placeholder_row(spec),
             })
             .collect();
-        let (_, submission) = load.add_batch(name, number, jobs.height, expected_rows, true);
+        let (batch, submission) = load.add_batch(name, number, jobs.height, expected_rows, true);
         self.record_call("read cancelled batch", async { Ok(submission) }).await;
+        batch
     }
 
     async fn create_batch(&self, name: &str, jobs: &[JobSpec]) -> BatchNumber {

@@ -335,6 +335,27 @@ fn only_a_job_that_nobody_checked_may_be_wrong_and_it_needs_a_release() {
 }
 
 #[test]
+fn only_the_earliest_run_pays_a_resubmitted_job() {
+    // Batch 0 has paid its copy in a run at height 11.
+    for (final_height, end_height, payout, is_correct) in [
+        (10, 12, None, true),
+        (10, 11, None, true),
+        (10, 12, Some(5), false),
+        (10, 11, Some(5), false),
+        (8, 9, None, false),
+    ] {
+        let planted = [
+            create_submission(1),
+            Resubmission { batch: 1, original_batch: 0 },
+            create_report(1, 10, 5, Some(final_height)),
+            create_run(1, "late", end_height, payout),
+        ];
+        let expected = (!is_correct).then_some(Check::PaymentRuns);
+        assert_eq!(list_failed_checks(&planted), expected.as_slice(), "{planted:?}");
+    }
+}
+
+#[test]
 fn a_block_gap_counts_only_while_a_healthy_quorum_exists() {
     for (outage_ms, next_reply, is_too_long) in [
         (1000..2000, Header(create_header(6)), false),

@@ -8,13 +8,16 @@ use std::ops::Range;
 
 impl Checker<'_> {
     /// A run never changes, and covers exactly the jobs that became payable since the previous one.
+    /// Of the copies of a job, exactly one is paid, by the earliest run that covers any.
     pub(super) fn check_payments(&mut self) {
-        let mut first_exports = BTreeSet::new();
+        let (mut first_exports, mut original_batches) = (BTreeSet::new(), BTreeMap::new());
         let (mut runs, mut decisions) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
         for (event, reply) in self.list_replies() {
             if let Observation::Decision { batch, job_index, decision, saved_height } = *reply {
                 decisions
                     .extend(saved_height.map(|height| ((batch, job_index), (decision, height))));
+            } else if let Observation::Resubmission { batch, original_batch } = *reply {
+                original_batches.insert(batch, original_batch);
             } else if let Observation::PaymentRun {
                 batch,
                 run_id,
@@ -30,8 +33,10 @@ impl Checker<'_> {
                 self.require_condition(Check::PaymentRuns, event, run == first_run && is_unique);
             }
         }
+        // By original batch and job id: the payments that runs cover, and those that they make.
+        let mut jobs = BTreeMap::<_, (_, Vec<_>, Vec<_>)>::new();
         for (batch, runs) in runs {
-            // A covered job admits no decision, so its last one determines its run.
+            // A paid job admits no decision, so its last one determines its run.
             let get_payment = |(job_index, job_id)| {
                 let row = self.final_rows.get(&(batch, job_id))?;
                 let (decision, height) =
@@ -46,16 +51,25 @@ impl Checker<'_> {
                     .then_some((end_height, job_id, payout))
             };
             let job_ids = self.expected_rows[&batch].iter().map(|row| row.job_id.as_str());
-            let mut expected: Vec<_> = job_ids.enumerate().filter_map(get_payment).collect();
-            let mut actual = Vec::new();
-            for ((end_height, payouts), _) in runs.values() {
-                actual.extend(payouts.iter().map(|(id, payout)| (*end_height, &id[..], *payout)));
-            }
-            expected.sort();
-            actual.sort();
             let last_run = runs.values().max_by_key(|(run, _)| run.0);
-            let (_, event) = last_run.expect("each entry has a run");
-            self.require_condition(Check::PaymentRuns, event, actual == expected);
+            let (_, event) = *last_run.expect("each entry has a run");
+            let original_batch = *original_batches.get(&batch).unwrap_or(&batch);
+            for (end_height, job_id, payout) in job_ids.enumerate().filter_map(get_payment) {
+                let entry = jobs.entry((original_batch, job_id)).or_insert((event, vec![], vec![]));
+                entry.1.push((end_height, batch, payout));
+            }
+            for &((end_height, payouts), _) in runs.values() {
+                for (job_id, payout) in payouts {
+                    let entry =
+                        jobs.entry((original_batch, job_id)).or_insert((event, vec![], vec![]));
+                    entry.2.push((end_height, batch, *payout));
+                }
+            }
+        }
+        for (event, covered, paid) in jobs.into_values() {
+            let is_paid_once = matches!(paid[..], [payment]
+                if covered.contains(&payment) && covered.iter().all(|other| other.0 >= payment.0));
+            self.require_condition(Check::PaymentRuns, event, is_paid_once);
         }
     }
 
