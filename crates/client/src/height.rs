@@ -88,8 +88,8 @@ impl HeightFile {
         let Self { path, chain_id, syncs_writes } = self;
         let mut update_file = || -> io::Result<_> {
             file.lock()?;
-            let text = io::read_to_string(file.take(MAX_FILE_BYTES))?;
             file.rewind()?;
+            let text = io::read_to_string(file.take(MAX_FILE_BYTES))?;
             let stored = parse_position(&text, chain_id).ok_or_else(|| {
                 io::Error::other(format!("not a {FORMAT_TAG} file; delete it or set height_file"))
             })?;
