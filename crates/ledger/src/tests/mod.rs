@@ -32,6 +32,7 @@ mod upgrade;
 mod v3_recordings;
 mod validators;
 mod watermarks;
+mod virtual_night;
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};

@@ -1,0 +1,363 @@
+//! A benchmark of whole nights that drives the real ledger in virtual time.
+//!
+//! Workers and validators' replays are simulated; every lease, window and payment is the ledger's.
+//! By default each night has a twentieth of its jobs and workers. For the full size:
+//! `GERDT_NIGHT_SCALE=20 cargo test --release -p gerdt-ledger virtual_night -- --nocapture`.
+
+#![allow(clippy::disallowed_types, reason = "floats only shape the load and the figures")]
+
+mod workers;
+
+use super::support::*;
+use crate::apply_block;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::BTreeMap;
+use workers::{Behavior, Machine, SimulatedWorker};
+
+/// Blocks until a worker sees a row: its state root must first be certified by a later block.
+const READ_DELAY_BLOCKS: u64 = 3;
+const RIGHT_PAYOUT: u64 = 5;
+/// The time in which a replay's committee receives its start state and attests.
+const REPLAY_OVERHEAD_MS: u64 = 2000;
+
+/// The counts are those of a twentieth of the night.
+#[derive(Clone, Copy)]
+struct Night {
+    parameters: Parameters,
+    job_count: usize,
+    executor_count: usize,
+    watcher_count: usize,
+    /// The cores of all workers, in machines of `machine_core_count`.
+    core_count: usize,
+    machine_core_count: usize,
+    /// Step counts are log-uniform in this range.
+    step_counts: (u64, u64),
+    /// The program's steps per second on an average machine.
+    rate: u64,
+    /// A machine is up to this much slower or faster.
+    speed_spread_percent: u64,
+    has_cap: bool,
+    /// Executors, among `executor_count`, that are not honest.
+    adversaries: &'static [(Behavior, usize)],
+    /// The last jobs, which a sybil challenges in the last block of their window.
+    challenged_job_count: usize,
+}
+
+#[derive(Debug)]
+struct Figures {
+    /// The time to the last settlement over the compute floor.
+    floor_ratio: f64,
+    two_party_percent: f64,
+    honest_loss: Amount,
+    adversary_loss: Amount,
+}
+
+enum Event {
+    /// A worker sees the new value of one of its tasks.
+    Task(usize, JobId, Option<Task>),
+    Suspension(usize),
+    /// A worker's core completes its job, unless that was cancelled.
+    Completion(usize, JobId),
+    /// A transaction of (account, signer) reaches the leader.
+    Submission(AccountId, PublicKey, Action),
+}
+
+struct Simulation {
+    night: Night,
+    chain: TestChain,
+    jobs: Vec<JobSpec>,
+    workers: Vec<SimulatedWorker>,
+    worker_indexes: BTreeMap<WorkerId, usize>,
+    machines: Vec<Machine>,
+    now_ms: u64,
+    /// By time and sequence number.
+    events: BTreeMap<(u64, u64), Event>,
+    event_count: u64,
+    mempool: Vec<Transaction>,
+    claimed_job_count: usize,
+}
+
+impl Simulation {
+    fn new(mut night: Night, seed: u64) -> Self {
+        let scale = read_setting("GERDT_NIGHT_SCALE", 1) as usize;
+        let [job_count, executor_count, watcher_count, core_count] =
+            [night.job_count, night.executor_count, night.watcher_count, night.core_count]
+                .map(|count| count * scale);
+        night.challenged_job_count *= scale;
+        night.parameters.watch_cores = core_count as u64;
+        let (mut random, elf) = (ChaCha8Rng::seed_from_u64(seed), create_program(10));
+        let (min_steps, max_steps) = night.step_counts;
+        let jobs = Vec::from_iter((0..job_count).map(|index| {
+            let ratio = (max_steps as f64 / min_steps as f64).powf(random.random());
+            let expected_steps = (min_steps as f64 * ratio) as u64;
+            JobSpec {
+                expected_steps,
+                ..create_job_spec(index, hash_program(&elf), 2 * expected_steps)
+            }
+        }));
+        let spread = night.speed_spread_percent;
+        let machines = (0..core_count.div_ceil(night.machine_core_count)).map(|_| {
+            let rate = night.rate / 100 * random.random_range(100 - spread..=100 + spread);
+            Machine::new(night.machine_core_count, rate)
+        });
+        let machines = Vec::from_iter(machines);
+        let cap = night.has_cap.then(|| (hash_program(&elf), night.rate / 100 * (100 - spread)));
+        let mut chain = TestChain::new(Genesis {
+            parameters: night.parameters,
+            program_caps: cap.into_iter().collect(),
+            validators: create_validators(100),
+            ..create_genesis(executor_count + 1)
+        });
+        chain.is_audited = false;
+        let adversaries = night.adversaries.iter();
+        let adversaries =
+            adversaries.flat_map(|&(behavior, count)| std::iter::repeat_n(behavior, count * scale));
+        let behaviors = adversaries.chain(std::iter::repeat(Behavior::Honest));
+        let executors = (1..=executor_count).map(get_sybil).zip(behaviors);
+        let executors = executors.map(|(id, behavior)| (id, id, Role::Executor, behavior));
+        let watchers = (0..watcher_count)
+            .map(|index| (SUBMITTER, get_worker(index), Role::Watcher, Behavior::Honest));
+        let workers = Vec::from_iter(executors.chain(watchers).enumerate().map(
+            |(index, (account, id, role, behavior))| {
+                let worker =
+                    SimulatedWorker::new(account, id, role, behavior, index % machines.len());
+                chain.add_worker(account, id, worker.create_registration());
+                worker
+            },
+        ));
+        chain.apply_action(SUBMITTER, create_upload(&elf));
+        // The submitter declares 90% of the rate that it measures.
+        chain.submit_rated_batch(SUBMITTER, &jobs, &[SUBMITTER], Some(night.rate / 10 * 9));
+        Self {
+            worker_indexes: workers.iter().map(|worker| worker.id).zip(0..).collect(),
+            night,
+            chain,
+            jobs,
+            workers,
+            machines,
+            now_ms: 0,
+            events: BTreeMap::new(),
+            event_count: 0,
+            mempool: Vec::new(),
+            claimed_job_count: 0,
+        }
+    }
+
+    fn schedule_event(&mut self, delay_ms: u64, event: Event) {
+        self.event_count += 1;
+        self.events.insert((self.now_ms + delay_ms, self.event_count), event);
+    }
+
+    fn convert_blocks_to_ms(&self, block_count: u64) -> u64 {
+        block_count * self.night.parameters.block_interval_ms
+    }
+
+    /// Returns a trace of `job` that is right if `payout` is.
+    fn create_trace(&self, job: JobId, payout: u64) -> Trace {
+        let spec = &self.jobs[job.index as usize];
+        let stride = self.chain.genesis.compute_job_terms(spec).stride;
+        create_synthetic_trace(spec.expected_steps, stride, payout)
+    }
+
+    fn run_block(&mut self) {
+        let block_ms = self.convert_blocks_to_ms(self.chain.height);
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= block_ms)
+        {
+            let ((time_ms, _), event) = entry.remove_entry();
+            self.now_ms = time_ms;
+            match event {
+                Event::Task(worker, job, task) => self.update_task(worker, job, task),
+                Event::Suspension(worker) => {
+                    self.send_action(worker, self.workers[worker].create_registration())
+                }
+                Event::Completion(worker, job) => self.complete_job(worker, job),
+                Event::Submission(account, signer, action) => {
+                    self.mempool.push(self.chain.create_transaction(account, signer, action))
+                }
+            }
+        }
+        self.now_ms = block_ms;
+        let mut byte_count = 0;
+        let included = self.mempool.iter().take_while(|transaction| {
+            byte_count += get_encoded_length(transaction);
+            byte_count <= limits::MAX_BLOCK_BYTES
+        });
+        let transactions = Vec::from_iter(self.mempool.drain(..included.count()));
+        let full_lanes = if self.mempool.is_empty() { &[][..] } else { &[Lane::Claim] };
+        let block = self.chain.create_block(
+            self.chain.get_proposer(),
+            create_bits(full_lanes),
+            transactions,
+        );
+        let changes = apply_block(&self.chain.genesis, &self.chain.state, &block).unwrap();
+        changes.iter().for_each(|(key, value)| self.observe_change(key, value));
+        self.chain.commit_block(changes);
+    }
+
+    fn observe_change(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (table_id, mut input) = (key[0], &key[1..]);
+        let delay_ms = self.convert_blocks_to_ms(READ_DELAY_BLOCKS);
+        if table_id == Tasks::ID
+            && let Some((id, job, TaskKey::Execute)) = KeyPart::read_key(&mut input)
+        {
+            let task = value.map(|value| decode(value).unwrap());
+            self.schedule_event(delay_ms, Event::Task(self.worker_indexes[&id], job, task));
+        } else if table_id == Workers::ID && decode::<Worker>(value.unwrap()).unwrap().is_suspended
+        {
+            let id = KeyPart::read_key(&mut input).unwrap();
+            if !self.chain.get_row::<Workers>(&id).is_suspended {
+                self.schedule_event(delay_ms, Event::Suspension(self.worker_indexes[&id]));
+            }
+        } else if table_id == Replays::ID && value.is_some() && !self.chain.state.contains_key(key)
+        {
+            let (job, target) = KeyPart::read_key(&mut input).unwrap();
+            self.serve_replay(job, target);
+        } else if table_id == Jobs::ID {
+            let (id, job) =
+                (KeyPart::read_key(&mut input).unwrap(), decode(value.unwrap()).unwrap());
+            self.challenge_last_job(id, job);
+        }
+    }
+
+    fn serve_replay(&mut self, job: JobId, target: ReplayTarget) {
+        let (trace, spec) = (self.create_trace(job, RIGHT_PAYOUT), &self.jobs[job.index as usize]);
+        let (step_count, statement) = match target {
+            ReplayTarget::Segment { segment_index, start_hash } => {
+                let end_hash = trace.get_end_hash(segment_index as usize);
+                let statement =
+                    ReplayStatement::Segment { job, segment_index, start_hash, end_hash };
+                (self.chain.genesis.compute_job_terms(spec).stride, statement)
+            }
+            ReplayTarget::Job => {
+                let (trace_digest, terminal_state) =
+                    (trace.compute_digest(), trace.terminal_state.into());
+                (spec.expected_steps, ReplayStatement::Job { job, trace_digest, terminal_state })
+            }
+        };
+        for key in (0..34).map(get_validator) {
+            let submission = Event::Submission(key, key, Action::Attest(statement.clone()));
+            self.schedule_event(
+                REPLAY_OVERHEAD_MS + step_count * 1000 / self.night.rate,
+                submission,
+            );
+        }
+    }
+
+    fn challenge_last_job(&mut self, id: JobId, job: Job) {
+        if job.first_claim_height != Some(self.chain.height) {
+            return;
+        }
+        self.claimed_job_count += 1;
+        if self.claimed_job_count + self.night.challenged_job_count > self.jobs.len() {
+            let claim = create_claim(id, &self.create_trace(id, RIGHT_PAYOUT + 2));
+            let delay_ms =
+                self.convert_blocks_to_ms(job.window_deadline_height.unwrap() - self.chain.height);
+            self.schedule_event(delay_ms, Event::Submission(get_sybil(0), get_sybil(0), claim));
+        }
+    }
+
+    fn run_night(mut self, name: &str) -> Figures {
+        while (self.chain.get_row::<Batches>(&0).settled_count as usize) < self.jobs.len() {
+            self.run_block();
+            assert!(self.chain.height < 1_000_000, "the night does not end");
+        }
+        let elapsed_ms = self.now_ms;
+        // Late leases expire after their jobs have settled.
+        while !self.chain.list_rows::<Tasks>(&()).is_empty() {
+            (0..100).for_each(|_| self.run_block());
+        }
+        self.chain.assert_invariants();
+        for (_, job) in self.chain.list_rows::<Jobs>(&()) {
+            let settlement = job.settlement.unwrap();
+            assert_eq!((settlement.payout, settlement.is_verified), (Amount(RIGHT_PAYOUT), true));
+        }
+        let step_count: u64 = self.jobs.iter().map(|job| job.expected_steps).sum();
+        let total_rate: u64 = self.machines.iter().map(Machine::get_total_rate).sum();
+        let floor_ms = 2000.0 * step_count as f64 / total_rate as f64;
+        let sum_losses = |is_honest: bool| {
+            let workers = self.workers.iter().filter(|worker| worker.is_honest() == is_honest);
+            let accounts = workers.map(|worker| self.chain.get_account(worker.account));
+            accounts.map(|account| account.penalties + account.slashed).sum()
+        };
+        let single_count = self.chain.list_rows::<ExecutionCounts>(&()).len();
+        let figures = Figures {
+            floor_ratio: elapsed_ms as f64 / floor_ms,
+            two_party_percent: 100.0 - 100.0 * single_count as f64 / self.jobs.len() as f64,
+            honest_loss: sum_losses(true),
+            adversary_loss: sum_losses(false),
+        };
+        println!(
+            "{name}: {} s, floor {:.0} s, {figures:.3?}",
+            elapsed_ms / 1000,
+            floor_ms / 1000.0
+        );
+        figures
+    }
+}
+
+impl Night {
+    /// Asserts the time over the floor, and that no honest worker loses anything.
+    fn assert_settles_within(self, name: &str, max_floor_ratio: f64) -> Figures {
+        let figures = Simulation::new(self, read_setting("GERDT_SEED", 0)).run_night(name);
+        assert!(figures.floor_ratio <= max_floor_ratio, "{name}: {figures:?}");
+        assert_eq!(figures.honest_loss, Amount::ZERO, "{name}");
+        figures
+    }
+}
+
+/// 40,000 jobs of 18 to 22 minutes on 2,000 + 2,000 cores, under the production rules.
+fn create_real_length_night(rate: u64) -> Night {
+    Night {
+        parameters: Parameters::default(),
+        job_count: 2000,
+        executor_count: 100,
+        watcher_count: 100,
+        core_count: 200,
+        machine_core_count: 1,
+        step_counts: (18 * 60 * rate, 22 * 60 * rate),
+        rate,
+        speed_spread_percent: 10,
+        has_cap: true,
+        adversaries: &[],
+        challenged_job_count: 0,
+    }
+}
+
+impl Night {
+    fn add_attackers(self) -> Self {
+        let adversaries = &[(Behavior::Lie, 5), (Behavior::LieLate, 5), (Behavior::Hoard, 5)];
+        Self { adversaries, challenged_job_count: 10, ..self }
+    }
+}
+
+#[test]
+fn real_length_night_meets_its_targets() {
+    let night = create_real_length_night(3_000_000_000);
+    assert!(night.assert_settles_within("calm", 1.15).two_party_percent >= 99.0);
+    let figures = night.add_attackers().assert_settles_within("attacked", 1.15);
+    assert!(figures.adversary_loss > Amount::ZERO);
+}
+
+#[test]
+fn real_length_night_without_a_cap_meets_its_target() {
+    let night = Night { has_cap: false, ..create_real_length_night(3_000_000_000) };
+    night.add_attackers().assert_settles_within("attacked, no cap", 1.3);
+}
+
+/// 40,000 jobs of 10^8 to 10^10 steps on 2,000 executors and 384 watchers that share 384 cores.
+#[test]
+fn night_on_shared_cores_meets_its_targets() {
+    let night = Night {
+        parameters: Parameters::for_devnet(),
+        watcher_count: 20,
+        core_count: 20,
+        machine_core_count: 10,
+        step_counts: (100_000_000, 10_000_000_000),
+        speed_spread_percent: 20,
+        ..create_real_length_night(8_500_000_000)
+    };
+    assert!(night.assert_settles_within("shared cores", 1.3).two_party_percent >= 99.0);
+    let adversaries = &[(Behavior::Hoard, 5), (Behavior::Delay, 5)];
+    Night { adversaries, ..night }.assert_settles_within("shared cores, attacked", 1.5);
+}

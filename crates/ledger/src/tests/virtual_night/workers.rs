@@ -1,0 +1,224 @@
+//! One-thread workers that act as the daemon does, and the machines whose cores they share.
+
+use super::{Event, RIGHT_PAYOUT, Simulation};
+use crate::tests::support::*;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Behavior {
+    Honest,
+    /// Executes, claims a wrong trace and makes no move.
+    Lie,
+    /// The same, but in the last block before its lease is late.
+    LieLate,
+    /// Never claims.
+    Hoard,
+    /// Holds each claim back for half of `base_lease_blocks`.
+    Delay,
+}
+
+pub struct Machine {
+    core_count: usize,
+    /// In steps per second and core.
+    rate: u64,
+    busy_count: usize,
+    /// The workers that wait for a core, by rank.
+    waiting: BTreeSet<(u64, usize)>,
+}
+
+pub struct SimulatedWorker {
+    pub account: AccountId,
+    pub id: WorkerId,
+    role: Role,
+    behavior: Behavior,
+    machine_index: usize,
+    leases: BTreeMap<JobId, LeaseState>,
+    activity: Activity,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Activity {
+    Idle,
+    AwaitingCore,
+    Running(JobId),
+}
+
+#[derive(Default)]
+struct LeaseState {
+    assigned_height: Height,
+    is_claimable: bool,
+    leading_trace: Option<Hash>,
+    is_executed: bool,
+    is_released: bool,
+    /// Whether its claim or its decline has been sent.
+    is_answered: bool,
+}
+
+impl Machine {
+    pub fn new(core_count: usize, rate: u64) -> Self {
+        Self { core_count, rate, busy_count: 0, waiting: BTreeSet::new() }
+    }
+
+    pub fn get_total_rate(&self) -> u64 {
+        self.rate * self.core_count as u64
+    }
+}
+
+impl SimulatedWorker {
+    pub fn new(
+        account: AccountId,
+        id: WorkerId,
+        role: Role,
+        behavior: Behavior,
+        machine_index: usize,
+    ) -> Self {
+        Self {
+            account,
+            id,
+            role,
+            behavior,
+            machine_index,
+            leases: BTreeMap::new(),
+            activity: Activity::Idle,
+        }
+    }
+
+    pub fn create_registration(&self) -> Action {
+        create_registration(self.role, if self.role == Role::Executor { 16 } else { 128 }, 1)
+    }
+
+    pub fn is_honest(&self) -> bool {
+        matches!(self.behavior, Behavior::Honest | Behavior::Delay)
+    }
+}
+
+impl Simulation {
+    pub(super) fn send_action(&mut self, index: usize, action: Action) {
+        self.send_delayed_action(index, action, 1);
+    }
+
+    fn send_delayed_action(&mut self, index: usize, action: Action, delay_blocks: u64) {
+        let SimulatedWorker { account, id, .. } = self.workers[index];
+        self.schedule_event(
+            self.convert_blocks_to_ms(delay_blocks),
+            Event::Submission(account, id, action),
+        );
+    }
+
+    pub(super) fn update_task(&mut self, index: usize, job: JobId, task: Option<Task>) {
+        let worker = &mut self.workers[index];
+        if let Some(Task::Execute { assigned_height, is_claimable, leading_trace, .. }) = task {
+            let lease = worker.leases.entry(job).or_default();
+            (lease.assigned_height, lease.is_claimable) = (assigned_height, is_claimable);
+            lease.leading_trace = leading_trace;
+        } else {
+            worker.leases.remove(&job);
+            self.release_core(index, job);
+        }
+        self.advance_worker(index);
+    }
+
+    pub(super) fn complete_job(&mut self, index: usize, job: JobId) {
+        if self.workers[index].activity == Activity::Running(job) {
+            self.workers[index].leases.entry(job).and_modify(|lease| lease.is_executed = true);
+            self.release_core(index, job);
+            self.advance_worker(index);
+        }
+    }
+
+    fn release_core(&mut self, index: usize, job: JobId) {
+        let worker = &mut self.workers[index];
+        if worker.activity == Activity::Running(job) {
+            worker.activity = Activity::Idle;
+            self.machines[worker.machine_index].busy_count -= 1;
+        }
+    }
+
+    /// Returns the lease that a worker runs next: the oldest, and among those the longest.
+    fn find_next_lease(&self, index: usize) -> Option<(Height, JobId)> {
+        let leases = self.workers[index].leases.iter().filter(|(_, lease)| !lease.is_executed);
+        let leases = leases.map(|(job, lease)| (lease.assigned_height, *job));
+        leases.min_by_key(|(height, job)| {
+            (*height, Reverse(self.jobs[job.index as usize].expected_steps))
+        })
+    }
+
+    fn advance_worker(&mut self, index: usize) {
+        let SimulatedWorker { behavior, activity, machine_index, .. } = self.workers[index];
+        if behavior != Behavior::Hoard {
+            self.send_answers(index);
+            if let (Activity::Idle, Some((height, _))) = (activity, self.find_next_lease(index)) {
+                self.workers[index].activity = Activity::AwaitingCore;
+                self.machines[machine_index].waiting.insert((height, index));
+            }
+        }
+        while let machine = &mut self.machines[machine_index]
+            && machine.busy_count < machine.core_count
+            && let Some((_, index)) = machine.waiting.pop_first()
+        {
+            self.workers[index].activity = Activity::Idle;
+            let Some((_, job)) = self.find_next_lease(index) else { continue };
+            self.workers[index].activity = Activity::Running(job);
+            self.machines[machine_index].busy_count += 1;
+            let step_count = self.jobs[job.index as usize].expected_steps;
+            let duration_ms = step_count * 1000 / self.machines[machine_index].rate;
+            self.schedule_event(duration_ms, Event::Completion(index, job));
+        }
+    }
+
+    fn send_answers(&mut self, index: usize) {
+        let SimulatedWorker { role, ref mut leases, .. } = self.workers[index];
+        let backlog_count = leases.values().filter(|lease| !lease.is_executed).count();
+        let is_held =
+            |lease: &LeaseState| lease.is_executed && !lease.is_claimable && !lease.is_released;
+        let held_count = leases.values().filter(|lease| is_held(lease)).count();
+        let expiring_height =
+            self.chain.height.saturating_sub(self.night.parameters.base_lease_blocks / 4);
+        let releases_slots = backlog_count <= held_count.max(2)
+            || leases
+                .values()
+                .any(|lease| is_held(lease) && lease.assigned_height <= expiring_height);
+        let (mut claims, mut jobs) = (Vec::new(), Vec::new());
+        for (&job, lease) in leases.iter_mut().filter(|(_, lease)| !lease.is_answered) {
+            if lease.is_executed && lease.is_claimable {
+                lease.is_answered = true;
+                claims.push((job, lease.leading_trace));
+            } else if role == Role::Executor && lease.leading_trace.is_some() {
+                lease.is_answered = true;
+                jobs.push(job);
+            } else if releases_slots && is_held(lease) {
+                lease.is_released = true;
+                jobs.push(job);
+            }
+        }
+        if !jobs.is_empty() {
+            self.send_action(index, Action::ReleaseSlots { jobs });
+        }
+        claims
+            .into_iter()
+            .for_each(|(job, leading_trace)| self.send_claim(index, job, leading_trace));
+    }
+
+    fn send_claim(&mut self, index: usize, job: JobId, leading_trace: Option<Hash>) {
+        let worker = &self.workers[index];
+        let trace = self.create_trace(job, RIGHT_PAYOUT + u64::from(!worker.is_honest()));
+        let delay_blocks = match worker.behavior {
+            Behavior::Delay => self.night.parameters.base_lease_blocks / 2,
+            Behavior::LieLate => {
+                let lease = self.chain.get_row::<Jobs>(&job).lease.unwrap();
+                let late_height =
+                    lease.start_height + (lease.deadline_height - lease.start_height) / 4;
+                late_height.saturating_sub(self.chain.height)
+            }
+            _ => 1,
+        };
+        let claim = match leading_trace.filter(|digest| *digest == trace.compute_digest()) {
+            Some(digest) => {
+                Action::Claim { job, trace: TraceReference::Digest(digest), shards: None }
+            }
+            None => create_claim(job, &trace),
+        };
+        self.send_delayed_action(index, claim, delay_blocks);
+    }
+}
