@@ -69,7 +69,10 @@ impl Ledger<'_> {
                 (digest, Cow::Owned(trace.ok_or(Refusal::UnknownTrace(digest))?))
             }
         };
-        if self.protocol_version >= 4 && job.state.is_verifier(account) {
+        if self.protocol_version >= 4
+            && job.state.is_verifier(account)
+            && !is_planted!(VerifierExecutes)
+        {
             require_condition(!self.is_executor(worker)?, Refusal::VerifierExecutor)?;
         }
         let may_claim = job.state.is_claimable || job.is_run_owner(Pool::Executors, account);

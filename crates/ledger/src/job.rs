@@ -121,9 +121,7 @@ impl Ledger<'_> {
         let mut window_deadline_height = None;
         if let Some(Schedule { owner, run_ms, .. }) = state.schedule.0 {
             let outstanding_ms = self.add_outstanding_work(owner, run_ms as i64)?;
-            #[cfg(test)]
-            let outstanding_ms =
-                outstanding_ms * u64::from(!crate::tests::Fault::WindowIgnoresQueue.is_planted());
+            let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
             let close_blocks =
                 self.rules.compute_close_blocks(&state.terms, run_ms, outstanding_ms);
             window_deadline_height = Some(self.height + close_blocks);

@@ -28,6 +28,18 @@ impl From<StorageError> for PlanError {
     }
 }
 
+/// Returns whether a test has planted the named fault. Outside tests it is the constant false.
+macro_rules! is_planted {
+    ($fault:ident) => {{
+        #[cfg(test)]
+        let is_planted = crate::tests::Fault::$fault.is_planted();
+        #[cfg(not(test))]
+        let is_planted = false;
+        is_planted
+    }};
+}
+pub(crate) use is_planted;
+
 /// Returns `refusal` unless `condition` holds.
 pub fn require_condition(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
     if condition { Ok(()) } else { Err(refusal) }

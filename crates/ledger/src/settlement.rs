@@ -1,7 +1,7 @@
 //! Finality (C7, D6), and the payments that follow from it (B1, B2, B4).
 
 use crate::job::JobEntry;
-use crate::ledger::{Ledger, Result};
+use crate::ledger::{Ledger, Result, is_planted};
 use crate::results::UnpaidFee;
 use crate::review::Review;
 use gerdt_types::tables::{Batches, ExecutionCounts, JobSpecs, Replays};
@@ -49,7 +49,9 @@ impl Ledger<'_> {
         let is_self_verified =
             job.state.schedule.0.as_ref().is_some_and(|schedule| schedule.is_self_verified);
         let have_verifiers_agreed = run_claims.len() > 1 && !run_claims[1..].contains(&None);
-        let is_verified = is_replayed || (have_verifiers_agreed && !is_self_verified);
+        let is_verified = is_replayed
+            || (have_verifiers_agreed && !is_self_verified)
+            || is_planted!(DeadlineVerifies);
         let execution_count =
             run_claims.iter().flatten().count().saturating_sub(is_self_verified.into());
         if self.protocol_version >= 4 && execution_count != run_claims.len() {

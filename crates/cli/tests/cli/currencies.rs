@@ -62,6 +62,7 @@ async fn yen_chain_of_version_3_keeps_its_chain_id_and_takes_no_batch() {
     let path = network.get_file_path("genesis.json");
     let mut genesis = gerdt_client::files::load_genesis(&path).unwrap();
     (genesis.protocol_version, genesis.currency) = (3, "JPY".into());
+    genesis.parameters.watch_cores = 0;
     fs::write(&path, serde_json::to_vec(&genesis).unwrap()).unwrap();
     let chain_id = genesis.compute_chain_id();
     let verification = format!("genesis verify genesis.json --test-network --chain-id {chain_id}");

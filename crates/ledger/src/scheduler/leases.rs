@@ -3,7 +3,9 @@
 use super::index::WorkerGroup;
 use super::{Assignment, LateLease, Pool, RunStage};
 use crate::job::JobEntry;
-use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
+use crate::ledger::{
+    Ledger, Plan, PlanResult, Result, get_key_range, is_planted, require_condition,
+};
 use crate::schema::RankedWorkers;
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{Table, Tasks, Workers};
@@ -70,7 +72,8 @@ impl JobEntry {
                 Some(_) => MAX_SETTLED_DOUBLING_COUNT,
                 None => MAX_DOUBLING_COUNT,
             });
-        height + ((EXPIRY_FACTOR * (late_height - height)) << doubling_count)
+        let factor = if is_planted!(LateLeaseExpires) { 1 } else { EXPIRY_FACTOR };
+        height + ((factor * (late_height - height)) << doubling_count)
     }
 }
 

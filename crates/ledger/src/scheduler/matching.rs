@@ -6,7 +6,7 @@
 use super::Pool;
 use super::index::{ShareId, WorkerGroup, WorkerRank};
 use crate::job::JobEntry;
-use crate::ledger::{Ledger, Result, get_key_range};
+use crate::ledger::{Ledger, Result, get_key_range, is_planted};
 use crate::schema::{JobQueues, PendingGroups, RankedWorkers, Shares, WaitingOwners, WorkerStates};
 use gerdt_types::tables::{AccountClaims, Accounts, DefaultOwners, Table, Workers};
 use gerdt_types::{
@@ -97,7 +97,8 @@ impl Ledger<'_> {
     }
 
     fn get_share_load(&self, id: ShareId) -> Result<u64> {
-        Ok(self.get_row::<Shares>(&id)?.map_or(0, |share| share.load_ms))
+        let share = self.get_row::<Shares>(&id)?.filter(|_| !is_planted!(SharesIgnoreLoad));
+        Ok(share.map_or(0, |share| share.load_ms))
     }
 
     fn retry_share(&mut self, id: ShareId, delay_blocks: u64) -> Result<()> {
@@ -314,7 +315,9 @@ impl Matching<'_, '_> {
     ) -> Result<bool> {
         let machine_version = self.ledger.get_existing_row::<WorkerStates>(&id)?.machine_version;
         Ok(machine_version >= job.state.get_schedule().machine_version
-            && !(run_index == 0 && job.state.is_verifier(worker.account)))
+            && (run_index > 0
+                || !job.state.is_verifier(worker.account)
+                || is_planted!(VerifierExecutes)))
     }
 
     /// Returns whether `worker` holds a late lease of `job`, or cannot claim it again (C4).

@@ -21,8 +21,12 @@ mod replays;
 mod result_deadlines;
 mod result_runs;
 mod result_simulation;
+mod rules;
 mod scale;
 mod scheduler;
+mod scheduler_migration;
+mod scheduling_attacks;
+mod scheduling_simulation;
 mod simulation;
 mod storage;
 mod supply;
@@ -52,6 +56,14 @@ pub enum Fault {
     WindowIgnoresQueue,
     /// T4 needs f+1 watermarks instead of 2f+1.
     MinorityExpiresDeadlines,
+    /// S6 serves owners in the order of their keys.
+    SharesIgnoreLoad,
+    /// S4 fines a lease as soon as it is late.
+    LateLeaseExpires,
+    /// S1 lets a verifier's executor lease and claim its jobs.
+    VerifierExecutes,
+    /// C7 counts the verification deadline as a check.
+    DeadlineVerifies,
 }
 
 thread_local! {

@@ -1,0 +1,62 @@
+//! The activation of version 4 on the workers, queues and leases of version 3.
+
+use super::support::*;
+use super::v3_recordings::load_recordings;
+
+/// Every later block is audited. Its transactions were made for version 3, so some are refused.
+#[test]
+fn every_recorded_chain_keeps_its_invariants_across_an_activation() {
+    for recording in load_recordings() {
+        let (mut chain, block_count) = (recording.create_chain(), recording.blocks.len().min(60));
+        for (index, block) in recording.blocks[..block_count].iter().enumerate() {
+            if index % 7 == 1 && block.header.next_validators.is_none() {
+                let mut chain = chain.clone();
+                println!("{} at height {}", recording.name, chain.height);
+                chain.activate_protocol(4);
+                for block in &recording.blocks[index..block_count] {
+                    chain.end_block(0, ALL_DRAINED, block.transactions.clone());
+                }
+            }
+            chain.commit_block(crate::apply_block(&chain.genesis, &chain.state, block).unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_verifiers_executor_no_longer_counts_as_both_parties() {
+    let (mut chain, elf) =
+        (TestChain::new(Genesis { protocol_version: 3, ..create_genesis(0) }), create_program(10));
+    let jobs = [0, 1].map(|index| create_job_spec(index, hash_program(&elf), 1000));
+    let (own_executor, lie) = (get_worker(0), create_synthetic_trace(10, 64, 700));
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    chain.add_worker(WATCHER, own_executor, create_registration(Role::Executor, 2, 2));
+    chain.submit_batch(&jobs, &[WATCHER]);
+    chain.advance_blocks(1);
+    chain.submit_worker_action(WATCHER, own_executor, create_claim(JOB, &lie)).unwrap();
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    chain.activate_protocol(4);
+    chain.advance_blocks(1);
+
+    assert_eq!(chain.list_tasks(own_executor), []);
+    assert_eq!(chain.get_row::<Jobs>(&get_job_id(1)).lease.unwrap().account, EXECUTOR);
+    assert!(!chain.wait_for_settlement().is_verified);
+    assert_eq!(chain.get_row::<ExecutionCounts>(&JOB), 1);
+}
+
+#[test]
+fn a_production_chain_keeps_its_owners_and_counts_its_watchers_cores() {
+    let genesis = Genesis { protocol_version: 3, is_test_network: false, ..create_genesis(0) };
+    let (mut chain, owner, elf) = (TestChain::new(genesis), get_worker(0), create_program(10));
+    chain.apply_action(
+        SUBMITTER,
+        Action::Transfer { recipient: owner, amount: Amount::from_units(5000) },
+    );
+    chain.apply_action(owner, create_upload(&elf));
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 500, 500));
+    chain.submit_owned_batch(owner, &[create_job_spec(0, hash_program(&elf), 1000)], &[]);
+    chain.activate_protocol(4);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    chain.advance_blocks(1);
+    assert_eq!(chain.get_job().status, JobStatus::Leased);
+    assert_eq!(chain.get_row::<ActiveParameters>(&()).1.watch_cores, 500);
+}

@@ -1,0 +1,174 @@
+//! Attacks on leases and windows under the production parameters, with 100 validators and jobs of
+//! 20 minutes. Each is bounded, or priced in proportion (P6-P9).
+
+use super::support::*;
+
+const JOB_STEPS: u64 = 1_000_000_000_000;
+const JOB_BLOCKS: u64 = 3000;
+const JOB_RATE: Option<u64> = Some(JOB_STEPS.div_ceil(1200));
+const HOUR_BLOCKS: u64 = 9000;
+const OUTSIDER: AccountId = get_sybil(0);
+
+/// Creates a chain with `executor_count` one-core executors, whose accounts follow [`OUTSIDER`].
+fn create_chain(executor_count: usize, watch_cores: u64) -> (TestChain, Hash) {
+    let mut chain = TestChain::new(Genesis {
+        parameters: Parameters { watch_cores, ..Parameters::default() },
+        validators: create_validators(100),
+        ..create_genesis(executor_count + 1)
+    });
+    chain.is_audited = false;
+    let elf = create_program(10);
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    for index in 1..=executor_count {
+        chain.apply_action(get_sybil(index), create_registration(Role::Executor, 16, 1));
+    }
+    (chain, hash_program(&elf))
+}
+
+fn create_night(program: Hash, job_count: usize) -> Vec<JobSpec> {
+    let create_job = |index| JobSpec {
+        expected_steps: JOB_STEPS,
+        ..create_job_spec(index, program, 2 * JOB_STEPS)
+    };
+    (0..job_count).map(create_job).collect()
+}
+
+/// Returns jobs that are declared as 200 s, and that no executor finishes.
+fn create_endless_jobs(program: Hash, job_count: usize) -> Vec<JobSpec> {
+    let create_job = |index| JobSpec {
+        limit: Amount::ZERO,
+        expected_steps: 0,
+        ..create_job_spec(index, program, 400_000_000_000)
+    };
+    (0..job_count).map(create_job).collect()
+}
+
+fn create_night_trace(payout: u64) -> Trace {
+    create_synthetic_trace(JOB_STEPS, (2 * JOB_STEPS).div_ceil(1024), payout)
+}
+
+/// Ends `block_count` blocks in which suspended workers register again, and the executors other
+/// than [`OUTSIDER`] claim each job of `batch` after 20 minutes.
+fn run_executors(chain: &mut TestChain, batch: BatchNumber, block_count: u64) {
+    for _ in 0..block_count / 50 {
+        chain.advance_blocks(50);
+        for (id, worker) in chain.list_rows::<Workers>(&()) {
+            if worker.is_suspended {
+                chain.apply_action(
+                    id,
+                    create_registration(worker.role, worker.slot_count, worker.core_count),
+                );
+            }
+        }
+        for ((id, job, _), task) in chain.list_rows::<Tasks>(&()) {
+            if matches!(task, Task::Execute { assigned_height, .. } if assigned_height + JOB_BLOCKS <= chain.height)
+                && (job.batch == batch && id != OUTSIDER)
+            {
+                _ = chain.submit_action(id, create_claim(job, &create_night_trace(5)));
+            }
+        }
+    }
+}
+
+fn count_claimed_jobs(chain: &TestChain, batch: BatchNumber) -> usize {
+    chain.list_rows::<Jobs>(&batch).iter().filter(|(_, job)| job.claim_count > 0).count()
+}
+
+/// Alone, the 40 jobs take 40 minutes.
+#[test]
+fn endless_jobs_of_a_served_owner_keep_only_half_of_the_executors() {
+    let (mut chain, program) = create_chain(20, 40);
+    chain.submit_owned_batch(OUTSIDER, &create_endless_jobs(program, 20), &[]);
+    run_executors(&mut chain, 1, 1000);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 40), &[], JOB_RATE);
+    run_executors(&mut chain, 1, 5 * JOB_BLOCKS + 200);
+    assert_eq!(count_claimed_jobs(&chain, 1), 40);
+}
+
+#[test]
+fn one_short_expiry_spares_the_long_jobs_of_a_many_core_executor() {
+    let (mut chain, program) = create_chain(0, 64);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1024, 64));
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 63), &[], JOB_RATE);
+    chain.submit_owned_batch(OUTSIDER, &create_endless_jobs(program, 1), &[]);
+    chain.advance_blocks(JOB_BLOCKS);
+    assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::from_units(1));
+    assert_eq!(chain.list_tasks(EXECUTOR).len(), 63);
+}
+
+/// Alone, the 200 jobs take 20 x 20 minutes. The hoarder takes a job again whenever its lease has
+/// expired, and withholds it from the others for a quarter of each lease.
+#[test]
+fn hoarding_a_night_locks_a_bond_and_costs_a_penalty_for_every_job() {
+    let (mut chain, program) = create_chain(10, 20);
+    chain.apply_action(OUTSIDER, create_registration(Role::Executor, 1024, 1024));
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 200), &[], JOB_RATE);
+    chain.advance_blocks(1);
+    let (lease_count, terms) = (chain.list_tasks(OUTSIDER).len() as u64, chain.get_terms());
+    assert_eq!(lease_count, 190);
+    let deposit = 1024 * chain.genesis.parameters.slot_deposit.0;
+    assert_eq!(chain.get_account(OUTSIDER).bonded.0, deposit + lease_count * terms.bond.0);
+
+    run_executors(&mut chain, 0, 27 * (JOB_BLOCKS + 50));
+    assert_eq!(count_claimed_jobs(&chain, 0), 200);
+    assert!(chain.get_account(OUTSIDER).penalties.0 >= lease_count * 2 * terms.execution_fee.0);
+}
+
+/// The watcher has `watch_cores` cores and runs the jobs in order of admission. The last wave has
+/// one job, so the work ahead of it over the cores is less than the time until its check ends.
+#[test]
+fn a_burst_of_leases_does_not_outrun_an_independent_watcher() {
+    let (mut chain, program) = create_chain(0, 200);
+    chain.apply_action(OUTSIDER, create_registration(Role::Executor, 1024, 1024));
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 801), &[], JOB_RATE);
+    chain.advance_blocks(1);
+    let last_job = get_job_id(800);
+    chain.apply_action(OUTSIDER, create_claim(last_job, &create_night_trace(100_000)));
+    chain.advance_to_height(1 + 5 * JOB_BLOCKS + chain.genesis.parameters.base_window_blocks);
+    chain.apply_action(WATCHER, create_claim(last_job, &create_night_trace(5)));
+    assert_eq!(chain.get_row::<Jobs>(&last_job).status, JobStatus::Disputed);
+}
+
+#[test]
+fn an_owner_can_lengthen_a_window_but_only_a_cap_shortens_it() {
+    let (mut chain, program) = create_chain(0, 64);
+    chain.state.insert(ProgramCaps::encode_key(&program), encode(&(2 * JOB_RATE.unwrap())));
+    let close_blocks = [JOB_RATE.unwrap() / 2, JOB_RATE.unwrap(), 1 << 46].map(|rate| {
+        let mut chain = chain.clone();
+        chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], Some(rate));
+        chain.get_job().window_deadline_height.unwrap() - 1 - 150
+    });
+    assert_eq!(close_blocks, [2 * JOB_BLOCKS, JOB_BLOCKS, JOB_BLOCKS / 2]);
+}
+
+#[test]
+fn a_burst_of_honest_claims_makes_a_profit() {
+    let (mut chain, program) = create_chain(2000, 4000);
+    chain.submit_batch(&create_night(program, 2000), &[]);
+    chain.advance_blocks(2);
+    let trace = create_night_trace(5);
+    let mut pending = Vec::from_iter(chain.list_rows::<Jobs>(&()).into_iter().map(|(id, job)| {
+        let account = job.lease.unwrap().account;
+        chain.create_transaction(account, account, create_claim(id, &trace))
+    }));
+    let block_claim_count = limits::MAX_BLOCK_BYTES / get_encoded_length(&pending[0]);
+    while !pending.is_empty() {
+        let transactions = pending.split_off(pending.len().saturating_sub(block_claim_count));
+        chain.end_block(chain.get_proposer(), create_bits(&[Lane::Claim]), transactions);
+    }
+    chain.advance_blocks(HOUR_BLOCKS);
+    for account in (1..=2000).map(|index| chain.get_account(get_sybil(index))) {
+        // The fee of its registration.
+        assert_eq!((account.earnings, account.fees_paid), (Amount::from_units(1), Amount(1)));
+    }
+}
+
+#[test]
+fn a_denial_that_the_verifier_never_checks_is_unverified() {
+    let (mut chain, program) = create_chain(1, 64);
+    chain.submit_batch(&create_night(program, 1), &[WATCHER]);
+    chain.advance_blocks(1);
+    chain.apply_action(get_sybil(1), create_claim(JOB, &create_night_trace(0)));
+    chain.advance_blocks(24 * HOUR_BLOCKS + 40);
+    assert_eq!(chain.get_job().get_payable_height(None), Err(PaymentExclusion::Unverified));
+}
