@@ -1,6 +1,6 @@
 //! The scheduler's indexes of queued jobs and available workers, and the loads that order them.
 
-use super::{Pool, RunStage, Schedule};
+use super::{Assignment, LateLease, Pool, RunStage, Schedule};
 use crate::job::JobState;
 use crate::ledger::{Ledger, Result, encode_row};
 use crate::schema::{JobQueues, PendingGroups, RankedWorkers, Shares, WaitingOwners};
@@ -16,11 +16,14 @@ const MAX_LATE_LEASE_COUNT: usize = 4;
 /// more than its core, and a shorter one still holds a slot for a round trip.
 const LEASE_LOAD_MS: std::ops::RangeInclusive<u64> = 250..=4000;
 
+/// The backlog per core up to which every worker gets a further lease.
+const MIN_PREFETCH_MS: u64 = 250;
+
 /// The jobs of one owner in one pool.
 pub type ShareId = (Pool, AccountId);
 
 /// The order in which workers get leases: the declared time that a new job would wait for (0 with
-/// an idle core, the maximum without a free slot), the share of used cores, the age of the latest
+/// an idle core, the maximum without a free slot or beyond its prefetch window), the share of used cores, the age of the latest
 /// answer, and the height of the latest lease.
 pub type WorkerRank = (u64, u32, u64, Height);
 
@@ -63,6 +66,8 @@ pub struct WorkerState {
     pub owners: BTreeSet<AccountId>,
     /// The declared time of the jobs in its used slots.
     pub backlog_ms: u64,
+    /// How far its prefetch window has grown beyond [`MIN_PREFETCH_MS`] (S2).
+    pub extra_prefetch_ms: u64,
     /// The height of an executor's latest claim, or of any sign of life of a watcher.
     pub answer_height: Height,
 }
@@ -95,13 +100,29 @@ impl WorkerState {
     }
 }
 
+/// A lease that occupies a slot.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Slot {
+    pub run_index: usize,
+    pub worker: WorkerId,
+    start_height: Height,
+}
+
 impl JobState {
-    /// Returns the run index and the worker of each lease that occupies a slot.
-    pub fn list_slots(&self, schedule: &Schedule) -> Vec<(usize, WorkerId)> {
-        let runs = self.runs.iter().enumerate();
-        let slots = runs.filter_map(|(index, run)| Some((index, run.stage.get_slot_owner()?)));
-        let late_leases = schedule.late_leases.iter();
-        slots.chain(late_leases.map(|late| (late.run_index.into(), late.lease.worker))).collect()
+    pub fn list_slots(&self, schedule: &Schedule) -> Vec<Slot> {
+        let slots = self.runs.iter().enumerate().filter_map(|(run_index, run)| match run.stage {
+            RunStage::Assigned(Assignment { worker, height, occupies_slot: true, .. }) => {
+                Some(Slot { run_index, worker, start_height: height })
+            }
+            _ => None,
+        });
+        let late_slots =
+            schedule.late_leases.iter().map(|LateLease { run_index, lease, .. }| Slot {
+                run_index: usize::from(*run_index),
+                worker: lease.worker,
+                start_height: lease.start_height,
+            });
+        slots.chain(late_slots).collect()
     }
 
     fn is_in_queue(&self, schedule: &Schedule, run_index: usize) -> bool {
@@ -111,6 +132,10 @@ impl JobState {
 }
 
 impl Schedule {
+    fn get_load_ms(&self) -> u64 {
+        self.run_ms.clamp(*LEASE_LOAD_MS.start(), *LEASE_LOAD_MS.end())
+    }
+
     pub fn count_late_leases(&self, run_index: usize) -> usize {
         self.late_leases.iter().filter(|late| usize::from(late.run_index) == run_index).count()
     }
@@ -125,7 +150,10 @@ impl Ledger<'_> {
         let wait_ms = match worker.used_slot_count {
             count if count >= worker.slot_count => u64::MAX,
             count if count < worker.core_count => 0,
-            _ => state.backlog_ms.div_ceil(worker.core_count.into()),
+            _ => match state.backlog_ms.div_ceil(worker.core_count.into()) {
+                wait_ms if wait_ms > MIN_PREFETCH_MS + state.extra_prefetch_ms => u64::MAX,
+                wait_ms => wait_ms,
+            },
         };
         // Executors compete for fees, so all that have answered in one period rank equally.
         let answer_rank = match worker.role {
@@ -178,10 +206,10 @@ impl Ledger<'_> {
         let old_slots = old.map_or(Vec::new(), |(old, schedule)| old.list_slots(schedule));
         let new_slots = new.list_slots(schedule);
         for &slot in new_slots.iter().filter(|slot| !old_slots.contains(slot)) {
-            self.move_slot_load(new, slot, u64::wrapping_add)?;
+            self.occupy_slot(new, slot)?;
         }
         for &slot in old_slots.iter().filter(|slot| !new_slots.contains(slot)) {
-            self.move_slot_load(new, slot, u64::wrapping_sub)?;
+            self.free_slot(new, slot)?;
         }
         for (index, run) in new.runs.iter().enumerate() {
             let was_in_queue = old.is_some_and(|(old, schedule)| {
@@ -196,27 +224,36 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    /// `operation` adds the load of one lease of `job` or subtracts it.
-    fn move_slot_load(
-        &mut self,
-        job: &JobState,
-        (run_index, worker): (usize, WorkerId),
-        operation: fn(u64, u64) -> u64,
-    ) -> Result<()> {
-        let (schedule, height) = (job.get_schedule(), self.height);
-        self.update_worker_state(worker, |worker, state| {
-            let used_slot_count = operation(worker.used_slot_count.into(), 1) as u32;
-            if used_slot_count > worker.used_slot_count {
-                worker.last_lease_height = height;
-            }
-            worker.used_slot_count = used_slot_count;
-            worker.backlog_steps = operation(worker.backlog_steps, job.terms.run_steps);
-            state.backlog_ms = operation(state.backlog_ms, schedule.run_ms);
+    fn occupy_slot(&mut self, job: &JobState, slot: Slot) -> Result<()> {
+        let schedule = job.get_schedule();
+        self.update_worker_state(slot.worker, |worker, state| {
+            worker.used_slot_count += 1;
+            worker.backlog_steps += job.terms.run_steps;
+            worker.last_lease_height = worker.last_lease_height.max(slot.start_height);
+            state.backlog_ms += schedule.run_ms;
         })?;
-        let load_ms = schedule.run_ms.clamp(*LEASE_LOAD_MS.start(), *LEASE_LOAD_MS.end());
-        self.update_share((job.runs[run_index].pool, schedule.owner), |share| {
-            share.load_ms = operation(share.load_ms, load_ms)
-        })
+        let id = (job.runs[slot.run_index].pool, schedule.owner);
+        self.update_share(id, |share| share.load_ms += schedule.get_load_ms())
+    }
+
+    /// A worker that shares its cores, or has slow ones, holds its leases for longer than declared.
+    /// Its prefetch window follows that time, so its leases stay on time (journal/scheduling.md).
+    fn free_slot(&mut self, job: &JobState, slot: Slot) -> Result<()> {
+        let (schedule, max_prefetch_ms) = (job.get_schedule(), self.rules.compute_prefetch_ms());
+        let held_ms = (self.height - slot.start_height) * self.rules.block_interval_ms;
+        let is_prompt = held_ms <= schedule.run_ms + max_prefetch_ms;
+        self.update_worker_state(slot.worker, |worker, state| {
+            worker.used_slot_count -= 1;
+            worker.backlog_steps -= job.terms.run_steps;
+            state.backlog_ms -= schedule.run_ms;
+            let change_ms = schedule.run_ms.div_ceil(worker.core_count.max(1).into());
+            state.extra_prefetch_ms = match is_prompt {
+                true => (state.extra_prefetch_ms + change_ms).min(max_prefetch_ms),
+                false => state.extra_prefetch_ms.saturating_sub(change_ms),
+            };
+        })?;
+        let id = (job.runs[slot.run_index].pool, schedule.owner);
+        self.update_share(id, |share| share.load_ms -= schedule.get_load_ms())
     }
 
     pub fn update_share(&mut self, id: ShareId, update: impl FnOnce(&mut Share)) -> Result<()> {

@@ -35,8 +35,8 @@ mod throughput;
 mod upgrade;
 mod v3_recordings;
 mod validators;
-mod watermarks;
 mod virtual_night;
+mod watermarks;
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};

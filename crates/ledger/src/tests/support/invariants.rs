@@ -1,7 +1,7 @@
 //! What must hold after every block.
 
 use super::*;
-use crate::scheduler::{Pool, RunStage};
+use crate::scheduler::{Pool, RunStage, index::Slot};
 use crate::schema::*;
 use crate::v3::scheduler::QueuedJobs;
 use std::collections::{BTreeMap, BTreeSet};
@@ -105,7 +105,7 @@ impl TestChain {
             if unsettled.contains(&id) {
                 *outstanding_ms.entry(schedule.owner).or_default() += schedule.run_ms;
             }
-            for (index, worker) in state.list_slots(schedule) {
+            for Slot { run_index: index, worker, .. } in state.list_slots(schedule) {
                 *backlogs_ms.entry(worker).or_default() += schedule.run_ms;
                 leasing_shares.insert((state.runs[index].pool, schedule.owner));
                 let account = self.get_row::<Workers>(&worker).account;

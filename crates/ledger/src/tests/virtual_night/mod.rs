@@ -51,6 +51,8 @@ struct Figures {
     two_party_percent: f64,
     honest_loss: Amount,
     adversary_loss: Amount,
+    /// The honest workers' late leases that suspended them.
+    suspension_count: usize,
 }
 
 enum Event {
@@ -76,6 +78,7 @@ struct Simulation {
     event_count: u64,
     mempool: Vec<Transaction>,
     claimed_job_count: usize,
+    suspension_count: usize,
 }
 
 impl Simulation {
@@ -141,6 +144,7 @@ impl Simulation {
             event_count: 0,
             mempool: Vec::new(),
             claimed_job_count: 0,
+            suspension_count: 0,
         }
     }
 
@@ -169,6 +173,8 @@ impl Simulation {
             match event {
                 Event::Task(worker, job, task) => self.update_task(worker, job, task),
                 Event::Suspension(worker) => {
+                    self.suspension_count +=
+                        usize::from(self.workers[worker].behavior == Behavior::Honest);
                     self.send_action(worker, self.workers[worker].create_registration())
                 }
                 Event::Completion(worker, job) => self.complete_job(worker, job),
@@ -286,6 +292,7 @@ impl Simulation {
             two_party_percent: 100.0 - 100.0 * single_count as f64 / self.jobs.len() as f64,
             honest_loss: sum_losses(true),
             adversary_loss: sum_losses(false),
+            suspension_count: self.suspension_count,
         };
         println!(
             "{name}: {} s, floor {:.0} s, {figures:.3?}",
@@ -357,7 +364,18 @@ fn night_on_shared_cores_meets_its_targets() {
         speed_spread_percent: 20,
         ..create_real_length_night(8_500_000_000)
     };
-    assert!(night.assert_settles_within("shared cores", 1.3).two_party_percent >= 99.0);
+    for (name, night) in [
+        ("shared cores", night),
+        (
+            "half the cores",
+            Night { core_count: 10, watcher_count: 10, machine_core_count: 5, ..night },
+        ),
+        ("four times the jobs", Night { job_count: 8000, ..night }),
+        ("one worker per core", Night { executor_count: 10, watcher_count: 10, ..night }),
+    ] {
+        let figures = night.assert_settles_within(name, 1.3);
+        assert!(figures.two_party_percent >= 99.0, "{name}: {figures:?}");
+    }
     let adversaries = &[(Behavior::Hoard, 5), (Behavior::Delay, 5)];
     Night { adversaries, ..night }.assert_settles_within("shared cores, attacked", 1.5);
 }

@@ -31,7 +31,7 @@ pub struct SimulatedWorker {
     pub account: AccountId,
     pub id: WorkerId,
     role: Role,
-    behavior: Behavior,
+    pub behavior: Behavior,
     machine_index: usize,
     leases: BTreeMap<JobId, LeaseState>,
     activity: Activity,
