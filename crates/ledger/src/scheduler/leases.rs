@@ -98,10 +98,11 @@ impl Ledger<'_> {
         let assignment =
             Assignment { worker, height, deadline_height: late_height, occupies_slot: true };
         job.state.runs[run_index].stage = RunStage::Assigned(assignment);
+        let is_first_lease = !std::mem::replace(&mut job.state.get_schedule_mut().was_leased, true);
+        if is_first_lease && job.record.claim_count == 0 {
+            job.extend_window(height + terms.window_blocks);
+        }
         if run_index == 0 {
-            if job.record.lease.is_none() {
-                job.extend_window(height + terms.window_blocks);
-            }
             let deadline_height = job.compute_expiry_height(0, height, late_height);
             job.record.lease =
                 Some(Lease { account, worker, start_height: height, deadline_height });

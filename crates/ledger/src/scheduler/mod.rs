@@ -63,6 +63,8 @@ pub struct Schedule {
     pub machine_version: u32,
     /// The declared time (C9).
     pub run_ms: u64,
+    /// Whether any pool has leased the job (C6).
+    pub was_leased: bool,
     /// What the account of the executor whose lease is on time has locked for its claim.
     pub reserved_bond: Amount,
     pub late_leases: Vec<LateLease>,
@@ -112,6 +114,7 @@ impl Schedule {
             owner,
             machine_version,
             run_ms,
+            was_leased: false,
             reserved_bond: Amount::ZERO,
             late_leases: Vec::new(),
             failed_lease_count: 0,

@@ -2,7 +2,8 @@
 //! expires after 48, and each deadline fires two blocks later (T4).
 
 use super::support::*;
-use crate::{scheduler::Pool, schema::JobQueues};
+use crate::scheduler::{Pool, index::WorkerState};
+use crate::schema::{JobQueues, WorkerStates};
 
 const BOND: Amount = Amount::from_units(110);
 const SLOT_DEPOSIT: Amount = Amount::from_units(10);
@@ -41,6 +42,13 @@ fn register_executor(chain: &mut TestChain, account: AccountId, slot_count: u32,
     chain.apply_action(account, create_registration(Role::Executor, slot_count, core_count));
 }
 
+/// Gives the idle `worker` the window that a series of prompt claims would.
+fn open_prefetch_window(chain: &mut TestChain, worker: WorkerId) {
+    let extra_prefetch_ms = chain.genesis.parameters.compute_prefetch_ms();
+    let state = WorkerState { extra_prefetch_ms, ..chain.get_row::<WorkerStates>(&worker) };
+    chain.state.insert(WorkerStates::encode_key(&worker), encode(&state));
+}
+
 /// Ends blocks until `worker` is suspended.
 fn wait_until_suspended(chain: &mut TestChain, worker: WorkerId) {
     while !chain.get_row::<Workers>(&worker).is_suspended {
@@ -75,8 +83,10 @@ fn a_share_is_ordered_by_batch_then_whole_blocks_then_index() {
 #[test]
 fn nothing_is_prefetched_behind_a_long_job() {
     let (mut chain, _) = create_chain(&[20_000, 2000, 2000, 2000, 2000, 2000]);
-    register_executor(&mut chain, get_sybil(0), 3, 1);
-    register_executor(&mut chain, get_sybil(1), 3, 1);
+    for account in [get_sybil(0), get_sybil(1)] {
+        register_executor(&mut chain, account, 3, 1);
+        open_prefetch_window(&mut chain, account);
+    }
     chain.advance_blocks(1);
     assert_eq!(list_job_indexes(&chain, get_sybil(0)), [0]);
     assert_eq!(list_job_indexes(&chain, get_sybil(1)), [1, 2, 3]);
@@ -86,12 +96,26 @@ fn nothing_is_prefetched_behind_a_long_job() {
     assert_eq!(deadlines, [25, 3, 5, 8].map(|run_blocks| 1 + 4 * (10 + run_blocks)));
 }
 
+#[test]
+fn the_prefetch_window_grows_with_prompt_claims_and_shrinks_with_slow_ones() {
+    let (mut chain, trace) = create_chain(&[1000; 30]);
+    register_executor(&mut chain, EXECUTOR, 16, 1);
+    let lease_counts = [1, 1, 1, 12, 1].map(|block_count| {
+        chain.advance_blocks(block_count);
+        let ids = list_job_ids(&chain, EXECUTOR);
+        ids.iter().for_each(|&id| _ = chain.apply_action(EXECUTOR, create_claim(id, &trace)));
+        ids.len()
+    });
+    assert_eq!(lease_counts, [1, 2, 4, 8, 1]);
+}
+
 /// A worker starts the longest of one block's leases first.
 #[test]
 fn a_long_job_is_not_prefetched_in_the_block_of_a_short_one() {
     let (mut chain, _) = create_chain(&[1000]);
     chain.submit_batch(&[JobSpec { step_limit: 90_000, ..chain.get_row::<JobSpecs>(&JOB) }], &[]);
     register_executor(&mut chain, EXECUTOR, 2, 1);
+    open_prefetch_window(&mut chain, EXECUTOR);
     chain.advance_blocks(2);
     let leases = [0, 1].map(|batch| chain.get_row::<Jobs>(&JobId { batch, index: 0 }).lease);
     assert_eq!(leases.map(|lease| lease.unwrap().start_height), [1, 2]);
