@@ -6,7 +6,6 @@
 //! transaction is sent again until its row is gone. A worker therefore stores nothing that it needs
 //! after a restart. See `docs/workers.md`.
 
-mod backlog;
 mod config;
 mod core_queue;
 mod daemon;

@@ -15,9 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::game::GameResources;
-use crate::{
-    WorkerError, backlog::Backlog, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep,
-};
+use crate::{WorkerError, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep};
 
 const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CACHED_DATA_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
@@ -30,8 +28,6 @@ const MAX_SUPPLIED_STATE_COUNT: usize = 2;
 pub struct WorkerRuntime {
     pub client: Client,
     pub pool: ComputePool,
-    pub(crate) thread_count: NonZeroUsize,
-    pub(crate) backlog: Backlog,
     pub(crate) core_queue: Option<CoreQueue>,
     pub(crate) supply_permits: Semaphore,
     pub(crate) sweep: Sweep,
@@ -56,8 +52,6 @@ impl WorkerRuntime {
             None
         });
         Arc::new(Self {
-            thread_count,
-            backlog: Backlog::default(),
             core_queue,
             results: ResultBuffer::new(thread_count.get()),
             client,

@@ -83,10 +83,9 @@ impl TaskContext {
         &self,
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
-        let (runtime, genesis) = (self.runtime.clone(), self.runtime.client.get_genesis());
-        let run_steps = genesis.compute_job_terms(&self.spec).run_steps;
-        let lease = self.runtime.backlog.add_lease(run_steps, runtime.thread_count.get() as u64);
-        let rank = lease.compute_rank(&genesis.parameters, read_clock_ms());
+        let (runtime, run_steps) = (self.runtime.clone(), self.spec.get_run_steps());
+        // The ledger leases both pools' jobs in one order, so the oldest lease goes first (S1).
+        let rank = read_clock_ms();
         self.run_engine(move |execution, cancellation| {
             let queue = runtime.core_queue.as_ref().filter(|_| run_steps >= MIN_QUEUED_STEPS);
             let _core = queue.map(|queue| queue.wait_for_core(rank, cancellation)).transpose()?;
