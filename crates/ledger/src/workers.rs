@@ -4,7 +4,7 @@ use crate::ledger::*;
 use crate::scheduler::index::WorkerState;
 use crate::schema::WorkerStates;
 use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
-use gerdt_types::tables::{AccountWorkers, Authorizations, Workers};
+use gerdt_types::tables::{AccountWorkers, Authorizations, SuspensionCounts, Workers};
 use gerdt_types::*;
 use std::collections::BTreeSet;
 
@@ -162,6 +162,15 @@ impl Ledger<'_> {
         if self.protocol_version < 4 {
             self.index_v3_worker(id, old_worker, worker);
             return Ok(());
+        }
+        if worker.is_none() {
+            self.delete_row::<SuspensionCounts>(&id);
+        } else if old_worker
+            .zip(worker)
+            .is_some_and(|(old, new)| new.is_suspended && !old.is_suspended)
+        {
+            let count = self.get_row::<SuspensionCounts>(&id)?.unwrap_or(0);
+            self.put_row::<SuspensionCounts>(&id, &(count + 1));
         }
         if state != old_state {
             self.set_row::<WorkerStates>(&id, state);

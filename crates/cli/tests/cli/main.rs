@@ -24,6 +24,7 @@ mod rejoin;
 mod replays;
 mod result_runs;
 mod results;
+mod scheduling;
 mod settlement;
 mod support;
 mod upgrade;

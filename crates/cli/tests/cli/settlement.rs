@@ -22,10 +22,10 @@ async fn night_benchmark_reports_disputes_and_no_violation() {
     let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
     let arguments = "bench night --job-count 8 --min-steps 2000000 --max-steps 9000000 --executors 2 --lying-executors 1";
     let report: Value = run_json(directory.path(), arguments).await;
-    for field in ["wrong_payouts", "stuck_jobs", "honest_bonds_slashed"] {
+    for field in ["wrong_payouts", "stuck_jobs", "honest_bonds_slashed", "undelivered_jobs"] {
         assert_eq!(report[field], 0, "{report}");
     }
-    for field in ["disputed_job_count", "elapsed_s", "floor_s", "window_s"] {
+    for field in ["disputed_job_count", "elapsed_s", "floor_s", "window_s", "settled_s"] {
         assert!(report[field].as_f64().unwrap() > 0.0, "{report}");
     }
 }

@@ -198,7 +198,7 @@ fn pruning_keeps_only_the_specification_settlement_and_penalties() {
     let tables = list_tables(&chain);
     assert_eq!(
         &tables - &initial_tables,
-        [ExecutionFeeTotals::ID, Penalties::ID, LaneHeights::ID].into()
+        [BlockTimes::ID, ExecutionFeeTotals::ID, Penalties::ID, LaneHeights::ID].into()
     );
     assert_eq!(
         &initial_tables - &tables,

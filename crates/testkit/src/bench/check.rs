@@ -15,6 +15,10 @@ pub struct Violations {
     pub stuck_jobs: usize,
     /// Eliminated claims of honest accounts.
     pub honest_bonds_slashed: usize,
+    /// Final jobs of a night that are not in its payment files, or whose result is not stored.
+    pub undelivered_jobs: usize,
+    /// Whether an honest worker paid a lease penalty during a night.
+    pub has_honest_fines: bool,
 }
 
 impl Violations {

@@ -14,6 +14,7 @@ pub mod rejoin;
 mod results;
 mod statistics;
 pub mod vm;
+mod workers;
 
 pub use check::Violations;
 pub use clock::HeightClock;
@@ -26,7 +27,7 @@ pub use statistics::Distribution;
 pub struct BenchReport<Figures> {
     #[serde(flatten)]
     pub violations: Violations,
-    /// From the first submission to the last final payout.
+    /// From the first submission to the last final payout, or for a night to the last payment file.
     pub elapsed_s: f64,
     #[serde(flatten)]
     pub figures: Figures,

@@ -3,8 +3,8 @@
 use super::Distribution;
 use crate::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, ResourceUsage};
 use anyhow::Result;
-use gerdt_client::{BatchError, BatchRequest, Client, Signer, WriteError};
-use gerdt_formats::JobList;
+use gerdt_client::{BatchError, BatchRequest, Client, ClientConfig, Signer, WriteError};
+use gerdt_formats::{ExportRequest, JobList, PaymentFormat, export_payments};
 use gerdt_types::{AccountId, BatchNumber, tables::Workers};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -45,7 +45,7 @@ pub struct BenchNetwork {
     pub honest_accounts: BTreeSet<AccountId>,
     timeout: Duration,
     /// Declared after `devnet`, so that it is deleted after the nodes have exited.
-    _temporary_directory: TempDir,
+    temporary_directory: TempDir,
 }
 
 /// What the processes of one role on this machine have consumed.
@@ -86,7 +86,7 @@ impl BenchNetwork {
             submitter: devnet.load_submitter()?,
             devnet,
             timeout: Duration::from_secs(options.timeout.into()),
-            _temporary_directory: temporary_directory,
+            temporary_directory,
         })
     }
 
@@ -127,6 +127,22 @@ impl BenchNetwork {
         // After a timeout, the check counts the remaining jobs as stuck.
         tokio::time::timeout(self.timeout, settlement).await.ok().transpose()?;
         Ok(())
+    }
+
+    /// Exports the payable jobs of a batch to a file, and returns their number.
+    pub async fn export_batch(&self, number: BatchNumber) -> Result<usize> {
+        let request = ExportRequest {
+            batch_id: self.client.fetch_batch(number).await?.spec.name,
+            run_id: "bench".into(),
+            format: PaymentFormat::Csv,
+            output_path: self.temporary_directory.path().join(format!("payments-{number}.csv")),
+            bank_details_path: None,
+            debtor: None,
+            execution_date: None,
+            is_dry_run: false,
+        };
+        let config = ClientConfig::load(&self.devnet.get_client_config_path())?;
+        Ok(export_payments(&self.client, &config, &request).await?.payment_count as usize)
     }
 
     /// Whether the workers run on this machine.

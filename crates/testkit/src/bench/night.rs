@@ -2,6 +2,7 @@
 
 use super::phases::{format_timeline, measure_phases};
 use super::results::{StorageFigures, measure_storage};
+use super::workers::{WorkerTotals, count_single_party_jobs};
 use super::{
     BenchNetwork, BenchReport, Distribution, HeightClock, JobOptions, NetworkOptions, RoleUsage,
     Violations,
@@ -13,7 +14,10 @@ use gerdt_client::ReportRow;
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
 use gerdt_reference::{ReferenceRun, execute_jobs};
-use gerdt_types::{Batch, BatchNumber, tables::Batches};
+use gerdt_types::{
+    Amount, Batch, BatchNumber, Hash, JobSpec, Parameters, ProgramRates,
+    tables::{Batches, ProgramCaps},
+};
 use std::{
     collections::BTreeMap,
     num::{NonZeroU64, NonZeroUsize},
@@ -90,7 +94,16 @@ pub struct NightSummary {
 pub struct NightFigures {
     /// 2 x `work_cpu_s` / `worker_core_count`: one execution and one check of every job.
     pub floor_s: f64,
-    /// W of the longest job at the chain's nominal block interval.
+    /// `elapsed_s` over `floor_s`.
+    pub floor_ratio: f64,
+    /// The time to the last final payout. `elapsed_s` adds the export.
+    pub settled_s: f64,
+    /// The jobs that only the verifier or only an executor executed.
+    pub single_party_job_count: usize,
+    #[serde(flatten)]
+    pub workers: WorkerTotals,
+    pub watch_cores: u64,
+    /// W of the longest job at its cap, and at the chain's nominal block interval.
     pub window_s: f64,
     pub validator_count: usize,
     pub worker_core_count: usize,
@@ -123,12 +136,18 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<SeriesFigure
                 .await??
         }
     };
+    let (watch_cores, program_caps) = measure_limits(&options, &list)?;
     let shape = options.scenario.configure_options(DevnetOptions {
         validator_count: options.network.validators,
         executor_count: options.executors,
         watcher_count: options.watchers.unwrap_or(options.executors),
         ..DevnetOptions::default()
     })?;
+    let shape = DevnetOptions {
+        program_caps,
+        parameters: Parameters { watch_cores, ..shape.parameters },
+        ..shape
+    };
     let network = BenchNetwork::start(&options.network, shape, |devnet| {
         options.scenario.configure_nodes(devnet)
     })
@@ -156,6 +175,21 @@ pub async fn run_night(options: NightOptions) -> Result<BenchReport<SeriesFigure
     })
 }
 
+/// Returns the highest `watch_cores` and caps that a new network on this machine may have.
+fn measure_limits(options: &NightOptions, list: &JobList) -> Result<(u64, BTreeMap<Hash, u64>)> {
+    let worker_count = options.executors + options.watchers.unwrap_or(options.executors);
+    let watch_cores = worker_count.clamp(1, std::thread::available_parallelism()?.get()) as u64;
+    let watch_cores = options.scenario.rules.watch_cores.unwrap_or(watch_cores);
+    if options.network.network.is_some() {
+        return Ok((watch_cores, BTreeMap::new()));
+    }
+    let speeds = gerdt_formats::measure_programs(list, None, &Parameters::default())?;
+    Ok((
+        watch_cores,
+        speeds.into_iter().map(|(program, speed)| (program, speed.min_rate)).collect(),
+    ))
+}
+
 fn has_violations(report: &BenchReport<NightFigures>) -> bool {
     report.violations != Violations::default()
 }
@@ -170,6 +204,12 @@ async fn settle_night(
         Some(core_count) => core_count.get(),
         None => network.count_worker_cores().await?,
     };
+    // An owner's job is paid once, so each night's jobs get their own beneficiaries.
+    let tag = format!("-{:08x}", rand::random::<u32>());
+    let (mut list, mut expected_rows) = (list.clone(), reference.rows.clone());
+    list.jobs.iter_mut().for_each(|job| job.beneficiary += &tag);
+    expected_rows.iter_mut().for_each(|row| row.beneficiary += &tag);
+    let initial_totals = WorkerTotals::fetch(network).await?;
     let burst_size = list.jobs.len().div_ceil(options.bursts.get());
     let clock = HeightClock::start(network.devnet.create_client()?);
     let bursts = list.jobs.chunks(burst_size).zip(0..).map(|(jobs, index)| {
@@ -181,11 +221,14 @@ async fn settle_night(
         result = try_join_all(bursts) => result?.into_iter().unzip(),
         error = network.devnet.wait_for_node_exit(), if !expects_exit => return Err(error),
     };
+    let settled_s = clock.get_elapsed_s();
+    let payment_counts =
+        try_join_all(numbers.iter().map(|&number| network.export_batch(number))).await?;
     let (elapsed_s, block_interval_s) = (clock.get_elapsed_s(), clock.get_block_interval_s());
     info!("the night took {elapsed_s:.1} s");
 
     let (mut violations, mut jobs) = (Violations::default(), Vec::new());
-    for (&number, expected_rows) in numbers.iter().zip(reference.rows.chunks(burst_size)) {
+    for (&number, expected_rows) in numbers.iter().zip(expected_rows.chunks(burst_size)) {
         violations.check_batch(network, number, expected_rows).await?;
         jobs.extend(network.client.fetch_jobs(number).await?.value.into_iter().map(|row| row.1));
     }
@@ -198,11 +241,35 @@ async fn settle_night(
     let storage =
         measure_storage(network, &numbers, &clock, Duration::from_secs(timeout_s.into())).await?;
     let genesis = network.client.get_genesis();
-    let window_blocks =
-        list.jobs.iter().map(|spec| genesis.compute_job_terms(spec).window_blocks).max();
+    let workers = WorkerTotals::fetch(network).await?.subtract(initial_totals);
+    violations.has_honest_fines = workers.honest_fines > Amount::ZERO;
+    if violations.stuck_jobs == 0 {
+        let payable_count =
+            expected_rows.iter().filter(|row| row.payout > Some(Amount::ZERO)).count();
+        violations.undelivered_jobs = payable_count.abs_diff(payment_counts.iter().sum())
+            + (storage.counts.pending_count + storage.counts.missing_count) as usize;
+    }
+    let single_party_counts =
+        numbers.iter().map(|&number| count_single_party_jobs(network, number));
+    let single_party_job_count = try_join_all(single_party_counts).await?.iter().sum();
+    let caps = BTreeMap::from_iter(network.client.scan_rows::<ProgramCaps>(&()).await?.value);
+    let compute_window_blocks = |spec: &JobSpec| {
+        let cap = caps.get(&spec.program).copied();
+        genesis
+            .parameters
+            .compute_job_terms(1, spec, ProgramRates { declared: cap, cap })
+            .window_blocks
+    };
+    let window_blocks = list.jobs.iter().map(compute_window_blocks).max();
     let work_cpu_s = reference.cpu_time.as_secs_f64();
+    let floor_s = 2.0 * work_cpu_s / worker_core_count as f64;
     let figures = NightFigures {
-        floor_s: 2.0 * work_cpu_s / worker_core_count as f64,
+        floor_s,
+        floor_ratio: elapsed_s / floor_s,
+        settled_s,
+        single_party_job_count,
+        workers,
+        watch_cores: genesis.parameters.watch_cores,
         window_s: (window_blocks.unwrap_or(0) * genesis.parameters.block_interval_ms) as f64
             / 1000.0,
         validator_count: genesis.validators.0.len(),

@@ -35,6 +35,8 @@ pub struct DevnetOptions {
     pub watcher_count: usize,
     pub currency: String,
     pub parameters: Parameters,
+    /// By program, the approved rate in steps per second.
+    pub program_caps: BTreeMap<Hash, u64>,
     /// Further accounts that the genesis funds.
     pub funded_accounts: Vec<AccountId>,
     pub validator_thread_count: NonZeroUsize,
@@ -55,6 +57,7 @@ impl Default for DevnetOptions {
             watcher_count: 2,
             currency: "EUR".into(),
             parameters: Parameters::for_devnet(),
+            program_caps: BTreeMap::new(),
             funded_accounts: Vec::new(),
             validator_thread_count: ValidatorConfig::get_default_thread_count(),
             retained_block_count: gerdt_consensus::DEFAULT_RETAINED_BLOCK_COUNT,
@@ -117,7 +120,7 @@ pub(super) fn generate_files(
     balances.insert(submitter, SUBMITTER_BALANCE);
     let genesis = Genesis {
         protocol_version: PROTOCOL_VERSION,
-        program_caps: Default::default(),
+        program_caps: options.program_caps.clone(),
         chain_name: "devnet".into(),
         is_test_network: true,
         currency: options.currency.clone(),

@@ -11,6 +11,9 @@ pub struct RuleOptions {
     /// Delete settled jobs' traces and results after this many blocks [default: one and seven days]
     #[arg(long, value_name = "N")]
     pub retention_blocks: Option<u64>,
+    /// The cores with which a watcher checks a night [default: 64, or for `bench night` the workers' cores]
+    #[arg(long, value_name = "N")]
+    pub watch_cores: Option<u64>,
 }
 
 impl RuleOptions {
@@ -18,6 +21,7 @@ impl RuleOptions {
         if self.production_rules {
             *parameters = Parameters::default();
         }
+        parameters.watch_cores = self.watch_cores.unwrap_or(parameters.watch_cores);
         if let Some(block_count) = self.retention_blocks {
             parameters.retention_blocks = block_count;
             parameters.result_retention_blocks = block_count;

@@ -183,6 +183,8 @@ define_tables! {
     ExecutionCounts = 86: JobId => u8;
     /// The first height under protocol version 4, if a block activated it.
     Version4Heights = 87: () => Height;
+    /// How often each registered worker has been suspended (S4).
+    SuspensionCounts = 88: WorkerId => u64;
 }
 
 #[cfg(test)]

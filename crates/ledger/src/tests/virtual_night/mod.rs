@@ -375,6 +375,8 @@ fn night_on_shared_cores_meets_its_targets() {
     ] {
         let figures = night.assert_settles_within(name, 1.3);
         assert!(figures.two_party_percent >= 99.0, "{name}: {figures:?}");
+        // With eleven workers per core the first leases are late, before any window has shrunk.
+        assert!(figures.suspension_count == 0 || night.core_count == 10, "{name}: {figures:?}");
     }
     let adversaries = &[(Behavior::Hoard, 5), (Behavior::Delay, 5)];
     Night { adversaries, ..night }.assert_settles_within("shared cores, attacked", 1.5);

@@ -393,7 +393,12 @@ fn violations_count_each_job_and_claim_once() {
         create_report(1, 10, 6, Some(10)),
         create_claims(10, &[(HONEST, true)]),
     ];
-    let expected = Violations { wrong_payouts: 1, stuck_jobs: 1, honest_bonds_slashed: 1 };
+    let expected = Violations {
+        wrong_payouts: 1,
+        stuck_jobs: 1,
+        honest_bonds_slashed: 1,
+        ..Default::default()
+    };
     assert_eq!(count_planted(&[planted.clone(), planted].concat()), expected);
 }
 
