@@ -4,7 +4,9 @@ from gerdt import errors
 from gerdt._client import Client, verify_evidence
 from gerdt._jobs import ProgramJob, WorkloadJob
 from gerdt._records import (
+    AbortedBatch,
     BatchPlan,
+    BatchRow,
     CancelledBatch,
     DecisionSummary,
     Evidence,
@@ -22,7 +24,9 @@ from gerdt._records import (
 )
 
 __all__ = [
+    "AbortedBatch",
     "BatchPlan",
+    "BatchRow",
     "CancelledBatch",
     "Client",
     "DecisionSummary",

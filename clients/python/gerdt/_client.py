@@ -12,7 +12,9 @@ from typing import Any, Literal, Unpack
 from gerdt import _native
 from gerdt._jobs import FilePath, Jobs, SubmitOptions, create_table
 from gerdt._records import (
+    AbortedBatch,
     BatchPlan,
+    BatchRow,
     CancelledBatch,
     DecisionSummary,
     Evidence,
@@ -110,6 +112,14 @@ class Client:
         reply = self._native.submit_batch(batch_id, create_table(jobs, options))
         return create_record(SubmittedBatch, decode_json(reply))
 
+    def list_batches(self) -> Rows[BatchRow]:
+        """Return the owner's batches, oldest first."""
+        return create_rows(BatchRow, *decode_json(self._native.list_batches()))
+
+    def abort_batch(self, batch_id: str) -> AbortedBatch:
+        """Withdraw every job that has no claim yet. The call may be interrupted and repeated."""
+        return create_record(AbortedBatch, decode_json(self._native.abort_batch(batch_id)))
+
     def cancel_batch(self, batch_id: str) -> CancelledBatch:
         """Release the escrow of the jobs that an interrupted submission has not added."""
         return create_record(CancelledBatch, decode_json(self._native.cancel_batch(batch_id)))
@@ -117,7 +127,7 @@ class Client:
     def wait_for_batch(
         self, batch_id: str, *, timeout_s: float = math.inf, include_results: bool = False
     ) -> SettledBatch:
-        """Wait, through any outage, until every job is final or failed.
+        """Wait, through any outage, until every job is final, failed or aborted.
 
         Args:
             batch_id: The batch, as named at submission.

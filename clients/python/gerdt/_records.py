@@ -4,9 +4,17 @@ from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, Literal, TypeVar
 
-JobStatus = Literal["queued", "leased", "claimed", "disputed", "final", "failed"]
+JobStatus = Literal["queued", "leased", "claimed", "disputed", "final", "failed", "aborted"]
 PaymentState = Literal[
-    "unsettled", "no_payout", "held", "unverified", "payable", "exported", "failed", "duplicate"
+    "unsettled",
+    "no_payout",
+    "held",
+    "unverified",
+    "payable",
+    "exported",
+    "failed",
+    "duplicate",
+    "aborted",
 ]
 Record = TypeVar("Record")
 
@@ -82,7 +90,7 @@ class SubmittedBatch:
 
 @dataclass(frozen=True, slots=True)
 class SettledBatch:
-    """A batch whose jobs are all final or failed at `height`."""
+    """A batch whose jobs are all final, failed or aborted at `height`."""
 
     batch_id: str
     job_count: int
@@ -90,6 +98,7 @@ class SettledBatch:
     height: int
     failed_count: int
     unverified_count: int
+    aborted_count: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -107,6 +116,31 @@ class ReportRow:
     eliminated_claims: int
     capped: bool
     failure: str | None
+    executions: int | None
+
+
+@dataclass(frozen=True, slots=True)
+class BatchRow:
+    """One batch. `settled_count` includes failed and aborted jobs."""
+
+    batch_id: str
+    state: Literal["incomplete", "running", "settled"]
+    created_height: int
+    job_count: int
+    added_count: int
+    settled_count: int
+    total_limit: Decimal
+    total_payout: Decimal
+    escrow: Decimal
+
+
+@dataclass(frozen=True, slots=True)
+class AbortedBatch:
+    """`claimed_count` jobs had a claim, and settle as usual."""
+
+    aborted_count: int
+    claimed_count: int
+    height: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -173,6 +207,7 @@ class ExportSummary:
     other_run_ids: list[str]
     failed_count: int
     duplicate_count: int
+    aborted_count: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -220,3 +255,4 @@ class Evidence:
     models: list[Model]
     reconciled_run_ids: list[str]
     unchecked_account_run_ids: list[str]
+    aborted_count: int

@@ -192,6 +192,22 @@ impl NativeClient {
         })
     }
 
+    fn list_batches(&self, py: Python<'_>) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let rows = context.client.list_batches(context.config.resolve_batch_owner()?).await?;
+            Ok(encode_json(&(rows.height, rows.value)))
+        })
+    }
+
+    fn abort_batch(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
+        let context = self.context.clone();
+        self.runtime.run_future(py, async move {
+            let (signer, number) = context.prepare_write(&batch_id).await?;
+            Ok(encode_json(&context.client.abort_batch(&signer, number).await?))
+        })
+    }
+
     fn cancel_batch(&self, py: Python<'_>, batch_id: String) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {

@@ -3,7 +3,7 @@
 use crate::client::encode_json;
 use crate::error::{ConfigError, Error, InvalidInputError, VerificationError};
 use crate::runtime::{Runtime, load_amount_format};
-use gerdt_client::{ReportRow, files::load_genesis};
+use gerdt_client::files::load_genesis;
 use gerdt_formats::{BankDetails, reconcile_payments};
 use gerdt_types::hash_program;
 use gerdt_vm::SharedData;
@@ -35,7 +35,6 @@ pub fn verify_evidence(
         let data = data.map(|data| data.get_commitment());
         (evidence.validate_model(program.as_deref().map(hash_program), data))
             .map_err(Error::new::<VerificationError>)?;
-        let rows = evidence.jobs.into_iter().map(|(spec, job)| ReportRow::new(spec, &job));
-        Ok(encode_json(&(evidence.summary, reconciliation, Vec::from_iter(rows))))
+        Ok(encode_json(&(evidence.summary, reconciliation, evidence.report)))
     })
 }

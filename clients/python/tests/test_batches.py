@@ -32,7 +32,7 @@ def test_batch_equals_local_execution_and_the_commands_output(client, devnet, tm
     for row, local in zip(rows, devnet.run_command("batch", "run-local", jobs_path), strict=True):
         assert 0 < row.final_height <= settled.height
         local.update(payout=Decimal(local["payout"]), verified=True, final_height=row.final_height)
-        assert dataclasses.asdict(row) == local
+        assert dataclasses.asdict(row) == local | {"executions": 2}
 
     devnet.run_command("result", "get", "night", jobs[1].job_id, "--output", tmp_path / "result")
     assert client.fetch_result("night", jobs[1].job_id) == (tmp_path / "result").read_bytes() != b""
@@ -75,6 +75,15 @@ def test_plan_follows_the_rate_and_submits_nothing(client):
     assert slow.duration_s > 1000 > fast.duration_s
     with pytest.raises(errors.NotFoundError, match="no batch"):
         client.fetch_report("planned")
+
+
+def test_aborted_batch_is_listed_and_pays_nothing(client):
+    client.submit_batch("wrong", [create_job(steps=10**13)], rate=10**9)
+    assert client.abort_batch("wrong").aborted_count == 1
+    assert client.wait_for_batch("wrong", timeout_s=TIMEOUT_S).aborted_count == 1
+    assert client.fetch_payments("wrong")[0].state == "aborted"
+    row = client.list_batches()[-1]
+    assert (row.batch_id, row.state, row.escrow) == ("wrong", "settled", 0)
 
 
 def test_amounts_are_exact_in_any_decimal_context(client):

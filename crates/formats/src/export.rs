@@ -58,6 +58,7 @@ pub struct ExportSummary {
     pub failed_count: usize,
     /// Jobs that another batch has paid.
     pub duplicate_count: usize,
+    pub aborted_count: usize,
     /// The batch's other runs that have a payment.
     pub other_run_ids: BTreeSet<String>,
 }
@@ -246,6 +247,7 @@ impl ExportSummary {
             held_count: count_jobs(PaymentState::Held),
             payable_count: count_jobs(PaymentState::Payable),
             failed_count: count_jobs(PaymentState::Failed),
+            aborted_count: count_jobs(PaymentState::Aborted),
             duplicate_count: count_jobs(PaymentState::Duplicate),
             other_run_ids: others.iter().filter_map(|payment| payment.run_id.clone()).collect(),
             run_id: export.run.name,

@@ -44,8 +44,7 @@ pub fn measure_programs(
     data: Option<&Arc<SharedData>>,
     parameters: &Parameters,
 ) -> Result<BTreeMap<Hash, ProgramSpeed>, EngineError> {
-    let default_rate =
-        parameters.steps_per_block as f64 * 1e3 / parameters.block_interval_ms as f64;
+    let default_rate = parameters.compute_default_rate() as f64;
     let measure_program = |elf: &Vec<u8>| {
         let (hash, program) = (hash_program(elf), LoadedProgram::load(elf, Engine::default())?);
         let jobs = Vec::from_iter(list.jobs.iter().filter(|job| job.program == hash));

@@ -93,6 +93,7 @@ fn execute_job(
         final_height: None,
         verified: false,
         eliminated_claims: 0,
+        executions: None,
         capped: uncapped_payout.is_ok_and(|minor_units| minor_units > payout.0),
         failure: uncapped_payout.err().map(|failure| failure.to_string()),
     })

@@ -53,6 +53,11 @@ impl JobSpec {
 }
 
 impl Parameters {
+    /// Returns `steps_per_block` in steps per second.
+    pub fn compute_default_rate(&self) -> u64 {
+        (self.steps_per_block.saturating_mul(1000) / self.block_interval_ms).max(1)
+    }
+
     /// Returns the blocks that `step_count` steps take at `steps_per_block`.
     pub fn compute_run_blocks(&self, step_count: u64) -> u64 {
         step_count.div_ceil(self.steps_per_block)

@@ -88,7 +88,7 @@ async fn settle_batch(client: &Client, submitter: &Signer) -> Result<BatchNumber
 
 fn write_summary(output: &mut dyn Write, summary: &Summary) -> io::Result<()> {
     writeln!(output, "\nA watcher caught the lying executor:\n")?;
-    write_job(output, &summary.disputed_job)?;
+    write_job(output, &summary.disputed_job, &[])?;
     writeln!(output, "\njob     beneficiary   status       payout  lies caught")?;
     for ReportRow { job_id, beneficiary, status, payout, eliminated_claims, .. } in &summary.jobs {
         let payout = payout.unwrap_or_default();

@@ -5,7 +5,7 @@ use super::vm::load_data_file;
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{
-    BatchError, BatchEvidence, EvidenceSummary, ModelSummary, Payment, ReportRow, RunSummary,
+    BatchError, BatchEvidence, EvidenceSummary, ModelSummary, Payment, RunSummary,
     files::{AtomicFile, load_genesis, read_file},
     read_bundle, verify_evidence,
 };
@@ -120,13 +120,7 @@ impl Command {
                 evidence.validate_model(elf.as_deref().map(hash_program), data)?;
                 print_summary(context, evidence.summary, checks)
             }
-            Self::Report(bundle) => {
-                let jobs = bundle.load_evidence()?.jobs.into_iter();
-                print_report(
-                    context,
-                    &Vec::from_iter(jobs.map(|(spec, job)| ReportRow::new(spec, &job))),
-                )
-            }
+            Self::Report(bundle) => print_report(context, &bundle.load_evidence()?.report),
             Self::Payments(bundle) => {
                 let payments = bundle.load_evidence()?.payments;
                 context
@@ -151,7 +145,7 @@ impl RerunArguments {
         let index = evidence.jobs.iter().position(|(spec, _)| spec.name == self.job_id);
         let index = index.ok_or(BatchError::UnknownJob(self.job_id))?;
         let (spec, job) = &evidence.jobs[index];
-        let settlement = job.settlement.as_ref().context("the job is not settled")?;
+        let settlement = job.settlement.as_ref().context("the job was aborted")?;
 
         let program = LoadedProgram::load(
             &evidence.programs[&spec.program],
@@ -225,6 +219,9 @@ impl SummaryView {
             "jobs       {} settled: {} failed, {} unverified, {} with proven fraud",
             summary.job_count, summary.failed_count, summary.unverified_count, summary.fraud_count
         )?;
+        if summary.aborted_count > 0 {
+            writeln!(output, "aborted    {} of those jobs", summary.aborted_count)?;
+        }
         writeln!(output, "pruned     {} claim(s)", summary.pruned_claim_count)?;
         writeln!(output, "payouts    {} {currency}", summary.total_payout)?;
         for RunSummary { run_id, payment_count, total } in &summary.runs {

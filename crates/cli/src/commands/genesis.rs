@@ -1,11 +1,14 @@
 //! `gerdt genesis`: a ceremony that needs only public files.
 
+use super::batch::parse_rate;
 use super::validator_set::{validate_inclusion, validate_members, write_members};
 use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::print_message};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::files::load_genesis;
+use gerdt_client::files::read_file;
 use gerdt_types::*;
+use gerdt_vm::MAX_ELF_BYTES;
 use serde_json::{Map, Value, json};
 use std::{collections::BTreeMap, path::PathBuf};
 
@@ -37,6 +40,9 @@ pub struct CreateArguments {
     /// A deviation from the production parameters; repeatable
     #[arg(long = "parameter", value_name = "NAME=VALUE")]
     parameters: Vec<String>,
+    /// A program's file or hash, and the rate that its windows may assume; repeatable
+    #[arg(long = "cap", value_name = "PROGRAM=STEPS_PER_SECOND", value_parser = parse_cap)]
+    caps: Vec<(Hash, u64)>,
     /// Allow adversarial nodes and fewer than 4 validators
     #[arg(long)]
     test_network: bool,
@@ -87,7 +93,7 @@ impl CreateArguments {
         }
         let genesis = Genesis {
             protocol_version: PROTOCOL_VERSION,
-            program_caps: Default::default(),
+            program_caps: self.caps.into_iter().collect(),
             chain_name: self.chain_name,
             is_test_network: self.test_network,
             currency: self.currency,
@@ -124,11 +130,17 @@ fn add_balance(balances: &mut BTreeMap<AccountId, Amount>, text: &str) -> Result
     Ok(())
 }
 
-fn list_parameters(parameters: &Parameters) -> Result<Map<String, Value>> {
+fn parse_cap(text: &str) -> Result<(Hash, u64)> {
+    let (program, rate) = text.rsplit_once('=').context("expected PROGRAM=STEPS_PER_SECOND")?;
+    let hash_file = |_| read_file(program.as_ref(), MAX_ELF_BYTES).map(|elf| hash_program(&elf));
+    Ok((program.parse().or_else(hash_file)?, parse_rate(rate)?))
+}
+
+pub fn list_parameters(parameters: &Parameters) -> Result<Map<String, Value>> {
     Ok(serde_json::from_value(serde_json::to_value(parameters)?)?)
 }
 
-fn set_parameter(parameters: &mut Parameters, text: &str) -> Result<()> {
+pub fn set_parameter(parameters: &mut Parameters, text: &str) -> Result<()> {
     let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
     let mut fields = list_parameters(parameters)?;
     let is_integer = fields.get(name).is_some_and(Value::is_number);
@@ -175,6 +187,9 @@ fn print_summary(context: &Context, genesis: &Genesis) -> Result<()> {
         write_members(stdout, "validator", &validators.0)?;
         for (account, amount) in balances {
             writeln!(stdout, "balance     {account}  {amount} {currency}")?;
+        }
+        for (program, cap) in &genesis.program_caps {
+            writeln!(stdout, "cap         {program}  {cap} steps/s")?;
         }
         deviations.iter().try_for_each(|(name, value)| {
             writeln!(stdout, "parameter   {name} = {value} (default {})", defaults[name])

@@ -3,13 +3,13 @@
 use super::batch::BatchArgument;
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
-use gerdt_client::{JobDetails, TimelineEntry};
+use gerdt_client::{JobDetails, TimelineEntry, WaitReason};
 use serde::Serialize;
 use std::io::{self, Write};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show a job's outcome, claims and timeline, with each dispute narrowing to one instruction
+    /// Show a job's outcome or what it is waiting for, its claims and timeline, with each dispute narrowing to one instruction
     Show {
         #[command(flatten)]
         batch: BatchArgument,
@@ -23,6 +23,7 @@ struct JobView {
     #[serde(flatten)]
     details: JobDetails,
     timeline: Vec<TimelineEntry>,
+    waiting_for: Vec<WaitReason>,
 }
 
 impl Command {
@@ -30,15 +31,20 @@ impl Command {
         let Self::Show { batch, job_id } = self;
         let (client, number) = batch.open_batch(context).await?;
         let details = client.fetch_job_details(client.find_job(number, &job_id).await?).await?;
-        let view = JobView { timeline: details.create_timeline(), details };
-        context.print_data(&view, |stdout| write_job(stdout, &view.details))?;
+        let waiting_for = client.fetch_wait_reasons(&details).await?;
+        let view = JobView { timeline: details.create_timeline(), details, waiting_for };
+        context.print_data(&view, |stdout| write_job(stdout, &view.details, &view.waiting_for))?;
         warn_without_quorum(&client).await;
         Ok(())
     }
 }
 
 /// Writes the text form of `gerdt job show`.
-pub fn write_job(output: &mut dyn Write, details: &JobDetails) -> io::Result<()> {
+pub fn write_job(
+    output: &mut dyn Write,
+    details: &JobDetails,
+    reasons: &[WaitReason],
+) -> io::Result<()> {
     let JobDetails { spec, job, .. } = details;
     writeln!(output, "job          {}", spec.name)?;
     writeln!(output, "beneficiary  {}", spec.beneficiary)?;
@@ -61,8 +67,9 @@ pub fn write_job(output: &mut dyn Write, details: &JobDetails) -> io::Result<()>
             "result       {} bytes, root {}",
             outcome.result_bytes, outcome.result_root
         )?;
-    } else if let Some(deadline) = job.window_deadline_height {
-        writeln!(output, "window       until height {deadline} or later (now {})", details.height)?;
+    }
+    for reason in reasons {
+        writeln!(output, "waiting for  {reason}")?;
     }
     writeln!(output, "storage      {}", details.storage)?;
     writeln!(

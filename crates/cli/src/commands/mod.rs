@@ -18,6 +18,7 @@ mod key;
 mod monitor;
 mod payment;
 mod result;
+mod rules;
 mod status;
 mod validator;
 mod validator_set;
@@ -86,6 +87,9 @@ pub enum Command {
     /// Add and remove validators and rotate their keys
     #[command(subcommand)]
     ValidatorSet(validator_set::Command),
+    /// Change parameters, programs' caps and default owners by the validators' approval
+    #[command(subcommand)]
+    Rules(rules::Command),
     /// Manage an account's funds and workers
     #[command(subcommand)]
     Account(account::Command),
@@ -129,6 +133,7 @@ impl Command {
             Self::Key(command) => command.run(context),
             Self::Genesis(command) => command.run(context),
             Self::ValidatorSet(command) => block_on(command.run(context)),
+            Self::Rules(command) => block_on(command.run(context)),
             Self::Account(command) => block_on(command.run(context)),
             Self::Bond(command) => block_on(command.run(context)),
             Self::Dashboard(arguments) => block_on(arguments.run(context)),

@@ -49,9 +49,9 @@ impl Command {
         let JobDetails { id, spec, job, height, .. } =
             client.fetch_job_details(client.find_job(number, &job_id).await?).await?;
         let status = job.status;
-        let settlement = job.settlement.with_context(|| {
-            format!("job {job_id:?} is {status}, so it has no final result yet")
-        })?;
+        let settlement = job
+            .settlement
+            .with_context(|| format!("job {job_id:?} is {status}, so it has no final result"))?;
         let (result, source) = match client.fetch_result(id).await {
             Err(error @ (TransferError::NoEncoding | TransferError::Download(_)))
                 if !no_recompute =>

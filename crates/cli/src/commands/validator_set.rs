@@ -46,7 +46,7 @@ pub enum Command {
 pub struct OperatorArgument {
     /// The validator's operator key. Its account pays the fee
     #[arg(long, value_name = "FILE")]
-    operator_key_file: PathBuf,
+    pub operator_key_file: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -160,13 +160,8 @@ impl Membership {
         let reply = client.read_ranges(ranges).await?;
         let (set_index, validators) = (decode_rows::<ActiveValidators>(&reply.value[0])?.pop())
             .map_or_else(|| (0, client.get_genesis().validators.clone()), |row| row.1);
-        let digests = BTreeMap::from_iter(decode_rows::<ValidatorApprovals>(&reply.value[1])?);
-        let mut approvals = BTreeMap::<_, Vec<_>>::new();
-        for member in &validators.0 {
-            if let Some(&digest) = digests.get(&member.operator_key) {
-                approvals.entry(digest).or_default().push(member.name.clone());
-            }
-        }
+        let digests = decode_rows::<ValidatorApprovals>(&reply.value[1])?;
+        let approvals = group_approvals(&validators, digests);
         let approved = client.get_row::<ValidatorChanges>(&set_index).await?.value;
         Ok(Self { height: reply.height, set_index, validators, approvals, approved })
     }
@@ -248,14 +243,7 @@ impl Membership {
         context.print_data(self, |stdout| {
             writeln!(stdout, "set         {set_index} at height {height}")?;
             write_members(stdout, "validator", &validators.0)?;
-            for (digest, names) in &self.approvals {
-                let (count, quorum_count) = (names.len(), validators.get_quorum_count());
-                writeln!(
-                    stdout,
-                    "approvals   {count} of {quorum_count} for {digest}: {}",
-                    names.join(", ")
-                )?;
-            }
+            write_approvals(stdout, validators, &self.approvals)?;
             let Some(approved) = &self.approved else { return Ok(()) };
             // An epoch's last header commits to its parent's state at the latest.
             let epoch_length = client.get_genesis().parameters.epoch_length_blocks;
@@ -264,6 +252,32 @@ impl Membership {
             self.write_difference(stdout, &approved.validators)
         })
     }
+}
+
+/// Returns the names of the `validators` that approve each digest.
+pub fn group_approvals(
+    validators: &ValidatorSet,
+    digests: Vec<(PublicKey, Hash)>,
+) -> BTreeMap<Hash, Vec<String>> {
+    let (digests, mut approvals) = (BTreeMap::from_iter(digests), BTreeMap::<_, Vec<_>>::new());
+    for member in &validators.0 {
+        if let Some(&digest) = digests.get(&member.operator_key) {
+            approvals.entry(digest).or_default().push(member.name.clone());
+        }
+    }
+    approvals
+}
+
+pub fn write_approvals(
+    output: &mut dyn Write,
+    validators: &ValidatorSet,
+    approvals: &BTreeMap<Hash, Vec<String>>,
+) -> io::Result<()> {
+    let quorum_count = validators.get_quorum_count();
+    approvals.iter().try_for_each(|(digest, names)| {
+        let (count, names) = (names.len(), names.join(", "));
+        writeln!(output, "approvals   {count} of {quorum_count} for {digest}: {names}")
+    })
 }
 
 fn subtract_sets(left: &ValidatorSet, right: &ValidatorSet) -> Vec<ValidatorInfo> {

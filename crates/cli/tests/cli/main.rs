@@ -1,5 +1,6 @@
 //! Tests of the `gerdt` executable on networks of real processes.
 
+mod abort;
 mod accounts;
 mod batches;
 mod browser;
@@ -25,6 +26,7 @@ mod replays;
 mod result_runs;
 mod results;
 mod scheduling;
+mod rules;
 mod settlement;
 mod support;
 mod upgrade;

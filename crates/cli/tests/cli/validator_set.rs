@@ -45,6 +45,8 @@ async fn ceremony_is_reproducible_and_detects_tampering() {
         ("abc", "", "fewer than 4"),
         ("abca", "", "same name"),
         ("abcd", " --parameter min_bond=7.50", "exists with other content"),
+        ("abcd", " --cap a/validator.json=1e9", "exists with other content"),
+        ("abcd", " --cap absent.elf=1e9", "absent.elf"),
         ("abcd", " --parameter min_bnod=7", "unknown field"),
         ("abcd", " --parameter dissection_arity=1", "expected 2 to 1024"),
     ] {

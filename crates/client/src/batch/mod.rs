@@ -1,9 +1,11 @@
 //! Batches: submission, progress, reports and job details.
 
+mod abort;
 mod cancel;
 mod capacity;
 mod funds;
 mod job;
+mod list;
 mod order;
 mod outcomes;
 mod plan;
@@ -11,15 +13,20 @@ mod pricing;
 mod report;
 mod submit;
 mod timeline;
+mod waiting;
 
+pub use abort::AbortedBatch;
 pub use cancel::CancelledBatch;
 pub use funds::FundsEstimate;
 pub use job::JobDetails;
+pub use list::{BatchRow, BatchState};
 pub use outcomes::OutcomeCounts;
 pub use plan::{BatchPlan, Bottleneck, PlannedRate};
+pub(crate) use report::ExecutionRecords;
 pub use report::ReportRow;
 pub use submit::{BatchRequest, SubmittedBatch};
 pub use timeline::TimelineEntry;
+pub use waiting::WaitReason;
 
 use crate::{Client, ClientError, WriteError, decode_rows, poller::BlockPoller};
 use gerdt_types::{
@@ -105,7 +112,7 @@ impl Client {
         }
     }
 
-    /// Waits, through any outage, until every job is final or failed.
+    /// Waits, through any outage, until every job is final, failed or aborted.
     ///
     /// `on_progress` receives the batch when it changes, or the reason why there is no new block.
     pub async fn wait_for_batch(

@@ -2,7 +2,7 @@
 
 use super::{BatchError, RETRY_DELAY};
 use crate::{Client, ClientError};
-use gerdt_types::{AccountId, tables::Jobs};
+use gerdt_types::{AccountId, JobStatus, tables::Jobs};
 use serde::Serialize;
 
 /// A job that failed unverified is in both counts.
@@ -11,10 +11,11 @@ pub struct OutcomeCounts {
     pub failed_count: usize,
     /// Jobs that no verifier or replay confirmed, whatever their payout.
     pub unverified_count: usize,
+    pub aborted_count: usize,
 }
 
 impl Client {
-    /// Counts the failed and the unverified jobs of a batch, through any outage.
+    /// Counts the failed, unverified and aborted jobs of a batch, through any outage.
     pub async fn wait_for_outcome_counts(
         &self,
         owner: AccountId,
@@ -33,6 +34,7 @@ impl Client {
         let settlements = jobs.iter().filter_map(|(_, job)| job.settlement.as_ref());
         Ok(OutcomeCounts {
             failed_count: jobs.iter().filter(|(_, job)| job.has_failed()).count(),
+            aborted_count: jobs.iter().filter(|(_, job)| job.status == JobStatus::Aborted).count(),
             unverified_count: settlements.filter(|settlement| !settlement.is_verified).count(),
         })
     }

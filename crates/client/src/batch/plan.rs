@@ -118,8 +118,7 @@ impl Client {
         bounds.extend(core_counts.into_iter().map(|(count, name)| (compute_blocks(count), name)));
         let (blocks, limited_by) = bounds.into_iter().max().expect("the window is a bound");
 
-        let default_rate =
-            parameters.steps_per_block.saturating_mul(1000) / parameters.block_interval_ms;
+        let default_rate = parameters.compute_default_rate();
         let programs = std::collections::BTreeSet::from_iter(jobs.iter().map(|job| job.program));
         let rates = programs.into_iter().map(|program| {
             let rates = pricing.get_rates(&program);

@@ -3,10 +3,12 @@
 use super::{BatchError, validate_complete};
 use crate::{Client, ClientError, Verified};
 use gerdt_types::{
-    Amount, BatchNumber, Hash, Height, Job, JobSpec, JobStatus, Settlement,
-    tables::{JobSpecs, Jobs},
+    Amount, Batch, BatchNumber, Genesis, Hash, Height, Job, JobSpec, JobStatus, Settlement,
+    TableRow,
+    tables::{ExecutionCounts, JobSpecs, Jobs, Version4Heights},
 };
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 
 /// One job of a report. The optional fields are absent until the job is settled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,11 +26,52 @@ pub struct ReportRow {
     pub capped: bool,
     /// Why the job failed.
     pub failure: Option<String>,
+    /// How many of the executors and verifiers computed the settled result themselves. It is absent
+    /// for a job that settled before protocol version 4.
+    pub executions: Option<u8>,
+}
+
+/// The rows from which [`ReportRow::executions`] follows. Read them after the jobs.
+pub(crate) struct ExecutionRecords {
+    /// The first height whose settlements count their executions.
+    start_height: Option<Height>,
+    usual_count: u8,
+    other_counts: HashMap<u32, u8>,
+}
+
+impl ExecutionRecords {
+    pub fn new(
+        genesis: &Genesis,
+        batch: &Batch,
+        counts: Vec<TableRow<ExecutionCounts>>,
+        mut heights: Vec<TableRow<Version4Heights>>,
+    ) -> Self {
+        Self {
+            start_height: if genesis.protocol_version >= 4 {
+                Some(0)
+            } else {
+                heights.pop().map(|row| row.1)
+            },
+            usual_count: 1 + batch.spec.verifiers.len() as u8,
+            other_counts: counts.into_iter().map(|(id, count)| (id.index, count)).collect(),
+        }
+    }
+
+    /// Returns the report of `jobs`, which are all of the batch's.
+    pub fn create_report(&self, jobs: &[(JobSpec, Job)]) -> Vec<ReportRow> {
+        let rows = (0..).zip(jobs).map(|(index, (spec, job))| {
+            let heights = job.settlement.as_ref().map(|row| row.height).zip(self.start_height);
+            let count = self.other_counts.get(&index).copied().unwrap_or(self.usual_count);
+            let is_counted = heights.is_some_and(|(height, start_height)| height >= start_height);
+            ReportRow::new(spec, job, is_counted.then_some(count))
+        });
+        rows.collect()
+    }
 }
 
 impl ReportRow {
     /// The names of the fields, in order.
-    pub const COLUMNS: [&str; 11] = [
+    pub const COLUMNS: [&str; 12] = [
         "job_id",
         "beneficiary",
         "status",
@@ -40,13 +83,14 @@ impl ReportRow {
         "eliminated_claims",
         "capped",
         "failure",
+        "executions",
     ];
 
-    pub fn new(spec: JobSpec, job: &Job) -> Self {
+    fn new(spec: &JobSpec, job: &Job, executions: Option<u8>) -> Self {
         let settlement = job.settlement.as_ref();
         Self {
-            job_id: spec.name,
-            beneficiary: spec.beneficiary,
+            job_id: spec.name.clone(),
+            beneficiary: spec.beneficiary.clone(),
             status: job.status,
             payout: settlement.map(|settlement| settlement.payout),
             step_count: settlement.map(|settlement| settlement.outcome.step_count),
@@ -56,6 +100,7 @@ impl ReportRow {
             eliminated_claims: job.eliminated_claim_count,
             capped: settlement.is_some_and(Settlement::is_capped),
             failure: settlement.and_then(Settlement::describe_failure),
+            executions,
         }
     }
 }
@@ -86,7 +131,14 @@ impl Client {
         number: BatchNumber,
     ) -> Result<Verified<Vec<ReportRow>>, BatchError> {
         let Verified { height, value } = self.fetch_jobs(number).await?;
-        let value = value.into_iter().map(|(spec, job)| ReportRow::new(spec, &job)).collect();
+        let (batch, counts, heights) = tokio::try_join!(
+            self.fetch_batch(number),
+            self.scan_rows::<ExecutionCounts>(&number),
+            self.scan_rows::<Version4Heights>(&()),
+        )?;
+        let records =
+            ExecutionRecords::new(self.get_genesis(), &batch, counts.value, heights.value);
+        let value = records.create_report(&value);
         Ok(Verified { height, value })
     }
 }

@@ -2,6 +2,7 @@
 
 use super::{EvidenceError, ModelSummary, transcript::PageSource, validate_equal};
 use crate::{BatchError, Payment, PaymentExport, Verified, payment::PaymentRecords};
+use crate::{ReportRow, batch::ExecutionRecords};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobSpec,
     PROTOCOL_VERSION, TableRow, hash_name, hash_program, settle_outcome,
@@ -9,6 +10,10 @@ use gerdt_types::{
         BatchNames, Batches, Claims, DisputeEvents, DuplicatePayments, JobSpecs, Jobs,
         PaymentControls, PaymentRuns, ProgramChunks, Programs, Version3PaymentRuns,
     },
+};
+use gerdt_types::{
+    JobStatus,
+    tables::{ExecutionCounts, Version4Heights},
 };
 use gerdt_vm::{DataCommitment, SharedData};
 use serde::Serialize;
@@ -20,8 +25,10 @@ use std::{
 /// The verified content of a bundle.
 pub struct BatchEvidence {
     pub summary: EvidenceSummary,
-    /// By job index. Every job has a settlement.
+    /// By job index. Every job has a settlement or is aborted.
     pub jobs: Vec<(JobSpec, Job)>,
+    /// By job index.
+    pub report: Vec<ReportRow>,
     /// By job index.
     pub payments: Vec<Payment>,
     /// Oldest first.
@@ -46,6 +53,7 @@ pub struct EvidenceSummary {
     pub height: Height,
     pub job_count: usize,
     pub failed_count: usize,
+    pub aborted_count: usize,
     pub unverified_count: usize,
     /// Jobs with an eliminated claim.
     pub fraud_count: usize,
@@ -110,6 +118,12 @@ pub(super) async fn read_records(
     runs.sort_by_key(|(_, run)| (run.start_height, run.end_height));
     let controls = source.scan_rows::<PaymentControls>(&number).await?.value;
     let jobs = read_jobs(source, number, &batch).await?;
+    let (mut counts, mut heights) = (Vec::new(), Vec::new());
+    if format_version >= 2 {
+        counts = source.scan_rows::<ExecutionCounts>(&number).await?.value;
+        heights = source.scan_rows::<Version4Heights>(&()).await?.value;
+    }
+    let report = ExecutionRecords::new(genesis, &batch, counts, heights).create_report(&jobs);
     // Events are read first, so that `pruned_claim_count` also reveals their pruning.
     let events = source.scan_rows::<DisputeEvents>(&number).await?.value;
     let claims = source.scan_rows::<Claims>(&number).await?.value;
@@ -127,6 +141,7 @@ pub(super) async fn read_records(
         batch_id: batch.spec.name,
         height,
         job_count: jobs.len(),
+        aborted_count: count_jobs(|job| job.status == JobStatus::Aborted),
         failed_count: count_jobs(Job::has_failed),
         unverified_count: count_jobs(|job| job.settlement.iter().any(|row| !row.is_verified)),
         fraud_count: count_jobs(|job| job.eliminated_claim_count > 0),
@@ -141,6 +156,7 @@ pub(super) async fn read_records(
     Ok(BatchEvidence {
         summary,
         jobs,
+        report,
         payments,
         runs,
         claims,
@@ -192,6 +208,9 @@ async fn read_jobs(
 
 /// Returns the job's payout if it follows from the outcome and the limit (C2).
 fn validate_settlement(spec: &JobSpec, job: &Job) -> Result<Amount, EvidenceError> {
+    if (job.status, &job.settlement) == (JobStatus::Aborted, &None) {
+        return Ok(Amount::ZERO);
+    }
     let settlement = job.settlement.as_ref().filter(|settlement| {
         // A bundle does not show which protocol version settled the job.
         (1..=PROTOCOL_VERSION).any(|version| {

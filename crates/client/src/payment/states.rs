@@ -33,6 +33,8 @@ pub enum PaymentState {
     Failed,
     /// Another batch of the owner has paid the job.
     Duplicate,
+    /// Its owner aborted the job, which has no outcome.
+    Aborted,
 }
 
 /// The payment of one job.
@@ -112,6 +114,9 @@ impl PaymentRecords {
     pub fn derive_state(&self, id: JobId, job: &Job) -> (PaymentState, Option<&String>) {
         let height = match job.get_payable_height(self.controls.get(&id).copied()) {
             Ok(height) => height,
+            Err(_) if job.status == gerdt_types::JobStatus::Aborted => {
+                return (PaymentState::Aborted, None);
+            }
             Err(PaymentExclusion::Unsettled) => return (PaymentState::Unsettled, None),
             Err(PaymentExclusion::NoPayout) => return (PaymentState::NoPayout, None),
             Err(PaymentExclusion::Held) if job.has_failed() => return (PaymentState::Failed, None),

@@ -2,7 +2,7 @@
 
 use crate::{Client, ClientError};
 use gerdt_types::tables::{Encodings, JobSpecs, KeyPart};
-use gerdt_types::{AccountId, Height, Job, JobId, TableRow};
+use gerdt_types::{AccountId, Height, Job, JobId, JobStatus, TableRow};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 
@@ -15,7 +15,7 @@ const DEADLINE_RUN_COUNT: u64 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum ResultState {
-    /// The final result has no bytes.
+    /// The final result has no bytes, or the job was aborted.
     Empty,
     /// Nobody has committed to an encoding, or the retention period has ended.
     Absent,
@@ -140,7 +140,7 @@ impl Client {
             ResultRecord {
                 id: *id,
                 final_height: job.settlement.as_ref().map(|settlement| settlement.height),
-                is_empty: result_bytes == Some(0),
+                is_empty: result_bytes == Some(0) || job.status == JobStatus::Aborted,
                 is_awaited: is_owed || encodings.iter().any(|row| row.1.awaits_first_uploader()),
                 encodings,
                 is_owed,

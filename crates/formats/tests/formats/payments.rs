@@ -250,6 +250,7 @@ fn fuzzed_bank_details_are_refused_or_plain_text() {
 fn create_evidence(export: PaymentExport) -> BatchEvidence {
     let summary = EvidenceSummary {
         models: Vec::new(),
+        aborted_count: 0,
         chain_id: Hash([1; 32]),
         owner: PublicKey([2; 32]),
         batch_id: "night".into(),
@@ -266,7 +267,17 @@ fn create_evidence(export: PaymentExport) -> BatchEvidence {
     };
     let (jobs, claims, events, programs, data_files) = Default::default();
     let (payments, runs) = (export.payments, vec![((0, Hash([3; 32])), export.run)]);
-    BatchEvidence { summary, jobs, payments, runs, claims, events, programs, data_files }
+    BatchEvidence {
+        summary,
+        report: Vec::new(),
+        jobs,
+        payments,
+        runs,
+        claims,
+        events,
+        programs,
+        data_files,
+    }
 }
 
 #[test]

@@ -64,11 +64,17 @@ impl Violations {
         self.stuck_jobs += expected_rows.len().saturating_sub(rows.len());
         self.wrong_payouts += rows.len().saturating_sub(expected_rows.len());
         for (row, expected) in rows.iter().zip(expected_rows) {
-            let ReportRow { final_height, verified, eliminated_claims, .. } = *row;
+            let ReportRow { final_height, verified, eliminated_claims, executions, .. } = *row;
             if final_height.is_none() {
                 self.stuck_jobs += 1;
             } else if *row
-                != (ReportRow { final_height, verified, eliminated_claims, ..expected.clone() })
+                != (ReportRow {
+                    final_height,
+                    verified,
+                    eliminated_claims,
+                    executions,
+                    ..expected.clone()
+                })
             {
                 self.wrong_payouts += 1;
             }
@@ -93,6 +99,7 @@ mod tests {
             final_height: Some(7),
             verified: true,
             eliminated_claims: 1,
+            executions: None,
             capped: false,
             failure: None,
         };

@@ -12,7 +12,7 @@ pub async fn cancel_batch(batch: BatchArgument, context: &Context) -> Result<()>
     let CancelledBatch { cancelled_count, remaining_count, placeholder_count } = summary;
     ensure!(
         cancelled_count > 0,
-        "the batch is complete or already cancelled; its {remaining_count} job(s) cannot be withdrawn"
+        "the batch is complete or already cancelled; its {remaining_count} job(s) cannot be withdrawn by cancelling; `gerdt batch abort` withdraws those without a claim"
     );
     context.print_data(&summary, |stdout| {
         writeln!(stdout, "cancelled {cancelled_count} job(s) and released their escrow")?;

@@ -1,6 +1,8 @@
 //! `gerdt batch`, and the arguments that name a batch or a jobs file.
 
+mod abort;
 mod cancel;
+mod list;
 mod plan;
 mod report;
 mod run_local;
@@ -33,7 +35,11 @@ pub enum Command {
     Submit(submit::Arguments),
     /// Release the escrow of a partly submitted batch; its submitted jobs still settle
     Cancel(BatchArgument),
-    /// Wait until every job of a batch is final or failed
+    /// Withdraw every job that has no claim yet, which frees the executors; safe to repeat
+    Abort(BatchArgument),
+    /// Print the owner's batches and their progress as CSV, oldest first
+    List,
+    /// Wait until every job of a batch is final, failed or aborted
     Wait(wait::Arguments),
     /// Print every job's status and payout as CSV, verified and complete
     Report(report::Arguments),
@@ -46,6 +52,8 @@ impl Command {
         match self {
             Self::Submit(arguments) => block_on(arguments.run(context)),
             Self::Cancel(batch) => block_on(cancel::cancel_batch(batch, context)),
+            Self::Abort(batch) => block_on(abort::abort_batch(batch, context)),
+            Self::List => block_on(list::list_batches(context)),
             Self::Wait(arguments) => block_on(arguments.run(context)),
             Self::Report(arguments) => block_on(arguments.run(context)),
             Self::RunLocal(arguments) => arguments.run(context),
@@ -72,19 +80,19 @@ impl BatchArgument {
 }
 
 #[derive(clap::Args)]
-struct JobsFileArguments {
+pub struct JobsFileArguments {
     /// The jobs: job_id,beneficiary,limit and optionally steps,seed,kernel,result_bytes
     #[arg(value_name = "JOBS_CSV")]
-    jobs_file: PathBuf,
+    pub jobs_file: PathBuf,
     /// Run this RV64IM program; the columns are then job_id,beneficiary,limit,step_limit,input
     #[arg(long, value_name = "ELF")]
-    program: Option<PathBuf>,
+    pub program: Option<PathBuf>,
     /// A read-only file of up to 256 MiB that every job of the program can read
     #[arg(long, value_name = "FILE", requires = "program")]
-    data: Option<PathBuf>,
+    pub data: Option<PathBuf>,
     /// Run without a data file although the program refers to one
     #[arg(long, requires = "program", conflicts_with = "data")]
-    no_data: bool,
+    pub no_data: bool,
 }
 
 impl JobsFileArguments {

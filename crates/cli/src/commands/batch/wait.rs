@@ -4,7 +4,7 @@ use super::BatchArgument;
 use crate::{context::Context, output::print_message, progress::Progress};
 use anyhow::{Result, bail, ensure};
 use gerdt_client::{BatchError, Client, ClientError, OutcomeCounts, ResultCounts};
-use gerdt_types::{AccountId, Batch};
+use gerdt_types::{AccountId, Batch, tables::Jobs};
 use serde_json::json;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -46,13 +46,14 @@ impl Arguments {
             bail!("timeout after {timeout_s} s: {cause}");
         };
         let (Batch { settled_count, total_payout, .. }, counts) = result?;
-        let OutcomeCounts { failed_count, unverified_count } = counts;
+        let OutcomeCounts { failed_count, unverified_count, aborted_count } = counts;
         let currency = &client.get_genesis().currency;
         let summary = json!({
             "batch_id": batch_id,
             "job_count": settled_count,
             "total_payout": total_payout,
             "height": client.get_height(),
+            "aborted_count": aborted_count,
             "failed_count": failed_count,
             "unverified_count": unverified_count,
         });
@@ -60,7 +61,11 @@ impl Arguments {
             write!(stdout, "batch {batch_id} is settled: ")?;
             writeln!(stdout, "{settled_count} jobs, total payout {total_payout} {currency}")?;
             if counts != OutcomeCounts::default() {
-                write!(stdout, "{failed_count} failed, {unverified_count} unverified: ")?;
+                write!(stdout, "{failed_count} failed, {unverified_count} unverified")?;
+                match aborted_count {
+                    0 => write!(stdout, ": ")?,
+                    _ => write!(stdout, ", {aborted_count} aborted: ")?,
+                }
                 writeln!(stdout, "`gerdt payment list` names them")?;
             }
             Ok(())
@@ -112,6 +117,13 @@ async fn describe_delay(client: &Client, owner: AccountId, batch_id: &str) -> Re
     } else if batch.settled_count == job_count {
         let stored_count = client.count_stored_results(number).await?.stored_count;
         cause += &format!("; {stored_count} results are stored");
+    } else if let Some((id, _)) = (client.scan_rows::<Jobs>(&number).await?.value.into_iter())
+        .find(|(_, job)| !job.has_ended())
+    {
+        let details = client.fetch_job_details(id).await?;
+        for reason in client.fetch_wait_reasons(&details).await?.iter().take(1) {
+            cause += &format!("; job {:?} is waiting for {reason}", details.spec.name);
+        }
     }
     let status = client.fetch_status().await?;
     if !status.has_quorum {

@@ -75,7 +75,7 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
         let run_ids = Vec::from_iter(summary.other_run_ids.iter().map(String::as_str));
         writeln!(output, "other runs: {}", run_ids.join(", "))?;
     }
-    writeln!(
+    write!(
         output,
         "in no run: {} unsettled, {} unverified, {} held, {} payable, {} failed, {} duplicate",
         summary.unsettled_count,
@@ -84,5 +84,9 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
         summary.payable_count,
         summary.failed_count,
         summary.duplicate_count
-    )
+    )?;
+    match summary.aborted_count {
+        0 => writeln!(output),
+        count => writeln!(output, ", {count} aborted"),
+    }
 }

@@ -3,7 +3,7 @@
 use super::history::{Observation, ObservedFunds, ObservedStatement};
 use super::load::RecordingClient;
 use anyhow::{Result, ensure};
-use gerdt_client::{ReportRow, Verified, decode_rows, verify_evidence};
+use gerdt_client::{Verified, decode_rows, verify_evidence};
 use gerdt_types::storage::ResultEncoding;
 use gerdt_types::{tables::*, *};
 use std::{collections::BTreeMap, time::Duration};
@@ -54,7 +54,7 @@ impl RecordingClient {
                 format!("the bundle of batch {batch} is valid with bit {bit_index} flipped");
             return Ok(Observation::WrongVerdict(reason));
         }
-        let rows = evidence.jobs.into_iter().map(|(spec, job)| ReportRow::new(spec, &job));
+        let rows = evidence.report.into_iter();
         let payments = (evidence.payments.into_iter())
             .filter_map(|payment| Some((payment.run_id?, payment.job_id, payment.payout)));
         let (height, rows, payments) =

@@ -173,6 +173,7 @@ fn create_placeholder_row(spec: JobSpec) -> ReportRow {
         final_height: None,
         verified: false,
         eliminated_claims: 0,
+        executions: None,
         capped: false,
         failure: Some(gerdt_vm::Failure::StepLimit(1).to_string()),
     }

@@ -46,6 +46,7 @@ fn create_row(job_id: &str, payout: u64, final_height: Option<Height>) -> Report
         final_height,
         verified: true,
         eliminated_claims: 0,
+        executions: None,
         capped: false,
         failure: None,
     }

@@ -1,0 +1,61 @@
+//! `gerdt rules`
+
+use crate::support::TestNetwork;
+use gerdt_engine::workloads::Kernel;
+use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_types::Parameters;
+use serde_json::Value;
+use std::fs;
+
+#[tokio::test]
+async fn a_quorum_approves_a_parameter_and_a_cap_that_each_validator_has_measured() {
+    // Any machine exceeds the default cap of 4,000 steps/s.
+    let parameters = Parameters { steps_per_block: 1000, ..Parameters::for_devnet() };
+    let options =
+        DevnetOptions { executor_count: 0, watcher_count: 1, parameters, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let text = "job_id,beneficiary,limit,steps,kernel,result_bytes\na,b,1,1e7,montecarlo,0\n";
+    fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+    let get_key = |index: u32| format!("--operator-key-file nodes/validator-{index}/node.key");
+    let plan_batch = "batch submit jobs.csv --batch-id night --rate 1e6 --dry-run";
+    let old_plan: Value = network.run_json(plan_batch).await;
+
+    let proposal: Value = network.run_json("rules propose --jobs jobs.csv --output measured").await;
+    let program = Kernel::Montecarlo.get_program_hash().to_string();
+    assert!(proposal["program_caps"][&program].as_u64() > Some(4000), "{proposal}");
+    network.run_command("rules propose --jobs jobs.csv --cap 1e12 --output impossible").await;
+    network
+        .run_command(
+            "rules propose --jobs jobs.csv --cap 1e5 --parameter min_bond=7.50 --output new",
+        )
+        .await;
+    assert!(network.run_command("rules review new").await.contains("min_bond = \"7.50\""));
+    for (arguments, expected) in [
+        ("propose --output empty".into(), "changes nothing"),
+        ("propose --parameter block_interval_ms=9 --output fixed".into(), "block_interval_ms"),
+        (format!("approve new {}", get_key(0)), "pass --jobs"),
+        (format!("approve impossible --jobs jobs.csv {}", get_key(0)), "below the proposed cap"),
+    ] {
+        let error = network.run_failing_command(&format!("rules {arguments}")).await;
+        assert!(error.contains(expected), "{arguments}: {error}");
+    }
+
+    let approve = async |index| -> Value {
+        network.run_json(&format!("rules approve new --jobs jobs.csv {}", get_key(index))).await
+    };
+    approve(0).await;
+    network.run_command(&format!("rules withdraw {}", get_key(0))).await;
+    approve(1).await;
+    assert_eq!(approve(2).await["index"], 0);
+    let rules = approve(3).await;
+    assert_eq!([&rules["index"], &rules["program_caps"][&program]], [1, 100_000]);
+    assert_eq!(rules["parameters"]["min_bond"], "7.50");
+    assert!(
+        network.run_failing_command("rules review new").await.contains("in effect or outdated")
+    );
+
+    // The window assumes 10^7 steps at the cap.
+    let new_plan: Value = network.run_json(plan_batch).await;
+    let durations_s = [old_plan, new_plan].map(|plan| plan["duration_s"].as_f64().unwrap());
+    assert_eq!(durations_s[0] - durations_s[1], 2500.0 - 100.0);
+}

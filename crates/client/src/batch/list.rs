@@ -1,0 +1,83 @@
+//! The batches of one owner.
+
+use crate::{Client, ClientError, Verified};
+use gerdt_types::tables::{BatchNames, Batches};
+use gerdt_types::{AccountId, Amount, Batch, BatchNumber, Height};
+use serde::Serialize;
+
+/// How far a batch has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BatchState {
+    /// Its submission was interrupted, or is still under way.
+    Incomplete,
+    Running,
+    /// Every job is final, failed or aborted.
+    Settled,
+}
+
+/// One row of [`Client::list_batches`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct BatchRow {
+    pub batch_id: String,
+    pub state: BatchState,
+    pub created_height: Height,
+    pub job_count: u32,
+    pub added_count: u32,
+    pub settled_count: u32,
+    pub total_limit: Amount,
+    pub total_payout: Amount,
+    pub escrow: Amount,
+}
+
+impl BatchRow {
+    /// The names of the fields, in order.
+    pub const COLUMNS: [&str; 9] = [
+        "batch_id",
+        "state",
+        "created_height",
+        "job_count",
+        "added_count",
+        "settled_count",
+        "total_limit",
+        "total_payout",
+        "escrow",
+    ];
+
+    fn new(batch: Batch) -> Self {
+        let Batch {
+            spec, created_height, added_count, settled_count, escrow, total_payout, ..
+        } = batch;
+        let (job_count, total_limit) = (spec.job_count, spec.total_limit);
+        let state = match job_count {
+            _ if added_count < job_count => BatchState::Incomplete,
+            _ if settled_count < job_count => BatchState::Running,
+            _ => BatchState::Settled,
+        };
+        Self {
+            batch_id: spec.name,
+            state,
+            created_height,
+            job_count,
+            added_count,
+            settled_count,
+            total_limit,
+            total_payout,
+            escrow,
+        }
+    }
+}
+
+impl Client {
+    /// Returns every batch of `owner`, oldest first.
+    pub async fn list_batches(
+        &self,
+        owner: AccountId,
+    ) -> Result<Verified<Vec<BatchRow>>, ClientError> {
+        let Verified { height, value: names } = self.scan_rows::<BatchNames>(&owner).await?;
+        let mut numbers: Vec<BatchNumber> = names.into_iter().map(|(_, number)| number).collect();
+        numbers.sort_unstable();
+        let batches = self.get_rows::<Batches>(&numbers).await?.value.into_iter().flatten();
+        Ok(Verified { height, value: batches.map(BatchRow::new).collect() })
+    }
+}

@@ -1,0 +1,134 @@
+//! What an unsettled job is waiting for.
+
+use super::JobDetails;
+use crate::{Client, ClientError};
+use gerdt_types::{AccountId, Amount, Batch, Height, JobStatus, tables::Replays};
+use serde::Serialize;
+use std::fmt;
+
+/// One condition that keeps a job from settling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum WaitReason {
+    /// No executor is registered, except those of its verifiers (S1).
+    NoExecutor,
+    /// Only executors that list its owner may lease it (S6).
+    UnlistedOwner,
+    Lease {
+        bond: Amount,
+    },
+    Execution {
+        account: AccountId,
+        expiry_height: Height,
+    },
+    NoWatcher {
+        verifier: AccountId,
+    },
+    VerifierFunds {
+        verifier: AccountId,
+        funds: Amount,
+        bond: Amount,
+    },
+    /// Without that claim, the job settles unverified at `deadline_height` (P9).
+    Verification {
+        verifier: AccountId,
+        deadline_height: Height,
+    },
+    Dispute,
+    Replay,
+    Window {
+        close_height: Height,
+    },
+    /// The window has ended, and validators have yet to rule out a pending challenge (T4).
+    Closing,
+}
+
+impl fmt::Display for WaitReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let text = match self {
+            Self::NoExecutor => "an executor: none is registered, except the verifiers' own".into(),
+            Self::UnlistedOwner => "an executor that lists the batch's owner in `owners`".into(),
+            Self::Lease { bond } => format!("an executor with a free core and a bond of {bond}"),
+            Self::Execution { account, expiry_height } => format!(
+                "the claim of executor account {account}, whose lease expires at height {expiry_height}"
+            ),
+            Self::NoWatcher { verifier } => format!("a watcher: verifier {verifier} has none"),
+            Self::VerifierFunds { verifier, funds, bond } => {
+                format!("funds: verifier {verifier} has {funds}, but its bond is {bond}")
+            }
+            Self::Verification { verifier, deadline_height } => format!(
+                "the claim of verifier {verifier}, without which it settles unverified at height {deadline_height}"
+            ),
+            Self::Dispute => "the end of a dispute between its claims".into(),
+            Self::Replay => "the validators' replay of a dispute".into(),
+            Self::Window { close_height } => {
+                format!("its window, which closes at height {close_height} or later")
+            }
+            Self::Closing => "the validators' confirmation that no challenge is pending".into(),
+        };
+        formatter.write_str(&text)
+    }
+}
+
+impl Client {
+    /// Returns everything that the job of `details` is waiting for, which is nothing once it has ended.
+    pub async fn fetch_wait_reasons(
+        &self,
+        details: &JobDetails,
+    ) -> Result<Vec<WaitReason>, ClientError> {
+        let JobDetails { id, spec, job, height, .. } = details;
+        if job.has_ended() {
+            return Ok(Vec::new());
+        }
+        let (Batch { owner, spec: batch, .. }, pricing) =
+            tokio::try_join!(self.fetch_batch(id.batch), self.fetch_batch_pricing(id.batch))?;
+        let bond = (details.claims.values().next())
+            .map_or_else(|| pricing.compute_terms(spec).bond, |claim| claim.bond);
+        let mut reasons = Vec::new();
+        match (job.status, job.lease) {
+            (JobStatus::Leased, Some(lease)) => reasons.push(WaitReason::Execution {
+                account: lease.account,
+                expiry_height: lease.deadline_height,
+            }),
+            (JobStatus::Queued | JobStatus::Leased, _) => {
+                let executors = self.fetch_executor_capacity(owner, &batch.verifiers).await?;
+                reasons.push(match executors.core_count {
+                    0 => WaitReason::NoExecutor,
+                    _ if pricing.has_version_4 && !executors.is_default_owner => {
+                        WaitReason::UnlistedOwner
+                    }
+                    _ => WaitReason::Lease { bond },
+                });
+            }
+            (JobStatus::Disputed, _) => {
+                let has_replay = !self.scan_rows::<Replays>(id).await?.value.is_empty();
+                reasons.push(if has_replay { WaitReason::Replay } else { WaitReason::Dispute });
+            }
+            _ => {}
+        }
+        let deadline_height =
+            job.first_claim_height.map(|first| first + pricing.parameters.verification_blocks);
+        for verifier in batch.verifiers {
+            if details.claims.values().any(|claim| claim.account == verifier)
+                || deadline_height.is_some_and(|deadline| deadline <= *height)
+            {
+                continue;
+            }
+            let (capacity, account) = tokio::try_join!(
+                self.fetch_verifier_capacity(verifier),
+                self.fetch_account(verifier)
+            )?;
+            reasons.extend(match capacity.core_count {
+                0 => Some(WaitReason::NoWatcher { verifier }),
+                _ if account.balance < bond => {
+                    Some(WaitReason::VerifierFunds { verifier, funds: account.balance, bond })
+                }
+                _ => deadline_height
+                    .map(|deadline_height| WaitReason::Verification { verifier, deadline_height }),
+            });
+        }
+        let close_height = job.window_deadline_height.filter(|deadline| deadline > height);
+        reasons.extend(close_height.map(|close_height| WaitReason::Window { close_height }));
+        Ok(if reasons.is_empty() { vec![WaitReason::Closing] } else { reasons })
+    }
+}
