@@ -2,7 +2,7 @@
 
 use axum::{Router, body::Bytes, extract::State, http::StatusCode, routing::post};
 use gerdt_client::{Client, ClientOptions, Signer};
-use gerdt_ledger::{BlockExecutor, apply_block, create_genesis_changes};
+use gerdt_ledger::{BlockExecutor, apply_block, create_genesis_changes, has_deadline_between};
 use gerdt_store::{MemoryDisk, Snapshot, Store};
 use gerdt_types::{api::*, certificate::*, limits::MAX_QUERY_BYTES, *};
 use parking_lot::Mutex;
@@ -129,9 +129,22 @@ impl Chain {
         self.states.push((Header { state, ..self.create_header(height + 1) }, snapshot));
     }
 
+    /// Returns every validator's watermark, if a deadline awaits them (T3).
+    fn create_watermarks(&self) -> Vec<Transaction> {
+        let (final_height, chain_id) = (self.get_height(), self.genesis.compute_chain_id());
+        let end_heights = [final_height; 4];
+        if !has_deadline_between(self.get_state(), &[0; 4], &end_heights).unwrap() {
+            return Vec::new();
+        }
+        let action = Action::Watermark(Watermark { set_index: 0, final_height, end_heights });
+        let keys = (100..).take(VALIDATOR_COUNT).map(|seed| create_signer(seed).key);
+        keys.map(|key| Transaction::sign(&chain_id, &key, None, None, action.clone())).collect()
+    }
+
     pub fn produce_block(&mut self) {
         let header = self.create_header(self.get_height() + 1);
-        let block = Block { header, transactions: std::mem::take(&mut self.mempool) };
+        let transactions = [std::mem::take(&mut self.mempool), self.create_watermarks()].concat();
+        let block = Block { header, transactions };
         self.commit_state(&apply_block(&self.genesis, self.get_state(), &block).unwrap());
     }
 
