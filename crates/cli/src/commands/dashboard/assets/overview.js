@@ -30,6 +30,7 @@ const PAYMENT_STATES = [
   "duplicate",
   "failed",
   "no_payout",
+  "aborted",
 ];
 const VERDICT_BADGES = {
   settled: ["ok", "settled"],
