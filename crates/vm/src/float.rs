@@ -334,11 +334,9 @@ fn compute_rounded<S: Semantics, T: FormatSemantics>(
 ) -> (u64, u8) {
     let used_operands = &operands[..operation.get_operand_count()];
     if used_operands.iter().any(|operand| operand.is_nan()) {
-        // Zero times infinity is invalid even if the addend is a quiet NaN.
-        let is_invalid_product = matches!(*used_operands, [left, right, _]
-            if left.is_zero() && right.is_infinite() || left.is_infinite() && right.is_zero());
-        let flags = if is_invalid_product { flag::INVALID } else { flag_signaling(used_operands) };
-        return (T::FORMAT.get_canonical_nan(), flags);
+        // As on x86, zero times infinity plus a quiet NaN is not invalid. IEEE 754 allows that and RISC-V
+        // does not, but the flag would cost translated code a branch after every fused operation.
+        return (T::FORMAT.get_canonical_nan(), flag_signaling(used_operands));
     }
     let StatusAnd { status, value } = round_result::<S, T>(operation, operands, round);
     if value.is_nan() {

@@ -15,6 +15,7 @@ mod devnet;
 mod disputes;
 mod evidence;
 mod https;
+mod floating_point;
 mod junk_manifests;
 mod limits;
 mod monitoring;
