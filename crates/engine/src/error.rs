@@ -23,7 +23,9 @@ pub enum EngineError {
         "determinism self-test computed digest {actual}, expected {expected}; this host would lose its bonds"
     )]
     SelfTestFailed { expected: Hash, actual: Hash },
-    #[error("the translator needs Linux on an x86-64 processor with BMI2; use the interpreter")]
+    #[error(
+        "the translator needs Linux on an x86-64 processor with BMI2 and FMA; use the interpreter"
+    )]
     UnsupportedHost,
     #[error(
         "cannot map memory (a running job reserves 4 GiB of address space; check ulimit -v): {0}"

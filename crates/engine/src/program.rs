@@ -18,7 +18,7 @@ use crate::translator::Translator;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Engine {
-    /// Compiles the program to x86-64. It needs Linux and BMI2.
+    /// Compiles the program to x86-64. It needs Linux, BMI2 and FMA.
     Translator,
     /// Runs on every 64-bit processor.
     Interpreter,

@@ -77,6 +77,11 @@ pub enum FloatOperation {
 }
 
 impl Format {
+    /// `byte_count` is 4 or 8.
+    pub const fn from_byte_count(byte_count: u8) -> Self {
+        if byte_count == 4 { Self::Single } else { Self::Double }
+    }
+
     pub const fn get_byte_count(self) -> u8 {
         match self {
             Self::Single => 4,

@@ -47,8 +47,9 @@ fn find_square_root(elf: &[u8], min_step: u64) -> u64 {
 async fn settle_model(network: &mut TestNetwork, elf: &[u8], job_count: u32) {
     network.devnet.start_network().await.unwrap();
     let rows =
-        (0..job_count).map(|index| format!("job-{index},policy,1000,{STEP_LIMIT},{index}\n"));
-    let text = "job_id,beneficiary,limit,step_limit,input\n".to_owned() + &String::from_iter(rows);
+        (0..job_count).map(|index| format!("job-{index},policy,1000,{STEP_LIMIT},{index},4096\n"));
+    let text = "job_id,beneficiary,limit,step_limit,input,memory_bytes\n".to_owned()
+        + &String::from_iter(rows);
     std::fs::write(network.get_file_path("night.csv"), text).unwrap();
     std::fs::write(network.get_file_path("model.elf"), elf).unwrap();
     network.run_command("batch submit night.csv --program model.elf --batch-id night").await;

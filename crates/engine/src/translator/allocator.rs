@@ -3,11 +3,11 @@
 //! Its own instructions are all `mov`, so it preserves the flags.
 
 use super::conventions::{Argument, Convention};
-use super::frame::{ALLOCATABLE_REGISTERS, FrameLayout, locate_slot};
+use super::frame::{FrameLayout, list_host_registers, locate_slot};
 use super::hints::Hints;
 use super::ir::{Comparison, Edge, Expression, REGISTER_COUNT, Tree, Value};
 use super::usage::{BlockUsages, Usage, compute_discount};
-use super::x86::{Assembler, HostRegister, Location, Source};
+use super::x86::{Assembler, HOST_REGISTER_COUNT, HostRegister, Location, Source};
 
 /// A spilled operand is loaded, rather than read from the frame, if its next read has this score.
 const MIN_RELOAD_SCORE: f32 = 0.7;
@@ -15,7 +15,7 @@ const MIN_RELOAD_SCORE: f32 = 0.7;
 /// What the host holds at one point of a tree. Constants need not be anywhere.
 #[derive(Clone)]
 pub struct HostState {
-    registers: [Option<Value>; 16],
+    registers: [Option<Value>; HOST_REGISTER_COUNT],
     slots: Vec<Option<Value>>,
     /// The comparison that set the flags, with the condition `Eq`.
     pub flags: Option<Comparison>,
@@ -54,7 +54,7 @@ pub struct BlockEmitter<'a> {
     /// The value of the current instruction, and its position in the block.
     current: (Value, usize),
     /// The host registers that hold the current instruction's operands.
-    locked_mask: u16,
+    locked_mask: u32,
 }
 
 impl<'a> BlockEmitter<'a> {
@@ -125,7 +125,7 @@ impl<'a> BlockEmitter<'a> {
 
     /// Returns the low `width` bytes of `value`, if they fit an immediate operand.
     pub fn find_immediate(&self, value: Value, width: u8) -> Option<Source> {
-        let constant = self.tree.get_constant(value)?;
+        let constant = self.tree.get_constant(value).filter(|_| !self.tree.is_float[value])?;
         (width < 8 || constant as i32 as u64 == constant)
             .then_some(Source::Immediate(constant as i32))
     }
@@ -141,6 +141,15 @@ impl<'a> BlockEmitter<'a> {
                 locate_slot(slot.expect("a live value is in a register or a slot")).into()
             }
         }
+    }
+
+    pub fn locate_constant(&mut self, constant: u64) -> Location {
+        self.frame.locate_constant(constant)
+    }
+
+    /// Keeps `value` in its register, if it has one, during the current instruction.
+    pub fn lock_value(&mut self, value: Value) {
+        self.locked_mask |= self.find_register(value).map_or(0, HostRegister::get_mask);
     }
 
     pub fn locate_arguments(&mut self, edge: &Edge) -> Vec<Argument> {
@@ -186,7 +195,8 @@ impl<'a> BlockEmitter<'a> {
     /// Returns `value` in a register, which stays valid during the current instruction.
     pub fn prepare_register(&mut self, value: Value) -> HostRegister {
         let register = self.find_register(value).unwrap_or_else(|| {
-            let register = self.allocate_scratch(self.hints.registers[value]);
+            let register =
+                self.allocate_temporary(self.tree.is_float[value], self.hints.registers[value]);
             self.emit_copy(register, value);
             self.state.registers[usize::from(register.0)] = Some(value);
             register
@@ -197,7 +207,7 @@ impl<'a> BlockEmitter<'a> {
 
     /// Copies `value` to `register` without recording it.
     pub fn emit_copy(&mut self, register: HostRegister, value: Value) {
-        match self.tree.get_constant(value) {
+        match self.tree.get_constant(value).filter(|_| !register.is_vector()) {
             Some(constant) => self.assembler.emit_constant(register, constant),
             None => {
                 let source = self.locate_value(value, 8);
@@ -206,11 +216,20 @@ impl<'a> BlockEmitter<'a> {
         }
     }
 
-    /// Returns an empty register that no operand uses.
+    /// Returns an empty general register that no operand uses.
     pub fn allocate_scratch(&mut self, hint: Option<HostRegister>) -> HostRegister {
+        self.allocate_temporary(false, hint)
+    }
+
+    /// The same for either class.
+    pub fn allocate_temporary(
+        &mut self,
+        is_vector: bool,
+        hint: Option<HostRegister>,
+    ) -> HostRegister {
         // An operand that is not prepared yet may already count as dead.
         let is_free = |host: HostRegister| self.state.registers[usize::from(host.0)].is_none();
-        let register = self.choose_register([hint, None], self.locked_mask, is_free);
+        let register = self.choose_register(is_vector, [hint, None], self.locked_mask, is_free);
         self.spill_register(register);
         self.locked_mask |= register.get_mask();
         register
@@ -221,13 +240,18 @@ impl<'a> BlockEmitter<'a> {
     pub fn allocate_result(
         &mut self,
         preference: Option<HostRegister>,
-        excluded_mask: u16,
+        excluded_mask: u32,
     ) -> HostRegister {
         let is_free = |host: HostRegister| {
             self.state.registers[usize::from(host.0)]
                 .is_none_or(|value| !self.usages[value].is_live)
         };
-        let register = self.choose_register([preference, self.get_hint()], excluded_mask, is_free);
+        let register = self.choose_register(
+            self.tree.is_float[self.current.0],
+            [preference, self.get_hint()],
+            excluded_mask,
+            is_free,
+        );
         if !is_free(register) {
             self.spill_register(register);
         }
@@ -236,12 +260,13 @@ impl<'a> BlockEmitter<'a> {
 
     fn choose_register(
         &self,
+        is_vector: bool,
         preferences: [Option<HostRegister>; 2],
-        excluded_mask: u16,
+        excluded_mask: u32,
         is_free: impl Fn(HostRegister) -> bool,
     ) -> HostRegister {
         let is_allowed = |host: &HostRegister| excluded_mask & host.get_mask() == 0;
-        let candidates = ALLOCATABLE_REGISTERS.into_iter().filter(is_allowed);
+        let candidates = list_host_registers(is_vector).iter().copied().filter(is_allowed);
         let free_registers = candidates.clone().filter(|&host| is_free(host));
         (preferences.into_iter().flatten().filter(is_allowed).find(|&host| is_free(host)))
             .or_else(|| {
@@ -289,8 +314,12 @@ impl<'a> BlockEmitter<'a> {
             let Some(value) = self.state.registers[usize::from(register.0)] else { continue };
             let is_free = |host: HostRegister| self.state.registers[usize::from(host.0)].is_none();
             let excluded_mask = self.locked_mask & !register.get_mask();
-            let replacement =
-                self.choose_register([self.hints.registers[value], None], excluded_mask, is_free);
+            let replacement = self.choose_register(
+                false,
+                [self.hints.registers[value], None],
+                excluded_mask,
+                is_free,
+            );
             self.spill_register(replacement);
             self.assembler.emit_copy(replacement, register.into());
             self.state.registers.swap(register.0.into(), replacement.0.into());

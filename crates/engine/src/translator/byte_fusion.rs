@@ -254,6 +254,9 @@ impl Builder {
         else {
             return None;
         };
+        if self.tree.is_float[source] {
+            return None;
+        }
         let bytes = ByteTracer { tree: &self.tree, visit_count: 0 }.trace_value(source);
         let Byte::Copy(whole, start) = bytes[0] else { return None };
         let address = Sum { offset: address.offset.checked_sub(start.into())?, ..address };

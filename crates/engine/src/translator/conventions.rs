@@ -2,10 +2,12 @@
 
 use gerdt_vm::instruction::register::*;
 
-use super::frame::{ALLOCATABLE_REGISTERS, SCRATCH, locate_slot};
-use super::ir::{PC, REGISTER_COUNT, RegisterMask, Terminator, Tree};
+use super::frame::{
+    ALLOCATABLE_REGISTERS, SCRATCH, VECTOR_REGISTERS, list_host_registers, locate_slot,
+};
+use super::ir::{PC, REGISTER_COUNT, RegisterMask, Terminator, Tree, is_float_register};
 use super::usage::{ParameterUsages, Usage};
-use super::x86::{Assembler, HostRegister, Location, RAX, Source, Unary};
+use super::x86::{Assembler, HOST_REGISTER_COUNT, HostRegister, Location, RAX, Source, Unary};
 
 /// A register's slot is kept valid unless more than this share of the entries would have to store it.
 const MAX_STORING_SHARE: f32 = 0.15;
@@ -38,6 +40,8 @@ impl Convention {
         let guest_registers = [A5, A4, A0, A1, A2, A3, SP, S0, RA, S2, S1];
         let (mut convention, mut index) = (Self::SLOTS, 0);
         convention.registers[PC] = Some(RAX);
+        convention.registers[(F0 + A0) as usize] = Some(VECTOR_REGISTERS[0]);
+        convention.registers[(F0 + A1) as usize] = Some(VECTOR_REGISTERS[1]);
         while index < guest_registers.len() {
             convention.registers[guest_registers[index] as usize] =
                 Some(ALLOCATABLE_REGISTERS[index + 2]);
@@ -53,7 +57,7 @@ impl Convention {
         tree: &Tree,
         usages: &ParameterUsages,
     ) -> Self {
-        let mut votes = [[0.0f32; 16]; REGISTER_COUNT];
+        let mut votes = [[0.0f32; HOST_REGISTER_COUNT]; REGISTER_COUNT];
         let (mut benefits, mut storing_weights) = ([0.0f32; REGISTER_COUNT], [0.0; REGISTER_COUNT]);
         for (weight, arguments) in edges {
             for &Argument { register, source, is_stored } in arguments {
@@ -78,7 +82,12 @@ impl Convention {
         let needs_scratch = tree.blocks.iter().any(|block| {
             block.values.is_empty() && matches!(block.terminator, Terminator::Switch { .. })
         });
-        registers.truncate(ALLOCATABLE_REGISTERS.len() - usize::from(needs_scratch));
+        let mut free_counts =
+            [ALLOCATABLE_REGISTERS.len() - usize::from(needs_scratch), VECTOR_REGISTERS.len()];
+        registers.retain(|&register| {
+            let free_count = &mut free_counts[usize::from(is_float_register(register))];
+            std::mem::replace(free_count, free_count.saturating_sub(1)) > 0
+        });
         let stored_registers = registers.iter().filter(|&&register| {
             storing_weights[register] < MAX_STORING_SHARE * tree.blocks[0].weight
         });
@@ -105,12 +114,13 @@ impl Convention {
 /// Gives each of the guest `registers` a host register, in descending order of `votes`.
 fn assign_registers(
     registers: &[usize],
-    votes: &[[f32; 16]; REGISTER_COUNT],
+    votes: &[[f32; HOST_REGISTER_COUNT]; REGISTER_COUNT],
 ) -> [Option<HostRegister>; REGISTER_COUNT] {
     let get_votes =
         |&(register, host): &(usize, HostRegister)| votes[register][usize::from(host.0)];
-    let pairs =
-        registers.iter().flat_map(|&register| ALLOCATABLE_REGISTERS.map(|host| (register, host)));
+    let pairs = registers.iter().flat_map(|&register| {
+        list_host_registers(is_float_register(register)).iter().map(move |&host| (register, host))
+    });
     let mut preferred_pairs: Vec<_> = pairs.clone().filter(|pair| get_votes(pair) > 0.0).collect();
     preferred_pairs.sort_by(|left, right| get_votes(right).total_cmp(&get_votes(left)));
     let (mut assignment, mut used_mask) = ([None; REGISTER_COUNT], 0);
@@ -168,6 +178,10 @@ fn break_cycle(
     moves: &mut [(Location, Source)],
 ) {
     let renamings = match (destination, source) {
+        _ if destination.is_vector() => {
+            assembler.emit_move(8, SCRATCH, destination);
+            vec![(destination.into(), SCRATCH.into())]
+        }
         (Location::Register(left), Source::Location(Location::Register(right))) => {
             assembler.emit_exchange(left, right);
             vec![(destination.into(), source), (source, destination.into())]

@@ -19,7 +19,7 @@ use crate::{
     Cancellation, Engine, Execution, JobDefinition, JobOutput, LoadedProgram, SnapshotCache,
 };
 
-const PROLOGUE_BYTES: usize = 160;
+const PROLOGUE_BYTES: usize = 288;
 const EPILOGUE_BYTES: usize = 40;
 
 type Corruption = Box<dyn FnMut(&MachineCode, &mut [u8]) -> bool>;
@@ -70,9 +70,18 @@ fn run_program(elf: &[u8], engine: Engine, skips_drafts: bool) -> (JobOutput, u6
     (execution.compute_trace(&Cancellation::default()).unwrap(), program.get_rejection_count())
 }
 
-/// `GERDT_SEEDS=START..END` replaces the seeds.
 #[test]
 fn corrupted_translations_change_no_result() {
+    corrupt_programs(|rng| build_elf(&generator::generate_code(rng, false), &[7; 20_000]));
+}
+
+#[test]
+fn corrupted_floating_point_translations_change_no_result() {
+    corrupt_programs(generator::floats::generate_float_program);
+}
+
+/// `GERDT_SEEDS=START..END` replaces the seeds.
+fn corrupt_programs(generate_program: fn(&mut ChaCha8Rng) -> Vec<u8>) {
     let range = std::env::var("GERDT_SEEDS").unwrap_or("0..150".into());
     let (start, end) = range.split_once("..").expect("GERDT_SEEDS is START..END");
     let [start, end]: [u64; 2] = [start, end].map(|seed| seed.parse().unwrap());
@@ -80,7 +89,7 @@ fn corrupted_translations_change_no_result() {
     for seed in start..end {
         println!("seed {seed}");
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let elf = build_elf(&generator::generate_code(&mut rng, false), &[7; 20_000]);
+        let elf = generate_program(&mut rng);
         CORRUPTION.set(Some(Box::new(move |machine_code, bytes| {
             flip_random_bit(machine_code, bytes, &mut rng);
             rng.random_ratio(2, 3)

@@ -13,7 +13,8 @@ use super::ir::{PC, REGISTER_COUNT};
 use super::layout::{Ending, Layout};
 use super::x86::Source::Immediate;
 use super::x86::{
-    Assembler, HostRegister, Label, Location, MemoryOperand, RAX, RBP, RDI, RDX, RSP, Unary,
+    Assembler, HOST_REGISTER_COUNT, HostRegister, Label, Location, MemoryOperand, RAX, RBP, RDI,
+    RDX, RSP, Unary,
 };
 
 pub const BUDGET: HostRegister = HostRegister(15);
@@ -21,11 +22,19 @@ pub const ALLOCATABLE_REGISTERS: [HostRegister; 13] = {
     use HostRegister as R;
     [RAX, RDX, R(1), R(3), R(6), R(7), R(8), R(9), R(10), R(11), R(12), R(13), R(14)]
 };
+pub const VECTOR_REGISTERS: [HostRegister; 16] = {
+    let (mut registers, mut index) = ([RAX; _], 0);
+    while index < registers.len() {
+        registers[index] = HostRegister::from_vector_index(index as u8);
+        index += 1;
+    }
+    registers
+};
 const CALLEE_SAVED_REGISTERS: [u8; 6] = [3, 5, 12, 13, 14, 15];
 /// A call beyond this depth exits, which empties the host stack.
 const MAX_STACK_BYTES: i32 = 32 << 10;
 
-/// Puts all guest registers' slots within an 8-bit displacement.
+/// Puts the integer registers' slots within an 8-bit displacement.
 const FIRST_SLOT_OFFSET: i32 = -128;
 pub const SCRATCH: Location = locate_field(0);
 pub const STACK_LIMIT: Location = locate_field(1);
@@ -36,8 +45,30 @@ pub const ENTRY_ADDRESS: Location = locate_field(4);
 pub const EXIT_SOURCE: Location = locate_field(5);
 /// The index of the latest indirect call.
 pub const CALL_SOURCE: Location = locate_field(6);
-const FIRST_REGISTER_FIELD: usize = 7;
-const FIELD_COUNT: usize = FIRST_REGISTER_FIELD + 16;
+/// The cache of the guest's `fflags`.
+pub const FLAGS: Location = locate_field(7);
+/// The guest's `frm`.
+pub const ROUNDING: Location = locate_field(8);
+pub const RESERVATION: Location = locate_field(9);
+/// The guest's MXCSR while Rust code runs.
+pub const MXCSR: Location = locate_field(10);
+/// The arguments of the floating-point routine.
+pub const CALL_SELECTOR: Location = locate_field(11);
+pub const CALL_OPERANDS: [Location; 3] = [locate_field(12), locate_field(13), locate_field(14)];
+pub const LISTING: Location = locate_field(15);
+const FIRST_REGISTER_FIELD: usize = 16;
+const FIELD_COUNT: usize = FIRST_REGISTER_FIELD + HOST_REGISTER_COUNT;
+
+/// Returns the allocatable registers of one class.
+pub fn list_host_registers(is_vector: bool) -> &'static [HostRegister] {
+    if is_vector { &VECTOR_REGISTERS } else { &ALLOCATABLE_REGISTERS }
+}
+
+/// Returns the distance in bytes from `rbp` to the field or slot at `location`.
+pub const fn get_offset(location: Location) -> isize {
+    let Location::Memory(operand) = location else { panic!("the frame is in memory") };
+    operand.offset as isize
+}
 
 const fn locate_field(index: usize) -> Location {
     Location::from_offset(RBP, FIRST_SLOT_OFFSET - 8 * (index as i32 + 1))
@@ -60,6 +91,7 @@ pub struct FrameLayout {
 }
 
 /// A word that the code of a tree may access.
+#[derive(PartialEq, Eq)]
 pub enum FrameWord {
     Constant(u64),
     /// Has its own small index.
@@ -110,8 +142,7 @@ impl FrameLayout {
 impl Frame {
     /// Returns the field or slot at `location`.
     pub fn get_word(&mut self, location: Location) -> &mut u64 {
-        let Location::Memory(operand) = location else { unreachable!("the frame is in memory") };
-        &mut self.words[self.base_index.wrapping_add_signed(operand.offset as isize / 8)]
+        &mut self.words[self.base_index.wrapping_add_signed(get_offset(location) / 8)]
     }
 
     pub fn get_base_pointer(&mut self) -> *mut u64 {
@@ -189,7 +220,7 @@ fn emit_prologue() -> Assembler {
     assembler.emit_lea(8, RAX, MemoryOperand::from_offset(RSP, -MAX_STACK_BYTES));
     assembler.emit_move(8, STACK_LIMIT, RAX);
     assembler.emit_move(8, BUDGET, SAVED_BUDGET);
-    for register in ALLOCATABLE_REGISTERS {
+    for register in ALLOCATABLE_REGISTERS.into_iter().chain(VECTOR_REGISTERS) {
         assembler.emit_move(8, register, locate_initial_value(register));
     }
     assembler.emit_unary(Unary::Call, 4, ENTRY_ADDRESS);

@@ -2,7 +2,7 @@
 
 use super::conventions::Convention;
 use super::ir::{Edge, Expression, Tree, Value};
-use super::x86::HostRegister;
+use super::x86::{HOST_REGISTER_COUNT, HostRegister};
 
 pub struct Hints {
     /// By value.
@@ -10,7 +10,7 @@ pub struct Hints {
     /// By value: the guest register that it becomes.
     pub slots: Vec<Option<u8>>,
     /// By host register: the values that prefer it, in ascending order.
-    claims: [Vec<Value>; 16],
+    claims: [Vec<Value>; HOST_REGISTER_COUNT],
 }
 
 impl Hints {
@@ -34,6 +34,7 @@ impl Hints {
             let expression = tree.expressions[value];
             let is_temporary = |&operand: &Value| {
                 !matches!(tree.expressions[operand], Expression::Constant(_))
+                    && tree.is_float[operand] == tree.is_float[value]
                     && weights[operand] < weights[value] / 2.0
             };
             if !expression.has_effect()
@@ -42,7 +43,7 @@ impl Hints {
                 (registers[operand], weights[operand]) = (registers[value], weights[value]);
             }
         }
-        let mut claims: [Vec<Value>; 16] = Default::default();
+        let mut claims: [Vec<Value>; HOST_REGISTER_COUNT] = Default::default();
         for (index, register) in registers.iter().enumerate() {
             register.iter().for_each(|host| claims[usize::from(host.0)].push(Value(index as u16)));
         }

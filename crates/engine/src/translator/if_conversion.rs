@@ -1,9 +1,11 @@
 //! Finds the branches to replace by conditional moves.
 //!
-//! RV64IM has no conditional move, so its compilers express a minimum or an absolute value as a
+//! RV64GC has no conditional move, so its compilers express a minimum or an absolute value as a
 //! branch around a few instructions. Such branches are often unpredictable.
 
 use gerdt_vm::Instruction;
+use gerdt_vm::float::FloatOperation::{CopyNegatedSign, CopySign, FromBits, ToBits, XorSign};
+use gerdt_vm::instruction::FloatInstruction;
 use gerdt_vm::instruction::Operation::*;
 
 use super::profile::Profile;
@@ -45,7 +47,7 @@ pub fn find_diamond(
         .then_some(Diamond { arms, join_index })
 }
 
-/// Returns the path from `start_index`. All its instructions but the last are cheap and cannot fault.
+/// Returns the path from `start_index`. All its instructions but the last are cheap and have no effect.
 fn trace_arm(code: &[Instruction], profile: &Profile, start_index: usize) -> Vec<usize> {
     let get_successor =
         |&index: &usize| match code.get(index).filter(|_| profile.get_count(index) > 0.0)? {
@@ -56,6 +58,10 @@ fn trace_arm(code: &[Instruction], profile: &Profile, start_index: usize) -> Vec
             Instruction::Op { .. } | Instruction::OpImm { .. } | Instruction::Lui { .. } => {
                 Some(index + 1)
             }
+            Instruction::Float(FloatInstruction {
+                operation: CopySign | CopyNegatedSign | XorSign | FromBits | ToBits,
+                ..
+            }) => Some(index + 1),
             Instruction::Jal { rd: 0, offset } => Some(get_target_index(index, *offset)),
             _ => None,
         };

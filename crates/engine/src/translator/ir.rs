@@ -6,13 +6,19 @@
 
 use std::ops::{Index, IndexMut};
 
-use gerdt_vm::instruction::{Condition, Operation};
+use gerdt_vm::float::{FloatOperation, Format};
+use gerdt_vm::instruction::register::F0;
+use gerdt_vm::instruction::{Condition, FloatInstruction, Operation};
 
-pub const REGISTER_COUNT: usize = 32;
+use super::x86::{Bitwise, Predicate};
+
+/// The integer registers, and then the floating-point ones.
+pub const REGISTER_COUNT: usize = 64;
 /// The pc has the index of `x0`, which needs no storage. Its lowest bit is ignored.
 pub const PC: usize = 0;
 /// One bit per guest register.
-pub type RegisterMask = u32;
+pub type RegisterMask = u64;
+pub const INTEGER_REGISTERS: RegisterMask = (1 << F0) - 1;
 /// One bit per block of a tree.
 pub type BlockMask = u128;
 
@@ -49,8 +55,16 @@ pub struct Comparison {
     pub width: u8,
     pub left: Value,
     pub right: Value,
-    /// Compares `left & right` with zero instead. The condition is `Eq` or `Ne`.
-    pub is_bit_test: bool,
+    pub kind: ComparisonKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ComparisonKind {
+    Integer,
+    /// Compares `left & right` with zero. The condition is `Eq` or `Ne`.
+    BitTest,
+    /// Compares the predicate's result with zero. The condition is `Eq` or `Ne`, and the operands may be raw.
+    Float(Predicate),
 }
 
 /// Shifts mask their amount to the operand's width, on x86 as on RISC-V.
@@ -128,6 +142,45 @@ pub enum Expression {
         comparison: Comparison,
         step_count: u8,
     },
+    /// The guest's instruction at `index`, on unboxed operands that may be raw. Its result is not boxed.
+    Float {
+        instruction: FloatInstruction,
+        index: u32,
+        operands: [Option<Value>; 3],
+        /// The address of the operand that is missing from `operands`.
+        memory_operand: Option<Sum>,
+    },
+    /// Replaces a NaN by the canonical one.
+    Canonicalize {
+        source: Value,
+        format: Format,
+    },
+    /// The lower half if the upper one is all ones, and otherwise the canonical NaN.
+    Unbox(Value),
+    FloatBitwise {
+        kind: Bitwise,
+        left: Value,
+        right: Value,
+    },
+    /// A [`Self::Select`] of floating-point values.
+    Blend {
+        comparison: Comparison,
+        format: Format,
+        left: Value,
+        right: Value,
+    },
+    /// Moves `width` bytes between an integer and a floating-point register.
+    Transfer {
+        source: Value,
+        width: u8,
+    },
+    /// Runs a floating-point comparison for its exception flags.
+    RaiseFlags(Comparison),
+    ReadFlags,
+    WriteFlags(Value),
+    ReadRounding,
+    /// Replaces the address that `lr` has reserved, and yields the previous one.
+    ExchangeReservation(Value),
 }
 
 /// What is known of a value's bits.
@@ -200,7 +253,22 @@ pub struct Tree {
     pub known_bits: Vec<KnownBits>,
     /// By value: a cheaper one with the same lower half, other than the source of an extension.
     pub lower_halves: Vec<Option<Value>>,
+    /// By value: a cheaper one that differs at most in the bits of a quiet NaN.
+    pub raw_values: Vec<Option<Value>>,
+    /// By value: whether it belongs in a vector register.
+    pub is_float: Vec<bool>,
     pub blocks: Vec<Block>,
+}
+
+impl Comparison {
+    /// Returns what determines the host's flags: the comparison with the condition `Eq`.
+    pub fn get_operands(self) -> Self {
+        Self { condition: Condition::Eq, ..self }
+    }
+
+    pub fn is_float(self) -> bool {
+        matches!(self.kind, ComparisonKind::Float(_))
+    }
 }
 
 impl std::ops::Not for Comparison {
@@ -230,23 +298,36 @@ impl Expression {
     /// Yields first the operand that a two-address instruction overwrites.
     pub fn list_operands(self) -> impl Iterator<Item = Value> + Clone {
         let operands = match self {
-            Self::Parameter | Self::Constant(_) => [None; 4],
+            Self::Parameter | Self::Constant(_) | Self::ReadFlags | Self::ReadRounding => [None; 4],
+            Self::Float { operands, memory_operand, .. } => {
+                let address = memory_operand.unwrap_or_default();
+                let mut values =
+                    operands.into_iter().chain([address.base, address.index]).flatten();
+                std::array::from_fn(|_| values.next())
+            }
             Self::Sum { sum, .. } | Self::Load { address: sum, .. } => {
                 [sum.base, sum.index, None, None]
             }
             Self::Store { address, source, .. } => {
                 [address.base, address.index, Some(source), None]
             }
-            Self::Extract { source, .. } | Self::SwapBytes { source, .. } => {
-                [Some(source), None, None, None]
-            }
+            Self::Extract { source, .. }
+            | Self::SwapBytes { source, .. }
+            | Self::Canonicalize { source, .. }
+            | Self::Transfer { source, .. }
+            | Self::Unbox(source)
+            | Self::WriteFlags(source)
+            | Self::ExchangeReservation(source) => [Some(source), None, None, None],
             Self::Binary { left, right, .. }
             | Self::Wide { left, right, .. }
+            | Self::FloatBitwise { left, right, .. }
+            | Self::RaiseFlags(Comparison { left, right, .. })
             | Self::Flag(Comparison { left, right, .. })
             | Self::Charge { comparison: Comparison { left, right, .. }, .. } => {
                 [Some(left), Some(right), None, None]
             }
             Self::Select { comparison, left, right }
+            | Self::Blend { comparison, left, right, .. }
             | Self::AddCarry { comparison, left, right } => {
                 [left, right, comparison.left, comparison.right].map(Some)
             }
@@ -254,9 +335,29 @@ impl Expression {
         operands.into_iter().flatten()
     }
 
-    /// Whether it must run in its position even if its value is unused. A load can fault.
+    /// Whether it must run in its position even if its value is unused. A load can fault, and a
+    /// floating-point operation raises flags.
     pub fn has_effect(self) -> bool {
-        matches!(self, Self::Load { .. } | Self::Store { .. } | Self::Charge { .. })
+        match self {
+            Self::Load { .. } | Self::Store { .. } | Self::Charge { .. } => true,
+            Self::RaiseFlags(_)
+            | Self::ReadFlags
+            | Self::WriteFlags(_)
+            | Self::ExchangeReservation(_) => true,
+            Self::Float { instruction, .. } => instruction.operation != FloatOperation::Classify,
+            _ => false,
+        }
+    }
+
+    /// Returns the floating-point comparison that computing this value runs.
+    pub fn find_float_comparison(self) -> Option<Comparison> {
+        match self {
+            Self::Flag(comparison)
+            | Self::Select { comparison, .. }
+            | Self::Blend { comparison, .. }
+            | Self::Charge { comparison, .. } => comparison.is_float().then_some(comparison),
+            _ => None,
+        }
     }
 }
 
@@ -347,6 +448,10 @@ impl Tree {
         let total: f32 = child_weights.chain(block.edges.iter().map(|edge| edge.weight)).sum();
         move |weight| if total > 0.0 { weight / total } else { 0.0 }
     }
+}
+
+pub fn is_float_register(register: usize) -> bool {
+    register >= usize::from(F0)
 }
 
 /// Yields the indices of the set bits of `mask` in ascending order.

@@ -1,5 +1,8 @@
 //! Derives which bits of a value can be set, and whether it is a sign-extended word.
 
+use gerdt_vm::float::{FloatOperation, IntegerType};
+use gerdt_vm::instruction::Csr;
+
 use super::ir::{Expression, KnownBits, Operator, Sum, Tree, Value, get_byte_mask};
 
 impl KnownBits {
@@ -48,7 +51,16 @@ pub fn compute_known_bits(tree: &Tree, expression: Expression) -> KnownBits {
                 KnownBits::from_mask(get_byte_mask(byte_count))
             }
         }
-        Expression::SwapBytes { width, .. } => KnownBits::from_mask(get_byte_mask(width)),
+        Expression::Float { instruction, .. } => match instruction.operation {
+            FloatOperation::ToInteger(IntegerType::I32) => KnownBits::WORD,
+            FloatOperation::Classify => KnownBits::from_mask(0x3ff),
+            _ => KnownBits::UNKNOWN,
+        },
+        Expression::ReadFlags => KnownBits::from_mask(Csr::Fflags.get_mask().into()),
+        Expression::ReadRounding => KnownBits::from_mask(7),
+        Expression::SwapBytes { width, .. } | Expression::Transfer { width, .. } => {
+            KnownBits::from_mask(get_byte_mask(width))
+        }
         Expression::Flag(_) => KnownBits::from_mask(1),
         Expression::Select { left, right, .. } => {
             tree.known_bits[left].merge_bits(tree.known_bits[right])

@@ -264,6 +264,7 @@ impl Layout {
                 is_near,
             );
         }
+        assembler.emit_stubs();
         let mut size_bytes = assembler.get_size_bytes().next_multiple_of(64);
         for (table, _) in &self.tables {
             offsets[table.label.0] = size_bytes;

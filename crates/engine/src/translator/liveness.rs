@@ -48,14 +48,30 @@ fn undo_instruction(
     match instruction {
         Lui { rd, .. } | Auipc { rd, .. } => live & !(1 << rd),
         Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => live & !(1 << rd) | 1 << rs1,
-        Op { rd, rs1, rs2, .. } => live & !(1 << rd) | 1 << rs1 | 1 << rs2,
+        Float(instruction) => instruction
+            .sources
+            .iter()
+            .fold(live & !(1 << instruction.rd), |mask, source| mask | 1 << source),
+        Csr(instruction) => live & !(1 << instruction.rd) | 1 << instruction.rs1,
+        Op { rd, rs1, rs2, .. } | Atomic { rd, rs1, rs2, .. } => {
+            live & !(1 << rd) | 1 << rs1 | 1 << rs2
+        }
         Store { rs1, rs2, .. } => live | 1 << rs1 | 1 << rs2,
         Branch { rs1, rs2, offset, .. } => live | get_mask(offset) | 1 << rs1 | 1 << rs2,
         Jal { rd, offset } => get_mask(offset) & !(1 << rd),
         Fence => live,
-        Float(_) | Atomic { .. } | Csr(_) | Jalr { .. } | Mret | Ecall | Ebreak | Illegal => {
-            RegisterMask::MAX
+        Jalr { .. } | Mret | Ecall | Ebreak | Illegal => RegisterMask::MAX,
+    }
+}
+
+/// Returns a mask that has the floating-point registers that `instruction` reads or writes, and no others.
+pub fn get_accessed_mask(instruction: Instruction) -> RegisterMask {
+    match instruction {
+        Instruction::Load { rd: register, .. } | Instruction::Store { rs2: register, .. } => {
+            1 << register
         }
+        Instruction::Float(float) => undo_instruction(instruction, 0, |_| 0) | 1 << float.rd,
+        _ => 0,
     }
 }
 

@@ -1,7 +1,8 @@
 //! Converts the instructions of one tree of the graph to the intermediate representation.
 
 use gerdt_vm::Instruction;
-use gerdt_vm::instruction::register::RA;
+use gerdt_vm::float::Format;
+use gerdt_vm::instruction::register::{F0, RA};
 use gerdt_vm::instruction::{Condition, Operation, Register};
 
 use super::Code;
@@ -19,6 +20,8 @@ pub struct Lowering<'a> {
     pub profile: &'a Profile,
     pub nodes: &'a [Node],
     pub partition: &'a Partition,
+    /// The registers that translated code holds.
+    pub register_mask: RegisterMask,
 }
 
 /// The guest's state on one path from the root.
@@ -65,7 +68,14 @@ fn add_parameters(builder: &mut Builder, signature: &Signature) -> [Value; REGIS
             builder.tree.known_bits[value] = bits;
             value
         }
+        Fact::Float(_) => builder.create_value(Expression::Parameter),
     });
+    builder.tree.is_float[F0.into()..].fill(true);
+    for (value, fact) in values.iter_mut().zip(signature.facts) {
+        if let Fact::Float(form) = fact {
+            *value = builder.restore_form(*value, form);
+        }
+    }
     for register in list_bits(signature.unextended_mask) {
         builder.tree.known_bits[values[register]] = KnownBits::UNKNOWN;
         values[register] = builder.add_extension(values[register], 4, true);
@@ -109,7 +119,7 @@ impl TreeLowering<'_> {
         let Path { registers, step_count } = self.path;
         let mut edge =
             Edge { target, weight, step_count, source_index, arguments: registers.map(Some) };
-        edge.retain_arguments(mask);
+        edge.retain_arguments(mask & self.inputs.register_mask);
         self.builder.get_block().edges.push(edge);
     }
 
@@ -137,7 +147,8 @@ impl TreeLowering<'_> {
             Transfer::Jump => self.follow_edge(node.successors[0].0, weight),
             Transfer::Branch => {
                 let comparison = self.lower_condition(node);
-                self.lower_branch(comparison, node, [self.path; 2]);
+                let paths = self.split_path(node);
+                self.lower_branch(comparison, node, paths);
             }
             Transfer::Diamond(diamond) => {
                 let comparison = self.lower_condition(node);
@@ -157,7 +168,7 @@ impl TreeLowering<'_> {
                 self.add_edge(
                     target,
                     weight,
-                    exit_mask & !(u32::from(callee.is_some()) << PC),
+                    exit_mask & !(RegisterMask::from(callee.is_some()) << PC),
                     node.source_index,
                 );
             }
@@ -171,6 +182,28 @@ impl TreeLowering<'_> {
         };
         let [left, right] = [rs1, rs2].map(|register| self.read_register(register));
         self.builder.create_comparison(condition, left, right)
+    }
+
+    /// Returns the paths after the branch that ends `node`. If it tests the result of a floating-point
+    /// comparison, that register is a constant on each.
+    fn split_path(&mut self, node: &Node) -> [Path; 2] {
+        let mut paths = [self.path; 2];
+        if let Instruction::Branch {
+            condition: condition @ (Condition::Eq | Condition::Ne),
+            rs1: rs1 @ 1..,
+            rs2,
+            ..
+        } = self.inputs.code.instructions[node.instruction_indices.end - 1]
+            && self.builder.tree.is_float_flag(self.path.registers[usize::from(rs1)])
+            && (rs2 == 0
+                || self.builder.tree.get_constant(self.path.registers[usize::from(rs2)]) == Some(0))
+        {
+            for (path, is_taken) in paths.iter_mut().zip([true, false]) {
+                let is_set = is_taken == (condition == Condition::Ne);
+                path.registers[usize::from(rs1)] = self.builder.add_constant(is_set.into());
+            }
+        }
+        paths
     }
 
     /// Continues at each successor of `node` with its element of `paths`.
@@ -273,20 +306,37 @@ impl TreeLowering<'_> {
             }
             Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
                 let address = self.lower_address(rs1, offset);
-                (rd, self.lower_load(address, byte_count, is_signed))
+                match rd {
+                    F0.. => (rd, self.lower_float_load(address, byte_count)),
+                    _ => (rd, self.lower_load(address, byte_count, is_signed)),
+                }
+            }
+            Instruction::Float(instruction) => {
+                // An unused source repeats the first, which creates no value.
+                let first = self.read_register(instruction.sources[0]);
+                let sources = instruction
+                    .sources
+                    .map(|source| if source == 0 { first } else { self.read_register(source) });
+                (instruction.rd, self.builder.add_float_instruction(index, instruction, sources))
+            }
+            Instruction::Csr(instruction) => {
+                let source = self.read_register(instruction.rs1);
+                (instruction.rd, self.builder.add_csr_instruction(instruction, source))
+            }
+            Instruction::Atomic { operation, byte_count, rd, rs1, rs2 } => {
+                let (address, operands) = (
+                    self.lower_address(rs1, 0),
+                    [rs1, rs2].map(|register| self.read_register(register)),
+                );
+                let old = self.lower_load(address, byte_count, true);
+                (rd, self.builder.add_atomic(operation, byte_count, address, old, operands))
             }
             Instruction::Store { byte_count, rs1, rs2, offset } => {
                 let (address, source) = (self.lower_address(rs1, offset), self.read_register(rs2));
                 return self.builder.add_store(address, byte_count, source);
             }
             Instruction::Branch { .. } | Instruction::Fence => return,
-            Instruction::Float(_)
-            | Instruction::Atomic { .. }
-            | Instruction::Csr(_)
-            | Instruction::Mret
-            | Instruction::Ecall
-            | Instruction::Ebreak
-            | Instruction::Illegal => {
+            Instruction::Mret | Instruction::Ecall | Instruction::Ebreak | Instruction::Illegal => {
                 unreachable!("the profile has only instructions that completed")
             }
         };
@@ -309,15 +359,25 @@ impl TreeLowering<'_> {
     }
 
     /// The code range is immutable, so a load from a constant address in it is a constant.
+    fn find_constant(&self, address: Sum, byte_count: u8) -> Option<u64> {
+        let constant =
+            self.inputs.code.program.read_code((address.offset as u32).into(), byte_count.into());
+        constant.filter(|_| address.base.is_none())
+    }
+
     fn lower_load(&mut self, address: Sum, byte_count: u8, is_signed: bool) -> Value {
-        let program = &self.inputs.code.program;
-        if address.base.is_none()
-            && let Some(constant) =
-                program.read_code((address.offset as u32).into(), byte_count.into())
-        {
+        if let Some(constant) = self.find_constant(address, byte_count) {
             let constant = self.builder.add_constant(constant);
             return self.builder.add_extension(constant, byte_count, is_signed);
         }
         self.builder.add_value(Expression::Load { address, byte_count, is_signed })
+    }
+
+    fn lower_float_load(&mut self, address: Sum, byte_count: u8) -> Value {
+        let format = Format::from_byte_count(byte_count);
+        match self.find_constant(address, byte_count) {
+            Some(bits) => self.builder.add_float_constant(format.box_value(bits)),
+            None => self.builder.add_float_load(address, format),
+        }
     }
 }

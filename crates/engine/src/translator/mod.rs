@@ -1,11 +1,12 @@
-//! Profile-guided translation of RV64IM to x86-64.
+//! Profile-guided translation of RV64GC to x86-64.
 //!
 //! The interpreter runs new code and samples the rest into a [`profile`], and [`tiering`] decides when
 //! to translate what it has seen. The passes run in this order, each in time linear in that code:
 //!
 //! 1. [`graph`], with [`inlining`], [`if_conversion`] and [`duplication`], and its [`partition`];
 //! 2. [`lowering`] to the [`ir`] through the [`simplifier`], until the [`signatures`] are stable;
-//! 3. [`liveness`], [`addressing`], [`sinking`], [`load_narrowing`], [`metering`] and [`usage`];
+//! 3. [`liveness`], [`addressing`], [`sinking`], the [`float`] passes, [`load_narrowing`],
+//!    [`metering`] and [`usage`];
 //! 4. the [`emitter`], with [`selection`], the [`allocator`] and [`conventions`], and the [`layout`];
 //! 5. the proof of [`equivalence`], without which no code runs.
 //!
@@ -14,6 +15,7 @@
 
 mod addressing;
 mod allocator;
+mod atomics;
 mod byte_fusion;
 mod constant_division;
 mod conventions;
@@ -23,6 +25,7 @@ mod duplication;
 mod edge_emitter;
 mod emitter;
 mod equivalence;
+mod float;
 mod frame;
 mod graph;
 mod hints;
@@ -60,6 +63,7 @@ use gerdt_vm::{Cpu, Instruction, Program, Status, Trap};
 use parking_lot::Mutex;
 
 use self::equivalence::Rejection;
+use self::float::lowering::writes_rounding;
 use self::ir::RegisterMask;
 use self::liveness::CONVERGENCE_STEPS;
 use self::partition::MAX_OVERRUN_STEPS;
@@ -94,6 +98,7 @@ pub(crate) struct Translator {
 struct Code {
     program: Arc<Program>,
     listing: Arc<Listing>,
+    /// Those of `listing`, with `Illegal` for each one that is never translated.
     instructions: Vec<Instruction>,
     exit_masks: Vec<RegisterMask>,
 }
@@ -119,21 +124,17 @@ impl Code {
 
 impl Translator {
     pub fn is_supported() -> bool {
-        is_x86_feature_detected!("bmi2")
+        is_x86_feature_detected!("bmi2") && is_x86_feature_detected!("fma")
     }
 
     pub fn new(program: Arc<Program>, listing: Arc<Listing>) -> Result<Self, EngineError> {
         if !Self::is_supported() {
             return Err(EngineError::UnsupportedHost);
         }
-        // The interpreter runs the instructions of the extensions.
+        // The interpreter runs each change of the rounding mode.
         let instructions =
             Vec::from_iter(listing.instructions.iter().map(|&instruction| match instruction {
-                Instruction::Load { rd: 32.., .. }
-                | Instruction::Store { rs2: 32.., .. }
-                | Instruction::Float(_)
-                | Instruction::Atomic { .. }
-                | Instruction::Csr(_) => Instruction::Illegal,
+                Instruction::Csr(csr) if writes_rounding(csr) => Instruction::Illegal,
                 _ => instruction,
             }));
         let tiering = Tiering::new(Profile::new(instructions.len())).into();
@@ -182,12 +183,18 @@ impl Translator {
             }
             let exit_step = run.exit_step;
             interpreter.run_steps(cpu, sandbox.memory, end_step - cpu.step_count);
-            // Liveness assumes that memory accesses succeed, so such a trap can expose a dead register.
-            let is_memory_fault = matches!(
+            // Liveness assumes that memory accesses succeed and that the rounding mode is valid,
+            // so such a trap can expose a dead register.
+            let is_unforeseen = matches!(
                 cpu.status,
-                Status::Trapped(Trap::LoadFault | Trap::StoreFault | Trap::StackOverflow)
+                Status::Trapped(
+                    Trap::LoadFault
+                        | Trap::StoreFault
+                        | Trap::StackOverflow
+                        | Trap::IllegalInstruction
+                )
             );
-            Ok(match is_memory_fault && cpu.step_count - exit_step <= CONVERGENCE_STEPS {
+            Ok(match is_unforeseen && cpu.step_count - exit_step <= CONVERGENCE_STEPS {
                 true => RunEnd::MemoryFault { safe_step: cpu.step_count - 1 },
                 false => RunEnd::Completed,
             })

@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
+use super::float::passes::{fold_loads, remove_repeated_comparisons, reuse_canonical_values};
 use super::graph::{Node, build_graph};
-use super::ir::Tree;
+use super::ir::{INTEGER_REGISTERS, RegisterMask, Tree};
 use super::lowering::Lowering;
 use super::partition::{Root, partition_graph};
 use super::profile::Profile;
@@ -21,6 +22,8 @@ const INSTRUCTIONS_PER_EDGE: usize = 256;
 pub struct Plan<'a> {
     pub code: &'a Code,
     pub tier: Tier,
+    /// The registers that translated code holds: all integer ones, and the others that it accesses.
+    pub register_mask: RegisterMask,
     pub nodes: Vec<Node>,
     pub roots: Vec<Root>,
     pub trees: Vec<Tree>,
@@ -38,18 +41,32 @@ impl<'a> Plan<'a> {
                 .for_each(|_| duplication::duplicate_tails(&mut nodes, profile));
         }
         let partition = partition_graph(&nodes);
-        let (mut trees, signatures) =
-            lower_trees(&Lowering { code, profile, nodes: &nodes, partition: &partition });
+        let executed_indices =
+            (0..code.instructions.len()).filter(|&index| profile.get_count(index) > 0.0);
+        let register_mask = executed_indices.fold(INTEGER_REGISTERS, |mask, index| {
+            mask | liveness::get_accessed_mask(code.instructions[index])
+        });
+        let (mut trees, signatures) = lower_trees(&Lowering {
+            code,
+            profile,
+            nodes: &nodes,
+            partition: &partition,
+            register_mask,
+        });
         liveness::remove_dead_arguments(&mut trees);
         for tree in &mut trees {
             addressing::fold_addresses(tree);
             sinking::sink_values(tree);
+            reuse_canonical_values(tree);
+            remove_repeated_comparisons(tree);
+            fold_loads(tree);
             load_narrowing::narrow_loads(tree, &signatures);
         }
         let (usages, block_usages) = estimate_usages(&trees, tier);
         Self {
             code,
             tier,
+            register_mask,
             pending_steps: metering::plan_metering(&trees, &partition.roots),
             usages,
             block_usages,

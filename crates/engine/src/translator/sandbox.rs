@@ -3,6 +3,7 @@
 //! While a [`Sandbox`] exists, the guest's whole address space is read-only. The first store to each
 //! writable region raises `SIGSEGV`, and the handler records the region and unprotects it.
 //! Any other fault in translated code is a guest trap, and the handler redirects it to the fault exit.
+//! The handler also passes `SIGFPE` to [`resolve_exception`].
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
@@ -15,6 +16,7 @@ use std::{io, mem, ptr};
 use gerdt_vm::layout::v2::OUTPUT_END;
 use rustix::mm::{self, MprotectFlags};
 
+use super::float::environment::resolve_exception;
 use crate::address_space::RESERVED_BYTES;
 use crate::mapping::HUGE_PAGE_BYTES;
 use crate::memory::{GuestMemory, WriteDensity};
@@ -28,7 +30,9 @@ const REGION_COUNT: usize = OUTPUT_END.div_ceil(MIN_REGION_BYTES) as usize;
 const READ_WRITE: MprotectFlags = MprotectFlags::READ.union(MprotectFlags::WRITE);
 const ARCH_SET_GS: c_int = 0x1001;
 
-static PREVIOUS_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
+const SIGNALS: [c_int; 2] = [libc::SIGSEGV, libc::SIGFPE];
+
+static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
 
 thread_local! {
     static ACTIVE_STATE: Cell<*const HandlerState> = const { Cell::new(ptr::null()) };
@@ -58,7 +62,7 @@ pub fn run_sandboxed<T>(
     step_count: u64,
     run_guest: impl FnOnce(&mut Sandbox) -> T,
 ) -> io::Result<T> {
-    PREVIOUS_ACTION.get_or_init(install_handler);
+    PREVIOUS_ACTIONS.get_or_init(|| SIGNALS.map(install_handler));
     let state = HandlerState {
         base: memory.space.mapping.get_pointer(0),
         writable_ranges: memory.initial.get_cpu().get_writable_ranges(),
@@ -158,16 +162,16 @@ impl HandlerState {
 }
 
 /// Returns the previous action.
-fn install_handler() -> libc::sigaction {
+fn install_handler(signal: c_int) -> libc::sigaction {
     // SAFETY: All-zero bytes are a valid `sigaction`, and `handle_fault` is async-signal-safe.
     unsafe {
         let (mut action, mut previous): (libc::sigaction, libc::sigaction) = mem::zeroed();
         action.sa_sigaction = handle_fault as *const () as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
         assert_eq!(
-            libc::sigaction(libc::SIGSEGV, &action, &mut previous),
+            libc::sigaction(signal, &action, &mut previous),
             0,
-            "SIGSEGV can be caught"
+            "signal {signal} can be caught"
         );
         previous
     }
@@ -176,15 +180,22 @@ fn install_handler() -> libc::sigaction {
 unsafe extern "C" fn handle_fault(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: The kernel passes valid pointers, and a non-null state outlives its sandbox.
     unsafe {
-        let instruction_pointer =
-            &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs[libc::REG_RIP as usize];
-        let state = ACTIVE_STATE.get().as_ref();
-        if !state
-            .is_some_and(|state| state.resolve_fault((*info).si_addr().addr(), instruction_pointer))
-            && let Some(previous) = PREVIOUS_ACTION.get()
-        {
+        let context = &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext;
+        let is_resolved = ACTIVE_STATE.get().as_ref().is_some_and(|state| match signal {
+            libc::SIGFPE => {
+                let base_pointer = ptr::with_exposed_provenance_mut(
+                    context.gregs[libc::REG_RBP as usize] as usize,
+                );
+                resolve_exception(&mut (*context.fpregs).mxcsr, base_pointer)
+            }
+            _ => state.resolve_fault(
+                (*info).si_addr().addr(),
+                &mut context.gregs[libc::REG_RIP as usize],
+            ),
+        });
+        if !is_resolved && let Some(actions) = PREVIOUS_ACTIONS.get() {
             // The host has crashed. The instruction faults again, and the previous action reports it.
-            libc::sigaction(signal, previous, ptr::null_mut());
+            libc::sigaction(signal, &actions[usize::from(signal == SIGNALS[1])], ptr::null_mut());
         }
     }
 }

@@ -4,10 +4,11 @@ use gerdt_vm::instruction::Condition;
 
 use super::allocator::BlockEmitter;
 use super::frame::BUDGET;
-use super::ir::{Comparison, Expression, Operator, Sum, Value};
+use super::ir::{Comparison, ComparisonKind, Expression, Operator, Sum, Value};
 use super::x86::Source::Immediate;
 use super::x86::{
-    Arithmetic, ConditionCode, HostRegister, Location, MemoryOperand, Shift, Source, Unary,
+    Arithmetic, ConditionCode, HostRegister, Location, MemoryOperand, Predicate, Shift, Source,
+    Unary,
 };
 
 impl BlockEmitter<'_> {
@@ -64,7 +65,10 @@ impl BlockEmitter<'_> {
             Expression::Load { address, byte_count, is_signed } => {
                 let source = self.prepare_guest_address(address);
                 let result = self.allocate_result(None, 0);
-                self.assembler.emit_extension(byte_count, is_signed, result, source);
+                match result.is_vector() {
+                    true => self.assembler.emit_move(byte_count, result, source),
+                    false => self.assembler.emit_extension(byte_count, is_signed, result, source),
+                }
                 result
             }
             Expression::Store { address, byte_count, source } => {
@@ -84,6 +88,7 @@ impl BlockEmitter<'_> {
                 self.assembler.emit_conditional_move(code, BUDGET, scratch);
                 return None;
             }
+            _ => return self.emit_float_expression(expression),
         })
     }
 
@@ -98,12 +103,12 @@ impl BlockEmitter<'_> {
         MemoryOperand { base, index, shift: sum.shift, offset: sum.offset, is_guest: false }
     }
 
-    fn prepare_guest_address(&mut self, sum: Sum) -> Location {
+    pub fn prepare_guest_address(&mut self, sum: Sum) -> Location {
         Location::Memory(MemoryOperand { is_guest: true, ..self.prepare_address(sum) })
     }
 
     /// Returns the result's register with `value` in it. The prepared `other` operand stays valid.
-    fn copy_to_result(&mut self, value: Value, width: u8, other: Source) -> HostRegister {
+    pub fn copy_to_result(&mut self, value: Value, width: u8, other: Source) -> HostRegister {
         let source = self.locate_value(value, width);
         let excluded_mask = if source == other { 0 } else { other.get_register_mask() };
         let result = self.allocate_result(self.find_dying_register(value), excluded_mask);
@@ -266,10 +271,22 @@ impl BlockEmitter<'_> {
 
     /// Sets the flags unless they are set, and returns the code that holds if `comparison` does.
     pub fn emit_comparison(&mut self, comparison: Comparison) -> ConditionCode {
-        let operands = Comparison { condition: Condition::Eq, ..comparison };
+        let operands = comparison.get_operands();
+        if let ComparisonKind::Float(predicate) = comparison.kind {
+            if self.state.flags.replace(operands) != Some(operands) {
+                self.emit_float_comparison(comparison, predicate);
+            }
+            let code = match predicate {
+                Predicate::Equal if comparison.left == comparison.right => !ConditionCode::PARITY,
+                Predicate::Equal => !ConditionCode::EQUAL,
+                Predicate::Less | Predicate::QuietLess => ConditionCode::ABOVE,
+                Predicate::LessOrEqual | Predicate::QuietLessOrEqual => !ConditionCode::BELOW,
+            };
+            return if comparison.condition == Condition::Ne { code } else { !code };
+        }
         let is_swapped = self.tree.get_constant(comparison.left).is_some();
         if self.state.flags.replace(operands) != Some(operands) {
-            let Comparison { width, left, right, is_bit_test, .. } = comparison;
+            let Comparison { width, left, right, kind, .. } = comparison;
             let (left, right) = if is_swapped { (right, left) } else { (left, right) };
             let right = self.prepare_source(right, width);
             let left = match right {
@@ -277,7 +294,9 @@ impl BlockEmitter<'_> {
                 _ => self.prepare_location(left),
             };
             match (left, right) {
-                _ if is_bit_test => self.assembler.emit_test(width, left, right),
+                _ if kind == ComparisonKind::BitTest => {
+                    self.assembler.emit_test(width, left, right)
+                }
                 (Location::Register(_), Immediate(0)) => {
                     self.assembler.emit_test(width, left, left.into())
                 }

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::ir::{KnownBits, REGISTER_COUNT, RegisterMask, Target, Tree, Value};
+use gerdt_vm::instruction::register::F0;
+
+use super::float::forms::FloatForm;
+use super::ir::{KnownBits, REGISTER_COUNT, RegisterMask, Target, Tree, Value, is_float_register};
 use super::lowering::{Lowering, lower_tree};
 
 /// After this many lowerings of a tree, a mask that grows becomes unknown at once.
@@ -17,6 +20,8 @@ pub enum Fact {
     /// The register is not passed at all.
     Constant(u64),
     Bits(KnownBits),
+    /// A floating-point register without a form has unknown `Bits`.
+    Float(FloatForm),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,14 +32,40 @@ pub struct Signature {
 }
 
 impl Fact {
+    pub const UNKNOWN: Self = Self::Bits(KnownBits::UNKNOWN);
+
     fn from_value(tree: &Tree, value: Value) -> Self {
-        tree.get_constant(value).map_or(Self::Bits(tree.known_bits[value]), Self::Constant)
+        match tree.get_constant(value) {
+            Some(constant) => Self::Constant(constant),
+            None if tree.is_float[value] => {
+                tree.find_form(value).map_or(Self::UNKNOWN, Self::Float)
+            }
+            None => Self::Bits(tree.known_bits[value]),
+        }
+    }
+
+    fn find_form(self) -> Option<FloatForm> {
+        match self {
+            Self::Constant(bits) => FloatForm::from_constant(bits),
+            Self::Bits(_) => None,
+            Self::Float(form) => Some(form),
+        }
+    }
+
+    /// Returns a fact that both imply, for a floating-point register.
+    fn merge_forms(self, other: Self) -> Self {
+        if self == other {
+            return self;
+        }
+        let forms = self.find_form().zip(other.find_form());
+        forms.and_then(|(left, right)| left.merge_form(right)).map_or(Self::UNKNOWN, Self::Float)
     }
 
     fn get_bits(self) -> KnownBits {
         match self {
             Self::Constant(constant) => KnownBits::from_constant(constant),
             Self::Bits(bits) => bits,
+            Self::Float(_) => KnownBits::UNKNOWN,
         }
     }
 
@@ -42,6 +73,7 @@ impl Fact {
         match self {
             Self::Constant(constant) => constant == value,
             Self::Bits(bits) => bits.merge_bits(KnownBits::from_constant(value)) == bits,
+            Self::Float(_) => self.merge_forms(Self::Constant(value)) == self,
         }
     }
 
@@ -57,16 +89,15 @@ impl Fact {
 }
 
 impl Signature {
-    pub const UNKNOWN: Self =
-        Self { facts: [Fact::Bits(KnownBits::UNKNOWN); _], unextended_mask: 0 };
+    pub const UNKNOWN: Self = Self { facts: [Fact::UNKNOWN; _], unextended_mask: 0 };
 }
 
 #[derive(Clone, Default)]
 struct RootState {
     /// `None` while no edge leads here.
     facts: Option<[Fact; REGISTER_COUNT]>,
-    /// By guest register, the weight of the edges that would have to extend it.
-    extension_weights: [f32; REGISTER_COUNT],
+    /// By integer register, the weight of the edges that would have to extend it.
+    extension_weights: [f32; F0 as usize],
     lowering_count: u32,
 }
 
@@ -75,7 +106,7 @@ impl RootState {
         let Some(facts) = self.facts.filter(|_| self.lowering_count < MAX_LOWERING_COUNT) else {
             return Signature::UNKNOWN;
         };
-        let registers = (0..REGISTER_COUNT)
+        let registers = (0..F0.into())
             .filter(|&register| matches!(facts[register], Fact::Bits(bits) if bits.is_word))
             .filter(|&register| self.extension_weights[register] > weight / 3.0);
         Signature { facts, unextended_mask: registers.map(|register| 1 << register).sum() }
@@ -111,7 +142,9 @@ pub fn lower_trees(lowering: &Lowering) -> (Vec<Tree>, Vec<Signature>) {
 
 fn add_extension_weights(tree: &Tree, factor: f32, states: &mut [RootState]) {
     for (target, edge) in tree.list_jumps() {
-        for (register, _) in edge.list_arguments().filter(|(_, value)| tree.can_narrow(*value)) {
+        let arguments =
+            edge.list_arguments().take_while(|(register, _)| !is_float_register(*register));
+        for (register, _) in arguments.filter(|(_, value)| tree.can_narrow(*value)) {
             states[target].extension_weights[register] += factor * edge.weight;
         }
     }
@@ -122,11 +155,14 @@ fn merge_facts(tree: &Tree, states: &mut [RootState]) {
         let state = &mut states[target];
         let facts = edge
             .arguments
-            .map(|value| Fact::from_value(tree, value.expect("a new jump has all arguments")));
+            .map(|value| value.map_or(Fact::UNKNOWN, |value| Fact::from_value(tree, value)));
         let masks: &[u64] =
             if state.lowering_count > MAX_PRECISE_LOWERING_COUNT { &[] } else { &WIDENED_MASKS };
-        for (known, fact) in state.facts.get_or_insert(facts).iter_mut().zip(facts) {
-            *known = known.merge_fact(fact, masks);
+        for (register, known) in state.facts.get_or_insert(facts).iter_mut().enumerate() {
+            *known = match is_float_register(register) {
+                true => known.merge_forms(facts[register]),
+                false => known.merge_fact(facts[register], masks),
+            };
         }
     }
 }
@@ -140,6 +176,8 @@ fn adapt_arguments(tree: &mut Tree, signatures: &[Signature]) {
         for (register, argument) in edge.arguments.iter_mut().enumerate() {
             if matches!(facts[register], Fact::Constant(_)) {
                 *argument = None;
+            } else if let Fact::Float(form) = facts[register] {
+                *argument = argument.map(|value| tree.get_passed_value(value, form));
             } else if unextended_mask >> register & 1 != 0 {
                 *argument = argument.map(|value| tree.narrow_value(value, 4));
             }

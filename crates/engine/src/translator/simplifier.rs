@@ -6,7 +6,9 @@
 
 use gerdt_vm::instruction::{Condition, Operation};
 
-use super::ir::{Block, Comparison, Expression, Operator, Sum, Tree, Value, get_byte_mask};
+use super::ir::{
+    Block, Comparison, ComparisonKind, Expression, Operator, Sum, Tree, Value, get_byte_mask,
+};
 use super::known_bits::compute_known_bits;
 
 #[derive(Default)]
@@ -14,6 +16,8 @@ pub struct Builder {
     pub tree: Tree,
     /// The block that receives new values.
     pub block_index: usize,
+    /// The latest write of the exception flags. No earlier floating-point comparison may run after it.
+    pub flags_write: Option<Value>,
 }
 
 /// Returns the width of the operands of `operation`.
@@ -46,6 +50,8 @@ impl Builder {
         self.tree.known_bits.push(compute_known_bits(&self.tree, expression));
         self.tree.expressions.push(expression);
         self.tree.lower_halves.push(None);
+        self.tree.raw_values.push(None);
+        self.tree.is_float.push(false);
         Value(index)
     }
 
@@ -267,7 +273,7 @@ impl Builder {
             (And, Some(mask @ (0xff | 0xffff | 0xffff_ffff))) => {
                 return self.add_extension(left, mask.count_ones() as u8 / 8, false);
             }
-            (Xor, Some(1)) if let Expression::Flag(comparison) = self.tree.expressions[left] => {
+            (Xor, Some(1)) if let Some(comparison) = self.find_comparison(left) => {
                 return self.add_value(Expression::Flag(!comparison));
             }
             (Or | Xor, None) if let Some(value) = self.fuse_disjoint_bits(width, left, right) => {
@@ -329,6 +335,12 @@ impl Builder {
         self.add_value(Expression::Flag(comparison))
     }
 
+    /// Returns the comparison whose result is `value`, if it can be repeated here.
+    fn find_comparison(&self, value: Value) -> Option<Comparison> {
+        let Expression::Flag(comparison) = self.tree.expressions[value] else { return None };
+        (!comparison.is_float() || self.flags_write < Some(value)).then_some(comparison)
+    }
+
     pub fn create_comparison(&self, condition: Condition, left: Value, right: Value) -> Comparison {
         let bits = self.tree.known_bits[left].merge_bits(self.tree.known_bits[right]);
         let is_signed = matches!(condition, Condition::Lt | Condition::Ge);
@@ -339,7 +351,7 @@ impl Builder {
             && self.tree.get_constant(right) == Some(0)
         {
             match self.tree.expressions[left] {
-                Expression::Flag(inner) => {
+                _ if let Some(inner) = self.find_comparison(left) => {
                     return if condition == Condition::Ne { inner } else { !inner };
                 }
                 Expression::Binary { operator: Operator::And, width: inner_width, left, right }
@@ -350,13 +362,13 @@ impl Builder {
                         width: width.min(inner_width),
                         left,
                         right,
-                        is_bit_test: true,
+                        kind: ComparisonKind::BitTest,
                     };
                 }
                 _ => {}
             }
         }
-        Comparison { condition, width, left, right, is_bit_test: false }
+        Comparison { condition, width, left, right, kind: ComparisonKind::Integer }
     }
 
     /// Returns the result of a comparison of constants.
@@ -364,13 +376,16 @@ impl Builder {
         let get_operand =
             |value| Some(self.tree.get_constant(value)? << (64 - 8 * comparison.width));
         let (left, right) = (get_operand(comparison.left)?, get_operand(comparison.right)?);
-        (!comparison.is_bit_test).then(|| comparison.condition.is_met(left, right))
+        (comparison.kind == ComparisonKind::Integer)
+            .then(|| comparison.condition.is_met(left, right))
     }
 
     /// Returns `left` if `comparison` holds, and otherwise `right`.
     pub fn add_selection(&mut self, comparison: Comparison, left: Value, right: Value) -> Value {
         if left == right {
             return left;
+        } else if self.tree.is_float[left] {
+            return self.add_float_selection(comparison, left, right);
         }
         let is_word = self.tree.known_bits[left].is_word && self.tree.known_bits[right].is_word;
         let width = if is_word { 4 } else { 8 };

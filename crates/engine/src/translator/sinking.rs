@@ -3,7 +3,7 @@
 //! An exit needs every register, including the intermediate results of fused instructions and the
 //! skipped sign extensions. This pass takes their cost off the frequent paths.
 
-use super::ir::{BlockMask, Terminator, Tree, list_bits};
+use super::ir::{BlockMask, Expression, Terminator, Tree, list_bits};
 
 /// A value stays in its block if at least this share of the block's executions needs it.
 const MIN_USE_PROBABILITY: f32 = 0.7;
@@ -21,11 +21,17 @@ pub fn sink_values(tree: &mut Tree) {
     let sinker = Sinker::new(tree);
     let mut user_masks: Vec<BlockMask> = vec![0; tree.expressions.len()];
     let mut schedules = vec![Vec::new(); tree.blocks.len()];
+    // The blocks that write the exception flags after the current value. A comparison must not pass a write.
+    let mut write_mask: BlockMask = 0;
     for (index, block) in tree.blocks.iter().enumerate().rev() {
         block.list_outputs().for_each(|value| user_masks[value] |= 1 << index);
         for &value in block.values.iter().rev() {
             let expression = tree.expressions[value];
-            let mask = if expression.has_effect() {
+            write_mask |= BlockMask::from(matches!(expression, Expression::WriteFlags(_))) << index;
+            let is_pinned = expression.find_float_comparison().is_some()
+                && user_masks[value] != 0
+                && write_mask & sinker.subtree_masks[index] != 0;
+            let mask = if expression.has_effect() || is_pinned {
                 1 << index
             } else {
                 sinker.choose_blocks(index, user_masks[value]).0

@@ -4,14 +4,15 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use gerdt_vm::Cpu;
+use gerdt_vm::{Cpu, Extension};
 
 use super::emitter::{MachineCode, emit_program};
 use super::equivalence::{Contract, Rejection, list_rejections};
+use super::float::environment::{call_trampoline, load_environment, store_environment};
 use super::frame::{
     ENTRY_ADDRESS, EXIT_SOURCE, Frame, FrameLayout, SAVED_BUDGET, locate_initial_value, locate_slot,
 };
-use super::ir::{PC, REGISTER_COUNT};
+use super::ir::{PC, REGISTER_COUNT, RegisterMask, list_bits};
 use super::plan::Plan;
 use super::sandbox::Sandbox;
 use super::x86::Label;
@@ -38,6 +39,8 @@ pub struct Translation {
     trampoline_offset: usize,
     fault_exit_address: usize,
     frame_layout: FrameLayout,
+    /// The registers that the code holds, without the pc.
+    register_mask: RegisterMask,
     /// In ascending order of `start_index`, and then in order of preference.
     entry_points: Vec<EntryPoint>,
     /// By instruction index.
@@ -78,6 +81,7 @@ impl Translation {
             fault_exit_address: start_address + image.get_offset(trampoline.fault_exit),
             entry_points,
             has_entry_point,
+            register_mask: plan.register_mask & !(1 << PC),
             frame_layout: machine_code.frame,
         }))
     }
@@ -95,7 +99,8 @@ impl Translation {
             self.entry_points[first..].iter().take_while(|entry| entry.start_index == index);
         candidates.take(MAX_CANDIDATE_COUNT).find(|entry| {
             let facts = &entry.contract.signature.facts;
-            (1..REGISTER_COUNT).all(|register| facts[register].admits_value(registers[register]))
+            list_bits(self.register_mask)
+                .all(|register| facts[register].admits_value(registers[register]))
         })
     }
 }
@@ -115,34 +120,50 @@ impl Activation {
     pub fn run_steps(&mut self, sandbox: &mut Sandbox, cpu: &mut Cpu, budget: u64) -> RunEnd {
         let Self { translation, frame } = self;
         *frame.get_word(EXIT_SOURCE) = u64::MAX;
+        let mut registers = [0; REGISTER_COUNT];
+        let mut absent_extension = None;
+        let extension = match &mut cpu.extension {
+            Some(extension) => extension,
+            None => absent_extension.insert(Extension::default()),
+        };
+        let (integers, floats) = registers.split_at_mut(cpu.registers.len());
+        integers.copy_from_slice(&cpu.registers);
+        floats.copy_from_slice(&extension.float_registers);
+        registers[PC] = cpu.pc;
         let entry = translation
             .listing
             .find_index(cpu.pc)
-            .and_then(|index| translation.find_entry_point(index, &cpu.registers));
-        let Some(entry) = entry else { return RunEnd::Completed };
-        for (register, host) in entry.contract.convention.registers.into_iter().enumerate() {
-            let value = if register == PC { cpu.pc } else { cpu.registers[register] };
+            .and_then(|index| translation.find_entry_point(index, &registers));
+        let (Some(entry), Some(())) = (entry, store_environment(frame, extension)) else {
+            return RunEnd::Completed;
+        };
+        for register in list_bits(translation.register_mask | 1 << PC) {
+            let (value, host) =
+                (registers[register], entry.contract.convention.registers[register]);
             *frame.get_word(locate_slot(register)) = value;
             host.into_iter().for_each(|host| *frame.get_word(locate_initial_value(host)) = value);
         }
         *frame.get_word(SAVED_BUDGET) = budget + entry.contract.pending_steps as u64;
         *frame.get_word(ENTRY_ADDRESS) = entry.address as u64;
         sandbox.register_code(translation.code_addresses.clone(), translation.fault_exit_address);
-        // SAFETY: The trampoline has this signature. Translated code accesses only its own tables and frame,
+        // SAFETY: Translated code accesses only its own tables and frame, the table of classes,
         // a bounded part of the stack and the reservation that `sandbox` borrows exclusively, and `sandbox`
         // turns its faults into exits.
         let is_fault = unsafe {
-            let trampoline: extern "sysv64" fn(*mut u64) -> bool = std::mem::transmute(
-                translation.code.get_pointer(translation.trampoline_offset as u64),
-            );
-            trampoline(frame.get_base_pointer())
+            let trampoline = translation.code.get_pointer(translation.trampoline_offset as u64);
+            call_trampoline(trampoline, frame, &translation.listing)
         };
         let step_count = budget as i64 - *frame.get_word(SAVED_BUDGET) as i64;
         if is_fault {
             return RunEnd::MemoryFault { safe_step: cpu.step_count + step_count.max(0) as u64 };
         }
-        (1..REGISTER_COUNT)
-            .for_each(|register| cpu.registers[register] = *frame.get_word(locate_slot(register)));
+        let registers = cpu.registers.iter_mut().chain(&mut extension.float_registers).enumerate();
+        for (register, value) in
+            registers.filter(|(register, _)| translation.register_mask >> register & 1 != 0)
+        {
+            *value = *frame.get_word(locate_slot(register));
+        }
+        load_environment(frame, extension);
         cpu.pc = *frame.get_word(locate_slot(PC)) & !1;
         cpu.step_count += step_count as u64;
         RunEnd::Completed

@@ -75,6 +75,7 @@ impl Model {
             Atom::Zero | Atom::Variable(_) | Atom::Memory { .. } => {
                 unreachable!("{atom:?} has no definition")
             }
+            atom => unreachable!("no integer operation creates {atom:?}"),
         }
     }
 }

@@ -1,12 +1,15 @@
 //! The relation between the guest's state and the host's at the start of a proof, and at its ends.
 
+use gerdt_vm::float::Format;
 use gerdt_vm::instruction::register::RA;
 
+use super::float_terms::count_bits;
 use super::guest::Guest;
 use super::host::{Host, HostCode};
-use super::terms::{Gate, Terms, Word};
+use super::terms::{Atom, Gate, Terms, Word};
 use super::{Proof, require};
 use crate::translator::conventions::Convention;
+use crate::translator::float::forms::FloatForm;
 use crate::translator::frame::locate_slot;
 use crate::translator::graph::Transfer;
 use crate::translator::ir::{KnownBits, PC, REGISTER_COUNT, RegisterMask, list_bits};
@@ -14,8 +17,6 @@ use crate::translator::partition::MAX_OVERRUN_STEPS;
 use crate::translator::plan::Plan;
 use crate::translator::signatures::{Fact, Signature};
 use crate::translator::x86::Location;
-
-const UNKNOWN: Fact = Fact::Bits(KnownBits::UNKNOWN);
 
 /// By guest register: a variable for its value, and for the upper halves of its two locations.
 pub type Variables = [[Word; 3]; REGISTER_COUNT];
@@ -60,16 +61,17 @@ impl Contract {
     /// Returns what the translator claims for a tree. It assumes nothing of registers that are dead there.
     pub fn for_tree(plan: &Plan, tree_index: usize, convention: Convention) -> Self {
         let (node, mut signature) = (plan.get_node(tree_index), plan.signatures[tree_index]);
-        let live_mask = plan.code.get_exit_mask(node.start_index);
+        let live_mask = plan.code.get_exit_mask(node.start_index) & plan.register_mask;
         let passed_registers = list_bits(live_mask).filter(|&register| {
             plan.usages[tree_index][register].is_live
-                && matches!(signature.facts[register], Fact::Bits(_))
+                && !matches!(signature.facts[register], Fact::Constant(_))
         });
         let passed_mask: RegisterMask = passed_registers.map(|register| 1 << register).sum();
         for register in list_bits(!passed_mask) {
-            if live_mask >> register & 1 == 0 || matches!(signature.facts[register], Fact::Bits(_))
+            if live_mask >> register & 1 == 0
+                || !matches!(signature.facts[register], Fact::Constant(_))
             {
-                signature.facts[register] = UNKNOWN;
+                signature.facts[register] = Fact::UNKNOWN;
             }
         }
         if let Some(index) = node.start_index {
@@ -91,10 +93,20 @@ impl Contract {
     fn list_locations(&self, register: usize) -> impl Iterator<Item = (Location, u32)> {
         let host = self.convention.registers[register];
         let is_stored = host.is_none() || self.convention.stored_mask >> register & 1 != 0;
-        let width = if self.signature.unextended_mask >> register & 1 != 0 { 32 } else { 64 };
+        let width = match self.signature.facts[register] {
+            Fact::Float(form) => count_bits(form.format),
+            _ if self.signature.unextended_mask >> register & 1 != 0 => 32,
+            _ => 64,
+        };
         let locations =
             host.map(Location::from).into_iter().chain(is_stored.then(|| locate_slot(register)));
         locations.map(move |location| (location, width))
+    }
+
+    /// Returns the format of `register` if the host may hold any quiet NaN for the guest's canonical one.
+    fn find_raw_format(&self, register: usize) -> Option<Format> {
+        let Fact::Float(form) = self.signature.facts[register] else { return None };
+        form.is_canonical.then_some(form.format)
     }
 
     /// Returns symbolic states at `address` that cover all pairs of states in this relation.
@@ -107,6 +119,11 @@ impl Contract {
     ) -> Proof<(Guest, Host)> {
         let mut registers = std::array::from_fn(|register| match self.signature.facts[register] {
             Fact::Constant(value) => Word::Constant(value),
+            Fact::Float(FloatForm { format, is_canonical: true }) => {
+                let word = terms.read_atom(Atom::Canonical { register, format }, 64);
+                terms.box_word(word, format)
+            }
+            Fact::Float(FloatForm { format, .. }) => terms.box_word(variables[register][0], format),
             Fact::Bits(KnownBits { mask, is_word }) => {
                 let word = match mask {
                     u64::MAX => variables[register][0],
@@ -120,11 +137,15 @@ impl Contract {
         }
         let mut host = Host::new(address);
         host.effects.step_count = -i64::from(self.pending_steps);
-        for register in list_bits(self.passed_mask) {
+        for register in list_bits(self.passed_mask & code.register_mask) {
             for ((location, width), &upper_half) in
                 self.list_locations(register).zip(&variables[register][1..])
             {
                 let word = match width {
+                    _ if let Some(format) = self.find_raw_format(register) => {
+                        let exact = terms.truncate_word(registers[register], width);
+                        terms.create_raw(exact, format)
+                    }
                     64 => registers[register],
                     _ => terms.merge_words(registers[register], upper_half, width),
                 };
@@ -147,7 +168,11 @@ impl Contract {
     ) -> Proof {
         for (&fact, word) in self.signature.facts.iter().zip(guest.registers) {
             let is_implied = match fact {
-                UNKNOWN => true,
+                Fact::UNKNOWN => true,
+                Fact::Float(FloatForm { format, is_canonical }) => {
+                    (format == Format::Double || terms.is_boxed(word))
+                        && (!is_canonical || terms.is_canonical(word, format))
+                }
                 Fact::Constant(value) => word == Word::Constant(value),
                 Fact::Bits(KnownBits { mask, is_word }) => {
                     terms.get_mask(word) & !mask == 0 && (!is_word || terms.is_sign_extended(word))
@@ -158,10 +183,13 @@ impl Contract {
         require(guest.unchecked_steps <= self.unchecked_steps, "a budget check is missing")?;
         let is_return = guest.registers[PC] == guest.registers[usize::from(RA)];
         require(is_return || !self.is_after_return, "the host returns and the guest does not")?;
-        for register in list_bits(self.passed_mask) {
+        for register in list_bits(self.passed_mask & code.register_mask) {
             for (location, width) in self.list_locations(register) {
                 let (actual, expected) =
                     (host.read_location(location, code)?, guest.registers[register]);
+                let actual = self
+                    .find_raw_format(register)
+                    .map_or(actual, |format| terms.resolve_raw(actual, format));
                 let is_equal = actual == expected
                     || terms.truncate_word(actual, width) == terms.truncate_word(expected, width);
                 require(is_equal, "a register differs")?;

@@ -16,24 +16,24 @@ struct Summary {
 fn summarize_instruction(code: &[Instruction], index: usize) -> Summary {
     use Instruction::*;
     let (sources, destination, offsets) = match code[index] {
-        Lui { rd, .. } | Auipc { rd, .. } => ([0, 0], rd, [4, 4]),
-        Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => ([rs1, 0], rd, [4, 4]),
-        Op { rd, rs1, rs2, .. } => ([rs1, rs2], rd, [4, 4]),
-        Store { rs1, rs2, .. } => ([rs1, rs2], 0, [4, 4]),
-        Branch { rs1, rs2, offset, .. } => ([rs1, rs2], 0, [4, offset]),
-        Jal { rd, offset } => ([0, 0], rd, [offset; 2]),
-        Fence => ([0, 0], 0, [4, 4]),
+        Lui { rd, .. } | Auipc { rd, .. } => ([0, 0, 0], rd, [4, 4]),
+        Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => ([rs1, 0, 0], rd, [4, 4]),
+        Float(instruction) => (instruction.sources, instruction.rd, [4, 4]),
+        Csr(instruction) => ([instruction.rs1, 0, 0], instruction.rd, [4, 4]),
+        Op { rd, rs1, rs2, .. } | Atomic { rd, rs1, rs2, .. } => ([rs1, rs2, 0], rd, [4, 4]),
+        Store { rs1, rs2, .. } => ([rs1, rs2, 0], 0, [4, 4]),
+        Branch { rs1, rs2, offset, .. } => ([rs1, rs2, 0], 0, [4, offset]),
+        Jal { rd, offset } => ([0, 0, 0], rd, [offset; 2]),
+        Fence => ([0, 0, 0], 0, [4, 4]),
         // A misaligned offset makes every register live.
-        Float(_) | Atomic { .. } | Csr(_) | Jalr { .. } | Mret | Ecall | Ebreak | Illegal => {
-            ([0, 0], 0, [1, 1])
-        }
+        Jalr { .. } | Mret | Ecall | Ebreak | Illegal => ([0, 0, 0], 0, [1, 1]),
     };
     let successors = offsets.map(|offset| {
         let target = index.checked_add_signed(offset as isize / 4).filter(|_| offset % 4 == 0);
         target.unwrap_or(usize::MAX).min(code.len()) as u32
     });
     Summary {
-        read_mask: 1 << PC | 1 << sources[0] | 1 << sources[1],
+        read_mask: 1 << PC | 1 << sources[0] | 1 << sources[1] | 1 << sources[2],
         written_mask: 1 << destination,
         successors,
     }

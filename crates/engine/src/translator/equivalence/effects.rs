@@ -1,4 +1,4 @@
-//! What a path does besides changing registers: its memory accesses and its step count.
+//! What a path does besides changing registers: its accesses to memory and status, and its step count.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,14 @@ struct Access {
     stored: Option<Word>,
 }
 
+/// An access to state that is neither in a register nor in memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StatusAccess {
+    ReadFlags,
+    WriteFlags(Word),
+    ExchangeReservation(Word),
+}
+
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Effects {
     /// The steps that run under every condition.
@@ -26,9 +34,43 @@ pub struct Effects {
     accesses: Vec<Access>,
     /// The number of sequences of stores that no load or comparison interrupts.
     memory_version: u32,
+    /// The operations that have raised their exception flags since the last write. Their order does not matter.
+    flag_causes: BTreeSet<Bit>,
+    /// The status accesses since the last comparison, each with the causes before it if it accesses the flags.
+    status_accesses: Vec<(StatusAccess, BTreeSet<Bit>)>,
+    status_access_count: u32,
+    /// The result of the latest access to the flags if it was a read, and the causes before it.
+    flags_read: Option<(Word, BTreeSet<Bit>)>,
 }
 
 impl Effects {
+    pub fn raise_flags(&mut self, cause: Bit) {
+        self.flag_causes.insert(cause);
+    }
+
+    /// Returns the value that `access` reads.
+    pub fn access_status(&mut self, access: StatusAccess, terms: &mut Terms) -> Word {
+        let (causes, bit_count) = match access {
+            StatusAccess::ReadFlags => (self.flag_causes.clone(), 5),
+            StatusAccess::WriteFlags(word) => match self.flags_read.take() {
+                // It only undoes the operations since the read.
+                Some((flags, causes)) if flags == word => {
+                    self.flag_causes = causes;
+                    return word;
+                }
+                _ => (std::mem::take(&mut self.flag_causes), 0),
+            },
+            StatusAccess::ExchangeReservation(_) => (BTreeSet::new(), 64),
+        };
+        self.status_accesses.push((access, causes));
+        self.status_access_count += 1;
+        let word = terms.read_atom(Atom::Status(self.status_access_count), bit_count);
+        if access == StatusAccess::ReadFlags {
+            self.flags_read = Some((word, self.flag_causes.clone()));
+        }
+        word
+    }
+
     pub fn count_steps_if(&mut self, condition: Bit, step_count: i64) {
         match condition {
             FALSE => {}
@@ -87,7 +129,12 @@ impl Effects {
             self.accesses == other.accesses || self.list_phases(terms) == other.list_phases(terms),
             "memory accesses differ",
         )?;
+        require(
+            self.status_accesses == other.status_accesses && self.flag_causes == other.flag_causes,
+            "the exception flags or the reservation differ",
+        )?;
         for effects in [self, other] {
+            effects.status_accesses.clear();
             effects.conditional_steps.clear();
             effects.accesses.clear();
         }

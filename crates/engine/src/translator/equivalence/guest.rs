@@ -1,19 +1,24 @@
-//! Executes RV64IM symbolically.
+//! Executes RV64GC symbolically.
 
 use foldhash::HashMap;
 use gerdt_vm::Instruction;
-use gerdt_vm::instruction::{Operation, Register};
+use gerdt_vm::float::Format;
+use gerdt_vm::instruction::register::F0;
+use gerdt_vm::instruction::{Condition, Operation, Register};
 
 use super::effects::Effects;
-use super::terms::{Bit, FALSE, Gate, TRUE, Terms, Word, ZERO, invert_bit};
+use super::guest_extensions::{execute_atomic, execute_csr, execute_float};
+use super::terms::{Atom, Bit, FALSE, Gate, TRUE, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
 use crate::listing::get_target_index;
 use crate::translator::Code;
 use crate::translator::if_conversion::MAX_ARM_STEPS;
-use crate::translator::ir::{PC, REGISTER_COUNT};
+use crate::translator::ir::{PC, REGISTER_COUNT, RegisterMask};
 
 pub struct GuestCode<'a> {
     pub code: &'a Code,
+    /// The registers that the host holds. The others keep their values, so the guest must not access them.
+    pub register_mask: RegisterMask,
     /// The branches whose two paths are merged, with the instruction index where they meet.
     pub join_indices: HashMap<usize, usize>,
 }
@@ -32,6 +37,8 @@ pub struct Branch {
     pub condition: Bit,
     /// The pc if `condition` holds, and the pc otherwise.
     pub targets: [Word; 2],
+    /// The register, if any, that holds the result of a floating-point comparison, and its value at each target.
+    pub flag: Option<(usize, [Word; 2])>,
 }
 
 impl Guest {
@@ -51,11 +58,11 @@ impl Guest {
         while let Some(index) =
             self.get_index(code.code).filter(|_| self.effects.step_count < step_count)
         {
-            if let Some(branch) = self.execute_instruction(index, code.code, terms)? {
+            if let Some(branch) = self.execute_instruction(index, code, terms)? {
                 let Some(&join_index) = code.join_indices.get(&index) else {
                     return Ok(Some(branch));
                 };
-                self.merge_arms(branch, join_index, code.code, terms)?;
+                self.merge_arms(branch, join_index, code, terms)?;
             }
         }
         Ok(None)
@@ -68,9 +75,11 @@ impl Guest {
     fn execute_instruction(
         &mut self,
         index: usize,
-        code: &Code,
+        &GuestCode { code, register_mask, .. }: &GuestCode,
         terms: &mut Terms,
     ) -> Proof<Option<Branch>> {
+        const MESSAGE: &str = "the guest accesses a register that the host does not hold";
+        let is_held = |register: Register| register_mask >> register & 1 != 0;
         let get_target =
             |offset| Word::Constant(code.listing.get_pc(get_target_index(index, offset)));
         self.effects.step_count += 1;
@@ -100,9 +109,11 @@ impl Guest {
                     FALSE => {}
                     TRUE => self.registers[PC] = get_target(offset),
                     condition => {
+                        let flag = self.find_flag(code.instructions[index], terms);
                         return Ok(Some(Branch {
                             condition,
                             targets: [offset, 4].map(get_target),
+                            flag,
                         }));
                     }
                 }
@@ -114,14 +125,40 @@ impl Guest {
                 let word = self.effects.load_word(address, byte_count, &code.program, terms);
                 (
                     rd,
-                    if is_signed {
+                    if rd >= F0 {
+                        terms.box_word(word, Format::from_byte_count(byte_count))
+                    } else if is_signed {
                         terms.extend_sign(word, 8 * u32::from(byte_count))
                     } else {
                         word
                     },
                 )
             }
+            Instruction::Float(instruction) => {
+                require(instruction.sources.into_iter().all(is_held), MESSAGE)?;
+                let sources = instruction.sources.map(|source| self.read_register(source));
+                (instruction.rd, execute_float(instruction, sources, &mut self.effects, terms))
+            }
+            Instruction::Csr(instruction) => {
+                let source = self.read_register(instruction.rs1);
+                (instruction.rd, execute_csr(instruction, source, &mut self.effects, terms)?)
+            }
+            Instruction::Atomic { operation, byte_count, rd, rs1, rs2 } => {
+                let operands = [rs1, rs2].map(|source| self.read_register(source));
+                (
+                    rd,
+                    execute_atomic(
+                        operation,
+                        byte_count,
+                        operands,
+                        &code.program,
+                        &mut self.effects,
+                        terms,
+                    ),
+                )
+            }
             Instruction::Store { byte_count, rs1, rs2, offset } => {
+                require(is_held(rs2), MESSAGE)?;
                 let address =
                     terms.linearize_word(self.read_register(rs1), 32).add_constant(offset as u64);
                 self.effects.store_word(address, byte_count, self.read_register(rs2), terms);
@@ -134,27 +171,42 @@ impl Guest {
                 rd,
                 terms.apply_operation(operation, self.read_register(rs1), self.read_register(rs2)),
             ),
-            Instruction::Float(_)
-            | Instruction::Atomic { .. }
-            | Instruction::Csr(_)
-            | Instruction::Mret
-            | Instruction::Ecall
-            | Instruction::Ebreak
-            | Instruction::Illegal => {
+            Instruction::Mret | Instruction::Ecall | Instruction::Ebreak | Instruction::Illegal => {
                 return Err("the host continues after the guest's exit or trap");
             }
         };
+        require(is_held(rd), MESSAGE)?;
         if rd != 0 {
             self.registers[usize::from(rd)] = word;
         }
         Ok(None)
     }
 
+    /// Computes [`Branch::flag`].
+    fn find_flag(&self, instruction: Instruction, terms: &Terms) -> Option<(usize, [Word; 2])> {
+        let Instruction::Branch {
+            condition: condition @ (Condition::Eq | Condition::Ne),
+            rs1,
+            rs2,
+            ..
+        } = instruction
+        else {
+            return None;
+        };
+        let word = self.read_register(rs1);
+        let is_flag = self.read_register(rs2) == ZERO
+            && terms.get_mask(word) == 1
+            && matches!(terms.get_atom(terms.get_bits(word)[0]), Atom::Float(_));
+        let values =
+            [Condition::Ne, Condition::Eq].map(|taken| Word::Constant((condition == taken).into()));
+        is_flag.then_some((rs1.into(), values))
+    }
+
     fn merge_arms(
         &mut self,
         branch: Branch,
         join_index: usize,
-        code: &Code,
+        code: &GuestCode,
         terms: &mut Terms,
     ) -> Proof {
         let [taken, untaken] = branch.targets.map(|pc| self.run_arm(pc, join_index, code, terms));
@@ -177,13 +229,19 @@ impl Guest {
     }
 
     /// Runs a copy of the registers from `pc` to `join_index`. Its only effect is its step count.
-    fn run_arm(&self, pc: Word, join_index: usize, code: &Code, terms: &mut Terms) -> Proof<Self> {
+    fn run_arm(
+        &self,
+        pc: Word,
+        join_index: usize,
+        code: &GuestCode,
+        terms: &mut Terms,
+    ) -> Proof<Self> {
         const MESSAGE: &str = "a merged path branches, accesses memory or misses its join";
         let mut arm = Self { effects: Effects::default(), ..*self };
         arm.registers[PC] = pc;
-        while arm.get_index(code) != Some(join_index) {
+        while arm.get_index(code.code) != Some(join_index) {
             let branch =
-                arm.execute_instruction(arm.get_index(code).ok_or(MESSAGE)?, code, terms)?;
+                arm.execute_instruction(arm.get_index(code.code).ok_or(MESSAGE)?, code, terms)?;
             require(branch.is_none() && arm.effects.step_count <= MAX_ARM_STEPS as i64, MESSAGE)?;
         }
         arm.effects.prove_equal(&mut Effects::default(), terms).map(|()| arm)

@@ -10,10 +10,11 @@ use iced_x86::{Decoder, DecoderOptions, EncodingKind, Instruction, OpKind, Regis
 
 use super::effects::Effects;
 use super::sums::LinearForm;
-use super::terms::{Terms, Word, ZERO};
+use super::terms::{Bit, Terms, Word, ZERO};
 use super::{Proof, require};
 use crate::translator::frame::{FrameLayout, FrameWord};
-use crate::translator::x86::{HostRegister, Location, RBP};
+use crate::translator::ir::RegisterMask;
+use crate::translator::x86::{HOST_REGISTER_COUNT, HostRegister, Location, RBP};
 
 pub const UNDEFINED: &str = "the host reads an undefined value";
 const UNSUPPORTED_OPERAND: &str = "an operand is outside the sandbox";
@@ -24,6 +25,8 @@ pub struct HostCode<'a> {
     bytes: &'a [u8],
     pub frame: &'a FrameLayout,
     program: &'a Program,
+    /// The guest registers that the host holds.
+    pub register_mask: RegisterMask,
     /// The instructions and table entries that all proofs together may still visit.
     work_budget: usize,
 }
@@ -33,6 +36,10 @@ pub struct HostCode<'a> {
 pub enum Flags {
     /// It has compared two zero-extended operands of `width` bits.
     Comparison { operands: [Word; 2], width: u32 },
+    /// It has compared two floating-point values. Only these two conditions exclude a NaN.
+    FloatComparison { is_above: Bit, is_not_below: Bit },
+    /// It has compared a floating-point value with itself.
+    SelfComparison { is_ordered: Bit },
     /// It has subtracted steps from the budget.
     Budget,
     /// It has compared the stack pointer with its limit.
@@ -43,7 +50,7 @@ pub enum Flags {
 #[derive(Clone, PartialEq, Eq)]
 pub struct Host {
     pub address: u64,
-    registers: [Option<Word>; 16],
+    registers: [Option<Word>; HOST_REGISTER_COUNT],
     frame_words: Vec<Option<Word>>,
     pub flags: Option<Flags>,
     pub effects: Effects,
@@ -63,11 +70,12 @@ impl<'a> HostCode<'a> {
         bytes: &'a [u8],
         frame: &'a FrameLayout,
         program: &'a Program,
+        register_mask: RegisterMask,
         work_budget: usize,
     ) -> Self {
         // Intel ignores an operand-size prefix on a branch. Decoded as on AMD, such a branch fails the proof.
         let decoder = Decoder::new(64, bytes, DecoderOptions::AMD);
-        Self { decoder, bytes, frame, program, work_budget }
+        Self { decoder, bytes, frame, program, register_mask, work_budget }
     }
 
     pub fn charge_work(&mut self, amount: usize) -> Proof {
@@ -105,6 +113,9 @@ impl<'a> HostCode<'a> {
 
 /// Returns the allocatable register whose low bits are `register`.
 pub fn convert_register(register: Register) -> Proof<HostRegister> {
+    if register.is_xmm() {
+        return Ok(HostRegister::from_vector_index(register.number() as u8));
+    }
     let full_register = register.full_register();
     let is_reserved = matches!(full_register, Register::RSP | Register::RBP | Register::R15)
         || matches!(register, Register::AH | Register::BH | Register::CH | Register::DH);
@@ -203,7 +214,10 @@ impl Host {
         match instruction.op_kind(index) {
             OpKind::Register => {
                 let register = instruction.op_register(index);
-                Ok((Operand::Register(convert_register(register)?), 8 * register.size() as u32))
+                Ok((
+                    Operand::Register(convert_register(register)?),
+                    8 * register.size().min(8) as u32,
+                ))
             }
             OpKind::Memory => {
                 let width = 8 * instruction.memory_size().size() as u32;

@@ -7,26 +7,37 @@ use iced_x86::{Code, ConditionCode, Instruction, Mnemonic, OpKind, Register};
 use super::host::{
     Flags, Host, HostCode, Operand, UNDEFINED, convert_register, find_frame_location,
 };
-use super::terms::{Bit, FALSE, Gate, Terms, Word, ZERO};
+use super::terms::{Bit, FALSE, Gate, Terms, Word, ZERO, invert_bit};
 use super::{Proof, require};
 use crate::translator::frame::STACK_LIMIT;
 use crate::translator::x86::{RAX, RDX};
 
-const UNSUPPORTED: &str = "an instruction is unsupported";
+pub const UNSUPPORTED: &str = "an instruction is unsupported";
 
 /// The execution of one instruction.
-struct Step<'a, 'b> {
-    host: &'a mut Host,
-    instruction: &'a Instruction,
-    code: &'a mut HostCode<'b>,
-    terms: &'a mut Terms,
+pub struct Step<'a, 'b> {
+    pub host: &'a mut Host,
+    pub instruction: &'a Instruction,
+    pub code: &'a mut HostCode<'b>,
+    pub terms: &'a mut Terms,
 }
 
 fn is_conditional_move(instruction: &Instruction) -> bool {
     use Mnemonic::*;
     matches!(
         instruction.mnemonic(),
-        Cmove | Cmovne | Cmovb | Cmovae | Cmova | Cmovbe | Cmovl | Cmovge | Cmovg | Cmovle
+        Cmove
+            | Cmovne
+            | Cmovb
+            | Cmovae
+            | Cmova
+            | Cmovbe
+            | Cmovl
+            | Cmovge
+            | Cmovg
+            | Cmovle
+            | Cmovp
+            | Cmovnp
     )
 }
 
@@ -45,8 +56,17 @@ impl Host {
     }
 
     fn test_condition_code(&self, code: ConditionCode, terms: &mut Terms) -> Proof<Bit> {
-        let Some(Flags::Comparison { operands: [left, right], width }) = self.flags else {
-            return Err(UNDEFINED);
+        let ([left, right], width) = match (self.flags.ok_or(UNDEFINED)?, code) {
+            (Flags::Comparison { operands, width }, _) => (operands, width),
+            (Flags::FloatComparison { is_above: bit, .. }, ConditionCode::a)
+            | (Flags::FloatComparison { is_not_below: bit, .. }, ConditionCode::ae)
+            | (Flags::SelfComparison { is_ordered: bit }, ConditionCode::np) => return Ok(bit),
+            (Flags::FloatComparison { is_above: bit, .. }, ConditionCode::be)
+            | (Flags::FloatComparison { is_not_below: bit, .. }, ConditionCode::b)
+            | (Flags::SelfComparison { is_ordered: bit }, ConditionCode::p) => {
+                return Ok(invert_bit(bit));
+            }
+            _ => return Err(UNDEFINED),
         };
         let (condition, mut operands) = match code {
             ConditionCode::e => (Condition::Eq, [left, right]),
@@ -94,6 +114,11 @@ impl Host {
             (Code::Cdq | Code::Cqo | Code::Mul_rm64 | Code::Imul_rm64, _) => {
                 step.compute_upper_half()?
             }
+            _ if (0..instruction.op_count())
+                .any(|index| get_register(instruction, index).is_vector_register()) =>
+            {
+                step.execute_vector_instruction()?
+            }
             _ => step.update_destination()?,
         }
         Ok(())
@@ -101,11 +126,11 @@ impl Host {
 }
 
 impl Step<'_, '_> {
-    fn decode_operand(&mut self, index: u32) -> Proof<(Operand, u32)> {
+    pub fn decode_operand(&mut self, index: u32) -> Proof<(Operand, u32)> {
         self.host.decode_operand(self.instruction, index, self.code, self.terms)
     }
 
-    fn read_operand(&mut self, index: u32) -> Proof<Word> {
+    pub fn read_operand(&mut self, index: u32) -> Proof<Word> {
         Ok(self.host.read_sized_operand(self.instruction, index, self.code, self.terms)?.0)
     }
 
@@ -133,7 +158,7 @@ impl Step<'_, '_> {
         self.move_operand(destination, source, 64)
     }
 
-    fn move_operand(&mut self, destination: Operand, source: Operand, width: u32) -> Proof {
+    pub fn move_operand(&mut self, destination: Operand, source: Operand, width: u32) -> Proof {
         let is_guest = |operand| matches!(operand, Operand::GuestMemory(_));
         if width == 64 && !is_guest(destination) && !is_guest(source) {
             return self.host.set_content(destination, self.host.get_content(source));
@@ -188,6 +213,8 @@ impl Step<'_, '_> {
             | Mnemonic::Setl
             | Mnemonic::Setge
             | Mnemonic::Setg
+            | Mnemonic::Setp
+            | Mnemonic::Setnp
             | Mnemonic::Setle => {
                 let condition = self.host.test_flags(self.instruction, self.terms)?;
                 self.terms.widen_bit(condition)

@@ -16,13 +16,17 @@ mod contract;
 mod dead_registers;
 mod division;
 mod effects;
+mod float_terms;
 mod guest;
+mod guest_extensions;
 mod host;
 mod host_instructions;
+mod host_vectors;
 mod jump_table;
 mod operations;
 mod paths;
 mod sums;
+mod templates;
 mod terms;
 
 use foldhash::HashMap;
@@ -33,6 +37,7 @@ pub use self::division::DivisionHint;
 use self::guest::GuestCode;
 use self::host::HostCode;
 use self::paths::{Annotations, Prover};
+pub use self::templates::{Template, TemplateKind};
 use super::emitter::MachineCode;
 use super::graph::Transfer;
 use super::plan::Plan;
@@ -53,6 +58,7 @@ fn require(condition: bool, reason: &'static str) -> Proof {
 pub enum Hint {
     Division(DivisionHint),
     TableLookup,
+    Template(Template),
     /// It repeats the code at this label.
     Copy(Label),
     /// The trampoline's epilogue, which is the same in every image.
@@ -71,7 +77,8 @@ pub struct Rejection {
 pub fn list_rejections(plan: &Plan, machine_code: &MachineCode, bytes: &[u8]) -> Vec<Rejection> {
     let MachineCode { image, trampoline, frame, contracts } = machine_code;
     let work_budget = WORK_PER_CODE_BYTE * image.code.len() + bytes.len();
-    let host_code = HostCode::new(bytes, frame, &plan.code.program, work_budget);
+    let host_code =
+        HostCode::new(bytes, frame, &plan.code.program, plan.register_mask, work_budget);
     let get_address = |label| host_code.get_address(image.get_offset(label));
     let mut starts: Vec<_> =
         contracts.iter().map(|(index, _)| vec![get_address(Label(*index))]).collect();
@@ -112,5 +119,5 @@ fn create_guest_code<'a>(plan: &Plan<'a>) -> GuestCode<'a> {
         Transfer::Diamond(diamond) => Some((node.instruction_indices.end - 1, diamond.join_index)),
         _ => None,
     });
-    GuestCode { code: plan.code, join_indices: joins.collect() }
+    GuestCode { code: plan.code, register_mask: plan.register_mask, join_indices: joins.collect() }
 }

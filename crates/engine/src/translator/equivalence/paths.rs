@@ -10,9 +10,10 @@ use super::division::prove_division;
 use super::guest::{Guest, GuestCode};
 use super::host::{Flags, Host, HostCode, UNDEFINED};
 use super::jump_table::TableLookup;
+use super::templates::execute_template;
 use super::terms::{Bit, FALSE, TRUE, Terms, Word, invert_bit};
 use super::{Hint, Proof, require};
-use crate::translator::ir::PC;
+use crate::translator::ir::{PC, RegisterMask};
 use crate::translator::partition::MAX_OVERRUN_STEPS;
 use crate::translator::x86::RAX;
 
@@ -61,9 +62,14 @@ pub struct Prover<'a> {
     previous_switch: Option<(TableLookup, Path)>,
 }
 
-fn create_terms() -> (Terms, Variables) {
+/// The registers outside `register_mask` are never read, so they share one variable.
+fn create_terms(register_mask: RegisterMask) -> (Terms, Variables) {
     let mut terms = Terms::default();
-    let variables = [[(); _]; _].map(|variables| variables.map(|()| terms.create_variable()));
+    let unread_variable = terms.create_variable();
+    let variables = std::array::from_fn(|register| match register_mask >> register & 1 {
+        0 => [unread_variable; _],
+        _ => [(); _].map(|()| terms.create_variable()),
+    });
     (terms, variables)
 }
 
@@ -86,7 +92,7 @@ impl<'a> Prover<'a> {
         host_code: HostCode<'a>,
         annotations: &'a Annotations<'a>,
     ) -> Self {
-        let (terms, variables) = create_terms();
+        let (terms, variables) = create_terms(guest_code.register_mask);
         let (pending_paths, obligations, previous_switch) = Default::default();
         Self {
             guest_code,
@@ -103,7 +109,7 @@ impl<'a> Prover<'a> {
     /// Proves the paths from `contract` at each of `addresses`, and then the new obligations.
     pub fn prove_contract(&mut self, contract: &Contract, addresses: &[u64]) -> Proof {
         if self.terms.get_size() > MAX_SHARED_TERM_COUNT {
-            (self.terms, self.variables) = create_terms();
+            (self.terms, self.variables) = create_terms(self.guest_code.register_mask);
         }
         self.terms.sums.clear_representatives();
         self.pending_paths.clear();
@@ -190,6 +196,17 @@ impl<'a> Prover<'a> {
             Some(&Hint::Division(hint)) => {
                 return prove_division(hint, &mut path.host, &mut self.host_code, &mut self.terms)
                     .map(|()| true);
+            }
+            Some(&Hint::Template(template)) => {
+                let instructions = &self.guest_code.code.listing.instructions;
+                return execute_template(
+                    template,
+                    instructions,
+                    &mut path.host,
+                    &mut self.host_code,
+                    &mut self.terms,
+                )
+                .map(|()| true);
             }
             Some(Hint::Copy(_)) | None => {}
         }
@@ -282,6 +299,9 @@ impl<'a> Prover<'a> {
         let mut other = path.clone();
         let guest_condition = if let Some(branch) = branch {
             [other.guest.registers[PC], path.guest.registers[PC]] = branch.targets;
+            if let Some((register, values)) = branch.flag {
+                [other.guest.registers[register], path.guest.registers[register]] = values;
+            }
             branch.condition
         } else {
             // The host compares the target of an indirect jump with its prediction.

@@ -4,8 +4,10 @@
 //! only rearrange bits and need no rewrite rules. Words that compare unequal may still have the same value.
 
 use foldhash::fast::RandomState;
+use gerdt_vm::float::Format;
 use indexmap::IndexSet;
 
+use super::float_terms::FloatTerm;
 use super::sums::{LinearForm, Sums};
 
 /// `atom_index << 7 | position << 1 | is_inverted`.
@@ -61,6 +63,25 @@ pub enum Atom {
     IsZero(Word),
     /// The result of the `Operation` with this discriminant.
     Operation(u8, Word, Word),
+    /// The result of the [`FloatTerm`] with this index.
+    Float(usize),
+    /// A number or the canonical NaN, which a guest `register` holds at a contract.
+    Canonical {
+        register: usize,
+        format: Format,
+    },
+    /// Its low bits are `exact`, which is canonical, or any quiet NaN if that is one.
+    Raw {
+        exact: Word,
+        format: Format,
+        serial_number: usize,
+    },
+    /// The single-precision operand in a register with this content.
+    Unboxed(Word),
+    /// The result of the access to the flags or the reservation that has this index on its path.
+    Status(u32),
+    /// `frm`.
+    Rounding,
 }
 
 /// Owns the words and atoms of a proof.
@@ -70,12 +91,19 @@ pub struct Terms {
     masks: Vec<u64>,
     atoms: IndexSet<Atom, RandomState>,
     pub sums: Sums,
+    pub float_terms: IndexSet<FloatTerm, RandomState>,
 }
 
 impl Default for Terms {
     fn default() -> Self {
         let atoms = IndexSet::from_iter([Atom::Zero]);
-        Self { words: IndexSet::default(), masks: Vec::new(), atoms, sums: Sums::default() }
+        Self {
+            words: IndexSet::default(),
+            masks: Vec::new(),
+            atoms,
+            sums: Sums::default(),
+            float_terms: IndexSet::default(),
+        }
     }
 }
 
@@ -217,6 +245,7 @@ impl Terms {
             let (low, high) = (left.min(right), left.max(right));
             let (gate, left, right) = match gate {
                 Gate::Xor if low <= TRUE => return high ^ low,
+                Gate::Xor if low == high => return FALSE,
                 Gate::And if low == FALSE => return FALSE,
                 Gate::And if low == TRUE || low == high => return high,
                 Gate::And | Gate::Xor => (gate, low, high),

@@ -5,6 +5,7 @@
 //! and drives the control flow.
 
 mod boundaries;
+pub mod floats;
 mod functions;
 mod idioms;
 

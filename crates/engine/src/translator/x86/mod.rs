@@ -1,8 +1,14 @@
 //! Encodes the few x86-64 instructions that the translator emits. A `width` is in bytes.
 
+mod vector;
+
+pub use self::vector::{Bitwise, FusedForm, Predicate, Scalar};
 use super::equivalence::Hint;
 
-/// A general-purpose register by its encoding.
+/// The 16 general registers by their encoding, and then the 16 vector registers.
+pub const HOST_REGISTER_COUNT: usize = 32;
+
+/// An index below [`HOST_REGISTER_COUNT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HostRegister(pub u8);
 
@@ -36,8 +42,16 @@ pub enum Source {
 }
 
 impl HostRegister {
-    pub fn get_mask(self) -> u16 {
+    pub fn get_mask(self) -> u32 {
         1 << self.0
+    }
+
+    pub const fn from_vector_index(index: u8) -> Self {
+        Self(16 + index)
+    }
+
+    pub fn is_vector(self) -> bool {
+        self.0 >= 16
     }
 }
 
@@ -48,6 +62,10 @@ impl MemoryOperand {
 }
 
 impl Location {
+    pub fn is_vector(self) -> bool {
+        matches!(self, Self::Register(register) if register.is_vector())
+    }
+
     pub const fn from_offset(base: HostRegister, offset: i32) -> Self {
         Self::Memory(MemoryOperand::from_offset(base, offset))
     }
@@ -55,7 +73,7 @@ impl Location {
 
 impl Source {
     /// Returns the registers that reading this operand uses.
-    pub fn get_register_mask(self) -> u16 {
+    pub fn get_register_mask(self) -> u32 {
         match self {
             Self::Immediate(_) => 0,
             Self::Location(Location::Register(register)) => register.get_mask(),
@@ -119,7 +137,7 @@ impl ConditionCode {
     pub const BELOW: Self = Self(2);
     pub const EQUAL: Self = Self(4);
     pub const ABOVE: Self = Self(7);
-
+    pub const PARITY: Self = Self(10);
     pub const LESS: Self = Self(12);
     pub const GREATER: Self = Self(15);
 }
@@ -145,11 +163,20 @@ struct Relocation {
     addend: i32,
 }
 
+/// The slow path of the branch that ends at `branch_end`.
+#[derive(Clone)]
+struct Stub {
+    branch_end: usize,
+    join_offset: usize,
+    bytes: Vec<u8>,
+}
+
 /// Position-independent code.
 #[derive(Clone, Default)]
 pub struct Assembler {
     bytes: Vec<u8>,
     relocations: Vec<Relocation>,
+    stubs: Vec<Stub>,
     /// By offset.
     pub hints: Vec<(usize, Hint)>,
 }
@@ -167,6 +194,11 @@ impl Assembler {
         self.relocations.extend(code.relocations.iter().map(move_relocation));
         self.hints
             .extend(code.hints.iter().map(|&(offset, hint)| (self.bytes.len() + offset, hint)));
+        self.stubs.extend(code.stubs.iter().map(|stub| Stub {
+            branch_end: self.bytes.len() + stub.branch_end,
+            join_offset: self.bytes.len() + stub.join_offset,
+            bytes: stub.bytes.clone(),
+        }));
         self.bytes.extend(&code.bytes);
     }
 
@@ -191,9 +223,7 @@ impl Assembler {
 
     /// Emits prefixes, `opcode` and the operands. `field` is a register or an opcode extension.
     fn emit_instruction(&mut self, width: u8, opcode: &[u8], field: u8, location: Location) {
-        if matches!(location, Location::Memory(MemoryOperand { is_guest: true, .. })) {
-            self.bytes.extend([0x65, 0x67]);
-        }
+        self.emit_address_prefixes(location);
         if width == 2 {
             self.bytes.push(0x66);
         }
@@ -209,7 +239,13 @@ impl Assembler {
         self.emit_operands(field, location);
     }
 
-    /// Emits a BMI2 instruction. `opcode` is the opcode map, the implied prefix and the opcode byte.
+    fn emit_address_prefixes(&mut self, location: Location) {
+        if matches!(location, Location::Memory(MemoryOperand { is_guest: true, .. })) {
+            self.bytes.extend([0x65, 0x67]);
+        }
+    }
+
+    /// Emits a BMI2 or AVX instruction. `opcode` is the opcode map, the implied prefix and the opcode byte.
     fn emit_vex_instruction(
         &mut self,
         width: u8,
@@ -220,12 +256,22 @@ impl Assembler {
     ) {
         let [map, prefix, opcode] = opcode;
         let width_and_operand = u8::from(width == 8) << 7 | (!third_operand & 15) << 3;
-        self.bytes.extend([
-            0xc4,
-            !get_extension_bits(field, location) << 5 | map,
-            width_and_operand | prefix,
-            opcode,
-        ]);
+        let inverted_extensions = !get_extension_bits(field, location) << 5;
+        self.emit_address_prefixes(location);
+        if map == 1 && width != 8 && inverted_extensions & 0x60 == 0x60 {
+            self.bytes.extend([
+                0xc5,
+                inverted_extensions & 0x80 | width_and_operand | prefix,
+                opcode,
+            ]);
+        } else {
+            self.bytes.extend([
+                0xc4,
+                inverted_extensions | map,
+                width_and_operand | prefix,
+                opcode,
+            ]);
+        }
         self.emit_operands(field, location);
     }
 
@@ -270,6 +316,11 @@ impl Assembler {
     ) {
         let size_bit = u8::from(width > 1);
         match (destination.into(), source.into()) {
+            (destination, Source::Location(source))
+                if destination.is_vector() || source.is_vector() =>
+            {
+                self.emit_vector_move(width, destination, source)
+            }
             (Location::Register(register), Source::Immediate(value @ 0..)) => {
                 self.emit_constant(register, value as u64)
             }
@@ -538,6 +589,6 @@ fn get_extension_bits(field: u8, location: Location) -> u8 {
         Location::Memory(memory) => (memory.index, memory.base),
     };
     let get_high_bit =
-        |register: Option<HostRegister>| register.map_or(0, |register| register.0 >> 3);
-    field >> 3 << 2 | get_high_bit(index) << 1 | get_high_bit(base)
+        |register: Option<HostRegister>| register.map_or(0, |register| register.0 >> 3 & 1);
+    (field >> 3 & 1) << 2 | get_high_bit(index) << 1 | get_high_bit(base)
 }

@@ -1,0 +1,214 @@
+//! The guest's `fcsr` while translated code runs, and the routine for its slow paths.
+//!
+//! MXCSR holds the flags and the rounding mode. Reading it stalls the processor, yet gcc saves and restores
+//! the flags around every square root's domain check. So the frame caches them. While that cache is valid,
+//! every exception whose flag is clear is unmasked. The first instruction that would change the flags then
+//! raises `SIGFPE`, and [`resolve_exception`] invalidates the cache and lets the instruction run masked.
+
+use std::arch::{asm, naked_asm};
+use std::sync::LazyLock;
+
+use gerdt_vm::float::{FloatOperation, Format, Rounding};
+use gerdt_vm::instruction::Csr;
+use gerdt_vm::{Extension, Instruction};
+
+use crate::listing::Listing;
+use crate::translator::frame::{
+    CALL_OPERANDS, CALL_SELECTOR, FLAGS, Frame, LISTING, MXCSR, RESERVATION, ROUNDING, get_offset,
+};
+use crate::translator::x86::Location;
+
+/// A larger value of [`FLAGS`] marks the cache as invalid, and counts the slow accesses until it is filled again.
+pub const MAX_FLAGS: u64 = Csr::Fflags.get_mask() as u64;
+/// These accesses take longer than the signal that may follow them.
+const INVALID_CACHE: u64 = MAX_FLAGS + 256;
+/// The routine's selectors other than the indices of instructions.
+pub const READ_FLAGS_CALL: i32 = -1;
+pub const WRITE_FLAGS_CALL: i32 = -2;
+
+/// The bit of MXCSR for each bit of `fflags`.
+const FLAG_BITS: [u32; 5] = [0x20, 0x10, 0x08, 0x04, 0x01];
+const ALL_FLAGS: u32 = 0x3f;
+/// RISC-V has no such exception.
+const DENORMAL_FLAG: u32 = 0x02;
+const MASK_SHIFT: u32 = 7;
+const ROUNDING_SHIFT: u32 = 13;
+/// The value that Rust code requires: all exceptions masked, and rounding to nearest.
+static HOST_MXCSR: u32 = ALL_FLAGS << MASK_SHIFT;
+
+/// Returns the encoding of `rounding` in MXCSR. x86 lacks `NearestAway`.
+pub fn encode_rounding(rounding: Rounding) -> u8 {
+    [0, 3, 1, 2][rounding as usize]
+}
+
+fn decode_flags(mxcsr: u64) -> u8 {
+    (0..).zip(FLAG_BITS).map(|(index, bit)| u8::from(mxcsr as u32 & bit != 0) << index).sum()
+}
+
+fn encode_mxcsr(flags: u8, rounding: Rounding, is_cached: bool) -> u64 {
+    let bits: u32 =
+        (0..).zip(FLAG_BITS).map(|(index, bit)| u32::from(flags >> index & 1) * bit).sum();
+    let masks = if is_cached { bits | DENORMAL_FLAG } else { ALL_FLAGS };
+    (bits | masks << MASK_SHIFT | u32::from(encode_rounding(rounding)) << ROUNDING_SHIFT).into()
+}
+
+/// Copies the state that is in no register to `frame`. Returns `None` if MXCSR cannot hold the rounding mode.
+pub fn store_environment(frame: &mut Frame, extension: &Extension) -> Option<()> {
+    let rounding = Rounding::from_bits(extension.fcsr >> Csr::Frm.get_mask().trailing_zeros())
+        .filter(|&rounding| rounding != Rounding::NearestAway)?;
+    *frame.get_word(MXCSR) = encode_mxcsr(extension.fcsr, rounding, false);
+    *frame.get_word(FLAGS) = INVALID_CACHE;
+    *frame.get_word(ROUNDING) = rounding as u64;
+    *frame.get_word(RESERVATION) = extension.reservation;
+    Some(())
+}
+
+/// Reverses [`store_environment`].
+pub fn load_environment(frame: &mut Frame, extension: &mut Extension) {
+    extension.fcsr = extension.fcsr & Csr::Frm.get_mask() | decode_flags(*frame.get_word(MXCSR));
+    extension.reservation = *frame.get_word(RESERVATION);
+}
+
+/// Calls `trampoline` with the guest's MXCSR, and returns whether a memory access faulted.
+///
+/// # Safety
+/// `trampoline` is the entry of proven code, `frame` has its layout, and a sandbox is active.
+pub unsafe fn call_trampoline(trampoline: *const u8, frame: &mut Frame, listing: &Listing) -> bool {
+    *frame.get_word(LISTING) = std::ptr::from_ref(listing).expose_provenance() as u64;
+    let is_fault: u64;
+    // SAFETY: The trampoline is an `extern "sysv64"` function, so it preserves `r12`.
+    unsafe {
+        asm!(
+            "ldmxcsr [r12 + {mxcsr}]",
+            "mov rdi, r12",
+            "call rax",
+            "stmxcsr [r12 + {mxcsr}]",
+            "ldmxcsr [rip + {host_mxcsr}]",
+            mxcsr = const get_offset(MXCSR),
+            host_mxcsr = sym HOST_MXCSR,
+            in("r12") frame.get_base_pointer(),
+            inout("rax") trampoline => is_fault,
+            clobber_abi("sysv64"),
+        );
+    }
+    is_fault != 0
+}
+
+/// Makes an instruction that has raised an unmasked exception repeatable. Returns false if none is unmasked.
+///
+/// # Safety
+/// Only translated code unmasks exceptions, and `base_pointer` is its `rbp`.
+pub unsafe fn resolve_exception(mxcsr: &mut u32, base_pointer: *mut u64) -> bool {
+    let masks = *mxcsr >> MASK_SHIFT & ALL_FLAGS;
+    if masks != ALL_FLAGS {
+        // The masks are the flags before the instruction, which may have set others than it does when masked.
+        *mxcsr = *mxcsr & !ALL_FLAGS | masks | HOST_MXCSR;
+        // SAFETY: The field lies in the frame, which the interrupted code owns.
+        unsafe { *base_pointer.byte_offset(get_offset(FLAGS)) = INVALID_CACHE };
+    }
+    masks != ALL_FLAGS
+}
+
+/// Returns the address of a routine that computes what [`CALL_SELECTOR`] names from [`CALL_OPERANDS`], and puts
+/// the result in the first of them. It preserves all general registers and the low 8 bytes of each vector register.
+pub fn get_routine_address() -> u64 {
+    (call_routine as *const ()).addr() as u64
+}
+
+#[unsafe(naked)]
+unsafe extern "sysv64" fn call_routine() {
+    naked_asm!(
+        ".irp register, rax, rcx, rdx, rsi, rdi, r8, r9, r10, r11, rbx",
+        "push \\register",
+        ".endr",
+        "mov rbx, rsp",
+        "sub rsp, 128",
+        "and rsp, -16",
+        ".irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+        "vmovsd [rsp + 8 * \\index], xmm\\index",
+        ".endr",
+        "stmxcsr [rbp + {mxcsr}]",
+        "ldmxcsr [rip + {host_mxcsr}]",
+        "mov rdi, rbp",
+        "call {execute_call}",
+        "ldmxcsr [rbp + {mxcsr}]",
+        ".irp index, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
+        "vmovsd xmm\\index, [rsp + 8 * \\index]",
+        ".endr",
+        "mov rsp, rbx",
+        ".irp register, rbx, r11, r10, r9, r8, rdi, rsi, rdx, rcx, rax",
+        "pop \\register",
+        ".endr",
+        "ret",
+        mxcsr = const get_offset(MXCSR),
+        host_mxcsr = sym HOST_MXCSR,
+        execute_call = sym execute_call,
+    )
+}
+
+unsafe extern "sysv64" fn execute_call(base_pointer: *mut u64) {
+    // SAFETY: Translated code passes its frame, which has these fields, and waits for the return.
+    let get_field = |field: Location| unsafe { &mut *base_pointer.byte_offset(get_offset(field)) };
+    let (mut flags, operands) =
+        (decode_flags(*get_field(MXCSR)), CALL_OPERANDS.map(|field| *get_field(field)));
+    let host_rounding =
+        Rounding::from_bits(*get_field(ROUNDING) as u8).expect("the entry checks the mode");
+    match *get_field(CALL_SELECTOR) as i32 {
+        READ_FLAGS_CALL => *get_field(CALL_OPERANDS[0]) = flags.into(),
+        WRITE_FLAGS_CALL => {
+            flags = operands[0] as u8;
+            // A program that clears flags is about to raise them again.
+            if *get_field(FLAGS) <= MAX_FLAGS {
+                *get_field(FLAGS) = INVALID_CACHE;
+            }
+        }
+        index => {
+            // SAFETY: `call_trampoline` has stored a reference that outlives the run.
+            let listing: &Listing =
+                unsafe { &*std::ptr::with_exposed_provenance(*get_field(LISTING) as usize) };
+            let Instruction::Float(instruction) = listing.instructions[index as usize] else {
+                unreachable!("the proof checks the selector {index}");
+            };
+            let (operation, format) = (instruction.operation, instruction.format);
+            let registers = operands.map(|operand| match operation {
+                FloatOperation::FromInteger(_) => operand,
+                FloatOperation::Convert => format.get_other().box_value(operand),
+                _ => format.box_value(operand),
+            });
+            let (value, raised) = operation.compute_value(
+                format,
+                registers,
+                instruction.rounding.unwrap_or(host_rounding),
+            );
+            (*get_field(CALL_OPERANDS[0]), flags) = (value, flags | raised);
+        }
+    }
+    let countdown = get_field(FLAGS).saturating_sub(1);
+    let is_cached = countdown <= MAX_FLAGS;
+    *get_field(FLAGS) = if is_cached { flags.into() } else { countdown };
+    *get_field(MXCSR) = encode_mxcsr(flags, host_rounding, is_cached);
+}
+
+pub fn count_fraction_bits(format: Format) -> u8 {
+    format.get_canonical_nan().trailing_zeros() as u8 + 1
+}
+
+/// Returns the results of `fclass`. An index has the sign, the exponent, the highest bit of the fraction,
+/// and whether the fraction is zero.
+pub fn get_class_table(format: Format) -> &'static [u16] {
+    static TABLES: LazyLock<[Vec<u16>; 2]> = LazyLock::new(|| {
+        [Format::Single, Format::Double].map(|format| {
+            let fraction_bits = count_fraction_bits(format);
+            let classify_entry = |index: u64| {
+                let register = format.box_value(index >> 1 << (fraction_bits - 1) | !index & 1);
+                FloatOperation::Classify
+                    .compute_value(format, [register; 3], Rounding::NearestEven)
+                    .0 as u16
+            };
+            (0..1 << (8 * format.get_byte_count() - fraction_bits + 2))
+                .map(classify_entry)
+                .collect()
+        })
+    });
+    &TABLES[format as usize]
+}

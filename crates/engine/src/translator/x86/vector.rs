@@ -1,0 +1,233 @@
+//! Encodes the scalar AVX and FMA instructions, and the branches to their slow paths.
+
+use gerdt_vm::float::Format;
+
+use super::{Assembler, ConditionCode, HostRegister, Location, Stub};
+
+/// Instructions with a `ss` and a `sd` form, by opcode.
+#[derive(Clone, Copy)]
+pub enum Scalar {
+    Sqrt = 0x51,
+    Add = 0x58,
+    Mul = 0x59,
+    /// The format is the operand's.
+    Convert = 0x5a,
+    Sub = 0x5c,
+    Min = 0x5d,
+    Div = 0x5e,
+    Max = 0x5f,
+}
+
+/// The predicates of `vcmpsd`. A quiet one raises the invalid flag only for a signaling NaN.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Predicate {
+    /// It is quiet.
+    Equal,
+    Less,
+    LessOrEqual,
+    QuietLess = 0x11,
+    QuietLessOrEqual,
+}
+
+/// Bitwise instructions by opcode. A memory operand has 16 bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bitwise {
+    And = 0x54,
+    Or = 0x56,
+    Xor = 0x57,
+}
+
+/// The operand that a fused multiply-add overwrites.
+#[derive(Clone, Copy)]
+pub enum FusedForm {
+    /// `destination * right + left`.
+    Factor = 0x99,
+    /// `left * right + destination`.
+    Addend = 0xb9,
+}
+
+/// Encodes an unused `vvvv` field.
+const NO_OPERAND: HostRegister = HostRegister(0);
+
+fn get_scalar_prefix(format: Format) -> u8 {
+    if format == Format::Single { 2 } else { 3 }
+}
+
+impl Assembler {
+    /// `opcode` is the opcode map, the implied prefix and the opcode byte.
+    fn emit_vector(
+        &mut self,
+        opcode: [u8; 3],
+        first: HostRegister,
+        second: HostRegister,
+        third: Location,
+    ) {
+        self.emit_vex_instruction(4, opcode, first.0, third, second.0);
+    }
+
+    /// Moves `width` bytes, 4 or 8, to or from a vector register. Between two of them it moves all.
+    pub(super) fn emit_vector_move(&mut self, width: u8, destination: Location, source: Location) {
+        let prefix = if width == 4 { 2 } else { 3 };
+        match (destination, source) {
+            (Location::Register(to), Location::Register(from)) => match [to, from]
+                .map(HostRegister::is_vector)
+            {
+                [true, true] => self.emit_vector([1, 0, 0x28], to, NO_OPERAND, source),
+                [true, false] => self.emit_vex_instruction(width, [1, 1, 0x6e], to.0, source, 0),
+                [false, _] => {
+                    self.emit_vex_instruction(width, [1, 1, 0x7e], from.0, destination, 0)
+                }
+            },
+            (Location::Register(to), _) => {
+                self.emit_vector([1, prefix, 0x10], to, NO_OPERAND, source)
+            }
+            (_, Location::Register(from)) => {
+                self.emit_vector([1, prefix, 0x11], from, NO_OPERAND, destination)
+            }
+            _ => unreachable!("one operand is a vector register"),
+        }
+    }
+
+    /// An instruction with one operand reads `right`, and copies the destination's upper bits from `left`.
+    pub fn emit_scalar(
+        &mut self,
+        kind: Scalar,
+        format: Format,
+        destination: HostRegister,
+        left: HostRegister,
+        right: impl Into<Location>,
+    ) {
+        self.emit_vector(
+            [1, get_scalar_prefix(format), kind as u8],
+            destination,
+            left,
+            right.into(),
+        );
+    }
+
+    pub fn emit_bitwise(
+        &mut self,
+        kind: Bitwise,
+        destination: HostRegister,
+        left: HostRegister,
+        right: impl Into<Location>,
+    ) {
+        self.emit_vector([1, 0, kind as u8], destination, left, right.into());
+    }
+
+    /// `negations` tells whether the product and whether the addend is negated.
+    pub fn emit_fused(
+        &mut self,
+        form: FusedForm,
+        negations: [bool; 2],
+        format: Format,
+        destination: HostRegister,
+        left: HostRegister,
+        right: Location,
+    ) {
+        let opcode = form as u8 + 4 * u8::from(negations[0]) + 2 * u8::from(negations[1]);
+        self.emit_vex_instruction(
+            format.get_byte_count(),
+            [2, 1, opcode],
+            destination.0,
+            right,
+            left.0,
+        );
+    }
+
+    /// Emits `vcomisd` if `is_signaling`, and otherwise `vucomisd`.
+    pub fn emit_scalar_comparison(
+        &mut self,
+        is_signaling: bool,
+        format: Format,
+        left: HostRegister,
+        right: impl Into<Location>,
+    ) {
+        let opcode = [1, u8::from(format == Format::Double), 0x2e + u8::from(is_signaling)];
+        self.emit_vector(opcode, left, NO_OPERAND, right.into());
+    }
+
+    /// Sets every bit of the destination's low element to the result of the comparison.
+    pub fn emit_comparison_mask(
+        &mut self,
+        predicate: Predicate,
+        format: Format,
+        destination: HostRegister,
+        left: HostRegister,
+        right: Location,
+    ) {
+        self.emit_vector([1, get_scalar_prefix(format), 0xc2], destination, left, right);
+        self.bytes.push(predicate as u8);
+    }
+
+    /// Selects the second of `sources` if the sign bit of `mask` is set, and otherwise the first.
+    pub fn emit_blend(
+        &mut self,
+        format: Format,
+        destination: HostRegister,
+        sources: [HostRegister; 2],
+        mask: HostRegister,
+    ) {
+        let opcode = [3, 1, 0x4a + u8::from(format == Format::Double)];
+        self.emit_vector(opcode, destination, sources[0], sources[1].into());
+        self.bytes.push(mask.0 << 4);
+    }
+
+    /// Rounds to an integral value. `mode` has the encoding of MXCSR.
+    pub fn emit_rounding(
+        &mut self,
+        format: Format,
+        destination: HostRegister,
+        source: HostRegister,
+        mode: u8,
+    ) {
+        let opcode = [3, 1, 0x0a + u8::from(format == Format::Double)];
+        self.emit_vector(opcode, destination, source, source.into());
+        self.bytes.push(mode);
+    }
+
+    /// Converts to a signed integer of 8 bytes: towards zero if `truncates`, and otherwise as MXCSR says.
+    pub fn emit_to_integer(
+        &mut self,
+        format: Format,
+        truncates: bool,
+        destination: HostRegister,
+        source: HostRegister,
+    ) {
+        let opcode = [1, get_scalar_prefix(format), 0x2d - u8::from(truncates)];
+        self.emit_vex_instruction(8, opcode, destination.0, source.into(), 0);
+    }
+
+    /// Converts a signed integer of `width` bytes.
+    pub fn emit_from_integer(
+        &mut self,
+        format: Format,
+        width: u8,
+        destination: HostRegister,
+        source: HostRegister,
+    ) {
+        // The conversion would otherwise wait for the destination's previous value.
+        self.emit_bitwise(Bitwise::Xor, destination, destination, destination);
+        let opcode = [1, get_scalar_prefix(format), 0x2a];
+        self.emit_vex_instruction(width, opcode, destination.0, source.into(), destination.0);
+    }
+
+    /// Runs `slow_code` if `condition` holds, and otherwise `fast_code`. The slow code lies after all other code.
+    pub fn emit_guarded(&mut self, condition: ConditionCode, slow_code: Self, fast_code: &Self) {
+        self.bytes.extend([0x0f, 0x80 | condition.0, 0, 0, 0, 0]);
+        let branch_end = self.bytes.len();
+        self.append_code(fast_code);
+        self.stubs.push(Stub { branch_end, join_offset: self.bytes.len(), bytes: slow_code.bytes });
+    }
+
+    /// Appends the slow code of every [`Self::emit_guarded`] so far.
+    pub fn emit_stubs(&mut self) {
+        for Stub { branch_end, join_offset, bytes } in std::mem::take(&mut self.stubs) {
+            let distance = (self.bytes.len() - branch_end) as i32;
+            self.bytes[branch_end - 4..branch_end].copy_from_slice(&distance.to_le_bytes());
+            self.bytes.extend(bytes);
+            self.bytes.push(0xe9);
+            self.emit_immediate(4, join_offset as i32 - (self.bytes.len() + 4) as i32);
+        }
+    }
+}
