@@ -15,6 +15,8 @@ const MAX_SOURCE_REQUEST_COUNT: usize = 4096;
 /// The kinds of work that have their own threads.
 #[derive(Clone, Copy)]
 pub enum WorkKind {
+    /// The admission of claims, which race a deadline that a backlog here would not pause.
+    ClaimAdmission,
     Admission,
     SmallProof,
     LargeProof,
@@ -22,20 +24,20 @@ pub enum WorkKind {
 }
 
 /// Returns the number of threads of each [`WorkKind`].
-pub fn count_work_threads(thread_count: NonZeroUsize) -> [usize; 4] {
+pub fn count_work_threads(thread_count: NonZeroUsize) -> [usize; 5] {
     let count = thread_count.get();
-    [count, count, count.div_ceil(2), count]
+    [count, count, count, count.div_ceil(2), count]
 }
 
 /// One semaphore per [`WorkKind`], with a permit for each of its threads.
-fn create_thread_permits(thread_count: NonZeroUsize) -> [Semaphore; 4] {
+fn create_thread_permits(thread_count: NonZeroUsize) -> [Semaphore; 5] {
     count_work_threads(thread_count).map(Semaphore::new)
 }
 
 /// What the connections of one address share. It is an extension of each of their requests.
 pub struct SourceQuota {
     requests: Semaphore,
-    queue_positions: [Semaphore; 4],
+    queue_positions: [Semaphore; 5],
 }
 
 impl SourceQuota {
@@ -58,7 +60,7 @@ impl SourceQuota {
 }
 
 /// A first-in, first-out queue for the threads of each [`WorkKind`].
-pub struct WorkQueues([Arc<Semaphore>; 4]);
+pub struct WorkQueues([Arc<Semaphore>; 5]);
 
 impl WorkQueues {
     pub fn new(thread_count: NonZeroUsize) -> Self {

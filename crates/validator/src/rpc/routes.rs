@@ -168,6 +168,9 @@ async fn handle_submission(
         ))
     })?;
 
+    let has_claim =
+        transactions.iter().any(|transaction| transaction.body.action.get_job().is_some());
+    let kind = if has_claim { WorkKind::ClaimAdmission } else { WorkKind::Admission };
     let mut admissions = Vec::with_capacity(transactions.len());
     let mut transactions = transactions.into_iter();
     while transactions.len() > 0 {
@@ -175,7 +178,7 @@ async fn handle_submission(
             (api.node.clone(), transactions.by_ref().take(ADMISSION_CHUNK_SIZE).collect());
         let admit_chunk =
             move || node.submit_transactions(chunk).map_err(ApiError::from_unavailable);
-        admissions.extend(api.queues.run_task(WorkKind::Admission, &quota, admit_chunk).await?);
+        admissions.extend(api.queues.run_task(kind, &quota, admit_chunk).await?);
     }
     Ok(encoding.create_response(&admissions, reservation))
 }
@@ -188,7 +191,7 @@ async fn handle_receipt(
     let (mut reservation, node) = (api.request_budget.create_reservation(), api.node.clone());
     let (id, encoding) = decode_request(request, &mut reservation).await?;
     let sign_receipt = move || node.sign_receipt(&id).map_err(ApiError::from_unavailable);
-    let receipt = api.queues.run_task(WorkKind::Admission, &quota, sign_receipt).await?;
+    let receipt = api.queues.run_task(WorkKind::ClaimAdmission, &quota, sign_receipt).await?;
     Ok(encoding.create_response(&receipt, reservation))
 }
 

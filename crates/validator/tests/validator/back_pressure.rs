@@ -100,6 +100,31 @@ async fn a_flood_of_invalid_transactions_is_refused_and_clears_no_bit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_claim_overtakes_the_transfers_that_wait_for_admission() {
+    const SENDER_COUNT: usize = 400;
+    let cluster = Cluster::start(&[None]).await;
+    let [valid, other] = [0, 1].map(|index| sign_transfer(&cluster.genesis, index, 0, Amount(1)));
+    let forged = vec![Transaction { signature: other.signature, ..valid }; 64];
+    let reply_count = Cell::new(0);
+    let send_flood = async || loop {
+        cluster.post_transactions(0, forged.clone()).await;
+        reply_count.update(|count| count + 1);
+    };
+    // Returns the transfers that were answered while the claim waited.
+    let send_claim = async || {
+        wait_until("every sender is connected", async || reply_count.get() > SENDER_COUNT).await;
+        reply_count.set(0);
+        cluster.post_transactions(0, vec![sign_trace(&cluster.genesis, 2, 0, 0)]).await;
+        reply_count.get()
+    };
+    let counts = tokio::select! {
+        _ = join_all((0..SENDER_COUNT).map(|_| send_flood())) => unreachable!("the flood never ends"),
+        counts = async { [send_claim().await, send_claim().await, send_claim().await] } => counts,
+    };
+    assert!(counts.iter().any(|&count| count < SENDER_COUNT / 2), "{counts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn wide_long_polls_beyond_the_budget_get_the_next_block() {
     let cluster = Cluster::start(&[None]).await;
     let mut query = create_query(cluster.fetch_status(0).await.unwrap().certified_height);
