@@ -37,3 +37,25 @@ workers. It [stalls the chain](block-execution.md#a-real-network) for over a sec
 A lane's fee rises in each block that has over 128 KiB of it and a clear bit (B3). The second run paid
 835 EUR in fees and the first 68 EUR. Its blocks were larger, and it began in the 6 s after the validators'
 start, when every bit is clear. `batch submit` checks the balance only against the minimum fee.
+
+## Checks and idle time
+
+Block logs of a 40,000-job submission showed the mempool's upkeep at a third of a validator's time per block. Each
+`AddJobs` changes the batch's row, so the pending ones were checked again after every block, only to be included in the
+next. And the `general` lane stopped at 60% of the interval while the other lanes were nearly empty.
+
+Four validators, 8 executors and 2 watchers per network; the three versions side by side, three times, in the `dev`
+profile with a load average of 98 to 158 on 32 cores.
+
+| Version | Blocks | Mempool time at a validator, s | Submission, s |
+|---|--:|---|---|
+| Before | 22 | 3.3, 5.2, 2.6 | 15.9, 19.9, 15.1 |
+| `general` transactions wait 8 blocks for their check | 22 | 0.5, 1.2, 0.6 | 15.0, 18.6, 15.5 |
+| Also the idle lanes' time, one job per 90 µs and 40 pending chunks | 14 | 0.7, 0.9, 0.9 | 13.2, 17.7, 14.6 |
+
+Fourteen blocks are 3.5 s if validators keep up. Here they did not: executing and hashing the jobs' 6 rows each took 8 s
+of wall time. So the rest depends on the cost of a job, and the gain on an idle network is not measured.
+
+The first job reaches a block about 2 s after the command starts: 0.7 s to read and sample the file, and two serial
+receipts, for the program and for the batch. Overlapping those two would save one on a program's first night only, and
+would escrow the batch before its program is known to be valid. Not built.

@@ -38,7 +38,25 @@ the commit "Expire deadlines by watermarks instead of drained bits" without the 
 
 ## The slack that the bits hid
 
-MARGIN
+`gerdt watch`, for which no window waits, defended 200 tiny jobs without a verifier against four liars, with
+`base_window_blocks` = 12, while `bench ledger` offered transfers and one third of the validators censored. The
+machine's load average was 58 to 230 on 32 cores.
+
+| Validators | Transfers/s offered | Blocks from the lie to the challenge on the ledger | Lies that became final |
+|--:|--:|---|---|
+| 4, one admission queue | 8,000 | 3 to 6; in a second run 3 to 4 | **25 of 100; 24 of 96** |
+| 4, claims admitted separately | 8,000, final after 6.8 s at the median | 2 (73 lies), 3 (17), 4 (7) | 0 of 97 |
+| 31, the same | 1,000 | 6 to 11, median 7 | 0 of 96 |
+
+The first row was a surprise. The lost challenges had been sent, and had no receipt for 20 s. They waited for an
+admission thread behind transfers from the same address, and a watermark cannot see what is not admitted yet. Holding
+the watermark for queued requests was rejected, because anyone could then hold it with a queue of junk. Requests with
+a claim got threads of their own instead.
+
+So the margin is 8 blocks with 4 validators. With 31, on a machine oversubscribed sevenfold, the slowest challenge was
+on the ledger one block before the deadline; it was in time earlier, at its receipts, whose height was not recorded.
+At 16,000 transfers/s the flood used up the 4,096 requests of the address that it shared with everything else, and the
+run could not start. A watcher must not share its address with a flood.
 
 The random adversary let its watcher take 11 blocks where a reopened window guarantees 10. It had passed because
 bits expired late. Seed 81 finalized a lie once they did not; the watcher now takes at most the 10.

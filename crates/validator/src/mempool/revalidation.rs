@@ -18,6 +18,9 @@ use std::collections::BTreeMap;
 /// The reads per lane and block for entries without a job that turn out to be still valid. A batch's
 /// row changes in most blocks, and its pending `AddJobs` would otherwise all be checked each time.
 const MAX_DEFERRABLE_READ_COUNT: usize = 8192;
+/// Most transactions of the `general` lane are included within this many blocks, and a leader checks
+/// them anyway. No deadline waits for that lane (journal/submission-order.md).
+const GENERAL_CHECK_DELAY_BLOCKS: u64 = 8;
 
 impl Mempool {
     /// Moves to `new_state`, which `block` has produced by writing `changes`.
@@ -99,8 +102,8 @@ impl Mempool {
 }
 
 impl Pool {
-    /// Removes the entries that expire with the block at `height`. Returns those whose reads this
-    /// block or an earlier one has overwritten: longest stale first, then cheapest.
+    /// Removes the entries that expire with the block at `height`. Returns those that are due for
+    /// a check because a block has overwritten their reads: longest stale first, then cheapest.
     fn mark_stale_entries(&mut self, height: Height, writes: &WriteSet) -> Vec<Hash> {
         let (mut expired_ids, mut stale_entries) = (Vec::new(), Vec::new());
         for Entry { transaction, verdict, item, stale_height, .. } in self.list_entries_mut() {
@@ -108,7 +111,11 @@ impl Pool {
                 expired_ids.push(item.id);
             } else if stale_height.is_some() || verdict.reads.intersects(writes) {
                 let rank = (*stale_height.get_or_insert(height), verdict.reads.get_read_count());
-                stale_entries.push((rank, item.sequence, item.id));
+                let may_wait =
+                    verdict.lane == Lane::General && transaction.body.action.get_job().is_none();
+                if !may_wait || height >= rank.0 + GENERAL_CHECK_DELAY_BLOCKS {
+                    stale_entries.push((rank, item.sequence, item.id));
+                }
             }
         }
         expired_ids.iter().for_each(|id| _ = self.remove_entry(id));

@@ -76,11 +76,17 @@ impl Mempool {
             MAX_BLOCK_BYTES - watermarks.iter().map(get_encoded_length).sum::<usize>();
         for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
             for &lane in served_lanes {
+                let mut max_cost_us = self.get_max_lane_cost_us();
+                // The last lane also gets the part of the interval that the others have left.
+                if (lane, lane_limit_bytes) == (Lane::General, MAX_BLOCK_BYTES) {
+                    let other_us = lanes[..lane as usize].iter().map(|other| other.cost_us).sum();
+                    let interval_us = self.tick_interval.as_micros() as u64;
+                    max_cost_us = max_cost_us.max(interval_us.saturating_sub(other_us));
+                }
                 let candidates = &mut lanes[lane as usize];
                 let limit_bytes =
                     free_bytes.min(lane_limit_bytes - candidates.get_selected_bytes());
-                free_bytes -=
-                    candidates.fill_space(checker, limit_bytes, self.get_max_lane_cost_us())?;
+                free_bytes -= candidates.fill_space(checker, limit_bytes, max_cost_us)?;
             }
         }
 

@@ -22,3 +22,21 @@ fn costly_uploads_neither_fill_a_block_nor_delay_another_account() {
     let upload_count = selected.len() - transfers.len();
     assert!((1..20).contains(&upload_count), "the block has {upload_count} uploads");
 }
+
+#[test]
+fn the_general_lane_gets_the_time_that_the_other_lanes_leave() {
+    let mut chain = TestChain::new();
+    chain.execute_block(vec![chain.sign_claim(LEASE_HOLDER, 0)]);
+    let transfers = (0..2000).map(|salt| sign_transfer(&chain.genesis, 4, salt, Amount(1)));
+    chain.get_mempool().admit_transactions(transfers.collect(), Origin::Peer).unwrap();
+    let transfer_us =
+        gerdt_ledger::estimate_base_cost_us(&sign_transfer(&chain.genesis, 4, 0, Amount(1)));
+    chain.executor.mempool.tick_interval = Duration::from_micros(1000 * transfer_us);
+    let count_transfers = || {
+        let transactions = chain.select_transactions(&[]).transactions.into_iter();
+        transactions.filter(|transaction| transaction.body.action.get_job().is_none()).count()
+    };
+    assert_eq!(count_transfers(), 1000);
+    (10..30).for_each(|index| _ = chain.admit_transaction(&chain.sign_claim(index, 0)));
+    assert_eq!(count_transfers(), 600);
+}

@@ -127,3 +127,20 @@ fn a_lane_that_overflowed_with_expiring_challenges_resyncs() {
     assert_eq!(exchange_message(&chain, exchange_message(&peer, request).unwrap()), None);
     assert!(advance_resync());
 }
+
+#[test]
+fn a_general_transaction_leaves_8_blocks_after_the_one_that_takes_its_name() {
+    let chain = TestChain::with_backlog();
+    let [pending, included] = [1, 2].map(|cents| {
+        let action = Action::NamedTransfer {
+            name: "rent".into(),
+            recipient: RECIPIENT,
+            amount: Amount(cents),
+        };
+        sign_action(&chain.genesis, 4, 0, action)
+    });
+    assert_eq!(chain.admit_transaction(&pending), Admission::Pending);
+    chain.execute_block(vec![included]);
+    (0..8).for_each(|_| chain.execute_block(Vec::new()));
+    assert_eq!(chain.get_transaction_counts(), [0, 0, 0, 5000]);
+}
