@@ -8,10 +8,13 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
-use gerdt_types::{Action, Height, JobId, JobSpec, KeyRange, Row, Task};
+use gerdt_types::{Action, JobId, JobSpec, KeyRange, Row, Task};
 
 use crate::plan::{Effect, Plan, plan_actions};
-use crate::requests::{RETRY_DELAY, fetch_specs, register_worker, send_actions, skip_outage};
+use crate::requests::{
+    RETRY_DELAY, Registration, fetch_specs, register_worker, send_actions, skip_outage,
+};
+use crate::v3::wait_for_activation;
 use crate::view::{Progress, TICK_INTERVAL, TaskId, View};
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
 
@@ -19,7 +22,9 @@ use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerR
 enum Event {
     Polled(RangeWatch, Result<Verified<Vec<Vec<Row>>>, ClientError>),
     Refreshed(Result<Verified<Vec<Vec<Row>>>, ClientError>),
-    Registered(Result<Option<Height>, WorkerError>),
+    Registered(Result<Option<Registration>, WorkerError>),
+    /// The chain now admits a later machine version than this worker has registered.
+    Activated(Result<(), ClientError>),
     FetchedSpecs(Result<Vec<(JobId, Arc<JobSpec>)>, ClientError>),
     FinishedTask(TaskId, TaskOutput),
     Sent,
@@ -117,7 +122,17 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             }
             Event::Registered(result) => {
                 self.view.is_registering = false;
-                self.view.registration_height = result?.or(self.view.registration_height);
+                if let Some(Registration { height, machine_version }) = result? {
+                    self.view.registration_height = Some(height);
+                    if machine_version < self.hooks.get_machine_version() {
+                        let activation = wait_for_activation(&self.runtime.client);
+                        self.push_future(activation.map(Event::Activated));
+                    }
+                }
+            }
+            Event::Activated(result) => {
+                result?;
+                self.view.registration_height = None;
             }
             Event::FetchedSpecs(result) => {
                 self.view.is_fetching_specs = false;

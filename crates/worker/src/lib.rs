@@ -19,6 +19,7 @@ mod runtime;
 mod supply;
 mod sweep;
 mod task;
+mod v3;
 mod view;
 
 pub use config::WorkerConfig;

@@ -30,13 +30,19 @@ fn find_refusal(result: &Result<Height, WriteError>) -> Option<&Refusal> {
     }
 }
 
-/// Returns the height of the registration, or `None` if it has to be tried again.
+/// An accepted registration.
+pub(crate) struct Registration {
+    pub height: Height,
+    pub machine_version: u32,
+}
+
+/// Returns the registration, or `None` if it has to be tried again.
 pub(crate) async fn register_worker(
     client: &Client,
     signer: &Signer,
     Capacity { role, slot_count, core_count, owners }: Capacity,
-    machine_version: u32,
-) -> Result<Option<Height>, WorkerError> {
+    mut machine_version: u32,
+) -> Result<Option<Registration>, WorkerError> {
     let register = |machine_version| {
         let action = match owners.clone() {
             owners if owners.is_empty() => {
@@ -51,7 +57,8 @@ pub(crate) async fn register_worker(
     if let Some(&Refusal::WrongMachineVersion { expected: expected @ ..MACHINE_VERSION, .. }) =
         find_refusal(&result)
     {
-        result = register(expected).await;
+        machine_version = expected;
+        result = register(machine_version).await;
         if let Some(Refusal::WrongMachineVersion { .. }) = find_refusal(&result) {
             return Ok(None);
         }
@@ -63,8 +70,8 @@ pub(crate) async fn register_worker(
     }
     match result {
         Ok(height) => {
-            tracing::info!(height, slot_count, "registered");
-            Ok(Some(height))
+            tracing::info!(height, slot_count, machine_version, "registered");
+            Ok(Some(Registration { height, machine_version }))
         }
         Err(error) => {
             tracing::warn!(%error, "cannot register; retrying");
