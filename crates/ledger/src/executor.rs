@@ -21,6 +21,7 @@ pub struct Classification {
 ///
 /// Only storage can fail. A refused transaction has no effect but its receipt.
 pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> Result<Changes> {
+    genesis.validate_executable_state(state)?;
     let chain_id = std::cell::LazyCell::new(|| genesis.compute_chain_id());
     let mut executor = BlockExecutor::new(genesis, state, block.header.height)?;
     for transaction in &block.transactions {
@@ -128,13 +129,10 @@ impl Ledger<'_> {
         let max_bytes = MAX_TRANSACTION_BYTES as u64;
         validate_range("the transaction's byte length", byte_count as u64, 0..=max_bytes)?;
         self.validate_expiry(body, id)?;
-        if self.protocol_version >= 2 {
-            body.validate_key_orders()?;
-            body.action.validate_csv_names()?;
-        }
+        body.validate_key_orders()?;
+        body.action.validate_csv_names()?;
         let version = body.action.get_min_protocol_version();
-        let is_active = version <= self.protocol_version.max(3);
-        require_condition(is_active, Refusal::InactiveProtocol { version })?;
+        require_condition(version <= self.protocol_version, Refusal::InactiveProtocol { version })?;
         self.validate_authority(body)?;
         let plan = self.plan_action(body, id)?;
         let fee = match plan.is_prepaid {

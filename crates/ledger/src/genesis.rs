@@ -43,6 +43,7 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
         0..=max_cap_count,
     )?;
     validate_rates(genesis.program_caps.values())?;
+    // Release 0.1.0 accepted such keys, and a genesis never changes.
     if genesis.protocol_version >= 2 {
         genesis.balances.keys().try_for_each(PublicKey::validate_order)?;
         genesis.validators.validate_key_orders()?;

@@ -58,8 +58,7 @@ impl Ledger<'_> {
     /// Returns the pools of the verifiers that owe the result of `job` and are not in `uploaders`.
     fn list_uncommitted_pools(&self, job: &JobEntry, uploaders: &[Uploader]) -> Vec<Pool> {
         let settlement = job.record.settlement.as_ref();
-        if self.protocol_version < 3
-            || settlement.is_none_or(|settlement| settlement.outcome.result_bytes == 0)
+        if settlement.is_none_or(|settlement| settlement.outcome.result_bytes == 0)
             || self.height >= self.compute_result_end_height(&job.record)
         {
             return Vec::new();

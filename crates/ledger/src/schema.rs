@@ -57,7 +57,8 @@ define_tables! {
     /// The pending checks of payment runs by owner, oldest first.
     RunChecks = 161: (AccountId, u64) => crate::run_checks::RunCheck;
     RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
-    /// The first height under the rules of protocol version 3, if a block activated them.
+    /// The first height under the rules of protocol version 3, if a block activated them. Only
+    /// release 0.3.0 writes it.
     Version3Heights = 200: () => Height;
 }
 

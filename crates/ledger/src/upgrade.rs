@@ -1,7 +1,6 @@
 //! Activation of a protocol version (U2, U4).
 
 use crate::ledger::*;
-use crate::schema::{ResultSweepCursor, Version3Heights};
 use gerdt_types::tables::{ActiveProtocolVersion, Version4Heights};
 use gerdt_types::*;
 
@@ -11,20 +10,14 @@ impl Ledger<'_> {
         if version > self.protocol_version {
             validate_protocol_version(version)?;
             self.put_row::<ActiveProtocolVersion>(&(), &version);
-            if self.protocol_version < 3 && version >= 3 {
-                self.put_row::<ResultSweepCursor>(&(), &JobId { batch: 0, index: 0 });
-                self.put_row::<Version3Heights>(&(), &(self.height + 1));
-            }
-            if version >= 4 {
-                self.restart_watermarks(&self.validators.clone())?;
-                self.protocol_version = version;
-                self.put_row::<Version4Heights>(&(), &(self.height + 1));
-                self.migrate_payouts()?;
-                self.migrate_scheduler()?;
-                self.migrate_version_3_games()?;
-                self.queue_version_3_runs()?;
-                self.start_result_migration();
-            }
+            self.restart_watermarks(&self.validators.clone())?;
+            self.protocol_version = version;
+            self.put_row::<Version4Heights>(&(), &(self.height + 1));
+            self.migrate_payouts()?;
+            self.migrate_scheduler()?;
+            self.migrate_version_3_games()?;
+            self.queue_version_3_runs()?;
+            self.start_result_migration();
         }
         Ok(())
     }

@@ -25,8 +25,7 @@ pub fn validate_name(field: &str, name: &str) -> Result<(), Refusal> {
 }
 
 /// Refuses a `name` of which a part becomes a formula in a spreadsheet that splits CSV rows at
-/// semicolons, as most European locales do. Quotes do not prevent that split. Clients always apply
-/// this rule, and the ledger does since protocol version 2.
+/// semicolons, as most European locales do. Quotes do not prevent that split.
 pub fn validate_csv_name(name: &str) -> Result<(), Refusal> {
     let is_padding = |character: char| character.is_whitespace() || character == '"';
     let mut cells = name.split(';').skip(1).map(|cell| cell.trim_start_matches(is_padding));

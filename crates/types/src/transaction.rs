@@ -81,7 +81,7 @@ wire_types! {
         /// and the quorum that votes for the block authorizes it (U2).
         ActivateProtocol { version: u32 },
         /// A validator had room for these encodings for a whole upload period, but lacks its
-        /// shards (R3). Since protocol version 2.
+        /// shards (R3). Only under protocol version 3.
         ReportMissingShards { groups: Vec<(u64, u64)> },
         /// Like `CreateBatch`, and declares the rates of its programs in steps per second (C9). A
         /// retry is a duplicate whatever its rates.

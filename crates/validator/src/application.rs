@@ -6,13 +6,16 @@
 use crate::Node;
 use crate::commitments::CommitmentQueue;
 use crate::mempool::Selection;
-use crate::upgrade::{ActivationSchedule, is_activation_supported, is_version_1};
+use crate::upgrade::{ActivationSchedule, is_activation_supported};
 use futures::future::join_all;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
 use gerdt_store::Snapshot;
 use gerdt_types::certificate::FinalityProof;
-use gerdt_types::{Block, Height, StateCommitment, StorageError, ValidatorSet, verify_signatures};
+use gerdt_types::{
+    Block, Height, MIN_EXECUTABLE_PROTOCOL_VERSION, StateCommitment, StorageError, ValidatorSet,
+    verify_signatures,
+};
 use parking_lot::Mutex;
 use std::{future::pending, num::NonZeroUsize, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
@@ -98,6 +101,10 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         block: Arc<Block>,
         proof: Option<FinalityProof>,
     ) -> anyhow::Result<()> {
+        if self.node.get_genesis().protocol_version < MIN_EXECUTABLE_PROTOCOL_VERSION {
+            // The first blocks need rules that this binary lacks, so only a state sync passes them.
+            self.node.wait_for_execution(1).await;
+        }
         let (node, start_time) = (self.node.clone(), self.context.current());
         run_blocking(&self.context, move || {
             node.get_hooks().delay_execution();
@@ -126,10 +133,8 @@ impl<E: Runtime> LedgerApplication<E> {
         }
     }
 
-    /// Returns the newest state that voters can check in time. Release 0.1.0 checks only final
-    /// states, and a parent can depend on its child to become final.
+    /// Returns the newest state that voters can check in time.
     fn choose_commitment(&self, parent_state: Option<StateCommitment>) -> Option<StateCommitment> {
-        let parent_state = parent_state.filter(|_| !is_version_1(&self.node));
         let mut commitments = self.commitments.lock();
         let released = commitments.release_commitments(self.context.current());
         parent_state.filter(|_| !commitments.has_held_root()).or(released)

@@ -101,7 +101,10 @@ impl Executor {
         hooks: Arc<dyn ValidatorHooks>,
     ) -> anyhow::Result<Self> {
         let state = load_state(&store, &genesis)?;
-        genesis.load_protocol_version(&state)?;
+        // An empty `data_dir` gets its first executable state from peers.
+        if state.get_height() > 0 {
+            genesis.validate_executable_state(&state)?;
+        }
         let applier = BlockApplier::new(genesis.clone());
         Ok(Self {
             mempool: Mempool::new(genesis, store.clone(), hooks)?,

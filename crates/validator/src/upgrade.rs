@@ -50,11 +50,6 @@ fn load_active_version(node: &Node) -> Option<u32> {
     version.map_err(|error| node.report_fault(error)).ok()
 }
 
-/// Returns whether the executed state is of version 1, so that peers may run release 0.1.0.
-pub(crate) fn is_version_1(node: &Node) -> bool {
-    load_active_version(node) == Some(1)
-}
-
 /// Returns whether this binary could execute the blocks after `block`.
 pub(crate) fn is_activation_supported(block: &Block) -> bool {
     let validity = block.find_activated_version().map_or(Ok(()), validate_protocol_version);

@@ -63,7 +63,7 @@ fn write_network(output: &mut dyn Write, status: &NetworkStatus) -> io::Result<(
     };
     writeln!(output, "chain       {} ({})", status.chain_name, status.chain_id)?;
     let version = status.protocol_version;
-    writeln!(output, "protocol    {version} (this binary supports 1 to {PROTOCOL_VERSION})")?;
+    writeln!(output, "protocol    {version} (this binary supports up to {PROTOCOL_VERSION})")?;
     writeln!(output, "height      {} ({:.1} s old)", status.height, status.block_age_s)?;
     writeln!(output, "state       {state}")?;
     for lane in &status.stalled_lanes {

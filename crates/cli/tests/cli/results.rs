@@ -355,7 +355,7 @@ async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest()
     }
     assert!(network.list_stored_files("validator-0", "shards").is_empty());
 
-    // A worker of release 0.1.0 sends no offer.
+    // An upload needs no offer.
     let upload = encode_upload(0, result.clone());
     storage.post_upload(0, RESULT_UPLOAD_PATH, upload.into()).await.unwrap();
     network.wait_until_stored().await;

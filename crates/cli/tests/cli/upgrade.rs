@@ -1,31 +1,66 @@
-//! This binary on the files that a release wrote. `tests/fixtures/generate.sh` describes them.
+//! This binary on the files that a release wrote. `generate.sh` and `activate.sh` in
+//! `tests/fixtures` describe them.
 
 use crate::support::*;
 use gerdt_testkit::devnet::NodeRole;
 use gerdt_types::{Amount, PROTOCOL_VERSION, tables::Accounts};
-use std::{fs, net::UdpSocket};
+use std::path::{Path, PathBuf};
+use std::{collections::BTreeMap, fs, net::UdpSocket};
 
 #[tokio::test]
-async fn chain_that_release_0_1_0_left_in_a_dispute_continues() {
-    assert_chain_continues(include_bytes!("../fixtures/devnet-0.1.0.tar.zst"), "127.71.0.1", 1)
-        .await;
+async fn chain_that_release_0_1_0_left_in_a_dispute_continues_after_0_3_0() {
+    let archive = include_bytes!("../fixtures/devnet-0.1.0-0.3.0.tar.zst");
+    assert_chain_continues(archive, "127.71.0.1", 1).await;
 }
 
 #[tokio::test]
-async fn chain_that_release_0_2_0_left_in_a_dispute_continues() {
-    assert_chain_continues(include_bytes!("../fixtures/devnet-0.2.0.tar.zst"), "127.71.0.2", 2)
-        .await;
+async fn chain_that_release_0_2_0_left_in_a_dispute_continues_after_0_3_0() {
+    let archive = include_bytes!("../fixtures/devnet-0.2.0-0.3.0.tar.zst");
+    assert_chain_continues(archive, "127.71.0.2", 2).await;
 }
 
-/// Starts the devnet in `archive`, whose validators listen on `host`.
-async fn assert_chain_continues(archive: &[u8], host: &str, genesis_version: u32) {
-    // The genesis fixes the addresses, so concurrent test processes use a socket as a lock.
+#[tokio::test]
+async fn chain_that_release_0_3_0_left_in_a_dispute_continues() {
+    let archive = include_bytes!("../fixtures/devnet-0.3.0.tar.zst");
+    assert_chain_continues(archive, "127.71.0.3", 3).await;
+}
+
+#[tokio::test]
+async fn validator_of_a_version_2_chain_names_release_0_3_0_and_changes_no_file() {
+    let _lock = lock_addresses("127.71.0.2").await;
+    let network = TestNetwork::unpack(include_bytes!("../fixtures/devnet-0.2.0.tar.zst")).await;
+    let data_directory = network.get_file_path("nodes/validator-0/data");
+    let expected = read_files(&data_directory);
+    let message =
+        network.run_failing_command("validator run --config nodes/validator-0/config.toml").await;
+    assert!(message.contains("protocol version 2") && message.contains("0.3.0"), "{message}");
+    assert!(read_files(&data_directory) == expected, "the validator changed its data_dir");
+}
+
+/// Returns the contents of every file below `directory`.
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let read_path = |path: PathBuf| match path.is_dir() {
+        true => read_files(&path),
+        false => BTreeMap::from([(path.clone(), fs::read(path).unwrap())]),
+    };
+    paths.flat_map(read_path).collect()
+}
+
+/// The genesis fixes the addresses, so concurrent tests use a socket as a lock.
+async fn lock_addresses(host: &str) -> UdpSocket {
     let mut lock = None;
     wait_until("the fixture's addresses are free", async || {
         lock = UdpSocket::bind((host, 9000)).ok();
         lock.is_some()
     })
     .await;
+    lock.unwrap()
+}
+
+/// Starts the devnet in `archive`, whose validators listen on `host`.
+async fn assert_chain_continues(archive: &[u8], host: &str, genesis_version: u32) {
+    let _lock = lock_addresses(host).await;
     let mut network = TestNetwork::unpack(archive).await;
     let config = gerdt_client::ClientConfig::load(&network.devnet.get_client_config_path());
     let client = config.unwrap().create_client().unwrap();
@@ -40,7 +75,11 @@ async fn assert_chain_continues(archive: &[u8], host: &str, genesis_version: u32
         "{rows:?}"
     );
     assert_settled_batch_is_unchanged(&network).await;
-    network.submit_jobs("new", 2, 1_000_000).await;
+    // The kernel needs machine version 2, for which the workers register after the activation.
+    let jobs =
+        "job_id,beneficiary,limit,steps,seed,kernel\njob-0,policy-0,1000,1000000,1,inundation\n";
+    fs::write(network.get_file_path("new.csv"), jobs).unwrap();
+    network.run_command("batch submit new.csv --batch-id new").await;
     network.assert_settles_correctly("new").await;
     for batch_id in ["own", "pending"] {
         network.run_command(&format!("evidence export {batch_id} --output new.bin")).await;
@@ -52,6 +91,10 @@ async fn assert_chain_continues(archive: &[u8], host: &str, genesis_version: u32
         let record = client.get_row::<Accounts>(&account).await.unwrap().value.unwrap();
         assert_eq!(record.penalties, Amount::ZERO, "{name}");
     }
+    // This binary cannot execute the first blocks of an earlier genesis, and must not need to.
+    network.devnet.kill_nodes(|node| node.name == "validator-1").unwrap();
+    fs::remove_dir_all(network.get_file_path("nodes/validator-1/data")).unwrap();
+    network.devnet.start_nodes(|node| node.name == "validator-1").unwrap();
     for node in network.devnet.list_nodes(NodeRole::Validator) {
         let client = network.devnet.create_validator_client(&node.name).unwrap();
         wait_until("every validator proves the latest protocol version", async || {

@@ -31,9 +31,9 @@ use std::{
 use transcript::{Recorder, Replayer};
 
 const MAGIC: &[u8; 15] = b"gerdt evidence\n";
-/// Version 1 lacks the payment runs of protocol version 4.
 /// A bundle is verified in memory. A million jobs with short inputs take under 1 GiB.
 const MAX_BUNDLE_BYTES: u64 = 4 << 30;
+/// Version 1 lacks the payment runs of protocol version 4.
 const FORMAT_VERSION: u32 = 2;
 
 /// A bundle could not be exported, or is invalid.

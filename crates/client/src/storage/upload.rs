@@ -187,11 +187,9 @@ impl StorageClient {
     ) -> Result<OfferReply, ReplyError> {
         let offer = encode(&ResultOffer { min_height: self.client.get_height(), number });
         let request = self.post_request(index, RESULT_OFFER_PATH, offer.into(), 0);
-        match timeout(OFFER_TIMEOUT, request).await.map_err(|_| self.record_timeout(index))? {
-            // Release 0.1.0 has no such endpoint, and takes results unannounced.
-            Err(ReplyError::Status { status: 404, .. }) => Ok(OfferReply::Accepted),
-            reply => Ok(decode(&reply?)?),
-        }
+        let reply =
+            timeout(OFFER_TIMEOUT, request).await.map_err(|_| self.record_timeout(index))?;
+        Ok(decode(&reply?)?)
     }
 }
 

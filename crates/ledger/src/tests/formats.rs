@@ -13,6 +13,10 @@ struct Recorder {
 impl Recorder {
     fn record_action(&mut self, account: AccountId, signer: PublicKey, action: Action) {
         let transaction = self.chain.create_transaction(account, signer, action);
+        self.record_transaction(transaction);
+    }
+
+    fn record_transaction(&mut self, transaction: Transaction) {
         self.chain.submit_transaction(&transaction).unwrap();
         self.chain.advance_blocks(1);
         self.blocks.push(vec![transaction]);
@@ -24,15 +28,15 @@ impl Recorder {
     }
 
     /// Stores a data file, and the result of a second job that `trace` fits.
-    fn record_storage(&mut self, submitter: AccountId, mut trace: Trace) {
+    fn record_storage(&mut self, mut trace: Trace) {
         let (jobs, manifest) = (vec![self.chain.get_row::<JobSpecs>(&JOB)], create_manifest());
         let (job, manifest_id) = (JobId { batch: 1, index: 0 }, manifest.compute_id());
         let shards = Some(storage::ShardCommitment { shard_count: 4, root: manifest_id });
         trace.terminal_state.result_bytes = 100;
         for (account, action) in [
-            (submitter, Action::RegisterData(manifest)),
-            (submitter, Action::CreateBatch(create_batch_spec("storage", &jobs, &[]))),
-            (submitter, Action::AddJobs { batch: 1, first_index: 0, jobs }),
+            (SUBMITTER, Action::RegisterData(manifest)),
+            (SUBMITTER, Action::CreateBatch(create_batch_spec("storage", &jobs, &[]))),
+            (SUBMITTER, Action::AddJobs { batch: 1, first_index: 0, jobs }),
             (EXECUTOR, Action::Claim { job, trace: TraceReference::Full(trace.into()), shards }),
         ] {
             self.record_action(account, account, action);
@@ -41,6 +45,40 @@ impl Recorder {
             self.record_action(key, key, Action::AcknowledgeShards { groups: vec![(0, 1)] });
             self.record_action(key, key, Action::AcknowledgeData { manifest_id });
         }
+    }
+
+    /// Applies the actions of version 4 that the scenario of a dispute lacks.
+    fn record_version_4_actions(&mut self) {
+        let (program, owners) = (self.chain.get_row::<JobSpecs>(&JOB).program, [SUBMITTER].into());
+        let jobs = Vec::from_iter((0..2).map(|index| create_job_spec(index, program, 1000)));
+        let (spec, rates) = (create_batch_spec("rated", &jobs, &[]), [(program, 500)].into());
+        let (slot_count, core_count, machine_version) = (1, 1, 2);
+        for (account, action) in [
+            (
+                EXECUTOR,
+                Action::RegisterExecutor { slot_count, core_count, machine_version, owners },
+            ),
+            (SUBMITTER, Action::CreateRatedBatch { spec, rates }),
+            (SUBMITTER, Action::AddJobs { batch: 2, first_index: 0, jobs }),
+            (SUBMITTER, Action::AbortJobs { batch: 2, first_index: 0, job_count: 2 }),
+        ] {
+            self.record_action(account, account, action);
+        }
+        let change = RuleChange {
+            index: 0,
+            parameters: Parameters { watch_cores: 7, ..self.chain.genesis.parameters },
+            program_caps: [(program, Some(400))].into(),
+            default_owners: [(WATCHER, false)].into(),
+        };
+        let issuance = Issuance { name: "funding".into(), recipient: WATCHER, amount: Amount(5) };
+        for key in [0, 1, 2].map(get_validator) {
+            let transfer = Action::Transfer { recipient: key, amount: Amount(100) };
+            self.record_action(SUBMITTER, SUBMITTER, transfer);
+            self.record_action(key, key, Action::ApproveRules(change.clone().into()));
+            self.record_action(key, key, Action::ApproveIssuance(issuance.clone()));
+        }
+        self.record_transaction(self.chain.create_watermark(0, [self.chain.height; 4]));
+        assert_eq!(self.chain.get_row::<ActiveParameters>(&()), (1, change.parameters));
     }
 
     fn record_certificate(&mut self, truth: &History, target: ReplayTarget) {
@@ -53,17 +91,12 @@ impl Recorder {
 
 /// Returns a new chain, and blocks in which one job meets every action and kind of evidence.
 pub fn record_scenario() -> (TestChain, Vec<Vec<Transaction>>) {
-    record_versioned_scenario(PROTOCOL_VERSION, SUBMITTER)
+    record_versioned_scenario(PROTOCOL_VERSION)
 }
 
-pub fn record_versioned_scenario(
-    protocol_version: u32,
-    submitter: AccountId,
-) -> (TestChain, Vec<Vec<Transaction>>) {
+pub fn record_versioned_scenario(protocol_version: u32) -> (TestChain, Vec<Vec<Transaction>>) {
     let mut genesis = Genesis { protocol_version, ..create_genesis(3) };
     genesis.parameters.watch_cores *= u64::from(protocol_version >= 4);
-    genesis.balances.remove(&SUBMITTER);
-    genesis.balances.insert(submitter, INITIAL_BALANCE);
     let initial_chain = TestChain::new(genesis);
     let mut recorder = Recorder { chain: initial_chain.clone(), blocks: Vec::new() };
     let (elf, worker) = (create_program(200), get_worker(0));
@@ -71,14 +104,18 @@ pub fn record_versioned_scenario(
     let truth = History::execute_job(&elf, &jobs[0]);
     let trace = initial_chain.create_trace(&truth);
     for (account, signer, action) in [
-        (submitter, submitter, Action::Transfer { recipient: EXECUTOR, amount: Amount(5) }),
+        (SUBMITTER, SUBMITTER, Action::Transfer { recipient: EXECUTOR, amount: Amount(5) }),
         (WATCHER, WATCHER, Action::AuthorizeWorker { worker, is_authorized: true }),
-        (WATCHER, WATCHER, Action::AuthorizeSubmitter { submitter, is_authorized: true }),
+        (
+            WATCHER,
+            WATCHER,
+            Action::AuthorizeSubmitter { submitter: SUBMITTER, is_authorized: true },
+        ),
         (WATCHER, worker, create_registration(Role::Watcher, 2, 1)),
         (EXECUTOR, EXECUTOR, create_registration(Role::Executor, 2, 1)),
-        (submitter, submitter, create_upload(&elf)),
-        (submitter, submitter, Action::CreateBatch(create_batch_spec("night", &jobs, &[WATCHER]))),
-        (submitter, submitter, Action::AddJobs { batch: 0, first_index: 0, jobs }),
+        (SUBMITTER, SUBMITTER, create_upload(&elf)),
+        (SUBMITTER, SUBMITTER, Action::CreateBatch(create_batch_spec("night", &jobs, &[WATCHER]))),
+        (SUBMITTER, SUBMITTER, Action::AddJobs { batch: 0, first_index: 0, jobs }),
         (WATCHER, worker, Action::ReleaseSlots { jobs: vec![JOB] }),
         (EXECUTOR, EXECUTOR, create_claim(JOB, &trace)),
         (
@@ -124,35 +161,28 @@ pub fn record_versioned_scenario(
         Evidence::JobReplay,
     ];
     assert_eq!(recorder.chain.list_eliminations()[2..], evidence.map(Some));
-    recorder.record_storage(submitter, trace);
+    recorder.record_storage(trace);
     let decision = PaymentDecision::Release;
     for action in [
         Action::ControlPayments { batch: 0, job_indexes: vec![0], decision, observed_height: 1 },
         Action::RecordPaymentRun { batch: 0, name: "morning".into(), timestamp_s: 1 },
         Action::NamedTransfer { name: "rent".into(), recipient: WATCHER, amount: Amount(1) },
     ] {
-        recorder.record_action(submitter, submitter, action);
+        recorder.record_action(SUBMITTER, SUBMITTER, action);
+    }
+    if protocol_version >= 4 {
+        recorder.record_version_4_actions();
     }
     (initial_chain, recorder.blocks)
 }
 
 #[test]
-fn version_1_matches_the_golden_digests_of_release_0_1_0() {
-    assert_golden_digests(1, PublicKey([0; 32]), include_str!("golden_digests_v1.txt"));
-}
-
-#[test]
-fn version_2_matches_the_golden_digests_of_release_0_2_0() {
-    assert_golden_digests(2, SUBMITTER, include_str!("golden_digests_v2.txt"));
-}
-
-#[test]
 fn version_3_matches_the_golden_digests_of_release_0_3_0() {
-    assert_golden_digests(3, SUBMITTER, include_str!("golden_digests_v3.txt"));
+    assert_golden_digests(3, include_str!("golden_digests_v3.txt"));
 }
 
-fn assert_golden_digests(protocol_version: u32, submitter: AccountId, expected: &str) {
-    let (mut chain, blocks) = record_versioned_scenario(protocol_version, submitter);
+fn assert_golden_digests(protocol_version: u32, expected: &str) {
+    let (mut chain, blocks) = record_versioned_scenario(protocol_version);
     let state_digests = Vec::from_iter(blocks.iter().map(|transactions| {
         chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions.clone());
         hash_value("state", &chain.state)

@@ -33,6 +33,7 @@ mod supply;
 mod support;
 mod throughput;
 mod upgrade;
+mod v3_games;
 mod v3_recordings;
 mod validators;
 mod virtual_night;

@@ -1,6 +1,7 @@
 //! Each way in which a job becomes final under version 3 while its verifier owes no upload.
 
 use super::support::*;
+use crate::ledger::Ledger;
 use crate::schema::{JobStates, ResultSweepCursor};
 
 pub const RESULT_RETENTION_BLOCKS: u64 = 4000;
@@ -243,24 +244,38 @@ fn the_run_of_a_verifier_without_watchers_ends_with_the_retention() {
     assert!(scenario.chain.find_row::<JobStates>(&JOB).is_none());
 }
 
-#[test]
-fn activation_starts_the_run_of_a_job_that_earlier_rules_settled() {
-    for protocol_version in [1, 2] {
-        let mut scenario = Scenario::new(protocol_version);
-        scenario.claim_as_executor(BAD_ROOT);
-        scenario.settle_by_replay();
-        scenario.start_watcher(0);
-        assert_eq!(scenario.claim_as_watcher(0), Err(Refusal::JobSettled(JOB)));
-        scenario.chain.activate_protocol(3);
-        scenario.chain.advance_blocks(2);
-        scenario.assert_watcher_stores(0, 1);
+impl TestChain {
+    /// Leaves the settled jobs without runs, as version 2 did, and starts the sweep, as release
+    /// 0.3.0 does when it activates version 3.
+    fn restore_version_2_settlements(&mut self) {
+        let mut ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        for (id, _) in self.list_rows::<Jobs>(&()) {
+            let mut job = ledger.load_job(id).unwrap();
+            job.state.end_runs(&[]);
+            ledger.save_job(job).unwrap();
+        }
+        ledger.put_row::<ResultSweepCursor>(&(), &JobId { batch: 0, index: 0 });
+        let changes = ledger.into_changes();
+        commit_changes(&mut self.state, changes);
+        assert_eq!(self.list_rows::<ResultRuns>(&()), []);
     }
 }
 
 #[test]
-fn the_sweep_after_activation_spreads_over_blocks_and_misses_no_job() {
+fn the_sweep_starts_the_run_of_a_job_that_version_2_settled() {
+    let mut scenario = Scenario::new(3);
+    scenario.claim_as_executor(BAD_ROOT);
+    scenario.settle_by_replay();
+    scenario.chain.restore_version_2_settlements();
+    scenario.start_watcher(0);
+    scenario.chain.advance_blocks(2);
+    scenario.assert_watcher_stores(0, 1);
+}
+
+#[test]
+fn the_sweep_that_release_0_3_0_started_spreads_over_blocks_and_misses_no_job() {
     const JOB_COUNT: usize = 600;
-    let Scenario { mut chain, truth } = Scenario::new(2);
+    let Scenario { mut chain, truth } = Scenario::new(3);
     let program = chain.get_row::<JobSpecs>(&JOB).program;
     let specs = Vec::from_iter((0..JOB_COUNT).map(|index| create_job_spec(index, program, 1000)));
     chain.is_audited = false;
@@ -271,7 +286,7 @@ fn the_sweep_after_activation_spreads_over_blocks_and_misses_no_job() {
         chain.apply_action(EXECUTOR, create_claim(id, &chain.create_trace(&truth)));
     }
     chain.wait_for_settlement();
-    chain.activate_protocol(3);
+    chain.restore_version_2_settlements();
     for expected_count in [256, 512, JOB_COUNT + 1] {
         chain.advance_blocks(1);
         assert_eq!(chain.list_rows::<ResultRuns>(&()).len(), expected_count);

@@ -24,8 +24,9 @@ struct Simulation {
     random: ChaCha8Rng,
     /// The history of every job.
     truth: History,
-    /// The version that is activated, and the height of that block.
-    activation: (u32, Height),
+    activation_height: Height,
+    /// The planted fault: the watcher ignores the runs that start after finality (R8).
+    skips_settled_jobs: bool,
     /// The only live watcher. Those with a lower index are dead.
     watcher_index: usize,
     is_watcher_paused: bool,
@@ -34,9 +35,9 @@ struct Simulation {
 }
 
 impl Simulation {
-    fn new(seed: u64, last_version: u32) -> Self {
+    fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let protocol_version = random.random_range(1..=4).min(last_version);
+        let protocol_version = random.random_range(1..=4);
         let mut genesis = Genesis { protocol_version, ..create_genesis(8) };
         genesis.parameters.base_lease_blocks = 5;
         genesis.parameters.verification_blocks = *[30, 200].choose(&mut random).unwrap();
@@ -51,7 +52,8 @@ impl Simulation {
         Self {
             chain,
             truth: History::execute_job(&elf, &specs[0]),
-            activation: (last_version, activation_height),
+            activation_height,
+            skips_settled_jobs: false,
             watcher_index: 0,
             is_watcher_paused: random.random(),
             are_reports_suppressed: random.random(),
@@ -127,7 +129,9 @@ impl Simulation {
             self.send_action(WATCHER, worker, create_registration(Role::Watcher, 2, 1));
         }
         for ((_, id, _), task) in self.chain.list_rows::<Tasks>(&worker) {
+            let is_settled = self.chain.get_row::<Jobs>(&id).settlement.is_some();
             match task {
+                Task::Execute { .. } if is_settled && self.skips_settled_jobs => {}
                 Task::Execute { is_claimable: true, .. } if self.random.random() => {
                     let trace = self.chain.create_trace(&self.truth);
                     let shard_count = self.count_validators() as u16;
@@ -167,8 +171,8 @@ impl Simulation {
             true => self.inject_fault(),
             false => self.is_watcher_paused = false,
         }
-        if self.chain.height == self.activation.1 {
-            let action = Action::ActivateProtocol { version: self.activation.0 };
+        if self.chain.height == self.activation_height {
+            let action = Action::ActivateProtocol { version: PROTOCOL_VERSION };
             self.send_action(get_validator(0), get_validator(0), action);
         }
         self.run_adversary();
@@ -208,11 +212,12 @@ fn a_verifier_that_recovers_stores_every_result() {
         println!(
             "to replay: GERDT_SEED={seed} GERDT_SEED_COUNT=1 cargo test -p gerdt-ledger a_verifier_that_recovers"
         );
-        assert!(Simulation::new(seed, PROTOCOL_VERSION).stores_every_result());
+        assert!(Simulation::new(seed).stores_every_result());
     }
 }
 
 #[test]
-fn the_simulation_finds_an_unstored_result_under_version_2() {
-    assert!((0..100).any(|seed| !Simulation::new(seed, 2).stores_every_result()));
+fn the_simulation_finds_an_unstored_result_without_runs_after_finality() {
+    let create_simulation = |seed| Simulation { skips_settled_jobs: true, ..Simulation::new(seed) };
+    assert!((0..100).any(|seed| !create_simulation(seed).stores_every_result()));
 }

@@ -35,6 +35,16 @@ fn create_report(bits: u64) -> Action {
 }
 
 impl TestChain {
+    /// Moves the timer of each encoding to the height that version 1 gave it.
+    fn restore_version_1_timers(&mut self) {
+        for ((height, number), ()) in self.list_rows::<EncodingTimers>(&()) {
+            let created_height = self.get_row::<Encodings>(&number).created_height;
+            let old_height = created_height + self.genesis.parameters.base_lease_blocks;
+            self.state.remove(&EncodingTimers::encode_key(&(height, number)));
+            self.state.insert(EncodingTimers::encode_key(&(old_height, number)), encode(&()));
+        }
+    }
+
     pub fn report_missing_shards(&mut self, validator_indexes: &[usize], bits: u64) {
         for &index in validator_indexes {
             self.apply_action(get_validator(index), create_report(bits));
@@ -132,7 +142,7 @@ fn a_withheld_result_becomes_the_task_and_the_fee_of_the_verifier() {
 #[test]
 fn the_backstop_gives_the_verifier_the_task_without_reports_and_moves_no_fee() {
     // The longer retention outlasts the pruning of the job's traces.
-    for (protocol_version, retention_blocks) in [(1, 2000), (2, 2000), (1, 250), (2, 250)] {
+    for (protocol_version, retention_blocks) in [(1, 2000), (3, 2000), (1, 250), (3, 250)] {
         let mut genesis = Genesis { protocol_version, ..create_genesis(4) };
         genesis.parameters.result_retention_blocks = retention_blocks;
         genesis.parameters.steps_per_block = 100;
@@ -140,7 +150,10 @@ fn the_backstop_gives_the_verifier_the_task_without_reports_and_moves_no_fee() {
         for account in [EXECUTOR, WATCHER] {
             chain.apply_action(account, create_storing_claim(&chain, &truth, 1));
         }
-        chain.activate_protocol(2);
+        chain.advance_blocks(1);
+        if protocol_version == 1 {
+            chain.restore_version_1_timers();
+        }
         let fee = chain.get_terms().execution_fee;
         let run_blocks = chain.genesis.compute_job_run_blocks(&chain.get_row::<JobSpecs>(&JOB));
         assert!(run_blocks > 1);
@@ -196,15 +209,12 @@ fn an_acknowledgement_withdraws_and_excludes_a_report() {
 #[test]
 fn fuzzed_reports_and_acknowledgements_leave_no_row_and_no_held_fee() {
     use rand::RngExt;
-    let chains = [(1, 1), (1, 2), (2, 1), (2, 2)]
+    let mut chains = [(1, 1), (1, 2), (3, 1), (3, 2)]
         .map(|(protocol_version, root_byte)| start_versioned_job(protocol_version, root_byte));
+    chains[..2].iter_mut().for_each(TestChain::restore_version_1_timers);
     gerdt_fuzz::run_seeds(100, |rng| {
         let mut chain = chains[rng.random_range(0..chains.len())].clone();
-        let activation_index = rng.random_range(0..40);
-        for index in 0..40 {
-            if index == activation_index {
-                chain.activate_protocol(2);
-            }
+        for _ in 0..40 {
             let create_action = [create_report, create_acknowledgement][rng.random_range(0..2)];
             let mut action = create_action(rng.random_range(1..4));
             if rng.random() {
@@ -247,19 +257,6 @@ fn an_upload_that_is_pending_at_the_upgrade_loses_its_height_deadline() {
         chain.advance_blocks(1);
         chain.assert_no_storage_rows();
     }
-}
-
-#[test]
-fn under_version_1_height_alone_gives_the_fee_to_the_verifier() {
-    let mut chain = start_versioned_job(1, 1);
-    let refusal = create_range_refusal("the protocol version", 1, 2, u32::MAX.into());
-    chain.assert_refused(get_validator(0), create_report(1), refusal);
-    chain.advance_blocks(chain.genesis.parameters.base_lease_blocks + 1);
-    assert_eq!(chain.list_tasks(WATCHER), []);
-    chain.advance_blocks(1);
-    assert_eq!(chain.list_tasks(WATCHER), [Task::Store { number: 0 }]);
-    chain.acknowledge_shards(&[0, 1, 2], 1);
-    assert_eq!(chain.list_earnings(), [Amount::ZERO, chain.get_terms().execution_fee]);
 }
 
 #[test]
@@ -346,18 +343,15 @@ fn abandoned_and_expired_encodings_leave_no_row_and_no_held_fee() {
 
 #[test]
 fn a_pending_encoding_expires_with_a_retention_below_the_verification_deadline() {
-    for (protocol_version, reporter_indexes) in [(2, &[][..]), (2, &[2, 3]), (3, &[]), (3, &[2, 3])]
-    {
-        let mut genesis = Genesis { protocol_version, ..create_genesis(0) };
+    for reporter_indexes in [&[][..], &[2, 3]] {
+        let mut genesis = Genesis { protocol_version: 3, ..create_genesis(0) };
         genesis.parameters.result_retention_blocks = 100;
         let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
         chain.apply_action(EXECUTOR, create_storing_claim(&chain, &truth, 1));
         chain.apply_action(WATCHER, create_storing_claim(&chain, &truth, 2));
         chain.acknowledge_shards(&[0, 1, 2], 0b10);
         chain.report_missing_shards(reporter_indexes, 1);
-        chain.advance_blocks(70);
-        chain.activate_protocol(3);
-        chain.advance_blocks(30);
+        chain.advance_blocks(101);
         assert_eq!(chain.list_rows::<Encodings>(&()).len(), 2);
         chain.advance_blocks(1);
         chain.assert_no_storage_rows();

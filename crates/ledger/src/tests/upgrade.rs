@@ -1,4 +1,4 @@
-//! Activation of a protocol version (U1-U4), and the keys and names that version 2 refuses.
+//! Activation of a protocol version (U1-U4), and the keys and names that the ledger refuses.
 
 use super::formats::record_versioned_scenario;
 use super::support::*;
@@ -23,26 +23,38 @@ impl TestChain {
     }
 }
 
-fn create_version_1_chain() -> TestChain {
-    TestChain::new(Genesis { protocol_version: 1, ..create_genesis(0) })
+fn create_version_3_chain() -> TestChain {
+    TestChain::new(Genesis { protocol_version: 3, ..create_genesis(0) })
 }
 
 #[test]
 fn only_a_block_activates_a_version_and_none_lowers_it() {
-    let mut chain = create_version_1_chain();
-    let transaction = chain.create_activation(2);
+    let mut chain = create_version_3_chain();
+    let transaction = chain.create_activation(4);
     assert_eq!(chain.submit_transaction(&transaction), Err(Refusal::ProposerOnly));
-    for (version, expected) in [(0, 1), (1, 1), (2, 2), (2, 2), (1, 2), (3, 3), (2, 3)] {
+    for (version, expected) in [(0, 3), (2, 3), (3, 3), (4, 4), (4, 4), (3, 4)] {
         chain.activate_protocol(version);
         assert_eq!(chain.get_protocol_version(), expected);
     }
 }
 
 #[test]
+fn a_version_before_3_stops_execution() {
+    let mut chain = TestChain::new(Genesis { protocol_version: 1, ..create_genesis(0) });
+    let transactions = vec![chain.create_activation(PROTOCOL_VERSION)];
+    let block = chain.create_block(0, ALL_DRAINED, transactions);
+    for version in [1u32, 2] {
+        chain.state.insert(ActiveProtocolVersion::encode_key(&()), encode(&version));
+        let error = apply_block(&chain.genesis, &chain.state, &block).unwrap_err();
+        assert!(error.0.contains("run release 0.3.0"), "{error}");
+    }
+}
+
+#[test]
 fn a_later_version_stops_execution() {
-    let (mut chain, version) = (create_version_1_chain(), PROTOCOL_VERSION + 1);
+    let (mut chain, version) = (create_version_3_chain(), PROTOCOL_VERSION + 1);
     let expected = Some(StorageError::from(UnsupportedVersion(version)));
-    let transactions = vec![chain.create_activation(2), chain.create_activation(version)];
+    let transactions = vec![chain.create_activation(4), chain.create_activation(version)];
     let block = chain.create_block(0, ALL_DRAINED, transactions);
     assert_eq!(apply_block(&chain.genesis, &chain.state, &block).err(), expected);
 
@@ -53,15 +65,8 @@ fn a_later_version_stops_execution() {
 /// Every block is audited, so this also checks the supply and the indexes across the activation.
 #[test]
 fn activation_at_any_height_of_a_dispute_keeps_its_outcome() {
-    for old_version in 1..PROTOCOL_VERSION {
-        for new_version in old_version + 1..=PROTOCOL_VERSION {
-            assert_activation_keeps_outcome(old_version, new_version);
-        }
-    }
-}
-
-fn assert_activation_keeps_outcome(old_version: u32, new_version: u32) {
-    let (initial_chain, blocks) = record_versioned_scenario(old_version, SUBMITTER);
+    let (old_version, new_version) = (PROTOCOL_VERSION - 1, PROTOCOL_VERSION);
+    let (initial_chain, blocks) = record_versioned_scenario(old_version);
     let compute_outcome = |activation_index: Option<usize>| {
         let mut chain = initial_chain.clone();
         for (index, mut transactions) in blocks.iter().cloned().enumerate() {
@@ -89,8 +94,13 @@ fn assert_activation_keeps_outcome(old_version: u32, new_version: u32) {
 }
 
 #[test]
-fn version_2_gives_a_small_order_key_no_funds_and_no_rights() {
-    let (mut chain, key, amount) = (create_version_1_chain(), SMALL_ORDER_KEY, Amount(1000));
+fn a_small_order_key_gets_no_funds_and_has_no_rights() {
+    let (key, amount) = (SMALL_ORDER_KEY, Amount(1000));
+    let mut genesis = Genesis { protocol_version: 1, ..create_genesis(0) };
+    genesis.balances.insert(key, INITIAL_BALANCE);
+    let mut chain = TestChain::new(genesis);
+    // Version 1 let an account authorize such a key.
+    chain.state.insert(Authorizations::encode_key(&(EXECUTOR, key)), encode(&()));
     let refusal = Refusal::SmallOrderKey(key);
     let mut actions = vec![
         Action::Transfer { recipient: key, amount },
@@ -98,11 +108,6 @@ fn version_2_gives_a_small_order_key_no_funds_and_no_rights() {
         Action::AuthorizeWorker { worker: key, is_authorized: true },
         Action::AuthorizeSubmitter { submitter: key, is_authorized: true },
     ];
-    for action in &actions {
-        chain.apply_action(EXECUTOR, action.clone());
-    }
-    chain.activate_protocol(2);
-
     let mut validators = chain.genesis.validators.clone();
     validators.0[3].operator_key = key;
     actions.push(Action::ApproveValidators { set_index: 0, validators });
@@ -120,7 +125,7 @@ fn version_2_gives_a_small_order_key_no_funds_and_no_rights() {
 }
 
 #[test]
-fn only_a_version_2_genesis_refuses_small_order_keys() {
+fn only_a_version_1_genesis_may_have_small_order_keys() {
     let expected = Err(Refusal::SmallOrderKey(SMALL_ORDER_KEY).into());
     let mut candidates = [create_genesis(0), create_genesis(0)];
     candidates[0].balances.insert(SMALL_ORDER_KEY, Amount(1));
@@ -132,16 +137,14 @@ fn only_a_version_2_genesis_refuses_small_order_keys() {
 }
 
 #[test]
-fn only_version_2_refuses_a_formula_after_a_semicolon() {
+fn a_formula_after_a_semicolon_is_refused() {
     let create_transfer = |name: &str| Action::NamedTransfer {
         name: name.into(),
         recipient: WATCHER,
         amount: Amount(1),
     };
     for name in ["a;=1", "a;b; +1", "a;\"-1", ";@a"] {
-        let mut chain = create_version_1_chain();
-        chain.apply_action(EXECUTOR, create_transfer(name));
-        chain.activate_protocol(2);
+        let mut chain = create_version_3_chain();
         chain.apply_action(SUBMITTER, create_transfer("a=1; b-2;"));
         let job = create_job_spec(0, Hash([1; 32]), 1);
         let create_addition = |job| Action::AddJobs { batch: 0, first_index: 0, jobs: vec![job] };

@@ -23,7 +23,7 @@ impl Ledger<'_> {
         number: EncodingNumber,
         encoding: &ResultEncoding,
     ) -> Result<()> {
-        if self.protocol_version < 3 || encoding.stored_height.is_some() {
+        if encoding.stored_height.is_some() {
             return Ok(());
         }
         let spec = self.get_existing_row::<JobSpecs>(&encoding.job)?;
@@ -59,7 +59,7 @@ impl Ledger<'_> {
         number: EncodingNumber,
         encoding: &ResultEncoding,
     ) -> Result<()> {
-        if self.protocol_version < 3 || encoding.stored_height.is_some() {
+        if encoding.stored_height.is_some() {
             return Ok(());
         }
         let mut other_encodings = self.list_encodings(encoding.job)?;
@@ -89,8 +89,8 @@ impl Ledger<'_> {
         Ok(ids)
     }
 
-    /// Applies R8 to the next jobs that earlier rules have left, from the activation of version 3
-    /// until it has visited every job that is not pruned.
+    /// Applies R8 to the next jobs that earlier rules have left, until it has visited every job
+    /// that is not pruned. Release 0.3.0 starts this sweep when it activates version 3.
     pub fn continue_result_sweep(&mut self) -> Result<()> {
         for id in self.take_swept_jobs()? {
             let encodings = self.list_encodings(id)?;

@@ -1,4 +1,4 @@
-//! Results under versions 1 to 3: a timer for each encoding, upload tasks that follow reports and
+//! Results under version 3: a timer for each encoding, upload tasks that follow reports and
 //! the backstop, and a fee that an overdue upload moves to the next claimant.
 
 use crate::ledger::{Ledger, Result, encode_row, get_key_range};
@@ -29,7 +29,7 @@ impl Ledger<'_> {
                 self.delete_encoding(number, &encoding)?;
                 continue;
             }
-            if self.protocol_version >= 2 && encoding.stored_height.is_none() {
+            if encoding.stored_height.is_none() {
                 self.remove_eliminated_uploaders(number, &encoding, &fee.candidates)?;
             }
             uploaders.extend(encoding.uploaders);
@@ -65,7 +65,6 @@ impl Ledger<'_> {
     }
 
     /// Moves each due timer to its next height, and deletes the encoding after the last.
-    /// Under protocol version 1 it also marks uploads as overdue, by plain height.
     pub fn fire_encoding_timers_v3(&mut self) -> Result<()> {
         let range = get_key_range::<EncodingTimers>(&(), &self.height);
         for row in self.state.scan_bytes(&range, TIMER_BUDGET)? {
@@ -77,8 +76,6 @@ impl Ledger<'_> {
                     .map(|height| self.derive_encoding_rows(number, &encoding, height));
                 self.replace_rows(old_rows, new_rows);
                 self.schedule_reassignment(number, &encoding)?;
-            } else if self.protocol_version == 1 && encoding.awaits_first_uploader() {
-                self.update_encoding(number, |encoding| encoding.is_overdue = true)?;
             } else {
                 self.delete_encoding(number, &encoding)?;
                 self.reassign_uploads(number, &encoding)?;
@@ -94,7 +91,6 @@ impl Ledger<'_> {
         let age_blocks = match encoding.stored_height {
             Some(_) => rules.result_retention_blocks,
             None if encoding.is_overdue => rules.base_lease_blocks + rules.verification_blocks,
-            None if self.protocol_version == 1 => rules.base_lease_blocks,
             None => rules.compute_backstop_blocks(0),
         };
         encoding.created_height + age_blocks
@@ -109,7 +105,7 @@ impl Ledger<'_> {
     /// Returns the successive heights of the timer of `encoding`, ascending.
     fn list_timer_heights(&self, encoding: &ResultEncoding) -> Result<Vec<Height>> {
         let mut heights = vec![self.compute_first_timer_height(encoding)];
-        if self.protocol_version == 1 || encoding.stored_height.is_some() {
+        if encoding.stored_height.is_some() {
             return Ok(heights);
         }
         if !encoding.is_overdue {

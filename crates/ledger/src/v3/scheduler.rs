@@ -192,10 +192,7 @@ impl Ledger<'_> {
             }
             let pool_lease_count = self.schedule_pool(pool)?;
             lease_count += pool_lease_count;
-            if self.protocol_version >= 3
-                && pool != Pool::Executors
-                && self.get_first_row::<QueuedJobs>(&pool)?.is_none()
-            {
+            if pool != Pool::Executors && self.get_first_row::<QueuedJobs>(&pool)?.is_none() {
                 lease_count += self.rebalance_pool(pool, POOL_LEASE_BUDGET - pool_lease_count)?;
             }
             self.changed_pools.remove(&pool);

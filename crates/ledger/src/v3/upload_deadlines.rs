@@ -1,5 +1,4 @@
-//! The tally of validators that had room for an upload and did not get it, under versions
-//! 2 and 3.
+//! The tally of validators that had room for an upload and did not get it, under version 3.
 //!
 //! Height alone says nothing against an uploader: validators may have refused it, discarded its
 //! result or censored the acknowledgements. One of f+1 reports is honest, and an honest validator
@@ -17,8 +16,7 @@ impl Ledger<'_> {
         signer: PublicKey,
         groups: &'t [(u64, u64)],
     ) -> PlanResult<'t> {
-        validate_range("the protocol version", self.protocol_version.into(), 2..=u32::MAX.into())?;
-        validate_range("the protocol version", self.protocol_version.into(), 2..=3)?;
+        validate_range("the protocol version", self.protocol_version.into(), 3..=3)?;
         let holder_index = self.validate_holder_statement(signer, groups)?;
         for &(group_index, bits) in groups {
             let (group, reports) = self.load_group_reports(group_index)?;

@@ -5,7 +5,7 @@ use super::import::Importer;
 use super::message::{Offer, SyncReply, SyncRequest};
 use super::offers::OfferTable;
 use super::{MIN_LAG_BLOCKS, PartId};
-use crate::{Node, upgrade::is_version_1};
+use crate::Node;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{PeerMessage, PeerReceiver, PeerSender, Runtime};
 use gerdt_types::{Height, PublicKey, decode, encode};
@@ -183,9 +183,6 @@ impl SyncClient {
 
     fn request_offers(&self, min_height: Height) {
         self.requests.broadcast(encode(&SyncRequest::Offers { min_height }));
-        if is_version_1(&self.node) {
-            self.requests.broadcast(encode(&SyncRequest::Version1Offers { min_height }));
-        }
     }
 
     async fn install_state(

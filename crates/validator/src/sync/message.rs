@@ -21,20 +21,13 @@ pub enum PartId {
     Chunk(u32),
 }
 
+/// The tags are those that release 0.3.0 expects.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(super) enum SyncRequest {
-    /// The request of release 0.1.0, which would apply its rules to a state of any version. It is
-    /// therefore answered only while the chain runs protocol version 1 (U4).
-    Version1Offers {
-        min_height: Height,
-    },
-    Part {
-        height: Height,
-        id: PartId,
-    },
-    Offers {
-        min_height: Height,
-    },
+    Part { height: Height, id: PartId } = 1,
+    Offers { min_height: Height } = 2,
 }
 
 /// The answer to a peer's request. A validator with nothing to serve does not answer.

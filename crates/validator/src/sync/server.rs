@@ -1,7 +1,7 @@
 //! Serves retained states to peers at a limited rate.
 
 use super::message::{SyncReply, SyncRequest};
-use crate::{Node, upgrade::is_version_1};
+use crate::Node;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{PeerReceiver, PeerSender, Runtime};
 use gerdt_store::StoreError;
@@ -33,12 +33,7 @@ pub(super) async fn serve_requests(
         }
         let (blocking_node, is_halted) = (node.clone(), start > halt_time);
         let result = match decode(&message.bytes) {
-            Ok(SyncRequest::Offers { min_height } | SyncRequest::Version1Offers { min_height })
-                if min_height > height =>
-            {
-                Ok(None)
-            }
-            Ok(SyncRequest::Version1Offers { .. }) if !is_version_1(&node) => Ok(None),
+            Ok(SyncRequest::Offers { min_height }) if min_height > height => Ok(None),
             Ok(request) => {
                 run_blocking(&context, move || answer_request(&blocking_node, request, is_halted))
                     .await
@@ -74,7 +69,7 @@ fn answer_request(
     }
     // Execution takes the lock too, so it is released before any disk read.
     match request {
-        SyncRequest::Offers { min_height } | SyncRequest::Version1Offers { min_height } => {
+        SyncRequest::Offers { min_height } => {
             let states = retained.list_states(min_height);
             drop(retained);
             let offers = states.iter().map(|state| state.load_offer());

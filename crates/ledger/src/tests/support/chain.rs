@@ -1,7 +1,7 @@
 //! A chain in memory. A script submits transactions to the open block, then ends the block.
 
 use super::*;
-use crate::schema::{ChainStates, JobStates};
+use crate::schema::{ChainStates, JobStates, Version3Heights};
 use crate::{BlockExecutor, Classification, apply_block, create_genesis_changes};
 use borsh::BorshDeserialize;
 use std::collections::BTreeMap;
@@ -43,6 +43,11 @@ impl TestChain {
     pub fn new(genesis: Genesis) -> Self {
         let mut state = State::new();
         commit_changes(&mut state, create_genesis_changes(&genesis));
+        if genesis.protocol_version < 3 {
+            // Release 0.3.0 has activated version 3.
+            state.insert(ActiveProtocolVersion::encode_key(&()), encode(&3u32));
+            state.insert(Version3Heights::encode_key(&()), encode(&1u64));
+        }
         let chain_id = genesis.compute_chain_id();
         Self { genesis: genesis.into(), chain_id, state, height: 1, is_audited: true, next_salt: 0 }
     }

@@ -77,7 +77,7 @@ pub struct ChaosOptions {
     /// Delete settled jobs' claims and results after this many blocks [default: not within a run]
     #[arg(long, value_name = "N", conflicts_with = "network")]
     pub retention_blocks: Option<u64>,
-    /// Start on this `gerdt` executable of release 0.2.0 or later, and upgrade during the faults
+    /// Start on this `gerdt` executable of release 0.3.0, and upgrade during the faults
     #[arg(long, value_name = "FILE", conflicts_with = "network")]
     pub upgrade_from: Option<PathBuf>,
     /// Write every request, reply and fault to this file, as one JSON object per line
