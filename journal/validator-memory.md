@@ -74,3 +74,33 @@ Night 7 is 2 to 3% above night 2, and the highest night 6 to 8%. The smaller cac
 The disk held 252, 484, 710, 876, 1,060, 1,089 and 1,178 MiB in the third row. At the end that was 766 MiB of state,
 which is compacted at three times its live rows, 251 MiB of unexpired shards and 163 MiB of blocks. The run's 1,069 blocks
 did not reach the 4,096 at which blocks are pruned.
+
+## One allocator
+
+The result above needed four layers: mimalloc, glibc for medium blocks, a timer that trimmed both in workers, and four
+options, for which a validator executed itself again. The layers had already hidden one regression, in which workers
+trimmed only one of the two heaps. jemalloc had lost only because its build needs `make`.
+
+Release builds of one commit ran side by side in one network, a setting for each validator, in a different order in each
+run. The 32-core machine had a load average of 100 to 140, so only columns compare, not times. jemalloc has
+`narenas:2,dirty_decay_ms:1000,thp:never` unless the row changes it.
+
+| Validator: resident MiB, peak MiB, CPU s | 3 nights of 10,000 jobs | 2 nights of 10,000 | 2 nights of 600 with 2 MB results |
+|---|---|---|---|
+| The four layers | 223, 223, 48.5 | 179, 179, 35.4 | 110, 191, 13.9 |
+| jemalloc (kept) | 183, 187, 49.9 | 147, 148, 34.6 | 80, 130, 13.6 |
+| With huge pages | 201, 218, 44.1 | 168, 170, 34.3 | 104, 159, 14.6 |
+| Purge after 10 s | 190, 190, 48.2 | 166, 166, 34.1 | 118, 144, 13.4 |
+
+jemalloc holds 18 to 27% less, and its CPU time is within 3% either way. Huge pages saved 12% of it in the first run and
+nothing in the other two, for 10 to 30% more memory. The later purge halves the page faults, which saves at most 3%.
+
+Half of the workers in each run had either build. Executors differed by at most 2 MiB and 1% of CPU time with small
+results, and held 32 MiB against 39 with large ones. Watchers had equal resident memory, but a peak of 70 MiB against 58
+with large results, and 17.6 s of CPU time against 14.7 in the first run; their numbers of jobs were not compared.
+In one silent storm of 100 disputes for each build, the larger executor peaked at 509 MiB against 532, and ended at 120 against 133.
+
+jemalloc's background thread replaces the timer. It is not a build option, because a replay process must have one
+thread when it installs its seccomp filter. Nodes start it with one call.
+
+Not measured: 100 validators, and transfers per second.

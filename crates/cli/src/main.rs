@@ -4,7 +4,6 @@ mod allocator;
 mod commands;
 mod context;
 mod currency;
-mod heap;
 mod json_file;
 mod log_writer;
 mod metrics_server;

@@ -6,7 +6,7 @@ use std::{hint::black_box, time::Instant};
 
 /// The allocator of `gerdt`. glibc's can return the shards to the kernel after every call.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 fn print_median_time<T>(name: &str, mut operation: impl FnMut() -> T) {
     let mut times = [(); 51].map(|()| {

@@ -117,9 +117,6 @@ impl AddressSpace {
 /// Prepares the new, inaccessible `mapping`, and leaves it inaccessible.
 #[cfg(target_os = "linux")]
 fn request_huge_pages(mapping: &mut Mapping, dense_ranges: &[Range<u64>]) -> io::Result<()> {
-    // mimalloc's `no_thp` feature disables huge pages for the whole process, not only for its heap.
-    // A refusal only costs speed.
-    let _ = rustix::thread::disable_transparent_huge_pages(false);
     for range in dense_ranges {
         let start = range.start - range.start % HUGE_PAGE_BYTES;
         let (pointer, first_page) = (mapping.get_pointer(start), start..start + HUGE_PAGE_BYTES);

@@ -29,7 +29,7 @@ fn create_replay_command(engine: Engine) -> tokio::process::Command {
 }
 
 fn start_validator(context: &Context, hooks: Option<Arc<dyn ValidatorHooks>>) -> Result<()> {
-    crate::allocator::apply_validator_options()?;
+    crate::allocator::start_background_purging()?;
     let config = load_config(context.get_config_path()?)?;
     let runner = block_on(SubprocessRunner::new(create_replay_command))?;
     run_validator(config, hooks, Arc::new(runner))

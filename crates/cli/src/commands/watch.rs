@@ -39,7 +39,7 @@ impl Arguments {
             coverage_sender.send_replace(*coverage);
             drop(write_stdout(|stdout| write_coverage(stdout, coverage, context.json)));
         };
-        crate::heap::start_heap_trimming();
+        crate::allocator::start_background_purging()?;
         let Coverage { confirmed_count, missed_count, contradicted_count, .. } =
             run_independent_watcher(config, selection, print_coverage).await?;
         ensure!(

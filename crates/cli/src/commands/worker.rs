@@ -1,7 +1,7 @@
 //! `gerdt executor` and `gerdt watcher`
 
 use super::{devnet::authorize_devnet_watcher, worker_metrics::start_worker_metrics};
-use crate::{context::Context, heap::start_heap_trimming};
+use crate::{allocator::start_background_purging, context::Context};
 use anyhow::Result;
 use gerdt_client::files::load_config;
 use gerdt_types::Role;
@@ -23,7 +23,7 @@ impl Command {
         let config = load_config(context.get_config_path()?)?;
         start_worker_metrics(&config, None).await?;
         authorize_devnet_watcher(&config).await?;
-        start_heap_trimming();
+        start_background_purging()?;
         #[cfg(feature = "adversaries")]
         if let Self::Run { behavior: Some(json) } = self {
             return super::adversary::run_worker(config, role, &json).await;

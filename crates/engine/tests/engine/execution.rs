@@ -21,15 +21,6 @@ fn self_test_passes() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
-fn job_enables_huge_pages_that_the_allocator_disabled() {
-    rustix::thread::disable_transparent_huge_pages(true).unwrap();
-    let execution = create_execution(&create_small_job(Kernel::Montecarlo));
-    execution.compute_trace(&Cancellation::default()).unwrap();
-    assert!(!rustix::thread::transparent_huge_pages_are_disabled().unwrap());
-}
-
-#[test]
 fn trace_equals_the_reference() {
     for kernel in Kernel::ALL {
         let job = create_small_job(kernel);

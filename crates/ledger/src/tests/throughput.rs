@@ -11,7 +11,7 @@ use std::time::Duration;
 
 /// The allocator of the `gerdt` executable.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const VALIDATOR_COUNT: usize = 100;
 const JOBS_PER_BLOCK: usize = 2000;

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, Signal};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
-/// What the engine, the allocators and the standard streams need.
+/// What the engine, the allocator and the standard streams need.
 const ALLOWED_SYSTEM_CALLS: &[libc::c_long] = &[
     #[cfg(target_arch = "x86_64")]
     libc::SYS_arch_prctl,
@@ -40,8 +40,6 @@ pub(super) fn confine_process(niceness: i32) -> Result<()> {
     )?;
     // When the host runs out of memory, the kernel kills this process first.
     std::fs::write("/proc/self/oom_score_adj", "1000").context("cannot set oom_score_adj")?;
-    // The engine repeats this call, which the filter refuses. A failure only costs speed.
-    let _ = rustix::thread::disable_transparent_huge_pages(false);
     close_inherited_files().context("cannot close the inherited files")?;
     restrict_system_calls().context("cannot install the seccomp filter")
 }
