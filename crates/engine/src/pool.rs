@@ -2,22 +2,24 @@
 //!
 //! A job can run for twenty minutes, and a dispute move must not wait for it. When every core is
 //! busy, urgent work therefore pauses a background run, which resumes where it stopped.
-//! Background work still gets a quarter of the time, so that a flood of challenges does not make a
-//! defender's leases expire. A thread exits when it finds no work, so an idle pool has none.
+//! Background work still gets a quarter of the time, in short slices, so that neither a flood of
+//! challenges nor one long move makes a defender's leases expire. A thread exits when it finds no
+//! work, so an idle pool has none.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::RangeBounds;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
 use parking_lot::{Condvar, Mutex};
 
 use crate::Cancellation;
 
-/// After urgent work, its core serves background work for that duration over this ratio.
-const URGENT_TO_BACKGROUND_RATIO: u32 = 3;
+/// After urgent work has run for this long in total, background work has a slice.
+const URGENT_SLICE: Duration = Duration::from_millis(300);
+const BACKGROUND_SLICE: Duration = Duration::from_millis(100);
 const FIRST_BACKGROUND_KEY: WorkKey = (Priority::Background([0, 0, 0]), 0);
 
 /// The scheduling class of some work, with its rank in the class. Ranks start in lexicographic
@@ -37,16 +39,25 @@ type WorkKey = (Priority, u64);
 pub struct ComputePool {
     thread_count: usize,
     queues: Arc<Mutex<Queues>>,
-    background_finished: Arc<Condvar>,
+    work_finished: Arc<Condvar>,
 }
 
 #[derive(Default)]
 struct Queues {
     submission_count: u64,
-    /// Cores that urgent work has yielded to background work for the moment.
-    yielding_count: usize,
+    /// Whether the thread that times the slices is running.
+    has_timer: bool,
+    /// The part of [`URGENT_SLICE`] that is used up.
+    urgent_time: Duration,
+    is_background_slice: bool,
     waiting: BTreeMap<WorkKey, Work>,
     started: BTreeMap<WorkKey, Cancellation>,
+}
+
+impl Queues {
+    fn count_urgent_work(&self) -> usize {
+        self.started.range(..FIRST_BACKGROUND_KEY).count()
+    }
 }
 
 type Work = Box<dyn FnOnce(&Cancellation) + Send>;
@@ -65,7 +76,7 @@ impl ComputePool {
         Self {
             thread_count: thread_count.get(),
             queues: Arc::default(),
-            background_finished: Arc::default(),
+            work_finished: Arc::default(),
         }
     }
 
@@ -90,16 +101,48 @@ impl ComputePool {
         WorkGuard { pool: self, key }
     }
 
-    /// Returns the waiting work that has a core, and pauses the background work that has none.
+    /// Returns the waiting work that has a core, and pauses the work that has none.
     fn schedule_work(&self, queues: &mut Queues) -> Vec<StartedWork> {
-        let urgent_count = queues.started.range(..FIRST_BACKGROUND_KEY).count();
         let mut starts =
-            self.start_work(queues, ..FIRST_BACKGROUND_KEY, urgent_count + queues.yielding_count);
-        starts.extend(self.start_work(queues, FIRST_BACKGROUND_KEY.., queues.started.len()));
-        for (index, cancellation) in queues.started.values().enumerate() {
+            self.start_work(queues, ..FIRST_BACKGROUND_KEY, queues.count_urgent_work());
+        let urgent_count = queues.count_urgent_work();
+        let skipped_count = if queues.is_background_slice { urgent_count } else { 0 };
+        let busy_count = queues.started.len() - skipped_count;
+        starts.extend(self.start_work(queues, FIRST_BACKGROUND_KEY.., busy_count));
+        let order = queues.started.values().cycle().skip(skipped_count).take(queues.started.len());
+        for (index, cancellation) in order.enumerate() {
             if index < self.thread_count { cancellation.resume() } else { cancellation.pause() }
         }
+        if urgent_count > 0 && !std::mem::replace(&mut queues.has_timer, true) {
+            let pool = self.clone();
+            spawn_thread(move || pool.alternate_slices());
+        }
         starts
+    }
+
+    /// Gives background work its slices for as long as there is urgent work.
+    fn alternate_slices(&self) {
+        let mut queues = self.queues.lock();
+        while queues.count_urgent_work() > 0 {
+            let (start_time, timeout) = (Instant::now(), URGENT_SLICE - queues.urgent_time);
+            let has_urgent_work = |queues: &mut Queues| queues.count_urgent_work() > 0;
+            self.work_finished.wait_while_for(&mut queues, has_urgent_work, timeout);
+            queues.urgent_time += start_time.elapsed();
+            if queues.urgent_time >= URGENT_SLICE {
+                (queues.urgent_time, queues.is_background_slice) = (Duration::ZERO, true);
+                self.spawn_threads(self.schedule_work(&mut queues));
+                let has_background_work =
+                    |queues: &mut Queues| queues.started.len() > queues.count_urgent_work();
+                self.work_finished.wait_while_for(
+                    &mut queues,
+                    has_background_work,
+                    BACKGROUND_SLICE,
+                );
+                queues.is_background_slice = false;
+                self.spawn_threads(self.schedule_work(&mut queues));
+            }
+        }
+        queues.has_timer = false;
     }
 
     fn start_work(
@@ -118,38 +161,31 @@ impl ComputePool {
     fn spawn_threads(&self, starts: Vec<StartedWork>) {
         for start in starts {
             let (pool, mut next_start) = (self.clone(), Some(start));
-            let result = std::thread::Builder::new().name("compute".into()).spawn(move || {
+            spawn_thread(move || {
                 while let Some(start) = next_start {
                     next_start = pool.finish_work(start);
                 }
             });
-            result.expect("the operating system refused a pool thread");
         }
     }
 
     /// Runs `work`, and returns the next work of this thread. The kernel would queue a new thread
     /// behind another job, and leave this core idle until it balances the load.
     fn finish_work(&self, (key, work, cancellation): StartedWork) -> Option<StartedWork> {
-        let start_time = Instant::now();
         work(&cancellation);
         let mut queues = self.queues.lock();
         queues.started.remove(&key);
-        if key < FIRST_BACKGROUND_KEY {
-            queues.yielding_count += 1;
-            self.spawn_threads(self.schedule_work(&mut queues));
-            let duration = start_time.elapsed() / URGENT_TO_BACKGROUND_RATIO;
-            let has_background_work =
-                |queues: &mut Queues| queues.started.range(FIRST_BACKGROUND_KEY..).next().is_some();
-            self.background_finished.wait_while_for(&mut queues, has_background_work, duration);
-            queues.yielding_count -= 1;
-        } else {
-            self.background_finished.notify_all();
-        }
+        self.work_finished.notify_all();
         let mut starts = self.schedule_work(&mut queues);
         let next_start = starts.pop();
         self.spawn_threads(starts);
         next_start
     }
+}
+
+fn spawn_thread(run: impl FnOnce() + Send + 'static) {
+    let result = std::thread::Builder::new().name("compute".into()).spawn(run);
+    result.expect("the operating system refused a pool thread");
 }
 
 impl Drop for WorkGuard<'_> {
@@ -171,18 +207,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn urgent_backlog_does_not_starve_background_work() {
+    fn endless_urgent_work_does_not_starve_background_work() {
         let pool = ComputePool::new(NonZeroUsize::MIN);
-        let (gate_sender, gate_receiver) = mpsc::channel::<()>();
         let (sender, receiver) = mpsc::channel();
-        let timeout = std::time::Duration::from_secs(60);
-        let (_, result, ..) = block_on(futures::future::join4(
-            pool.run_work(Priority::Urgent([0, 0, 0]), move |_| gate_receiver.recv()),
-            pool.run_work(Priority::Urgent([0, 0, 0]), move |_| receiver.recv_timeout(timeout)),
-            pool.run_work(Priority::Background([0, 0, 0]), move |_| sender.send(())),
-            async { drop(gate_sender) },
-        ));
-        assert_eq!(result, Ok(()));
+        let mut endless_run =
+            Box::pin(pool.run_work(Priority::Urgent([0, 0, 0]), |cancellation| {
+                while cancellation.ensure_active().is_ok() {}
+            }));
+        assert_eq!((&mut endless_run).now_or_never(), None);
+        let mut lease =
+            Box::pin(pool.run_work(Priority::Background([0, 0, 0]), move |cancellation| {
+                // It needs more than one slice.
+                for _ in 0..3 {
+                    std::thread::sleep(BACKGROUND_SLICE);
+                    cancellation.ensure_active().unwrap();
+                }
+                sender.send(())
+            }));
+        assert_eq!((&mut lease).now_or_never(), None);
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
     }
 
     #[test]
