@@ -32,7 +32,7 @@ async fn handle_messages(
     State(api): State<Arc<RelayApi>>,
     Extension(quota): Extension<Arc<SourceQuota>>,
     request: Request,
-) -> Result<(), ApiError> {
+) -> Result<Vec<u8>, ApiError> {
     let mut reservation = api.budget.create_reservation();
     let (messages, _) = decode_request::<Vec<_>>(request, &mut reservation).await?;
     validate_limit("message count", messages.len(), MAX_POSTED_MESSAGE_COUNT)?;
@@ -41,7 +41,7 @@ async fn handle_messages(
         let result = task_api.relay.accept_messages(messages);
         let result = result.inspect_err(|error| task_api.node.report_fault(error.clone()));
         match result.map_err(ApiError::from_unavailable)? {
-            true => Ok(()),
+            true => Ok(Vec::new()),
             false => Err(ApiError::from_bad_request(Refusal::InvalidSignature)),
         }
     };
