@@ -357,6 +357,22 @@ fn only_the_earliest_run_pays_a_resubmitted_job() {
 }
 
 #[test]
+fn two_copies_may_be_paid_only_before_the_activation() {
+    for (activation_height, is_correct) in [(11, false), (12, true)] {
+        let history = create_history(&[
+            create_submission(1),
+            Resubmission { batch: 1, original_batch: 0 },
+            create_report(1, 10, 5, Some(10)),
+            create_run(1, "late", 12, Some(5)),
+            ProtocolVersion { height: activation_height, version: 4 },
+        ]);
+        let mut rules = create_rules();
+        rules.genesis_version = 3;
+        assert_eq!(check_history(&history, &rules).contains_key(&Check::PaymentRuns), !is_correct);
+    }
+}
+
+#[test]
 fn a_block_gap_counts_only_while_a_healthy_quorum_exists() {
     for (outage_ms, next_reply, is_too_long) in [
         (1000..2000, Header(create_header(6)), false),

@@ -66,11 +66,28 @@ impl Checker<'_> {
                 }
             }
         }
+        let activation_height = self.find_max_activation_height();
         for (event, covered, paid) in jobs.into_values() {
+            // Version 3 pays every copy.
+            let is_paid_by_version_3 = paid.len() > 1
+                && paid.array_windows().all(|[earlier, later]| earlier.1 < later.1)
+                && paid.iter().all(|row| row.0 <= activation_height && covered.contains(row));
             let is_paid_once = matches!(paid[..], [payment]
                 if covered.contains(&payment) && covered.iter().all(|other| other.0 >= payment.0));
-            self.require_condition(Check::PaymentRuns, event, is_paid_once);
+            self.require_condition(Check::PaymentRuns, event, is_paid_once || is_paid_by_version_3);
         }
+    }
+
+    /// Returns the lowest height at which the chain is known to have left its genesis's version.
+    fn find_max_activation_height(&self) -> Height {
+        let genesis_version = self.rules.genesis_version;
+        let heights = self.list_replies().filter_map(|(_, reply)| match *reply {
+            Observation::ProtocolVersion { height, version } if version > genesis_version => {
+                Some(height)
+            }
+            _ => None,
+        });
+        heights.min().unwrap_or(0)
     }
 
     /// A bundle has the outcomes that clients saw, and their runs up to its height.
