@@ -45,6 +45,29 @@ Four validator processes on one busy machine, killed and restarted with the new 
 
 Not tried: 100 validators, or a switch beside a validator change.
 
+## From version 3 to version 4
+
+The rules of versions 1 and 2 are deleted. Version 3 still reads their rows: the timer height of a version 1 encoding,
+the queue key of a job that was added before version 3, and the cursor of an unfinished sweep.
+
+Where to refuse an earlier state:
+
+| Option | Outcome |
+|---|---|
+| In `load_protocol_version` | Rejected. The genesis state of an old chain has version 1 for ever, so no validator could join or recover from a lost disk |
+| In `BlockExecutor::new` | Rejected. The mempool uses it, so one gossiped transaction would stop a validator that waits for its state sync |
+| In `apply_block`, and at start for a state above height 0 | Chosen. With an empty `data_dir` on such a genesis, final blocks wait for a state sync. The fixture tests wipe a validator for this |
+
+Running 0.3.0 beside the new binary found three faults:
+
+- A new worker that had registered for machine version 1 before the activation never got a job of version 2. It now
+  watches for the activation, but only after such a registration, so other workers' polls stay as they are.
+- `bench chaos --upgrade-from` did not start: a new field of `--behavior` was written with its default.
+- After the activation, 0.3.0's `payment list` printed `payable` for payments that a new run had exported, and its
+  evidence bundle said "in no run", which the new binary then verified. The first plan was an upgrade step in the
+  changelog, but that leaves a wrong answer. A run now also writes one row that 0.3.0 reads and cannot decode. In the old
+  table of runs, every reader would have had to skip it; as a decision on an index that no job has, none does.
+
 ## Small-order keys
 
 ZIP 215 accepts the signature (R = identity, s = 0) for each of the 14 encodings of a small-order point, on any

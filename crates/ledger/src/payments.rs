@@ -32,6 +32,7 @@ impl Ledger<'_> {
             let plan = Plan::new(move |ledger| {
                 ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
                 ledger.put_row::<PendingPaymentRuns>(&key, &());
+                ledger.exclude_version_3_readers(batch);
                 ledger.queue_run_check(owner, batch, CheckedRuns::New(run))?;
                 ledger.charge_fee(&owner, fee)
             });

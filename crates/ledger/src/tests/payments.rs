@@ -176,3 +176,16 @@ fn activation_indexes_exactly_what_version_3_has_paid() {
     assert_eq!(chain.list_duplicate_indexes(batch), Vec::from_iter(1..=BLOCK_JOB_COUNT as u32));
     assert_eq!(chain.list_rows::<DuplicatePayments>(&()).len(), BLOCK_JOB_COUNT);
 }
+
+#[test]
+fn release_0_3_0_cannot_decode_the_payments_of_a_batch_with_a_version_4_run() {
+    const VERSION_3_DECISION_COUNT: u8 = 3;
+    for (protocol_version, expected) in [(3, true), (4, false)] {
+        let mut chain = create_chain(protocol_version);
+        let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 5);
+        chain.record_run(batch, "run").unwrap();
+        let controls = chain.list_rows::<PaymentControls>(&batch);
+        let is_decodable = controls.iter().all(|row| encode(&row.1)[0] < VERSION_3_DECISION_COUNT);
+        assert_eq!(is_decodable, expected, "version {protocol_version}");
+    }
+}
