@@ -118,7 +118,7 @@ pub fn build_graph(code: &[Instruction], profile: &Profile, tier: Tier) -> Vec<N
     builder.ensure_functions(profile.root_indices.iter().copied());
     builder.expand_pending_nodes();
     // Hot code that only cold code leads to needs its own entry.
-    for index in (0..code.len()).filter(|&index| profile.get_count(index) > 0.0) {
+    for index in profile.list_executed_indices() {
         builder.ensure_functions((!builder.is_covered[index]).then_some(index).into_iter());
         builder.expand_pending_nodes();
     }
@@ -128,7 +128,7 @@ pub fn build_graph(code: &[Instruction], profile: &Profile, tier: Tier) -> Vec<N
 impl GraphBuilder<'_> {
     fn mark_jump_targets(&mut self) {
         let direct_targets =
-            self.code.iter().enumerate().filter_map(|(index, instruction)| match *instruction {
+            self.profile.list_executed_indices().filter_map(|index| match self.code[index] {
                 Instruction::Jal { offset, .. } | Instruction::Branch { offset, .. }
                     if self.profile.get_edge_counts(index)[1] > 0.0 =>
                 {

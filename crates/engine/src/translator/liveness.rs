@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use gerdt_vm::Instruction;
+use gerdt_vm::instruction::Register;
 
 use super::ir::{PC, REGISTER_COUNT, RegisterMask, Target, Tree, list_bits};
 use crate::listing::get_target_index;
@@ -19,60 +20,69 @@ pub const CONVERGENCE_STEPS: u64 = (ROUND_COUNT * ROUND_STEPS) as u64;
 
 /// Returns the registers that must be exact at an exit before each instruction of `code`.
 pub fn compute_exit_masks(code: &[Instruction]) -> Vec<RegisterMask> {
-    let mut masks = vec![RegisterMask::MAX; code.len()];
+    let flows = Vec::from_iter(
+        code.iter().enumerate().map(|(index, &instruction)| Flow::new(index, instruction)),
+    );
+    let (mut masks, mut previous_masks) = (vec![RegisterMask::MAX; code.len()], Vec::new());
     for _ in 0..ROUND_COUNT {
-        let previous_masks = masks.clone();
+        previous_masks.clone_from(&masks);
+        let get_mask = |index: usize| *previous_masks.get(index).unwrap_or(&RegisterMask::MAX);
         let mut live = RegisterMask::MAX;
-        for (index, &instruction) in code.iter().enumerate().rev() {
-            let get_mask = |offset: i32| {
-                let mask = previous_masks.get(get_target_index(index, offset));
-                *mask.filter(|_| offset % 4 == 0).unwrap_or(&RegisterMask::MAX)
-            };
+        for (index, flow) in flows.iter().enumerate().rev() {
             if index % ROUND_STEPS == 0 {
-                live = get_mask(4);
+                live = get_mask(index + 1);
             }
-            live = undo_instruction(instruction, live, get_mask) | 1 << PC;
+            let target_mask = flow.target_index.map_or(0, |index| get_mask(index as usize));
+            let next_mask = if flow.falls_through { live } else { 0 };
+            live = (next_mask | target_mask) & !(1 << flow.destination) | flow.read_mask | 1 << PC;
             masks[index] = live;
         }
     }
     masks
 }
 
-/// Returns the live registers before `instruction`, given those before the next one and at each offset.
-fn undo_instruction(
-    instruction: Instruction,
-    live: RegisterMask,
-    get_mask: impl Fn(i32) -> RegisterMask,
-) -> RegisterMask {
-    use Instruction::*;
-    match instruction {
-        Lui { rd, .. } | Auipc { rd, .. } => live & !(1 << rd),
-        Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => live & !(1 << rd) | 1 << rs1,
-        Float(instruction) => instruction
-            .sources
-            .iter()
-            .fold(live & !(1 << instruction.rd), |mask, source| mask | 1 << source),
-        Csr(instruction) => live & !(1 << instruction.rd) | 1 << instruction.rs1,
-        Op { rd, rs1, rs2, .. } | Atomic { rd, rs1, rs2, .. } => {
-            live & !(1 << rd) | 1 << rs1 | 1 << rs2
+/// What the liveness of registers depends on in one instruction.
+struct Flow {
+    read_mask: RegisterMask,
+    destination: Register,
+    falls_through: bool,
+    target_index: Option<u32>,
+}
+
+impl Flow {
+    fn new(index: usize, instruction: Instruction) -> Self {
+        use Instruction::*;
+        let (destination, read_mask) = match instruction {
+            Lui { rd, .. } | Auipc { rd, .. } | Jal { rd, .. } => (rd, 0),
+            Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => (rd, 1 << rs1),
+            Op { rd, rs1, rs2, .. } | Atomic { rd, rs1, rs2, .. } => (rd, 1 << rs1 | 1 << rs2),
+            Store { rs1, rs2, .. } | Branch { rs1, rs2, .. } => (0, 1 << rs1 | 1 << rs2),
+            Float(float) => {
+                (float.rd, float.sources.iter().fold(0, |mask, source| mask | 1 << source))
+            }
+            Csr(csr) => (csr.rd, 1 << csr.rs1),
+            Fence => (0, 0),
+            Jalr { .. } | Mret | Ecall | Ebreak | Illegal => (0, RegisterMask::MAX),
+        };
+        let target_index = match instruction {
+            Jal { offset, .. } | Branch { offset, .. } => {
+                Some(get_target_index(index, offset) as u32)
+            }
+            _ => None,
+        };
+        Self {
+            read_mask,
+            destination,
+            falls_through: !matches!(instruction, Jal { .. }),
+            target_index,
         }
-        Store { rs1, rs2, .. } => live | 1 << rs1 | 1 << rs2,
-        Branch { rs1, rs2, offset, .. } => live | get_mask(offset) | 1 << rs1 | 1 << rs2,
-        Jal { rd, offset } => get_mask(offset) & !(1 << rd),
-        Fence => live,
-        Jalr { .. } | Mret | Ecall | Ebreak | Illegal => RegisterMask::MAX,
     }
 }
 
 /// Returns a mask that has the floating-point registers that `instruction` reads or writes, and no others.
 pub fn get_accessed_mask(instruction: Instruction) -> RegisterMask {
-    match instruction {
-        Instruction::Load { rd: register, .. } | Instruction::Store { rs2: register, .. } => {
-            1 << register
-        }
-        Instruction::Float(float) => undo_instruction(instruction, 0, |_| 0) | 1 << float.rd,
-        _ => 0,
-    }
+    let Flow { read_mask, destination, .. } = Flow::new(0, instruction);
+    if read_mask == RegisterMask::MAX { 0 } else { read_mask | 1 << destination }
 }
 
 /// Removes the arguments on which no exit, memory access or branch depends.

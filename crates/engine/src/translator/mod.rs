@@ -83,6 +83,9 @@ use crate::{Cancellation, EngineError};
 const MIN_MISS_STEPS: u64 = 24;
 /// The interpreter reports to [`Tiering`] after this many steps. Entry points are closer together.
 const MAX_MISS_STEPS: u64 = 4 * MAX_OVERRUN_STEPS;
+/// The prefetcher looks for its loops by stopping translated code, which can cause a miss. If every miss
+/// began another search, that could repeat in each iteration of a loop.
+const MIN_SEARCH_INTERVAL: u64 = 1 << 16;
 /// Translated code has a budget that ends this many steps before the run does.
 const MARGIN_STEPS: u64 = MAX_OVERRUN_STEPS + CONVERGENCE_STEPS;
 const _: () = assert!(SAMPLE_STEPS < CONVERGENCE_STEPS, "a sample must end before the run does");
@@ -113,6 +116,8 @@ struct Run<'a, 'b> {
     observations: Vec<Observation>,
     /// The step count at which translated code last stopped.
     exit_step: u64,
+    /// Until this step count, translated code runs without the prefetcher.
+    next_search_step: u64,
 }
 
 impl Code {
@@ -173,6 +178,7 @@ impl Translator {
                 activation: None,
                 observations,
                 exit_step,
+                next_search_step: 0,
             };
             while run.cpu.status == Status::Running && run.cpu.step_count < translated_end {
                 if let fault @ RunEnd::MemoryFault { .. } =
@@ -269,12 +275,23 @@ impl Run<'_, '_> {
             self.update_activation()?;
             if let Some(activation) = &mut self.activation {
                 let budget = end_step - self.cpu.step_count;
-                if let fault @ RunEnd::MemoryFault { .. } = self
-                    .translator
-                    .prefetcher
-                    .run_translated(activation, self.sandbox, self.cpu, budget)
+                let start_step = self.cpu.step_count;
+                let end = match start_step >= self.next_search_step {
+                    true => self.translator.prefetcher.run_translated(
+                        activation,
+                        self.sandbox,
+                        self.cpu,
+                        budget,
+                    ),
+                    false => activation.run_steps(self.sandbox, self.cpu, budget),
+                };
+                if let RunEnd::MemoryFault { .. } = end {
+                    return Ok(end);
+                }
+                if (start_step + 1..end_step).contains(&self.cpu.step_count)
+                    && start_step >= self.next_search_step
                 {
-                    return Ok(fault);
+                    self.next_search_step = start_step + MIN_SEARCH_INTERVAL;
                 }
                 self.exit_step = self.cpu.step_count;
                 // The proof does not cover the source's index.

@@ -41,11 +41,10 @@ impl<'a> Plan<'a> {
                 .for_each(|_| duplication::duplicate_tails(&mut nodes, profile));
         }
         let partition = partition_graph(&nodes);
-        let executed_indices =
-            (0..code.instructions.len()).filter(|&index| profile.get_count(index) > 0.0);
-        let register_mask = executed_indices.fold(INTEGER_REGISTERS, |mask, index| {
-            mask | liveness::get_accessed_mask(code.instructions[index])
-        });
+        let register_mask =
+            profile.list_executed_indices().fold(INTEGER_REGISTERS, |mask, index| {
+                mask | liveness::get_accessed_mask(code.instructions[index])
+            });
         let (mut trees, signatures) = lower_trees(&Lowering {
             code,
             profile,

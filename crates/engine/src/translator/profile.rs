@@ -20,6 +20,8 @@ const MIN_AMORTIZATION_STEPS: u64 = 1 << 24;
 pub struct Profile {
     /// How often each instruction continued at the next one, and how often elsewhere.
     edge_counts: Vec<[u64; 2]>,
+    /// Every instruction that has had a count. Most of a static C library never runs.
+    executed_indices: BTreeSet<usize>,
     /// The target counts of each indirect jump.
     pub indirect_targets: BTreeMap<usize, BTreeMap<usize, u64>>,
     /// Where the interpreter has long found no entry point.
@@ -55,8 +57,9 @@ impl Profile {
     /// Returns a copy without the edges that are too rare to translate.
     pub fn select_hot_code(&self) -> Self {
         let mut profile = self.clone();
-        for count in profile.edge_counts.as_flattened_mut() {
-            *count *= u64::from(*count >= MIN_HOT_COUNT);
+        for &index in &self.executed_indices {
+            profile.edge_counts[index] =
+                self.edge_counts[index].map(|count| count * u64::from(count >= MIN_HOT_COUNT));
         }
         for targets in profile.indirect_targets.values_mut() {
             targets.retain(|_, count| *count >= MIN_HOT_COUNT);
@@ -79,6 +82,7 @@ impl Profile {
             let count = &mut self.edge_counts[index][usize::from(next_index != index + 1)];
             let previous_count = add_weight(count, weight);
             self.count_edge(previous_count, weight);
+            self.executed_indices.extend((previous_count == 0).then_some(index));
             match code[index] {
                 RETURN => {}
                 Instruction::Jalr { .. } if next_index < code.len() => {
@@ -129,6 +133,11 @@ impl Profile {
     /// Returns how often the instruction at `index` completed. Exits and traps do not complete.
     pub fn get_count(&self, index: usize) -> f32 {
         self.get_edge_counts(index).iter().sum()
+    }
+
+    /// Yields the instructions that have a count, in ascending order.
+    pub fn list_executed_indices(&self) -> impl Iterator<Item = usize> {
+        self.executed_indices.iter().copied().filter(|&index| self.get_count(index) > 0.0)
     }
 
     /// Returns the targets of the indirect jump at `index` with their counts, the most frequent first.

@@ -11,29 +11,38 @@ use rand::RngExt;
 use crate::differential::{
     compare_at_random_steps, compare_bisection, compute_output, create_jobs, for_each_seed,
 };
-use crate::generator::floats::{advance_cursor, build_loop, generate_float_program};
+use crate::generator::floats::{TABLE_BYTES, advance_cursor, build_loop, generate_float_program};
 
 /// Folds every result and the flags of each execution into `s2`, and so into the state hash.
 #[test]
 fn every_instruction_agrees_on_edge_operands() {
     for_each_seed(1, |rng| {
         for word in [list_float_words(), list_atomic_words(), list_csr_words()].concat() {
-            // `fcsr` is the same in most records, so that translated code sees them.
-            let usual_fcsr = rng.random_range(0..5) << 5 | rng.random_range(0..2);
+            // The flags are the same in most records, so that translated code caches them.
+            let usual_flags = [0, 1, 0x11][rng.random_range(0..3)];
             let table = std::iter::repeat_with(|| {
                 let [left, right, addend] = generate_operands(rng, word);
-                let fcsr =
-                    if rng.random_ratio(1, 50) { rng.random_range(0..160) } else { usual_fcsr };
-                [left, right, addend, fcsr]
+                let flags =
+                    if rng.random_ratio(1, 200) { rng.random_range(0..32) } else { usual_flags };
+                [left, right, addend, flags]
             });
+            // The interpreter runs each change of `frm`, so that happens only once per pass over the table.
+            let change_rounding = vec![
+                bne(A4, S0, 20),
+                srli(T0, S1, TABLE_BYTES.ilog2() as i32),
+                addi(T1, ZERO, 5),
+                remu(T0, T0, T1),
+                encode_csr(1, ZERO, 2, T0),
+            ];
             let loads = [ld(A1, A4, 0), ld(A2, A4, 8), ld(A3, A4, 16)];
             let fold = |register| {
                 vec![add(S2, S2, register), slli(T1, S2, 7), srli(S2, S2, 3), xor(S2, S2, T1)]
             };
             let body = [
                 advance_cursor(32),
+                change_rounding,
                 [loads, loads.map(convert_to_float_access)].concat(),
-                vec![ld(T0, A4, 24), encode_csr(1, ZERO, 3, T0), word, encode_csr(2, T0, 3, ZERO)],
+                vec![ld(T0, A4, 24), encode_csr(1, ZERO, 1, T0), word, encode_csr(2, T0, 3, ZERO)],
                 vec![convert_to_float_access(sd(A0, SP, -8)), ld(T2, SP, -8)],
                 [A0, T0, T2].map(fold).concat(),
             ];
@@ -47,6 +56,37 @@ fn every_instruction_agrees_on_edge_operands() {
             let expected = reference.get_terminal_state();
             assert_eq!(actual, [expected.clone(), expected], "word {word:#x}");
         }
+    });
+}
+
+/// Each iteration saves and restores the flags around a comparison, as gcc does before a square root.
+/// Its operands are ordinary for long enough that translated code caches the flags, and then raise one.
+#[test]
+fn rare_exceptions_agree_while_the_flags_are_cached() {
+    for_each_seed(60, |rng| {
+        let words = list_float_words();
+        let word = words[rng.random_range(0..words.len())];
+        let ordinary = if word >> 25 & 1 == 1 {
+            4f64.to_bits()
+        } else {
+            u64::from(4f32.to_bits()) | u64::MAX << 32
+        };
+        let table = (0..).flat_map(|index| {
+            let [left, right, addend] =
+                if index % 512 > 500 { generate_operands(rng, word) } else { [ordinary; 3] };
+            [left, right, addend, 0]
+        });
+        // flt.d t2, fa0, fa1
+        let comparison = 0xa2b5_13d3;
+        let body = [
+            advance_cursor(32),
+            [ld(A1, A4, 0), ld(A2, A4, 8), ld(A3, A4, 16)].map(convert_to_float_access).into(),
+            vec![word, encode_csr(2, T0, 1, ZERO), comparison, encode_csr(1, ZERO, 1, T0)],
+            vec![add(S2, S2, T0), add(S2, S2, T2), slli(T1, S2, 5), xor(S2, S2, T1)],
+            vec![bne(A4, S0, 8), encode_csr(5, ZERO, 1, 1)],
+        ];
+        let elf = build_loop(body.concat(), table);
+        compare_at_random_steps(&elf, rng);
     });
 }
 

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use super::RAM_BASE;
 
 /// The generated programs read their operands from a table of this size at [`RAM_BASE`].
-const TABLE_BYTES: u64 = 32 << 10;
+pub const TABLE_BYTES: u64 = 32 << 10;
 
 /// Advances `s1` through the table by `stride_bytes`, and points `a4` there.
 pub fn advance_cursor(stride_bytes: i32) -> Vec<u32> {
