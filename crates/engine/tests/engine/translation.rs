@@ -56,10 +56,11 @@ fn compiled_programs_agree() {
     };
     let mut paths: Vec<_> =
         std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
-    // The examples, which read another input, have no build from clang.
+    // The examples read another input.
     paths.retain(|path| {
         path.extension() == Some("elf".as_ref())
-            && path.with_extension("").with_extension("clang.elf").exists()
+            && !path.ends_with("flood.elf")
+            && !path.ends_with("terrain.elf")
     });
     assert!(!paths.is_empty());
     for path in paths {

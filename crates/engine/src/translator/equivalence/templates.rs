@@ -7,7 +7,7 @@ use gerdt_vm::float::{FloatOperation, Format, IntegerType, NAN_BOX, Rounding};
 use gerdt_vm::instruction::FloatInstruction;
 use iced_x86::{Instruction, Mnemonic as M, OpKind, Register};
 
-use self::Pattern::{Constant, Doubled, Field, Half, Immediate, Offset, Whole};
+use self::Pattern::{Constant, Doubled, Field, Half, Immediate, Offset, Vector, Whole};
 use super::effects::StatusAccess;
 use super::float_terms::{FloatTerm, count_bits};
 use super::host::{Host, HostCode, UNDEFINED, convert_register, find_frame_location};
@@ -57,6 +57,8 @@ enum Pattern {
     Field(Location),
     /// A word of the frame with this value.
     Constant(u64),
+    /// The same at the start of 16 bytes. Further fields of the frame follow each constant.
+    Vector(u64),
     /// The address `[register + offset]`.
     Offset(HostRegister, u64),
     /// The 2 bytes at `[register + register]`.
@@ -197,7 +199,8 @@ impl Matcher<'_, '_> {
                 && (register.is_xmm() || register.size() == size_bytes)
         };
         let (base, size_bytes) = (instruction.memory_base(), instruction.memory_size().size());
-        let field = find_frame_location(instruction).filter(|_| size_bytes == 8);
+        let field_bytes = if matches!(pattern, Vector(_)) { 16 } else { 8 };
+        let field = find_frame_location(instruction).filter(|_| size_bytes == field_bytes);
         match (instruction.op_kind(index), pattern) {
             (OpKind::Register, Whole(expected)) => {
                 is_register(instruction.op_register(index), expected, 8)
@@ -206,8 +209,10 @@ impl Matcher<'_, '_> {
                 is_register(instruction.op_register(index), expected, 4)
             }
             (OpKind::Memory, Field(expected)) => field == Some(expected),
-            (OpKind::Memory, Constant(expected)) => matches!(field, Some(Location::Memory(memory))
-                if self.code.frame.classify_word(memory.offset) == Some(FrameWord::Constant(expected))),
+            (OpKind::Memory, Constant(expected) | Vector(expected)) => {
+                matches!(field, Some(Location::Memory(memory))
+                if self.code.frame.classify_word(memory.offset) == Some(FrameWord::Constant(expected)))
+            }
             (OpKind::Memory, Offset(expected, offset)) => {
                 is_register(base, expected, 8)
                     && (instruction.memory_index(), instruction.memory_displacement64())
@@ -305,7 +310,22 @@ impl Matcher<'_, '_> {
                     matcher.expect(select_mnemonic(format, mnemonics), &[result, right, left])?;
                     matcher.expect(combination, &[result, result, temporary])
                 };
-                self.match_guard(M::Jp, match_fast_path, match_call)
+                let match_slow_path = |matcher: &mut Self| {
+                    for (source, replacement) in
+                        [(left, right), (result, Vector(format.get_canonical_nan()))]
+                    {
+                        matcher.expect(
+                            select_mnemonic(format, [M::Vcmpss, M::Vcmpsd]),
+                            &[temporary, source, source, Immediate(3)],
+                        )?;
+                        matcher.expect(
+                            select_mnemonic(format, [M::Vblendvps, M::Vblendvpd]),
+                            &[result, source, replacement, temporary],
+                        )?;
+                    }
+                    Ok(())
+                };
+                self.match_guard(M::Jp, match_fast_path, match_slow_path)
             }
             FloatOperation::ToInteger(integer) => {
                 self.match_range_check(integer, format)?;

@@ -220,7 +220,7 @@ impl BlockEmitter<'_> {
         };
         let sources = sources.map(|source| self.prepare_register(source));
         let result = self.allocate_result(None, 0);
-        self.assembler.emit_blend(format, result, sources, mask);
+        self.assembler.emit_blend(format, result, sources[0], sources[1].into(), mask);
         result
     }
 
@@ -341,8 +341,11 @@ impl BlockEmitter<'_> {
             scratch,
             vector_scratch,
         };
-        let (slow_code, mut fast_code) =
-            (self.create_call(index as i32, &operands, Some(result)), Assembler::default());
+        let slow_code = match is_extreme {
+            true => self.create_nan_selection(format, template),
+            false => self.create_call(index as i32, &operands, Some(result)),
+        };
+        let mut fast_code = Assembler::default();
         self.start_template(template);
         let condition = match operation {
             FloatOperation::Min | FloatOperation::Max => {
@@ -383,6 +386,19 @@ impl BlockEmitter<'_> {
         };
         self.assembler.emit_guarded(condition, slow_code, &fast_code);
         result
+    }
+
+    /// Returns code for a minimum or maximum with a NaN. Rasters mark missing cells so, which makes it frequent.
+    fn create_nan_selection(&mut self, format: Format, template: Template) -> Assembler {
+        let Template { result, operands: [left, right, _], scratch, .. } = template;
+        let mut code = Assembler::default();
+        for (source, replacement) in
+            [(left, right.into()), (result, self.locate_constant(format.get_canonical_nan()))]
+        {
+            code.emit_nan_mask(format, scratch, source);
+            code.emit_blend(format, result, source, replacement, scratch);
+        }
+        code
     }
 
     /// Sets the carry flag if the operand is in the range of `integer` however it is rounded.

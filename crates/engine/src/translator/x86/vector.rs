@@ -160,16 +160,29 @@ impl Assembler {
         self.bytes.push(predicate as u8);
     }
 
-    /// Selects the second of `sources` if the sign bit of `mask` is set, and otherwise the first.
+    /// Sets every bit of the destination's low element if `source` is a NaN. It is a quiet comparison.
+    pub fn emit_nan_mask(
+        &mut self,
+        format: Format,
+        destination: HostRegister,
+        source: HostRegister,
+    ) {
+        const UNORDERED: u8 = 3;
+        self.emit_vector([1, get_scalar_prefix(format), 0xc2], destination, source, source.into());
+        self.bytes.push(UNORDERED);
+    }
+
+    /// Selects by the sign bit of `mask`. A memory operand has 16 bytes.
     pub fn emit_blend(
         &mut self,
         format: Format,
         destination: HostRegister,
-        sources: [HostRegister; 2],
+        unset: HostRegister,
+        set: Location,
         mask: HostRegister,
     ) {
         let opcode = [3, 1, 0x4a + u8::from(format == Format::Double)];
-        self.emit_vector(opcode, destination, sources[0], sources[1].into());
+        self.emit_vector(opcode, destination, unset, set);
         self.bytes.push(mask.0 << 4);
     }
 
