@@ -4,10 +4,10 @@
 
 use super::support::*;
 use crate::apply_block;
-use gerdt_store::Store;
+use gerdt_store::{Snapshot, Store};
 use gerdt_types::storage::{MAX_ACKNOWLEDGED_GROUP_COUNT, ShardCommitment};
 use rustix::time::{ClockId, clock_gettime};
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 /// The allocator of the `gerdt` executable.
 #[global_allocator]
@@ -27,14 +27,69 @@ fn measure_cpu_time<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     (work(), read_clock() - start)
 }
 
+/// What a block does to the state tree, counted by table.
+#[derive(Clone, Copy, Debug)]
+enum Counter {
+    Reads,
+    Scans,
+    Writes,
+    /// The writes that leave their row as it was.
+    RedundantWrites,
+    WrittenBytes,
+}
+
+impl Counter {
+    const ALL: [Self; 5] =
+        [Self::Reads, Self::Scans, Self::Writes, Self::RedundantWrites, Self::WrittenBytes];
+}
+
+/// Counts by table identifier and [`Counter`]. Unlike times, they do not depend on the machine.
+struct TableCounts(Vec<[Cell<usize>; Counter::ALL.len()]>);
+
+impl TableCounts {
+    fn add_count(&self, key: &[u8], counter: Counter, count: usize) {
+        self.0[usize::from(key[0])][counter as usize].update(|sum| sum + count);
+    }
+
+    fn print_averages(&self, item_count: usize) {
+        println!("per item: {:?}", Counter::ALL);
+        let tables = self.0.iter().map(|counts| counts.each_ref().map(Cell::get));
+        let mut totals = [0.0; Counter::ALL.len()];
+        for (table_id, counts) in tables.enumerate() {
+            let averages = counts.map(|count| count as f64 / item_count as f64);
+            totals.iter_mut().zip(averages).for_each(|(total, average)| *total += average);
+            if averages[..=Counter::Writes as usize].iter().sum::<f64>() >= 0.1 {
+                println!("table {table_id}: {averages:.2?}");
+            }
+        }
+        println!("all tables: {totals:.2?}");
+    }
+}
+
+/// A state that counts its reads.
+struct CountedState<'a>(Snapshot, &'a TableCounts);
+
+impl StateRead for CountedState<'_> {
+    fn get_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
+        self.1.add_count(key, Counter::Reads, 1);
+        self.0.get_bytes(key)
+    }
+
+    fn scan_bytes(&self, range: &KeyRange, max_rows: usize) -> Result<Vec<Row>, StorageError> {
+        self.1.add_count(&range.start, Counter::Scans, 1);
+        self.0.scan_bytes(range, max_rows)
+    }
+}
+
 /// A store that follows a [`TestChain`], and what each block cost it.
 struct MeasuredStore {
     store: Store,
     _directory: tempfile::TempDir,
     /// The execution time and the commit time of each block.
     times: Vec<[Duration; 2]>,
-    write_count: usize,
-    written_bytes: usize,
+    counts: TableCounts,
+    block_bytes: usize,
+    transaction_count: usize,
 }
 
 impl MeasuredStore {
@@ -43,12 +98,20 @@ impl MeasuredStore {
         let store = Store::open(directory.path()).unwrap();
         let rows = chain.state.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
         store.commit(0, &rows.collect(), &Changes::new()).unwrap();
-        Self { store, _directory: directory, times: Vec::new(), write_count: 0, written_bytes: 0 }
+        let counts = TableCounts(vec![Default::default(); 256]);
+        Self {
+            store,
+            _directory: directory,
+            times: Vec::new(),
+            counts,
+            block_bytes: 0,
+            transaction_count: 0,
+        }
     }
 
     fn execute_block(&mut self, chain: &mut TestChain, transactions: Vec<Transaction>) {
         let block = chain.create_block(chain.get_proposer(), ALL_DRAINED, transactions);
-        let state = self.store.get_snapshot();
+        let state = CountedState(self.store.get_snapshot(), &self.counts);
         let (changes, execution_time) =
             measure_cpu_time(|| apply_block(&chain.genesis, &state, &block).unwrap());
         drop(state);
@@ -56,23 +119,32 @@ impl MeasuredStore {
             self.store.commit(chain.height, &changes, &Changes::new()).unwrap()
         });
         self.times.push([execution_time, commit_time]);
-        self.write_count += changes.len();
-        self.written_bytes += get_encoded_length(&changes);
+        for change @ (key, value) in changes.iter() {
+            let is_redundant = chain.state.get(key).map(Vec::as_slice) == value;
+            self.counts.add_count(key, Counter::Writes, 1);
+            self.counts.add_count(key, Counter::RedundantWrites, is_redundant.into());
+            self.counts.add_count(key, Counter::WrittenBytes, get_encoded_length(&change));
+        }
+        self.block_bytes += get_encoded_length(&block);
+        self.transaction_count += block.transactions.len();
         chain.commit_block(changes);
     }
 
-    fn print_and_compare(self, chain: TestChain) {
+    /// `item_count` is the number of jobs or transfers.
+    fn print_and_compare(self, chain: TestChain, item_count: usize) {
         let [execution_time, commit_time] =
             [0, 1].map(|index| self.times.iter().map(|times| times[index]).sum::<Duration>());
         let max_time = self.times.iter().map(|times| times[0] + times[1]).max().unwrap();
         let state = self.store.get_snapshot();
         println!(
             "execution {execution_time:.2?}, commit {commit_time:.2?}, slowest block \
-             {max_time:.0?}, {} writes of {} bytes, state of {} bytes, {state:?}",
-            self.write_count,
-            self.written_bytes,
+             {max_time:.0?}, {} transactions in {} blocks of {} bytes, state of {} bytes, {state:?}",
+            self.transaction_count,
+            self.times.len(),
+            self.block_bytes,
             state.get_size_bytes()
         );
+        self.counts.print_averages(item_count);
         let rows = state.scan_bytes(&KeyRange { start: Vec::new(), end: None }, usize::MAX);
         assert!(rows.unwrap().into_iter().eq(chain.state));
     }
@@ -189,7 +261,7 @@ fn store_and_memory_agree_after_a_night() {
     }
     let encodings = chain.list_rows::<Encodings>(&());
     assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), jobs.len());
-    store.print_and_compare(chain);
+    store.print_and_compare(chain, job_count);
 }
 
 #[test]
@@ -209,5 +281,5 @@ fn store_and_memory_agree_after_transfers() {
     }
     let receipts = chain.list_rows::<Receipts>(&());
     assert_eq!(receipts.iter().filter(|row| row.1.refusal.is_none()).count(), indexes.start);
-    store.print_and_compare(chain);
+    store.print_and_compare(chain, indexes.start);
 }
