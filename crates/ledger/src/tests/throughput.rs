@@ -163,6 +163,8 @@ fn create_chain(account_count: usize) -> (TestChain, Vec<AccountId>) {
     genesis.protocol_version =
         read_setting("GERDT_PROTOCOL_VERSION", PROTOCOL_VERSION.into()) as u32;
     genesis.parameters.base_lease_blocks = 1000;
+    // One account in six is a watcher with 16 cores. Fewer cores would lengthen the windows (C6).
+    genesis.parameters.watch_cores = account_count as u64 / 6 * 16;
     let mut chain = TestChain::new(genesis);
     chain.is_audited = false;
     (chain, accounts)
