@@ -4,9 +4,10 @@ use crate::overlay::Overlay;
 use crate::scheduler::Pool;
 use crate::scheduler::index::{ShareId, WorkerGroup};
 use crate::schema::{ChainState, ChainStates, Version3Heights};
+use borsh::BorshSerialize;
 use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::*;
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{borrow::Cow, cell::Cell, collections::BTreeSet};
 
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -98,6 +99,8 @@ pub struct Ledger<'a> {
     /// Hashing the genesis is slow, so it is done at most once per block.
     pub chain_id: std::cell::OnceCell<ChainId>,
     pub state: Overlay<'a>,
+    /// Reused by every typed read and write.
+    key_buffer: Cell<Vec<u8>>,
 }
 
 impl<'a> Ledger<'a> {
@@ -121,6 +124,7 @@ impl<'a> Ledger<'a> {
             shard_holders: Default::default(),
             chain_id: Default::default(),
             state: Overlay::new(state),
+            key_buffer: Cell::default(),
         })
     }
 
@@ -129,12 +133,16 @@ impl<'a> Ledger<'a> {
         self.state.into_changes()
     }
 
+    fn read_row<T: Table>(&self, key: &T::Key) -> Result<Option<Cow<'_, [u8]>>> {
+        with_encoded_key::<T, _>(&self.key_buffer, key, |key| self.state.read_bytes(key))
+    }
+
     pub fn get_row<T: Table>(&self, key: &T::Key) -> Result<Option<T::Value>> {
-        Ok(self.state.read_bytes(T::encode_key(key))?.as_deref().map(decode).transpose()?)
+        Ok(self.read_row::<T>(key)?.as_deref().map(decode).transpose()?)
     }
 
     pub fn has_row<T: Table>(&self, key: &T::Key) -> Result<bool> {
-        Ok(self.state.read_bytes(T::encode_key(key))?.is_some())
+        Ok(self.read_row::<T>(key)?.is_some())
     }
 
     /// Reads a row that another row refers to. Only a damaged store lacks it.
@@ -156,14 +164,18 @@ impl<'a> Ledger<'a> {
     }
 
     pub fn set_row<T: Table>(&mut self, key: &T::Key, value: Option<&T::Value>) {
-        self.state.write_bytes(T::encode_key(key), value.map(encode));
+        let append_value = value.map(|value| {
+            |buffer: &mut Vec<u8>| value.serialize(buffer).expect("writing to a Vec cannot fail")
+        });
+        with_encoded_key::<T, _>(&self.key_buffer, key, |key| {
+            self.state.write_with(key, append_value)
+        });
     }
 
     /// Writes a row unless it has this value. Every write wakes the clients that follow its key.
     pub fn ensure_row<T: Table>(&mut self, key: &T::Key, value: &T::Value) -> Result<()> {
-        let (key, value) = encode_row::<T>(key, value);
-        if self.state.get_bytes(&key)?.as_ref() != Some(&value) {
-            self.state.write_bytes(key, Some(value));
+        if self.read_row::<T>(key)?.is_none_or(|old| old != encode(value)) {
+            self.put_row::<T>(key, value);
         }
         Ok(())
     }
@@ -173,15 +185,29 @@ impl<'a> Ledger<'a> {
         for (key, value) in new_rows {
             let old_index = old_rows.iter().position(|row| row.0 == key);
             if old_index.is_none_or(|index| old_rows.swap_remove(index).1 != value) {
-                self.state.write_bytes(key, Some(value));
+                self.state.write_bytes(&key, Some(&value));
             }
         }
         self.delete_rows(old_rows);
     }
 
     pub fn delete_rows(&mut self, rows: Vec<Row>) {
-        rows.into_iter().for_each(|(key, _)| self.state.write_bytes(key, None));
+        rows.into_iter().for_each(|(key, _)| self.state.write_bytes(&key, None));
     }
+}
+
+fn with_encoded_key<T: Table, R>(
+    buffer: &Cell<Vec<u8>>,
+    key: &T::Key,
+    use_key: impl FnOnce(&[u8]) -> R,
+) -> R {
+    let mut bytes = buffer.take();
+    bytes.clear();
+    bytes.push(T::ID);
+    key.write_key(&mut bytes);
+    let output = use_key(&bytes);
+    buffer.set(bytes);
+    output
 }
 
 pub fn encode_row<T: Table>(key: &T::Key, value: &T::Value) -> Row {

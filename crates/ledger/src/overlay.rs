@@ -1,43 +1,29 @@
 //! A block's writes on top of the state before it.
+//!
+//! All keys and values share one buffer, because an allocation per row usually misses the
+//! processor's cache (journal/job-cost.md). Point reads use a hash table, whose order is never
+//! observed. Only a scan orders the keys of its tables.
 
-use gerdt_types::{Changes, KeyRange, Row, StateRead, StorageError};
-use std::{borrow::Cow, cmp::Ordering, collections::BTreeMap};
+use gerdt_types::{Change, Changes, KeyRange, Row, StateRead, StorageError};
+use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
+use std::cell::RefCell;
+use std::{borrow::Cow, collections::BTreeMap, hash::BuildHasher, ops::Range};
 
-/// The table identifier and the bytes that [`ChangedKey::head`] holds.
-const INLINE_BYTES: usize = 1 + size_of::<u128>();
-
-/// A key that most comparisons within its table order without reading the heap.
-#[derive(PartialEq, Eq)]
-struct ChangedKey {
-    /// The bytes after the table identifier, big-endian and padded with zeros.
-    head: u128,
-    bytes: Vec<u8>,
+/// The latest write to a key, as ranges of [`Overlay::buffer`].
+struct Write {
+    key: Range<usize>,
+    /// `None` deletes the key.
+    value: Option<Range<usize>>,
 }
 
-impl ChangedKey {
-    fn new(bytes: Vec<u8>) -> Self {
-        let mut head = [0; INLINE_BYTES];
-        let length = bytes.len().min(INLINE_BYTES);
-        head[..length].copy_from_slice(&bytes[..length]);
-        let [_, head @ ..] = head;
-        Self { head: u128::from_be_bytes(head), bytes }
-    }
-}
-
-impl Ord for ChangedKey {
-    #[inline]
-    fn cmp(&self, other: &Self) -> Ordering {
-        self.head.cmp(&other.head).then_with(|| match self.bytes.len() {
-            ..=INLINE_BYTES => self.bytes.len().cmp(&other.bytes.len()),
-            _ => self.bytes.cmp(&other.bytes),
-        })
-    }
-}
-
-impl PartialOrd for ChangedKey {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
+#[derive(Default)]
+struct TableWrites {
+    /// In the order of their keys' first writes.
+    writes: Vec<Write>,
+    /// The hash of each key and its index in `writes`.
+    indexes: HashTable<(u64, usize)>,
+    /// The indexes of the leading `writes`, which a scan has ordered.
+    ordered_indexes: RefCell<BTreeMap<Vec<u8>, usize>>,
 }
 
 fn get_table_index(key: &[u8]) -> usize {
@@ -47,58 +33,119 @@ fn get_table_index(key: &[u8]) -> usize {
 /// The state that `base` has after the writes so far.
 pub struct Overlay<'a> {
     base: &'a dyn StateRead,
-    /// The writes by [`get_table_index`]. `None` deletes the key.
-    tables: Vec<BTreeMap<ChangedKey, Option<Vec<u8>>>>,
+    buffer: Vec<u8>,
+    /// By [`get_table_index`].
+    tables: Vec<TableWrites>,
+    hasher: DefaultHashBuilder,
 }
 
 impl<'a> Overlay<'a> {
     pub fn new(base: &'a dyn StateRead) -> Self {
-        Self { base, tables: Vec::new() }
+        Self { base, buffer: Vec::new(), tables: Vec::new(), hasher: Default::default() }
     }
 
-    pub fn write_bytes(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
-        let index = get_table_index(&key);
-        if index >= self.tables.len() {
-            self.tables.resize_with(index + 1, BTreeMap::new);
+    pub fn write_bytes(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.write_with(key, value.map(|value| move |buffer: &mut Vec<u8>| buffer.extend(value)));
+    }
+
+    /// Sets `key` to the bytes that `append_value` appends, or deletes it.
+    pub fn write_with(&mut self, key: &[u8], append_value: Option<impl FnOnce(&mut Vec<u8>)>) {
+        let (table_index, index) = self.find_or_add_write(key);
+        let (write, start) = (&mut self.tables[table_index].writes[index], self.buffer.len());
+        let Some(append_value) = append_value else {
+            write.value = None;
+            return;
+        };
+        append_value(&mut self.buffer);
+        match &write.value {
+            Some(old) if old.len() == self.buffer.len() - start => {
+                self.buffer.copy_within(start.., old.start);
+                self.buffer.truncate(start);
+            }
+            _ => write.value = Some(start..self.buffer.len()),
         }
-        self.tables[index].insert(ChangedKey::new(key), value);
     }
 
-    /// Like [`StateRead::get_bytes`], without copying `key` or a written value.
-    pub fn read_bytes(&self, key: Vec<u8>) -> Result<Option<Cow<'_, [u8]>>, StorageError> {
-        let key = ChangedKey::new(key);
-        Ok(match self.tables.get(get_table_index(&key.bytes)).and_then(|table| table.get(&key)) {
-            Some(value) => value.as_deref().map(Cow::Borrowed),
-            None => self.base.get_bytes(&key.bytes)?.map(Cow::Owned),
+    /// Returns the table index and the write index of `key`. A new write is a deletion.
+    fn find_or_add_write(&mut self, key: &[u8]) -> (usize, usize) {
+        let (Self { buffer, tables, hasher, .. }, table_index) = (self, get_table_index(key));
+        if table_index >= tables.len() {
+            tables.resize_with(table_index + 1, TableWrites::default);
+        }
+        let TableWrites { writes, indexes, .. } = &mut tables[table_index];
+        let has_key = |&(_, index): &(u64, usize)| buffer[writes[index].key.clone()] == *key;
+        let hash = hasher.hash_one(key);
+        match indexes.entry(hash, has_key, |&(hash, _)| hash) {
+            Entry::Occupied(entry) => (table_index, entry.get().1),
+            Entry::Vacant(entry) => {
+                entry.insert((hash, writes.len()));
+                writes.push(Write { key: buffer.len()..buffer.len() + key.len(), value: None });
+                buffer.extend_from_slice(key);
+                (table_index, writes.len() - 1)
+            }
+        }
+    }
+
+    fn get_change(&self, write: &Write) -> Change<'_> {
+        (&self.buffer[write.key.clone()], write.value.clone().map(|value| &self.buffer[value]))
+    }
+
+    /// Returns the latest write to `key` in this block.
+    pub fn find_change(&self, key: &[u8]) -> Option<Change<'_>> {
+        let table = self.tables.get(get_table_index(key))?;
+        let get_change = |&(_, index): &(u64, usize)| self.get_change(&table.writes[index]);
+        table
+            .indexes
+            .find(self.hasher.hash_one(key), |entry| get_change(entry).0 == key)
+            .map(get_change)
+    }
+
+    /// Like [`StateRead::get_bytes`], without copying a written value.
+    pub fn read_bytes(&self, key: &[u8]) -> Result<Option<Cow<'_, [u8]>>, StorageError> {
+        Ok(match self.find_change(key) {
+            Some((_, value)) => value.map(Cow::Borrowed),
+            None => self.base.get_bytes(key)?.map(Cow::Owned),
         })
     }
 
     pub fn has_writes(&self, table_id: u8) -> bool {
-        self.tables.get(usize::from(table_id)).is_some_and(|table| !table.is_empty())
+        self.tables.get(usize::from(table_id)).is_some_and(|table| !table.writes.is_empty())
     }
 
     pub fn into_changes(self) -> Changes {
-        let mut changes = Vec::with_capacity(self.tables.iter().map(BTreeMap::len).sum());
-        let writes = self.tables.iter().flatten();
-        changes.extend(writes.map(|(key, value)| (&key.bytes[..], value.as_deref())));
+        let write_count = self.tables.iter().map(|table| table.writes.len()).sum();
+        let mut changes = Vec::with_capacity(write_count);
+        for table in &self.tables {
+            let start = changes.len();
+            changes.extend(table.writes.iter().map(|write| self.get_change(write)));
+            // Most tables are written in a few ascending runs, which this sort merges.
+            changes[start..].sort_by_key(|change| change.0);
+        }
         Changes::from_sorted(&changes)
     }
 
     /// Appends the rows of `range` to `rows` until it has `max_rows`. `page` is all that the base
     /// has in `range`.
     fn merge_page(&self, range: &KeyRange, page: Vec<Row>, rows: &mut Vec<Row>, max_rows: usize) {
-        let start = ChangedKey::new(range.start.clone());
-        let table_count = range.end.as_ref().map_or(usize::MAX, |end| get_table_index(end) + 1);
-        let mut tables = self.tables.iter().take(table_count).skip(get_table_index(&start.bytes));
-        let first_changes = tables.next().map(|table| table.range(start..)).unwrap_or_default();
+        // A range that ends at a bare table identifier has no key of that table.
+        let get_table_count =
+            |end: &Vec<u8>| get_table_index(end) + usize::from(end.len() > 1 || end == &[0]);
+        let table_count = range.end.as_ref().map_or(usize::MAX, get_table_count);
         let mut page = page.into_iter().peekable();
-        for (ChangedKey { bytes: key, .. }, value) in first_changes.chain(tables.flatten()) {
-            if rows.len() >= max_rows || range.end.as_ref().is_some_and(|end| key >= end) {
-                break;
+        for table in self.tables.iter().take(table_count).skip(get_table_index(&range.start)) {
+            let mut indexes = table.ordered_indexes.borrow_mut();
+            for (index, write) in table.writes.iter().enumerate().skip(indexes.len()) {
+                indexes.insert(self.get_change(write).0.to_vec(), index);
             }
-            rows.extend(std::iter::from_fn(|| page.next_if(|row| row.0 < *key)));
-            page.next_if(|row| row.0 == *key);
-            rows.extend(value.as_ref().map(|value| (key.clone(), value.clone())));
+            for (_, &index) in indexes.range::<Vec<u8>, _>(&range.start..) {
+                let (key, value) = self.get_change(&table.writes[index]);
+                if rows.len() >= max_rows || !range.contains(key) {
+                    break;
+                }
+                rows.extend(std::iter::from_fn(|| page.next_if(|row| *row.0 < *key)));
+                page.next_if(|row| row.0 == key);
+                rows.extend(value.map(|value| (key.to_vec(), value.to_vec())));
+            }
         }
         rows.extend(page);
         rows.truncate(max_rows);
@@ -107,7 +154,7 @@ impl<'a> Overlay<'a> {
 
 impl StateRead for Overlay<'_> {
     fn get_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.read_bytes(key.to_vec())?.map(Cow::into_owned))
+        Ok(self.read_bytes(key)?.map(Cow::into_owned))
     }
 
     fn scan_bytes(&self, range: &KeyRange, max_rows: usize) -> Result<Vec<Row>, StorageError> {

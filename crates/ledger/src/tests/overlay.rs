@@ -6,9 +6,7 @@ use proptest::collection::{btree_map, vec};
 use proptest::{option, prelude::*};
 
 fn generate_bytes() -> impl Strategy<Value = Vec<u8>> {
-    // A shared prefix puts the differences on both sides of the bytes that are compared inline.
-    (prop_oneof![Just(0), Just(15)], vec(0..3u8, 0..4))
-        .prop_map(|(prefix_length, suffix)| [vec![0; prefix_length], suffix].concat())
+    vec(0..3u8, 0..4)
 }
 
 proptest! {
@@ -22,12 +20,15 @@ proptest! {
     ) {
         let mut overlay = Overlay::new(&base);
         for (key, value) in layers.iter().flatten() {
-            overlay.write_bytes(key.clone(), value.clone());
+            overlay.write_bytes(key, value.as_deref());
+            // The later writes meet keys that a scan has ordered.
+            overlay.scan_bytes(&KeyRange::from_key(key.clone()), value.as_ref().map_or(0, Vec::len) % 2)?;
         }
         let mut expected = base.clone();
         layers.iter().for_each(|changes| commit_changes(&mut expected, Changes::from_iter(changes.clone())));
         prop_assert_eq!(overlay.get_bytes(&start), expected.get_bytes(&start));
         let range = KeyRange { start, end };
         prop_assert_eq!(overlay.scan_bytes(&range, max_rows), expected.scan_bytes(&range, max_rows));
+        prop_assert_eq!(overlay.into_changes(), Changes::from_iter(layers.into_iter().flatten()));
     }
 }
