@@ -40,9 +40,14 @@ pub fn list_rows(mut bytes: &[u8]) -> impl Iterator<Item = RowView<'_>> {
     std::iter::from_fn(move || read_row(&mut bytes))
 }
 
-/// Returns the row of `key`. Each row's offset depends on the previous row, so this first loads
-/// every cache line of `bytes`, which lets the misses overlap.
-pub fn find_row<'a>(bytes: &'a [u8], key: &[u8]) -> Option<RowView<'a>> {
+/// Loads every cache line of `bytes`. Each row's offset depends on the previous row, so the misses
+/// of a search would not overlap.
+#[inline]
+pub fn prefetch_rows(bytes: &[u8]) {
     std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
+}
+
+pub fn find_row<'a>(bytes: &'a [u8], key: &[u8]) -> Option<RowView<'a>> {
+    prefetch_rows(bytes);
     list_rows(bytes).find(|row| row.key == key)
 }

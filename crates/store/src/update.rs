@@ -8,14 +8,16 @@ use crate::{
     StoreError,
     builder::TreeBuilder,
     error::Result,
-    node::{Content, Node, Tree, get_bit},
+    node::{Body, Content, Node, Tree, get_bit},
     pages::{MAX_PAGE_BYTES, PageReader},
-    rows::list_rows,
+    rows::{list_rows, prefetch_rows},
 };
 
 /// A subtree is built once it has this many bytes of unhashed rows. That fills the SIMD lanes, and
 /// its old nodes are still in the processor's cache.
 const BATCH_BYTES: usize = 48 << 10;
+/// The changes whose paths are prefetched together. Their nodes and rows fit the level 2 cache.
+const PREFETCH_CHANGE_COUNT: usize = 128;
 
 /// Returns `tree` with `changes` applied. The result shares all unchanged subtrees with `tree`.
 pub fn apply_changes(pages: &PageReader, tree: &Tree, changes: &Changes) -> Result<Tree> {
@@ -62,11 +64,14 @@ impl Merger<'_> {
         match &*self.pages.take_content(node)? {
             Content::Rows(bytes) => self.merge_rows(bytes, changes),
             Content::Branch { left, right } => {
-                let bit = node.summary.critical_bit;
-                let left_count = changes.partition_point(|(key, _)| !get_bit(key, bit));
                 let fits_page = node.summary.row_bytes <= MAX_PAGE_BYTES as u64;
-                self.merge_subtree(left, &changes[..left_count], fits_page)?;
-                self.merge_subtree(right, &changes[left_count..], fits_page)?;
+                let [left_changes, right_changes] = split_at_critical_bit(node, changes);
+                for (child, child_changes) in [(left, left_changes), (right, right_changes)] {
+                    if (child_changes.len()..changes.len()).contains(&PREFETCH_CHANGE_COUNT) {
+                        prefetch_paths(child, child_changes);
+                    }
+                    self.merge_subtree(child, child_changes, fits_page)?;
+                }
             }
         }
         if self.builder.get_position().row_offset - start.row_offset >= BATCH_BYTES
@@ -102,6 +107,40 @@ impl Merger<'_> {
             }
         }
     }
+}
+
+/// Loads the nodes that merging `changes` into `root` will visit, one level at a time. The cache
+/// misses of a level overlap, while those of a depth-first traversal wait for each other.
+fn prefetch_paths(root: &Arc<Node>, changes: &[Change]) {
+    let (mut level, mut next_level) = (vec![(root, changes)], Vec::new());
+    while !level.is_empty() {
+        for (node, _) in &level {
+            let summary = &node.summary;
+            std::hint::black_box((
+                Arc::strong_count(node),
+                summary.first_key.len(),
+                summary.hash.0[0],
+                summary.critical_bit,
+            ));
+        }
+        for (node, changes) in level.drain(..).filter(|(_, changes)| !changes.is_empty()) {
+            match &node.body {
+                Body::Loaded(Content::Branch { left, right }) => {
+                    let [left_changes, right_changes] = split_at_critical_bit(node, changes);
+                    next_level.extend([(left, left_changes), (right, right_changes)]);
+                }
+                Body::Loaded(Content::Rows(bytes)) => prefetch_rows(bytes),
+                Body::Stored(_) => {}
+            }
+        }
+        std::mem::swap(&mut level, &mut next_level);
+    }
+}
+
+/// Returns the changes of the left and of the right child of `branch`.
+fn split_at_critical_bit<'a>(branch: &Node, changes: &'a [Change<'a>]) -> [&'a [Change<'a>]; 2] {
+    let is_left = |(key, _): &Change| !get_bit(key, branch.summary.critical_bit);
+    changes.split_at(changes.partition_point(is_left)).into()
 }
 
 /// Returns the changes whose keys precede, have and follow the common prefix of `node`'s keys.
