@@ -184,7 +184,9 @@ impl<'a> Ledger<'a> {
     pub fn replace_rows(&mut self, mut old_rows: Vec<Row>, new_rows: Vec<Row>) {
         for (key, value) in new_rows {
             let old_index = old_rows.iter().position(|row| row.0 == key);
-            if old_index.is_none_or(|index| old_rows.swap_remove(index).1 != value) {
+            if old_index.is_none() && self.protocol_version >= 4 {
+                self.state.insert_bytes(&key, &value);
+            } else if old_index.is_none_or(|index| old_rows.swap_remove(index).1 != value) {
                 self.state.write_bytes(&key, Some(&value));
             }
         }

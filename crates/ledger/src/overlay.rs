@@ -14,6 +14,8 @@ struct Write {
     key: Range<usize>,
     /// `None` deletes the key.
     value: Option<Range<usize>>,
+    /// Whether the base is known to lack the key, so that its deletion is no change.
+    is_new: bool,
 }
 
 #[derive(Default)]
@@ -48,9 +50,15 @@ impl<'a> Overlay<'a> {
         self.write_with(key, value.map(|value| move |buffer: &mut Vec<u8>| buffer.extend(value)));
     }
 
+    /// Writes a key that the state lacks. If this block deletes it again, it causes no change.
+    pub fn insert_bytes(&mut self, key: &[u8], value: &[u8]) {
+        self.find_or_add_write(key, true);
+        self.write_bytes(key, Some(value));
+    }
+
     /// Sets `key` to the bytes that `append_value` appends, or deletes it.
     pub fn write_with(&mut self, key: &[u8], append_value: Option<impl FnOnce(&mut Vec<u8>)>) {
-        let (table_index, index) = self.find_or_add_write(key);
+        let (table_index, index) = self.find_or_add_write(key, false);
         let (write, start) = (&mut self.tables[table_index].writes[index], self.buffer.len());
         let Some(append_value) = append_value else {
             write.value = None;
@@ -67,7 +75,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// Returns the table index and the write index of `key`. A new write is a deletion.
-    fn find_or_add_write(&mut self, key: &[u8]) -> (usize, usize) {
+    fn find_or_add_write(&mut self, key: &[u8], is_new: bool) -> (usize, usize) {
         let (Self { buffer, tables, hasher, .. }, table_index) = (self, get_table_index(key));
         if table_index >= tables.len() {
             tables.resize_with(table_index + 1, TableWrites::default);
@@ -79,7 +87,11 @@ impl<'a> Overlay<'a> {
             Entry::Occupied(entry) => (table_index, entry.get().1),
             Entry::Vacant(entry) => {
                 entry.insert((hash, writes.len()));
-                writes.push(Write { key: buffer.len()..buffer.len() + key.len(), value: None });
+                writes.push(Write {
+                    key: buffer.len()..buffer.len() + key.len(),
+                    value: None,
+                    is_new,
+                });
                 buffer.extend_from_slice(key);
                 (table_index, writes.len() - 1)
             }
@@ -117,7 +129,8 @@ impl<'a> Overlay<'a> {
         let mut changes = Vec::with_capacity(write_count);
         for table in &self.tables {
             let start = changes.len();
-            changes.extend(table.writes.iter().map(|write| self.get_change(write)));
+            let writes = table.writes.iter().filter(|write| write.value.is_some() || !write.is_new);
+            changes.extend(writes.map(|write| self.get_change(write)));
             // Most tables are written in a few ascending runs, which this sort merges.
             changes[start..].sort_by_key(|change| change.0);
         }

@@ -9,6 +9,20 @@ fn generate_bytes() -> impl Strategy<Value = Vec<u8>> {
     vec(0..3u8, 0..4)
 }
 
+#[test]
+fn a_row_that_one_block_inserts_and_deletes_is_no_change() {
+    let base = State::from([(vec![1], vec![7])]);
+    let mut overlay = Overlay::new(&base);
+    overlay.write_bytes(&[1], None);
+    for key in [[1], [2], [3]] {
+        overlay.insert_bytes(&key, &[8]);
+        overlay.write_bytes(&key, None);
+    }
+    overlay.insert_bytes(&[3], &[9]);
+    assert_eq!(overlay.get_bytes(&[2]), Ok(None));
+    assert_eq!(overlay.into_changes(), Changes::from([(vec![1], None), (vec![3], Some(vec![9]))]));
+}
+
 proptest! {
     #[test]
     fn overlay_equals_the_committed_state(
