@@ -31,7 +31,7 @@ define_tables! {
     /// The escrow of an incomplete batch that no job's limit has taken yet.
     UnallocatedLimits = 132: BatchNumber => Amount;
     JobStates = 133: JobId => JobState;
-    /// The standing claims of each trace, oldest first.
+    /// The standing claims of each trace, oldest first. Version 4 omits the first few of a job.
     TraceClaims = 138: (JobId, Hash, ClaimIndex) => ();
     /// The standing traces other than the leading one, by digest.
     RivalTraces = 139: (JobId, Hash) => RivalTrace;

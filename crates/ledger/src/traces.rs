@@ -4,8 +4,11 @@ use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Result};
 use crate::schema::{RivalOrder, RivalTraces, TraceClaims};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::{JobSpecs, Programs, Traces};
+use gerdt_types::tables::{Claims, JobSpecs, Programs, Traces};
 use gerdt_types::*;
+
+/// The first claims of a job have no row in [`TraceClaims`], so an ordinary job writes none.
+const UNINDEXED_CLAIM_COUNT: ClaimIndex = 4;
 
 /// The trace that has stood longest without a break.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -103,6 +106,12 @@ impl Ledger<'_> {
     }
 
     pub fn find_oldest_claim(&self, id: JobId, digest: Hash) -> Result<Option<ClaimIndex>> {
+        let first_claims = self.state.scan_rows::<Claims>(&id, UNINDEXED_CLAIM_COUNT as usize)?;
+        for ((_, index), claim) in first_claims {
+            if claim.trace_digest == digest && claim.eliminated_by.is_none() {
+                return Ok(Some(index));
+            }
+        }
         Ok(self.get_first_row::<TraceClaims>(&(id, digest))?.map(|((_, _, index), ())| index))
     }
 
@@ -112,7 +121,9 @@ impl Ledger<'_> {
         digest: Hash,
         index: ClaimIndex,
     ) -> Result<()> {
-        self.put_row::<TraceClaims>(&(job.id, digest, index), &());
+        if index >= UNINDEXED_CLAIM_COUNT || self.protocol_version < 4 {
+            self.put_row::<TraceClaims>(&(job.id, digest, index), &());
+        }
         match &mut job.state.leader {
             None => {
                 job.record.defender = Some(index);
