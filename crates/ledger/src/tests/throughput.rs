@@ -135,10 +135,12 @@ impl MeasuredStore {
         let [execution_time, commit_time] =
             [0, 1].map(|index| self.times.iter().map(|times| times[index]).sum::<Duration>());
         let max_time = self.times.iter().map(|times| times[0] + times[1]).max().unwrap();
+        // In a night it only admits and leases jobs.
+        let first_time = self.times[0][0] + self.times[0][1];
         let state = self.store.get_snapshot();
         println!(
             "execution {execution_time:.2?}, commit {commit_time:.2?}, slowest block \
-             {max_time:.0?}, {} transactions in {} blocks of {} bytes, state of {} bytes, {state:?}",
+             {max_time:.0?}, first block {first_time:.0?}, {} transactions in {} blocks of {} bytes, state of {} bytes, {state:?}",
             self.transaction_count,
             self.times.len(),
             self.block_bytes,
