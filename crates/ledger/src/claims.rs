@@ -56,7 +56,9 @@ impl Ledger<'_> {
             }
             result => result?,
         };
-        require_condition(!self.has_row::<AccountClaims>(&(id, account))?, Refusal::Duplicate)?;
+        let has_claims = job.record.claim_count > 0;
+        let is_duplicate = has_claims && self.has_row::<AccountClaims>(&(id, account))?;
+        require_condition(!is_duplicate, Refusal::Duplicate)?;
         require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
         let (trace_digest, trace) = match reference {
             TraceReference::Full(trace) => {
@@ -77,7 +79,9 @@ impl Ledger<'_> {
         }
         let may_claim = job.state.is_claimable || job.is_run_owner(Pool::Executors, account);
         require_condition(may_claim, Refusal::NotLeaseHolder)?;
-        if let Some(segment_index) = job.state.find_refuted_segment(&TraceHashes::new(&trace)) {
+        if !job.state.certificates.is_empty()
+            && let Some(segment_index) = job.state.find_refuted_segment(&TraceHashes::new(&trace))
+        {
             Err(Refusal::RefutedTrace { segment_index })?;
         }
 
@@ -93,7 +97,7 @@ impl Ledger<'_> {
         let plan = Plan::new(move |ledger| {
             if let Some(shards) = shards.filter(|_| is_execution || is_verifier) {
                 let uploader = Uploader { account, worker };
-                ledger.commit_result(id, uploader, is_verifier, &trace.terminal_state, shards)?;
+                ledger.commit_result(&job, uploader, is_verifier, &trace.terminal_state, shards)?;
             }
             let lease = lease.map(|(lease, _)| lease).filter(|_| is_execution);
             ledger.admit_claim(job, claim, &trace, lease)
@@ -139,7 +143,10 @@ impl Ledger<'_> {
         self.complete_verifier_run(&mut job, claim.account, index);
         let leading_digest = job.state.get_leading_digest();
         if leading_digest != Some(claim.trace_digest) {
-            self.ensure_row::<Traces>(&(job.id, claim.trace_digest), trace)?;
+            match index {
+                0 => self.put_row::<Traces>(&(job.id, claim.trace_digest), trace),
+                _ => self.ensure_row::<Traces>(&(job.id, claim.trace_digest), trace)?,
+            }
             if let Some(leading_digest) = leading_digest {
                 job.record.first_challenge_height.get_or_insert(self.height);
                 self.start_game(&mut job, index, &mut claim, trace, leading_digest)?;

@@ -184,7 +184,7 @@ impl Ledger<'_> {
             let run_ms = self.rules.compute_run_ms(spec, rates);
             (
                 self.rules.compute_job_terms(self.validators.get_quorum_count(), spec, rates),
-                Some(Schedule::new(batch.owner, batch.spec.machine_version, run_ms)),
+                Some(Schedule::new(batch.owner, batch.spec.machine_version, spec.limit, run_ms)),
             )
         };
         JobState {

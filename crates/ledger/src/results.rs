@@ -2,6 +2,7 @@
 //!
 //! Nothing here changes a job's record, so finality never waits for a result's bytes (C8).
 
+use crate::job::JobEntry;
 use crate::ledger::*;
 use crate::schema::UnpaidFees;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,13 +34,16 @@ impl Ledger<'_> {
     /// ignored, because the claim must count regardless.
     pub fn commit_result(
         &mut self,
-        job: JobId,
+        job: &JobEntry,
         uploader: Uploader,
         is_verifier: bool,
         &TerminalState { result_root, result_bytes, .. }: &TerminalState,
         shards: ShardCommitment,
     ) -> Result<()> {
-        let encodings = self.list_encodings(job)?;
+        let encodings = match job.record.claim_count {
+            0 => Vec::new(),
+            _ => self.list_encodings(job.id)?,
+        };
         let uploader_count: usize = encodings.iter().map(|row| row.1.uploaders.len()).sum();
         if result_bytes == 0
             || !self.compute_shard_counts().contains(&shards.shard_count.into())
@@ -47,7 +51,7 @@ impl Ledger<'_> {
         {
             return Ok(());
         }
-        self.add_uploader(job, encodings, uploader, (result_root, result_bytes, shards))
+        self.add_uploader(job.id, encodings, uploader, (result_root, result_bytes, shards))
     }
 
     /// Records a verifier's commitment to the final result, in place of its earlier one (R8).

@@ -57,10 +57,13 @@ impl Ledger<'_> {
         if self.protocol_version >= 4 && execution_count != run_claims.len() {
             self.put_row::<ExecutionCounts>(&job.id, &(execution_count as u8));
         }
-        let spec = self.get_existing_row::<JobSpecs>(&job.id)?;
-        let (status, payout) = settle_outcome(&outcome, spec.limit, self.protocol_version);
+        let limit = match &job.state.schedule.0 {
+            Some(schedule) => schedule.limit,
+            None => self.get_existing_row::<JobSpecs>(&job.id)?.limit,
+        };
+        let (status, payout) = settle_outcome(&outcome, limit, self.protocol_version);
         job.record.status = status;
-        let owner = self.release_escrow(job, &spec, payout)?;
+        let owner = self.release_escrow(job, limit, payout)?;
         let candidates = run_claims.iter().flatten().map(|(_, account)| *account).collect();
         let fee = UnpaidFee { amount: job.state.terms.execution_fee, owner, candidates };
         let uploaders = self.settle_result(job.id, &outcome, fee)?;
@@ -95,16 +98,16 @@ impl Ledger<'_> {
     fn release_escrow(
         &mut self,
         job: &JobEntry,
-        spec: &JobSpec,
+        limit: Amount,
         payout: Amount,
     ) -> Result<AccountId> {
         let fee = job.state.terms.execution_fee;
         let mut batch = self.get_existing_row::<Batches>(&job.id.batch)?;
         batch.settled_count += 1;
-        batch.escrow -= spec.limit + fee;
+        batch.escrow -= limit + fee;
         batch.total_payout += payout;
         self.put_row::<Batches>(&job.id.batch, &batch);
-        self.return_limit(batch.owner, spec, payout, fee)?;
+        self.return_limit(batch.owner, job.id, limit, payout, fee)?;
         Ok(batch.owner)
     }
 

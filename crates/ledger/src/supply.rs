@@ -5,9 +5,10 @@ use crate::accounts::add_to_total;
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use gerdt_types::tables::{
     Batches, BeneficiaryPayouts, ExecutionFeeTotals, IssuanceApprovals, Issuances, IssuedTotals,
+    JobSpecs,
 };
 use gerdt_types::{
-    AccountId, Amount, EntryKind, Issuance, JobSpec, PublicKey, Refusal, Statement, TableRead,
+    AccountId, Amount, EntryKind, Issuance, JobId, PublicKey, Refusal, Statement, TableRead,
     hash_name, hash_value, validate_name, validate_range,
 };
 use std::collections::BTreeMap;
@@ -18,18 +19,20 @@ impl Ledger<'_> {
     pub fn return_limit(
         &mut self,
         owner: AccountId,
-        spec: &JobSpec,
+        job: JobId,
+        limit: Amount,
         payout: Amount,
         execution_fee: Amount,
     ) -> Result<()> {
         if self.protocol_version >= 4 {
             self.record_execution_fee(owner, execution_fee)?;
-            return self.update_account(&owner, |account| account.balance += spec.limit);
+            return self.update_account(&owner, |account| account.balance += limit);
         }
+        let spec = self.get_existing_row::<JobSpecs>(&job)?;
         let key = (owner, hash_name(&spec.beneficiary));
         let total = self.get_row::<BeneficiaryPayouts>(&key)?.unwrap_or_default() + payout;
         self.put_row::<BeneficiaryPayouts>(&key, &total);
-        self.update_account(&owner, |account| account.balance += spec.limit - payout)
+        self.update_account(&owner, |account| account.balance += limit - payout)
     }
 
     /// Records that `fee` has left an escrow of `owner`.

@@ -125,7 +125,8 @@ impl Ledger<'_> {
             for row in self.state.scan_bytes(&range, QUEUE_BUDGET)? {
                 let (timer, ()) = Timers::decode_row(&row)?;
                 // An earlier timer of this block may have cancelled this one.
-                if work_count < QUEUE_BUDGET && self.has_row::<Timers>(&timer)? {
+                let is_cancelled = matches!(self.state.find_change(&row.0), Some((_, None)));
+                if work_count < QUEUE_BUDGET && !is_cancelled {
                     work_count += self.fire_timer(timer)?;
                 }
             }

@@ -61,6 +61,8 @@ pub struct LateLease {
 pub struct Schedule {
     pub owner: AccountId,
     pub machine_version: u32,
+    /// A copy that spares the settlement a read of the job's specification.
+    pub limit: Amount,
     /// The declared time (C9).
     pub run_ms: u64,
     /// Whether any pool has leased the job (C6).
@@ -109,10 +111,11 @@ impl RunStage {
 }
 
 impl Schedule {
-    pub fn new(owner: AccountId, machine_version: u32, run_ms: u64) -> Self {
+    pub fn new(owner: AccountId, machine_version: u32, limit: Amount, run_ms: u64) -> Self {
         Self {
             owner,
             machine_version,
+            limit,
             run_ms,
             was_leased: false,
             reserved_bond: Amount::ZERO,
