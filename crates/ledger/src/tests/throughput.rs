@@ -52,17 +52,17 @@ impl TableCounts {
     }
 
     fn print_averages(&self, item_count: usize) {
-        println!("per item: {:?}", Counter::ALL);
+        println!("per 100 items: {:?}", Counter::ALL);
         let tables = self.0.iter().map(|counts| counts.each_ref().map(Cell::get));
-        let mut totals = [0.0; Counter::ALL.len()];
+        let mut totals = [0; Counter::ALL.len()];
         for (table_id, counts) in tables.enumerate() {
-            let averages = counts.map(|count| count as f64 / item_count as f64);
+            let averages = counts.map(|count| 100 * count / item_count);
             totals.iter_mut().zip(averages).for_each(|(total, average)| *total += average);
-            if averages[..=Counter::Writes as usize].iter().sum::<f64>() >= 0.1 {
-                println!("table {table_id}: {averages:.2?}");
+            if averages[..=Counter::Writes as usize].iter().sum::<usize>() >= 10 {
+                println!("table {table_id}: {averages:?}");
             }
         }
-        println!("all tables: {totals:.2?}");
+        println!("all tables: {totals:?}");
     }
 }
 
