@@ -7,7 +7,7 @@ use super::support::{
 };
 use crate::schema::{EncodingTimers, ReassignmentTimers, ResultDeadlines, ResultSweepCursor};
 use gerdt_types::tables::{Encodings, MissingShardReports, ResultRuns, Table};
-use gerdt_types::{Action, Amount, Height, PROTOCOL_VERSION, Refusal, Task};
+use gerdt_types::{Action, Amount, Hash, Height, PROTOCOL_VERSION, Refusal, ReplayTarget, Task};
 
 /// Three times `base_lease_blocks`.
 const PERIOD_BLOCKS: u64 = 60;
@@ -60,6 +60,43 @@ fn an_unstored_result_is_leased_at_its_deadline_and_its_fee_does_not_move() {
     assert_eq!(scenario.chain.list_tasks(EXECUTOR), [Task::Store { number: 0 }]);
     scenario.assert_watcher_stores(0, 0);
     assert_eq!(scenario.chain.list_earnings(), [fee, Amount::ZERO]);
+}
+
+#[test]
+fn a_result_that_a_replay_made_final_without_the_verifier_is_leased_at_its_deadline() {
+    let mut scenario = Scenario::new(PROTOCOL_VERSION);
+    let fee = scenario.chain.get_terms().execution_fee;
+    scenario.claim_as_executor(GOOD_ROOT);
+    scenario.settle_by_replay();
+    let [reward, _] = scenario.chain.list_earnings();
+    scenario.start_watcher(0);
+    let final_height = scenario.chain.wait_for_settlement().height;
+    assert_eq!(wait_for_lease(&mut scenario.chain, final_height), PERIOD_BLOCKS + 3);
+    scenario.assert_watcher_stores(0, 0);
+    assert_eq!(scenario.chain.list_earnings(), [reward + fee, Amount::ZERO]);
+}
+
+#[test]
+fn the_verifier_stores_a_result_that_a_liar_has_committed_to_and_withholds() {
+    for (executor_root, number) in [(GOOD_ROOT, 0), (BAD_ROOT, 1)] {
+        let mut scenario = Scenario::new(PROTOCOL_VERSION);
+        scenario.start_watcher(0);
+        let mut lie = scenario.chain.create_trace(&scenario.truth);
+        lie.checkpoints[0] = Hash([9; 32]);
+        scenario.chain.apply_action(EXECUTOR, create_shard_claim(JOB, &lie, 4, executor_root));
+        scenario.claim_as_watcher(0).unwrap();
+        let chain = &mut scenario.chain;
+        chain.advance_blocks(100);
+        chain.certify_statement(
+            &chain.create_statement(&scenario.truth, ReplayTarget::Job).unwrap(),
+        );
+        let (final_height, [_, reward]) =
+            (chain.wait_for_settlement().height, chain.list_earnings());
+        wait_for_lease(chain, final_height);
+        let fee = chain.get_terms().execution_fee;
+        scenario.assert_watcher_stores(0, number);
+        assert_eq!(scenario.chain.list_earnings(), [Amount::ZERO, reward + fee]);
+    }
 }
 
 #[test]

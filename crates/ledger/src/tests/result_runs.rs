@@ -1,4 +1,4 @@
-//! Each way in which a job becomes final under version 3 while its verifier owes no upload.
+//! Each way in which a job becomes final while its verifier owes no upload.
 
 use super::support::*;
 use crate::ledger::Ledger;
@@ -42,12 +42,19 @@ impl Scenario {
     }
 
     /// Has a sybil challenge the job, and validators replay all of it (D6).
-    fn settle_by_replay(&mut self) {
+    pub fn settle_by_replay(&mut self) {
         self.chain.claim_history(get_sybil(0), &self.truth.forge_run(10, 300, 0));
         self.chain.advance_blocks(70);
         let statement = self.chain.create_statement(&self.truth, ReplayTarget::Job).unwrap();
         self.chain.certify_statement(&statement);
         self.chain.advance_blocks(1);
+    }
+
+    /// Version 3 queues the verifier's run at finality, and version 4 one upload period later.
+    fn wait_for_result_deadline(&mut self) {
+        if self.chain.genesis.protocol_version >= 4 {
+            self.chain.advance_blocks(self.chain.genesis.parameters.compute_upload_blocks() + 2);
+        }
     }
 
     /// Asserts that watcher `index` is told to run the job, and then to upload encoding `number`.
@@ -92,44 +99,56 @@ fn a_replay_before_the_claim_of_the_verifier_leaves_it_the_withheld_upload_and_i
 
 #[test]
 fn a_late_verifier_takes_no_fee_from_an_executor_that_uploads() {
-    let mut scenario = Scenario::new(3);
-    scenario.claim_as_executor(GOOD_ROOT);
-    scenario.chain.wait_for_settlement();
-    scenario.start_watcher(0);
-    scenario.claim_as_watcher(0).unwrap();
-    let chain = &mut scenario.chain;
-    assert_eq!(chain.list_tasks(get_worker(0)), []);
-    chain.acknowledge_shards(&[0, 1, 2], 1);
-    assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
-    assert!(!chain.wait_for_settlement().is_verified);
+    for protocol_version in [3, PROTOCOL_VERSION] {
+        let mut scenario = Scenario::new(protocol_version);
+        scenario.claim_as_executor(GOOD_ROOT);
+        scenario.chain.wait_for_settlement();
+        scenario.wait_for_result_deadline();
+        scenario.start_watcher(0);
+        scenario.claim_as_watcher(0).unwrap();
+        let chain = &mut scenario.chain;
+        // Under version 4 the deadline has passed, so both upload.
+        let task = (protocol_version >= 4).then_some(Task::Store { number: 0 });
+        assert_eq!(chain.list_tasks(get_worker(0)), task.as_slice());
+        chain.acknowledge_shards(&[0, 1, 2], 1);
+        assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
+        assert!(!chain.wait_for_settlement().is_verified);
+    }
 }
 
 #[test]
 fn a_verifier_without_funds_for_a_bond_replaces_a_bad_encoding_after_its_deadline() {
-    let mut scenario = Scenario::new(3);
-    let amount = scenario.chain.get_account(WATCHER).balance - Amount(100);
-    scenario.chain.apply_action(WATCHER, Action::Transfer { recipient: SUBMITTER, amount });
-    scenario.claim_as_executor(BAD_ROOT);
-    scenario.chain.acknowledge_shards(&[0, 1, 2], 1);
-    scenario.start_watcher(0);
-    assert!(matches!(scenario.claim_as_watcher(0), Err(Refusal::InsufficientFunds { .. })));
-    scenario.chain.wait_for_settlement();
-    scenario.start_watcher(0);
-    scenario.assert_watcher_stores(0, 1);
+    for protocol_version in [3, PROTOCOL_VERSION] {
+        let mut scenario = Scenario::new(protocol_version);
+        let amount = scenario.chain.get_account(WATCHER).balance - Amount(100);
+        scenario.chain.apply_action(WATCHER, Action::Transfer { recipient: SUBMITTER, amount });
+        scenario.claim_as_executor(BAD_ROOT);
+        scenario.chain.acknowledge_shards(&[0, 1, 2], 1);
+        scenario.start_watcher(0);
+        assert!(matches!(scenario.claim_as_watcher(0), Err(Refusal::InsufficientFunds { .. })));
+        scenario.chain.wait_for_settlement();
+        scenario.wait_for_result_deadline();
+        scenario.start_watcher(0);
+        scenario.assert_watcher_stores(0, 1);
+    }
 }
 
 #[test]
 fn another_watcher_stores_the_result_when_a_replay_eliminates_every_claim() {
-    let mut scenario = Scenario::new(3);
-    let lie = scenario.chain.create_trace(&scenario.truth.forge_run(100, 300, 1));
-    let false_claim = create_shard_claim(JOB, &lie, 4, GOOD_ROOT);
-    scenario.start_watcher(0);
-    scenario.chain.apply_action(EXECUTOR, false_claim.clone());
-    scenario.chain.submit_worker_action(WATCHER, get_worker(0), false_claim).unwrap();
-    scenario.settle_by_replay();
-    assert_eq!(scenario.chain.list_eliminations(), [Some(Evidence::JobReplay); 3]);
-    scenario.start_watcher(1);
-    scenario.assert_watcher_stores(1, 1);
+    for protocol_version in [3, PROTOCOL_VERSION] {
+        let mut scenario = Scenario::new(protocol_version);
+        let lie = scenario.chain.create_trace(&scenario.truth.forge_run(100, 300, 1));
+        let false_claim = create_shard_claim(JOB, &lie, 4, GOOD_ROOT);
+        scenario.start_watcher(0);
+        scenario.chain.apply_action(EXECUTOR, false_claim.clone());
+        scenario.chain.submit_worker_action(WATCHER, get_worker(0), false_claim).unwrap();
+        scenario.settle_by_replay();
+        scenario.wait_for_result_deadline();
+        assert_eq!(scenario.chain.list_eliminations(), [Some(Evidence::JobReplay); 3]);
+        scenario.start_watcher(1);
+        // The lie has the right result, whose encoding only version 4 keeps.
+        scenario.assert_watcher_stores(1, (protocol_version < 4).into());
+    }
 }
 
 #[test]
@@ -190,58 +209,80 @@ fn repeated_commitments_leave_a_verifier_one_encoding() {
 
 #[test]
 fn only_the_leasing_watcher_commits_and_only_to_the_final_trace() {
-    let mut scenario = Scenario::new(3);
-    scenario.claim_as_executor(BAD_ROOT);
-    scenario.settle_by_replay();
-    scenario.start_watcher(0);
-    scenario.start_watcher(1);
-    let (claim, worker, sybil) = (scenario.create_claim(GOOD_ROOT), get_worker(0), get_sybil(1));
-    let Scenario { chain, truth } = &mut scenario;
-    chain.apply_action(sybil, Action::AuthorizeWorker { worker, is_authorized: true });
-    for (account, signer) in
-        [(sybil, sybil), (sybil, worker), (EXECUTOR, EXECUTOR), (WATCHER, get_worker(1))]
-    {
-        let outcome = chain.submit_worker_action(account, signer, claim.clone());
-        assert_eq!(outcome, Err(Refusal::JobSettled(JOB)));
-    }
-    let outcome =
-        chain.submit_worker_action(WATCHER, worker, create_claim(JOB, &chain.create_trace(truth)));
-    assert_eq!(outcome, Err(create_range_refusal("shard_count", 0, 2, 8)));
+    for protocol_version in [3, PROTOCOL_VERSION] {
+        let mut scenario = Scenario::new(protocol_version);
+        scenario.claim_as_executor(BAD_ROOT);
+        scenario.settle_by_replay();
+        scenario.wait_for_result_deadline();
+        scenario.start_watcher(0);
+        scenario.start_watcher(1);
+        let (claim, worker, sybil) =
+            (scenario.create_claim(GOOD_ROOT), get_worker(0), get_sybil(1));
+        let Scenario { chain, truth } = &mut scenario;
+        chain.apply_action(sybil, Action::AuthorizeWorker { worker, is_authorized: true });
+        for (account, signer) in
+            [(sybil, sybil), (sybil, worker), (EXECUTOR, EXECUTOR), (WATCHER, get_worker(1))]
+        {
+            let outcome = chain.submit_worker_action(account, signer, claim.clone());
+            assert_eq!(outcome, Err(Refusal::JobSettled(JOB)));
+        }
+        let outcome = chain.submit_worker_action(
+            WATCHER,
+            worker,
+            create_claim(JOB, &chain.create_trace(truth)),
+        );
+        assert_eq!(outcome, Err(create_range_refusal("shard_count", 0, 2, 8)));
 
-    let lie = chain.create_trace(&truth.forge_run(100, 300, 1));
-    chain.submit_worker_action(WATCHER, worker, create_shard_claim(JOB, &lie, 4, 3)).unwrap();
-    assert_eq!(chain.list_tasks(worker), []);
-    assert_eq!(chain.list_rows::<Encodings>(&()).len(), 1);
-    assert_eq!(chain.get_account(WATCHER).bonded, Amount::ZERO);
+        let lie = chain.create_trace(&truth.forge_run(100, 300, 1));
+        chain.submit_worker_action(WATCHER, worker, create_shard_claim(JOB, &lie, 4, 3)).unwrap();
+        assert_eq!(chain.list_tasks(worker), []);
+        assert_eq!(chain.list_rows::<Encodings>(&()).len(), 1);
+        assert_eq!(chain.get_account(WATCHER).bonded, Amount::ZERO);
+    }
 }
 
 #[test]
 fn a_settled_job_is_leased_after_unsettled_ones_and_again_when_its_lease_expires() {
-    let mut scenario = Scenario::new(3);
-    scenario.claim_as_executor(BAD_ROOT);
-    scenario.settle_by_replay();
-    let program = scenario.chain.get_row::<JobSpecs>(&JOB).program;
-    let mut busy_chain = scenario.chain.clone();
-    busy_chain.submit_batch(&[create_job_spec(0, program, 1)], &[WATCHER]);
-    busy_chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
-    busy_chain.advance_blocks(1);
-    assert_eq!(busy_chain.list_rows::<Tasks>(&WATCHER)[0].0.1.batch, 1);
+    for protocol_version in [3, PROTOCOL_VERSION] {
+        let mut scenario = Scenario::new(protocol_version);
+        scenario.claim_as_executor(BAD_ROOT);
+        scenario.settle_by_replay();
+        scenario.wait_for_result_deadline();
+        let program = scenario.chain.get_row::<JobSpecs>(&JOB).program;
+        let mut busy_chain = scenario.chain.clone();
+        busy_chain.submit_batch(&[create_job_spec(0, program, 1)], &[WATCHER]);
+        busy_chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+        busy_chain.advance_blocks(1);
+        assert_eq!(busy_chain.list_rows::<Tasks>(&WATCHER)[0].0.1.batch, 1);
 
-    scenario.start_watcher(0);
-    scenario.start_watcher(1);
-    scenario.chain.advance_blocks(25);
-    scenario.assert_watcher_stores(1, 1);
+        scenario.start_watcher(0);
+        scenario.start_watcher(1);
+        scenario.chain.advance_blocks(25);
+        if protocol_version >= 4 {
+            // The late lease has suspended the idle watcher too, which registers again (S4).
+            scenario.start_watcher(1);
+        }
+        scenario.assert_watcher_stores(1, 1);
+    }
 }
 
 #[test]
 fn the_run_of_a_verifier_without_watchers_ends_with_the_retention() {
-    let mut scenario = Scenario::new(3);
-    scenario.claim_as_executor(GOOD_ROOT);
-    scenario.chain.advance_blocks(RESULT_RETENTION_BLOCKS);
-    assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), Some(()));
-    scenario.chain.advance_blocks(2);
-    scenario.chain.assert_no_storage_rows();
-    assert!(scenario.chain.find_row::<JobStates>(&JOB).is_none());
+    for protocol_version in [3, PROTOCOL_VERSION] {
+        let mut scenario = Scenario::new(protocol_version);
+        scenario.claim_as_executor(GOOD_ROOT);
+        scenario.chain.advance_blocks(RESULT_RETENTION_BLOCKS);
+        assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), Some(()));
+        scenario.chain.advance_blocks(2);
+        if protocol_version >= 4 {
+            assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), None);
+            // The last deadline counts from finality, and starts no run.
+            let final_height = scenario.chain.wait_for_settlement().height;
+            scenario.chain.advance_to_height(final_height + RESULT_RETENTION_BLOCKS + 2);
+        }
+        scenario.chain.assert_no_storage_rows();
+        assert!(scenario.chain.find_row::<JobStates>(&JOB).is_none());
+    }
 }
 
 impl TestChain {
