@@ -187,6 +187,10 @@ impl Ledger<'_> {
         run.expiry_count = (run.expiry_count + u8::from(is_live)).min(MAX_DOUBLING_COUNT);
         if run.pool == Pool::Executors {
             self.open_claims(job);
+            // The ledger refuses its claim while a dispute outlasts the window (P8).
+            if job.state.is_window_closed() && job.record.settlement.is_none() {
+                return self.change_bond(&late.lease.account, late.reserved_bond, Amount::ZERO);
+            }
             self.charge_lease_penalty(job, late.lease.account, late.reserved_bond)?;
         }
         Ok(())

@@ -14,10 +14,12 @@ use gerdt_types::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The jobs that are visited in one block.
-const JOB_BUDGET: usize = 8192;
-/// The workers that are passed over in one block, after which each job tries only its first.
-const SKIP_BUDGET: usize = 16_384;
+/// The jobs that are leased or marked as unserved in one block. Any other visit ends its share's
+/// turn or passes over a worker, and is not counted, because an account can repeat it for free.
+pub const JOB_BUDGET: usize = 8192;
+/// The workers that are passed over in one block, after which each job tries only its first. Default
+/// owners and the others each have this budget, so that no outsider can use up the former's.
+pub const SKIP_BUDGET: usize = 16_384;
 /// More than the transactions of one block can change, so that they cannot build a backlog.
 const GROUP_BUDGET: usize = 1 << 16;
 /// Workers that are tried for a job before it goes to an account that has already failed it.
@@ -40,6 +42,7 @@ struct WorkerCursor {
     ranges: Vec<KeyRange>,
     /// The largest funds, bonded ones included, of the fit executors that could not pay a bond.
     max_funds: Option<Amount>,
+    is_default_owner: bool,
 }
 
 /// The worker that a job gets.
@@ -57,14 +60,16 @@ enum Match {
     Excluded,
     /// There are executors for its batch, but none will ever take this job.
     Unserved,
-    /// No worker is fit for its batch.
+    /// No worker is fit for its batch, or no executor within [`SKIP_BUDGET`].
     Absent,
 }
 
 /// The scheduling of one block.
 struct Matching<'l, 'a> {
     ledger: &'l mut Ledger<'a>,
-    skipped_count: usize,
+    changed_job_count: usize,
+    /// Indexed by whether the share's owner is a default owner.
+    skipped_counts: [usize; 2],
 }
 
 impl Ledger<'_> {
@@ -83,8 +88,8 @@ impl Ledger<'_> {
             cursors.insert(id, ShareCursor { jobs, batch: None, workers: WorkerCursor::default() });
             order.insert((self.get_share_load(id)?, id));
         }
-        let mut matching = Matching { ledger: self, skipped_count: 0 };
-        for _ in 0..JOB_BUDGET {
+        let mut matching = Matching { ledger: self, changed_job_count: 0, skipped_counts: [0; 2] };
+        while matching.changed_job_count < JOB_BUDGET {
             let Some((_, id)) = order.pop_first() else { break };
             let cursor = cursors.get_mut(&id).expect("every ordered share has a cursor");
             if matching.visit_next_job(id, cursor)? {
@@ -169,6 +174,7 @@ impl Matching<'_, '_> {
         }
         match result {
             Match::Found { worker, account, wait_ms } => {
+                self.changed_job_count += 1;
                 self.ledger.start_lease(job, run_index, (worker, account), wait_ms).map(|()| true)
             }
             Match::Busy => Ok(false),
@@ -194,15 +200,16 @@ impl Matching<'_, '_> {
     }
 
     fn create_worker_cursor(&self, (pool, owner): ShareId) -> Result<WorkerCursor> {
+        let is_default_owner = self.ledger.is_default_owner(&owner)?;
         let groups = match pool {
             Pool::Watchers(verifier) => vec![WorkerGroup::Watchers(verifier)],
-            Pool::Executors if self.ledger.is_default_owner(&owner)? => {
+            Pool::Executors if is_default_owner => {
                 vec![WorkerGroup::ListingExecutors(owner), WorkerGroup::DefaultExecutors]
             }
             Pool::Executors => vec![WorkerGroup::ListingExecutors(owner)],
         };
         let ranges = groups.iter().map(RankedWorkers::get_prefix_range).collect();
-        Ok(WorkerCursor { ranges, max_funds: None })
+        Ok(WorkerCursor { ranges, max_funds: None, is_default_owner })
     }
 
     /// Returns whether the share `id` has had no executor for long enough that none is restarting.
@@ -224,6 +231,7 @@ impl Matching<'_, '_> {
         if std::mem::replace(&mut job.state.get_schedule_mut().is_unserved, true) {
             return Ok(false);
         }
+        self.changed_job_count += 1;
         self.ledger.open_claims(&mut job);
         self.ledger.save_job(job).map(|()| true)
     }
@@ -297,9 +305,12 @@ impl Matching<'_, '_> {
                 fallback = Some(first);
                 own_cursor.get_or_insert_with(|| cursor.clone());
             }
-            self.skipped_count += 1;
-            if self.skipped_count > SKIP_BUDGET {
-                return Ok(fallback.unwrap_or(Match::Retry(1)));
+            let skipped_count = &mut self.skipped_counts[usize::from(cursor.is_default_owner)];
+            *skipped_count += 1;
+            if *skipped_count > SKIP_BUDGET {
+                // Anyone can register unfit executors, so the verifier must not wait for a fit one.
+                let result = if run_index == 0 { Match::Absent } else { Match::Retry(1) };
+                return Ok(fallback.unwrap_or(result));
             }
             skip_first_key(&mut own_cursor.as_mut().unwrap_or(&mut *cursor).ranges[range_index]);
         }

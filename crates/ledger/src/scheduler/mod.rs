@@ -7,7 +7,7 @@
 
 pub mod index;
 mod leases;
-mod matching;
+pub mod matching;
 
 use crate::job::JobEntry;
 use borsh::{BorshDeserialize, BorshSerialize};

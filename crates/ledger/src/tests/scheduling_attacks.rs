@@ -2,6 +2,7 @@
 //! 20 minutes. Each is bounded, or priced in proportion (P6-P9).
 
 use super::support::*;
+use crate::scheduler::matching::{JOB_BUDGET, SKIP_BUDGET};
 
 const JOB_STEPS: u64 = 1_000_000_000_000;
 const JOB_BLOCKS: u64 = 3000;
@@ -171,4 +172,114 @@ fn a_denial_that_the_verifier_never_checks_is_unverified() {
     chain.apply_action(get_sybil(1), create_claim(JOB, &create_night_trace(0)));
     chain.advance_blocks(24 * HOUR_BLOCKS + 40);
     assert_eq!(chain.get_job().get_payable_height(None), Err(PaymentExclusion::Unverified));
+}
+
+/// The job runs for about twice its expected steps, which is within its step limit.
+#[test]
+fn a_late_executor_pays_no_penalty_while_a_closed_window_refuses_its_claim() {
+    let (mut chain, program) = create_chain(1, 64);
+    let (executor, liar) = (get_sybil(1), EXECUTOR);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], JOB_RATE);
+    chain.advance_blocks(1);
+    chain.apply_action(liar, create_registration(Role::Executor, 1, 1));
+    chain.advance_blocks(JOB_BLOCKS * 13 / 10);
+    chain.apply_action(liar, create_claim(JOB, &create_night_trace(7)));
+    chain.apply_action(OUTSIDER, create_claim(JOB, &create_night_trace(9)));
+    chain.advance_to_height(2 * JOB_BLOCKS);
+    let claim = create_claim(JOB, &create_night_trace(5));
+    chain.assert_refused(executor, claim, Refusal::WindowClosed);
+    chain.advance_to_height(6 * JOB_BLOCKS);
+    assert_eq!(chain.list_tasks(executor), []);
+    let account = chain.get_account(executor);
+    let deposit = chain.get_row::<Workers>(&executor).deposit;
+    assert_eq!((account.penalties, account.bonded), (Amount::ZERO, deposit));
+}
+
+/// Returns a production chain on which only [`SUBMITTER`], [`EXECUTOR`] and [`WATCHER`] are default
+/// owners, and [`OUTSIDER`] has funds.
+fn create_closed_chain() -> (TestChain, Hash) {
+    let (mut chain, program) = create_chain(0, 64);
+    let genesis = std::sync::Arc::make_mut(&mut chain.genesis);
+    genesis.is_test_network = false;
+    genesis.balances.remove(&OUTSIDER);
+    (chain, program)
+}
+
+/// Registers `worker_count` one-core workers of `account` that run only machine version 1.
+fn add_old_workers(chain: &mut TestChain, account: AccountId, role: Role, worker_count: usize) {
+    for index in 0..worker_count {
+        chain.add_worker(account, get_worker(index), create_registration(role, 1, 1));
+    }
+}
+
+fn register_current_worker(chain: &mut TestChain, account: AccountId, role: Role) {
+    let action =
+        Action::RegisterWorker { role, slot_count: 16, core_count: 16, machine_version: 2 };
+    chain.apply_action(account, action);
+}
+
+/// Submits 8 jobs of machine version 2 as the batch `batch`.
+fn submit_current_batch(
+    chain: &mut TestChain,
+    (owner, batch): (AccountId, BatchNumber),
+    program: Hash,
+    verifier: AccountId,
+) {
+    let jobs = create_night(program, 8);
+    let name = format!("night-{batch}");
+    let spec = BatchSpec { machine_version: 2, ..create_batch_spec(&name, &jobs, &[verifier]) };
+    let authorization = Action::AuthorizeSubmitter { submitter: owner, is_authorized: true };
+    chain.apply_action(verifier, authorization);
+    chain.apply_action(owner, Action::CreateBatch(spec));
+    chain.apply_action(owner, Action::AddJobs { batch, first_index: 0, jobs });
+}
+
+/// One registration of a watcher makes the ledger visit every share that waits for its account.
+#[test]
+fn waiting_shares_of_sybil_owners_take_no_lease_from_another_owner() {
+    let (mut chain, program) = create_closed_chain();
+    for owner in (1..=JOB_BUDGET).map(get_sybil) {
+        let account = Account { balance: Amount::from_units(1), ..Account::default() };
+        chain.state.insert(Accounts::encode_key(&owner), encode(&account));
+        chain.submit_owned_batch(owner, &create_endless_jobs(program, 1), &[OUTSIDER]);
+    }
+    chain.advance_blocks(100);
+    register_current_worker(&mut chain, EXECUTOR, Role::Executor);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 8), &[], JOB_RATE);
+    for _ in 0..3 {
+        chain.apply_action(OUTSIDER, create_registration(Role::Watcher, 1, 1));
+        chain.advance_blocks(1);
+    }
+    assert_eq!(chain.list_tasks(EXECUTOR).len(), 8);
+}
+
+#[test]
+fn unfit_workers_of_an_outsider_do_not_use_the_skip_budget_of_a_default_owner() {
+    let (mut chain, program) = create_closed_chain();
+    add_old_workers(&mut chain, OUTSIDER, Role::Watcher, SKIP_BUDGET + 1);
+    let (worker, registration) =
+        (get_worker(SKIP_BUDGET + 1), create_registration(Role::Executor, 1, 1));
+    chain.add_worker(OUTSIDER, worker, registration);
+    submit_current_batch(&mut chain, (OUTSIDER, 0), program, OUTSIDER);
+    chain.advance_blocks(1);
+    register_current_worker(&mut chain, EXECUTOR, Role::Executor);
+    // The second batch's share has a load, so it is visited after the outsider's.
+    for batch in 1..=2 {
+        submit_current_batch(&mut chain, (SUBMITTER, batch), program, WATCHER);
+        chain.advance_blocks(3);
+    }
+    assert_eq!(chain.list_tasks(EXECUTOR).len(), 16);
+}
+
+#[test]
+fn more_unfit_executors_than_the_skip_budget_let_the_verifier_claim_first() {
+    let (mut chain, program) = create_closed_chain();
+    add_old_workers(&mut chain, OUTSIDER, Role::Executor, SKIP_BUDGET + 1);
+    chain.advance_blocks(1);
+    register_current_worker(&mut chain, EXECUTOR, Role::Executor);
+    register_current_worker(&mut chain, WATCHER, Role::Watcher);
+    submit_current_batch(&mut chain, (SUBMITTER, 0), program, WATCHER);
+    chain.advance_blocks(chain.genesis.parameters.base_lease_blocks / 2 + 2);
+    let is_claimable = |task: &&Task| matches!(task, Task::Execute { is_claimable: true, .. });
+    assert_eq!(chain.list_tasks(WATCHER).iter().filter(is_claimable).count(), 8);
 }
