@@ -2,6 +2,7 @@
 
 mod decisions;
 mod states;
+mod v3;
 
 pub use decisions::DecisionSummary;
 pub use states::{Payment, PaymentRecords, PaymentState};

@@ -8,12 +8,12 @@ use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::{RunCheckQueues, RunChecks};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
-    Batches, DuplicatePayments, JobSpecs, Jobs, PaidJobs, PaymentControls, PaymentCutoffs,
-    PaymentRuns, PendingPaymentRuns, Table,
+    Batches, DuplicatePayments, JobSpecs, Jobs, PaidJobs, PaymentControls, PaymentRuns,
+    PendingPaymentRuns, Table,
 };
 use gerdt_types::{
-    AccountId, BatchNumber, Height, Job, JobId, KeyRange, PaymentRun, StateRead, TableRead,
-    TableRow, hash_name,
+    AccountId, BatchNumber, Height, Job, JobId, KeyRange, PaymentRun, StateRead, TableRow,
+    hash_name,
 };
 
 /// The jobs that one owner's turn visits.
@@ -58,15 +58,6 @@ impl Ledger<'_> {
         self.put_row::<RunChecks>(&(owner, queue.check_count), &check);
         queue.check_count += 1;
         self.put_row::<RunCheckQueues>(&(), &queue);
-        Ok(())
-    }
-
-    /// Queues the payments of every earlier run for [`PaidJobs`], when version 4 activates.
-    pub fn queue_version_3_runs(&mut self) -> Result<()> {
-        for (batch, end_height) in self.state.scan_rows::<PaymentCutoffs>(&(), usize::MAX)? {
-            let owner = self.get_existing_row::<Batches>(&batch)?.owner;
-            self.queue_run_check(owner, batch, CheckedRuns::Version3 { end_height })?;
-        }
         Ok(())
     }
 

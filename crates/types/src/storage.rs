@@ -37,8 +37,6 @@ const CHUNK_FEE_KIB: u64 = 64;
 
 /// The time from finality to a result's first deadline, in `base_lease_blocks` (R8).
 const UPLOAD_LEASE_COUNT: u64 = 3;
-/// Version 3's upload backstop, in `base_lease_blocks`: ten upload periods, by default 30 minutes.
-const BACKSTOP_LEASE_COUNT: u64 = 30;
 
 /// Encodings are numbered in order of creation.
 pub type EncodingNumber = u64;
@@ -238,13 +236,6 @@ impl Parameters {
     /// Returns the time from a job's finality to the first deadline of its result (R8).
     pub fn compute_upload_blocks(&self) -> u64 {
         UPLOAD_LEASE_COUNT * self.base_lease_blocks
-    }
-
-    /// Returns the age at which version 3 makes every claimant upload a pending encoding.
-    /// `run_blocks` is the job's run time. The cap leaves half of the retention for the upload.
-    pub fn compute_backstop_blocks(&self, run_blocks: u64) -> u64 {
-        let max_blocks = BACKSTOP_LEASE_COUNT * self.base_lease_blocks + run_blocks;
-        (self.result_retention_blocks / 2).clamp(self.base_lease_blocks, max_blocks)
     }
 
     /// Returns the fee for registering a data file of `length_bytes` (R7).

@@ -5,7 +5,7 @@ use crate::{BatchError, Client, Signer};
 use gerdt_types::{
     Action, BatchNumber, Height, PaymentDecision, Refusal,
     limits::MAX_PAYMENT_CONTROL_COUNT,
-    tables::{ActiveProtocolVersion, JobSpecs, Jobs},
+    tables::{JobSpecs, Jobs},
 };
 use serde::Serialize;
 
@@ -73,7 +73,7 @@ impl Client {
         self.decide_by_state(signer, batch, PaymentState::Duplicate, decision).await
     }
 
-    async fn decide_by_state(
+    pub(super) async fn decide_by_state(
         &self,
         signer: &Signer,
         batch: BatchNumber,
@@ -85,21 +85,6 @@ impl Client {
         let selected = payments.filter(|(_, payment)| payment.state == state);
         let indexes = Vec::from_iter(selected.map(|(index, _)| index));
         self.control_payments(signer, batch, &indexes, decision, observed_height).await
-    }
-
-    /// Holds the negative payouts of `batch` that a run under protocol version 3 would pay.
-    pub(super) async fn hold_version_3_failures(
-        &self,
-        signer: &Signer,
-        batch: BatchNumber,
-    ) -> Result<(), BatchError> {
-        if self.get_genesis().protocol_version >= 4
-            || self.get_row::<ActiveProtocolVersion>(&()).await?.value >= Some(4)
-        {
-            return Ok(());
-        }
-        self.decide_by_state(signer, batch, PaymentState::Failed, PaymentDecision::Hold).await?;
-        Ok(())
     }
 
     /// Holds or releases payments, atomically for each [`MAX_PAYMENT_CONTROL_COUNT`] of them.

@@ -3,7 +3,7 @@
 
 mod drained_bits;
 pub mod games;
-mod payment_readers;
+mod payments;
 mod reassignment;
 mod rebalancing;
 mod result_migration;

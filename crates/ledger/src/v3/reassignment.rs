@@ -27,8 +27,7 @@ impl Ledger<'_> {
             return Ok(());
         }
         let spec = self.get_existing_row::<JobSpecs>(&encoding.job)?;
-        let unit_blocks =
-            self.rules.compute_backstop_blocks(self.genesis.compute_job_run_blocks(&spec));
+        let unit_blocks = self.compute_backstop_blocks(self.genesis.compute_job_run_blocks(&spec));
         let unit_count = (self.height - encoding.created_height) / unit_blocks + 1;
         let age_blocks = unit_blocks * unit_count.next_power_of_two().max(2);
         let height = encoding.created_height + age_blocks.min(self.rules.result_retention_blocks);

@@ -11,8 +11,17 @@ use gerdt_vm::Outcome;
 
 /// Encoding timers that fire in one block.
 const TIMER_BUDGET: usize = 1024;
+/// The upload backstop, in `base_lease_blocks`: ten upload periods, by default 30 minutes.
+const BACKSTOP_LEASE_COUNT: u64 = 30;
 
 impl Ledger<'_> {
+    /// Returns the age at which every claimant must upload a pending encoding. `run_blocks` is the
+    /// job's run time. The cap leaves half of the retention for the upload.
+    pub(super) fn compute_backstop_blocks(&self, run_blocks: u64) -> u64 {
+        let max_blocks = BACKSTOP_LEASE_COUNT * self.rules.base_lease_blocks + run_blocks;
+        (self.rules.result_retention_blocks / 2).clamp(self.rules.base_lease_blocks, max_blocks)
+    }
+
     /// Deletes the encodings of results other than the final one, and pays or holds `fee`. Returns
     /// the uploaders of the remaining encodings that stand on the final trace.
     pub fn settle_result_v3(
@@ -91,7 +100,7 @@ impl Ledger<'_> {
         let age_blocks = match encoding.stored_height {
             Some(_) => rules.result_retention_blocks,
             None if encoding.is_overdue => rules.base_lease_blocks + rules.verification_blocks,
-            None => rules.compute_backstop_blocks(0),
+            None => self.compute_backstop_blocks(0),
         };
         encoding.created_height + age_blocks
     }
@@ -111,7 +120,7 @@ impl Ledger<'_> {
         if !encoding.is_overdue {
             let spec = self.get_existing_row::<JobSpecs>(&encoding.job)?;
             let run_blocks = self.genesis.compute_job_run_blocks(&spec);
-            heights.push(encoding.created_height + self.rules.compute_backstop_blocks(run_blocks));
+            heights.push(encoding.created_height + self.compute_backstop_blocks(run_blocks));
         }
         // Late reports against the first uploader must not delete the tasks of the others.
         if !encoding.is_overdue || encoding.uploaders.len() > 1 {
