@@ -68,6 +68,13 @@ Running 0.3.0 beside the new binary found three faults:
   changelog, but that leaves a wrong answer. A run now also writes one row that 0.3.0 reads and cannot decode. In the old
   table of runs, every reader would have had to skip it; as a decision on an index that no job has, none does.
 
+| Trial from 0.3.0, on one busy machine | Result |
+|---|---|
+| `rolling_upgrade.sh`, two runs: one new executor before the validators, clients of both releases | The version changed at the third restart. All 200 payouts equal `run-local`, every result is downloadable, and the new executor then ran a machine 2 job |
+| `bench chaos --upgrade-from`, first run | No wrong, stuck or slashed job. `payment_runs` failed 3 times, with a checker that still expected both copies of a resubmitted job to be paid |
+| The same, with the checker that knows duplicates | Every check passed |
+| The JSON of 19 commands, `/v1/status` and the metric names, on a devnet of each release | Only the `selected` events of games are gone |
+
 ## Small-order keys
 
 ZIP 215 accepts the signature (R = identity, s = 0) for each of the 14 encodings of a small-order point, on any
