@@ -36,3 +36,5 @@ Of the last run's 134 blocks, 2 had the `challenge` bit clear and 85 the `disput
 The margin is small, because the throttle stayed at its minimum of about 730 moves per block. We did not lower that: the storm
 would then outlast the devnet's G of 160 blocks. Leaders held 1,000 to 5,800 further moves that they had fetched and checked but could
 not include. Not tried: offering a leader no more than it can include.
+
+Protocol version 4 removed this mechanism: [games left the blocks](games-outside-blocks.md).

@@ -52,3 +52,5 @@ Single runs, with G raised so that no replay ends a game. Keeping the specificat
 The second row's binary also has a faster engine. In its late rounds a move took 1.8 blocks.
 
 Hints do not shorten a storm, which is bound by block space: 5,000 disputes on those 10 validators took 17.4 s before and 16.9 s after.
+
+Protocol version 4 removed this mechanism: [games left the blocks](games-outside-blocks.md).

@@ -3,9 +3,14 @@
 use crate::support::{TestNetwork, acquire_network_permit, run_json, wait_until};
 use gerdt_testkit::adversary::{ClaimPolicy, Strategy, Sybil, WorkerBehavior};
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
-use gerdt_types::game::{MAILBOX_PATH, MailboxPage, MailboxQuery};
+use gerdt_types::game::{
+    MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, Move, MoveKey, RelayMessage, SignedMove,
+    StepAssertion,
+};
 use gerdt_types::tables::{Claims, JobSpecs, Table, Tasks, Traces, Workers};
-use gerdt_types::{Action, Amount, Evidence, Parameters, TableRow, decode, encode};
+use gerdt_types::{
+    Action, Amount, Evidence, Hash, JobId, Parameters, SecretKey, TableRow, decode, encode,
+};
 use gerdt_worker::WorkerRuntime;
 use serde_json::Value;
 use std::num::NonZeroUsize;
@@ -66,6 +71,20 @@ async fn both_players_resume_a_game_after_losing_their_disks() {
         moves.iter().any(|signed| signed.content.get_interval().get_step_count() < 200_000)
     })
     .await;
+
+    // A stranger cannot occupy the last round of the watcher's direction.
+    let key = MoveKey { job: JobId { batch: 0, index: 0 }, claim: 1, opponent: 0 };
+    let assertion = StepAssertion { step: 0, start_hash: Hash([1; 32]), end_hash: Hash([2; 32]) };
+    let forged = SignedMove::sign(
+        &client.get_chain_id(),
+        &SecretKey::generate(),
+        key,
+        Move::Assertion(assertion),
+    );
+    let reply = client
+        .post_bytes(&url, MOVES_PATH, encode(&vec![RelayMessage::Move(forged)]).into(), 1000)
+        .await;
+    assert!(reply.unwrap_err().to_string().contains("signature"));
 
     network.devnet.kill_nodes(|node| node.role != NodeRole::Validator).unwrap();
     for name in ["executor-0", "watcher-0"] {
