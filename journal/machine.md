@@ -23,7 +23,7 @@ commitments. Repeats of the memory-heavy kernels varied by up to 3x.
 
 We chose RV64IM: its translator is in wasmtime's class and stops at any step, C compiles to it, and qemu is an
 independent oracle. Soft-float doubles took 41 to 61 times the steps of hardware floats, so models should use fixed
-point until a later version adds F and D.
+point until a later version adds F and D ([machine-2.md](machine-2.md)).
 
 ## Tree
 

@@ -5,7 +5,7 @@
 //!
 //! 1. [`graph`], with [`inlining`], [`if_conversion`] and [`duplication`], and its [`partition`];
 //! 2. [`lowering`] to the [`ir`] through the [`simplifier`], until the [`signatures`] are stable;
-//! 3. [`liveness`], [`addressing`], [`sinking`], the [`float`] passes, [`load_narrowing`],
+//! 3. [`liveness`], [`addressing`], [`sinking`], [`float::load_folding`], [`load_narrowing`],
 //!    [`metering`] and [`usage`];
 //! 4. the [`emitter`], with [`selection`], the [`allocator`] and [`conventions`], and the [`layout`];
 //! 5. the proof of [`equivalence`], without which no code runs.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use super::float::passes::{fold_loads, remove_repeated_comparisons, reuse_canonical_values};
+use super::float::load_folding::fold_loads;
 use super::graph::{Node, build_graph};
 use super::ir::{INTEGER_REGISTERS, RegisterMask, Tree};
 use super::lowering::Lowering;
@@ -56,8 +56,6 @@ impl<'a> Plan<'a> {
         for tree in &mut trees {
             addressing::fold_addresses(tree);
             sinking::sink_values(tree);
-            reuse_canonical_values(tree);
-            remove_repeated_comparisons(tree);
             fold_loads(tree);
             load_narrowing::narrow_loads(tree, &signatures);
         }

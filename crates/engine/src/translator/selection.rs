@@ -279,8 +279,8 @@ impl BlockEmitter<'_> {
             let code = match predicate {
                 Predicate::Equal if comparison.left == comparison.right => !ConditionCode::PARITY,
                 Predicate::Equal => !ConditionCode::EQUAL,
-                Predicate::Less | Predicate::QuietLess => ConditionCode::ABOVE,
-                Predicate::LessOrEqual | Predicate::QuietLessOrEqual => !ConditionCode::BELOW,
+                Predicate::Less => ConditionCode::ABOVE,
+                Predicate::LessOrEqual => !ConditionCode::BELOW,
             };
             return if comparison.condition == Condition::Ne { code } else { !code };
         }

@@ -39,8 +39,6 @@ pub struct Effects {
     /// The status accesses since the last comparison, each with the causes before it if it accesses the flags.
     status_accesses: Vec<(StatusAccess, BTreeSet<Bit>)>,
     status_access_count: u32,
-    /// The result of the latest access to the flags if it was a read, and the causes before it.
-    flags_read: Option<(Word, BTreeSet<Bit>)>,
 }
 
 impl Effects {
@@ -52,23 +50,12 @@ impl Effects {
     pub fn access_status(&mut self, access: StatusAccess, terms: &mut Terms) -> Word {
         let (causes, bit_count) = match access {
             StatusAccess::ReadFlags => (self.flag_causes.clone(), 5),
-            StatusAccess::WriteFlags(word) => match self.flags_read.take() {
-                // It only undoes the operations since the read.
-                Some((flags, causes)) if flags == word => {
-                    self.flag_causes = causes;
-                    return word;
-                }
-                _ => (std::mem::take(&mut self.flag_causes), 0),
-            },
+            StatusAccess::WriteFlags(_) => (std::mem::take(&mut self.flag_causes), 0),
             StatusAccess::ExchangeReservation(_) => (BTreeSet::new(), 64),
         };
         self.status_accesses.push((access, causes));
         self.status_access_count += 1;
-        let word = terms.read_atom(Atom::Status(self.status_access_count), bit_count);
-        if access == StatusAccess::ReadFlags {
-            self.flags_read = Some((word, self.flag_causes.clone()));
-        }
-        word
+        terms.read_atom(Atom::Status(self.status_access_count), bit_count)
     }
 
     pub fn count_steps_if(&mut self, condition: Bit, step_count: i64) {

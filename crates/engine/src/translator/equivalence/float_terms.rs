@@ -142,13 +142,6 @@ impl Terms {
             }
     }
 
-    /// Whether the low bits of `word` cannot be a signaling NaN.
-    pub fn is_quiet(&mut self, word: Word, format: Format) -> bool {
-        let word = self.resolve_raw(word, format);
-        let magnitude = self.truncate_word(word, count_bits(format) - 1);
-        self.is_canonical(magnitude, format)
-    }
-
     /// Returns the zero-extended value of `word` after every NaN has been replaced by the canonical one.
     pub fn canonicalize_word(&mut self, word: Word, format: Format) -> Proof<Word> {
         let exact = self.resolve_raw(word, format);

@@ -4,7 +4,6 @@
 use gerdt_vm::float::{FloatOperation, Format, IntegerType};
 use iced_x86::{Mnemonic, OpKind};
 
-use super::effects::Effects;
 use super::float_terms::{FloatTerm, count_bits};
 use super::host::{Flags, Operand};
 use super::host_instructions::{Step, UNSUPPORTED};
@@ -70,15 +69,13 @@ impl Step<'_, '_> {
                 return Ok(());
             }
             Mnemonic::Vcmpss | Mnemonic::Vcmpsd => {
-                let (operation, is_quiet) = match self.instruction.immediate8() {
-                    0 => (FloatOperation::Eq, false),
-                    predicate @ (0x01 | 0x11) => (FloatOperation::Lt, predicate == 0x11),
-                    predicate @ (0x02 | 0x12) => (FloatOperation::Le, predicate == 0x12),
-                    _ => return Err(UNSUPPORTED),
-                };
+                let operations = [FloatOperation::Eq, FloatOperation::Lt, FloatOperation::Le];
+                let operation = *operations
+                    .get(usize::from(self.instruction.immediate8()))
+                    .ok_or(UNSUPPORTED)?;
                 let format = select_format(mnemonic == Mnemonic::Vcmpss);
                 let operands = [self.read_operand(1)?, self.read_operand(2)?];
-                let bit = self.compare_floats(operation, format, operands, is_quiet)?;
+                let bit = self.compare_floats(operation, format, operands);
                 let mask = self.terms.create_word(|_| bit);
                 self.terms.forget_upper_bits(mask, count_bits(format))
             }
@@ -129,41 +126,29 @@ impl Step<'_, '_> {
         )
     }
 
-    /// Returns the result of `operation`. If `is_quiet`, the instruction raises no flag for a quiet NaN.
     fn compare_floats(
         &mut self,
         operation: FloatOperation,
         format: Format,
-        [left, right]: [Word; 2],
-        is_quiet: bool,
-    ) -> Proof<Bit> {
-        let is_exact =
-            !is_quiet || self.terms.is_quiet(left, format) && self.terms.is_quiet(right, format);
-        require(is_exact, "a quiet comparison may have a signaling operand")?;
-        let effects = if is_quiet { &mut Effects::default() } else { &mut self.host.effects };
-        let word = self.terms.apply_float(
-            FloatTerm { operation, format, rounding: None, operands: [left, right, ZERO] },
-            effects,
-        );
-        Ok(self.terms.get_bits(word)[0])
+        operands: [Word; 2],
+    ) -> Bit {
+        let word = self.apply_float(operation, format, &operands);
+        self.terms.get_bits(word)[0]
     }
 
     fn compute_flags(&mut self) -> Proof<Flags> {
         let mnemonic = self.instruction.mnemonic();
         let format = select_format(matches!(mnemonic, Mnemonic::Vcomiss | Mnemonic::Vucomiss));
-        let is_quiet = matches!(mnemonic, Mnemonic::Vucomiss | Mnemonic::Vucomisd);
         let operands = [self.read_operand(1)?, self.read_operand(0)?];
-        if is_quiet
-            && self.instruction.op1_kind() == OpKind::Register
-            && self.instruction.op0_register() == self.instruction.op1_register()
-        {
+        if matches!(mnemonic, Mnemonic::Vucomiss | Mnemonic::Vucomisd) {
+            require(operands[0] == operands[1], UNSUPPORTED)?;
             return Ok(Flags::SelfComparison {
-                is_ordered: self.compare_floats(FloatOperation::Eq, format, operands, false)?,
+                is_ordered: self.compare_floats(FloatOperation::Eq, format, operands),
             });
         }
         let [is_above, is_not_below] = [FloatOperation::Lt, FloatOperation::Le]
-            .map(|operation| self.compare_floats(operation, format, operands, is_quiet));
-        Ok(Flags::FloatComparison { is_above: is_above?, is_not_below: is_not_below? })
+            .map(|operation| self.compare_floats(operation, format, operands));
+        Ok(Flags::FloatComparison { is_above, is_not_below })
     }
 
     /// Reads the low 8 bytes of an operand of 16. Further fields of the frame follow each constant.

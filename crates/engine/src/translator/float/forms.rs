@@ -61,11 +61,6 @@ impl Tree {
         }
     }
 
-    /// Whether the operand `value` cannot be a signaling NaN.
-    pub fn is_quiet(&self, value: Value, format: Format) -> bool {
-        self.is_canonical(value, format) || self.raw_values.contains(&Some(value))
-    }
-
     /// Whether `value` is the result of a floating-point comparison, or its negation.
     pub fn is_float_flag(&self, value: Value) -> bool {
         match self.expressions[value] {

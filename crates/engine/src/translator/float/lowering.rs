@@ -266,9 +266,7 @@ impl Builder {
                     self.add_operation(Operation::And, [flags, kept_mask], None)
                 }
             };
-            if self.fuse_quiet_comparison(value).is_none() {
-                self.flags_write = Some(self.add_value(Expression::WriteFlags(value)));
-            }
+            self.flags_write = Some(self.add_value(Expression::WriteFlags(value)));
         }
         if csr == Csr::Fflags {
             return flags;
@@ -280,40 +278,6 @@ impl Builder {
             Csr::Frm.get_mask().trailing_zeros().into(),
         );
         self.add_operation(Operation::Or, [rounding, flags], None)
-    }
-
-    /// Makes the latest comparison quiet, if writing `flags` would only undo its exception.
-    /// That is how gcc compiles `isless` and the domain check of `sqrt`.
-    fn fuse_quiet_comparison(&mut self, flags: Value) -> Option<()> {
-        let values = &self.tree.blocks[self.block_index].values;
-        let mut effects =
-            values.iter().rev().filter(|&&value| self.tree.expressions[value].has_effect());
-        let (&raise, &read, &flag) = (effects.next()?, effects.next()?, values.last()?);
-        let [Expression::ReadFlags, Expression::RaiseFlags(comparison), Expression::Flag(last)] =
-            [read, raise, flag].map(|value| self.tree.expressions[value])
-        else {
-            return None;
-        };
-        let predicate = match comparison.kind {
-            ComparisonKind::Float(Predicate::Less) => Predicate::QuietLess,
-            ComparisonKind::Float(Predicate::LessOrEqual) => Predicate::QuietLessOrEqual,
-            _ => return None,
-        };
-        let is_quiet =
-            |operand| self.tree.is_quiet(operand, Format::from_byte_count(comparison.width));
-        let is_adjacent = values.ends_with(&[raise, flag]) && last == comparison;
-        (read == flags
-            && is_adjacent
-            && comparison.left != comparison.right
-            && is_quiet(comparison.left)
-            && is_quiet(comparison.right))
-        .then(|| {
-            self.get_block().values.retain(|&value| value != raise);
-            self.tree.expressions[flag] = Expression::Flag(Comparison {
-                kind: ComparisonKind::Float(predicate),
-                ..comparison
-            });
-        })
     }
 }
 

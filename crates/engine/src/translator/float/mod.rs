@@ -9,6 +9,6 @@
 #[allow(unsafe_code)]
 pub mod environment;
 pub mod forms;
+pub mod load_folding;
 pub mod lowering;
-pub mod passes;
 pub mod selection;

@@ -165,12 +165,7 @@ impl BlockEmitter<'_> {
         }
         let (right, left) =
             (self.prepare_register(comparison.right), self.prepare_location(comparison.left));
-        self.assembler.emit_scalar_comparison(
-            matches!(predicate, Predicate::Less | Predicate::LessOrEqual),
-            format,
-            right,
-            left,
-        );
+        self.assembler.emit_scalar_comparison(predicate != Predicate::Equal, format, right, left);
     }
 
     fn emit_comparison_mask(

@@ -18,15 +18,12 @@ pub enum Scalar {
     Max = 0x5f,
 }
 
-/// The predicates of `vcmpsd`. A quiet one raises the invalid flag only for a signaling NaN.
+/// The predicates of `vcmpsd`. Only `Equal` raises no flag for a quiet NaN.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Predicate {
-    /// It is quiet.
     Equal,
     Less,
     LessOrEqual,
-    QuietLess = 0x11,
-    QuietLessOrEqual,
 }
 
 /// Bitwise instructions by opcode. A memory operand has 16 bytes.
