@@ -11,15 +11,16 @@ mod transcript;
 pub use model::{ModelMismatch, ModelSummary};
 pub use records::{BatchEvidence, EvidenceSummary, RunSummary};
 
-use crate::{BatchError, Client, ClientError, TransferError};
+use crate::{BatchError, Client, ClientError, TransferError, poller::BlockPoller};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::FutureExt;
 use gerdt_types::{
-    AccountId, ChainId, DecodeError, Genesis,
+    AccountId, BatchNumber, ChainId, DecodeError, Genesis,
     api::QueryReply,
     certificate::{FinalityError, FinalityProof, FinalityVerifier},
     decode, encode,
     proof::ProofError,
+    tables::{PendingPaymentRuns, Table},
 };
 use gerdt_vm::SharedData;
 use records::read_records;
@@ -27,6 +28,7 @@ use std::{
     fs::File,
     io::{self, Read},
     path::Path,
+    time::Duration,
 };
 use transcript::{Recorder, Replayer};
 
@@ -47,6 +49,8 @@ pub enum EvidenceError {
     Transfer(#[from] TransferError),
     #[error("only {settled_count} of {job_count} jobs are settled; wait for the batch")]
     Unsettled { settled_count: u32, job_count: u32 },
+    #[error("invalid evidence: a payment run of batch {0} awaits its check for duplicates")]
+    PendingRun(BatchNumber),
     #[error("the file is not an evidence bundle")]
     UnknownFormat,
     #[error("the bundle has format version {0}; this binary reads versions 1 to {FORMAT_VERSION}")]
@@ -76,16 +80,23 @@ struct Bundle {
 }
 
 impl Client {
-    /// Returns the bundle of the settled batch that `owner` submitted as `batch_id`.
+    /// Returns the bundle of the settled batch that `owner` submitted as `batch_id`. It waits
+    /// until the ledger has checked the batch's payment runs.
     pub async fn export_evidence(
         &self,
         owner: AccountId,
         batch_id: &str,
     ) -> Result<Vec<u8>, EvidenceError> {
         let mut recorder = Recorder { client: self, replies: Vec::new() };
-        let evidence =
-            read_records(&mut recorder, self.get_genesis(), owner, batch_id, FORMAT_VERSION)
-                .await?;
+        let evidence = loop {
+            match read_records(&mut recorder, self.get_genesis(), owner, batch_id, FORMAT_VERSION)
+                .await
+            {
+                Err(EvidenceError::PendingRun(batch)) => self.wait_for_run_checks(batch).await?,
+                result => break result?,
+            }
+            recorder.replies.clear();
+        };
         let mut data_files = Vec::new();
         for commitment in evidence.list_data_commitments() {
             data_files.push(self.fetch_data(&commitment).await?);
@@ -99,6 +110,13 @@ impl Client {
             data_files,
         };
         Ok(encode(&(MAGIC, FORMAT_VERSION, bundle)))
+    }
+
+    async fn wait_for_run_checks(&self, batch: BatchNumber) -> Result<(), ClientError> {
+        let (ranges, mut poller) =
+            ([PendingPaymentRuns::get_prefix_range(&batch)], BlockPoller::new(self));
+        while !poller.read_next_state(&ranges, Duration::MAX).await?.value[0].is_empty() {}
+        Ok(())
     }
 }
 

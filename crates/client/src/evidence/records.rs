@@ -8,7 +8,8 @@ use gerdt_types::{
     PROTOCOL_VERSION, TableRow, hash_name, hash_program, settle_outcome,
     tables::{
         BatchNames, Batches, Claims, DisputeEvents, DuplicatePayments, JobSpecs, Jobs,
-        PaymentControls, PaymentRuns, ProgramChunks, Programs, Version3PaymentRuns,
+        PaymentControls, PaymentRuns, PendingPaymentRuns, ProgramChunks, Programs,
+        Version3PaymentRuns,
     },
 };
 use gerdt_types::{
@@ -104,8 +105,18 @@ pub(super) async fn read_records(
     format_version: u32,
 ) -> Result<BatchEvidence, EvidenceError> {
     let (number, batch) = read_settled_batch(source, owner, batch_id).await?;
+    // A run covers payments from the block that records it, but is published only after its check.
+    let mut checked_height = None;
+    if format_version >= 2 {
+        let Verified { height, value } = source.scan_rows::<PendingPaymentRuns>(&number).await?;
+        if !value.is_empty() {
+            return Err(EvidenceError::PendingRun(number));
+        }
+        checked_height = Some(height);
+    }
     let Verified { height, value: mut version_3_runs } =
         source.scan_rows::<Version3PaymentRuns>(&number).await?;
+    let height = checked_height.unwrap_or(height);
     let (mut checked_runs, mut duplicates) = (Vec::new(), Vec::new());
     if format_version >= 2 {
         checked_runs = source.scan_rows::<PaymentRuns>(&number).await?.value;

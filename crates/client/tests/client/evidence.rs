@@ -14,7 +14,7 @@ type Bundle = (
     Vec<Vec<u8>>,
 );
 
-const CONTROLS_REPLY_INDEX: usize = 3;
+const CONTROLS_REPLY_INDEX: usize = 6;
 
 async fn export_bundle(client: &Client) -> Result<Vec<u8>, EvidenceError> {
     client.export_evidence(create_signer(0).get_account(), "night").await
@@ -93,6 +93,22 @@ async fn altered_missing_repeated_and_stale_records_are_rejected() {
         assert!(verify_evidence(&altered, genesis).is_err(), "offset {offset}");
         assert!(verify_evidence(&bytes[..offset], genesis).is_err(), "length {offset}");
     }
+}
+
+/// The ledger publishes 8 runs a block, and a run covers payments from the block that records it.
+#[tokio::test]
+async fn a_bundle_has_every_run_that_was_recorded_by_its_height() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    settle_batch(&client).await;
+    let runs = Vec::from_iter((0..200).map(|index| {
+        let action =
+            Action::RecordPaymentRun { batch: 0, name: format!("run-{index}"), timestamp_s: 0 };
+        client.sign_action(&create_signer(0), action)
+    }));
+    client.submit_transactions(&runs).await;
+    let bytes = export_bundle(&client).await.unwrap();
+    assert_eq!(verify_evidence(&bytes, client.get_genesis()).unwrap().runs.len(), runs.len());
 }
 
 #[tokio::test]
