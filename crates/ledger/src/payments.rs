@@ -1,12 +1,13 @@
 //! Payment runs, holds and releases. They record exports and move no money.
 
 use crate::ledger::*;
-use crate::run_checks::CheckedRuns;
+use crate::run_checks::{CheckedRuns, TURN_JOB_COUNT};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::*;
 use gerdt_types::*;
 
 /// A run's check reads every job of the batch, and costs the minimum fee of 8 bytes for each.
+/// It pays for whole turns, because a short turn delays other owners as much as a full one.
 const CHECKED_JOBS_PER_KIB: u64 = 128;
 
 impl Ledger<'_> {
@@ -28,6 +29,7 @@ impl Ledger<'_> {
         let (start_height, end_height) = (self.get_payment_cutoff(batch)?, self.height);
         let run = PaymentRun { name: name.to_owned(), start_height, end_height, timestamp_s };
         let plan = if self.protocol_version >= 4 {
+            let job_count = job_count.max(1).next_multiple_of(TURN_JOB_COUNT as u64);
             let fee = Amount(self.rules.min_fee_per_kib.0 * (job_count / CHECKED_JOBS_PER_KIB));
             let plan = Plan::new(move |ledger| {
                 ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
