@@ -58,11 +58,13 @@ Where to refuse an earlier state:
 | In `BlockExecutor::new` | Rejected. The mempool uses it, so one gossiped transaction would stop a validator that waits for its state sync |
 | In `apply_block`, and at start for a state above height 0 | Chosen. With an empty `data_dir` on such a genesis, final blocks wait for a state sync. The fixture tests wipe a validator for this |
 
-Running 0.3.0 beside the new binary found three faults:
+Running 0.3.0 beside the new binary found four faults:
 
 - A new worker that had registered for machine version 1 before the activation never got a job of version 2. It now
   watches for the activation, but only after such a registration, so other workers' polls stay as they are.
 - `bench chaos --upgrade-from` did not start: a new field of `--behavior` was written with its default.
+- Before the activation, `batch submit` paid for the upload of a machine 2 program, which the ledger then discarded with
+  advice about compiler flags. It now refuses first, and names the version.
 - After the activation, 0.3.0's `payment list` printed `payable` for payments that a new run had exported, and its
   evidence bundle said "in no run", which the new binary then verified. The first plan was an upgrade step in the
   changelog, but that leaves a wrong answer. A run now also writes one row that 0.3.0 reads and cannot decode. In the old
@@ -72,7 +74,7 @@ Running 0.3.0 beside the new binary found three faults:
 |---|---|
 | `rolling_upgrade.sh`, two runs: one new executor before the validators, clients of both releases | The version changed at the third restart. All 200 payouts equal `run-local`, every result is downloadable, and the new executor then ran a machine 2 job |
 | `bench chaos --upgrade-from`, first run | No wrong, stuck or slashed job. `payment_runs` failed 3 times, with a checker that still expected both copies of a resubmitted job to be paid |
-| The same, with the checker that knows duplicates | Every check passed |
+| The same, with the checker that knows duplicates, two seeds | Every check passed |
 | The JSON of 19 commands, `/v1/status` and the metric names, on a devnet of each release | Only the `selected` events of games are gone |
 
 ## Small-order keys

@@ -13,6 +13,7 @@ mod pricing;
 mod report;
 mod submit;
 mod timeline;
+mod v3;
 mod waiting;
 
 pub use abort::AbortedBatch;

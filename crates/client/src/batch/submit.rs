@@ -134,6 +134,7 @@ impl Client {
             .map_err(|error| BatchError::InvalidBatch(error.to_string()))?;
         let accepted_estimate = OnceLock::new();
         let validate_state = || async {
+            self.validate_machine_versions(&request.programs).await?;
             let (capacities, estimate) = tokio::try_join!(
                 self.fetch_verifier_capacities(&spec.verifiers),
                 self.estimate_funds(account, request, spec, manifest)
