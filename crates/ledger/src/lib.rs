@@ -29,6 +29,7 @@ mod lanes;
 mod ledger;
 mod overlay;
 mod payments;
+mod prefetch;
 mod programs;
 mod pruning;
 mod replays;
