@@ -1,10 +1,8 @@
 //! Blocks and the envelope of a transaction: size, expiry, authority, fee and receipt.
 
 use crate::ledger::*;
-use crate::prefetch::PREFETCH_ITEM_COUNT;
-use crate::schema::JobStates;
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
-use gerdt_types::tables::{Authorizations, Jobs, Receipts, Table};
+use gerdt_types::tables::{Authorizations, Receipts};
 use gerdt_types::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,20 +24,7 @@ pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> R
     genesis.validate_executable_state(state)?;
     let chain_id = std::cell::LazyCell::new(|| genesis.compute_chain_id());
     let mut executor = BlockExecutor::new(genesis, state, block.header.height)?;
-    for (index, transaction) in block.transactions.iter().enumerate() {
-        if index % PREFETCH_ITEM_COUNT == 0 {
-            let mut jobs = Vec::new();
-            for transaction in block.transactions[index..].iter().take(PREFETCH_ITEM_COUNT) {
-                match &transaction.body.action {
-                    Action::Claim { job, .. } => jobs.push(*job),
-                    Action::ReleaseSlots { jobs: ids } => {
-                        jobs.extend(ids.iter().take(PREFETCH_ITEM_COUNT))
-                    }
-                    _ => {}
-                }
-            }
-            executor.ledger.prefetch_jobs(&[Jobs::ID, JobStates::ID], jobs);
-        }
+    for transaction in &block.transactions {
         let id = transaction.body.compute_id(&chain_id);
         if let Err(refusal) = executor.apply_transaction(transaction, &id)? {
             executor.ledger.record_refusal(&transaction.body, &id, refusal)?;

@@ -29,7 +29,6 @@ mod lanes;
 mod ledger;
 mod overlay;
 mod payments;
-mod prefetch;
 mod programs;
 mod pruning;
 mod replays;

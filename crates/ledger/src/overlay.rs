@@ -166,10 +166,6 @@ impl<'a> Overlay<'a> {
 }
 
 impl StateRead for Overlay<'_> {
-    fn prefetch_keys(&self, keys: &[&[u8]]) {
-        self.base.prefetch_keys(keys);
-    }
-
     fn get_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         Ok(self.read_bytes(key)?.map(Cow::into_owned))
     }

@@ -1,11 +1,9 @@
 //! Deadlines. Each queue has its own budget per block, so a burst in one delays no other (T5).
 
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::prefetch::PREFETCH_ITEM_COUNT;
-use crate::schema::JobStates;
 use crate::schema::Timers;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::{Claims, JobEncodings, Jobs, KeyPart, Table, Traces};
+use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::*;
 
 /// The timers, reviewed claims or pruned rows after which a queue waits for the next block.
@@ -124,16 +122,8 @@ impl Ledger<'_> {
             let end_height = queue.find_end_height(&inclusion_heights).unwrap_or(self.height + 1);
             let range = get_key_range::<Timers>(&(queue as u8), &(queue as u8, end_height));
             let mut work_count = 0;
-            let rows = self.state.scan_bytes(&range, QUEUE_BUDGET)?;
-            for (index, row) in rows.iter().enumerate() {
-                if index % PREFETCH_ITEM_COUNT == 0 {
-                    let timers =
-                        rows[index..].iter().take(PREFETCH_ITEM_COUNT).flat_map(Timers::decode_row);
-                    let table_ids =
-                        [Jobs::ID, Claims::ID, Traces::ID, JobEncodings::ID, JobStates::ID];
-                    self.prefetch_jobs(&table_ids, timers.map(|(timer, ())| timer.job).collect());
-                }
-                let (timer, ()) = Timers::decode_row(row)?;
+            for row in self.state.scan_bytes(&range, QUEUE_BUDGET)? {
+                let (timer, ()) = Timers::decode_row(&row)?;
                 // An earlier timer of this block may have cancelled this one.
                 let is_cancelled = matches!(self.state.find_change(&row.0), Some((_, None)));
                 if work_count < QUEUE_BUDGET && !is_cancelled {

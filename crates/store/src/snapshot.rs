@@ -15,7 +15,7 @@ use crate::{
     node::{Body, Content, Node, Tree, find_critical_bit, get_bit, get_root, get_row_bytes},
     pages::{PageReader, split_rows},
     rows::{find_row, list_rows},
-    update::{apply_changes, prefetch_paths},
+    update::apply_changes,
 };
 
 /// The state at one height. It is cheap to clone and stays readable across later commits.
@@ -155,12 +155,6 @@ impl Snapshot {
 }
 
 impl StateRead for Snapshot {
-    fn prefetch_keys(&self, keys: &[&[u8]]) {
-        if let Some(root) = &self.tree {
-            prefetch_paths(root, &Vec::from_iter(keys.iter().map(|&key| (key, None))));
-        }
-    }
-
     fn get_bytes(&self, key: &[u8]) -> std::result::Result<Option<Vec<u8>>, StorageError> {
         Ok(self.tree.as_ref().map_or(Ok(None), |root| self.find_value(root, key))?)
     }

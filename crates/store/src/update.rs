@@ -111,7 +111,7 @@ impl Merger<'_> {
 
 /// Loads the nodes that merging `changes` into `root` will visit, one level at a time. The cache
 /// misses of a level overlap, while those of a depth-first traversal wait for each other.
-pub fn prefetch_paths(root: &Arc<Node>, changes: &[Change]) {
+fn prefetch_paths(root: &Arc<Node>, changes: &[Change]) {
     let (mut level, mut next_level) = (vec![(root, changes)], Vec::new());
     while !level.is_empty() {
         for (node, _) in &level {

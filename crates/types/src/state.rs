@@ -54,9 +54,6 @@ pub trait StateRead {
 
     /// Returns the first `max_rows` rows of `range` in key order.
     fn scan_bytes(&self, range: &KeyRange, max_rows: usize) -> Result<Vec<Row>, StorageError>;
-
-    /// Hints that the rows at or near the sorted `keys` are read next.
-    fn prefetch_keys(&self, _keys: &[&[u8]]) {}
 }
 
 /// Typed reads, available on every [`StateRead`].
@@ -87,10 +84,6 @@ macro_rules! forward_state_read {
 
             fn scan_bytes(&self, range: &KeyRange, max_rows: usize) -> Result<Vec<Row>, StorageError> {
                 (**self).scan_bytes(range, max_rows)
-            }
-
-            fn prefetch_keys(&self, keys: &[&[u8]]) {
-                (**self).prefetch_keys(keys)
             }
         }
     )*};

@@ -70,10 +70,6 @@ impl TableCounts {
 struct CountedState<'a>(Snapshot, &'a TableCounts);
 
 impl StateRead for CountedState<'_> {
-    fn prefetch_keys(&self, keys: &[&[u8]]) {
-        self.0.prefetch_keys(keys);
-    }
-
     fn get_bytes(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StorageError> {
         self.1.add_count(key, Counter::Reads, 1);
         self.0.get_bytes(key)
