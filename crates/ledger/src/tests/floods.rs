@@ -124,3 +124,21 @@ fn settlement_closes_each_of_thousands_of_claims_once_while_their_timers_fire() 
     assert!((0..3000).all(|index| chain.get_account(get_sybil(index)).bonded == Amount::ZERO));
     assert_eq!(chain.get_account(WATCHER).earnings, Amount::from_units(2001 * 52));
 }
+
+/// The first claims of a job are not in `TraceClaims`, and the later ones are.
+#[test]
+fn oldest_standing_claim_defends_across_the_start_of_the_claim_index() {
+    let (mut chain, truth) = TestChain::with_job(create_genesis(7), &create_program(512), &[]);
+    let lie = truth.forge_run(1, 512, 0);
+    chain.claim_history(EXECUTOR, &lie);
+    for index in 0..7 {
+        chain.claim_history(get_sybil(index), if index == 1 { &truth } else { &lie });
+    }
+    let mut ledger =
+        crate::ledger::Ledger::new(&chain.genesis, &chain.state, chain.height).unwrap();
+    let mut job = ledger.load_job(JOB).unwrap();
+    for (eliminated_index, expected) in [(1, 0), (0, 3), (5, 3), (3, 4), (4, 6), (6, 7), (7, 2)] {
+        ledger.eliminate_claim(&mut job, eliminated_index, Evidence::JobReplay).unwrap();
+        assert_eq!(job.record.defender, Some(expected));
+    }
+}
