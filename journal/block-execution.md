@@ -123,4 +123,4 @@ budgets of 4,096 items.
 The profile is flat, and bound by cache misses. A job makes about 40 reads of the tree at about 1 µs
 each, and no table has more than a sixth of them. Longest-first leases scatter a block's jobs over the
 pages of ten tables. Numbering jobs by length would make them dense, but reports and payment
-identifiers rely on the file's order. Fewer index rows per job were not tried.
+identifiers rely on the file's order. [Version 4](job-cost.md) has fewer index rows per job.
