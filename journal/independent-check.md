@@ -228,9 +228,76 @@ these overlaps were counted from the history:
 
 After the later [fix of workers' heap trimming](night-at-scale.md#after-020), two more runs of 180 s passed on one machine: 7/1: 1201 and 4/1: 1202.
 
+## Fourth pass: protocol version 4
+
+A model that wrote none of the product listed the promises again: the six of the design, P1 to P9, and the twelve of the guarantees. The guarantees
+lacked P6 to P9, and still promised a withholder's fee to the verifier and upgrades from every release. It then read the new rules for wrong, double
+or missing payments, panics, fines of honest workers and cheap delays. It found no wrong or double payment, panic or slashed honest bond. Each finding
+below was reproduced on the real ledger before its fix. Prices are in EUR at the default parameters.
+
+### Findings
+
+| Finding | Observed | Price | Outcome |
+|---|---|---|---|
+| Shares that can get no lease have no load, so they are visited first. One registration of a watcher makes all 8,192 sybil owners of its account use the job budget | 2 of 8 leases in 3 blocks | About 500, and 0.01 a block | Only visits that change a job count |
+| 16,385 unfit watchers on an outsider's own batch use the budget of skipped workers in every block. One unfit executor then blocks an owner that has any load | 0 of 8 further leases | 330, once | Default owners have their own budget |
+| As many unfit executors rank ahead of the honest ones. The search ended in a retry, so the job never opened to its verifier | 0 of 8 jobs claimable | 330, and 163,840 in returned deposits | The search ends as if no executor existed (S5) |
+| A dispute outlasts the window, which refuses a late executor's claim until its lease expires (P8) | A penalty of 1.20 | Two bonds | No penalty while the window is closed |
+| A run of an empty batch takes a whole turn of the duplicate check | 8,000 runs of 200 owners delayed a run of 40,000 jobs by 981 blocks | 730 an hour | A run pays for whole turns: 6,500 an hour, by calculation |
+| A bundle lacked a run that awaited that check (seed 1502) | Exported payments shown as unexported | None | A bundle proves that no run is pending |
+| Two executors hoard a verified 20-minute job, and decline once the verifier has claimed | Final at block 7,808, not about 3,150 | 0.02 | **Open** |
+
+- A budget of skipped workers for each share was rejected without a build: 8,192 shares would multiply the cost of a block. So was suspending an unfit
+  executor, which would make an honest one that is short of funds register again and again. Owners that are not default owners still share a budget with outsiders.
+- Charging the hoarders' decline would also fine an honest executor whose job runs to its step limit, which is late at its declared rate. The ledger
+  cannot tell them apart.
+- The first test of the second finding passed without the fix. A share without load precedes the outsider's, and its cursor stays past the unfit executor.
+
+### As a user
+
+A release build passed the eight scripts that reproduce faults of 0.3.0, the README's commands, and the [model guide](../docs/own-model.md) in C, C++ and
+Fortran. The Rust target was not installed. The guide failed after the README, whose `payments.csv` an export does not replace; it now uses another name.
+
+| Input | Result |
+|---|---|
+| A negative and a NaN loss, rounded or not, on both machine versions | 0.00, and a failed job |
+| `3,75` as an input | Refused, with its line and column |
+| A policy list without `--program` | A test network runs the built-in workload, and marks its file as not to be paid. The refusal on a production chain was only read |
+| The same jobs in a second batch | 0 payments, 2 duplicates |
+| Divisions at 1.7 x 10^8 steps/s, 21 s a job | Right payouts and no penalty |
+
+### Changed tests
+
+The changes since 0.3.0 to the fault tests of the disk, mempool, uploads, results, disputes, replays, ledger invariants and chaos checker were read.
+
+| Change | Judgement |
+|---|---|
+| The disk loses the bytes of a failed sync; its old behaviour is a second test | Stricter |
+| Abandoned and stalled games make no moves; the tests of the dispute throttle and of excess moves are gone | Their mechanisms are gone |
+| A withholder keeps its fee, and a result may be overdue while uploads are refused | R4 and R8 changed; the fee is still asserted |
+| The deferral test has G = 40, not 160, and endless notices for one late move | As strict for the new D7 |
+| The invariant of R8 accepts a scheduled deadline for a run | Weaker, as the rule is; otherwise it now requires a stored encoding |
+| All tests of mempool peers, and of results that a replay or a missing verifier leaves unstored, ran only under version 3 | **A gap**, with the cases of seeds 102 and 604. They now run under version 4, and found no defect |
+| The evidence test replaced a bundle's reply 3, which no longer held the holds | It names the right reply again |
+
+### Runs
+
+Optimized development builds on one shared 32-core machine, with `--timeout 240`. None timed out.
+
+| Seed | Validators/Byzantine | Duration | Build | Load average | Result |
+|---|---|---|---|---|---|
+| 1501 | 4/1 | 150 s | b3ec218 | 76 to 89 | Passed |
+| 1502 | 7/1 | 180 s | b3ec218 | 74 to 83 | **Failed `evidence`** |
+| 1502 | 7/1 | 180 s | With the fixes above | 25 to 28 | Passed |
+| 1503 | 4/1, upgrade from 0.3.0 | 180 s | The same | 28 to 31 | Passed |
+
+In seed 1502 a burst of runs was recorded at height 554, and the ledger published 8 a block. A bundle at height 557 lacked one. The checker is unchanged.
+A seed does not fix thread timing, so the second run proves little; `a_bundle_has_every_run_that_was_recorded_by_its_height` forces the case.
+
 ## Not covered
 
-The chaos load has no pain.001 file, second verifier, expired verification deadline, full lane or false turn hint; each has its own tests.
+The chaos load has no pain.001 file, second verifier, expired verification deadline, full lane, abort, rule change or second owner; each has its own tests.
+No check covers lease penalties.
 Kills overlap with block pruning only by chance. An outage restarts the measurement of a gap. Upgrades from 0.1.0 run without faults,
 because its adversaries take other options. Upgrades, expiry and key rotations were not run on separate machines, and no network had over
-11 validators.
+11 validators. Version 4 was not run on separate machines.
