@@ -131,15 +131,21 @@ pub async fn export_payments(
         Some(run) => RecordedRun { run, is_repeat: true },
         None => {
             client.get_genesis().validate_minor_unit().map_err(ExportError::from_unrecorded)?;
-            let preview = exporter.create_preview(client.fetch_payments(batch).await?);
-            let content = exporter.render_file(&preview, false);
-            let content = content.map_err(ExportError::from_unrecorded)?;
-            output.validate_vacant().map_err(ExportError::from_unrecorded)?;
-            // No bank can execute pain.001 without accounts, so its payments stay payable.
-            if request.is_dry_run || (*format == PaymentFormat::Pain001 && bank_details.is_none()) {
-                output.commit(&content)?;
-                return Ok(ExportSummary::new(preview, false, true));
+            // Without bank details, no row can make a CSV file invalid.
+            if request.is_dry_run || *format == PaymentFormat::Pain001 || bank_details.is_some() {
+                let preview = exporter.create_preview(client.fetch_payments(batch).await?);
+                let content = exporter.render_file(&preview, false);
+                let content = content.map_err(ExportError::from_unrecorded)?;
+                output.validate_vacant().map_err(ExportError::from_unrecorded)?;
+                // No bank can execute pain.001 without accounts, so its payments stay payable.
+                if request.is_dry_run
+                    || (*format == PaymentFormat::Pain001 && bank_details.is_none())
+                {
+                    output.commit(&content)?;
+                    return Ok(ExportSummary::new(preview, false, true));
+                }
             }
+            output.validate_vacant().map_err(ExportError::from_unrecorded)?;
             let result = client.record_payment_run(&config.load_signer()?, batch, run_id).await;
             result.map_err(ExportError::Unconfirmed)?
         }

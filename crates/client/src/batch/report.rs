@@ -1,14 +1,20 @@
 //! The report of a batch: one row per job.
 
 use super::{BatchError, validate_complete};
-use crate::{Client, ClientError, Verified};
+use crate::{Client, ClientError, Verified, decode_rows};
+use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_types::{
-    Amount, Batch, BatchNumber, Genesis, Hash, Height, Job, JobSpec, JobStatus, Settlement,
-    TableRow,
-    tables::{ExecutionCounts, JobSpecs, Jobs, Version4Heights},
+    Amount, Batch, BatchNumber, Genesis, Hash, Height, Job, JobId, JobSpec, JobStatus, KeyRange,
+    Settlement, TableRow,
+    tables::{ExecutionCounts, JobSpecs, Jobs, Table, Version4Heights},
 };
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
+
+/// A large batch is read in pages of this many jobs, several at a time, because a page costs a
+/// round trip and a proof.
+const PAGE_JOB_COUNT: u32 = 8192;
+const CONCURRENT_PAGE_COUNT: usize = 5;
 
 /// One job of a report. The optional fields are absent until the job is settled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,8 +119,10 @@ impl Client {
     ) -> Result<Verified<Vec<(JobSpec, Job)>>, BatchError> {
         let batch = self.fetch_batch(number).await?;
         validate_complete(&batch)?;
-        let (specs, jobs) =
-            tokio::try_join!(self.scan_rows::<JobSpecs>(&number), self.scan_rows::<Jobs>(&number))?;
+        let (specs, jobs) = tokio::try_join!(
+            self.scan_job_rows::<JobSpecs>(number, batch.spec.job_count),
+            self.scan_job_rows::<Jobs>(number, batch.spec.job_count)
+        )?;
         let (expected, actual) =
             (batch.spec.job_count as usize, [specs.value.len(), jobs.value.len()]);
         if actual != [expected; 2] {
@@ -123,6 +131,26 @@ impl Client {
         }
         let rows = specs.value.into_iter().zip(jobs.value).map(|((_, spec), (_, job))| (spec, job));
         Ok(Verified { height: jobs.height, value: rows.collect() })
+    }
+
+    /// Returns the rows of the first `job_count` jobs of `batch`, with the lowest of their heights.
+    async fn scan_job_rows<T: Table<Key = JobId>>(
+        &self,
+        batch: BatchNumber,
+        job_count: u32,
+    ) -> Result<Verified<Vec<TableRow<T>>>, ClientError> {
+        let ranges = (0..job_count.max(1)).step_by(PAGE_JOB_COUNT as usize).map(|index| KeyRange {
+            start: T::encode_key(&JobId { batch, index }),
+            end: Some(T::encode_key(&JobId { batch, index: index + PAGE_JOB_COUNT })),
+        });
+        let pages = stream::iter(Vec::from_iter(ranges)).map(|range| self.read_ranges(vec![range]));
+        let mut pages = pages.buffered(CONCURRENT_PAGE_COUNT);
+        let mut rows = Verified { height: Height::MAX, value: Vec::new() };
+        while let Some(page) = pages.try_next().await? {
+            rows.height = rows.height.min(page.height);
+            rows.value.extend(decode_rows::<T>(&page.value[0])?);
+        }
+        Ok(rows)
     }
 
     /// Returns the report of a batch in submission order. Range proofs show that it is complete.
