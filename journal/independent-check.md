@@ -280,7 +280,7 @@ The changes since 0.3.0 to the fault tests of the disk, mempool, uploads, result
 | All tests of mempool peers, and of results that a replay or a missing verifier leaves unstored, ran only under version 3 | **A gap**, with the cases of seeds 102 and 604. They now run under version 4, and found no defect |
 | The evidence test replaced a bundle's reply 3, which no longer held the holds | It names the right reply again |
 
-### Runs
+### Runs of version 4
 
 Optimized development builds on one shared 32-core machine, with `--timeout 240`. None timed out.
 
@@ -290,6 +290,7 @@ Optimized development builds on one shared 32-core machine, with `--timeout 240`
 | 1502 | 7/1 | 180 s | b3ec218 | 74 to 83 | **Failed `evidence`** |
 | 1502 | 7/1 | 180 s | With the fixes above | 25 to 28 | Passed |
 | 1503 | 4/1, upgrade from 0.3.0 | 180 s | The same | 28 to 31 | Passed |
+| 1504 | 7/2 | 180 s | 15f58cf | 6 to 20 | Passed |
 
 In seed 1502 a burst of runs was recorded at height 554, and the ledger published 8 a block. A bundle at height 557 lacked one. The checker is unchanged.
 A seed does not fix thread timing, so the second run proves little; `a_bundle_has_every_run_that_was_recorded_by_its_height` forces the case.
