@@ -12,6 +12,7 @@ mod admission;
 mod data_files;
 mod data_replication;
 mod dispersal;
+mod pacing;
 mod rebuild;
 mod repair;
 mod repair_planner;
@@ -33,9 +34,10 @@ use dispersal::Holders;
 use gerdt_client::{Client, ClientOptions};
 use gerdt_store::{Snapshot, SystemDisk};
 use gerdt_types::storage::hash_data_commitment;
-use gerdt_types::tables::{DataFiles, ShardHolders};
-use gerdt_types::{Height, TableRead};
+use gerdt_types::tables::{DataFiles, OutstandingWork, ShardHolders};
+use gerdt_types::{Height, StorageError, TableRead};
 use gerdt_vm::{DataCommitment, SharedData};
+use pacing::Pacer;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -78,6 +80,7 @@ struct Service {
     data_dir: PathBuf,
     client: Client,
     admission: Admission,
+    pacer: Mutex<Pacer>,
     /// The results that this process has sent to their holders.
     dispersal_count: AtomicU64,
     shards: ShardStore,
@@ -96,12 +99,14 @@ pub(crate) fn start_storage(
     config: StorageConfig,
 ) -> anyhow::Result<axum::Router> {
     let open_disk = |name| SystemDisk::open(&data_dir.join(name)).map(Arc::new);
+    let block_interval = Duration::from_millis(node.get_genesis().parameters.block_interval_ms);
     let service = Arc::new(Service {
         node: node.clone(),
         config,
         data_dir: data_dir.to_owned(),
         client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
         admission: Admission::default(),
+        pacer: Pacer::new(block_interval).into(),
         dispersal_count: AtomicU64::default(),
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
@@ -172,6 +177,24 @@ impl Service {
                 return;
             }
             self.node.wait_for_execution(min_height).await;
+        }
+    }
+
+    /// Waits for the turn of a dispersal of `result_bytes`, if any payout is waiting for blocks.
+    async fn yield_to_payouts(&self, result_bytes: u64) -> Result<(), StorageError> {
+        loop {
+            let state = self.node.get_executed_state();
+            if state.scan_rows::<OutstandingWork>(&(), 1)?.is_empty()
+                || self.pacer.lock().try_start(
+                    tokio::time::Instant::now(),
+                    state.get_height(),
+                    result_bytes,
+                )
+            {
+                return Ok(());
+            }
+            drop(state);
+            tokio::time::sleep(self.get_block_interval()).await;
         }
     }
 

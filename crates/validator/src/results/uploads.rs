@@ -52,6 +52,9 @@ async fn admit_dispersal(
     timeout_at(deadline, service.yield_to_execution())
         .await
         .map_err(|_| create_error("the validator has final blocks to execute first"))?;
+    timeout_at(deadline, service.yield_to_payouts(encoding.result_bytes))
+        .await
+        .map_err(|_| create_error("blocks are late, and payouts wait for them"))??;
     Ok(permit)
 }
 
