@@ -84,7 +84,7 @@ pub struct JobsFileArguments {
     /// The jobs: job_id,beneficiary,limit and optionally steps,seed,kernel,result_bytes
     #[arg(value_name = "JOBS_CSV")]
     pub jobs_file: PathBuf,
-    /// Run this RV64IM program; the columns are then job_id,beneficiary,limit,step_limit,input
+    /// Run this RISC-V program; the columns are then job_id,beneficiary,limit,step_limit,input
     #[arg(long, value_name = "ELF")]
     pub program: Option<PathBuf>,
     /// A read-only file of up to 256 MiB that every job of the program can read
