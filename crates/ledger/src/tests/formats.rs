@@ -181,6 +181,11 @@ fn version_3_matches_the_golden_digests_of_release_0_3_0() {
     assert_golden_digests(3, include_str!("golden_digests_v3.txt"));
 }
 
+#[test]
+fn version_4_matches_the_golden_digests_of_release_0_4_0() {
+    assert_golden_digests(4, include_str!("golden_digests_v4.txt"));
+}
+
 fn assert_golden_digests(protocol_version: u32, expected: &str) {
     let (mut chain, blocks) = record_versioned_scenario(protocol_version);
     let state_digests = Vec::from_iter(blocks.iter().map(|transactions| {
