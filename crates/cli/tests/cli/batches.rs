@@ -164,8 +164,8 @@ async fn a_dry_run_spends_nothing_and_states_what_the_submission_costs() {
     let network =
         TestNetwork::start(DevnetOptions { executor_count: 0, ..Default::default() }).await;
     let rows = String::from_iter((0..5).map(|index| format!("{index},b,10,1e11,montecarlo,0\n")));
-    let text = format!("job_id,beneficiary,limit,steps,kernel,result_bytes\n{rows}");
-    fs::write(network.get_file_path("jobs.csv"), text).unwrap();
+    let csv = format!("job_id,beneficiary,limit,steps,kernel,result_bytes\n{rows}");
+    fs::write(network.get_file_path("jobs.csv"), &csv).unwrap();
     let parse_amount = |value: &Value| value.as_str().unwrap().parse::<Amount>().unwrap();
     let fetch_balance =
         async || parse_amount(&network.run_json::<Value>("account show").await["balance"]);
@@ -180,6 +180,13 @@ async fn a_dry_run_spends_nothing_and_states_what_the_submission_costs() {
     // Five jobs of 10,000 s on the verifier's two cores.
     assert_eq!((&plan["work_s"], &plan["limited_by"]), (&5e4.into(), &"verifier_cores".into()));
     assert!((25_000.0..25_010.0).contains(&plan["duration_s"].as_f64().unwrap()), "{plan}");
+    // The second of two jobs waits for a 64th of the first, and then for its own run (C6).
+    let two_jobs = Vec::from_iter(csv.lines().take(3)).join("\n");
+    fs::write(network.get_file_path("two.csv"), two_jobs).unwrap();
+    let short_plan: Value =
+        network.run_json("batch submit two.csv --batch-id two --dry-run --rate 1e7").await;
+    assert_eq!(short_plan["limited_by"], "watch_cores");
+    assert_eq!(short_plan["duration_s"], 10_156.25 + 5.5);
     assert_eq!(fetch_balance().await, balance);
 
     network.run_command(&format!("{command} --rate 1e7")).await;

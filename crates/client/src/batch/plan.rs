@@ -91,20 +91,22 @@ impl Client {
         let Some(funds) = funds else { return Ok(None) };
 
         let (parameters, jobs) = (&pricing.parameters, &request.jobs);
-        let run_times_ms = jobs.iter().map(|job| pricing.compute_run_ms(job));
-        let (work_ms, longest_ms) =
-            run_times_ms.fold((0, 0), |(sum, max), run_ms| (sum + run_ms, run_ms.max(max)));
-        let queued_ms = outstanding.value.unwrap_or(0) + work_ms;
+        let earlier_ms = outstanding.value.unwrap_or(0);
+        let (mut work_ms, mut longest_ms, mut window_blocks, mut close_blocks) = (0, 0, 0, 0);
+        for job in jobs {
+            let (terms, run_ms) = (pricing.compute_terms(job), pricing.compute_run_ms(job));
+            let blocks = parameters.compute_close_blocks(&terms, run_ms, earlier_ms + work_ms);
+            close_blocks = close_blocks.max(blocks);
+            window_blocks = window_blocks.max(terms.window_blocks);
+            (work_ms, longest_ms) = (work_ms + run_ms, longest_ms.max(run_ms));
+        }
         let compute_blocks = |core_count: u64| {
-            let run_ms = queued_ms.div_ceil(core_count).max(longest_ms);
+            let run_ms = (earlier_ms + work_ms).div_ceil(core_count).max(longest_ms);
             parameters.base_window_blocks + run_ms.div_ceil(parameters.block_interval_ms)
         };
-        let window_blocks = jobs.iter().map(|job| pricing.compute_terms(job).window_blocks).max();
-        let mut bounds = vec![(window_blocks.unwrap_or(0), Bottleneck::Window)];
-        let mut core_counts = vec![
-            (executors.core_count, Bottleneck::ExecutorCores),
-            (parameters.watch_cores, Bottleneck::WatchCores),
-        ];
+        let mut bounds =
+            vec![(window_blocks, Bottleneck::Window), (close_blocks, Bottleneck::WatchCores)];
+        let mut core_counts = vec![(executors.core_count, Bottleneck::ExecutorCores)];
         for (&id, verifier) in request.verifiers.iter().zip(verifiers) {
             core_counts.push((verifier.core_count, Bottleneck::VerifierCores));
             let bond_funds = verifier.compute_bond_funds(&funds, id == account);
