@@ -66,8 +66,9 @@ impl SimulatedWorker {
 }
 
 impl Night {
-    /// Returns the blocks until the last settlement, the compute floor and the longest window.
-    fn simulate_night(&self) -> [u64; 3] {
+    /// Returns the blocks until the last settlement, the compute floor, the longest window, and the
+    /// tail: the longest job's true time plus the part of a window that overlaps no execution.
+    fn simulate_night(&self) -> [u64; 4] {
         let mut random = ChaCha8Rng::seed_from_u64(read_setting("GERDT_SEED", 0));
         let executor_count = self.executor_count * read_setting("GERDT_NIGHT_SCALE", 1) as usize;
         let parameters =
@@ -132,15 +133,17 @@ impl Night {
             "floor {floor_blocks}, window {window_blocks}, last check {checked_height}, last settlement {}",
             chain.height - 1
         );
-        [chain.height - 1, floor_blocks, window_blocks]
+        let longest_blocks = durations.iter().max().unwrap().div_ceil(STEPS_PER_BLOCK);
+        let tail_blocks = longest_blocks + chain.genesis.parameters.base_window_blocks;
+        [chain.height - 1, floor_blocks, window_blocks, tail_blocks]
     }
 
     fn assert_targets(self) {
-        let [elapsed_blocks, floor_blocks, window_blocks] = self.simulate_night();
-        assert!(elapsed_blocks <= floor_blocks * 110 / 100 + window_blocks);
-        let [elapsed_blocks, floor_blocks, window_blocks] =
+        let [elapsed_blocks, floor_blocks, _, tail_blocks] = self.simulate_night();
+        assert!(elapsed_blocks <= floor_blocks * 110 / 100 + tail_blocks);
+        let [elapsed_blocks, floor_blocks, _, tail_blocks] =
             Self { hoarder_percent: 10, ..self }.simulate_night();
-        assert!(elapsed_blocks <= floor_blocks * 125 / 100 + 2 * window_blocks);
+        assert!(elapsed_blocks <= floor_blocks * 125 / 100 + 2 * tail_blocks);
     }
 }
 
@@ -160,7 +163,7 @@ fn night_of_synthetic_jobs_meets_its_targets() {
 /// One job takes as long as the compute floor, so the window that overlaps it bounds the night.
 #[test]
 fn night_with_few_jobs_per_worker_ends_with_its_longest_job() {
-    let [elapsed_blocks, _, window_blocks] =
+    let [elapsed_blocks, _, window_blocks, _] =
         Night { jobs_per_executor: 6, ..SYNTHETIC_NIGHT }.simulate_night();
     // One block for the lease, and two for the deadline to expire (T4).
     assert_eq!(elapsed_blocks, window_blocks + 3);
