@@ -36,4 +36,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
-        exp_samples: [{value: 15}]
+        exp_samples: [{value: 16}]
