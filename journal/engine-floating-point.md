@@ -68,7 +68,20 @@ Single runs at higher load gave means from 0.92 to 1.57, and `gemm` up to 4.1: i
 sibling thread. The first two jobs of 10^8 steps in a process take about 0.09 s and 0.07 s, and later ones 0.02 s.
 
 What remains is mostly the canonicalization of temporaries at joins. They are never read again, but an exit must have them exact.
-wasmtime was not measured.
+
+The three held-out C models beside wasmtime 51, with fuel and canonical NaNs, built by clang 14. CPU time over native, best of three
+alternating runs on the busy machine; all outputs were equal.
+
+| Model | Gerdt | wasmtime, scalar | wasmtime, SIMD |
+|---|--:|--:|--:|
+| `groundwater` | 0.92 | 2.72 | 0.63 |
+| `kriging` | 1.40 | 5.02 | 5.02 |
+| `tracers` | 2.24 | 1.98 | 1.98 |
+| Geometric mean | 1.42 | 3.00 | 1.84 |
+
+So the further goal of twice wasmtime's best is missed: Gerdt is 1.3 times as fast. On a quiet 8-core machine the release build gave 1.22
+over the five models, and 1.20 with the stock compiler, with `tracers` at 1.61. There clang's build of `stencil` for machine version 1
+still ran at 0.63 of native speed.
 
 ## What the tests missed
 

@@ -159,3 +159,37 @@ mimalloc. They now trim both, every 3 s, so a peak can still hold freed chunks. 
 |---|--:|--:|--:|
 | 625 disputes, 4 executors: afterwards, peak | 375, 420 | 977, 1,079 | 279, 814 |
 | 5,000 disputes, 32 executors | not run | 1,102, 1,184 | 1,033, 1,182 |
+
+## Version 4
+
+The same wide-area network with 384 worker cores and seed 41: a floor of 56.7 s. Times now end at the payment file. The three
+builds are the code just before b93b345, cc24f0f and 73edd48.
+
+| Build | Calm: settled, exported | Attacked: settled, exported | A dispute: p50, p99 |
+|---|---|---|---|
+| Version 4 as designed | 101, 116 s | 124, 149 s | |
+| Short jobs in the file's order, checks before executions on shared cores, and a faster export | 97, 106 s | 113, 126 s | 8.3, 17.7 s |
+| Dispersals paced while blocks are late | 92, 95 s; 80, 86 s; 76, 80 s | 99, 104 s; 92, 98 s; 96, 101 s | 3.8, 9.8 s |
+
+The second row's three changes were not measured apart. Neither of the first two attacked runs counts: we stopped waiting for their
+results, of which 2,425 were unacknowledged after 140 s in the second. Another paced attacked run took 101 s, but the machine of an
+honest validator failed, which beside 33 censors left no quorum of acknowledgements; we ended it. A worker's machine failed during the 98 s run, which stored
+every result by 244 s. A validator's machine failed during the calm run of 86 s.
+
+**Pacing.** Shards saturate the validators' two cores and links, so blocks took 0.53 s. Windows count blocks, and so do leases, claims
+and the export. A validator now disperses 1 MiB of results a second while jobs are unsettled and blocks are a third late. Blocks
+fell to 0.38 to 0.42 s. The price is storage: the calm night's last result is stored at about 170 s instead of 141, and a tenth to
+a third of the results pass their first deadline.
+
+| Miss | Measured cause | Next step |
+|---|---|---|
+| Both nights | Few claims arrive in the first 15 s, while the batch is added and 2,384 workers fetch their first jobs. The checks end 15 to 25 s after the floor | Lease before the whole batch is admitted at a lower cost per job: [runs](job-cost.md) |
+| The calm run of 95 s | All jobs were checked at 73 s, but C6 let about 245 windows close per block, and blocks were slow. The other two had no such tail; their samples probably declared less time | Faster blocks; a steadier sample |
+| No compute: 39 s | The ledger admits about 1,400 jobs a second, so submission takes 29 s | Runs |
+| Storage: 156 s without compute, where 0.3.0 took 100 | Every result crosses a validator's link twice, and waits for the payouts | Workers that send shards to their holders directly |
+
+Honest workers were suspended 69 to 554 times a night, and never fined. With six processes per core, some leases are late.
+
+Two `inundation` jobs of 4.1 x 10^12 steps (18 minutes) settled in 31.5 minutes under the production rules, with a cap that
+validators had measured and approved. One executor lied about an `fmul.d` and lost in 87 s. The projection said 26.4 minutes, because it
+omitted the second job's wait for a watcher's core; it now calls the ledger's rule.

@@ -6,7 +6,7 @@ set key right center
 set grid
 set xlabel "Seconds since submission"
 set ylabel "Jobs"
-set xrange [0:150]
+set xrange [0:130]
 set yrange [0:41000]
 set multiplot layout 1,2
 set title "Calm"
