@@ -193,3 +193,6 @@ Honest workers were suspended 69 to 554 times a night, and never fined. With six
 Two `inundation` jobs of 4.1 x 10^12 steps (18 minutes) settled in 31.5 minutes under the production rules, with a cap that
 validators had measured and approved. One executor lied about an `fmul.d` and lost in 87 s. The projection said 26.4 minutes, because it
 omitted the second job's wait for a watcher's core; it now calls the ledger's rule.
+
+A job of 5.3 x 10^12 steps with a declared rate and cap of 3.7 x 10^9 ran for 19.9 minutes and was paid after 25.0, as projected. Its lie
+lost in 8 blocks. The native time was not run whole: it is 18 minutes by the engine's ratio, and 25 at a slower machine's native rate.
