@@ -41,7 +41,7 @@ floor, at a twentieth of full size; the three real-length nights give the same r
 | | Half the executors hoard | 1.72, with 15% of jobs executed once | 2.03, with none |
 | Longest first | Jobs of 2 minutes to 3 hours | 1.19 | 1.00 |
 | Adaptive prefetch | Four times the jobs, on shared cores | 1.80 | 1.02 |
-| | Half the cores: fines, suspensions | 31.00, 237 | 0, 0 |
+| | Half the cores: fines | 31.00 | 0 |
 | | One worker per core | 1.13 | 1.16 |
 | Probing idle watchers | Blocks until the live one of 51 watchers has the job | Over 5,000 | 17 |
 | The verifier claims first after two late leases | Any of these nights | Equal | Equal |
@@ -65,11 +65,17 @@ On real processes, with four validators on one 8-core machine, single runs:
 ## Order within a share
 
 Longest first is the best order for the makespan. On the reference cluster it put most claims and results into the night's last
-seconds, where the ledger and the links were the limit. Jobs of up to 1.5 s therefore keep the file's order.
+seconds, where the ledger and the links were the limit. We tried keeping jobs of up to 1.5 s in the file's order (b93b345).
 [The night](night-at-scale.md#version-4) measured it only together with two other changes, which took suspensions from 286 to 153.
 
-It has a cost in the virtual night with six workers per core: 4 of 2,000 jobs are late, and 58 of 40,000, where none were. Nobody is
-fined. That test required no suspension, and now allows one per 200 jobs.
+| Suspensions in the virtual night, with no fine in either | Longest first | The file's order |
+|---|--:|--:|
+| Six workers per core | 0 | 4; 58 at full size |
+| The same with four times the jobs | 0 | 27 |
+| Eleven workers per core | 184 | 0 |
+
+The first two rows fail the test's limit of none. We first loosened the limit, then restored it and removed the rule, which has no
+measured gain of its own. The cluster's later runs all had the rule, so they must be repeated.
 
 ## Left
 

@@ -16,9 +16,6 @@ const MAX_LATE_LEASE_COUNT: usize = 4;
 /// more than its core, and a shorter one still holds a slot for a round trip.
 const LEASE_LOAD_MS: std::ops::RangeInclusive<u64> = 250..=4000;
 
-/// Jobs up to this length keep the file's order. They cannot delay the end of a batch by much, and
-/// sorting them would put most claims and results into its last seconds (journal/scheduling.md).
-const SHORT_JOB_MS: u64 = 1500;
 /// The backlog per core up to which every worker gets a further lease.
 const MIN_PREFETCH_MS: u64 = 250;
 
@@ -196,7 +193,7 @@ impl Ledger<'_> {
         };
         // In whole blocks, jobs of similar length keep the order of their indexes, so the jobs of
         // one block share pages of the state tree (journal/linear-cost.md).
-        let run_blocks = schedule.run_ms.max(SHORT_JOB_MS).div_ceil(self.rules.block_interval_ms);
+        let run_blocks = schedule.run_ms.div_ceil(self.rules.block_interval_ms);
         let rank = (class as u8, id.batch, !u32::try_from(run_blocks).unwrap_or(u32::MAX));
         let key = ((run.pool, schedule.owner), rank, id.index);
         state.is_in_queue(schedule, run_index).then(|| encode_row::<JobQueues>(&key, &()))

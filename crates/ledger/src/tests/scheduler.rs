@@ -58,7 +58,7 @@ fn wait_until_suspended(chain: &mut TestChain, worker: WorkerId) {
 
 #[test]
 fn both_pools_get_the_longest_jobs_first() {
-    let (mut chain, trace) = create_chain(&[5000, 8000, 6000, 7000]);
+    let (mut chain, trace) = create_chain(&[1000, 4000, 2000, 3000]);
     register_executor(&mut chain, EXECUTOR, 2, 2);
     chain.apply_action(WATCHER, create_registration(Role::Watcher, 2, 2));
     chain.apply_action(get_sybil(0), create_registration(Role::Watcher, 2, 2));
@@ -73,11 +73,11 @@ fn both_pools_get_the_longest_jobs_first() {
 
 #[test]
 fn a_share_is_ordered_by_batch_then_whole_blocks_then_index() {
-    let (mut chain, _) = create_chain(&[100, 3000, 4001, 3750, 5000, 5001]);
+    let (mut chain, _) = create_chain(&[100, 3000, 3001, 1500, 4000, 4001]);
     chain.submit_batch(&[JobSpec { step_limit: 90_000, ..chain.get_row::<JobSpecs>(&JOB) }], &[]);
     let rows = chain.list_rows::<JobQueues>(&(Pool::Executors, SUBMITTER));
     let queue = Vec::from_iter(rows.iter().map(|((_, (_, batch, _), index), ())| (*batch, *index)));
-    assert_eq!(queue, [(0, 5), (0, 2), (0, 4), (0, 0), (0, 1), (0, 3), (1, 0)]);
+    assert_eq!(queue, [(0, 5), (0, 2), (0, 4), (0, 1), (0, 3), (0, 0), (1, 0)]);
 }
 
 #[test]
