@@ -31,7 +31,7 @@ pub fn write_stdout(write_data: impl FnOnce(&mut dyn Write) -> io::Result<()>) -
 
 /// Prints a line on stderr. Unlike `eprintln!`, it does not panic when stderr is closed.
 pub fn print_message(message: impl Display) {
-    // Room for the log tail of a devnet node, which an error may include.
+    // Space for the log tail of a devnet node, which an error may include.
     let message = gerdt_types::abbreviate_text(&message.to_string(), 4 * MAX_MESSAGE_BYTES);
     let _ = writeln!(io::stderr(), "{message}");
 }

@@ -2,7 +2,7 @@
 //!
 //! It trusts only the genesis. Every reply is checked against a finalization certificate and a
 //! range proof, and its height is at least that of every reply received before the request was
-//! sent. Requests go to one random *home* validator, which is replaced when it fails, lies, is
+//! sent. Requests go to one random *primary* validator, which is replaced when it fails, lies, is
 //! silent or lags. See `docs/client.md`.
 
 mod batch;
@@ -74,7 +74,7 @@ impl Default for ClientOptions {
     }
 }
 
-/// A handle to a chain. Clones share connections, the home validator and the verified height.
+/// A handle to a chain. Clones share connections, the primary validator and the verified height.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<SharedState>,

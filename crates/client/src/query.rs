@@ -16,11 +16,12 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The minimum duration of a poll that fails or brings no new height.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The duration of a long poll, which bounds how long a Byzantine home can withhold a change.
+/// The duration of a long poll, which bounds how long a Byzantine primary validator can withhold a
+/// change.
 const POLL_DURATION: Duration = Duration::from_secs(4);
 /// The delay before the next attempt grows by this much with each failed one.
 const BACKOFF_STEP: Duration = Duration::from_millis(3);
-/// Leaves room for the hashes and headers around the rows.
+/// Leaves space for the hashes and headers around the rows.
 const MAX_REPLY_BYTES: usize = 4 * MAX_QUERY_BYTES;
 /// A reply is stale when it is this many blocks old.
 const MAX_LAG_BLOCKS: u32 = 10;
@@ -64,8 +65,8 @@ impl Page {
 
 impl Client {
     /// Calls `validate`, and repeats it after a failure while another validator proves a greater
-    /// height. A home that lags by a few blocks lacks another client's recent deposit or
-    /// authorization.
+    /// height. A primary validator that lags by a few blocks lacks another client's recent deposit
+    /// or authorization.
     pub async fn validate_with_refresh<E: From<ClientError>, F: Future<Output = Result<(), E>>>(
         &self,
         validate: impl Fn() -> F,
@@ -115,7 +116,7 @@ impl Client {
     }
 
     /// Asks `probe_count` other validators for their height. The first that proves one above
-    /// `threshold` becomes the home. Returns whether any did.
+    /// `threshold` becomes the primary validator. Returns whether any did.
     async fn cross_check_height(
         &self,
         threshold: Height,
@@ -129,15 +130,15 @@ impl Client {
         while let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await {
             if let Some(page) = result.ok().filter(|page| page.height > threshold) {
                 self.shared.floor.raise_to(page.get_position())?;
-                self.shared.transport.replace_home(&order[0], url);
+                self.shared.transport.replace_primary_validator(&order[0], url);
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Asks the home, then one more validator after each failure or [`HEDGE_DELAY`] of silence.
-    /// The sender of the first verified reply becomes the home.
+    /// Asks the primary validator, then one more validator after each failure or [`HEDGE_DELAY`] of
+    /// silence. The sender of the first verified reply becomes the primary validator.
     async fn query_with_failover(
         &self,
         ranges: &[KeyRange],
@@ -160,7 +161,7 @@ impl Client {
                 Some((url, result)) = attempts.next() => match result {
                     Ok(page @ Page { .. }) => {
                         self.shared.floor.raise_to(page.get_position())?;
-                        transport.replace_home(&order[0], url);
+                        transport.replace_primary_validator(&order[0], url);
                         return Ok(page);
                     }
                     Err(reason) => {

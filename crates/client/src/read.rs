@@ -125,9 +125,9 @@ impl Client {
             if pending.is_empty() {
                 return Ok(Verified { height, value: rows });
             }
-            // A Byzantine home could otherwise serve a long list one row per request.
+            // A Byzantine primary validator could otherwise serve a long list one row per request.
             if pending.len() > unrequested_count && page_bytes < MIN_TRUNCATED_PAGE_BYTES {
-                self.shared.transport.rotate_home();
+                self.shared.transport.rotate_primary_validator();
             }
             condition = WaitCondition::None;
         }

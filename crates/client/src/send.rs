@@ -60,10 +60,10 @@ pub fn split_by_size<T: BorshSerialize>(
 impl Client {
     /// Sends `transactions` without waiting for their inclusion, and returns one entry for each.
     ///
-    /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the home, or for
-    /// claims and moves to three fixed validators. Attempt k goes to 10^k validators, so repeated
-    /// calls reach all of them (T3). If none of those replies within a second, the fan-out widens
-    /// within this call.
+    /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the primary
+    /// validator, or for claims and moves to three fixed validators. Attempt k goes to 10^k
+    /// validators, so repeated calls reach all of them (T3). If none of those replies within a
+    /// second, the fan-out widens within this call.
     pub async fn send_transactions(
         &self,
         transactions: &[Transaction],
@@ -87,7 +87,7 @@ impl Client {
                 }
             }
             if !has_reply && target_count == 1 {
-                self.shared.transport.rotate_home();
+                self.shared.transport.rotate_primary_validator();
             }
             target_count = target_count.saturating_mul(2);
         }
@@ -108,8 +108,8 @@ impl Client {
             }
             return (transport.get_job_order(), count.max(JOB_TARGET_COUNT));
         }
-        if attempt == 1 && transport.get_home_age() > min_age {
-            transport.rotate_home();
+        if attempt == 1 && transport.get_primary_age() > min_age {
+            transport.rotate_primary_validator();
         }
         (transport.choose_order(), count)
     }

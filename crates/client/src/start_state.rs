@@ -3,7 +3,10 @@
 use crate::{Client, ClientError, ReplyError};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use gerdt_types::start_state::*;
+use gerdt_types::start_state::{
+    ReplayKey, START_STATE_PATH, StateChunk, StateChunkReply, compute_supply_digest,
+    compute_upload_timeout,
+};
 use gerdt_types::{PublicKey, Replay, SecretKey, ValidatorInfo, decode, encode, tables::Replays};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{sleep, timeout};

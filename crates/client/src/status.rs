@@ -104,7 +104,7 @@ impl Client {
             stalled_lanes: stalled_lags.map(|(lane, _)| *lane).collect(),
             validator_count: validators.0.len(),
             quorum_count: validators.get_quorum_count(),
-            validator_url: self.get_home_url(),
+            validator_url: self.get_primary_url(),
         })
     }
 }

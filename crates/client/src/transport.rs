@@ -44,8 +44,8 @@ struct Endpoints {
     /// Never empty.
     urls: Vec<RpcUrl>,
     /// The validator that receives every request first. It is random, which spreads the load.
-    home_index: usize,
-    home_start: Instant,
+    primary_index: usize,
+    primary_start: Instant,
     /// `urls` in the order in which claims and moves use them. It is stable, to reuse connections.
     job_order: Vec<RpcUrl>,
     job_order_start: Instant,
@@ -54,10 +54,10 @@ struct Endpoints {
 impl Endpoints {
     fn new<'a>(urls: impl IntoIterator<Item = &'a String>) -> Self {
         let urls: Vec<RpcUrl> = urls.into_iter().map(|url| url.as_str().into()).collect();
-        let (home_index, mut job_order) = (rand::random_range(0..urls.len()), urls.clone());
+        let (primary_index, mut job_order) = (rand::random_range(0..urls.len()), urls.clone());
         job_order.shuffle(&mut rand::rng());
         let now = Instant::now();
-        Self { urls, home_index, home_start: now, job_order, job_order_start: now }
+        Self { urls, primary_index, primary_start: now, job_order, job_order_start: now }
     }
 
     fn from_validators(validators: &ValidatorSet) -> Self {
@@ -120,11 +120,11 @@ impl Transport {
         self.endpoints.lock().urls.iter().map(RpcUrl::to_string).collect()
     }
 
-    /// Returns every URL: the home first, the others in random order.
+    /// Returns every URL: the primary validator first, the others in random order.
     pub fn choose_order(&self) -> Vec<RpcUrl> {
         let endpoints = self.endpoints.lock();
         let mut order = endpoints.urls.clone();
-        order.swap(0, endpoints.home_index);
+        order.swap(0, endpoints.primary_index);
         order[1..].shuffle(&mut rand::rng());
         order
     }
@@ -142,41 +142,42 @@ impl Transport {
         }
     }
 
-    /// Moves the home, unless a concurrent request has already moved it from `old_url`.
-    pub fn replace_home(&self, old_url: &str, new_url: &str) {
-        let Endpoints { urls, home_index, home_start, .. } = &mut *self.endpoints.lock();
+    /// Moves the primary validator, unless a concurrent request has already moved it from
+    /// `old_url`.
+    pub fn replace_primary_validator(&self, old_url: &str, new_url: &str) {
+        let Endpoints { urls, primary_index, primary_start, .. } = &mut *self.endpoints.lock();
         if old_url != new_url
-            && *urls[*home_index] == *old_url
+            && *urls[*primary_index] == *old_url
             && let Some(index) = urls.iter().position(|url| **url == *new_url)
         {
             tracing::debug!(old_url, new_url, "failover");
-            (*home_index, *home_start) = (index, Instant::now());
+            (*primary_index, *primary_start) = (index, Instant::now());
         }
     }
 
-    /// Returns how long the current home has been the home.
-    pub fn get_home_age(&self) -> Duration {
-        self.endpoints.lock().home_start.elapsed()
+    /// Returns how long ago the primary validator was chosen.
+    pub fn get_primary_age(&self) -> Duration {
+        self.endpoints.lock().primary_start.elapsed()
     }
 
-    /// Moves the home to a random other validator.
-    pub fn rotate_home(&self) {
+    /// Moves the primary validator to a random other validator.
+    pub fn rotate_primary_validator(&self) {
         if let [old_url, new_url, ..] = &self.choose_order()[..] {
-            self.replace_home(old_url, new_url);
+            self.replace_primary_validator(old_url, new_url);
         }
     }
 }
 
 impl Client {
     /// Returns the URL of the validator that currently receives every request first.
-    pub fn get_home_url(&self) -> String {
+    pub fn get_primary_url(&self) -> String {
         let endpoints = self.shared.transport.endpoints.lock();
-        endpoints.urls[endpoints.home_index].to_string()
+        endpoints.urls[endpoints.primary_index].to_string()
     }
 
-    /// Returns the home validator's unverified report about itself, without retry or failover.
+    /// Returns the primary validator's unverified report about itself, without retry or failover.
     pub async fn fetch_node_status(&self) -> Result<NodeStatus, ReplyError> {
-        self.fetch_node_status_from(&self.get_home_url()).await
+        self.fetch_node_status_from(&self.get_primary_url()).await
     }
 
     /// Returns the unproven report of the validator at `url` about itself.

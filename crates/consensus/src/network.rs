@@ -21,7 +21,7 @@ pub(crate) type ConnectionCheck = Arc<dyn Fn(&PeerKey) -> bool + Send + Sync>;
 
 /// The capacity of the library's internal queues, including each peer's send queue.
 pub(crate) const MAILBOX_SIZE: NonZeroUsize = NZUsize!(512);
-/// A full validator set, and room for validators that have just left it.
+/// A full validator set, and space for validators that have just left it.
 pub(crate) const MAX_PEER_COUNT: usize = MAX_VALIDATOR_COUNT + 16;
 
 /// The channels of consensus. Each has one inbox for all peers, so bulk data never shares one.

@@ -69,8 +69,8 @@ impl LoadedProgram {
     }
 
     /// Optimizes every translation, so that even a short test reaches all of the translator's passes.
-    pub fn skip_drafts(&self) {
-        self.translator.iter().for_each(Translator::skip_drafts);
+    pub fn skip_baseline_tier(&self) {
+        self.translator.iter().for_each(Translator::skip_baseline_tier);
     }
 
     /// Returns how many translations have failed their equivalence proof. That costs only speed.

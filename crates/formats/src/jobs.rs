@@ -28,7 +28,7 @@ const PROGRAM_SCHEMA: Schema = Schema {
     supplementary: &[],
 };
 const PROGRAM_ADVICE: &str = "to run your own model, pass --program ELF (Python: program)";
-/// Leaves room for the slack between a workload's steps and its step limit.
+/// Leaves space for the slack between a workload's steps and its step limit.
 const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;
 
 /// A user's program, which every job of the file runs.

@@ -12,7 +12,7 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must start within this many bytes.
 const HEADER_SEARCH_BYTES: u64 = 16 << 10;
 
-/// Room for the largest input in hexadecimal, and for columns that are ignored.
+/// Space for the largest input in hexadecimal, and for columns that are ignored.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
 /// A CSV file was rejected. Lines and columns count from 1.

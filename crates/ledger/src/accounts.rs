@@ -1,8 +1,11 @@
 //! Balances, transfers and fees.
 
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use gerdt_types::tables::{Accounts, Penalties, Transfers};
-use gerdt_types::*;
+use gerdt_types::{
+    Account, AccountId, Amount, JobId, Penalty, Refusal, TransferRecord, hash_name, hash_value,
+    validate_name, validate_range,
+};
 
 /// Adds to a lifetime total. The same money can be counted repeatedly, so the supply is no bound.
 pub fn add_to_total(total: &mut Amount, amount: Amount) {

@@ -2,7 +2,7 @@
 
 use crate::schema::{ChainStates, JobStates, UnpaidFees};
 use gerdt_types::tables::{Accounts, Batches, BeneficiaryPayouts, IssuedTotals, Table};
-use gerdt_types::*;
+use gerdt_types::{Amount, Genesis, StateRead, StorageError, TableRead};
 
 /// Why the supply audit failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,11 +1,19 @@
 //! Batch creation, job submission and escrow (C1).
 
 use crate::genesis::validate_rates;
-use crate::ledger::*;
+use crate::ledger::{
+    Ledger, Plan, PlanError, PlanResult, Result, get_key_range, require_condition,
+};
 use crate::schema::UnallocatedLimits;
 use gerdt_types::limits::{MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_VERIFIER_COUNT};
-use gerdt_types::tables::*;
-use gerdt_types::*;
+use gerdt_types::tables::{
+    BatchNames, Batches, DataFiles, DeclaredRates, JobNames, JobSpecs, Jobs, Programs,
+    SubmitterAuthorizations, Table,
+};
+use gerdt_types::{
+    AccountId, Amount, Batch, BatchNumber, BatchSpec, Hash, JobId, JobSpec, ProgramRecord, Refusal,
+    StateRead, StorageError, hash_name, hash_value, storage, validate_name, validate_range,
+};
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 fn create_job_refusal(spec: &JobSpec, reason: impl ToString) -> Refusal {

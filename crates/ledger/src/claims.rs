@@ -2,12 +2,15 @@
 
 use crate::accounts::add_to_total;
 use crate::job::JobEntry;
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted, require_condition};
 use crate::scheduler::Pool;
 use crate::traces::{TraceHashes, validate_trace};
 use gerdt_types::storage::{ShardCommitment, Uploader};
 use gerdt_types::tables::{AccountClaims, Claims, Traces, Workers};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Amount, Claim, ClaimIndex, DisputeEventKind, Evidence, Hash, JobId, Lane, Lease,
+    Refusal, Role, Trace, TraceReference, WorkerId, hash_value,
+};
 use std::borrow::Cow;
 
 impl JobEntry {

@@ -3,12 +3,16 @@
 //! The ledger cannot check a manifest against its commitment. A pending upload is therefore keyed
 //! by its manifest, so that a false manifest does not block the right one.
 
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
 use crate::schema::DataUploadTimers;
 use gerdt_types::limits::MAX_DATA_BYTES;
-use gerdt_types::storage::*;
+use gerdt_types::storage::{
+    DATA_CHUNK_BYTES, DATA_UPLOAD_BLOCKS, DataManifest, DataUpload, hash_data_commitment,
+};
 use gerdt_types::tables::{DataFiles, DataUploads, Table};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Hash, Height, PublicKey, Refusal, StateRead, hash_value, validate_range,
+};
 
 /// Abandoned uploads that are deleted in one block.
 const EXPIRY_BUDGET: usize = 256;

@@ -1,9 +1,12 @@
 //! Blocks and the envelope of a transaction: size, expiry, authority, fee and receipt.
 
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
 use gerdt_types::tables::{Authorizations, Receipts};
-use gerdt_types::*;
+use gerdt_types::{
+    Action, Amount, Block, Changes, Expiry, Genesis, Hash, Height, Lane, Receipt, Refusal, Role,
+    StateRead, Transaction, TransactionBody, get_encoded_length, validate_range,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a mempool needs to know about a valid transaction.

@@ -3,7 +3,11 @@
 use crate::ledger::encode_row;
 use gerdt_types::limits::{MAX_SLOT_COUNT, MAX_STEP_LIMIT};
 use gerdt_types::tables::{Accounts, ProgramCaps};
-use gerdt_types::*;
+use gerdt_types::{
+    Account, Amount, Changes, CurrencyError, Genesis, Parameters, PublicKey, Refusal,
+    UnsupportedVersion, ValidatorSetError, validate_name, validate_protocol_version,
+    validate_range,
+};
 
 /// With these maxima no sum of heights and no product of prices overflows.
 const MAX_DURATION_BLOCKS: u64 = 1 << 32;

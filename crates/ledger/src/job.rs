@@ -1,6 +1,6 @@
 //! A job's record, and the rows that are derived from it.
 
-use crate::ledger::*;
+use crate::ledger::{Ledger, PlanError, Result, encode_row, is_planted, require_condition};
 use crate::replays::SegmentCertificate;
 use crate::review::Review;
 use crate::scheduler::{Appended, Assignment, LateLease, Pool, Run, RunStage, Schedule};
@@ -12,7 +12,11 @@ use gerdt_types::tables::{
     Batches, DeclaredRates, DisputeEvents, JobSpecs, Jobs, OutstandingWork, ProgramCaps,
     ResultRuns, Tasks,
 };
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Amount, Batch, BatchNumber, ClaimIndex, DisputeEvent, DisputeEventKind, Hash,
+    Height, Job, JobId, JobSpec, JobStatus, JobTerms, ProgramRates, PublicKey, Refusal, Row, Task,
+    TaskKey,
+};
 use std::collections::BTreeMap;
 
 /// The part of a job's record that clients do not need. Its size has a constant bound.

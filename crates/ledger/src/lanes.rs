@@ -3,7 +3,10 @@
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_FEE_MULTIPLIER, MAX_TRANSACTION_BYTES};
 use gerdt_types::tables::LaneHeights;
-use gerdt_types::*;
+use gerdt_types::{
+    Action, Amount, Header, InclusionHeights, Lane, PublicKey, Refusal, ValidatorSet, Watermark,
+    compute_inclusion_heights, hash_value, validate_range,
+};
 
 /// A fee moves by this fraction of itself per block.
 const FEE_CHANGE_DIVISOR: u64 = 8;

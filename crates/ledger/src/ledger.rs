@@ -6,7 +6,10 @@ use crate::scheduler::index::{ShareId, WorkerGroup};
 use crate::schema::{ChainState, ChainStates, Version3Heights};
 use borsh::BorshSerialize;
 use gerdt_types::tables::{KeyPart, Table};
-use gerdt_types::*;
+use gerdt_types::{
+    Amount, ChainId, Changes, Genesis, Hash, Height, KeyRange, Lane, Parameters, Refusal, Row,
+    StateRead, StorageError, TableRead, TableRow, ValidatorSet, decode, encode, storage,
+};
 use std::{borrow::Cow, cell::Cell, collections::BTreeSet};
 
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;

@@ -1,10 +1,16 @@
 //! Payment runs, holds and releases. They record exports and move no money.
 
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::run_checks::{CheckedRuns, TURN_JOB_COUNT};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
-use gerdt_types::tables::*;
-use gerdt_types::*;
+use gerdt_types::tables::{
+    DuplicatePayments, Jobs, PaymentControls, PaymentCutoffs, PaymentRuns, PendingPaymentRuns,
+    Version3PaymentRuns,
+};
+use gerdt_types::{
+    AccountId, Amount, BatchNumber, Height, JobId, MAX_RUN_TIMESTAMP_S, PaymentControl,
+    PaymentDecision, PaymentRun, Refusal, hash_name, hash_value, validate_name, validate_range,
+};
 
 /// A run's check reads every job of the batch, and costs the minimum fee of 8 bytes for each.
 /// It pays for whole turns, because a short turn delays other owners as much as a full one.

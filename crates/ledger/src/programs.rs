@@ -1,11 +1,14 @@
 //! Program upload. A program cannot be recomputed, so the ledger holds all of it (C1).
 
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
 use crate::schema::{UploadTimers, Uploads};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
 use gerdt_types::tables::{ProgramChunks, Programs, Table};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Hash, Height, ProgramRecord, Refusal, StateRead, TableRead, TransactionBody,
+    hash_program, hash_value, validate_range,
+};
 use gerdt_vm::MachineVersion;
 use std::collections::BTreeMap;
 

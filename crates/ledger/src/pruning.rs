@@ -1,11 +1,11 @@
 //! Deletion of what finality has made unnecessary. Specifications and settlements stay.
 
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::*;
+use crate::schema::{Games, JobStates, RivalOrder, RivalTraces, Timers, TraceClaims};
 use crate::timers::Timer;
 use gerdt_types::StateRead;
 use gerdt_types::limits::{MAX_BLOCK_BYTES, RECEIPT_RETENTION_BLOCKS};
-use gerdt_types::tables::*;
+use gerdt_types::tables::{AccountClaims, Claims, DisputeEvents, Receipts, Table, Traces};
 
 /// More than a block can create, because a key and a signature alone take 96 bytes.
 const RECEIPT_BUDGET: usize = MAX_BLOCK_BYTES / 96;

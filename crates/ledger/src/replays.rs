@@ -1,12 +1,15 @@
 //! Replays by validators: requests, start states, attestations and certificates (D5-D7).
 
 use crate::job::{JobEntry, JobState};
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::schema::SegmentRequests;
 use crate::traces::{Segment, TraceHashes};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{JobSpecs, Replays, Tasks};
-use gerdt_types::*;
+use gerdt_types::{
+    ClaimIndex, DisputeEventKind, Hash, Height, JobId, Lane, PublicKey, Refusal, Replay,
+    ReplayStatement, ReplayTarget, Task, TaskKey, hash_value,
+};
 
 /// The steps that a core executes (2 x 10^9 per second) while a 1 Gbit/s link carries one byte.
 const STEPS_PER_STATE_BYTE: u64 = 16;

@@ -4,14 +4,17 @@
 //! transaction. So the scheduler bounds each watcher's load, and watchers of every release serve it.
 
 use crate::job::{JobEntry, JobState};
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
 use crate::results::list_storing_uploaders;
 use crate::scheduler::{Pool, RunStage};
 use crate::schema::{JobStates, ResultDeadlines};
 use crate::traces::validate_trace;
-use gerdt_types::storage::*;
+use gerdt_types::storage::{ShardCommitment, Uploader};
 use gerdt_types::tables::{Jobs, ResultRuns, Table, Tasks};
-use gerdt_types::*;
+use gerdt_types::{
+    Height, Job, JobId, Lane, Refusal, StateRead, TaskKey, TraceReference, hash_value,
+    validate_range,
+};
 
 /// The deadlines that are applied in one block.
 const DEADLINE_BUDGET: usize = 256;

@@ -3,13 +3,16 @@
 //! Nothing here changes a job's record, so finality never waits for a result's bytes (C8).
 
 use crate::job::JobEntry;
-use crate::ledger::*;
+use crate::ledger::{Ledger, Result};
 use crate::schema::UnpaidFees;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_VERIFIER_COUNT;
-use gerdt_types::storage::*;
+use gerdt_types::storage::{EncodingNumber, ResultEncoding, ShardCommitment, Uploader};
 use gerdt_types::tables::{EncodingCounts, Encodings, JobEncodings, Tasks};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Amount, Hash, JobId, MAX_VALIDATOR_COUNT, TableRead, TableRow, Task, TaskKey,
+    WorkerId,
+};
 use gerdt_vm::{Outcome, TerminalState};
 use std::ops::RangeInclusive;
 

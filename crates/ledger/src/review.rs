@@ -11,7 +11,7 @@ use crate::timers::{Timer, TimerEvent, TimerQueue};
 use crate::traces::{Segment, TraceHashes};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::Claims;
-use gerdt_types::*;
+use gerdt_types::{Amount, Claim, ClaimIndex, Evidence, Height, JobId};
 
 /// A pending pass over the claims of a job.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]

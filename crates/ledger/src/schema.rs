@@ -9,7 +9,10 @@ use crate::timers::Timer;
 use crate::traces::RivalTrace;
 use crate::v3::games::GameState;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Amount, BatchNumber, ClaimIndex, Game, Hash, Height, JobId, Lane, ReplayTarget,
+    WorkerId, define_tables, storage,
+};
 
 /// The values of which a chain has only one.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

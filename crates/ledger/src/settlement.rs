@@ -5,7 +5,7 @@ use crate::ledger::{Ledger, Result, is_planted};
 use crate::results::UnpaidFee;
 use crate::review::Review;
 use gerdt_types::tables::{Batches, ExecutionCounts, JobSpecs, Replays};
-use gerdt_types::*;
+use gerdt_types::{AccountId, Amount, ClaimIndex, Hash, ReplayTarget, Settlement, settle_outcome};
 use gerdt_vm::TerminalState;
 use std::collections::BTreeMap;
 

@@ -2,10 +2,15 @@
 //!
 //! An acknowledgement is one bit, in the transaction and in the state.
 
-use crate::ledger::*;
-use gerdt_types::storage::*;
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result};
+use gerdt_types::storage::{
+    AcknowledgementGroup, EncodingNumber, GROUP_SIZE, MAX_ACKNOWLEDGED_GROUP_COUNT, ShardHolder,
+    get_group_bit, list_group_members,
+};
 use gerdt_types::tables::{AcknowledgementGroups, MissingShardReports, ShardHolders};
-use gerdt_types::*;
+use gerdt_types::{
+    PublicKey, Refusal, TableRead, ValidatorInfo, ValidatorSet, hash_value, validate_range,
+};
 
 /// Orders `validators` so that as many as possible keep their index in `old_holders`. A validator
 /// whose index changes has to rebuild every shard.

@@ -4,7 +4,7 @@ use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::Timers;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{KeyPart, Table};
-use gerdt_types::*;
+use gerdt_types::{ClaimIndex, Height, InclusionHeights, JobId, Lane, StateRead};
 
 /// The timers, reviewed claims or pruned rows after which a queue waits for the next block.
 const QUEUE_BUDGET: usize = 4096;

@@ -5,7 +5,7 @@ use crate::ledger::{Ledger, Result};
 use crate::schema::{RivalOrder, RivalTraces, TraceClaims};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{Claims, JobSpecs, Programs, Traces};
-use gerdt_types::*;
+use gerdt_types::{ClaimIndex, Hash, JobId, TableRead, Trace, validate_range};
 
 /// The first claims of a job have no row in [`TraceClaims`], so an ordinary job writes none.
 const UNINDEXED_CLAIM_COUNT: ClaimIndex = 4;

@@ -1,8 +1,8 @@
 //! Activation of a protocol version (U2, U4).
 
-use crate::ledger::*;
+use crate::ledger::{Ledger, Result};
 use gerdt_types::tables::{ActiveProtocolVersion, Version4Heights};
-use gerdt_types::*;
+use gerdt_types::validate_protocol_version;
 
 impl Ledger<'_> {
     /// Ends a block that names `version`. The block itself has run under the earlier rules.

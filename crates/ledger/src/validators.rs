@@ -1,8 +1,13 @@
 //! Approval and adoption of a new validator set (V1-V4).
 
-use crate::ledger::*;
-use gerdt_types::tables::*;
-use gerdt_types::*;
+use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
+use gerdt_types::tables::{
+    ActiveValidators, DataUploads, Replays, Table, ValidatorApprovals, ValidatorChanges,
+};
+use gerdt_types::{
+    ApprovedValidators, Hash, Height, Refusal, Replay, StateRead, TableRead, TransactionBody,
+    ValidatorSet, hash_value, storage,
+};
 use std::borrow::Cow;
 
 /// Returns the set that was last approved at or below `height`. Approved sets are never deleted,

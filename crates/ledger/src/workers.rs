@@ -1,11 +1,13 @@
 //! Worker keys, registration and deposits.
 
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanResult, Result};
 use crate::scheduler::index::WorkerState;
 use crate::schema::WorkerStates;
 use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
 use gerdt_types::tables::{AccountWorkers, Authorizations, SuspensionCounts, Workers};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Amount, JobId, Refusal, Role, TransactionBody, Worker, WorkerId, validate_range,
+};
 use std::collections::BTreeSet;
 
 /// A worker's public row, and the scheduler's.

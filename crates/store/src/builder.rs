@@ -55,7 +55,7 @@ impl TreeBuilder {
         let mut shape = Shape::new(&self.row_bytes);
         shape.link_items(start.row_offset, &self.subtrees[start.subtree_count..]);
         shape.hash_branches();
-        let tree = shape.drafts.last().map(|root| shape.create_node(root));
+        let tree = shape.pending_nodes.last().map(|root| shape.create_node(root));
         self.row_bytes.truncate(start.row_offset);
         self.subtrees.truncate(start.subtree_count);
         tree
@@ -72,7 +72,7 @@ pub fn build_tree(bytes: &[u8]) -> Tree {
 }
 
 /// A node of the hashed tree, which may never be allocated.
-struct Draft<'a> {
+struct PendingNode<'a> {
     /// A branch's hash is set by [`Shape::hash_branches`].
     hash: Hash,
     /// The length of the longest path to an item.
@@ -81,7 +81,7 @@ struct Draft<'a> {
     source: Source<'a>,
 }
 
-/// What a [`Draft`] becomes if its parent is allocated.
+/// What a [`PendingNode`] becomes if its parent is allocated.
 enum Source<'a> {
     Subtree(&'a Arc<Node>),
     Rows(Range<usize>),
@@ -91,8 +91,9 @@ enum Source<'a> {
 struct Shape<'a> {
     row_bytes: &'a [u8],
     /// In post-order.
-    drafts: Vec<Draft<'a>>,
-    /// For each level from 1, the indexes in `drafts` of each branch and of its two children.
+    pending_nodes: Vec<PendingNode<'a>>,
+    /// For each level from 1, the indexes in `pending_nodes` of each branch and of its two
+    /// children.
     levels: Vec<Vec<[usize; 3]>>,
     /// Left children that wait for their right sibling, each with its parent's critical bit.
     stack: Vec<(u16, usize)>,
@@ -103,7 +104,7 @@ impl<'a> Shape<'a> {
     fn new(row_bytes: &'a [u8]) -> Self {
         Self {
             row_bytes,
-            drafts: Vec::new(),
+            pending_nodes: Vec::new(),
             levels: Vec::new(),
             stack: Vec::new(),
             last_key: None,
@@ -113,7 +114,7 @@ impl<'a> Shape<'a> {
     /// Adds the rows from `offset` on, interleaved with `subtrees`, and the branches above them.
     fn link_items(&mut self, mut offset: usize, subtrees: &'a [(usize, Arc<Node>)]) {
         let rows = Vec::from_iter(list_rows(&self.row_bytes[offset..]));
-        self.drafts.reserve(2 * (rows.len() + subtrees.len()));
+        self.pending_nodes.reserve(2 * (rows.len() + subtrees.len()));
         let (mut leaves, mut subtrees) =
             (rows.iter().zip(hash_leaves(&rows)), subtrees.iter().peekable());
         loop {
@@ -133,17 +134,22 @@ impl<'a> Shape<'a> {
         if let Some(last_key) = self.last_key.replace(key) {
             let bit = find_critical_bit(last_key, key);
             self.close_branches(bit);
-            self.stack.push((bit, self.drafts.len() - 1));
+            self.stack.push((bit, self.pending_nodes.len() - 1));
         }
-        self.drafts.push(Draft { hash, level: 0, critical_bit: NO_CRITICAL_BIT, source });
+        self.pending_nodes.push(PendingNode {
+            hash,
+            level: 0,
+            critical_bit: NO_CRITICAL_BIT,
+            source,
+        });
     }
 
     /// Adds the waiting branches whose critical bit is at least `min_bit`.
     #[inline(always)]
     fn close_branches(&mut self, min_bit: u16) {
         while let Some((critical_bit, left_index)) = self.stack.pop_if(|(bit, _)| *bit >= min_bit) {
-            let right_index = self.drafts.len() - 1;
-            let (left, right) = (&self.drafts[left_index], &self.drafts[right_index]);
+            let right_index = self.pending_nodes.len() - 1;
+            let (left, right) = (&self.pending_nodes[left_index], &self.pending_nodes[right_index]);
             let source = match (&left.source, &right.source) {
                 (&Source::Rows(Range { start, .. }), &Source::Rows(Range { end, .. }))
                     if end - start <= MAX_PAGE_BYTES =>
@@ -157,7 +163,7 @@ impl<'a> Shape<'a> {
                 self.levels.push(Vec::new());
             }
             self.levels[usize::from(child_level)].push([right_index + 1, left_index, right_index]);
-            self.drafts.push(Draft {
+            self.pending_nodes.push(PendingNode {
                 hash: Hash([0; 32]),
                 level: child_level + 1,
                 critical_bit,
@@ -168,26 +174,33 @@ impl<'a> Shape<'a> {
 
     fn hash_branches(&mut self) {
         for branches in &self.levels {
-            let pairs =
-                Vec::from_iter(branches.iter().map(|&[_, left, right]| {
-                    [self.drafts[left].hash.0, self.drafts[right].hash.0]
-                }));
+            let pairs = Vec::from_iter(branches.iter().map(|&[_, left, right]| {
+                [self.pending_nodes[left].hash.0, self.pending_nodes[right].hash.0]
+            }));
             let inputs = Vec::from_iter(pairs.iter().map(|pair| pair.as_flattened()));
             for ([index, ..], hash) in branches.iter().zip(hash_batch(BRANCH_DOMAIN, &inputs)) {
-                self.drafts[*index].hash = hash;
+                self.pending_nodes[*index].hash = hash;
             }
         }
     }
 
-    fn create_node(&self, draft: &Draft) -> Arc<Node> {
-        match draft.source {
+    fn create_node(&self, pending_node: &PendingNode) -> Arc<Node> {
+        match pending_node.source {
             Source::Subtree(node) => node.clone(),
-            Source::Rows(Range { start, end }) => {
-                Node::create_rows(draft.hash, draft.critical_bit, &self.row_bytes[start..end])
-            }
+            Source::Rows(Range { start, end }) => Node::create_rows(
+                pending_node.hash,
+                pending_node.critical_bit,
+                &self.row_bytes[start..end],
+            ),
             Source::Children(indexes) => {
-                let [left, right] = indexes.map(|index| self.create_node(&self.drafts[index]));
-                Node::create_hashed_branch(draft.hash, draft.critical_bit, left, right)
+                let [left, right] =
+                    indexes.map(|index| self.create_node(&self.pending_nodes[index]));
+                Node::create_hashed_branch(
+                    pending_node.hash,
+                    pending_node.critical_bit,
+                    left,
+                    right,
+                )
             }
         }
     }

@@ -9,7 +9,7 @@ wire_types! {
     pub struct ComponentStates {
         /// The validator's keys are not in the current validator set.
         pub is_outside_set: bool,
-        /// It holds its shard of every stored result, and has room for more.
+        /// It holds its shard of every stored result, and has capacity for more.
         pub has_all_shards: bool,
         pub has_all_data_files: bool,
         /// The consensus key that it has loaded for a rotation, in hexadecimal.

@@ -60,7 +60,7 @@ wire_types! {
         pub steps_per_minor_unit: u64,
         /// A step costs this many times as much on a validator, whose cores are scarce (B2).
         pub replay_price_multiplier: u64,
-        /// The fee for 1,024 transaction bytes in a lane that has room (B3).
+        /// The fee for 1,024 transaction bytes in a lane that has capacity (B3).
         pub min_fee_per_kib: Amount,
         /// What an executor locks for each slot.
         pub slot_deposit: Amount,

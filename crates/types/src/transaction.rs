@@ -5,7 +5,11 @@
 //! other action carries an expiry height, and its receipt rejects a second copy until then.
 
 use crate::storage::{DataManifest, ShardCommitment};
-use crate::*;
+use crate::{
+    AccountId, Amount, BatchNumber, BatchSpec, ChainId, Game, Hash, Height, JobId, JobSpec,
+    PaymentDecision, PublicKey, Refusal, ReplayStatement, Role, RuleChange, SecretKey, Signature,
+    Trace, ValidatorSet, Watermark, WorkerId, compute_signing_digest, game,
+};
 use gerdt_vm::{MachineVersion, Witness};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -80,7 +84,7 @@ wire_types! {
         /// Makes the blocks after this one follow `version`. Only a block's proposer can add it,
         /// and the quorum that votes for the block authorizes it (U2).
         ActivateProtocol { version: u32 },
-        /// A validator had room for these encodings for a whole upload period, but lacks its
+        /// A validator had capacity for these encodings for a whole upload period, but lacks its
         /// shards (R3). Only under protocol version 3.
         ReportMissingShards { groups: Vec<(u64, u64)> },
         /// Like `CreateBatch`, and declares the rates of its programs in steps per second (C9). A
@@ -243,6 +247,7 @@ impl Transaction {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{encode, verify_signatures};
 
     #[test]
     fn version_3_has_every_action_of_release_0_3_0() {

@@ -1,7 +1,10 @@
 //! Changes of the validator set (V1-V4).
 
 use crate::tables::ActiveValidators;
-use crate::*;
+use crate::{
+    Genesis, Hash, Height, MAX_VALIDATOR_COUNT, Refusal, StateRead, StorageError, TableRead,
+    ValidatorSet, hash_value, validate_range,
+};
 use std::borrow::Cow;
 
 wire_types! {

@@ -108,7 +108,7 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         let (node, start_time) = (self.node.clone(), self.context.current());
         run_blocking(&self.context, move || {
             node.get_hooks().delay_execution();
-            node.get_executor().execute_block(&block, proof)
+            node.get_writer().execute_block(&block, proof)
         })
         .await?;
 
@@ -172,7 +172,7 @@ impl<E: Runtime> LedgerApplication<E> {
     ) -> StateCommitment {
         let state = self.compute_state(height, ancestors).await;
         let root = (state.get_height() == height).then(|| state.get_root());
-        match root.or_else(|| self.node.get_executor().get_root(height)) {
+        match root.or_else(|| self.node.get_writer().get_root(height)) {
             Some(root) => StateCommitment { height, root },
             // The root predates a restart, so this node abstains. Honest leaders commit to a
             // recent state, so that lasts only until they have executed this node's height.
@@ -190,7 +190,7 @@ impl<E: Runtime> LedgerApplication<E> {
             let (mempool, state) = (node.get_mempool(), remove_executed(&node, &mut ancestors));
             match are_ancestors_applied {
                 true => {
-                    let state = node.get_executor().applier.compute_state(&state, &ancestors)?;
+                    let state = node.get_writer().applier.compute_state(&state, &ancestors)?;
                     mempool.select_transactions(&state, &ancestors)
                 }
                 false => mempool.select_unchecked_transactions(&ancestors),
@@ -221,7 +221,7 @@ fn remove_executed(node: &Node, blocks: &mut Vec<Arc<Block>>) -> Snapshot {
 /// Returns the state after `blocks` or a later one, or `None` after a storage fault. Blocking.
 fn apply_blocks(node: &Node, mut blocks: Vec<Arc<Block>>) -> Option<Snapshot> {
     let state = remove_executed(node, &mut blocks);
-    let result = node.get_executor().applier.compute_state(&state, &blocks);
+    let result = node.get_writer().applier.compute_state(&state, &blocks);
     result.map_err(|error| node.report_fault(error)).ok()
 }
 

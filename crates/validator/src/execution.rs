@@ -29,7 +29,7 @@ const CHANGE_RETENTION_BLOCKS: u64 = 16;
 const MAX_CERTIFICATE_AGE_BLOCKS: u64 = 16;
 
 /// The only writer of the state.
-pub(crate) struct Executor {
+pub(crate) struct StateWriter {
     pub store: Arc<Store>,
     pub applier: BlockApplier,
     pub mempool: Mempool,
@@ -83,18 +83,18 @@ pub(crate) fn load_state(store: &Store, genesis: &Genesis) -> anyhow::Result<Sna
 /// Writes the store's checkpoints beside block execution. All validators reach the store's limits
 /// at about the same height, so checkpoints inside commits would stall the whole chain.
 pub(crate) async fn run_checkpoints(context: impl Runtime, node: Node) {
-    let Executor { store, execution_signal, .. } = node.get_executor();
+    let StateWriter { store, execution_signal, .. } = node.get_writer();
     loop {
         wait_for_condition(execution_signal, || store.is_checkpoint_due()).await;
         let (store, start) = (store.clone(), Instant::now());
         if let Err(error) = run_blocking(&context, move || store.write_checkpoint()).await {
             return node.report_fault(error);
         }
-        node.get_executor().metrics.record_checkpoint(start.elapsed());
+        node.get_writer().metrics.record_checkpoint(start.elapsed());
     }
 }
 
-impl Executor {
+impl StateWriter {
     pub fn new(
         genesis: Arc<Genesis>,
         store: Arc<Store>,

@@ -56,7 +56,7 @@ async fn handle_scrape(State(node): State<Arc<Mutex<Node>>>) -> Result<Response,
         let offset_s = node.get_consensus().get_status().clock_offset_ms.unsigned_abs() / 1000;
         let help = "Distance of the system clock from the validators' median";
         metrics.add_gauge("gerdt_validator_clock_error_seconds", help, offset_s);
-        node.get_executor().metrics.register_histograms(&mut metrics.0);
+        node.get_writer().metrics.register_histograms(&mut metrics.0);
         metrics.create_response()
     });
     task.await.map_err(ApiError::from_unavailable)

@@ -1,6 +1,6 @@
 //! The handle through which the HTTP API, services and tests use a validator.
 
-use crate::execution::Executor;
+use crate::execution::StateWriter;
 use crate::hooks::HonestHooks;
 use crate::mempool::{Mempool, Origin};
 use crate::relay::GameNotices;
@@ -41,7 +41,7 @@ struct NodeState {
     operator_key: SecretKey,
     hooks: Arc<dyn ValidatorHooks>,
     consensus: ConsensusHandle,
-    executor: Executor,
+    writer: StateWriter,
     component_statuses: Mutex<BTreeMap<String, String>>,
     component_states: Mutex<ComponentStates>,
     data_files: OnceLock<Arc<DataFileStore>>,
@@ -64,7 +64,7 @@ impl Node {
         let hooks = config.hooks.unwrap_or_else(|| Arc::new(HonestHooks));
         Ok(Self(Arc::new(NodeState {
             chain_id: genesis.compute_chain_id(),
-            executor: Executor::new(genesis.clone(), config.store, hooks.clone())?,
+            writer: StateWriter::new(genesis.clone(), config.store, hooks.clone())?,
             genesis,
             operator_key: config.consensus.operator_key,
             hooks,
@@ -95,24 +95,24 @@ impl Node {
 
     /// Returns the latest durable state. It is final, but no certificate covers its root yet.
     pub fn get_executed_state(&self) -> Snapshot {
-        self.0.executor.executed_state.borrow().clone()
+        self.0.writer.executed_state.borrow().clone()
     }
 
     /// Waits until the block at `height` is executed.
     pub async fn wait_for_execution(&self, height: Height) {
         let is_executed = || self.get_executed_state().get_height() >= height;
-        wait_for_condition(&self.0.executor.execution_signal, is_executed).await;
+        wait_for_condition(&self.0.writer.execution_signal, is_executed).await;
     }
 
     /// Follows the latest certified state. A slow subscriber skips states, and learns what it
     /// missed from [`CertifiedState::list_changed_keys`].
     pub fn subscribe_certified_state(&self) -> watch::Receiver<Option<Arc<CertifiedState>>> {
-        self.0.executor.publisher.latest.subscribe()
+        self.0.writer.publisher.latest.subscribe()
     }
 
     /// Waits until the certified state meets the conditions of `query`. It ignores `wait_ms`.
     pub async fn wait_for_query(&self, query: Arc<Query>) {
-        self.0.executor.publisher.wait_for_query(query).await;
+        self.0.writer.publisher.wait_for_query(query).await;
     }
 
     /// Proves `query` on the latest certified state, in about `max_bytes`. Blocking.
@@ -155,7 +155,7 @@ impl Node {
         &self,
         install: impl FnOnce(&Store) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.0.executor.replace_state(install)
+        self.0.writer.replace_state(install)
     }
 
     /// Stops the node with `error`. The first error is the one reported.
@@ -194,18 +194,18 @@ impl Node {
             timeout_doubling_count: consensus.timeout_doubling_count,
             equivocators: consensus.equivocations.iter().map(|record| record.validator).collect(),
             lanes: self.get_mempool().get_lane_statuses(),
-            subscriber_count: self.0.executor.publisher.count_subscribers() as u64,
+            subscriber_count: self.0.writer.publisher.count_subscribers() as u64,
             components,
             states: Some(states),
         }
     }
 
-    pub(crate) fn get_executor(&self) -> &Executor {
-        &self.0.executor
+    pub(crate) fn get_writer(&self) -> &StateWriter {
+        &self.0.writer
     }
 
     pub(crate) fn get_mempool(&self) -> &Mempool {
-        &self.0.executor.mempool
+        &self.0.writer.mempool
     }
 
     /// Returns the cell that the storage service fills when it starts.
@@ -222,7 +222,7 @@ impl Node {
     }
 
     fn get_served_state(&self) -> Result<Arc<CertifiedState>, Unavailable> {
-        let state = self.0.executor.publisher.latest.borrow().clone();
+        let state = self.0.writer.publisher.latest.borrow().clone();
         state.filter(|_| self.0.consensus.is_caught_up()).ok_or_else(|| Unavailable::CatchingUp {
             executed_height: self.get_executed_state().get_height(),
         })

@@ -7,7 +7,9 @@ use elf::abi;
 
 use crate::EXIT_SYSCALL;
 use crate::instruction::Register;
-use crate::instruction::opcode::*;
+use crate::instruction::opcode::{
+    AUIPC, BRANCH, JAL, JALR, LOAD, LUI, MISC_MEM, OP, OP_32, OP_IMM, OP_IMM_32, STORE, SYSTEM,
+};
 pub use crate::instruction::register::*;
 use crate::layout::{PAGE_BYTES, PROGRAM_BASE, v1::PAYOUT_ADDRESS};
 

@@ -4,7 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::instruction::register::SP;
-use crate::layout::*;
+use crate::layout::{
+    ADDRESS_SPACE_BYTES, DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, INPUT_LENGTH_ADDRESS,
+    MAX_DATA_BYTES, MAX_ELF_BYTES, MAX_IMAGE_END, MAX_INPUT_BYTES, MAX_MEMORY_BYTES, PAGE_BYTES,
+    PARAMETERS_BASE, PROGRAM_BASE, RAM_END_ADDRESS,
+};
 use crate::merkle::{NodeCache, Page, ZERO_PAGE, ZeroMemory, get_level, pad_to_pages};
 use crate::{Cpu, DataCommitment, Extension, Hash, MachineVersion, ProgramCommitment, Status};
 

@@ -10,7 +10,7 @@ use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
 use gerdt_types::{Action, JobId, JobSpec, KeyRange, Row, Task};
 
-use crate::plan::{Effect, Plan, plan_actions};
+use crate::plan::{Effect, WorkerPlan, plan_actions};
 use crate::requests::{
     RETRY_DELAY, Registration, fetch_specs, register_worker, send_actions, skip_outage,
 };
@@ -77,9 +77,9 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         loop {
             self.view.now = Instant::now();
             match plan_actions(&self.view) {
-                Plan::Act(effects) => self.apply_effects(effects),
-                Plan::Finished => return Ok(()),
-                Plan::Wait(reason) => {
+                WorkerPlan::Act(effects) => self.apply_effects(effects),
+                WorkerPlan::Finished => return Ok(()),
+                WorkerPlan::Wait(reason) => {
                     if last_reason.replace(reason) != Some(reason) {
                         tracing::debug!(?reason, task_count = self.view.tasks.len(), "waiting");
                     }

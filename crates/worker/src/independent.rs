@@ -11,7 +11,10 @@ use gerdt_client::{ClientError, Signer, decode_rows};
 use gerdt_engine::Priority;
 use gerdt_types::api::MAX_RESEND_INTERVAL_MS;
 use gerdt_types::tables::{BatchNames, Batches, Claims, DeclaredRates, JobSpecs, Jobs, Table};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Action, Batch, BatchNumber, Claim, Hash, Height, JobId, JobSpec, KeyRange,
+    ProgramRates, Role, Trace, TraceReference, Transaction,
+};
 use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio::{sync::Semaphore, task::JoinSet};

@@ -16,7 +16,7 @@ use crate::{Capacity, TaskOutput};
 const MAX_ACTIVE_SEND_COUNT: usize = 4;
 
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Plan {
+pub(crate) enum WorkerPlan {
     Act(Vec<Effect>),
     Wait(WaitReason),
     /// The worker has drained.
@@ -50,7 +50,7 @@ pub(crate) enum WaitReason {
 }
 
 /// Decides what the worker does next.
-pub(crate) fn plan_actions(view: &View) -> Plan {
+pub(crate) fn plan_actions(view: &View) -> WorkerPlan {
     let mut effects = Vec::from_iter(plan_registration(view));
     effects.extend(plan_spec_fetch(view));
     effects.extend(plan_task_starts(view));
@@ -59,11 +59,11 @@ pub(crate) fn plan_actions(view: &View) -> Plan {
     effects.extend(plan_slot_release(view));
     effects.extend(plan_decline(view));
     if !effects.is_empty() {
-        return Plan::Act(effects);
+        return WorkerPlan::Act(effects);
     }
     match get_wait_reason(view) {
-        WaitReason::NoTasks if view.is_draining => Plan::Finished,
-        reason => Plan::Wait(reason),
+        WaitReason::NoTasks if view.is_draining => WorkerPlan::Finished,
+        reason => WorkerPlan::Wait(reason),
     }
 }
 

@@ -7,7 +7,10 @@ use crate::{context::Context, output::print_message};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::files::load_genesis;
 use gerdt_client::files::read_file;
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Amount, AmountFormat, ChainId, Genesis, Hash, PROTOCOL_VERSION, Parameters,
+    ValidatorInfo, ValidatorSet, hash_program,
+};
 use gerdt_vm::MAX_ELF_BYTES;
 use serde_json::{Map, Value, json};
 use std::{collections::BTreeMap, path::PathBuf};

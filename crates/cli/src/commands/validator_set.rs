@@ -6,7 +6,10 @@ use crate::{context::Context, output::print_message, output::warn_without_quorum
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
 use gerdt_types::tables::{ActiveValidators, Table, ValidatorApprovals, ValidatorChanges};
-use gerdt_types::*;
+use gerdt_types::{
+    Action, ApprovedValidators, ChainId, Hash, Height, PublicKey, ValidatorInfo, ValidatorSet,
+    validate_name,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::io::{self, Write};

@@ -8,11 +8,14 @@ use super::{BatchError, BatchRequest, pricing::Pricing};
 use crate::{Client, ClientError, Signer, program::CHUNK_BYTES};
 use gerdt_types::storage::{DataManifest, hash_data_commitment};
 use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
-use gerdt_types::{limits::MAX_FEE_MULTIPLIER, *};
+use gerdt_types::{
+    Account, AccountId, Amount, BatchNumber, BatchSpec, JobSpec, Refusal, get_encoded_length,
+    hash_program, limits::MAX_FEE_MULTIPLIER,
+};
 
 /// A bound on the size of a transaction of a submission without its payload.
 const ENVELOPE_BYTES: usize = 160;
-/// A fee falls from its cap to the minimum within this many blocks that have room (B3).
+/// A fee falls from its cap to the minimum within this many blocks that have capacity (B3).
 const FEE_DECAY_BLOCKS: u64 = 64;
 
 /// The balance that a submission needs, and the balance that the account has.

@@ -65,14 +65,14 @@ impl PageSource for Recorder<'_> {
             match result {
                 Ok(()) => break page,
                 Err(error) if retry_count == MAX_RETRY_COUNT => return Err(error.into()),
-                Err(_) => shared.transport.rotate_home(),
+                Err(_) => shared.transport.rotate_primary_validator(),
             }
             retry_count += 1;
         };
         let value = page.ranges.remove(0);
         if value.resume_key.is_some() && get_encoded_length(&page.reply) < MIN_TRUNCATED_PAGE_BYTES
         {
-            shared.transport.rotate_home();
+            shared.transport.rotate_primary_validator();
         }
         self.replies.push(page.reply);
         Ok(Verified { height: page.height, value })

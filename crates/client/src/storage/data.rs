@@ -4,7 +4,9 @@ use super::{StorageClient, TransferError, transfer::compute_chunk_seed};
 use crate::{Client, Signer};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use gerdt_types::storage::*;
+use gerdt_types::storage::{
+    CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, DATA_CHUNK_BYTES, DataManifest, hash_data_commitment,
+};
 use gerdt_types::tables::{DataFiles, DataUploads};
 use gerdt_types::{Action, Refusal, encode};
 use gerdt_vm::{DataCommitment, SharedData};

@@ -4,7 +4,10 @@ use super::coding::{compute_max_holder_bytes, decode_result, verify_shard};
 use crate::{Client, ReplyError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use gerdt_types::storage::*;
+use gerdt_types::storage::{
+    CHUNK_DOWNLOAD_PATH, ChunkId, DATA_CHUNK_BYTES, EncodingNumber, ResultEncoding,
+    SHARD_DOWNLOAD_PATH, Shard, hash_stored_bytes,
+};
 use gerdt_types::{Hash, decode, encode, hash_value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};

@@ -8,7 +8,9 @@ use super::StorageClient;
 use crate::{Client, ReplyError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use gerdt_types::storage::*;
+use gerdt_types::storage::{
+    EncodingNumber, OfferReply, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultOffer,
+};
 use gerdt_types::{Hash, decode, encode, hash_value};
 use rand::seq::IteratorRandom;
 use std::{collections::BTreeSet, pin::pin, time::Duration};

@@ -159,7 +159,7 @@ async fn an_invalid_request_creates_no_batch() {
 }
 
 #[tokio::test]
-async fn a_lagging_home_does_not_refuse_a_new_watcher() {
+async fn a_lagging_primary_validator_does_not_refuse_a_new_watcher() {
     let (network, signer) = (Network::start().await, create_signer(0));
     let old_height = network.chain.lock().get_height();
     register_worker(&network.create_client(), &signer, Role::Watcher).await;
@@ -168,7 +168,7 @@ async fn a_lagging_home_does_not_refuse_a_new_watcher() {
     network.chain.lock().states[old_height as usize].0.timestamp_ms += 60_000;
     let create_reply =
         move |chain: &Chain, query: &api::Query| encode(&chain.create_reply(old_height, query));
-    network.set_home_fault(&client, Fault::Forge(std::sync::Arc::new(create_reply)));
+    network.set_primary_fault(&client, Fault::Forge(std::sync::Arc::new(create_reply)));
     let request = BatchRequest { verifiers: vec![signer.get_account()], ..create_request(3) };
     assert_eq!(client.submit_batch(&signer, &request, |_| {}).await.unwrap().job_count, 3);
 }

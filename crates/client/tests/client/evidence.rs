@@ -135,7 +135,7 @@ async fn invalid_certificate_of_a_cached_header_is_not_exported() {
         reply.finality.certificate.signature[9] ^= 1;
         encode(&reply)
     });
-    network.set_home_fault(&client, Fault::Forge(forgery));
+    network.set_primary_fault(&client, Fault::Forge(forgery));
     let bytes = export_bundle(&client).await.unwrap();
     assert_eq!(verify_evidence(&bytes, client.get_genesis()).unwrap().summary.job_count, 2);
 }

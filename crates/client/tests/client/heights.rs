@@ -41,7 +41,7 @@ async fn concurrent_reads_never_go_below_an_earlier_reply() {
 }
 
 #[tokio::test]
-async fn a_faulty_home_cannot_withhold_a_change() {
+async fn a_faulty_primary_validator_cannot_withhold_a_change() {
     let cases = [
         (Fault::Silent, 0),
         (Fault::Unavailable, 0),
@@ -61,7 +61,7 @@ async fn a_faulty_home_cannot_withhold_a_change() {
         for _ in 0..2 {
             assert_eq!(watch.wait_for_update().await.unwrap().value, []);
         }
-        network.set_home_fault(&client, fault);
+        network.set_primary_fault(&client, fault);
         network.create_client().submit_action(&create_signer(0), TRANSFER).await.unwrap();
         while watch.wait_for_update().await.unwrap().value.is_empty() {}
     };
@@ -69,23 +69,24 @@ async fn a_faulty_home_cannot_withhold_a_change() {
 }
 
 #[tokio::test]
-async fn first_read_bypasses_a_frozen_home() {
+async fn first_read_bypasses_a_frozen_primary_validator() {
     let network = Network::start().await;
     network.chain.lock().states[0].0.timestamp_ms -= 60_000;
     network.create_client().submit_action(&create_signer(0), TRANSFER).await.unwrap();
     let client = network.create_client();
-    network.set_home_fault(&client, create_lag_fault(|_| 0));
+    network.set_primary_fault(&client, create_lag_fault(|_| 0));
     assert!(client.get_row::<Accounts>(&RECIPIENT).await.unwrap().value.is_some());
 }
 
 #[tokio::test]
-async fn a_validation_that_fails_on_a_lagging_home_is_repeated_on_a_later_state() {
+async fn a_validation_that_fails_on_a_lagging_primary_validator_is_repeated_on_a_later_state() {
     let network = Network::start().await;
     network.create_client().submit_action(&create_signer(0), TRANSFER).await.unwrap();
     let client = network.create_client();
-    // A current timestamp keeps the client from leaving its home merely because the state is old.
+    // A current timestamp keeps the client from leaving its primary validator merely because the
+    // state is old.
     network.chain.lock().states[0].0.timestamp_ms += 3_600_000;
-    network.set_home_fault(&client, create_lag_fault(|_| 0));
+    network.set_primary_fault(&client, create_lag_fault(|_| 0));
     let call_count = AtomicU64::new(0);
     let require_account = async |account| {
         call_count.fetch_add(1, SeqCst);

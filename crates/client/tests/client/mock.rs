@@ -276,10 +276,10 @@ impl Network {
         self.chain.lock().faults.fill(fault);
     }
 
-    /// Gives `fault` to the home validator of `client`, and makes the others honest.
-    pub fn set_home_fault(&self, client: &Client, fault: Fault) {
+    /// Gives `fault` to the primary validator of `client`, and makes the others honest.
+    pub fn set_primary_fault(&self, client: &Client, fault: Fault) {
         self.set_all_faults(Fault::None);
-        let index = self.urls.iter().position(|url| *url == client.get_home_url()).unwrap();
+        let index = self.urls.iter().position(|url| *url == client.get_primary_url()).unwrap();
         self.chain.lock().faults[index] = fault;
     }
 

@@ -108,7 +108,7 @@ async fn forged_replies_are_rejected_and_cause_failover() {
                 panic!("{name}: {result:?}");
             };
             assert!(!matches!(reason, ReplyError::Transport(_) | ReplyError::Timeout), "{name}");
-            network.set_home_fault(&client, fault.clone());
+            network.set_primary_fault(&client, fault.clone());
             assert_eq!(client.scan_rows::<Accounts>(&()).await.unwrap().value, expected, "{name}");
             assert_eq!(client.get_height(), 1, "{name}");
         }
@@ -160,7 +160,7 @@ async fn truncated_replies_are_completed_and_their_sender_is_replaced() {
     assert_eq!(client.read_ranges(ranges.clone()).await.unwrap(), expected);
 
     request_count.store(0, Ordering::Relaxed);
-    network.set_home_fault(&client, fault);
+    network.set_primary_fault(&client, fault);
     assert_eq!(client.read_ranges(ranges).await.unwrap(), expected);
     assert!(request_count.load(Ordering::Relaxed) < 5);
 }

@@ -106,7 +106,7 @@ async fn a_result_that_is_never_acknowledged_is_offered_to_all_and_transferred_o
 }
 
 #[tokio::test]
-async fn one_round_reaches_the_only_honest_validator_with_room() {
+async fn one_round_reaches_the_only_honest_validator_with_capacity() {
     use Behavior::*;
     let run_case = async |fault| {
         let (endpoints, mut sender) = start_endpoints(fault, ENDPOINT_COUNT - 1).await;

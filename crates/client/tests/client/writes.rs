@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 #[tokio::test]
-async fn a_faulty_home_cannot_block_or_misreport_a_write() {
+async fn a_faulty_primary_validator_cannot_block_or_misreport_a_write() {
     let network = Network::start().await;
     let client = network.create_client();
     let faults = [
@@ -21,7 +21,7 @@ async fn a_faulty_home_cannot_block_or_misreport_a_write() {
         Fault::FalseRefusal,
     ];
     for (transfer_count, fault) in (1..).zip(faults) {
-        network.set_home_fault(&client, fault);
+        network.set_primary_fault(&client, fault);
         let transactions = [client.sign_action(&create_signer(0), TRANSFER)];
         client.submit_transactions(&transactions).await.remove(0).unwrap();
         assert_eq!(network.get_balance(RECIPIENT), Amount(500 * transfer_count));

@@ -1,6 +1,6 @@
 //! Where the guest's registers are on entry to a tree, and the moves that put them there.
 
-use gerdt_vm::instruction::register::*;
+use gerdt_vm::instruction::register::{A0, A1, A2, A3, A4, A5, F0, RA, S0, S1, S2, SP};
 
 use super::frame::{
     ALLOCATABLE_REGISTERS, SCRATCH, VECTOR_REGISTERS, list_host_registers, locate_slot,

@@ -8,7 +8,7 @@ use super::frame::{BUDGET, CALL_SOURCE, EXIT_SOURCE, STACK_LIMIT, Trampoline, em
 use super::graph::Boundary;
 use super::ir::Target;
 use super::layout::{Ending, JumpTable, Layout};
-use super::plan::Plan;
+use super::plan::TranslationPlan;
 use super::x86::Source::Immediate;
 use super::x86::{Arithmetic, Assembler, ConditionCode, Label, Location, RAX, RDX, RSP, Unary};
 
@@ -25,7 +25,7 @@ pub struct PendingEdge {
 }
 
 struct EdgeEmitter<'a> {
-    plan: &'a Plan<'a>,
+    plan: &'a TranslationPlan<'a>,
     conventions: &'a [Option<Convention>],
     layout: &'a mut Layout,
     trampoline: Trampoline,
@@ -33,13 +33,13 @@ struct EdgeEmitter<'a> {
 }
 
 /// Returns the label of the exit for an exhausted budget, which expects the convention of the tree at `tree_index`.
-pub fn get_exit_label(plan: &Plan, tree_index: usize) -> Label {
+pub fn get_exit_label(plan: &TranslationPlan, tree_index: usize) -> Label {
     Label(plan.trees.len() + tree_index)
 }
 
 /// Emits `edges` and the trampoline.
 pub fn emit_edges(
-    plan: &Plan,
+    plan: &TranslationPlan,
     conventions: &[Option<Convention>],
     edges: &[PendingEdge],
     layout: &mut Layout,

@@ -11,7 +11,7 @@ use super::frame::{FrameLayout, Trampoline};
 use super::hints::Hints;
 use super::ir::{Block, Edge, Target, Terminator};
 use super::layout::{Ending, Image, Layout};
-use super::plan::Plan;
+use super::plan::TranslationPlan;
 use super::tiering::Tier;
 use super::x86::{Assembler, Label, Unary};
 
@@ -29,7 +29,7 @@ pub struct MachineCode {
 }
 
 struct ProgramEmitter<'a> {
-    plan: &'a Plan<'a>,
+    plan: &'a TranslationPlan<'a>,
     layout: Layout,
     frame: FrameLayout,
     /// By tree. Those after the current tree are from the previous pass.
@@ -41,7 +41,7 @@ struct ProgramEmitter<'a> {
     incoming_edges: Vec<Vec<usize>>,
 }
 
-pub fn emit_program(plan: &Plan) -> MachineCode {
+pub fn emit_program(plan: &TranslationPlan) -> MachineCode {
     let likely_edges = plan
         .trees
         .iter()
@@ -59,7 +59,7 @@ pub fn emit_program(plan: &Plan) -> MachineCode {
         edges: Vec::new(),
         incoming_edges: vec![Vec::new(); plan.trees.len()],
     };
-    let pass_count = if plan.tier == Tier::Draft { 1 } else { PASS_COUNT };
+    let pass_count = if plan.tier == Tier::Baseline { 1 } else { PASS_COUNT };
     (1..=pass_count).for_each(|pass| emitter.emit_trees(pass == pass_count));
     let ProgramEmitter { mut layout, frame, conventions, edges, .. } = emitter;
     let trampoline = emit_edges(plan, &conventions, &edges, &mut layout);

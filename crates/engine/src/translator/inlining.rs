@@ -49,7 +49,7 @@ impl<'a> Inliner<'a> {
             contexts: vec![Context { share: 1.0, ..Context::default() }],
             callee_sizes: HashMap::new(),
             size_budget: match tier {
-                Tier::Draft => 0,
+                Tier::Baseline => 0,
                 Tier::Optimized => BASE_SIZE_BUDGET + 2 * profile.edge_count as usize,
             },
         }

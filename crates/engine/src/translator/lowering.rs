@@ -8,7 +8,10 @@ use gerdt_vm::instruction::{Condition, Operation, Register};
 use super::Code;
 use super::graph::{Boundary, Node, Transfer};
 use super::if_conversion::Diamond;
-use super::ir::*;
+use super::ir::{
+    Block, Comparison, Edge, Expression, KnownBits, PC, REGISTER_COUNT, RegisterMask, Sum, Target,
+    Terminator, Tree, Value, list_bits,
+};
 use super::partition::Partition;
 use super::profile::Profile;
 use super::signatures::{Fact, Signature};

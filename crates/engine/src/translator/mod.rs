@@ -67,7 +67,7 @@ use self::float::lowering::writes_rounding;
 use self::ir::RegisterMask;
 use self::liveness::CONVERGENCE_STEPS;
 use self::partition::MAX_OVERRUN_STEPS;
-use self::plan::Plan;
+use self::plan::TranslationPlan;
 use self::prefetcher::Prefetcher;
 use self::profile::Profile;
 use self::sandbox::Sandbox;
@@ -207,7 +207,7 @@ impl Translator {
         })?
     }
 
-    pub fn skip_drafts(&self) {
+    pub fn skip_baseline_tier(&self) {
         self.tiering.lock().tier = Tier::Optimized;
     }
 
@@ -217,7 +217,7 @@ impl Translator {
     }
 
     fn translate_profile(&self, profile: &Profile, tier: Tier) -> io::Result<()> {
-        let plan = Plan::new(&self.code, profile, tier);
+        let plan = TranslationPlan::new(&self.code, profile, tier);
         let (translation, result) = match Translation::new(&plan) {
             Ok(outcome) => (
                 outcome.inspect_err(|rejections| self.record_rejections(&plan, rejections)).ok(),
@@ -230,7 +230,7 @@ impl Translator {
     }
 
     /// Makes the next translation avoid the trees in `rejections`.
-    fn record_rejections(&self, plan: &Plan, rejections: &[Rejection]) {
+    fn record_rejections(&self, plan: &TranslationPlan, rejections: &[Rejection]) {
         let indices = plan.list_instruction_indices(
             rejections.iter().filter_map(|rejection| rejection.tree_index),
         );

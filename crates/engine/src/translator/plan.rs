@@ -19,7 +19,7 @@ const VALUES_PER_EDGE: usize = 8;
 const INSTRUCTIONS_PER_EDGE: usize = 256;
 
 /// All vectors but `nodes` are indexed by tree.
-pub struct Plan<'a> {
+pub struct TranslationPlan<'a> {
     pub code: &'a Code,
     pub tier: Tier,
     /// The registers that translated code holds: all integer ones, and the others that it accesses.
@@ -33,7 +33,7 @@ pub struct Plan<'a> {
     pub block_usages: Vec<Vec<BlockUsages>>,
 }
 
-impl<'a> Plan<'a> {
+impl<'a> TranslationPlan<'a> {
     pub fn new(code: &'a Code, profile: &Profile, tier: Tier) -> Self {
         let mut nodes = build_graph(&code.instructions, profile, tier);
         if tier == Tier::Optimized {

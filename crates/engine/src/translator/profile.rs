@@ -8,7 +8,8 @@ use gerdt_vm::instruction::Operation;
 use super::graph::RETURN;
 use crate::interpreter::Observation;
 
-/// Translating an instruction takes as long as interpreting it hundreds of times, so a draft omits rarer edges.
+/// Translating an instruction takes as long as interpreting it hundreds of times, so the baseline
+/// tier omits rarer edges.
 const MIN_HOT_COUNT: u64 = 32;
 /// Fewer executions do not show that a divisor is constant.
 const MIN_DIVISION_COUNT: f32 = 8.0;

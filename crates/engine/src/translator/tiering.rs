@@ -34,7 +34,7 @@ const MAX_RETRY_COUNT: u64 = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tier {
     /// Only hot edges, no copies and one allocation pass: a new program outdates its translations quickly.
-    Draft,
+    Baseline,
     Optimized,
 }
 
@@ -75,7 +75,7 @@ impl Tiering {
             translation: None,
             profile,
             rejection_count: 0,
-            tier: Tier::Draft,
+            tier: Tier::Baseline,
             is_translating: false,
             should_retry: false,
             translated_size: (0, 0),
@@ -138,7 +138,7 @@ impl Tiering {
 
     fn get_profile_size(&self) -> (u64, usize) {
         let edge_count = match self.tier {
-            Tier::Draft => self.profile.hot_edge_count,
+            Tier::Baseline => self.profile.hot_edge_count,
             Tier::Optimized => self.profile.edge_count,
         };
         (edge_count, self.profile.count_amendments())
@@ -170,7 +170,7 @@ impl Tiering {
         (self.is_translating, self.translated_size) = (true, self.get_profile_size());
         self.should_retry = false;
         let profile = match self.tier {
-            Tier::Draft => self.profile.select_hot_code(),
+            Tier::Baseline => self.profile.select_hot_code(),
             Tier::Optimized => self.profile.clone(),
         };
         Some((profile, self.tier))

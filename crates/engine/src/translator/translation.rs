@@ -13,7 +13,7 @@ use super::frame::{
     ENTRY_ADDRESS, EXIT_SOURCE, Frame, FrameLayout, SAVED_BUDGET, locate_initial_value, locate_slot,
 };
 use super::ir::{PC, REGISTER_COUNT, RegisterMask, list_bits};
-use super::plan::Plan;
+use super::plan::TranslationPlan;
 use super::sandbox::Sandbox;
 use super::x86::Label;
 use crate::instance::RunEnd;
@@ -55,7 +55,7 @@ pub struct Activation {
 
 impl Translation {
     /// Returns the translation of `plan` if its machine code is proven, and otherwise the failed proofs.
-    pub fn new(plan: &Plan) -> io::Result<Result<Self, Vec<Rejection>>> {
+    pub fn new(plan: &TranslationPlan) -> io::Result<Result<Self, Vec<Rejection>>> {
         let machine_code = emit_program(plan);
         let MachineCode { image, trampoline, .. } = &machine_code;
         let code = Mapping::from_code(image.size_bytes, |bytes| {
@@ -171,7 +171,7 @@ impl Activation {
 }
 
 fn list_entry_points(
-    plan: &Plan,
+    plan: &TranslationPlan,
     machine_code: &MachineCode,
     start_address: usize,
 ) -> Vec<EntryPoint> {

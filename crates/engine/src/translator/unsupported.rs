@@ -25,7 +25,7 @@ impl Translator {
         match *self {}
     }
 
-    pub fn skip_drafts(&self) {
+    pub fn skip_baseline_tier(&self) {
         match *self {}
     }
 

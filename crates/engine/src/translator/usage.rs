@@ -8,7 +8,7 @@ use super::tiering::Tier;
 const DISCOUNT: f32 = 0.98;
 /// Each sweep carries the estimates across one more backward edge.
 const SWEEP_COUNT: usize = 4;
-const DRAFT_SWEEP_COUNT: usize = 2;
+const BASELINE_SWEEP_COUNT: usize = 2;
 
 /// The future of a value at one point. Both scores are discounted probabilities.
 #[derive(Clone, Copy)]
@@ -51,7 +51,7 @@ pub fn estimate_usages(
 ) -> (Vec<ParameterUsages>, Vec<Vec<BlockUsages>>) {
     let mut parameters = vec![[Usage::DEAD; REGISTER_COUNT]; trees.len()];
     let mut blocks = vec![Vec::new(); trees.len()];
-    for _ in 0..if tier == Tier::Draft { DRAFT_SWEEP_COUNT } else { SWEEP_COUNT } {
+    for _ in 0..if tier == Tier::Baseline { BASELINE_SWEEP_COUNT } else { SWEEP_COUNT } {
         for (index, tree) in trees.iter().enumerate().rev() {
             blocks[index] = estimate_block_usages(tree, &parameters);
             let inputs = blocks[index].iter().take(1).flat_map(|root| &root.inputs);

@@ -30,11 +30,11 @@ pub fn assert_no_rejection(job: &JobDefinition) {
     assert_eq!(job.program.get_rejection_count(), 0, "a translation failed its equivalence proof");
 }
 
-/// Loads `elf`. Three in four programs skip the drafts, which a short run would never leave.
+/// Loads `elf`. Three in four programs skip the baseline tier, which a short run would never leave.
 pub fn load_program(elf: &[u8], engine: Engine) -> std::sync::Arc<LoadedProgram> {
     let program = LoadedProgram::load(elf, engine).unwrap();
     if elf.iter().fold(0, |checksum, byte| checksum ^ byte) % 4 != 0 {
-        program.skip_drafts();
+        program.skip_baseline_tier();
     }
     program
 }

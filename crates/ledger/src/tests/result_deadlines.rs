@@ -191,7 +191,7 @@ fn a_report_of_missing_shards_is_refused() {
 
 #[test]
 fn an_upload_that_is_pending_at_activation_is_leased_and_leaves_no_old_row() {
-    // Before finality, after it, after the pruning of the job, and after the backstop.
+    // Before finality, after it, after the pruning of the job, and after the fallback deadline.
     for (block_count, is_reported) in [0, 50, 400, 700]
         .into_iter()
         .flat_map(|count| [false, true].map(|is_reported| (count, is_reported)))

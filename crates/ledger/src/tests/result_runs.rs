@@ -5,7 +5,7 @@ use crate::ledger::Ledger;
 use crate::schema::{JobStates, ResultSweepCursor};
 
 pub const RESULT_RETENTION_BLOCKS: u64 = 4000;
-/// Twice the backstop of the default job.
+/// Twice the fallback deadline of the default job.
 const REASSIGNMENT_BLOCKS: u64 = 2 * (30 * 20 + 1);
 pub const GOOD_ROOT: u8 = 1;
 pub const BAD_ROOT: u8 = 2;

@@ -220,10 +220,10 @@ impl Simulation {
         transactions.retain(|_| self.random.random_ratio(4, 5));
         transactions.extend(self.old_transactions.sample(&mut self.random, 3).cloned());
 
-        // An honest proposer includes the honest transactions of each lane that has room.
+        // An honest proposer includes the honest transactions of each lane that has capacity.
         let proposer = self.random.random_range(0..7);
         let drained = [(); 4].map(|()| proposer < 2 || self.random.random_ratio(2, 3));
-        let has_room = |transaction: &&Transaction| {
+        let has_capacity = |transaction: &&Transaction| {
             proposer >= 2
                 && self
                     .chain
@@ -231,7 +231,8 @@ impl Simulation {
                     .is_ok_and(|classification| drained[classification.lane as usize])
         };
         let received = self.mempool.values().filter(|(height, _)| *height <= self.chain.height);
-        transactions.extend(received.map(|(_, transaction)| transaction).filter(has_room).cloned());
+        transactions
+            .extend(received.map(|(_, transaction)| transaction).filter(has_capacity).cloned());
         transactions.extend(self.watermarks.extract_if(.., |_| self.random.random_ratio(2, 3)));
         transactions.shuffle(&mut self.random);
         self.chain.end_block_with(transactions);

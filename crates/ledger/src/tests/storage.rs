@@ -113,7 +113,7 @@ fn an_early_acknowledgement_does_not_count_for_a_later_encoding() {
 }
 
 #[test]
-fn a_late_upload_keeps_its_fee_unless_an_honest_validator_had_room() {
+fn a_late_upload_keeps_its_fee_unless_an_honest_validator_had_capacity() {
     let mut chain = start_claimed_job(1);
     // Validator 0 is Byzantine. The others are congested, so they report nothing.
     chain.report_missing_shards(&[0], u64::MAX);
@@ -140,7 +140,7 @@ fn a_withheld_result_becomes_the_task_and_the_fee_of_the_verifier() {
 
 /// Mimicked congestion, or an older encoding that stays pending, suppresses all honest reports.
 #[test]
-fn the_backstop_gives_the_verifier_the_task_without_reports_and_moves_no_fee() {
+fn the_fallback_deadline_gives_the_verifier_the_task_without_reports_and_moves_no_fee() {
     // The longer retention outlasts the pruning of the job's traces.
     for (protocol_version, retention_blocks) in [(1, 2000), (3, 2000), (1, 250), (3, 250)] {
         let mut genesis = Genesis { protocol_version, ..create_genesis(4) };
@@ -157,9 +157,9 @@ fn the_backstop_gives_the_verifier_the_task_without_reports_and_moves_no_fee() {
         let fee = chain.get_terms().execution_fee;
         let run_blocks = chain.genesis.compute_job_run_blocks(&chain.get_row::<JobSpecs>(&JOB));
         assert!(run_blocks > 1);
-        let backstop_blocks = (30 * 20 + run_blocks).min(retention_blocks / 2);
-        let backstop_height = chain.get_row::<Encodings>(&0).created_height + backstop_blocks;
-        chain.advance_to_height(backstop_height);
+        let fallback_blocks = (30 * 20 + run_blocks).min(retention_blocks / 2);
+        let fallback_height = chain.get_row::<Encodings>(&0).created_height + fallback_blocks;
+        chain.advance_to_height(fallback_height);
         assert_eq!(chain.list_tasks(WATCHER), []);
         chain.advance_blocks(2);
         for account in [EXECUTOR, WATCHER] {
@@ -173,7 +173,7 @@ fn the_backstop_gives_the_verifier_the_task_without_reports_and_moves_no_fee() {
 }
 
 #[test]
-fn a_verifier_that_claims_after_the_backstop_gets_the_task() {
+fn a_verifier_that_claims_after_the_fallback_deadline_gets_the_task() {
     let mut genesis = Genesis { protocol_version: 3, ..create_genesis(4) };
     genesis.parameters.result_retention_blocks = 250;
     let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);

@@ -1,11 +1,14 @@
 //! The games of protocol version 3, in which every move is a transaction.
 
 use crate::job::JobEntry;
-use crate::ledger::*;
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::schema::{Challenges, Games};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{AccountClaims, Claims, Table, Tasks};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Claim, DisputeEventKind, Evidence, Game, Hash, JobId, Lane, Refusal, StateRead,
+    TableRead, Task, TaskKey, WorkerId, hash_dissection, hash_value, validate_range,
+};
 use gerdt_vm::Witness;
 
 /// What the defender asserts about one interval. All challengers in the interval share it.

@@ -16,8 +16,9 @@ fn list_uploaders(encodings: Vec<TableRow<Encodings>>) -> Vec<Uploader> {
 
 impl Ledger<'_> {
     /// Schedules the next reassignment of a delayed encoding: at 2, 4, 8, ... times the age of its
-    /// backstop. The heights are fixed, so repeated calls write the same timer. The last one is the
-    /// end of its retention, which its own timer exceeds if `verification_blocks` is longer.
+    /// fallback deadline. The heights are fixed, so repeated calls write the same timer. The last
+    /// one is the end of its retention, which its own timer exceeds if `verification_blocks` is
+    /// longer.
     pub fn schedule_reassignment(
         &mut self,
         number: EncodingNumber,
@@ -27,7 +28,7 @@ impl Ledger<'_> {
             return Ok(());
         }
         let spec = self.get_existing_row::<JobSpecs>(&encoding.job)?;
-        let unit_blocks = self.compute_backstop_blocks(self.genesis.compute_job_run_blocks(&spec));
+        let unit_blocks = self.compute_fallback_blocks(self.genesis.compute_job_run_blocks(&spec));
         let unit_count = (self.height - encoding.created_height) / unit_blocks + 1;
         let age_blocks = unit_blocks * unit_count.next_power_of_two().max(2);
         let height = encoding.created_height + age_blocks.min(self.rules.result_retention_blocks);

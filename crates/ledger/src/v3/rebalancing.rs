@@ -6,11 +6,11 @@
 
 use super::scheduler::{AvailableWorkers, WorkerRank, compute_rank};
 use crate::job::JobEntry;
-use crate::ledger::*;
+use crate::ledger::{Ledger, Result};
 use crate::scheduler::Pool;
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{Tasks, Workers};
-use gerdt_types::*;
+use gerdt_types::{TableRead, Task, WorkerId};
 
 /// Two backlogs count as equal within `prefetch_steps` over this number. Claims arrive in groups, so
 /// a smaller margin would move leases back and forth.

@@ -1,5 +1,5 @@
 //! Results under version 3: a timer for each encoding, upload tasks that follow reports and
-//! the backstop, and a fee that an overdue upload moves to the next claimant.
+//! the fallback deadline, and a fee that an overdue upload moves to the next claimant.
 
 use crate::ledger::{Ledger, Result, encode_row, get_key_range};
 use crate::results::UnpaidFee;
@@ -11,14 +11,14 @@ use gerdt_vm::Outcome;
 
 /// Encoding timers that fire in one block.
 const TIMER_BUDGET: usize = 1024;
-/// The upload backstop, in `base_lease_blocks`: ten upload periods, by default 30 minutes.
-const BACKSTOP_LEASE_COUNT: u64 = 30;
+/// The upload fallback deadline, in `base_lease_blocks`: ten upload periods, by default 30 minutes.
+const FALLBACK_LEASE_COUNT: u64 = 30;
 
 impl Ledger<'_> {
     /// Returns the age at which every claimant must upload a pending encoding. `run_blocks` is the
     /// job's run time. The cap leaves half of the retention for the upload.
-    pub(super) fn compute_backstop_blocks(&self, run_blocks: u64) -> u64 {
-        let max_blocks = BACKSTOP_LEASE_COUNT * self.rules.base_lease_blocks + run_blocks;
+    pub(super) fn compute_fallback_blocks(&self, run_blocks: u64) -> u64 {
+        let max_blocks = FALLBACK_LEASE_COUNT * self.rules.base_lease_blocks + run_blocks;
         (self.rules.result_retention_blocks / 2).clamp(self.rules.base_lease_blocks, max_blocks)
     }
 
@@ -100,12 +100,13 @@ impl Ledger<'_> {
         let age_blocks = match encoding.stored_height {
             Some(_) => rules.result_retention_blocks,
             None if encoding.is_overdue => rules.base_lease_blocks + rules.verification_blocks,
-            None => self.compute_backstop_blocks(0),
+            None => self.compute_fallback_blocks(0),
         };
         encoding.created_height + age_blocks
     }
 
-    /// Returns the last height of the timer of a pending encoding. It exceeds every backstop.
+    /// Returns the last height of the timer of a pending encoding. It exceeds every fallback
+    /// deadline.
     fn compute_expiry_height(&self, encoding: &ResultEncoding) -> Height {
         let abandonment_blocks = self.rules.base_lease_blocks + self.rules.verification_blocks;
         encoding.created_height + abandonment_blocks.max(self.rules.result_retention_blocks)
@@ -120,7 +121,7 @@ impl Ledger<'_> {
         if !encoding.is_overdue {
             let spec = self.get_existing_row::<JobSpecs>(&encoding.job)?;
             let run_blocks = self.genesis.compute_job_run_blocks(&spec);
-            heights.push(encoding.created_height + self.compute_backstop_blocks(run_blocks));
+            heights.push(encoding.created_height + self.compute_fallback_blocks(run_blocks));
         }
         // Late reports against the first uploader must not delete the tasks of the others.
         if !encoding.is_overdue || encoding.uploaders.len() > 1 {
@@ -159,10 +160,10 @@ impl Ledger<'_> {
         encoding: &ResultEncoding,
         timer_height: Height,
     ) -> Vec<Row> {
-        let is_past_backstop = timer_height == self.compute_expiry_height(encoding);
+        let is_past_fallback_deadline = timer_height == self.compute_expiry_height(encoding);
         let task_count = match encoding.stored_height {
             Some(_) => 0,
-            None if encoding.is_overdue || is_past_backstop => usize::MAX,
+            None if encoding.is_overdue || is_past_fallback_deadline => usize::MAX,
             None => 1,
         };
         let mut rows = vec![

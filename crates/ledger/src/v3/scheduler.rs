@@ -3,11 +3,14 @@
 //! Each pool has one queue of jobs and one index of available workers.
 
 use crate::job::{JobEntry, JobState};
-use crate::ledger::*;
+use crate::ledger::{Ledger, Result, encode_row};
 use crate::scheduler::{Assignment, Pool, Run, RunStage};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{AccountClaims, Table, Workers};
-use gerdt_types::*;
+use gerdt_types::{
+    Height, Job, JobId, KeyRange, Lease, Role, Row, StateRead, TableRead, TableRow, Task, Worker,
+    WorkerId, define_tables, tables,
+};
 use std::collections::BTreeSet;
 
 /// Jobs and workers that are matched in memory at a time.

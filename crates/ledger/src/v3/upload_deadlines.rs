@@ -1,13 +1,15 @@
-//! The tally of validators that had room for an upload and did not get it, under version 3.
+//! The tally of validators that had capacity for an upload and did not get it, under version 3.
 //!
 //! Height alone says nothing against an uploader: validators may have refused it, discarded its
 //! result or censored the acknowledgements. One of f+1 reports is honest, and an honest validator
 //! never reports a shard that it holds.
 
-use crate::ledger::*;
-use gerdt_types::storage::*;
+use crate::ledger::{Ledger, Plan, PlanResult, Result};
+use gerdt_types::storage::{
+    AcknowledgementGroup, EncodingNumber, GROUP_SIZE, get_group_bit, list_group_members,
+};
 use gerdt_types::tables::{AcknowledgementGroups, Encodings, MissingShardReports};
-use gerdt_types::*;
+use gerdt_types::{PublicKey, Refusal, hash_value, validate_range};
 
 impl Ledger<'_> {
     /// The transaction is free, so it must add at least one report.

@@ -10,7 +10,10 @@ use crate::devnet::{DevnetOptions, NodeRole};
 use anyhow::Result;
 use gerdt_client::{Client, Signer, WriteOutcome};
 use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
-use gerdt_types::{tables::Accounts, *};
+use gerdt_types::{
+    AccountId, Action, Amount, Expiry, Parameters, PublicKey, SecretKey, Transaction, hash_value,
+    tables::Accounts,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;

@@ -6,7 +6,10 @@ use super::{manifest::get_data_directory, ports::PortAllocator};
 use crate::adversary::WorkerBehavior;
 use anyhow::{Result, ensure};
 use gerdt_client::{ClientConfig, files};
-use gerdt_types::{certificate::ConsensusKey, *};
+use gerdt_types::{
+    AccountId, Amount, AmountFormat, Genesis, Hash, MAX_VALIDATOR_COUNT, PROTOCOL_VERSION,
+    Parameters, PublicKey, SecretKey, ValidatorInfo, ValidatorSet, certificate::ConsensusKey,
+};
 use gerdt_validator::ValidatorConfig;
 use gerdt_worker::WorkerConfig;
 use std::{

@@ -4,7 +4,13 @@ mod key;
 
 pub use key::KeyPart;
 
-use crate::*;
+use crate::{
+    Account, AccountId, Amount, ApprovedValidators, Batch, BatchNumber, Claim, ClaimIndex,
+    DecodeError, DisputeEvent, Hash, Height, HeightsByLane, Issuance, Job, JobFingerprint, JobId,
+    JobSpec, KeyRange, Parameters, PaymentControl, PaymentRun, Penalty, ProgramRecord, PublicKey,
+    Receipt, Replay, ReplayTarget, Role, Row, TableRow, Task, TaskKey, Trace, TransferRecord,
+    ValidatorSet, Worker, WorkerId, decode, storage,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A typed view of the state keys that start with the byte `ID`.
@@ -190,6 +196,7 @@ define_tables! {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Game, Interval, encode};
 
     #[test]
     fn task_keys_round_trip_in_order() {

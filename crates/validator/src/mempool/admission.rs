@@ -1,7 +1,7 @@
 //! Decides which transactions enter the pool, and saves clients' challenges (T3, B3).
 
 use super::checker::Checker;
-use super::pool::Pool;
+use super::pool::TransactionPool;
 use super::read_set::RecordingState;
 use super::saved::is_challenge;
 use super::{Contents, Mempool, Origin};
@@ -113,7 +113,7 @@ impl Mempool {
 
     fn save_challenge(
         &self,
-        pool: &mut Pool,
+        pool: &mut TransactionPool,
         id: Hash,
         challenge: &Transaction,
         lane: Lane,

@@ -8,7 +8,7 @@
 
 use super::Tick;
 use super::message::Message;
-use super::pool::{Entry, Pool};
+use super::pool::{Entry, TransactionPool};
 use super::resync::LaneSync;
 use crate::Node;
 use gerdt_consensus::runtime::run_blocking;
@@ -106,7 +106,7 @@ impl Forwarder {
         }
     }
 
-    fn request_inventories(&self, pool: &mut Pool, validators: &ValidatorSet) {
+    fn request_inventories(&self, pool: &mut TransactionPool, validators: &ValidatorSet) {
         let resend_ticks = self.node.get_mempool().get_resend_ticks();
         for (lane, sync) in Lane::ALL.into_iter().zip(&mut pool.lane_syncs) {
             if let LaneSync::Comparing { confirmed_peers, .. } = sync {

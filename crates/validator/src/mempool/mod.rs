@@ -30,7 +30,7 @@ use gerdt_store::{Snapshot, Store};
 use gerdt_types::api::{LaneStatus, MAX_RESEND_INTERVAL_MS};
 use gerdt_types::{ChainId, Genesis, Hash, Height, JobId, Lane, StorageError, Transaction};
 use parking_lot::Mutex;
-use pool::Pool;
+use pool::TransactionPool;
 use saved::SavedChallenges;
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -76,7 +76,7 @@ pub(crate) struct Mempool {
 struct Contents {
     /// The state on which every entry's lane is current.
     state: Snapshot,
-    pool: Pool,
+    pool: TransactionPool,
     watermarks: Watermarks,
     /// The executed height at each tick of the last half of `base_window_blocks`, oldest first.
     tick_heights: VecDeque<Height>,
@@ -98,7 +98,7 @@ impl Mempool {
         store: Arc<Store>,
         hooks: Arc<dyn ValidatorHooks>,
     ) -> Result<Self, StorageError> {
-        let (state, mut pool) = (store.get_snapshot(), Pool::new(LANE_CAPACITY_BYTES));
+        let (state, mut pool) = (store.get_snapshot(), TransactionPool::new(LANE_CAPACITY_BYTES));
         pool.has_watermarks = genesis.load_protocol_version(&state)? >= 4;
         let interval_ms = genesis.parameters.block_interval_ms.max(MIN_TICK_INTERVAL_MS);
         let half_window_ms = genesis

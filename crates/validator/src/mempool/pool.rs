@@ -44,7 +44,7 @@ const INCLUSION_TICKS: Tick = 2;
 const EXECUTION_TICKS: Tick = 3;
 
 /// Pending transactions: bounded per lane, one per turn, with their funds reserved (B3).
-pub struct Pool {
+pub struct TransactionPool {
     pub tick: Tick,
     pub lane_syncs: [LaneSync; 4],
     /// The transactions that peers have fetched. It halves at each tick.
@@ -61,7 +61,7 @@ pub struct Pool {
     next_sequence: u64,
 }
 
-impl Pool {
+impl TransactionPool {
     /// Creates an empty pool, which has lost whatever it held before a restart.
     pub fn new(lane_capacity_bytes: [usize; 4]) -> Self {
         Self {
@@ -146,8 +146,8 @@ impl Pool {
         }
     }
 
-    /// Returns whether `lane` has no room for `transaction`, and if so records the overflow (T3). The
-    /// signature may be unchecked: a full lane holds its watermark anyway.
+    /// Returns whether `lane` has no capacity for `transaction`, and if so records the overflow
+    /// (T3). The signature may be unchecked: a full lane holds its watermark anyway.
     pub fn refuse_if_full(&mut self, id: Hash, transaction: &Transaction, lane: Lane) -> bool {
         let (item, capacity_bytes) =
             (self.create_item(id, transaction, lane), self.lane_capacity_bytes[lane as usize]);

@@ -1,7 +1,7 @@
 //! Handles the messages of other validators' mempools.
 
 use super::message::Message;
-use super::pool::Pool;
+use super::pool::TransactionPool;
 use super::{Mempool, Origin, Tick};
 use crate::Node;
 use gerdt_consensus::runtime::run_blocking;
@@ -130,7 +130,7 @@ impl MessageHandler {
 
     fn create_reply(
         &mut self,
-        pool: &mut Pool,
+        pool: &mut TransactionPool,
         peer: PublicKey,
         message: Message,
     ) -> Option<Message> {
@@ -172,7 +172,12 @@ impl MessageHandler {
         }
     }
 
-    fn request_missing(&mut self, pool: &Pool, peer: PublicKey, ids: Vec<Hash>) -> Option<Message> {
+    fn request_missing(
+        &mut self,
+        pool: &TransactionPool,
+        peer: PublicKey,
+        ids: Vec<Hash>,
+    ) -> Option<Message> {
         let usage = self.usage.entry(peer).or_default();
         let missing_ids: Vec<_> = (ids.into_iter())
             .filter(|id| pool.get_entry(id).is_none() && self.requested_ids.insert(*id))

@@ -5,7 +5,7 @@
 //! found by checking the oldest entries of each lane, because only those can delay a deadline.
 
 use super::checker::Checker;
-use super::pool::{Entry, Pool};
+use super::pool::{Entry, TransactionPool};
 use super::read_set::RecordingState;
 use super::read_set::WriteSet;
 use super::saved::is_challenge;
@@ -101,7 +101,7 @@ impl Mempool {
     }
 }
 
-impl Pool {
+impl TransactionPool {
     /// Removes the entries that expire with the block at `height`. Returns those that are due for
     /// a check because a block has overwritten their reads: longest stale first, then cheapest.
     fn mark_stale_entries(&mut self, height: Height, writes: &WriteSet) -> Vec<Hash> {
@@ -125,7 +125,10 @@ impl Pool {
 }
 
 /// Keeps as much of each account's entries as its new balance covers: challenges first, then by age.
-fn remove_unfunded_entries(pool: &mut Pool, changes: &Changes) -> Result<(), StorageError> {
+fn remove_unfunded_entries(
+    pool: &mut TransactionPool,
+    changes: &Changes,
+) -> Result<(), StorageError> {
     let mut balances = BTreeMap::new();
     for (key, value) in changes.list_range(&Accounts::get_prefix_range(&())) {
         let Some(value) = value else { continue };
@@ -158,7 +161,7 @@ fn remove_unfunded_entries(pool: &mut Pool, changes: &Changes) -> Result<(), Sto
 
 /// Removes the oldest entries of `lane` up to the first valid one.
 fn remove_invalid_prefix(
-    pool: &mut Pool,
+    pool: &mut TransactionPool,
     checker: &Checker,
     lane: Lane,
 ) -> Result<(), StorageError> {

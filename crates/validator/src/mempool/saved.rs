@@ -94,7 +94,7 @@ impl SavedChallenges {
     }
 
     /// Adds a challenge that was admitted at `height` to the next write. Returns false if `lane`
-    /// has no room on disk.
+    /// has no capacity on disk.
     pub fn add_challenge(
         &self,
         id: Hash,

@@ -4,7 +4,7 @@
 //! not computed that state in time, it uses the verdicts of the executed state. The ledger skips a
 //! transaction that has become invalid, so only the bits of version 3 need care: see [`Candidate::lane`].
 
-use super::pool::{Entry, Pool};
+use super::pool::{Entry, TransactionPool};
 use super::read_set::RecordingState;
 use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs, v3};
 use gerdt_ledger::estimate_base_cost_us;
@@ -152,17 +152,17 @@ impl LaneCandidates<'_> {
         let mut used_bytes = 0;
         for candidate in std::mem::take(&mut self.remaining) {
             let Entry { transaction, item, .. } = candidate.entry;
-            let has_room =
+            let has_capacity =
                 used_bytes + item.size_bytes <= limit_bytes && self.cost_us < max_cost_us;
-            // One valid transaction without room clears the bit; the others need no check.
-            let cost_us = match checker.filter(|_| has_room || self.remaining.is_empty()) {
+            // One valid transaction without capacity clears the bit; the others need no check.
+            let cost_us = match checker.filter(|_| has_capacity || self.remaining.is_empty()) {
                 Some(checker) => match checker.check_transaction(transaction, &item.id)? {
                     Ok(verdict) => verdict.cost_us,
                     Err(_) => continue,
                 },
                 None => item.cost_us,
             };
-            if has_room {
+            if has_capacity {
                 used_bytes += item.size_bytes;
                 self.cost_us += cost_us;
                 self.selected.push(candidate.entry);
@@ -177,7 +177,7 @@ impl LaneCandidates<'_> {
 /// Sorts the pool into lanes as of the last of `ancestors`. Also returns whether it left out entries
 /// of the `dispute` lane.
 fn list_candidates<'a>(
-    pool: &'a Pool,
+    pool: &'a TransactionPool,
     checker: Option<&Checker>,
     included_ids: &HashSet<Hash>,
     ancestors: &[Arc<Block>],

@@ -1,6 +1,6 @@
 //! Up to protocol version 3, `drained` bits expire deadlines, so a leader must be sure of them.
 
-use super::pool::Pool;
+use super::pool::TransactionPool;
 use super::resync::LaneSync;
 use gerdt_types::{Lane, Parameters};
 
@@ -11,7 +11,7 @@ const TOLERATED_LAG_BLOCKS: u64 = 4;
 /// Returns the lanes whose bit a leader with `lag_blocks` unexecuted ancestors may set. It may set
 /// none if it has left out a claim whose lane is unknown.
 pub fn list_permitted_bits(
-    pool: &Pool,
+    pool: &TransactionPool,
     parameters: &Parameters,
     lag_blocks: usize,
     has_unknown_lane: bool,

@@ -49,12 +49,13 @@ impl MoveStore {
         round > entry.stored.round
     }
 
-    /// Replaces the earlier move of the same key. A new key is dropped if there is no room for it.
+    /// Replaces the earlier move of the same key. A new key is dropped if there is no capacity for
+    /// it.
     pub fn insert_move(&mut self, stored: StoredMove, now: Instant) {
         self.remove_expired_moves(now);
         let key = stored.signed.key;
         if !self.note_round(key, stored.round, now)
-            || !(self.remove_move(key) || self.has_room(key))
+            || !(self.remove_move(key) || self.has_capacity(key))
         {
             return;
         }
@@ -65,7 +66,7 @@ impl MoveStore {
         self.entries.insert(key, entry);
     }
 
-    fn has_room(&self, key: MoveKey) -> bool {
+    fn has_capacity(&self, key: MoveKey) -> bool {
         let [first, last] =
             [0, ClaimIndex::MAX].map(|claim| MoveKey { claim, opponent: claim, ..key });
         let is_flooded =

@@ -2,7 +2,10 @@
 
 use gerdt_types::start_state::ReplayKey;
 use gerdt_types::tables::{Batches, JobSpecs, Replays, Table};
-use gerdt_types::*;
+use gerdt_types::{
+    AccountId, Genesis, Height, JobTerms, KeyRange, PublicKey, Replay, ReplayTarget, StateRead,
+    StorageError, TableRead, TableRow, ValidatorIndex, ValidatorSet, hash_value,
+};
 
 /// A backup's replay yields to the replays of its own committees that were requested up to this
 /// many blocks later, plus a pseudorandom number below it. In a backlog most backup work is then
@@ -15,7 +18,7 @@ const MAX_ROUND_INDEX: usize = 32;
 
 /// This validator's part in one replay.
 #[derive(Clone, Copy)]
-pub struct Assignment {
+pub struct ReplayAssignment {
     pub key: ReplayKey,
     pub terms: JobTerms,
     /// The owner of the job's batch, to which the replay's CPU time is charged.
@@ -33,7 +36,7 @@ pub struct Assignment {
     pub max_state_bytes: Option<u64>,
 }
 
-impl Assignment {
+impl ReplayAssignment {
     /// Returns `None` if `operator` is not a validator, or has already attested.
     pub fn derive(
         genesis: &Genesis,

@@ -4,7 +4,7 @@
 //! longer than G to execute the jobs again. Replaying those games would add f+1 executions, start
 //! states and attestations each.
 
-use super::{ReplayService, assignment::Assignment};
+use super::{ReplayService, assignment::ReplayAssignment};
 use anyhow::Result;
 use gerdt_consensus::runtime::{Runtime, run_blocking};
 use gerdt_types::tables::Jobs;
@@ -28,8 +28,9 @@ impl<E: Runtime> ReplayService<E> {
     }
 
     /// In a backlog, waits while the job of `assignment` is on its way to settle without a replay.
-    pub(super) async fn wait_for_game(&self, assignment: Assignment) -> Result<()> {
-        let Assignment { key: (job, _), terms, requested_height, start_height, .. } = assignment;
+    pub(super) async fn wait_for_game(&self, assignment: ReplayAssignment) -> Result<()> {
+        let ReplayAssignment { key: (job, _), terms, requested_height, start_height, .. } =
+            assignment;
         let mut is_deferred = false;
         while self.pending_count.load(Ordering::Relaxed) > MAX_UNDEFERRED_REPLAY_COUNT {
             let state = self.node.get_executed_state();

@@ -19,7 +19,7 @@ pub use runner::{InlineRunner, ReplayOutput, ReplayRequest, ReplayRunner};
 pub use subprocess::{SubprocessRunner, serve_replay_requests};
 
 use crate::{CertifiedState, Node, RunningNode};
-use assignment::Assignment;
+use assignment::ReplayAssignment;
 use gerdt_client::{Client, ClientOptions};
 use gerdt_consensus::runtime::{Runtime, run_blocking};
 use gerdt_types::tables::{ActiveValidators, Replays, Table};
@@ -127,7 +127,7 @@ impl<E: Runtime> ReplayService<E> {
             // A change of the validator set can promote a backup that is still waiting (V4).
             let old_start_height = set.tasks.get(&row.0).map_or(u64::MAX, |task| task.0);
             if old_start_height > state.get_height()
-                && let Some(assignment) = Assignment::derive(
+                && let Some(assignment) = ReplayAssignment::derive(
                     genesis,
                     &operator,
                     &state.snapshot,

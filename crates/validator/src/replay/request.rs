@@ -1,6 +1,6 @@
 //! Builds a runner's request from this validator's own state.
 
-use super::assignment::Assignment;
+use super::assignment::ReplayAssignment;
 use super::runner::{Command, Operation, ReplayRequest};
 use crate::Node;
 use anyhow::{Context, Result};
@@ -11,7 +11,7 @@ use gerdt_types::{StorageError, TableRead};
 /// Blocking.
 pub fn load_request(
     node: &Node,
-    Assignment { key: (job, _), terms, .. }: Assignment,
+    ReplayAssignment { key: (job, _), terms, .. }: ReplayAssignment,
     operation: Operation,
     start_state: Bytes,
     niceness: i32,

@@ -5,7 +5,9 @@ use crate::Node;
 use crate::rpc::{ApiError, MemoryBudget, STATE_CHUNK_THREAD_COUNT, decode_request};
 use axum::extract::{Request, State};
 use axum::{Router, response::Response, routing::post};
-use gerdt_types::start_state::*;
+use gerdt_types::start_state::{
+    START_STATE_PATH, StateChunk, StateChunkReply, compute_supply_digest,
+};
 use gerdt_types::tables::{Replays, Tasks};
 use gerdt_types::{Height, Refusal, ReplayTarget, StorageError, TableRead, Task, TaskKey};
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! One replay: obtain the start state, execute, attest, and pass the state on.
 
-use super::assignment::Assignment;
+use super::assignment::ReplayAssignment;
 use super::queue::{Class, Entry, MAX_SMALL_MEMORY_BYTES};
 use super::runner::{Operation, ReplayOutput};
 use super::{ReplayService, inbox::StateRequest, request::load_request};
@@ -33,8 +33,11 @@ impl Drop for TaskHandle {
 }
 
 /// Starts to serve `assignment`. Its request for a start state is open when this returns.
-pub fn spawn_task(service: Arc<ReplayService<impl Runtime>>, assignment: Assignment) -> TaskHandle {
-    let Assignment { key, start_height, max_state_bytes, .. } = assignment;
+pub fn spawn_task(
+    service: Arc<ReplayService<impl Runtime>>,
+    assignment: ReplayAssignment,
+) -> TaskHandle {
+    let ReplayAssignment { key, start_height, max_state_bytes, .. } = assignment;
     let mut request =
         max_state_bytes.map(|max_bytes| service.inbox.open_request(key, start_height, max_bytes));
     TaskHandle(service.context.child("task").spawn(move |_| async move {
@@ -53,7 +56,7 @@ pub fn spawn_task(service: Arc<ReplayService<impl Runtime>>, assignment: Assignm
 impl<E: Runtime> ReplayService<E> {
     async fn serve_assignment(
         &self,
-        assignment: Assignment,
+        assignment: ReplayAssignment,
         request: Option<StateRequest>,
     ) -> Result<()> {
         self.wait_for_game(assignment).await?;
@@ -81,7 +84,7 @@ impl<E: Runtime> ReplayService<E> {
     }
 
     /// Executes the whole job (D6).
-    async fn replay_job(&self, mut assignment: Assignment) -> Result<ReplayStatement> {
+    async fn replay_job(&self, mut assignment: ReplayAssignment) -> Result<ReplayStatement> {
         // R expires whatever the backlog, but the pending segment usually decides the job.
         if assignment.follows_segment {
             self.wait_for_spare_core().await;
@@ -98,7 +101,7 @@ impl<E: Runtime> ReplayService<E> {
     /// Returns the segment's end hash, executing from c_0 or from an own snapshot.
     async fn recompute_segment(
         &self,
-        assignment: Assignment,
+        assignment: ReplayAssignment,
         segment_index: u32,
         start_hash: Hash,
     ) -> Result<Hash> {
@@ -113,12 +116,12 @@ impl<E: Runtime> ReplayService<E> {
     /// Returns the end hash and the bytes of the first supplied state that has `start_hash` (D5).
     async fn replay_supplied_state(
         &self,
-        assignment: Assignment,
+        assignment: ReplayAssignment,
         start_hash: Hash,
         request: StateRequest,
     ) -> Result<(Hash, Bytes)> {
         // A received state occupies memory, so it goes before its owner's other replays.
-        let assignment = Assignment { rank: 0, ..assignment };
+        let assignment = ReplayAssignment { rank: 0, ..assignment };
         loop {
             let state = request.receive_state().await;
             self.add_to_counter("received_state_bytes", state.bytes.len() as u64);
@@ -135,11 +138,11 @@ impl<E: Runtime> ReplayService<E> {
     /// Waits for a slot, and executes `operation` on the runner.
     async fn run_operation(
         &self,
-        assignment: Assignment,
+        assignment: ReplayAssignment,
         operation: Operation,
         start_state: Bytes,
     ) -> Result<ReplayOutput> {
-        let Assignment { terms, owner, step_limit, memory_bytes, rank, .. } = assignment;
+        let ReplayAssignment { terms, owner, step_limit, memory_bytes, rank, .. } = assignment;
         let class = Class::derive(operation, step_limit, terms.stride, memory_bytes);
         let is_large = memory_bytes > MAX_SMALL_MEMORY_BYTES;
         let slot = self.slots.acquire_slot(Entry { class, owner, rank, is_large, id: 0 }).await;

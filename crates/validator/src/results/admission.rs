@@ -16,13 +16,13 @@ const DISPERSAL_BYTES: usize = QUEUE_BYTES / 2;
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The capacity for dispersals of one validator.
-pub struct Admission {
+pub struct DispersalCapacity {
     capacity: Arc<Semaphore>,
     reservations: Arc<Mutex<BTreeMap<EncodingNumber, OwnedSemaphorePermit>>>,
     was_congested: AtomicBool,
 }
 
-impl Default for Admission {
+impl Default for DispersalCapacity {
     fn default() -> Self {
         Self {
             capacity: Semaphore::new(DISPERSAL_BYTES).into(),
@@ -32,7 +32,7 @@ impl Default for Admission {
     }
 }
 
-impl Admission {
+impl DispersalCapacity {
     /// Waits, in order of arrival, for the capacity to disperse a result of `result_bytes`. One whose
     /// shards exceed the capacity is dispersed alone.
     pub async fn acquire_capacity(&self, result_bytes: u64) -> OwnedSemaphorePermit {
@@ -80,7 +80,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn unused_reservations_expire_and_waiting_for_them_counts_as_congestion() {
-        let (admission, start) = (Admission::default(), Instant::now());
+        let (admission, start) = (DispersalCapacity::default(), Instant::now());
         for number in 0..11 {
             admission.reserve_capacity(number, admission.acquire_capacity(RESULT_BYTES).await);
         }

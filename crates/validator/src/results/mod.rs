@@ -28,7 +28,7 @@ pub use repair_planner::{RepairPlan, RepairPlanner};
 pub use shard_store::{HolderPosition, ShardStore};
 
 use crate::Node;
-use admission::Admission;
+use admission::DispersalCapacity;
 use anyhow::Context;
 use dispersal::Holders;
 use gerdt_client::{Client, ClientOptions};
@@ -79,7 +79,7 @@ struct Service {
     config: StorageConfig,
     data_dir: PathBuf,
     client: Client,
-    admission: Admission,
+    admission: DispersalCapacity,
     pacer: Mutex<Pacer>,
     /// The results that this process has sent to their holders.
     dispersal_count: AtomicU64,
@@ -105,7 +105,7 @@ pub(crate) fn start_storage(
         config,
         data_dir: data_dir.to_owned(),
         client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
-        admission: Admission::default(),
+        admission: DispersalCapacity::default(),
         pacer: Pacer::new(block_interval).into(),
         dispersal_count: AtomicU64::default(),
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,

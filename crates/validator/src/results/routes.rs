@@ -15,7 +15,11 @@ use axum::{
     Router, extract::Request, http::StatusCode, middleware::map_response, response::Response,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::storage::*;
+use gerdt_types::storage::{
+    CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, EncodingNumber, MAX_DOWNLOAD_BYTES,
+    MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding, SHARD_DOWNLOAD_PATH,
+    SHARD_UPLOAD_PATH, Shard, ShardCommitment,
+};
 use gerdt_types::tables::Encodings;
 use gerdt_types::{TableRead, get_encoded_length, limits::MAX_RESULT_BYTES};
 use serde::{Serialize, de::DeserializeOwned};

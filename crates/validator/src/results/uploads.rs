@@ -5,7 +5,10 @@ use super::{Service, dispersal::Holders};
 use axum::http::StatusCode;
 use gerdt_client::encode_result;
 use gerdt_store::Snapshot;
-use gerdt_types::storage::*;
+use gerdt_types::storage::{
+    ChunkUpload, DATA_CHUNK_BYTES, OfferReply, ResultEncoding, ResultOffer, ResultUpload,
+    ShardUpload, hash_stored_bytes,
+};
 use gerdt_types::tables::{DataUploads, Encodings};
 use gerdt_types::{Height, TableRead};
 use std::sync::{Arc, atomic::Ordering};

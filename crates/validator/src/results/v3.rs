@@ -1,4 +1,4 @@
-//! Reports the shards that did not arrive although this validator had room for them. Only a
+//! Reports the shards that did not arrive although this validator had capacity for them. Only a
 //! chain on protocol version 2 or 3 takes such reports.
 //!
 //! A report can cost an executor its fee, so every doubt about this validator's own availability
@@ -7,7 +7,9 @@
 use super::{Service, dispersal::Holders, rebuild::rebuild_shards};
 use futures::TryStreamExt;
 use gerdt_store::Snapshot;
-use gerdt_types::storage::*;
+use gerdt_types::storage::{
+    EncodingNumber, GROUP_SIZE, MAX_ACKNOWLEDGED_GROUP_COUNT, get_group_bit, list_group_members,
+};
 use gerdt_types::tables::{AcknowledgementGroups, Encodings, JobSpecs, MissingShardReports};
 use gerdt_types::{Action, Genesis, StorageError, TableRead, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -97,14 +99,14 @@ pub(super) async fn run_deadlines(service: &Arc<Service>) -> anyhow::Result<Infa
     let pass_blocks = period_blocks.div_ceil(PASSES_PER_PERIOD);
     let mut periods = UploadPeriods::default();
     loop {
-        let had_room = observe_blocks(service, pass_blocks).await?;
+        let had_capacity = observe_blocks(service, pass_blocks).await?;
         let state = service.node.get_executed_state();
         let version = genesis.load_protocol_version(&state)?;
         if version >= 4 {
             drop(state);
             return std::future::pending().await;
         }
-        let is_counted = had_room && version >= 2;
+        let is_counted = had_capacity && version >= 2;
         let Some(holders) = service.load_holders(&state)?.filter(|_| is_counted) else {
             periods = UploadPeriods::default();
             continue;
@@ -127,7 +129,7 @@ pub(super) async fn run_deadlines(service: &Arc<Service>) -> anyhow::Result<Infa
 }
 
 /// Waits for `block_count` block intervals with a new block in each, so blocks that arrive in a
-/// burst count once. Returns false as soon as this validator lacks room for uploads.
+/// burst count once. Returns false as soon as this validator lacks capacity for uploads.
 async fn observe_blocks(service: &Service, block_count: u64) -> std::io::Result<bool> {
     let (node, block_interval) = (&service.node, service.get_block_interval());
     for _ in 0..block_count {

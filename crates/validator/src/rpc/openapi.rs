@@ -7,8 +7,18 @@ use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use bytes::Bytes;
 use gerdt_types::game::{MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, RelayMessage};
 use gerdt_types::{
-    Hash, PROTOCOL_VERSION, PendingReceipt, api::*, certificate::FinalityProof, start_state::*,
-    storage::*,
+    Hash, PROTOCOL_VERSION, PendingReceipt,
+    api::{
+        Admission, BINARY_CONTENT_TYPE, ErrorReply, NodeStatus, QUERY_PATH, Query, QueryReply,
+        RECEIPT_PATH, STATUS_PATH, Submission, TRANSACTIONS_PATH, VALIDATOR_CHANGES_PATH,
+    },
+    certificate::FinalityProof,
+    start_state::{START_STATE_PATH, StateChunk, StateChunkReply},
+    storage::{
+        CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, EncodingNumber,
+        RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultOffer, ResultUpload, SHARD_DOWNLOAD_PATH,
+        SHARD_UPLOAD_PATH, ShardUpload,
+    },
 };
 use schemars::{JsonSchema, SchemaGenerator, generate::SchemaSettings};
 use serde_json::{Map, Value, json};

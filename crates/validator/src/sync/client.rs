@@ -92,7 +92,7 @@ impl SyncClient {
                 time_since_poll = Duration::ZERO;
                 self.request_offers(min_height);
                 if is_caught_up {
-                    let store = self.node.get_executor().store.clone();
+                    let store = self.node.get_writer().store.clone();
                     run_blocking(context, move || store.discard_staged_state()).await?;
                 }
             }
@@ -139,7 +139,7 @@ impl SyncClient {
         download: &mut Download,
     ) -> anyhow::Result<()> {
         let height = download.offer.state.height;
-        let mut importer = Importer::new(context, self.node.get_executor().store.clone());
+        let mut importer = Importer::new(context, self.node.get_writer().store.clone());
         let mut poll_timer = pin!(context.sleep(Duration::ZERO));
         while !download.is_complete() {
             for (peer, id) in

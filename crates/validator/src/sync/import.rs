@@ -75,11 +75,11 @@ impl<'a, E: Runtime> Importer<'a, E> {
                     move || chunks.into_iter().try_for_each(|chunk| store.stage_chunk(chunk));
                 self.staging_tasks.push(run_blocking(self.context, stage).boxed());
             }
-            let has_room = self.queued_chunks.len() < MAX_QUEUED_CHUNK_COUNT;
+            let has_capacity = self.queued_chunks.len() < MAX_QUEUED_CHUNK_COUNT;
             tokio::select! {
                 biased;
                 Some(result) = self.staging_tasks.next() => result?,
-                Some((peer, id, result)) = self.checks.next(), if has_room => {
+                Some((peer, id, result)) = self.checks.next(), if has_capacity => {
                     let (outcome, chunk) = result?;
                     self.queued_chunks.extend(chunk);
                     return Ok(Some((peer, id, outcome)));

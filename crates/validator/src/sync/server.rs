@@ -62,7 +62,7 @@ fn answer_request(
     is_halted: bool,
 ) -> Result<Option<SyncReply>, StoreError> {
     let executed_state = node.get_executed_state();
-    let mut retained = node.get_executor().retained_states.lock();
+    let mut retained = node.get_writer().retained_states.lock();
     retained.record_demand(executed_state.get_height());
     if is_halted {
         retained.retain_state(executed_state);

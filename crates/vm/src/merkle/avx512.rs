@@ -3,7 +3,12 @@
 //! That crate compresses 16 inputs at a time, and then waits for the latency of its own dependency
 //! chains. This kernel interleaves two such streams, and keeps hashes transposed between tree levels.
 
-use std::arch::x86_64::*;
+use std::arch::x86_64::{
+    __m512i, _MM_HINT_T0, _mm_prefetch, _mm512_add_epi32, _mm512_loadu_si512,
+    _mm512_permutex2var_epi32, _mm512_set1_epi32, _mm512_setr_epi32, _mm512_setzero_si512,
+    _mm512_shuffle_i32x4, _mm512_unpackhi_epi32, _mm512_unpackhi_epi64, _mm512_unpacklo_epi32,
+    _mm512_unpacklo_epi64, _mm512_xor_si512,
+};
 use std::mem::transmute;
 
 use super::{

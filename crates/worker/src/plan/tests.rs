@@ -65,10 +65,10 @@ fn finish_execution(view: &mut View, index: u32) {
     get_task_mut(view, index).progress = Progress::Done(TaskOutput::Trace(create_trace(), None));
 }
 
-fn create_claim_plan(trace: TraceReference, attempt: u32) -> Plan {
+fn create_claim_plan(trace: TraceReference, attempt: u32) -> WorkerPlan {
     let id = create_task_id(0);
     let action = Action::Claim { job: id.0, trace, shards: None };
-    Plan::Act(vec![Effect::Send { tasks: vec![id], action, attempt }])
+    WorkerPlan::Act(vec![Effect::Send { tasks: vec![id], action, attempt }])
 }
 
 #[test]
@@ -76,19 +76,19 @@ fn restarted_worker_claims_nothing_before_its_registration_is_accepted() {
     let mut view = create_view([create_lease(1, true, None)]);
     finish_execution(&mut view, 0);
     view.registration_height = None;
-    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Register(CAPACITY)]));
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![Effect::Register(CAPACITY)]));
     view.is_registering = true;
-    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Registration));
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Registration));
 }
 
 #[test]
 fn suspended_worker_registers_once() {
     let mut view = create_view([]);
-    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::NoTasks));
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::NoTasks));
     view.worker.as_mut().unwrap().is_suspended = true;
-    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Register(CAPACITY)]));
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![Effect::Register(CAPACITY)]));
     view.registration_height = Some(view.height + 1);
-    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Registration));
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Registration));
 }
 
 #[test]
@@ -96,16 +96,19 @@ fn moves_start_first_then_leases_by_height_and_length() {
     let [early, late] = [1, 2].map(|height| create_lease(height, true, None));
     let view = create_view([early.clone(), early, late, Task::Dissect { game: GAME }]);
     let expected = [3, 1, 0, 2].map(|index| Effect::StartTask(create_task_id(index)));
-    assert_eq!(plan_actions(&view), Plan::Act(expected.into()));
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(expected.into()));
 }
 
 #[test]
 fn task_waits_for_its_spec() {
     let mut view = create_view([create_lease(1, true, None)]);
     view.specs.clear();
-    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::FetchSpecs(vec![create_task_id(0).0])]));
+    assert_eq!(
+        plan_actions(&view),
+        WorkerPlan::Act(vec![Effect::FetchSpecs(vec![create_task_id(0).0])])
+    );
     view.is_fetching_specs = true;
-    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::JobSpecs));
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::JobSpecs));
 }
 
 #[test]
@@ -152,9 +155,9 @@ fn slow_ledger_is_read_again_only_when_a_resend_can_be_due() {
     view.now += view.block_interval * 20;
     (view.height, view.read_time) = (5, view.now);
     view.now += view.block_interval * 5;
-    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Inclusion));
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Inclusion));
     view.now += view.block_interval;
-    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Refresh]));
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![Effect::Refresh]));
 }
 
 #[test]
@@ -167,7 +170,7 @@ fn move_is_resent_soon_once_and_then_rarely() {
     for height in 0..110 {
         view.now += view.block_interval;
         (view.height, view.read_time) = (height, view.now);
-        if let Plan::Act(effects) = plan_actions(&view)
+        if let WorkerPlan::Act(effects) = plan_actions(&view)
             && let [Effect::Send { attempt, .. }] = effects[..]
         {
             get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(attempt));
@@ -198,7 +201,7 @@ fn result_is_kept_until_another_claim_has_its_trace() {
 fn only_a_challenge_exceeds_the_limit_on_active_sends() {
     let challenge = create_claim_plan(TraceReference::Full(create_trace()), 0);
     for (leading_trace, expected) in
-        [(None, Plan::Wait(WaitReason::Inclusion)), (Some(Hash([9; 32])), challenge)]
+        [(None, WorkerPlan::Wait(WaitReason::Inclusion)), (Some(Hash([9; 32])), challenge)]
     {
         let mut view = create_view([create_lease(1, true, leading_trace)]);
         finish_execution(&mut view, 0);
@@ -211,8 +214,8 @@ fn only_a_challenge_exceeds_the_limit_on_active_sends() {
 fn resend_needs_both_blocks_and_time() {
     let resend = || create_claim_plan(TraceReference::Full(create_trace()), 1);
     for (block_count, interval_count, expected) in [
-        (7, 100, Plan::Wait(WaitReason::Inclusion)),
-        (100, 7, Plan::Wait(WaitReason::Inclusion)),
+        (7, 100, WorkerPlan::Wait(WaitReason::Inclusion)),
+        (100, 7, WorkerPlan::Wait(WaitReason::Inclusion)),
         (8, 8, resend()),
     ] {
         let mut view = create_view([create_lease(1, true, None)]);
@@ -232,11 +235,11 @@ fn without_new_blocks_only_a_challenge_is_repeated() {
         finish_execution(&mut view, 0);
         let record = SendRecord { attempt, height: view.height, time: view.now };
         get_task_mut(&mut view, 0).last_send = Some(record);
-        assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Inclusion));
+        assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Inclusion));
         view.now += std::time::Duration::from_millis(api::MAX_RESEND_INTERVAL_MS) - TICK_INTERVAL;
         let expected = match leading_trace {
             Some(_) => create_claim_plan(TraceReference::Full(create_trace()), attempt),
-            None => Plan::Wait(WaitReason::Inclusion),
+            None => WorkerPlan::Wait(WaitReason::Inclusion),
         };
         assert_eq!(plan_actions(&view), expected);
     }
@@ -247,11 +250,14 @@ fn watcher_releases_slots_once_its_backlog_is_short() {
     let mut view = create_view(vec![create_lease(1, false, None); 4]);
     view.tasks.values_mut().for_each(|state| state.progress = Progress::Running);
     finish_execution(&mut view, 0);
-    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Computation));
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Computation));
     finish_execution(&mut view, 1);
     let tasks = vec![create_task_id(0), create_task_id(1)];
     let action = Action::ReleaseSlots { jobs: vec![tasks[0].0, tasks[1].0] };
-    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Send { tasks, action, attempt: 0 }]));
+    assert_eq!(
+        plan_actions(&view),
+        WorkerPlan::Act(vec![Effect::Send { tasks, action, attempt: 0 }])
+    );
 }
 
 #[test]
@@ -284,7 +290,10 @@ fn busy_watcher_releases_a_slot_before_its_lease_expires() {
     view.height = view.base_lease_blocks / 2;
     let tasks = vec![create_task_id(0)];
     let action = Action::ReleaseSlots { jobs: vec![tasks[0].0] };
-    assert_eq!(plan_actions(&view), Plan::Act(vec![Effect::Send { tasks, action, attempt: 0 }]));
+    assert_eq!(
+        plan_actions(&view),
+        WorkerPlan::Act(vec![Effect::Send { tasks, action, attempt: 0 }])
+    );
 }
 
 #[test]
@@ -304,9 +313,9 @@ fn drain_deregisters_then_waits_for_the_last_task() {
     get_task_mut(&mut view, 0).progress = Progress::Running;
     view.is_draining = true;
     let expected = Effect::Register(Capacity { slot_count: 0, ..CAPACITY });
-    assert_eq!(plan_actions(&view), Plan::Act(vec![expected]));
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![expected]));
     view.worker.as_mut().unwrap().slot_count = 0;
-    assert_eq!(plan_actions(&view), Plan::Wait(WaitReason::Computation));
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Computation));
     view.replace_tasks([]);
-    assert_eq!(plan_actions(&view), Plan::Finished);
+    assert_eq!(plan_actions(&view), WorkerPlan::Finished);
 }

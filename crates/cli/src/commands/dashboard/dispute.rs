@@ -35,10 +35,11 @@ pub async fn fetch_dispute_sides(
     let mut groups: Vec<((Hash, bool), Vec<&Claim>)> = Vec::new();
     for claim in details.claims.values() {
         let key = (claim.trace_digest, claim.eliminated_by.is_some());
-        let has_room = groups.len() < MAX_SIDE_COUNT || Some(key) == final_digest.zip(Some(false));
+        let has_capacity =
+            groups.len() < MAX_SIDE_COUNT || Some(key) == final_digest.zip(Some(false));
         match groups.iter_mut().find(|group| group.0 == key) {
             Some((_, claims)) => claims.push(claim),
-            None if has_room => groups.push((key, vec![claim])),
+            None if has_capacity => groups.push((key, vec![claim])),
             None => {}
         }
     }

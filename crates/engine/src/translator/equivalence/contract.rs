@@ -14,7 +14,7 @@ use crate::translator::frame::locate_slot;
 use crate::translator::graph::Transfer;
 use crate::translator::ir::{KnownBits, PC, REGISTER_COUNT, RegisterMask, list_bits};
 use crate::translator::partition::MAX_OVERRUN_STEPS;
-use crate::translator::plan::Plan;
+use crate::translator::plan::TranslationPlan;
 use crate::translator::signatures::{Fact, Signature};
 use crate::translator::x86::Location;
 
@@ -59,7 +59,7 @@ impl Contract {
     }
 
     /// Returns what the translator claims for a tree. It assumes nothing of registers that are dead there.
-    pub fn for_tree(plan: &Plan, tree_index: usize, convention: Convention) -> Self {
+    pub fn for_tree(plan: &TranslationPlan, tree_index: usize, convention: Convention) -> Self {
         let (node, mut signature) = (plan.get_node(tree_index), plan.signatures[tree_index]);
         let live_mask = plan.code.get_exit_mask(node.start_index) & plan.register_mask;
         let passed_registers = list_bits(live_mask).filter(|&register| {

@@ -40,7 +40,7 @@ use self::paths::{Annotations, Prover};
 pub use self::templates::{Template, TemplateKind};
 use super::emitter::MachineCode;
 use super::graph::Transfer;
-use super::plan::Plan;
+use super::plan::TranslationPlan;
 use super::x86::Label;
 
 /// Keeps the time of all proofs linear. Many paths visit the instructions of one exit.
@@ -74,7 +74,11 @@ pub struct Rejection {
 }
 
 /// Checks `bytes`, the image of `machine_code` at its final address. It may run only if nothing is rejected.
-pub fn list_rejections(plan: &Plan, machine_code: &MachineCode, bytes: &[u8]) -> Vec<Rejection> {
+pub fn list_rejections(
+    plan: &TranslationPlan,
+    machine_code: &MachineCode,
+    bytes: &[u8],
+) -> Vec<Rejection> {
     let MachineCode { image, trampoline, frame, contracts } = machine_code;
     let work_budget = WORK_PER_CODE_BYTE * image.code.len() + bytes.len();
     let host_code =
@@ -114,7 +118,7 @@ pub fn list_rejections(plan: &Plan, machine_code: &MachineCode, bytes: &[u8]) ->
         .collect()
 }
 
-fn create_guest_code<'a>(plan: &Plan<'a>) -> GuestCode<'a> {
+fn create_guest_code<'a>(plan: &TranslationPlan<'a>) -> GuestCode<'a> {
     let joins = plan.nodes.iter().filter_map(|node| match &node.transfer {
         Transfer::Diamond(diamond) => Some((node.instruction_indices.end - 1, diamond.join_index)),
         _ => None,

@@ -11,7 +11,10 @@ use super::address_slice::{Operand, Statement};
 use crate::address_space::AddressSpace;
 use crate::mapping::Mapping;
 use crate::translator::x86::Source::Immediate;
-use crate::translator::x86::*;
+use crate::translator::x86::{
+    Arithmetic, Assembler, ConditionCode, HostRegister, Label, Location, MemoryOperand, RAX, RDI,
+    RDX, RSP, Shift, Unary,
+};
 
 /// Holds a constant right operand or a divisor. `rax` and `rdx` are the other temporaries.
 const RCX: HostRegister = HostRegister(1);

@@ -12,7 +12,7 @@ pub type State = BTreeMap<Vec<u8>, Vec<u8>>;
 /// The `drained` bits of a block whose proposer has nothing left to include.
 pub const ALL_DRAINED: [bool; 4] = [true; 4];
 
-/// Returns the `drained` bits of a block in which `full_lanes` had no room.
+/// Returns the `drained` bits of a block in which `full_lanes` had no capacity.
 pub fn create_bits(full_lanes: &[Lane]) -> [bool; 4] {
     Lane::ALL.map(|lane| !full_lanes.contains(&lane))
 }

@@ -5,7 +5,13 @@ use super::load::RecordingClient;
 use anyhow::{Result, ensure};
 use gerdt_client::{Verified, decode_rows, verify_evidence};
 use gerdt_types::storage::ResultEncoding;
-use gerdt_types::{tables::*, *};
+use gerdt_types::{
+    Account, AccountId, Amount, KeyRange,
+    tables::{
+        Accounts, ActiveProtocolVersion, Batches, BeneficiaryPayouts, Claims, Encodings, JobSpecs,
+        Jobs, Table, Workers,
+    },
+};
 use std::{collections::BTreeMap, time::Duration};
 
 const AUDIT_INTERVAL: Duration = Duration::from_secs(1);

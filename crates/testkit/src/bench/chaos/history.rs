@@ -2,7 +2,9 @@
 
 use super::{membership::Change, schedule::Fault};
 use gerdt_client::ReportRow;
-use gerdt_types::*;
+use gerdt_types::{
+    Account, AccountId, Amount, BatchNumber, ClaimIndex, Hash, Height, PaymentDecision,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::time::{Duration, SystemTime};

@@ -9,7 +9,10 @@ use gerdt_client::{BatchRequest, ReportRow};
 use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache};
 use gerdt_formats::JobList;
 use gerdt_reference::execute_jobs;
-use gerdt_types::*;
+use gerdt_types::{
+    Action, Amount, BatchNumber, BatchSpec, Genesis, JobSpec, JobStatus, Trace, TraceReference,
+    hash_program, hash_value,
+};
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeMap, sync::OnceLock};

@@ -10,7 +10,10 @@ use futures::{StreamExt, stream};
 use gerdt_client::{BatchRequest, Signer, WriteOutcome};
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
-use gerdt_types::{tables::Traces, *};
+use gerdt_types::{
+    Action, Amount, BatchNumber, JobSpec, Role, SecretKey, TableRow, TraceReference, Transaction,
+    tables::Traces,
+};
 use gerdt_worker::WorkerRuntime;
 use std::{num::NonZeroUsize, time::Duration};
 use tokio::{task::JoinSet, time::timeout};
@@ -19,7 +22,7 @@ use tracing::info;
 /// An account can challenge each job once, so a storm needs few. These spread its requests.
 const MIN_ACCOUNT_COUNT: usize = 100;
 const ACCOUNT_BALANCE: Amount = Amount::from_units(10_000_000_000);
-/// Sybils share a client, and with it a home validator, in this many groups.
+/// Sybils share a client, and with it a primary validator, in this many groups.
 const CLIENT_COUNT: usize = 8;
 /// A submission repeats all its pending claims every 3 s (T3), so those in flight are limited to
 /// what a few blocks hold.

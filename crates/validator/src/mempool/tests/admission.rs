@@ -71,6 +71,6 @@ fn a_flood_on_one_job_makes_room_for_another_and_clears_only_the_bits_of_challen
 #[test]
 fn a_new_pool_sets_no_bit() {
     let chain = TestChain::with_version(3);
-    chain.get_mempool().contents.lock().pool = Pool::new(LANE_CAPACITY_BYTES);
+    chain.get_mempool().contents.lock().pool = TransactionPool::new(LANE_CAPACITY_BYTES);
     assert_eq!(chain.select_transactions(&[]).drained, [false; 4]);
 }

@@ -84,8 +84,8 @@ fn a_block_is_applied_once_and_its_sibling_separately() {
     let chain = TestChain::new();
     let [first, repeated, sibling] = [0, 0, 1].map(|job_index| {
         let block = chain.create_block(vec![chain.sign_claim(LEASE_HOLDER, job_index)]);
-        let state = chain.executor.executed_state.borrow();
-        chain.executor.applier.apply_block(&state, &block).unwrap().commit
+        let state = chain.writer.executed_state.borrow();
+        chain.writer.applier.apply_block(&state, &block).unwrap().commit
     });
     assert!(Arc::ptr_eq(first.get_changes(), repeated.get_changes()));
     assert_ne!(first.get_changes(), sibling.get_changes());
@@ -129,7 +129,7 @@ fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit(
         let mut block = Arc::unwrap_or_clone(chain.create_block(Vec::new()));
         block.header.drained = [true; 4];
         assert!(block.header.height < 10_000, "the lease did not expire");
-        chain.executor.execute_block(&block, None).unwrap();
+        chain.writer.execute_block(&block, None).unwrap();
     }
     assert_eq!(chain.get_transaction_counts()[Lane::Challenge as usize], 0);
 
@@ -152,7 +152,7 @@ fn each_lane_has_a_cost_budget_and_a_costly_backlog_sheds_the_general_lane() {
     assert!(sum_bytes(&transactions) < MAX_BLOCK_BYTES);
     chain.get_mempool().admit_transactions(transactions, Origin::Peer).unwrap();
     assert_eq!(chain.select_transactions(&[]).drained, [true; 4]);
-    chain.executor.mempool.tick_interval = Duration::from_millis(1);
+    chain.writer.mempool.tick_interval = Duration::from_millis(1);
     assert_eq!(chain.select_transactions(&[]).drained, [true, true, true, false]);
 
     let parent = chain.create_block(chain.select_transactions(&[]).transactions);

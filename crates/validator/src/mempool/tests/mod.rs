@@ -11,7 +11,7 @@ mod watermarks;
 use super::pool::Verdict;
 use super::resync::LaneSync;
 use super::*;
-use crate::execution::Executor;
+use crate::execution::StateWriter;
 use crate::fixture::*;
 use crate::hooks::HonestHooks;
 use gerdt_store::{MemoryDisk, Store, StoreConfig};
@@ -20,7 +20,7 @@ use gerdt_types::*;
 
 struct TestChain {
     genesis: Arc<Genesis>,
-    executor: Executor,
+    writer: StateWriter,
     disk: MemoryDisk,
 }
 
@@ -44,7 +44,7 @@ impl TestChain {
 
     /// Replaces the pool with an empty and synced one.
     fn set_capacity(self, lane_capacity_bytes: usize) -> Self {
-        let mut pool = Pool::new([lane_capacity_bytes; 4]);
+        let mut pool = TransactionPool::new([lane_capacity_bytes; 4]);
         pool.lane_syncs.fill(LaneSync::Synced);
         pool.has_watermarks = self.genesis.protocol_version >= 4;
         self.get_mempool().contents.lock().pool = pool;
@@ -54,7 +54,7 @@ impl TestChain {
     fn open(genesis: Arc<Genesis>, disk: MemoryDisk) -> Self {
         let store = Arc::new(Store::open_on_disk(disk.clone(), StoreConfig::default()).unwrap());
         Self {
-            executor: Executor::new(genesis.clone(), store, Arc::new(HonestHooks)).unwrap(),
+            writer: StateWriter::new(genesis.clone(), store, Arc::new(HonestHooks)).unwrap(),
             genesis,
             disk,
         }
@@ -72,7 +72,7 @@ impl TestChain {
     }
 
     fn get_mempool(&self) -> &Mempool {
-        &self.executor.mempool
+        &self.writer.mempool
     }
 
     /// Signs a claim on a trace that is unique to the account.
@@ -118,7 +118,7 @@ impl TestChain {
     }
 
     fn create_block(&self, transactions: Vec<Transaction>) -> Arc<Block> {
-        let state = self.executor.executed_state.borrow();
+        let state = self.writer.executed_state.borrow();
         let mut header = Block::create_genesis(&self.genesis.compute_chain_id()).header;
         header.height = state.get_height() + 1;
         header.state = StateCommitment { height: state.get_height(), root: state.get_root() };
@@ -127,12 +127,12 @@ impl TestChain {
     }
 
     fn execute_block(&self, transactions: Vec<Transaction>) {
-        self.executor.execute_block(&self.create_block(transactions), None).unwrap();
+        self.writer.execute_block(&self.create_block(transactions), None).unwrap();
     }
 
     fn select_transactions(&self, ancestors: &[Arc<Block>]) -> Selection {
-        let state = self.executor.executed_state.borrow();
-        let state = self.executor.applier.compute_state(&state, ancestors).unwrap();
+        let state = self.writer.executed_state.borrow();
+        let state = self.writer.applier.compute_state(&state, ancestors).unwrap();
         self.get_mempool().select_transactions(&state, ancestors).unwrap()
     }
 

@@ -51,7 +51,8 @@ fn a_lane_is_synced_only_after_the_missing_transactions_arrive() {
         let [mut restarted, mut holder] = [protocol_version; 2].map(TestPeer::with_version);
         let claim = holder.chain.sign_claim(LEASE_HOLDER, 0);
         holder.chain.admit_transaction(&claim);
-        restarted.chain.get_mempool().contents.lock().pool = Pool::new(LANE_CAPACITY_BYTES);
+        restarted.chain.get_mempool().contents.lock().pool =
+            TransactionPool::new(LANE_CAPACITY_BYTES);
         assert!(!restarted.advance_resync());
 
         let request = Message::InventoryRequest { lane: Lane::Claim, round: 1, min_age_ticks: 0 };

@@ -37,7 +37,7 @@ impl TestChain {
     }
 
     pub fn get_next_expiry(&self) -> Option<Expiry> {
-        Some(Expiry { height: self.executor.executed_state.borrow().get_height() + 1, salt: 0 })
+        Some(Expiry { height: self.writer.executed_state.borrow().get_height() + 1, salt: 0 })
     }
 
     /// Asserts that `block` removes all of `challenges`, but not an older and valid one.

@@ -38,7 +38,7 @@ fn an_admitted_challenge_survives_a_power_loss() {
     chain.finish_resync();
     chain.admit_transaction(&chain.sign_claim(3, 0));
     let range = KeyRange::from_prefix(b"challenge/".to_vec());
-    assert_eq!(chain.executor.store.scan_local(&range, 10).unwrap().len(), 1);
+    assert_eq!(chain.writer.store.scan_local(&range, 10).unwrap().len(), 1);
 }
 
 #[test]
@@ -52,11 +52,11 @@ fn an_evicted_challenge_keeps_the_bit_clear_until_it_is_included() {
         assert_eq!(chain.admit_transaction(&challenge), Admission::Pending);
     }
 
-    for has_room in [false, true] {
+    for has_capacity in [false, true] {
         chain.finish_resync();
         let Selection { transactions, drained } = chain.select_transactions(&[]);
-        assert_eq!(transactions.contains(&honest_challenge), has_room);
-        assert_eq!(drained, [true, true, has_room, true]);
+        assert_eq!(transactions.contains(&honest_challenge), has_capacity);
+        assert_eq!(drained, [true, true, has_capacity, true]);
         chain.execute_block(transactions);
     }
 }

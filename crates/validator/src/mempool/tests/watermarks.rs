@@ -35,7 +35,7 @@ impl TestChain {
     }
 
     fn get_job_record(&self) -> Job {
-        self.executor.executed_state.borrow().get_row::<Jobs>(&get_job(0)).unwrap().unwrap()
+        self.writer.executed_state.borrow().get_row::<Jobs>(&get_job(0)).unwrap().unwrap()
     }
 }
 

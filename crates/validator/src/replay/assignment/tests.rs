@@ -1,4 +1,5 @@
 use super::*;
+use gerdt_types::{JobId, ValidatorInfo};
 use std::collections::VecDeque;
 
 const VALIDATOR_COUNT: ValidatorIndex = 100;
