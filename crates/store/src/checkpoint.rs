@@ -1,12 +1,10 @@
 //! Packs the in-memory part of trees into pages, and compacts the oldest segments.
 
-use std::{ops::Range, sync::Arc};
-
 use crate::{
     Disk,
     error::Result,
     node::{Body, Content, Node, PageLocation, PageReference, Tree},
-    pages::{MAX_PAGE_BYTES, PageEntry, PageReader, SegmentFiles, decode_page, write_child_entry},
+    pages::{PageEntry, PageReader, SegmentFiles, decode_page, write_child_entry},
     rows::list_rows,
     segments::{EntryTotals, SegmentWriter},
 };
@@ -81,25 +79,25 @@ struct Packer<'a> {
 /// The top of a subtree, whose lower parts are in pages.
 struct OpenPage {
     /// The subtree as a reader would load it from these entries.
-    root: Arc<Node>,
+    root: Node,
     totals: EntryTotals,
 }
 
 impl Packer<'_> {
-    fn write_tree(&mut self, root: &Arc<Node>) -> Result<PageReference> {
+    fn write_tree(&mut self, root: &Node) -> Result<PageReference> {
         let location = match root.body {
             Body::Stored(location) => location,
             Body::Loaded(_) => {
                 self.entries.clear();
                 let page = self.push_subtree(root)?;
-                self.write_page(page, 0..self.entries.len())?
+                self.write_page(page, 0)?
             }
         };
         Ok(PageReference { summary: root.summary.clone(), location })
     }
 
     /// Appends the entries of `node`'s top page to `entries`, writing the pages below it.
-    fn push_subtree(&mut self, node: &Arc<Node>) -> Result<OpenPage> {
+    fn push_subtree(&mut self, node: &Node) -> Result<OpenPage> {
         let totals = match &node.body {
             Body::Stored(location) => {
                 write_child_entry(&mut self.entries, &node.summary, location)?;
@@ -109,51 +107,40 @@ impl Packer<'_> {
                 self.entries.extend_from_slice(bytes);
                 EntryTotals::from_rows(list_rows(bytes).count())
             }
-            Body::Loaded(Content::Branch { left, right }) => {
-                return self.push_branch(node, left, right);
+            Body::Loaded(Content::Branch(branch)) => {
+                branch.children.iter().for_each(Node::prefetch_content);
+                let mut children = Vec::with_capacity(branch.children.len());
+                let mut totals = EntryTotals::default();
+                for child in &branch.children {
+                    let page = self.push_child(child)?;
+                    children.push(page.root);
+                    totals = totals.add_totals(page.totals);
+                }
+                let root = Node::create_branch(node.summary.hash, children);
+                return Ok(OpenPage { root, totals });
             }
         };
         Ok(OpenPage { root: node.clone(), totals })
     }
 
-    fn push_branch(
-        &mut self,
-        branch: &Node,
-        left: &Arc<Node>,
-        right: &Arc<Node>,
-    ) -> Result<OpenPage> {
+    /// Appends a reference to the page of `node`, or its entries if they are too few for a page.
+    fn push_child(&mut self, node: &Node) -> Result<OpenPage> {
         let start = self.entries.len();
-        let mut left = self.push_subtree(left)?;
-        let middle = self.entries.len();
-        let mut right = self.push_subtree(right)?;
-        if self.entries.len() - start > MAX_PAGE_BYTES {
-            // The right child goes first, so that the left child's offsets stay valid.
-            right = self.split_off_page(right, middle..self.entries.len())?;
-            left = self.split_off_page(left, start..middle)?;
-        }
-        let (hash, bit) = (branch.summary.hash, branch.summary.critical_bit);
-        let root = Node::create_hashed_branch(hash, bit, left.root, right.root);
-        Ok(OpenPage { root, totals: left.totals.add_totals(right.totals) })
-    }
-
-    /// Replaces the entries of `page`, at `offsets`, with a reference unless they are too few.
-    fn split_off_page(&mut self, page: OpenPage, offsets: Range<usize>) -> Result<OpenPage> {
-        if offsets.len() < MIN_PAGE_BYTES {
+        let page = self.push_subtree(node)?;
+        if self.entries.len() - start < MIN_PAGE_BYTES {
             return Ok(page);
         }
-        let summary = page.root.summary.clone();
-        let location = self.write_page(page, offsets.clone())?;
-        let later_entries = self.entries.split_off(offsets.end);
-        self.entries.truncate(offsets.start);
-        write_child_entry(&mut self.entries, &summary, &location)?;
-        self.entries.extend_from_slice(&later_entries);
-        let root = Node::create_stored(PageReference { summary, location });
-        Ok(OpenPage { root, totals: EntryTotals::from_child(&location) })
+        let location = self.write_page(page, start)?;
+        self.push_subtree(&Node::create_stored(PageReference {
+            summary: node.summary.clone(),
+            location,
+        }))
     }
 
-    /// Writes `page`, whose entries are at `offsets`.
-    fn write_page(&mut self, page: OpenPage, offsets: Range<usize>) -> Result<PageLocation> {
-        let location = self.writer.write_page(&self.entries[offsets], page.totals)?;
+    /// Moves the entries of `page`, from offset `start` on, to a segment.
+    fn write_page(&mut self, page: OpenPage, start: usize) -> Result<PageLocation> {
+        let location = self.writer.write_page(&self.entries[start..], page.totals)?;
+        self.entries.truncate(start);
         if self.is_caching {
             self.pages.cache_page(&location, page.root);
         }

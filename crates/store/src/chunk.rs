@@ -92,7 +92,7 @@ impl Snapshot {
         let mut stack = Vec::from_iter(&tree);
         while let Some(node) = stack.pop() {
             match &node.body {
-                Body::Loaded(Content::Branch { left, right }) => stack.extend([right, left]),
+                Body::Loaded(Content::Branch(branch)) => stack.extend(branch.children.iter().rev()),
                 Body::Loaded(Content::Rows(rows)) => bytes.extend_from_slice(rows),
                 Body::Stored(location) => self.export_page(location, &mut bytes)?,
             }

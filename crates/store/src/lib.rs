@@ -9,6 +9,7 @@
 //! Nothing here starts a thread or reads a clock, and all I/O goes through [`Disk`].
 
 mod batch_hash;
+mod branch;
 mod builder;
 mod checkpoint;
 mod chunk;
@@ -17,6 +18,7 @@ mod error;
 mod log;
 mod node;
 mod pages;
+mod prefetch;
 mod rows;
 mod segments;
 mod snapshot;

@@ -4,17 +4,22 @@
 //! after its end. That keeps lexicographic order, also when one key is a prefix of another. A branch
 //! splits its rows at the first bit in which they differ, so the tree is a function of its rows.
 //!
-//! A subtree whose rows fit a page is one [`Content::Rows`] node. Its inner hashes are recomputed
-//! when it changes, which costs less than allocating, visiting and freeing a node for each.
+//! A subtree whose rows fit a page is one [`Content::Rows`] node, and a [`Branch`] spans several
+//! levels. Their inner hashes are recomputed when they change, which costs less than allocating,
+//! visiting and freeing a node for each.
 
-use std::{io, sync::Arc};
+use std::{cmp::Ordering, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::Hash;
-use gerdt_types::proof::{compute_branch_hash, compute_empty_root};
+use gerdt_types::proof::compute_empty_root;
 use smallvec::SmallVec;
 
-use crate::rows::list_rows;
+use crate::{
+    branch::{Branch, hash_nodes},
+    prefetch::{prefetch_line, prefetch_slice},
+    rows::list_rows,
+};
 
 const BITS_PER_KEY_BYTE: usize = 9;
 
@@ -24,13 +29,16 @@ pub const NO_CRITICAL_BIT: u16 = u16::MAX;
 /// Most keys are stored in their node, which spares a cache miss.
 type InlineKey = SmallVec<[u8; 48]>;
 
-/// An `Arc`'s counters and the allocator's rounding.
-const ALLOCATION_OVERHEAD_BYTES: u64 = 32;
-const NODE_BYTES: u64 = size_of::<Node>() as u64 + ALLOCATION_OVERHEAD_BYTES;
+/// The counters before an `Arc`'s value.
+const COUNTER_BYTES: usize = 2 * size_of::<usize>();
+/// Those and the allocator's rounding.
+const ALLOCATION_OVERHEAD_BYTES: usize = 64;
 
 /// A tree, or `None` if it has no rows.
-pub type Tree = Option<Arc<Node>>;
+pub type Tree = Option<Node>;
 
+/// A subtree. Its parent holds it by value, and clones share its content.
+#[derive(Clone)]
 pub struct Node {
     pub summary: Summary,
     /// An estimate of the memory that this node keeps allocated.
@@ -50,18 +58,17 @@ pub struct Summary {
     pub row_bytes: u64,
 }
 
+#[derive(Clone)]
 pub enum Body {
     Loaded(Content),
     Stored(PageLocation),
 }
 
+#[derive(Clone)]
 pub enum Content {
     /// One or more encoded rows.
     Rows(Arc<[u8]>),
-    Branch {
-        left: Arc<Node>,
-        right: Arc<Node>,
-    },
+    Branch(Arc<Branch>),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -88,46 +95,73 @@ fn read_key(reader: &mut impl io::Read) -> io::Result<InlineKey> {
 
 impl Node {
     /// Creates the subtree of the rows that `bytes` encodes, which has `hash` and `critical_bit`.
-    pub fn create_rows(hash: Hash, critical_bit: u16, bytes: &[u8]) -> Arc<Node> {
+    pub fn create_rows(hash: Hash, critical_bit: u16, bytes: &[u8]) -> Node {
         let first_row = list_rows(bytes).next().expect("a subtree has at least one row");
         let (first_key, row_bytes) = (InlineKey::from_slice(first_row.key), bytes.len() as u64);
-        Arc::new(Node {
+        Node {
             summary: Summary { hash, first_key, critical_bit, row_bytes },
-            resident_bytes: NODE_BYTES + row_bytes + 2 * ALLOCATION_OVERHEAD_BYTES,
+            resident_bytes: (bytes.len() + ALLOCATION_OVERHEAD_BYTES) as u64,
             body: Body::Loaded(Content::Rows(bytes.into())),
-        })
+        }
     }
 
-    pub fn create_branch(critical_bit: u16, left: Arc<Node>, right: Arc<Node>) -> Arc<Node> {
-        let hash = compute_branch_hash(&left.summary.hash, &right.summary.hash);
-        Self::create_hashed_branch(hash, critical_bit, left, right)
-    }
-
-    /// Creates a branch whose `hash` is known.
-    pub fn create_hashed_branch(
-        hash: Hash,
-        critical_bit: u16,
-        left: Arc<Node>,
-        right: Arc<Node>,
-    ) -> Arc<Node> {
+    /// Creates the subtree of two or more adjacent `children`, which has `hash`.
+    pub fn create_branch(hash: Hash, children: Vec<Node>) -> Node {
+        let branch = Branch::new(children);
+        let children = &*branch.children;
         let summary = Summary {
             hash,
-            first_key: InlineKey::from_slice(left.get_first_key()),
-            critical_bit,
-            row_bytes: left.summary.row_bytes + right.summary.row_bytes,
+            first_key: InlineKey::from_slice(children[0].get_first_key()),
+            critical_bit: branch.get_critical_bit(),
+            row_bytes: children.iter().map(|child| child.summary.row_bytes).sum(),
         };
-        let resident_bytes = NODE_BYTES + left.resident_bytes + right.resident_bytes;
-        Arc::new(Node {
-            summary,
-            resident_bytes,
-            body: Body::Loaded(Content::Branch { left, right }),
-        })
+        let resident_bytes = (size_of_val(children) + 2 * ALLOCATION_OVERHEAD_BYTES) as u64
+            + children.iter().map(|child| child.resident_bytes).sum::<u64>();
+        Node { summary, resident_bytes, body: Body::Loaded(Content::Branch(branch.into())) }
     }
 
-    pub fn create_stored(PageReference { summary, location }: PageReference) -> Arc<Node> {
-        Arc::new(Node { summary, resident_bytes: NODE_BYTES, body: Body::Stored(location) })
+    /// Returns the subtree that one or more adjacent `nodes` form.
+    pub fn join_nodes(nodes: &[Node]) -> Node {
+        match nodes {
+            [node] => node.clone(),
+            _ => Self::create_branch(hash_nodes(nodes), nodes.to_vec()),
+        }
     }
 
+    pub fn create_stored(PageReference { summary, location }: PageReference) -> Node {
+        Node { summary, resident_bytes: 0, body: Body::Stored(location) }
+    }
+
+    #[inline]
+    pub fn get_content(&self) -> Option<&Content> {
+        match &self.body {
+            Body::Loaded(content) => Some(content),
+            Body::Stored(_) => None,
+        }
+    }
+
+    /// Prefetches the reference counter of the content.
+    #[inline]
+    pub fn prefetch_counter(&self) {
+        let value = match self.get_content() {
+            Some(Content::Rows(bytes)) => bytes.as_ptr(),
+            Some(Content::Branch(branch)) => Arc::as_ptr(branch).cast(),
+            None => return,
+        };
+        prefetch_line(value.wrapping_sub(COUNTER_BYTES));
+    }
+
+    /// Prefetches the rows or the children.
+    #[inline]
+    pub fn prefetch_content(&self) {
+        match self.get_content() {
+            Some(Content::Rows(bytes)) => prefetch_slice(bytes),
+            Some(Content::Branch(branch)) => prefetch_slice(&branch.children),
+            None => {}
+        }
+    }
+
+    #[inline]
     pub fn get_first_key(&self) -> &[u8] {
         &self.summary.first_key
     }
@@ -147,14 +181,15 @@ pub fn get_row_bytes(tree: &Tree) -> u64 {
     tree.as_ref().map_or(0, |root| root.summary.row_bytes)
 }
 
-/// Joins two trees whose keys first differ at `critical_bit`.
-pub fn join_children(critical_bit: u16, left: Tree, right: Tree) -> Tree {
+/// Joins the two sides of a subtree.
+pub fn join_children(left: Tree, right: Tree) -> Tree {
     match (left, right) {
-        (Some(left), Some(right)) => Some(Node::create_branch(critical_bit, left, right)),
+        (Some(left), Some(right)) => Some(Node::join_nodes(&[left, right])),
         (left, right) => left.or(right),
     }
 }
 
+#[inline]
 pub fn get_bit(key: &[u8], bit_index: u16) -> bool {
     let bit_index = usize::from(bit_index);
     let encoded_byte =
@@ -172,6 +207,13 @@ pub fn find_critical_bit(first: &[u8], second: &[u8]) -> u16 {
         (None, None) => NO_CRITICAL_BIT,
         _ => length_bit,
     }
+}
+
+/// Like `first.cmp(second)`, without the call to `memcmp`, which costs more than a short key.
+#[inline]
+pub fn compare_keys(first: &[u8], second: &[u8]) -> Ordering {
+    let index = count_common_bytes(first, second);
+    first.get(index).cmp(&second.get(index))
 }
 
 #[inline]

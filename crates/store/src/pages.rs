@@ -4,13 +4,14 @@
 //! Branches and hashes are not stored. They are recomputed when the page is loaded, so every value
 //! that the store returns has been checked against the state root.
 
-use std::{collections::BTreeMap, io, ops::Deref, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 
 use crate::{
     DiskFile, StoreError,
+    branch::split_nodes,
     builder::{TreeBuilder, build_tree},
     error::Result,
     node::{Body, Content, Node, PageLocation, PageReference, Summary, get_bit},
@@ -54,12 +55,15 @@ pub fn write_child_entry(
 /// A segment id and an offset.
 type CacheKey = (u32, u32);
 
+/// A page's content and its memory in bytes.
+type CachedPage = (Content, u64);
+
 #[derive(Clone)]
 struct ResidentBytesWeighter;
 
-impl Weighter<CacheKey, Arc<Node>> for ResidentBytesWeighter {
-    fn weight(&self, _: &CacheKey, node: &Arc<Node>) -> u64 {
-        node.resident_bytes + CACHE_ENTRY_BYTES
+impl Weighter<CacheKey, CachedPage> for ResidentBytesWeighter {
+    fn weight(&self, _: &CacheKey, (_, resident_bytes): &CachedPage) -> u64 {
+        resident_bytes + CACHE_ENTRY_BYTES
     }
 }
 
@@ -68,27 +72,7 @@ impl Weighter<CacheKey, Arc<Node>> for ResidentBytesWeighter {
 pub struct PageReader {
     pub files: SegmentFiles,
     /// Pages that were checked against their hash or encoded from nodes. All checkpoints share it.
-    cache: Arc<Cache<CacheKey, Arc<Node>, ResidentBytesWeighter>>,
-}
-
-/// A node's content, borrowed from the node or held by its loaded page.
-pub enum LoadedContent<'a> {
-    Borrowed(&'a Content),
-    Page(Arc<Node>),
-}
-
-impl Deref for LoadedContent<'_> {
-    type Target = Content;
-
-    fn deref(&self) -> &Content {
-        match self {
-            Self::Borrowed(content) => content,
-            Self::Page(root) => match &root.body {
-                Body::Loaded(content) => content,
-                Body::Stored(_) => unreachable!("no page consists of a single page reference"),
-            },
-        }
-    }
+    cache: Arc<Cache<CacheKey, CachedPage, ResidentBytesWeighter>>,
 }
 
 impl PageReader {
@@ -109,53 +93,53 @@ impl PageReader {
     }
 
     /// Caches the page that was just encoded from `root`.
-    pub fn cache_page(&self, location: &PageLocation, root: Arc<Node>) {
-        self.cache.insert(get_cache_key(location), root);
+    pub fn cache_page(&self, location: &PageLocation, root: Node) {
+        self.cache.insert(get_cache_key(location), convert_to_page(root));
     }
 
     #[inline]
-    pub fn load_content<'a>(&self, node: &'a Node) -> Result<LoadedContent<'a>> {
+    pub fn load_content<'a>(&self, node: &'a Node) -> Result<Cow<'a, Content>> {
         match &node.body {
-            Body::Loaded(content) => Ok(LoadedContent::Borrowed(content)),
-            Body::Stored(location) => self.load_page(node, location).map(LoadedContent::Page),
+            Body::Loaded(content) => Ok(Cow::Borrowed(content)),
+            Body::Stored(location) => self.load_page(node, location).map(Cow::Owned),
         }
     }
 
     /// Loads the content of a node that an update replaces, and evicts its page.
     #[inline]
-    pub fn take_content<'a>(&self, node: &'a Node) -> Result<LoadedContent<'a>> {
+    pub fn take_content<'a>(&self, node: &'a Node) -> Result<Cow<'a, Content>> {
         match &node.body {
-            Body::Loaded(content) => Ok(LoadedContent::Borrowed(content)),
+            Body::Loaded(content) => Ok(Cow::Borrowed(content)),
             Body::Stored(location) => match self.cache.remove(&get_cache_key(location)) {
-                Some((_, root)) => Ok(LoadedContent::Page(root)),
-                None => self.read_checked_page(node, location).map(LoadedContent::Page),
+                Some((_, (content, _))) => Ok(Cow::Owned(content)),
+                None => Ok(Cow::Owned(self.read_checked_page(node, location)?.0)),
             },
         }
     }
 
     /// Returns the two subtrees of a node that has several rows.
-    pub fn load_children(&self, branch: &Node) -> Result<[Arc<Node>; 2]> {
-        match &*self.load_content(branch)? {
-            Content::Branch { left, right } => Ok([left.clone(), right.clone()]),
+    pub fn load_children(&self, node: &Node) -> Result<[Node; 2]> {
+        match &*self.load_content(node)? {
+            Content::Branch(branch) => Ok(split_nodes(&branch.children).map(Node::join_nodes)),
             Content::Rows(bytes) => {
-                let halves = split_rows(bytes, branch.summary.critical_bit);
+                let halves = split_rows(bytes, node.summary.critical_bit);
                 Ok(halves.map(|half| build_tree(half).expect("rows differ in their critical bit")))
             }
         }
     }
 
-    /// Returns the subtree of `node`, which is stored at `location`.
-    pub fn load_page(&self, node: &Node, location: &PageLocation) -> Result<Arc<Node>> {
-        if let Some(root) = self.cache.get(&get_cache_key(location)) {
-            return Ok(root);
+    /// Returns the content of `node`, which is stored at `location`.
+    fn load_page(&self, node: &Node, location: &PageLocation) -> Result<Content> {
+        if let Some((content, _)) = self.cache.get(&get_cache_key(location)) {
+            return Ok(content);
         }
-        let root = self.read_checked_page(node, location)?;
-        self.cache_page(location, root.clone());
-        Ok(root)
+        let page = self.read_checked_page(node, location)?;
+        self.cache.insert(get_cache_key(location), page.clone());
+        Ok(page.0)
     }
 
     /// Builds the subtree of the page at `location`, and checks that it has the hash of `node`.
-    fn read_checked_page(&self, node: &Node, location: &PageLocation) -> Result<Arc<Node>> {
+    fn read_checked_page(&self, node: &Node, location: &PageLocation) -> Result<CachedPage> {
         let mut builder = TreeBuilder::default();
         for entry in decode_page(&read_page(&self.files, location)?, location)? {
             match entry {
@@ -165,7 +149,15 @@ impl PageReader {
         }
         (builder.into_tree())
             .filter(|root| root.summary.hash == node.summary.hash)
+            .map(convert_to_page)
             .ok_or_else(|| create_corruption_error(location, "page hash mismatch"))
+    }
+}
+
+fn convert_to_page(root: Node) -> CachedPage {
+    match root.body {
+        Body::Loaded(content) => (content, root.resident_bytes),
+        Body::Stored(_) => unreachable!("no page consists of a single page reference"),
     }
 }
 

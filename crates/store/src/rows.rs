@@ -1,8 +1,9 @@
 //! The encoding of consecutive rows, which memory, pages and state sync chunks share: for each row
 //! [`ROW_TAG`], then its key and its value, each after its length as a little-endian `u32`.
 
+use crate::{node::compare_keys, prefetch::prefetch_slice};
+
 const ROW_TAG: u8 = 0;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// A row, borrowed from its encoding.
 #[derive(Clone, Copy)]
@@ -40,14 +41,8 @@ pub fn list_rows(mut bytes: &[u8]) -> impl Iterator<Item = RowView<'_>> {
     std::iter::from_fn(move || read_row(&mut bytes))
 }
 
-/// Loads every cache line of `bytes`. Each row's offset depends on the previous row, so the misses
-/// of a search would not overlap.
-#[inline]
-pub fn prefetch_rows(bytes: &[u8]) {
-    std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |sum, byte| sum ^ byte));
-}
-
 pub fn find_row<'a>(bytes: &'a [u8], key: &[u8]) -> Option<RowView<'a>> {
-    prefetch_rows(bytes);
-    list_rows(bytes).find(|row| row.key == key)
+    // Each row's offset depends on the previous row, so the search's own misses would not overlap.
+    prefetch_slice(bytes);
+    list_rows(bytes).find(|row| compare_keys(row.key, key).is_eq())
 }

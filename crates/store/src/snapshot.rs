@@ -10,10 +10,12 @@ use gerdt_types::{
 
 use crate::{
     StoreError,
+    branch::{hash_nodes, split_nodes},
     builder::build_tree,
     error::Result,
-    node::{Body, Content, Node, Tree, find_critical_bit, get_bit, get_root, get_row_bytes},
+    node::{Content, Node, Tree, find_critical_bit, get_root, get_row_bytes},
     pages::{PageReader, split_rows},
+    prefetch::prefetch_slice,
     rows::{find_row, list_rows},
     update::apply_changes,
 };
@@ -107,20 +109,25 @@ impl Snapshot {
         Ok(RangeProof { nodes: prover.nodes })
     }
 
-    fn find_value(&self, mut node: &Node, key: &[u8]) -> Result<Option<Vec<u8>>> {
+    fn find_value(&self, mut content: &Content, key: &[u8]) -> Result<Option<Vec<u8>>> {
         loop {
-            match &node.body {
-                Body::Loaded(Content::Branch { left, right }) => {
-                    node = if get_bit(key, node.summary.critical_bit) { right } else { left };
-                }
-                _ if !node.shares_prefix(key) => return Ok(None),
-                Body::Loaded(Content::Rows(bytes)) => {
+            let child = match content {
+                Content::Rows(bytes) => {
                     return Ok(find_row(bytes, key).map(|row| row.value.to_vec()));
                 }
-                Body::Stored(location) => {
-                    return self.find_value(&*self.pages.load_page(node, location)?, key);
-                }
-            }
+                Content::Branch(branch) => branch.find_child(key),
+            };
+            content = match child.get_content() {
+                Some(content) => content,
+                None => return self.load_value(child, key),
+            };
+        }
+    }
+
+    fn load_value(&self, node: &Node, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        match node.shares_prefix(key) {
+            true => self.find_value(&*self.pages.load_content(node)?, key),
+            false => Ok(None),
         }
     }
 
@@ -132,22 +139,30 @@ impl Snapshot {
         rows: &mut Vec<Row>,
     ) -> Result<()> {
         let key = node.get_first_key();
-        if rows.len() >= max_rows || is_after_range(key, range) {
+        let is_before_range = key < &range.start[..] && !node.shares_prefix(&range.start);
+        if is_before_range {
             return Ok(());
         }
         match &*self.pages.load_content(node)? {
             Content::Rows(bytes) => {
+                prefetch_slice(bytes);
                 let matches = list_rows(bytes)
                     .skip_while(|row| row.key < &range.start[..])
                     .take_while(|row| !is_after_range(row.key, range))
                     .take(max_rows - rows.len());
                 rows.extend(matches.map(|row| (row.key.to_vec(), row.value.to_vec())));
             }
-            Content::Branch { left, right } => {
-                if right.get_first_key() > &range.start[..] {
-                    self.collect_rows(left, range, max_rows, rows)?;
+            Content::Branch(branch) => {
+                let children = &branch.children;
+                prefetch_slice(children);
+                let start_index =
+                    children[1..].partition_point(|next| next.get_first_key() <= &range.start[..]);
+                for child in &children[start_index..] {
+                    if rows.len() >= max_rows || is_after_range(child.get_first_key(), range) {
+                        break;
+                    }
+                    self.collect_rows(child, range, max_rows, rows)?;
                 }
-                self.collect_rows(right, range, max_rows, rows)?;
             }
         }
         Ok(())
@@ -156,7 +171,7 @@ impl Snapshot {
 
 impl StateRead for Snapshot {
     fn get_bytes(&self, key: &[u8]) -> std::result::Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.tree.as_ref().map_or(Ok(None), |root| self.find_value(root, key))?)
+        Ok(self.tree.as_ref().map_or(Ok(None), |root| self.load_value(root, key))?)
     }
 
     fn scan_bytes(
@@ -194,22 +209,33 @@ struct Prover<'a> {
 
 impl Prover<'_> {
     fn prove_subtree(&mut self, node: &Node) -> Result<()> {
-        if self.is_finished {
-            self.nodes.push(ProofNode::Pruned(node.summary.hash));
-            return Ok(());
-        }
         match &*self.pages.load_content(node)? {
             Content::Rows(bytes) => self.prove_rows(bytes),
-            Content::Branch { left, right } => {
-                if right.get_first_key() > &self.range.start[..] {
-                    self.prove_subtree(left)?;
-                } else {
-                    self.nodes.push(ProofNode::Pruned(left.summary.hash));
-                }
-                self.prove_subtree(right)?;
-                self.nodes.push(ProofNode::Branch);
+            Content::Branch(branch) => {
+                prefetch_slice(&branch.children);
+                self.prove_nodes(&branch.children)?;
             }
         }
+        Ok(())
+    }
+
+    /// Like [`Self::prove_subtree`], for the subtree that the adjacent `nodes` form.
+    fn prove_nodes(&mut self, nodes: &[Node]) -> Result<()> {
+        if self.is_finished {
+            self.nodes.push(ProofNode::Pruned(hash_nodes(nodes)));
+            return Ok(());
+        }
+        if let [node] = nodes {
+            return self.prove_subtree(node);
+        }
+        let [left, right] = split_nodes(nodes);
+        if right[0].get_first_key() > &self.range.start[..] {
+            self.prove_nodes(left)?;
+        } else {
+            self.nodes.push(ProofNode::Pruned(hash_nodes(left)));
+        }
+        self.prove_nodes(right)?;
+        self.nodes.push(ProofNode::Branch);
         Ok(())
     }
 

@@ -1,7 +1,5 @@
 //! Extracts and replaces key ranges of a tree, in time proportional to its depth.
 
-use std::sync::Arc;
-
 use gerdt_types::KeyRange;
 
 use crate::{
@@ -54,28 +52,24 @@ fn split_at_key(pages: &PageReader, tree: Tree, key: &[u8]) -> Result<(Tree, Tre
     let [left, right] = pages.load_children(node)?.map(Some);
     if get_bit(key, bit) {
         let (lower, upper) = split_at_key(pages, right, key)?;
-        Ok((join_children(bit, left, lower), upper))
+        Ok((join_children(left, lower), upper))
     } else {
         let (lower, upper) = split_at_key(pages, left, key)?;
-        Ok((lower, join_children(bit, upper, right)))
+        Ok((lower, join_children(upper, right)))
     }
 }
 
 /// Merges two trees. Every key of `lower` is smaller than every key of `upper`.
-fn concatenate_subtrees(
-    pages: &PageReader,
-    lower: Arc<Node>,
-    upper: Arc<Node>,
-) -> Result<Arc<Node>> {
+fn concatenate_subtrees(pages: &PageReader, lower: Node, upper: Node) -> Result<Node> {
     let bit = find_critical_bit(lower.get_first_key(), upper.get_first_key());
     let (lower_bit, upper_bit) = (lower.summary.critical_bit, upper.summary.critical_bit);
     Ok(if bit < lower_bit.min(upper_bit) {
-        Node::create_branch(bit, lower, upper)
+        Node::join_nodes(&[lower, upper])
     } else if lower_bit < upper_bit {
         let [left, right] = pages.load_children(&lower)?;
-        Node::create_branch(lower_bit, left, concatenate_subtrees(pages, right, upper)?)
+        Node::join_nodes(&[left, concatenate_subtrees(pages, right, upper)?])
     } else {
         let [left, right] = pages.load_children(&upper)?;
-        Node::create_branch(upper_bit, concatenate_subtrees(pages, lower, left)?, right)
+        Node::join_nodes(&[concatenate_subtrees(pages, lower, left)?, right])
     })
 }

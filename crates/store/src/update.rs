@@ -1,23 +1,20 @@
 //! Applies a sorted batch of changes to a tree, hashing each new node once.
 
-use std::sync::Arc;
-
 use gerdt_types::{Change, Changes, limits::MAX_KEY_BYTES};
 
 use crate::{
     StoreError,
+    branch::{Branch, MAX_CHILD_COUNT},
     builder::TreeBuilder,
     error::Result,
-    node::{Body, Content, Node, Tree, get_bit},
+    node::{Content, Node, Tree, compare_keys, find_critical_bit, get_bit},
     pages::{MAX_PAGE_BYTES, PageReader},
-    rows::{list_rows, prefetch_rows},
+    rows::list_rows,
 };
 
 /// A subtree is built once it has this many bytes of unhashed rows. That fills the SIMD lanes, and
 /// its old nodes are still in the processor's cache.
 const BATCH_BYTES: usize = 48 << 10;
-/// The changes whose paths are prefetched together. Their nodes and rows fit the level 2 cache.
-const PREFETCH_CHANGE_COUNT: usize = 128;
 
 /// Returns `tree` with `changes` applied. The result shares all unchanged subtrees with `tree`.
 pub fn apply_changes(pages: &PageReader, tree: &Tree, changes: &Changes) -> Result<Tree> {
@@ -27,7 +24,12 @@ pub fn apply_changes(pages: &PageReader, tree: &Tree, changes: &Changes) -> Resu
     }
     let mut merger = Merger { pages, builder: TreeBuilder::default() };
     match tree {
-        Some(root) => merger.merge_subtree(root, &changes, false)?,
+        Some(root) => {
+            let mut remainder = &changes[..];
+            let root_changes = take_changes(root, &mut remainder);
+            merger.merge_subtree(root, root_changes, false)?;
+            merger.push_changes(remainder);
+        }
         None => merger.push_changes(&changes),
     }
     Ok(merger.builder.into_tree())
@@ -43,35 +45,21 @@ impl Merger<'_> {
     /// `is_fragment` says that the parent fits a page. Its rows then become one node again.
     fn merge_subtree(
         &mut self,
-        node: &Arc<Node>,
-        changes: &[Change],
+        node: &Node,
+        NodeChanges { before, inside }: NodeChanges,
         is_fragment: bool,
     ) -> Result<()> {
-        let [before, inside, after] = split_at_prefix(node, changes);
         self.push_changes(before);
         if inside.is_empty() && !is_fragment {
             self.builder.push_subtree(node.clone());
-        } else {
-            self.merge_content(node, inside)?;
+            return Ok(());
         }
-        self.push_changes(after);
-        Ok(())
-    }
-
-    /// Every key of `changes` has the common prefix of `node`'s keys.
-    fn merge_content(&mut self, node: &Node, changes: &[Change]) -> Result<()> {
         let start = self.builder.get_position();
         match &*self.pages.take_content(node)? {
-            Content::Rows(bytes) => self.merge_rows(bytes, changes),
-            Content::Branch { left, right } => {
+            Content::Rows(bytes) => self.merge_rows(bytes, inside),
+            Content::Branch(branch) => {
                 let fits_page = node.summary.row_bytes <= MAX_PAGE_BYTES as u64;
-                let [left_changes, right_changes] = split_at_critical_bit(node, changes);
-                for (child, child_changes) in [(left, left_changes), (right, right_changes)] {
-                    if (child_changes.len()..changes.len()).contains(&PREFETCH_CHANGE_COUNT) {
-                        prefetch_paths(child, child_changes);
-                    }
-                    self.merge_subtree(child, child_changes, fits_page)?;
-                }
+                self.merge_branch(branch, inside, fits_page)?;
             }
         }
         if self.builder.get_position().row_offset - start.row_offset >= BATCH_BYTES
@@ -82,11 +70,32 @@ impl Merger<'_> {
         Ok(())
     }
 
+    fn merge_branch<'a>(
+        &mut self,
+        branch: &Branch,
+        mut changes: &'a [Change<'a>],
+        fits_page: bool,
+    ) -> Result<()> {
+        branch.prefetch_counters();
+        let mut changes_by_child = [NodeChanges::default(); MAX_CHILD_COUNT];
+        for (child, child_changes) in branch.children.iter().zip(&mut changes_by_child) {
+            *child_changes = take_changes(child, &mut changes);
+            if !child_changes.inside.is_empty() {
+                child.prefetch_content();
+            }
+        }
+        for (child, child_changes) in branch.children.iter().zip(changes_by_child) {
+            self.merge_subtree(child, child_changes, fits_page)?;
+        }
+        self.push_changes(changes);
+        Ok(())
+    }
+
     fn merge_rows(&mut self, mut bytes: &[u8], changes: &[Change]) {
         for &(key, value) in changes {
             let (mut kept_bytes, mut replaced_bytes) = (0, 0);
             for row in list_rows(bytes) {
-                let order = row.key.cmp(key);
+                let order = compare_keys(row.key, key);
                 if order.is_ge() {
                     replaced_bytes = if order.is_eq() { row.encoding.len() } else { 0 };
                     break;
@@ -109,47 +118,30 @@ impl Merger<'_> {
     }
 }
 
-/// Loads the nodes that merging `changes` into `root` will visit, one level at a time. The cache
-/// misses of a level overlap, while those of a depth-first traversal wait for each other.
-fn prefetch_paths(root: &Arc<Node>, changes: &[Change]) {
-    let (mut level, mut next_level) = (vec![(root, changes)], Vec::new());
-    while !level.is_empty() {
-        for (node, _) in &level {
-            let summary = &node.summary;
-            std::hint::black_box((
-                Arc::strong_count(node),
-                summary.first_key.len(),
-                summary.hash.0[0],
-                summary.critical_bit,
-            ));
+/// The changes whose keys precede, and those whose keys have, the common prefix of a node's keys.
+#[derive(Clone, Copy, Default)]
+struct NodeChanges<'a> {
+    before: &'a [Change<'a>],
+    inside: &'a [Change<'a>],
+}
+
+/// Removes all from `changes` but those that follow the common prefix of `node`'s keys.
+#[inline]
+fn take_changes<'a>(node: &Node, changes: &mut &'a [Change<'a>]) -> NodeChanges<'a> {
+    let (first_key, prefix_bits) = (node.get_first_key(), node.summary.critical_bit);
+    let mut before_count = 0;
+    let mut is_inside = false;
+    for (key, _) in *changes {
+        let bit = find_critical_bit(first_key, key);
+        is_inside = bit >= prefix_bits;
+        if is_inside || get_bit(key, bit) {
+            break;
         }
-        for (node, changes) in level.drain(..).filter(|(_, changes)| !changes.is_empty()) {
-            match &node.body {
-                Body::Loaded(Content::Branch { left, right }) => {
-                    let [left_changes, right_changes] = split_at_critical_bit(node, changes);
-                    next_level.extend([(left, left_changes), (right, right_changes)]);
-                }
-                Body::Loaded(Content::Rows(bytes)) => prefetch_rows(bytes),
-                Body::Stored(_) => {}
-            }
-        }
-        std::mem::swap(&mut level, &mut next_level);
+        before_count += 1;
     }
-}
-
-/// Returns the changes of the left and of the right child of `branch`.
-fn split_at_critical_bit<'a>(branch: &Node, changes: &'a [Change<'a>]) -> [&'a [Change<'a>]; 2] {
-    let is_left = |(key, _): &Change| !get_bit(key, branch.summary.critical_bit);
-    changes.split_at(changes.partition_point(is_left)).into()
-}
-
-/// Returns the changes whose keys precede, have and follow the common prefix of `node`'s keys.
-fn split_at_prefix<'a>(node: &Node, changes: &'a [Change<'a>]) -> [&'a [Change<'a>]; 3] {
-    let first_key = node.get_first_key();
-    let is_outside = |(key, _): &&Change| !node.shares_prefix(key);
-    let is_before = |change: &&Change| is_outside(change) && change.0 < first_key;
-    let (before, others) = changes.split_at(changes.iter().take_while(is_before).count());
-    let (inside, after) =
-        others.split_at(others.len() - others.iter().rev().take_while(is_outside).count());
-    [before, inside, after]
+    let (before, others) = changes.split_at(before_count);
+    let inside_count =
+        if is_inside { others.partition_point(|(key, _)| node.shares_prefix(key)) } else { 0 };
+    *changes = &others[inside_count..];
+    NodeChanges { before, inside: &others[..inside_count] }
 }
