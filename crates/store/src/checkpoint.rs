@@ -3,7 +3,7 @@
 use crate::{
     Disk,
     error::Result,
-    node::{Body, Content, Node, PageLocation, PageReference, Tree},
+    node::{Body, Content, Node, PageLocation, PageReference, Tree, get_row_bytes},
     pages::{PageEntry, PageReader, SegmentFiles, decode_page, write_child_entry},
     rows::list_rows,
     segments::{EntryTotals, SegmentWriter},
@@ -16,34 +16,31 @@ const MIN_PAGE_BYTES: usize = 384;
 /// Compaction starts when the segments take more than this multiple of the live rows' size.
 const MAX_SPACE_AMPLIFICATION: u64 = 3;
 
-/// Bytes of old segments that a checkpoint may compact per byte of changed pages. Above the space
+/// Bytes of old segments that a checkpoint may compact per byte of changed nodes. Above the space
 /// limit over half of those are garbage, so this outpaces the writes and still bounds the pause.
 const COMPACTION_RATE: u64 = 3;
 
-/// Durably writes `trees`. Returns each tree's root page, and the segments that are still needed.
-/// The last tree is the staged state, which is far larger than the cache and so bypasses it.
+/// Durably writes `trees`. Returns them with their pages, and the segments that are still needed.
+/// The last tree is the staged state, which is far larger than the memory and so is not retained.
 pub fn write_trees<const N: usize>(
     disk: &dyn Disk,
     pages: &PageReader,
     trees: [&Tree; N],
     segment_bytes: u32,
-) -> Result<([Option<PageReference>; N], SegmentFiles)> {
-    let files = &pages.files;
-    let writer = SegmentWriter::new(disk, files.clone(), segment_bytes)?;
-    let mut packer = Packer { writer, pages, entries: Vec::new(), is_caching: true };
-    let mut roots = [const { None }; N];
-    for (index, (root, tree)) in roots.iter_mut().zip(trees).enumerate() {
-        packer.is_caching = index + 1 < N;
-        *root = tree.as_ref().map(|node| packer.write_tree(node)).transpose()?;
+) -> Result<([Tree; N], SegmentFiles)> {
+    let live_bytes = trees.into_iter().map(get_row_bytes).sum();
+    let changed_bytes: u64 = trees.into_iter().flatten().map(|root| root.resident_bytes).sum();
+    let first_retained_id =
+        find_first_retained_segment(&pages.files, live_bytes, COMPACTION_RATE * changed_bytes)?;
+    let writer = SegmentWriter::new(disk, pages.files.clone(), segment_bytes)?;
+    let mut packer =
+        Packer { writer, pages, entries: Vec::new(), first_retained_id, retains_content: true };
+    let mut written_trees = [const { None }; N];
+    for (index, (written_tree, tree)) in written_trees.iter_mut().zip(trees).enumerate() {
+        packer.retains_content = index + 1 < N;
+        *written_tree = tree.as_ref().map(|root| packer.write_tree(root)).transpose()?;
     }
-
-    let live_bytes = roots.iter().flatten().map(|root| root.summary.row_bytes).sum();
-    let budget_bytes = COMPACTION_RATE * packer.writer.written_bytes;
-    let first_retained_id = find_first_retained_segment(files, live_bytes, budget_bytes)?;
-    for root in roots.iter_mut().flatten() {
-        packer.relocate_pages(&mut root.location, first_retained_id)?;
-    }
-    Ok((roots, packer.writer.finish()?.split_off(&first_retained_id)))
+    Ok((written_trees, packer.writer.finish()?.split_off(&first_retained_id)))
 }
 
 /// Chooses how many of the oldest segments to compact. The newest one is always retained.
@@ -72,89 +69,107 @@ struct Packer<'a> {
     pages: &'a PageReader,
     /// Encoded entries that are not yet in a page, in key order.
     entries: Vec<u8>,
-    /// Whether written pages are cached, because changed rows are soon read.
-    is_caching: bool,
+    /// Pages in earlier segments are written again.
+    first_retained_id: u32,
+    /// Whether written nodes become [`Body::Retained`].
+    retains_content: bool,
 }
 
 /// The top of a subtree, whose lower parts are in pages.
 struct OpenPage {
-    /// The subtree as a reader would load it from these entries.
     root: Node,
     totals: EntryTotals,
 }
 
 impl Packer<'_> {
-    fn write_tree(&mut self, root: &Node) -> Result<PageReference> {
-        let location = match root.body {
-            Body::Stored(location) => location,
-            Body::Loaded(_) => {
-                self.entries.clear();
-                let page = self.push_subtree(root)?;
-                self.write_page(page, 0)?
-            }
-        };
-        Ok(PageReference { summary: root.summary.clone(), location })
+    fn write_tree(&mut self, root: &Node) -> Result<Node> {
+        self.entries.clear();
+        let page = self.push_subtree(root)?;
+        self.write_page(page, 0)
     }
 
     /// Appends the entries of `node`'s top page to `entries`, writing the pages below it.
     fn push_subtree(&mut self, node: &Node) -> Result<OpenPage> {
-        let totals = match &node.body {
+        match &node.body {
             Body::Stored(location) => {
-                write_child_entry(&mut self.entries, &node.summary, location)?;
-                EntryTotals::from_child(location)
+                let (summary, mut location) = (node.summary.clone(), *location);
+                self.relocate_pages(&mut location)?;
+                self.push_reference(Node::create_stored(PageReference { summary, location }))
             }
-            Body::Loaded(Content::Rows(bytes)) => {
+            Body::Retained(location, _) if location.oldest_segment_id >= self.first_retained_id => {
+                self.push_reference(self.move_to_cache(node))
+            }
+            Body::Loaded(content) | Body::Retained(_, content) => self.push_content(node, content),
+        }
+    }
+
+    fn push_reference(&mut self, root: Node) -> Result<OpenPage> {
+        let PageReference { summary, location } = root.get_reference().expect("it has a page");
+        write_child_entry(&mut self.entries, &summary, &location)?;
+        Ok(OpenPage { root, totals: EntryTotals::from_child(&location) })
+    }
+
+    fn push_content(&mut self, node: &Node, content: &Content) -> Result<OpenPage> {
+        match content {
+            Content::Rows(bytes) => {
                 self.entries.extend_from_slice(bytes);
-                EntryTotals::from_rows(list_rows(bytes).count())
+                let root = Node::create_loaded(node.summary.clone(), content.clone());
+                Ok(OpenPage { root, totals: EntryTotals::from_rows(list_rows(bytes).count()) })
             }
-            Body::Loaded(Content::Branch(branch)) => {
+            Content::Branch(branch) => {
                 branch.children.iter().for_each(Node::prefetch_content);
                 let mut children = Vec::with_capacity(branch.children.len());
                 let mut totals = EntryTotals::default();
                 for child in &branch.children {
-                    let page = self.push_child(child)?;
+                    let start = self.entries.len();
+                    let mut page = self.push_subtree(child)?;
+                    if self.entries.len() - start >= MIN_PAGE_BYTES {
+                        let root = self.write_page(page, start)?;
+                        page = self.push_reference(root)?;
+                    }
                     children.push(page.root);
                     totals = totals.add_totals(page.totals);
                 }
-                let root = Node::create_branch(node.summary.hash, children);
-                return Ok(OpenPage { root, totals });
+                Ok(OpenPage { root: Node::create_branch(node.summary.hash, children), totals })
+            }
+        }
+    }
+
+    /// Returns the root of `page` with a page of its own. If it has none, its entries, from offset
+    /// `start` on, move to a segment.
+    fn write_page(&mut self, OpenPage { root, totals }: OpenPage, start: usize) -> Result<Node> {
+        let Body::Loaded(content) = root.body else { return Ok(root) };
+        let location = self.writer.write_page(&self.entries[start..], totals)?;
+        self.entries.truncate(start);
+        let body = match self.retains_content {
+            true => Body::Retained(location, content),
+            false => Body::Stored(location),
+        };
+        Ok(Node { summary: root.summary, resident_bytes: 0, body })
+    }
+
+    /// Returns `node` without retained content, which has not changed since the last checkpoint.
+    fn move_to_cache(&self, node: &Node) -> Node {
+        let root = match node.get_content() {
+            None => return node.clone(),
+            Some(rows @ Content::Rows(_)) => {
+                Node::create_loaded(node.summary.clone(), rows.clone())
+            }
+            Some(Content::Branch(branch)) => {
+                branch.prefetch_counters();
+                let children = branch.children.iter().map(|child| self.move_to_cache(child));
+                Node::create_branch(node.summary.hash, children.collect())
             }
         };
-        Ok(OpenPage { root: node.clone(), totals })
-    }
-
-    /// Appends a reference to the page of `node`, or its entries if they are too few for a page.
-    fn push_child(&mut self, node: &Node) -> Result<OpenPage> {
-        let start = self.entries.len();
-        let page = self.push_subtree(node)?;
-        if self.entries.len() - start < MIN_PAGE_BYTES {
-            return Ok(page);
-        }
-        let location = self.write_page(page, start)?;
-        self.push_subtree(&Node::create_stored(PageReference {
-            summary: node.summary.clone(),
-            location,
-        }))
-    }
-
-    /// Moves the entries of `page`, from offset `start` on, to a segment.
-    fn write_page(&mut self, page: OpenPage, start: usize) -> Result<PageLocation> {
-        let location = self.writer.write_page(&self.entries[start..], page.totals)?;
-        self.entries.truncate(start);
-        if self.is_caching {
-            self.pages.cache_page(&location, page.root);
-        }
-        Ok(location)
+        let Some(reference) = node.get_reference() else { return root };
+        self.pages.cache_page(&reference.location, root);
+        Node::create_stored(reference)
     }
 
     /// Copies every page at or below `location` that is in a segment before `first_retained_id`,
     /// and its ancestors, to the newest segment.
-    fn relocate_pages(
-        &mut self,
-        location: &mut PageLocation,
-        first_retained_id: u32,
-    ) -> Result<()> {
-        if location.oldest_segment_id >= first_retained_id {
+    fn relocate_pages(&mut self, location: &mut PageLocation) -> Result<()> {
+        if location.oldest_segment_id >= self.first_retained_id {
             return Ok(());
         }
         let (mut entries, mut totals) = (Vec::new(), EntryTotals::default());
@@ -165,7 +180,7 @@ impl Packer<'_> {
                     EntryTotals::from_rows(1)
                 }
                 PageEntry::Child(PageReference { summary, mut location }) => {
-                    self.relocate_pages(&mut location, first_retained_id)?;
+                    self.relocate_pages(&mut location)?;
                     write_child_entry(&mut entries, &summary, &location)?;
                     EntryTotals::from_child(&location)
                 }

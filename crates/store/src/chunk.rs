@@ -92,8 +92,10 @@ impl Snapshot {
         let mut stack = Vec::from_iter(&tree);
         while let Some(node) = stack.pop() {
             match &node.body {
-                Body::Loaded(Content::Branch(branch)) => stack.extend(branch.children.iter().rev()),
-                Body::Loaded(Content::Rows(rows)) => bytes.extend_from_slice(rows),
+                Body::Loaded(content) | Body::Retained(_, content) => match content {
+                    Content::Branch(branch) => stack.extend(branch.children.iter().rev()),
+                    Content::Rows(rows) => bytes.extend_from_slice(rows),
+                },
                 Body::Stored(location) => self.export_page(location, &mut bytes)?,
             }
         }

@@ -41,7 +41,7 @@ pub type Tree = Option<Node>;
 #[derive(Clone)]
 pub struct Node {
     pub summary: Summary,
-    /// An estimate of the memory that this node keeps allocated.
+    /// An estimate of the memory of the content that has no page of its own.
     pub resident_bytes: u64,
     pub body: Body,
 }
@@ -60,7 +60,10 @@ pub struct Summary {
 
 #[derive(Clone)]
 pub enum Body {
+    /// It has no page of its own.
     Loaded(Content),
+    /// The last checkpoint wrote it. Changed rows are soon read and changed again.
+    Retained(PageLocation, Content),
     Stored(PageLocation),
 }
 
@@ -93,16 +96,29 @@ fn read_key(reader: &mut impl io::Read) -> io::Result<InlineKey> {
     Ok(InlineKey::from_slice(&Vec::deserialize_reader(reader)?))
 }
 
+impl Content {
+    /// Estimates the memory of this content, without that of the pages below it.
+    #[inline]
+    pub fn get_resident_bytes(&self) -> u64 {
+        match self {
+            Self::Rows(bytes) => (bytes.len() + ALLOCATION_OVERHEAD_BYTES) as u64,
+            Self::Branch(branch) => {
+                (size_of_val(&*branch.children) + 2 * ALLOCATION_OVERHEAD_BYTES) as u64
+                    + branch.children.iter().map(|child| child.resident_bytes).sum::<u64>()
+            }
+        }
+    }
+}
+
 impl Node {
     /// Creates the subtree of the rows that `bytes` encodes, which has `hash` and `critical_bit`.
     pub fn create_rows(hash: Hash, critical_bit: u16, bytes: &[u8]) -> Node {
         let first_row = list_rows(bytes).next().expect("a subtree has at least one row");
         let (first_key, row_bytes) = (InlineKey::from_slice(first_row.key), bytes.len() as u64);
-        Node {
-            summary: Summary { hash, first_key, critical_bit, row_bytes },
-            resident_bytes: (bytes.len() + ALLOCATION_OVERHEAD_BYTES) as u64,
-            body: Body::Loaded(Content::Rows(bytes.into())),
-        }
+        Self::create_loaded(
+            Summary { hash, first_key, critical_bit, row_bytes },
+            Content::Rows(bytes.into()),
+        )
     }
 
     /// Creates the subtree of two or more adjacent `children`, which has `hash`.
@@ -115,9 +131,12 @@ impl Node {
             critical_bit: branch.get_critical_bit(),
             row_bytes: children.iter().map(|child| child.summary.row_bytes).sum(),
         };
-        let resident_bytes = (size_of_val(children) + 2 * ALLOCATION_OVERHEAD_BYTES) as u64
-            + children.iter().map(|child| child.resident_bytes).sum::<u64>();
-        Node { summary, resident_bytes, body: Body::Loaded(Content::Branch(branch.into())) }
+        Self::create_loaded(summary, Content::Branch(branch.into()))
+    }
+
+    #[inline]
+    pub fn create_loaded(summary: Summary, content: Content) -> Node {
+        Node { summary, resident_bytes: content.get_resident_bytes(), body: Body::Loaded(content) }
     }
 
     /// Returns the subtree that one or more adjacent `nodes` form.
@@ -132,10 +151,19 @@ impl Node {
         Node { summary, resident_bytes: 0, body: Body::Stored(location) }
     }
 
+    pub fn get_reference(&self) -> Option<PageReference> {
+        match self.body {
+            Body::Loaded(_) => None,
+            Body::Retained(location, _) | Body::Stored(location) => {
+                Some(PageReference { summary: self.summary.clone(), location })
+            }
+        }
+    }
+
     #[inline]
     pub fn get_content(&self) -> Option<&Content> {
         match &self.body {
-            Body::Loaded(content) => Some(content),
+            Body::Loaded(content) | Body::Retained(_, content) => Some(content),
             Body::Stored(_) => None,
         }
     }

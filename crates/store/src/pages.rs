@@ -92,7 +92,7 @@ impl PageReader {
         Self { files, cache: cache.into() }
     }
 
-    /// Caches the page that was just encoded from `root`.
+    /// Caches the page at `location`, which was encoded from `root`.
     pub fn cache_page(&self, location: &PageLocation, root: Node) {
         self.cache.insert(get_cache_key(location), convert_to_page(root));
     }
@@ -100,7 +100,7 @@ impl PageReader {
     #[inline]
     pub fn load_content<'a>(&self, node: &'a Node) -> Result<Cow<'a, Content>> {
         match &node.body {
-            Body::Loaded(content) => Ok(Cow::Borrowed(content)),
+            Body::Loaded(content) | Body::Retained(_, content) => Ok(Cow::Borrowed(content)),
             Body::Stored(location) => self.load_page(node, location).map(Cow::Owned),
         }
     }
@@ -109,7 +109,7 @@ impl PageReader {
     #[inline]
     pub fn take_content<'a>(&self, node: &'a Node) -> Result<Cow<'a, Content>> {
         match &node.body {
-            Body::Loaded(content) => Ok(Cow::Borrowed(content)),
+            Body::Loaded(content) | Body::Retained(_, content) => Ok(Cow::Borrowed(content)),
             Body::Stored(location) => match self.cache.remove(&get_cache_key(location)) {
                 Some((_, (content, _))) => Ok(Cow::Owned(content)),
                 None => Ok(Cow::Owned(self.read_checked_page(node, location)?.0)),
@@ -157,7 +157,7 @@ impl PageReader {
 fn convert_to_page(root: Node) -> CachedPage {
     match root.body {
         Body::Loaded(content) => (content, root.resident_bytes),
-        Body::Stored(_) => unreachable!("no page consists of a single page reference"),
+        _ => unreachable!("no page consists of a single page reference"),
     }
 }
 

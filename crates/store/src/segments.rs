@@ -81,7 +81,6 @@ pub struct SegmentWriter<'a> {
     segment_id: u32,
     offset: u32,
     buffer: Vec<u8>,
-    pub written_bytes: u64,
 }
 
 impl<'a> SegmentWriter<'a> {
@@ -93,15 +92,7 @@ impl<'a> SegmentWriter<'a> {
                 (0, 0)
             }
         };
-        Ok(Self {
-            disk,
-            segment_bytes,
-            files,
-            segment_id,
-            offset,
-            buffer: Vec::new(),
-            written_bytes: 0,
-        })
+        Ok(Self { disk, segment_bytes, files, segment_id, offset, buffer: Vec::new() })
     }
 
     /// Writes the page of the encoded `entries` that `totals` describes.
@@ -128,7 +119,6 @@ impl<'a> SegmentWriter<'a> {
             oldest_segment_id: totals.oldest_segment_id.unwrap_or(self.segment_id),
         };
         self.offset += location.length_bytes;
-        self.written_bytes += u64::from(location.length_bytes);
         Ok(location)
     }
 

@@ -12,7 +12,7 @@ use crate::{
     Disk, PreparedCommit, Snapshot, StoreError, SystemDisk, VerifiedChunk,
     checkpoint::write_trees,
     log::{LOG_FILE_NAME, Log},
-    node::{Tree, get_root},
+    node::{Node, Tree, get_root},
     pages::{PageReader, SEGMENT_FILE_PREFIX},
     segments::{open_segments, remove_unlisted_segments},
     splice::replace_range,
@@ -111,7 +111,8 @@ impl Store {
         let (log, checkpoint, commits) = Log::recover::<CheckpointRecord, Commit>(&disk)?;
         let pages =
             PageReader::new(open_segments(&disk, &checkpoint.segment_lengths)?, config.cache_bytes);
-        let mut version = Version::from_checkpoint(checkpoint, pages);
+        let trees = checkpoint.roots.map(|root| root.map(Node::create_stored));
+        let mut version = Version::new(checkpoint.height, trees, pages);
         if let Some(commit) = CommitRecord::merge_commits(commits) {
             version.apply_commit(commit.height, &commit.state, &commit.local)?;
         }
@@ -311,14 +312,16 @@ impl Store {
     /// Durably writes `version` as pages, and starts the log that refers to them.
     fn write_pages(&self, version: &Version) -> Result<Checkpoint, StoreError> {
         let mut pages = PageReader::clone(&version.pages);
-        let mut record = CheckpointRecord { height: version.height, ..Default::default() };
-        (record.roots, pages.files) =
+        let (trees, files) =
             write_trees(&*self.disk, &pages, version.get_trees(), self.config.segment_bytes)?;
+        pages.files = files;
+        let roots = trees.each_ref().map(|tree| tree.as_ref().and_then(Node::get_reference));
+        let mut record = CheckpointRecord { height: version.height, roots, ..Default::default() };
         for (&segment_id, file) in &pages.files {
             record.segment_lengths.insert(segment_id, file.get_length()?);
         }
         let log = Log::create(&*self.disk, &record)?;
-        Ok(Checkpoint { log, version: Version::from_checkpoint(record, pages) })
+        Ok(Checkpoint { log, version: Version::new(record.height, trees, pages) })
     }
 
     /// Replacing the log is a checkpoint's commit point. Compacted segments are deleted after it.

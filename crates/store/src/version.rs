@@ -7,7 +7,7 @@ use gerdt_types::Changes;
 
 use crate::{
     Snapshot, StoreError,
-    node::{Node, PageReference, Tree},
+    node::{PageReference, Tree},
     pages::PageReader,
     segments::SegmentLengths,
     update::apply_changes,
@@ -54,16 +54,10 @@ pub struct Version {
 }
 
 impl Version {
-    pub fn from_checkpoint(checkpoint: CheckpointRecord, pages: PageReader) -> Self {
-        let [state, local, staged] = checkpoint.roots.map(|root| root.map(Node::create_stored));
-        Self {
-            height: checkpoint.height,
-            state,
-            local,
-            staged,
-            pages: Arc::new(pages),
-            log_bytes: 0,
-        }
+    /// `trees` is in the order of [`Version::get_trees`].
+    pub fn new(height: u64, trees: [Tree; 3], pages: PageReader) -> Self {
+        let [state, local, staged] = trees;
+        Self { height, state, local, staged, pages: Arc::new(pages), log_bytes: 0 }
     }
 
     pub fn apply_commit(
