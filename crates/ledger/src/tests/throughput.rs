@@ -224,6 +224,47 @@ fn get_step_limit(job_index: usize) -> u64 {
     1000 + job_index as u64 * 7919 % 10_007
 }
 
+/// Creates a batch. Returns the actions that add its jobs, and the trace that all of them claim.
+fn create_night(chain: &mut TestChain, job_count: usize) -> (Vec<Action>, Trace) {
+    let elf = create_program(300);
+    let program = hash_program(&elf);
+    let jobs = Vec::from_iter(
+        (0..job_count).map(|index| create_job_spec(index, program, get_step_limit(index))),
+    );
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    let spec = create_batch_spec("night", &jobs, &[SUBMITTER]);
+    chain.apply_action(SUBMITTER, Action::CreateBatch(spec));
+    let mut trace = chain.create_trace(&History::execute_job(&elf, &jobs[0]));
+    trace.terminal_state.result_bytes = 2_000_000;
+    let chunks = (0..).step_by(JOBS_PER_TRANSACTION).zip(jobs.chunks(JOBS_PER_TRANSACTION));
+    let actions = chunks.map(|(first_index, jobs)| Action::AddJobs {
+        batch: 0,
+        first_index,
+        jobs: jobs.to_vec(),
+    });
+    (actions.collect(), trace)
+}
+
+/// Signs those of `actions` that one block admits, and removes them.
+fn create_admissions(chain: &mut TestChain, actions: &mut Vec<Action>) -> Vec<Transaction> {
+    let actions = actions.drain(..actions.len().min(JOBS_PER_BLOCK / JOBS_PER_TRANSACTION));
+    actions.map(|action| chain.create_transaction(SUBMITTER, SUBMITTER, action)).collect()
+}
+
+#[test]
+fn store_and_memory_agree_after_an_admission() {
+    let job_count = 2000 * read_setting("GERDT_SCALE", 1) as usize;
+    let (mut chain, _) = create_chain(6);
+    let (mut admissions, _) = create_night(&mut chain, job_count);
+    let mut store = MeasuredStore::new(&chain);
+    while !admissions.is_empty() {
+        let transactions = create_admissions(&mut chain, &mut admissions);
+        store.execute_block(&mut chain, transactions);
+    }
+    assert_eq!(chain.list_rows::<Jobs>(&()).len(), job_count);
+    store.print_and_compare(chain, job_count);
+}
+
 #[test]
 fn store_and_memory_agree_after_a_night() {
     let scale = read_setting("GERDT_SCALE", 1) as usize;
@@ -236,20 +277,9 @@ fn store_and_memory_agree_after_a_night() {
     for &watcher in watchers {
         chain.add_worker(SUBMITTER, watcher, create_registration(Role::Watcher, 16, 5));
     }
-    let elf = create_program(300);
-    let program = hash_program(&elf);
-    let jobs = Vec::from_iter(
-        (0..job_count).map(|index| create_job_spec(index, program, get_step_limit(index))),
-    );
-    chain.apply_action(SUBMITTER, create_upload(&elf));
-    let spec = create_batch_spec("night", &jobs, &[SUBMITTER]);
-    chain.apply_action(SUBMITTER, Action::CreateBatch(spec));
-    let mut trace = chain.create_trace(&History::execute_job(&elf, &jobs[0]));
-    trace.terminal_state.result_bytes = 2_000_000;
-
+    let (mut admissions, trace) = create_night(&mut chain, job_count);
     let mut store = MeasuredStore::new(&chain);
-    let mut chunks = (0..).step_by(JOBS_PER_TRANSACTION).zip(jobs.chunks(JOBS_PER_TRANSACTION));
-    while (chain.get_row::<Batches>(&0).settled_count as usize) < jobs.len() {
+    while (chain.get_row::<Batches>(&0).settled_count as usize) < job_count {
         let (mut transactions, turn) = (Vec::new(), chain.height as usize % TURN_BLOCKS);
         for &worker in workers.iter().skip(turn).step_by(TURN_BLOCKS) {
             transactions.extend(create_worker_transactions(&mut chain, worker, &trace));
@@ -257,14 +287,11 @@ fn store_and_memory_agree_after_a_night() {
         for holder_index in (turn..VALIDATOR_COUNT).step_by(TURN_BLOCKS) {
             transactions.extend(create_acknowledgements(&mut chain, holder_index));
         }
-        for (first_index, jobs) in chunks.by_ref().take(JOBS_PER_BLOCK / JOBS_PER_TRANSACTION) {
-            let action = Action::AddJobs { batch: 0, first_index, jobs: jobs.to_vec() };
-            transactions.push(chain.create_transaction(SUBMITTER, SUBMITTER, action));
-        }
+        transactions.extend(create_admissions(&mut chain, &mut admissions));
         store.execute_block(&mut chain, transactions);
     }
     let encodings = chain.list_rows::<Encodings>(&());
-    assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), jobs.len());
+    assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), job_count);
     store.print_and_compare(chain, job_count);
 }
 
