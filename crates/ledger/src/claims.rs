@@ -153,7 +153,7 @@ impl Ledger<'_> {
             if let Some(leading_digest) = leading_digest {
                 job.record.first_challenge_height.get_or_insert(self.height);
                 self.start_game(&mut job, index, &mut claim, trace, leading_digest)?;
-                self.start_challenge(&job, index);
+                self.start_challenge(&job, index)?;
             }
         }
         self.add_standing_claim(&mut job, claim.trace_digest, index)?;

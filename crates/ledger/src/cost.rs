@@ -13,8 +13,8 @@ use gerdt_vm::Program;
 const BYTES_PER_US: u64 = 128;
 /// Loading and hashing one page of a program, with its path in the memory tree.
 const PROGRAM_PAGE_US: u64 = 12;
-/// What each verifier after the first adds to a job: its queue entry and lease.
-const VERIFIER_RUN_US: u64 = 30;
+/// What each verifier after the first adds to a job: its queue entry.
+const VERIFIER_RUN_US: u64 = 4;
 /// Reading and comparing two traces of the maximum length, and hashing the largest input.
 const CHALLENGE_US: u64 = 600;
 /// Marking one encoding as stored or overdue, and paying its fee.
@@ -22,8 +22,8 @@ const ENCODING_US: u64 = 40;
 /// Checking one validator's proof of possession.
 const POSSESSION_PROOF_US: u64 = 2000;
 
-/// Returns the part of the cost of `transaction` that does not depend on the state. It includes the
-/// leases that the transaction causes.
+/// Returns the part of the cost of `transaction` that does not depend on the state. A lease is
+/// charged to the claim that ends it, and the scheduler's budget bounds the leases of one block.
 pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
     let action_us = match &transaction.body.action {
         Action::Transfer { .. } | Action::ActivateProtocol { .. } => 10,
@@ -49,9 +49,9 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
             let elf_bytes = MAX_ELF_BYTES.min(bytes.len() as u64 + other_bytes);
             30 + elf_bytes / BYTES_PER_US + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
         }
-        Action::AddJobs { jobs, .. } => 25 + 80 * jobs.len() as u64,
+        Action::AddJobs { jobs, .. } => 40 + 18 * jobs.len() as u64,
         Action::ControlPayments { job_indexes, .. } => 15 + 5 * job_indexes.len() as u64,
-        Action::ReleaseSlots { jobs } => 40 * jobs.len() as u64,
+        Action::ReleaseSlots { jobs } => 10 + 40 * jobs.len() as u64,
         Action::Claim { .. } | Action::AcknowledgeData { .. } => 100,
         Action::Dissect { .. } | Action::Select { .. } => 80,
         Action::Prove { .. } => 150,

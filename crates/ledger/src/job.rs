@@ -1,21 +1,18 @@
-//! A job's record, and the rows that are derived from it.
+//! A job's record, and how it is created, loaded and saved.
 
-use crate::ledger::{Ledger, PlanError, Result, encode_row, is_planted, require_condition};
+use crate::ledger::{Ledger, PlanError, Result, is_planted, require_condition};
 use crate::replays::SegmentCertificate;
 use crate::review::Review;
-use crate::scheduler::{Appended, Assignment, LateLease, Pool, Run, RunStage, Schedule};
-use crate::schema::{JobStates, Timers};
-use crate::timers::{Timer, TimerEvent, TimerQueue};
+use crate::scheduler::{Appended, LateLease, Pool, Run, RunStage, Schedule};
+use crate::schema::JobStates;
 use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
     Batches, DeclaredRates, DisputeEvents, JobSpecs, Jobs, OutstandingWork, ProgramCaps,
-    ResultRuns, Tasks,
 };
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ClaimIndex, DisputeEvent, DisputeEventKind, Hash,
-    Height, Job, JobId, JobSpec, JobStatus, JobTerms, ProgramRates, PublicKey, Refusal, Row, Task,
-    TaskKey,
+    Height, Job, JobId, JobSpec, JobStatus, JobTerms, ProgramRates, PublicKey, Refusal,
 };
 use std::collections::BTreeMap;
 
@@ -273,106 +270,7 @@ impl Ledger<'_> {
                 self.move_load(run, old_stage, state.terms.run_steps)?;
             }
         }
-        let old_rows = stored.map(|(record, state)| self.derive_job_rows(id, &record, &state));
-        self.replace_rows(old_rows.unwrap_or_default(), self.derive_job_rows(id, &record, &state));
-        Ok(())
-    }
-
-    /// Returns the job's queue entries, execution tasks and timers.
-    fn derive_job_rows(&self, id: JobId, record: &Job, state: &JobState) -> Vec<Row> {
-        let final_digest = record.settlement.as_ref().map(|settlement| settlement.trace_digest);
-        let derive_task_row = |run_index: usize, worker, assigned_height, occupies_slot| {
-            let task = Task::Execute {
-                assigned_height,
-                is_claimable: state.is_claimable || run_index == 0,
-                occupies_slot,
-                leading_trace: final_digest.or(state.get_leading_digest()),
-            };
-            encode_row::<Tasks>(&(worker, id, TaskKey::Execute), &task)
-        };
-        let (job, schedule) = ((id, record, state), state.schedule.0.as_ref());
-        let runs = state.runs.iter().enumerate();
-        let mut rows =
-            Vec::from_iter(runs.filter_map(|(index, run)| match (run.stage, schedule) {
-                (RunStage::Idle, _) => None,
-                (RunStage::Queued, Some(schedule)) => self.derive_queue_row(job, schedule, index),
-                (RunStage::Queued, None) => Some(self.derive_v3_queue_row(job, run)),
-                (RunStage::Assigned(Assignment { worker, height, occupies_slot, .. }), _) => {
-                    Some(derive_task_row(index, worker, height, occupies_slot))
-                }
-            }));
-        rows.extend(state.list_late_leases().iter().map(
-            |LateLease { run_index, lease, .. }| {
-                derive_task_row(usize::from(*run_index), lease.worker, lease.start_height, true)
-            },
-        ));
-        if final_digest.is_some() && state.has_open_run() {
-            rows.push(encode_row::<ResultRuns>(&id, &()));
-        }
-        self.visit_job_timers(record, state, |queue, height, event| {
-            rows.push(encode_row::<Timers>(&Timer { queue, height, job: id, event }, &()));
-        });
-        rows
-    }
-
-    fn visit_job_timers(
-        &self,
-        record: &Job,
-        state: &JobState,
-        mut visit: impl FnMut(TimerQueue, Height, TimerEvent),
-    ) {
-        if let Some(review) = state.review {
-            visit(TimerQueue::Review, review.height, TimerEvent::Review);
-        }
-        // A challenged job also waits for the dispute lane, until past its first challenge (T4).
-        let (window_queue, lease_queue, min_height) = match record.first_challenge_height {
-            None => (TimerQueue::Window, TimerQueue::Lease, 0),
-            Some(height) => (TimerQueue::ChallengedWindow, TimerQueue::ChallengedLease, height),
-        };
-        for (index, run) in (0..).zip(&state.runs) {
-            if let RunStage::Assigned(assignment) = run.stage
-                && (assignment.occupies_slot || state.is_claimable)
-            {
-                let height = assignment.deadline_height.max(min_height);
-                visit(lease_queue, height, TimerEvent::Lease(index));
-            }
-        }
-        for (index, late) in (0..).zip(state.list_late_leases()) {
-            let height = late.lease.deadline_height.max(min_height);
-            visit(lease_queue, height, TimerEvent::LateLease(index));
-        }
-        if let Some(settlement) = &record.settlement {
-            if state.review.is_none() && !state.has_late_executor() {
-                let height = match state.has_open_run() {
-                    true => self.compute_result_end_height(record),
-                    false => settlement.height + self.rules.retention_blocks,
-                };
-                visit(TimerQueue::Pruning, height, TimerEvent::Pruning);
-            }
-            return;
-        }
-        let window_height = record.window_deadline_height.filter(|_| state.leader.is_some());
-        let Some((window_height, first_claim_height)) =
-            window_height.zip(record.first_claim_height)
-        else {
-            return;
-        };
-        let verification_height = first_claim_height + self.rules.verification_blocks;
-        if !state.is_window_expired {
-            visit(window_queue, window_height.max(min_height), TimerEvent::Window);
-        } else if !state.is_window_closed() {
-            visit(lease_queue, verification_height.max(min_height), TimerEvent::Verification);
-        }
-        if record.first_challenge_height.is_some() && !state.is_job_replay_requested {
-            let checked_height = if state.have_verifiers_claimed() {
-                record.checked_height.unwrap_or(0).min(verification_height)
-            } else {
-                verification_height
-            };
-            let nominal_close_height = window_height.max(checked_height);
-            let height = nominal_close_height + state.terms.game_blocks + state.terms.replay_blocks;
-            visit(TimerQueue::Escalation, height, TimerEvent::JobReplay);
-        }
+        self.replace_job_rows(id, old_record.zip(old_state), (&record, &state))
     }
 
     /// Appends to the job's timeline.

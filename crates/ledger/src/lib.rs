@@ -25,6 +25,8 @@ mod executor;
 mod games;
 mod genesis;
 mod job;
+mod job_rows;
+mod job_sets;
 mod lanes;
 mod ledger;
 mod overlay;

@@ -1,7 +1,7 @@
 //! Deletion of what finality has made unnecessary. Specifications and settlements stay.
 
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::{Games, JobStates, RivalOrder, RivalTraces, Timers, TraceClaims};
+use crate::schema::{Games, JobStates, RivalOrder, RivalTraces, TraceClaims};
 use crate::timers::Timer;
 use gerdt_types::StateRead;
 use gerdt_types::limits::{MAX_BLOCK_BYTES, RECEIPT_RETENTION_BLOCKS};
@@ -34,7 +34,7 @@ impl Ledger<'_> {
             }
         }
         self.delete_row::<JobStates>(id);
-        self.delete_row::<Timers>(timer);
+        self.set_timer(timer, false)?;
         Ok(row_count + 1)
     }
 

@@ -6,7 +6,7 @@
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
-use crate::schema::{Challenges, Timers};
+use crate::schema::Challenges;
 use crate::timers::{Timer, TimerEvent, TimerQueue};
 use crate::traces::{Segment, TraceHashes};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -113,10 +113,10 @@ impl Ledger<'_> {
         self.change_bond(&claim.account, claim.bond, Amount::ZERO)
     }
 
-    pub fn start_challenge(&mut self, job: &JobEntry, index: ClaimIndex) {
+    pub fn start_challenge(&mut self, job: &JobEntry, index: ClaimIndex) -> Result<()> {
         let timer_height = Some(self.height + job.state.terms.game_blocks);
         let challenge = Challenge { escalation_height: None, segment: None, timer_height };
-        self.save_challenge(job.id, index, None, Some(challenge));
+        self.save_challenge(job.id, index, None, Some(challenge))
     }
 
     /// Cancels the claim's deadline and replay, if any. Returns whether it was escalated.
@@ -125,7 +125,7 @@ impl Ledger<'_> {
         if let Some(segment) = challenge.segment {
             self.leave_segment_replay(id, index, segment)?;
         }
-        self.save_challenge(id, index, Some(challenge), None);
+        self.save_challenge(id, index, Some(challenge), None)?;
         Ok(challenge.escalation_height.is_some())
     }
 
@@ -171,8 +171,7 @@ impl Ledger<'_> {
                 self.join_segment_replay(job.id, index, segment)?;
             }
         }
-        self.save_challenge(job.id, index, Some(old), Some(challenge));
-        Ok(())
+        self.save_challenge(job.id, index, Some(old), Some(challenge))
     }
 
     fn save_challenge(
@@ -181,16 +180,17 @@ impl Ledger<'_> {
         index: ClaimIndex,
         old: Option<Challenge>,
         new: Option<Challenge>,
-    ) {
+    ) -> Result<()> {
         if old == new {
-            return;
+            return Ok(());
         }
-        for (challenge, value) in [(old, None), (new, Some(&()))] {
+        for (challenge, is_started) in [(old, false), (new, true)] {
             if let Some(height) = challenge.and_then(|challenge| challenge.timer_height) {
                 let (queue, event) = (TimerQueue::Escalation, TimerEvent::Challenge(index));
-                self.set_row::<Timers>(&Timer { queue, height, job, event }, value);
+                self.set_timer(&Timer { queue, height, job, event }, is_started)?;
             }
         }
         self.set_row::<Challenges>(&(job, index), new.as_ref());
+        Ok(())
     }
 }

@@ -1,11 +1,12 @@
 //! The tables that only the ledger reads. Their records are defined beside their rules.
 
 use crate::job::JobState;
+use crate::job_sets::{JobBitmap, PageIndex};
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
-use crate::scheduler::index::{QueueRank, Share, ShareId, WorkerGroup, WorkerRank, WorkerState};
-use crate::timers::Timer;
+use crate::scheduler::index::{QueueId, Share, ShareId, WorkerGroup, WorkerRank, WorkerState};
+use crate::timers::TimerGroup;
 use crate::traces::RivalTrace;
 use crate::v3::games::GameState;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,7 +29,6 @@ pub struct ChainState {
 
 define_tables! {
     ChainStates = 128: () => ChainState;
-    Timers = 130: Timer => ();
     /// Incomplete programs by hash and uploader.
     Uploads = 131: (Hash, AccountId) => Upload;
     /// The escrow of an incomplete batch that no job's limit has taken yet.
@@ -48,13 +48,15 @@ define_tables! {
     WorkerStates = 144: WorkerId => WorkerState;
     /// The workers that are neither suspended nor draining, in the order in which they get leases.
     RankedWorkers = 145: (WorkerGroup, WorkerRank, WorkerId) => ();
-    /// The jobs that await a worker, by share, rank and job index.
-    JobQueues = 146: (ShareId, QueueRank, u32) => ();
+    /// The jobs that await a worker, by share and rank.
+    JobQueues = 146: (QueueId, PageIndex) => JobBitmap;
     Shares = 147: ShareId => Share;
     /// The owners that may have queued jobs for a group that serves several.
     WaitingOwners = 148: (WorkerGroup, AccountId) => ();
     /// The groups that are scheduled at a height even if nothing changes.
     PendingGroups = 149: (Height, WorkerGroup) => ();
+    /// The jobs that have each deadline.
+    Timers = 150: (TimerGroup, PageIndex) => JobBitmap;
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
     /// The pending checks of payment runs by owner, oldest first.

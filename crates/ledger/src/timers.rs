@@ -2,9 +2,10 @@
 
 use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::Timers;
+use crate::v3::timers::Version3Timers;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::{KeyPart, Table};
-use gerdt_types::{ClaimIndex, Height, InclusionHeights, JobId, Lane, StateRead};
+use gerdt_types::tables::Table;
+use gerdt_types::{BatchNumber, ClaimIndex, Height, InclusionHeights, JobId, Lane, StateRead};
 
 /// The timers, reviewed claims or pruned rows after which a queue waits for the next block.
 const QUEUE_BUDGET: usize = 4096;
@@ -12,7 +13,7 @@ const QUEUE_BUDGET: usize = 4096;
 const JOB_BUDGET: usize = 1024;
 
 /// A class of timers that wait for the same lanes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum TimerQueue {
     Escalation,
     Review,
@@ -24,7 +25,7 @@ pub enum TimerQueue {
 }
 
 /// What happens when a timer fires.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum TimerEvent {
     /// W has expired (C6).
     Window,
@@ -43,7 +44,10 @@ pub enum TimerEvent {
     LateLease(u8),
 }
 
-/// A deadline. It is its own key, ordered by queue and height.
+/// The timers that share a bitmap: the index of their queue, and their height, batch and event.
+pub type TimerGroup = (u8, Height, BatchNumber, TimerEvent);
+
+/// A deadline of a job.
 pub struct Timer {
     pub queue: TimerQueue,
     pub height: Height,
@@ -53,7 +57,7 @@ pub struct Timer {
 
 impl TimerQueue {
     /// In firing order: evidence is applied before any window closes.
-    const ALL: [Self; 7] = [
+    pub const ALL: [Self; 7] = [
         Self::Escalation,
         Self::Review,
         Self::Window,
@@ -80,16 +84,9 @@ impl TimerQueue {
     }
 }
 
-impl KeyPart for Timer {
-    fn write_key(&self, output: &mut Vec<u8>) {
-        (self.queue as u8, self.height, self.job).write_key(output);
-        self.event.serialize(output).expect("writing to a Vec cannot fail");
-    }
-
-    fn read_key(input: &mut &[u8]) -> Option<Self> {
-        let (queue_index, height, job) = <(u8, _, _)>::read_key(input)?;
-        let queue = *TimerQueue::ALL.get(usize::from(queue_index))?;
-        Some(Self { queue, height, job, event: TimerEvent::deserialize(input).ok()? })
+impl Timer {
+    fn get_group(&self) -> TimerGroup {
+        (self.queue as u8, self.height, self.job.batch, self.event)
     }
 }
 
@@ -120,18 +117,52 @@ impl Ledger<'_> {
     pub fn fire_timers(&mut self, inclusion_heights: [Height; Lane::ALL.len()]) -> Result<()> {
         for queue in TimerQueue::ALL {
             let end_height = queue.find_end_height(&inclusion_heights).unwrap_or(self.height + 1);
-            let range = get_key_range::<Timers>(&(queue as u8), &(queue as u8, end_height));
             let mut work_count = 0;
-            for row in self.state.scan_bytes(&range, QUEUE_BUDGET)? {
-                let (timer, ()) = Timers::decode_row(&row)?;
+            for timer in self.list_timers(queue, end_height, QUEUE_BUDGET)? {
                 // An earlier timer of this block may have cancelled this one.
-                let is_cancelled = matches!(self.state.find_change(&row.0), Some((_, None)));
-                if work_count < QUEUE_BUDGET && !is_cancelled {
+                if work_count < QUEUE_BUDGET && self.has_timer(&timer)? {
                     work_count += self.fire_timer(timer)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Returns the first `max_count` timers of `queue` below `end_height`, in firing order.
+    pub fn list_timers(
+        &self,
+        queue: TimerQueue,
+        end_height: Height,
+        max_count: usize,
+    ) -> Result<Vec<Timer>> {
+        if self.protocol_version < 4 {
+            return self.list_v3_timers(queue, end_height, max_count);
+        }
+        let range = get_key_range::<Timers>(&(queue as u8), &(queue as u8, end_height));
+        let mut timers = Vec::new();
+        for row in self.state.scan_bytes(&range, max_count)? {
+            let (((_, height, batch, event), page_index), bitmap) = Timers::decode_row(&row)?;
+            let indexes = bitmap.list_indexes(page_index).take(max_count - timers.len());
+            let jobs = indexes.map(|index| JobId { batch, index });
+            timers.extend(jobs.map(|job| Timer { queue, height, job, event }));
+        }
+        Ok(timers)
+    }
+
+    fn has_timer(&self, timer: &Timer) -> Result<bool> {
+        match self.protocol_version {
+            ..4 => self.has_row::<Version3Timers>(timer),
+            _ => self.is_set_member::<Timers, _>(timer.get_group(), timer.job.index),
+        }
+    }
+
+    /// Starts or cancels `timer`.
+    pub fn set_timer(&mut self, timer: &Timer, is_started: bool) -> Result<()> {
+        if self.protocol_version < 4 {
+            self.set_row::<Version3Timers>(timer, is_started.then_some(&()));
+            return Ok(());
+        }
+        self.set_membership::<Timers, _>(timer.get_group(), timer.job.index, is_started)
     }
 
     /// Returns what the timer took from its queue's budget.

@@ -13,6 +13,7 @@ impl Ledger<'_> {
             self.restart_watermarks(&self.validators.clone())?;
             self.protocol_version = version;
             self.put_row::<Version4Heights>(&(), &(self.height + 1));
+            self.migrate_timers()?;
             self.migrate_payouts()?;
             self.migrate_scheduler()?;
             self.migrate_version_3_games()?;

@@ -3,7 +3,8 @@
 use super::{Assignment, LateLease, Pool, RunStage, Schedule};
 use crate::job::JobState;
 use crate::ledger::{Ledger, Result, encode_row};
-use crate::schema::{JobQueues, PendingGroups, RankedWorkers, Shares, WaitingOwners};
+use crate::schema::{PendingGroups, RankedWorkers, Shares, WaitingOwners};
+use crate::timers::TimerEvent;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::KeyPart;
@@ -29,6 +30,9 @@ pub type WorkerRank = (u64, u32, u64, Height);
 
 /// The order within a share (S1): the class, the batch, and the complement of the declared blocks.
 pub type QueueRank = (u8, u32, u32);
+
+/// The jobs of a share that have one rank. They are leased in the order of their indexes.
+pub type QueueId = (ShareId, QueueRank);
 
 #[derive(Clone, Copy)]
 pub enum QueueClass {
@@ -86,7 +90,7 @@ macro_rules! borsh_key_parts {
     )*};
 }
 
-borsh_key_parts!(Pool, WorkerGroup);
+borsh_key_parts!(Pool, WorkerGroup, TimerEvent);
 
 impl WorkerState {
     pub fn list_groups(&self, worker: &Worker) -> Vec<WorkerGroup> {
@@ -170,13 +174,13 @@ impl Ledger<'_> {
         groups.map(|group| encode_row::<RankedWorkers>(&(group, rank, id), &())).collect()
     }
 
-    /// Returns the queue entry of the run at `run_index`, if it awaits a worker (S1).
-    pub fn derive_queue_row(
+    /// Returns the queue of the run at `run_index`, if it awaits a worker (S1).
+    pub fn find_queue(
         &self,
         (id, record, state): (JobId, &Job, &JobState),
         schedule: &Schedule,
         run_index: usize,
-    ) -> Option<Row> {
+    ) -> Option<QueueId> {
         let run = &state.runs[run_index];
         let has_failed_lease = match run.pool {
             Pool::Executors => schedule.failed_lease_count > 0,
@@ -195,8 +199,7 @@ impl Ledger<'_> {
         // one block share pages of the state tree (journal/linear-cost.md).
         let run_blocks = schedule.run_ms.div_ceil(self.rules.block_interval_ms);
         let rank = (class as u8, id.batch, !u32::try_from(run_blocks).unwrap_or(u32::MAX));
-        let key = ((run.pool, schedule.owner), rank, id.index);
-        state.is_in_queue(schedule, run_index).then(|| encode_row::<JobQueues>(&key, &()))
+        state.is_in_queue(schedule, run_index).then_some(((run.pool, schedule.owner), rank))
     }
 
     /// Applies a change of a job's leases and queue entries to its workers and shares.

@@ -30,7 +30,10 @@ const FUNDS_RETRY_BLOCKS: u64 = 4;
 /// A position in a share's queue and in the ranks of its workers. A lease only removes a job and
 /// moves a worker back, so neither passes the same deleted rows twice.
 struct ShareCursor {
-    jobs: KeyRange,
+    /// The rows of the queue after the current one.
+    rows: KeyRange,
+    /// The unvisited jobs of the current row, last first. Only its own visit dequeues a job.
+    jobs: Vec<JobId>,
     /// The batch that `workers` refers to. A worker is fit for all of a batch's jobs or for none.
     batch: Option<u32>,
     workers: WorkerCursor,
@@ -84,8 +87,8 @@ impl Ledger<'_> {
         let mut cursors = BTreeMap::new();
         let mut order = BTreeSet::new();
         for id in self.take_changed_shares()? {
-            let jobs = JobQueues::get_prefix_range(&id);
-            cursors.insert(id, ShareCursor { jobs, batch: None, workers: WorkerCursor::default() });
+            let (rows, workers) = (JobQueues::get_prefix_range(&id), WorkerCursor::default());
+            cursors.insert(id, ShareCursor { rows, jobs: Vec::new(), batch: None, workers });
             order.insert((self.get_share_load(id)?, id));
         }
         let mut matching = Matching { ledger: self, changed_job_count: 0, skipped_counts: [0; 2] };
@@ -136,6 +139,19 @@ impl Ledger<'_> {
         Ok(shares)
     }
 
+    /// Advances `cursor` past the next job of its share, and returns that job.
+    fn take_queued_job(&self, cursor: &mut ShareCursor) -> Result<Option<JobId>> {
+        if cursor.jobs.is_empty()
+            && let Some((((_, (_, batch, _)), page_index), bitmap)) =
+                self.peek_row::<JobQueues>(&mut cursor.rows)?
+        {
+            skip_first_key(&mut cursor.rows);
+            cursor.jobs.extend(bitmap.list_indexes(page_index).map(|index| JobId { batch, index }));
+            cursor.jobs.reverse();
+        }
+        Ok(cursor.jobs.pop())
+    }
+
     /// Returns the first row of `range`, and starts `range` there.
     fn peek_row<T: Table>(&self, range: &mut KeyRange) -> Result<Option<TableRow<T>>> {
         let Some(row) = self.state.scan_bytes(range, 1)?.pop() else { return Ok(None) };
@@ -153,15 +169,12 @@ fn skip_first_key(range: &mut KeyRange) {
 impl Matching<'_, '_> {
     /// Leases or passes the next job of the share `id`. Returns whether the share continues.
     fn visit_next_job(&mut self, id: ShareId, cursor: &mut ShareCursor) -> Result<bool> {
-        let Some(((_, (_, batch, _), index), ())) =
-            self.ledger.peek_row::<JobQueues>(&mut cursor.jobs)?
-        else {
+        let Some(JobId { batch, index }) = self.ledger.take_queued_job(cursor)? else {
             if cursor.batch.is_none() {
                 self.forget_empty_share(id)?;
             }
             return Ok(false);
         };
-        skip_first_key(&mut cursor.jobs);
         if cursor.batch.replace(batch) != Some(batch) {
             cursor.workers = self.create_worker_cursor(id)?;
         }

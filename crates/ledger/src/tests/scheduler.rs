@@ -3,7 +3,7 @@
 
 use super::support::*;
 use crate::scheduler::{Pool, index::WorkerState};
-use crate::schema::{JobQueues, WorkerStates};
+use crate::schema::WorkerStates;
 
 const BOND: Amount = Amount::from_units(110);
 const SLOT_DEPOSIT: Amount = Amount::from_units(10);
@@ -75,8 +75,8 @@ fn both_pools_get_the_longest_jobs_first() {
 fn a_share_is_ordered_by_batch_then_whole_blocks_then_index() {
     let (mut chain, _) = create_chain(&[100, 3000, 3001, 1500, 4000, 4001]);
     chain.submit_batch(&[JobSpec { step_limit: 90_000, ..chain.get_row::<JobSpecs>(&JOB) }], &[]);
-    let rows = chain.list_rows::<JobQueues>(&(Pool::Executors, SUBMITTER));
-    let queue = Vec::from_iter(rows.iter().map(|((_, (_, batch, _), index), ())| (*batch, *index)));
+    let ids = chain.list_queued_jobs(&(Pool::Executors, SUBMITTER));
+    let queue = Vec::from_iter(ids.iter().map(|id| (id.batch, id.index)));
     assert_eq!(queue, [(0, 5), (0, 2), (0, 4), (0, 1), (0, 3), (0, 0), (1, 0)]);
 }
 

@@ -11,4 +11,5 @@ mod results;
 pub mod scheduler;
 mod scheduler_migration;
 pub mod terms;
+pub mod timers;
 mod upload_deadlines;

@@ -8,7 +8,7 @@ use crate::scheduler::{Assignment, Pool, Run, RunStage};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{AccountClaims, Table, Workers};
 use gerdt_types::{
-    Height, Job, JobId, KeyRange, Lease, Role, Row, StateRead, TableRead, TableRow, Task, Worker,
+    Height, Job, JobId, KeyRange, Lease, Role, StateRead, TableRead, TableRow, Task, Worker,
     WorkerId, define_tables, tables,
 };
 use std::collections::BTreeSet;
@@ -78,19 +78,14 @@ impl Ledger<'_> {
     }
 
     /// Longest first, except that a late job goes to the front and a settled one to the back.
-    pub fn derive_v3_queue_row(
-        &self,
-        (id, record, state): (JobId, &Job, &JobState),
-        run: &Run,
-    ) -> Row {
-        let priority = if record.settlement.is_some() {
+    pub fn compute_v3_priority(&self, record: &Job, state: &JobState, run: &Run) -> u64 {
+        if record.settlement.is_some() {
             u64::MAX
         } else if run.expiry_count > 0 || record.first_challenge_height.is_some() {
             0
         } else {
             u64::MAX - self.get_queue_steps(record, state)
-        };
-        encode_row::<QueuedJobs>(&(run.pool, priority, id), &())
+        }
     }
 
     /// Returns the length by which a job is queued (S1). In whole blocks, jobs of similar length

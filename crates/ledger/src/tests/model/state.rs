@@ -77,7 +77,7 @@ impl ModelState {
             earliest_close_height,
             &[],
         );
-        for (timer, ()) in chain.list_rows::<Timers>(&()) {
+        for timer in chain.list_timers() {
             append_deadline(encode(&timer.event), timer.height, timer.queue.get_lanes());
         }
         if let Some(height) = job.first_claim_height.filter(|_| !state.have_verifiers_claimed()) {

@@ -1,7 +1,9 @@
 //! A chain in memory. A script submits transactions to the open block, then ends the block.
 
 use super::*;
-use crate::schema::{ChainStates, JobStates, Version3Heights};
+use crate::ledger::Ledger;
+use crate::schema::{ChainStates, JobQueues, JobStates, Version3Heights};
+use crate::timers::{Timer, TimerQueue};
 use crate::{BlockExecutor, Classification, apply_block, create_genesis_changes};
 use borsh::BorshDeserialize;
 use std::collections::BTreeMap;
@@ -280,6 +282,21 @@ impl TestChain {
 
     pub fn list_rows<T: Table>(&self, prefix: &impl KeyPart) -> Vec<TableRow<T>> {
         self.state.scan_rows::<T>(prefix, usize::MAX).unwrap()
+    }
+
+    pub fn list_timers(&self) -> Vec<Timer> {
+        let ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        let list_queue = |queue| ledger.list_timers(queue, Height::MAX, usize::MAX).unwrap();
+        TimerQueue::ALL.into_iter().flat_map(list_queue).collect()
+    }
+
+    /// Returns the jobs of the queues that start with `prefix`, in the order of their leases.
+    pub fn list_queued_jobs(&self, prefix: &impl KeyPart) -> Vec<JobId> {
+        let rows = self.list_rows::<JobQueues>(prefix).into_iter();
+        rows.flat_map(|(((_, (_, batch, _)), page_index), bitmap)| {
+            bitmap.list_indexes(page_index).map(move |index| JobId { batch, index })
+        })
+        .collect()
     }
 
     pub fn get_job(&self) -> Job {

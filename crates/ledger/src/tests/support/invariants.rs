@@ -172,9 +172,7 @@ impl TestChain {
         ids.extend(self.list_rows::<SegmentRequests>(&()).iter().map(|(key, _)| key.0));
         let queued_ids = self.list_rows::<QueuedJobs>(&()).into_iter().map(|(key, _)| key.2);
         ids.extend(queued_ids.filter(lacks_result_run));
-        let queue_keys = self.list_rows::<JobQueues>(&()).into_iter().map(|(key, _)| key);
-        let queued_ids = queue_keys.map(|(_, (_, batch, _), index)| JobId { batch, index });
-        ids.extend(queued_ids.filter(lacks_result_run));
+        ids.extend(self.list_queued_jobs(&()).into_iter().filter(lacks_result_run));
         assert!(ids.is_subset(unsettled), "settled jobs have pending rows: {:?}", &ids - unsettled);
     }
 }
