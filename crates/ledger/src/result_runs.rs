@@ -10,7 +10,7 @@ use crate::scheduler::{Pool, RunStage};
 use crate::schema::{JobStates, ResultDeadlines};
 use crate::traces::validate_trace;
 use gerdt_types::storage::{ShardCommitment, Uploader};
-use gerdt_types::tables::{Jobs, ResultRuns, Table, Tasks};
+use gerdt_types::tables::{Batches, Jobs, ResultRuns, Table, Tasks};
 use gerdt_types::{
     Height, Job, JobId, Lane, Refusal, StateRead, TaskKey, TraceReference, hash_value,
     validate_range,
@@ -49,13 +49,14 @@ impl Ledger<'_> {
 
     /// Ends the runs of a job that has just settled. A verifier that is not in `uploaders` gets a
     /// new one at the result's deadline, or under version 3 at once.
-    pub fn settle_runs(&mut self, job: &mut JobEntry, uploaders: &[Uploader]) {
+    pub fn settle_runs(&mut self, job: &mut JobEntry, uploaders: &[Uploader]) -> Result<()> {
         let mut pools = self.list_uncommitted_pools(job, uploaders);
         if self.protocol_version >= 4 && !std::mem::take(&mut pools).is_empty() {
-            self.schedule_result_deadline(job.id, self.height);
+            self.schedule_result_deadline(job.id, self.height)?;
         }
         job.state.end_runs(&pools);
         job.state.queue_idle_runs(&pools);
+        Ok(())
     }
 
     /// Returns the pools of the verifiers that owe the result of `job` and are not in `uploaders`.
@@ -144,12 +145,17 @@ impl Ledger<'_> {
     }
 
     /// Schedules the next deadline of a job that became final at `final_height`: 1, 2, 4, ... upload
-    /// periods later, within the retention. The heights are fixed, so repeated calls write the same row.
-    pub fn schedule_result_deadline(&mut self, id: JobId, final_height: Height) {
+    /// periods after that height or its batch's hold period, within the retention. The heights are
+    /// fixed, so repeated calls write the same row.
+    pub fn schedule_result_deadline(&mut self, id: JobId, final_height: Height) -> Result<()> {
+        let batch = self.get_existing_row::<Batches>(&id.batch)?;
+        let start_height = final_height.max(self.rules.compute_hold_end_height(&batch));
         let period_blocks = self.rules.compute_upload_blocks();
-        let period_count = ((self.height - final_height) / period_blocks + 1).next_power_of_two();
-        let age_blocks = (period_count * period_blocks).min(self.rules.result_retention_blocks);
-        self.put_row::<ResultDeadlines>(&(final_height + age_blocks, id), &());
+        let period_count = self.height.saturating_sub(start_height) / period_blocks + 1;
+        let deadline_height = (start_height + period_count.next_power_of_two() * period_blocks)
+            .min(final_height + self.rules.result_retention_blocks);
+        self.put_row::<ResultDeadlines>(&(deadline_height, id), &());
+        Ok(())
     }
 
     /// Ends a block: deletes expired encodings (R5), and applies the deadlines that are due (R8).
@@ -183,7 +189,7 @@ impl Ledger<'_> {
 
     pub fn schedule_deadline_if_settled(&mut self, id: JobId) -> Result<()> {
         if let Some(settlement) = self.get_existing_row::<Jobs>(&id)?.settlement {
-            self.schedule_result_deadline(id, settlement.height);
+            self.schedule_result_deadline(id, settlement.height)?;
         }
         Ok(())
     }

@@ -165,7 +165,7 @@ impl Ledger<'_> {
             self.put_row::<UnpaidFees>(&job, &fee);
         }
         if encodings.iter().any(|row| row.1.stored_height.is_none()) {
-            self.schedule_result_deadline(job, self.height);
+            self.schedule_result_deadline(job, self.height)?;
         }
         Ok(list_storing_uploaders(&encodings))
     }

@@ -70,7 +70,7 @@ impl Ledger<'_> {
         let height = self.height;
         job.record.settlement =
             Some(Settlement { height, trace_digest, outcome, payout, is_verified });
-        self.settle_runs(job, &uploaders);
+        self.settle_runs(job, &uploaders)?;
         if job.state.is_job_replay_requested {
             self.delete_row::<Replays>(&(job.id, ReplayTarget::Job));
         }

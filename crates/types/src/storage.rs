@@ -4,7 +4,7 @@
 //! checked against it, so the storage endpoints need no signature and accept any sender.
 
 use crate::{AccountId, Amount, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
-use crate::{Genesis, JobSpec, Parameters};
+use crate::{Batch, Genesis, JobSpec, Parameters};
 use gerdt_vm::{DataCommitment, SharedData};
 
 /// `POST` [`ResultOffer`], returns an [`OfferReply`].
@@ -37,6 +37,10 @@ const CHUNK_FEE_KIB: u64 = 64;
 
 /// The time from finality to a result's first deadline, in `base_lease_blocks` (R8).
 const UPLOAD_LEASE_COUNT: u64 = 3;
+/// A batch's hold period has one block for this many of its jobs (R10).
+const JOBS_PER_HOLD_BLOCK: u64 = 32;
+/// The longest hold period, in `base_lease_blocks`.
+const MAX_HOLD_LEASE_COUNT: u64 = 10;
 
 /// Encodings are numbered in order of creation.
 pub type EncodingNumber = u64;
@@ -236,6 +240,15 @@ impl Parameters {
     /// Returns the time from a job's finality to the first deadline of its result (R8).
     pub fn compute_upload_blocks(&self) -> u64 {
         UPLOAD_LEASE_COUNT * self.base_lease_blocks
+    }
+
+    /// Returns the height until which workers may hold the results of `batch`, and before which no
+    /// upload period starts (R10).
+    pub fn compute_hold_end_height(&self, batch: &Batch) -> Height {
+        let hold_blocks = (u64::from(batch.spec.job_count) / JOBS_PER_HOLD_BLOCK)
+            .min(MAX_HOLD_LEASE_COUNT * self.base_lease_blocks)
+            .min(self.result_retention_blocks / 4);
+        batch.created_height + hold_blocks
     }
 
     /// Returns the fee for registering a data file of `length_bytes` (R7).

@@ -1,6 +1,7 @@
 //! Commits to a result's shards, and uploads the result when the ledger asks for it (R1, R3).
 
 mod cache;
+mod hold;
 mod turns;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tokio::{sync::Semaphore, time::sleep};
 
 use crate::{TaskContext, TaskOutput, WorkerError};
 use cache::ResultCache;
+use hold::ResultHold;
 use turns::{Turn, TurnQueue};
 
 /// Per thread, the size of the results that search for a disperser at a time. Under congestion each
@@ -27,6 +29,7 @@ const ROUND_DELAY: Duration = Duration::from_secs(2);
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
     pub cache: ResultCache,
+    hold: ResultHold,
     thread_count: usize,
     search_turns: TurnQueue,
     transfer_turns: TurnQueue,
@@ -37,6 +40,7 @@ impl ResultBuffer {
     pub fn new(thread_count: usize) -> Self {
         Self {
             cache: ResultCache::new(thread_count),
+            hold: ResultHold::default(),
             thread_count,
             search_turns: TurnQueue::default(),
             transfer_turns: TurnQueue::default(),
@@ -89,6 +93,7 @@ pub(crate) async fn store_result(
 ) -> Result<TaskOutput, WorkerError> {
     let (buffer, job) = (&context.runtime.results, context.job);
     let result_bytes = buffer_result(context).await?;
+    buffer.hold.wait_for_release(&context.runtime.client, job.batch, result_bytes).await?;
     let count_turns = |window_bytes: usize| {
         (buffer.thread_count * window_bytes).div_ceil(result_bytes.max(MIN_COUNTED_BYTES))
     };

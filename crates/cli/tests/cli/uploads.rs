@@ -94,6 +94,22 @@ async fn an_executor_keeps_its_fee_while_validators_refuse_uploads() {
 }
 
 #[tokio::test]
+async fn a_result_of_an_unsettled_batch_is_uploaded_after_the_hold_period() {
+    const HOLD_BLOCKS: u64 = 40;
+    // Without its watcher, the batch stays unsettled.
+    let mut network = TestNetwork::start(create_options()).await;
+    network.devnet.kill_nodes(|node| node.name == "watcher-0").unwrap();
+    network.submit_results(&[1000; 32 * HOLD_BLOCKS as usize]).await;
+    let client = network.devnet.create_client().unwrap();
+    let fetch_stored_height =
+        async || client.get_row::<Encodings>(&0).await.ok()?.value?.stored_height;
+    wait_until("the first result is stored", async || fetch_stored_height().await.is_some()).await;
+    let batch = client.fetch_batch(0).await.unwrap();
+    assert_eq!(batch.settled_count, 0);
+    assert!(fetch_stored_height().await > Some(batch.created_height + HOLD_BLOCKS));
+}
+
+#[tokio::test]
 async fn an_executor_keeps_its_fee_when_dispersers_discard_its_results() {
     let mut network = create_network(7).await;
     for name in ["validator-0", "validator-1"] {

@@ -1,18 +1,21 @@
 //! Submissions to a chain that has not activated protocol version 4.
 
-use crate::{BatchError, Client};
+use crate::{BatchError, Client, ClientError};
 use gerdt_types::{hash_program, tables::Version4Heights};
 use gerdt_vm::{MachineVersion, Program};
 
 impl Client {
+    pub async fn is_version_4_active(&self) -> Result<bool, ClientError> {
+        Ok(self.get_genesis().protocol_version >= 4
+            || self.get_row::<Version4Heights>(&()).await?.value.is_some())
+    }
+
     /// Refuses `programs` that the chain does not admit yet, before their upload is paid for.
     pub(super) async fn validate_machine_versions(
         &self,
         programs: &[Vec<u8>],
     ) -> Result<(), BatchError> {
-        if self.get_genesis().protocol_version >= 4
-            || self.get_row::<Version4Heights>(&()).await?.value.is_some()
-        {
+        if self.is_version_4_active().await? {
             return Ok(());
         }
         let needs_version_2 = |elf: &&Vec<u8>| {

@@ -6,7 +6,7 @@ use super::support::{
     create_shard_claim, get_validator, get_worker,
 };
 use crate::schema::{EncodingTimers, ReassignmentTimers, ResultDeadlines, ResultSweepCursor};
-use gerdt_types::tables::{Encodings, MissingShardReports, ResultRuns, Table};
+use gerdt_types::tables::{Batches, Encodings, MissingShardReports, ResultRuns, Table};
 use gerdt_types::{Action, Amount, Hash, Height, PROTOCOL_VERSION, Refusal, ReplayTarget, Task};
 
 /// Three times `base_lease_blocks`.
@@ -60,6 +60,23 @@ fn an_unstored_result_is_leased_at_its_deadline_and_its_fee_does_not_move() {
     assert_eq!(scenario.chain.list_tasks(EXECUTOR), [Task::Store { number: 0 }]);
     scenario.assert_watcher_stores(0, 0);
     assert_eq!(scenario.chain.list_earnings(), [fee, Amount::ZERO]);
+}
+
+#[test]
+fn the_upload_period_of_a_large_batch_starts_after_its_hold_period() {
+    for (job_count, hold_blocks) in [(3200, 100), (40_000, 200)] {
+        let mut scenario = Scenario::new(PROTOCOL_VERSION);
+        let mut batch = scenario.chain.get_row::<Batches>(&JOB.batch);
+        batch.spec.job_count = job_count;
+        scenario.chain.state.insert(Batches::encode_key(&JOB.batch), gerdt_types::encode(&batch));
+        scenario.start_watcher(0);
+        scenario.claim_as_executor(GOOD_ROOT);
+        scenario.claim_as_watcher(0).unwrap();
+        let chain = &mut scenario.chain;
+        let hold_end_height = batch.created_height + hold_blocks;
+        assert!(chain.wait_for_settlement().height < hold_end_height);
+        assert_eq!(wait_for_lease(chain, hold_end_height), PERIOD_BLOCKS + 3);
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The bytes of results that await their upload: the newest in memory, the others in temporary files.
 //!
-//! Validators rank uploads below claims, so a backlog is normal. It must cost the worker neither
+//! Uploads wait for payouts (R10), so a backlog is normal. It must cost the worker neither
 //! memory nor a second execution.
 
 use gerdt_types::JobId;
@@ -13,7 +13,7 @@ use std::{fs::File, num::NonZeroUsize};
 const MEMORY_BYTES_PER_THREAD: usize = 4 << 20;
 const MAX_MEMORY_RESULT_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// A quarter of the usual limit on open files.
-const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+pub const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 /// It may lose a result, when it is full or after a disk error. The caller then computes it again.
 pub struct ResultCache {

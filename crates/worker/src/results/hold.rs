@@ -1,0 +1,121 @@
+//! Holds the results of a large batch until its payouts are final (R10).
+//!
+//! Their transfer would take CPU time from this worker's jobs and slow the blocks that windows
+//! count (journal/result-transfer.md).
+
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+
+use gerdt_client::{Client, ClientError};
+use gerdt_types::{Batch, BatchNumber, Height, Parameters};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::sleep;
+
+use super::cache::MAX_FILE_COUNT;
+
+/// The size of the results that are held at a time. Further ones are uploaded at once.
+const HELD_BYTES: usize = 512 << 20;
+/// A smaller result counts as this size, so held results fill at most half of the cache's files.
+const MIN_COUNTED_BYTES: usize = 2 * HELD_BYTES / MAX_FILE_COUNT.get();
+const MAX_CACHED_BATCH_COUNT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// A batch is read again once its unsettled jobs could have settled at this rate.
+const SETTLED_JOBS_PER_BLOCK: u64 = 1024;
+const MIN_POLL_BLOCKS: u64 = 4;
+/// The owner exports a settled batch's payments at about this rate, and uploads would halve it.
+const EXPORTED_JOBS_PER_BLOCK: u32 = 3072;
+
+/// The held results of one worker process.
+pub struct ResultHold {
+    capacity: Semaphore,
+    /// A batch's cell is set at its release. All of its results share one reader of the ledger.
+    releases: Mutex<LruCache<BatchNumber, Arc<OnceCell<()>>>>,
+}
+
+impl Default for ResultHold {
+    fn default() -> Self {
+        let releases = LruCache::new(MAX_CACHED_BATCH_COUNT).into();
+        Self { capacity: Semaphore::new(HELD_BYTES), releases }
+    }
+}
+
+impl ResultHold {
+    /// Returns when a result of `result_bytes` in batch `number` is to be uploaded.
+    pub async fn wait_for_release(
+        &self,
+        client: &Client,
+        number: BatchNumber,
+        result_bytes: usize,
+    ) -> Result<(), ClientError> {
+        let size_bytes = result_bytes.max(MIN_COUNTED_BYTES) as u32;
+        let Ok(_permit) = self.capacity.try_acquire_many(size_bytes) else { return Ok(()) };
+        let release = self.releases.lock().get_or_insert(number, Arc::default).clone();
+        release.get_or_try_init(|| poll_batch(client, number)).await.copied()
+    }
+}
+
+async fn poll_batch(client: &Client, number: BatchNumber) -> Result<(), ClientError> {
+    // Version 3 moves the fee of a result that validators report as missing.
+    if !client.is_version_4_active().await? {
+        return Ok(());
+    }
+    let parameters = &client.get_genesis().parameters;
+    let sleep_blocks = |count| sleep(Duration::from_millis(count * parameters.block_interval_ms));
+    loop {
+        let batch = client.fetch_batch(number).await?;
+        let Some(block_count) = compute_poll_blocks(parameters, &batch, client.get_height()) else {
+            sleep_blocks((batch.settled_count / EXPORTED_JOBS_PER_BLOCK).into()).await;
+            return Ok(());
+        };
+        sleep_blocks(block_count).await;
+    }
+}
+
+/// Returns the blocks after which to read `batch` again, or `None` if it is released at `height`.
+fn compute_poll_blocks(parameters: &Parameters, batch: &Batch, height: Height) -> Option<u64> {
+    let unsettled_count = u64::from(batch.spec.job_count - batch.settled_count);
+    let remaining_blocks = parameters.compute_hold_end_height(batch).saturating_sub(height);
+    (unsettled_count > 0 && remaining_blocks > 0).then(|| {
+        (unsettled_count / SETTLED_JOBS_PER_BLOCK).max(MIN_POLL_BLOCKS).min(remaining_blocks)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::{Amount, BatchSpec, Hash, PublicKey};
+
+    #[test]
+    fn a_batch_is_released_when_it_is_settled_or_its_hold_period_ends() {
+        let create_batch = |job_count, settled_count| Batch {
+            owner: PublicKey([0; 32]),
+            spec: BatchSpec {
+                name: String::new(),
+                machine_version: 2,
+                job_count,
+                total_limit: Amount::ZERO,
+                jobs_digest: Hash([0; 32]),
+                verifiers: Vec::new(),
+            },
+            created_height: 100,
+            added_count: job_count,
+            settled_count,
+            escrow: Amount::ZERO,
+            total_payout: Amount::ZERO,
+        };
+        for (job_count, settled_count, height, expected) in [
+            (31, 0, 100, None),
+            (3200, 0, 100, Some(4)),
+            (3200, 0, 199, Some(1)),
+            (3200, 0, 200, None),
+            (40_000, 0, 100, Some(39)),
+            (40_000, 39_999, 100, Some(4)),
+            (40_000, 40_000, 100, None),
+            (40_000, 0, 900, None),
+        ] {
+            let batch = create_batch(job_count, settled_count);
+            let actual = compute_poll_blocks(&Parameters::for_devnet(), &batch, height);
+            assert_eq!(actual, expected, "{settled_count} of {job_count} at height {height}");
+        }
+    }
+}
