@@ -6,7 +6,7 @@ use gerdt_types::{
     Transaction,
     api::MAX_RESEND_INTERVAL_MS,
     get_encoded_length,
-    limits::RECEIPT_RETENTION_BLOCKS,
+    limits::{RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT},
     tables::{AccountClaims, Claims, Receipts, Table},
 };
 use std::mem::discriminant;
@@ -139,10 +139,10 @@ impl Client {
         let deliveries = self.send_transactions(transactions, 0).await;
         let mut pending: Vec<PendingWrite> = (transactions.iter().zip(outcomes).zip(deliveries))
             .filter_map(|((transaction, outcome), delivery)| {
-                let record_range = self.get_record_range(transaction)?;
+                let record_ranges = self.list_record_ranges(transaction)?;
                 Some(PendingWrite {
                     transaction,
-                    record_range,
+                    record_ranges,
                     delivery,
                     duplicate_height: None,
                     outcome,
@@ -203,15 +203,21 @@ impl Client {
         poller: &mut BlockPoller<'_>,
         wait_blocks: u32,
     ) -> Result<Height, ClientError> {
-        let ranges: Vec<_> = pending.iter().map(|write| write.record_range.clone()).collect();
+        let ranges: Vec<_> = pending.iter().flat_map(|write| write.record_ranges.clone()).collect();
         let records =
             poller.read_next_state(&ranges, self.get_block_interval() * wait_blocks).await?;
         let min_count = self.get_validators().get_max_faulty_count() + 1;
         let min_count = min_count.min(self.shared.transport.get_urls().len());
-        let claims = self.fetch_claims(pending, &records.value).await?;
-        for ((write, rows), claim) in pending.iter_mut().zip(&records.value).zip(claims) {
+        let mut range_rows = records.value.into_iter();
+        let write_rows = Vec::from_iter(
+            pending
+                .iter()
+                .map(|write| Vec::from_iter(range_rows.by_ref().take(write.record_ranges.len()))),
+        );
+        let claims = self.fetch_claims(pending, &write_rows).await?;
+        for ((write, rows), claim) in pending.iter_mut().zip(&write_rows).zip(claims) {
             let outcome = match write.transaction.body.expiry {
-                Some(expiry) => self.decide_by_receipt(expiry, records.height, rows)?,
+                Some(expiry) => self.decide_by_receipt(expiry, records.height, &rows[0])?,
                 None => claim.and_then(|claim| decide_by_claim(write.transaction, &claim)),
             };
             *write.outcome =
@@ -221,17 +227,24 @@ impl Client {
         Ok(records.height)
     }
 
-    /// Returns the key at which the ledger records `transaction`.
-    fn get_record_range(&self, Transaction { body, .. }: &Transaction) -> Option<KeyRange> {
-        Some(KeyRange::from_key(match (body.expiry, &body.action) {
+    /// Returns the ranges in which the ledger records `transaction`. A claim without an expiry is
+    /// among its job's first claims, or else its account has an index row.
+    fn list_record_ranges(&self, Transaction { body, .. }: &Transaction) -> Option<Vec<KeyRange>> {
+        match (body.expiry, &body.action) {
             (Some(expiry), _) => {
-                Receipts::encode_key(&(expiry.height, body.compute_id(&self.get_chain_id())))
+                let id = body.compute_id(&self.get_chain_id());
+                Some(vec![KeyRange::from_key(Receipts::encode_key(&(expiry.height, id)))])
             }
-            (None, Action::Claim { job, .. }) => {
-                AccountClaims::encode_key(&(*job, body.get_account()))
+            (None, &Action::Claim { job, .. }) => {
+                let end = Some(Claims::encode_key(&(job, UNINDEXED_CLAIM_COUNT)));
+                let index_key = AccountClaims::encode_key(&(job, body.get_account()));
+                Some(vec![
+                    KeyRange { end, ..Claims::get_prefix_range(&job) },
+                    KeyRange::from_key(index_key),
+                ])
             }
-            (None, _) => return None,
-        }))
+            (None, _) => None,
+        }
     }
 
     fn decide_by_receipt(
@@ -253,25 +266,36 @@ impl Client {
         })
     }
 
-    /// Returns the claim that each write's record names. They are read together, because a request
-    /// for each would take minutes for thousands of claims.
+    /// Returns the claim that each write's `records` hold or name. The named ones are read together,
+    /// because a request for each would take minutes for thousands of claims.
     async fn fetch_claims(
         &self,
         pending: &[PendingWrite<'_>],
-        records: &[Vec<Row>],
+        records: &[Vec<Vec<Row>>],
     ) -> Result<Vec<Option<Claim>>, ClientError> {
-        let mut keys = Vec::with_capacity(pending.len());
-        for (write, rows) in pending.iter().zip(records) {
-            let row = rows.first().filter(|_| write.transaction.body.expiry.is_none());
-            let row = row.map(AccountClaims::decode_row).transpose()?;
-            keys.push(row.map(|((job, _), claim_index)| (job, claim_index)));
+        let (mut claims, mut indexes, mut keys) =
+            (vec![None; pending.len()], Vec::new(), Vec::new());
+        for (index, (write, rows)) in pending.iter().zip(records).enumerate() {
+            let [claim_rows, index_rows] = &rows[..] else { continue };
+            let account = write.transaction.body.get_account();
+            let mut first_claims = decode_rows::<Claims>(claim_rows)?.into_iter().map(|row| row.1);
+            claims[index] = first_claims.find(|claim| claim.account == account);
+            if claims[index].is_none()
+                && let Some(((job, _), claim_index)) =
+                    decode_rows::<AccountClaims>(index_rows)?.pop()
+            {
+                indexes.push(index);
+                keys.push((job, claim_index));
+            }
         }
-        let present_keys = Vec::from_iter(keys.iter().flatten().copied());
-        if present_keys.is_empty() {
-            return Ok(vec![None; keys.len()]);
+        if !keys.is_empty() {
+            for (index, claim) in
+                indexes.into_iter().zip(self.get_rows::<Claims>(&keys).await?.value)
+            {
+                claims[index] = claim;
+            }
         }
-        let mut claims = self.get_rows::<Claims>(&present_keys).await?.value.into_iter();
-        Ok(keys.iter().map(|key| key.and_then(|_| claims.next()?)).collect())
+        Ok(claims)
     }
 }
 
@@ -290,7 +314,7 @@ fn decide_by_claim(transaction: &Transaction, claim: &Claim) -> Option<WriteOutc
 
 struct PendingWrite<'a> {
     transaction: &'a Transaction,
-    record_range: KeyRange,
+    record_ranges: Vec<KeyRange>,
     /// The answers to the latest send.
     delivery: Delivery,
     /// The height since which enough validators have called the transaction a duplicate.

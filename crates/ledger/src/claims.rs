@@ -5,6 +5,7 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, is_planted, require_condition};
 use crate::scheduler::Pool;
 use crate::traces::{TraceHashes, validate_trace};
+use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::storage::{ShardCommitment, Uploader};
 use gerdt_types::tables::{AccountClaims, Claims, Traces, Workers};
 use gerdt_types::{
@@ -19,6 +20,17 @@ impl JobEntry {
         match pool {
             Pool::Executors => self.find_lease(account).is_some(),
             Pool::Watchers(verifier) => verifier == account,
+        }
+    }
+
+    /// Returns the account of the claim `index`, if it belongs to a run of an unchallenged job.
+    /// Such a claim stands on the leading trace with the job's bond, so its row need not be read.
+    pub fn find_run_account(&self, index: ClaimIndex) -> Option<AccountId> {
+        let run = self.state.runs.iter().find(|run| run.claim == Some(index))?;
+        match run.pool {
+            _ if self.record.first_challenge_height.is_some() => None,
+            Pool::Executors => self.record.lease.map(|lease| lease.account),
+            Pool::Watchers(verifier) => Some(verifier),
         }
     }
 
@@ -59,9 +71,7 @@ impl Ledger<'_> {
             }
             result => result?,
         };
-        let has_claims = job.record.claim_count > 0;
-        let is_duplicate = has_claims && self.has_row::<AccountClaims>(&(id, account))?;
-        require_condition(!is_duplicate, Refusal::Duplicate)?;
+        require_condition(!self.has_claimed(&job, account)?, Refusal::Duplicate)?;
         require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
         let (trace_digest, trace) = match reference {
             TraceReference::Full(trace) => {
@@ -106,6 +116,26 @@ impl Ledger<'_> {
             ledger.admit_claim(job, claim, &trace, lease)
         });
         Ok(Plan { lane, debit, is_prepaid, conflict_key, ..plan })
+    }
+
+    /// Returns whether the claim `index` has rows in `AccountClaims` and `TraceClaims`.
+    pub fn is_indexed_claim(&self, index: ClaimIndex) -> bool {
+        index >= UNINDEXED_CLAIM_COUNT || self.protocol_version < 4
+    }
+
+    /// C4.
+    pub fn has_claimed(&self, job: &JobEntry, account: AccountId) -> Result<bool> {
+        for index in 0..job.record.claim_count.min(UNINDEXED_CLAIM_COUNT) {
+            let claimant = match job.find_run_account(index) {
+                Some(claimant) => claimant,
+                None => self.get_claim(job.id, index)?.account,
+            };
+            if claimant == account {
+                return Ok(true);
+            }
+        }
+        Ok(job.record.claim_count > UNINDEXED_CLAIM_COUNT
+            && self.has_row::<AccountClaims>(&(job.id, account))?)
     }
 
     fn is_executor(&self, worker: WorkerId) -> Result<bool> {
@@ -158,7 +188,9 @@ impl Ledger<'_> {
         }
         self.add_standing_claim(&mut job, claim.trace_digest, index)?;
         self.put_row::<Claims>(&(job.id, index), &claim);
-        self.put_row::<AccountClaims>(&(job.id, claim.account), &index);
+        if self.is_indexed_claim(index) {
+            self.put_row::<AccountClaims>(&(job.id, claim.account), &index);
+        }
         self.save_job(job)
     }
 
@@ -185,7 +217,7 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let mut claim = self.get_claim(job.id, index)?;
         claim.eliminated_by = Some(evidence);
-        self.leave_game(job.id, &mut claim)?;
+        self.leave_game(job.id, index, &mut claim)?;
         self.put_row::<Claims>(&(job.id, index), &claim);
         let was_escalated = self.end_challenge(job.id, index)?
             || job.state.escalated_defender == Some(index)

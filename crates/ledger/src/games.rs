@@ -4,7 +4,7 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::traces::TraceHashes;
 use gerdt_types::game::{Move, Pairing, Refutation, SignedMove};
-use gerdt_types::tables::{AccountClaims, Authorizations, GameTasks};
+use gerdt_types::tables::{Authorizations, GameTasks};
 use gerdt_types::{
     Claim, ClaimIndex, DisputeEventKind, Evidence, Game, Hash, Interval, JobId, Lane, Refusal,
     Task, TaskKey, Trace, WorkerId, hash_value,
@@ -43,12 +43,11 @@ impl Ledger<'_> {
     }
 
     /// Takes `claim` out of its game, if it is in one. The caller writes `claim`.
-    pub fn leave_game(&mut self, id: JobId, claim: &mut Claim) -> Result<()> {
+    pub fn leave_game(&mut self, id: JobId, index: ClaimIndex, claim: &mut Claim) -> Result<()> {
         if self.protocol_version < 4 {
             return self.leave_version_3_game(id, claim);
         }
         let Some(game) = claim.game.take() else { return Ok(()) };
-        let index = self.get_existing_row::<AccountClaims>(&(id, claim.account))?;
         self.set_play_tasks(id, index, claim.worker, game, false)
     }
 

@@ -75,6 +75,9 @@ impl Ledger<'_> {
     }
 
     fn review_claim(&mut self, job: &mut JobEntry, index: ClaimIndex) -> Result<()> {
+        if let (Some(_), Some(account)) = (&job.record.settlement, job.find_run_account(index)) {
+            return self.change_bond(&account, job.state.terms.bond, Amount::ZERO);
+        }
         let mut claim = self.get_claim(job.id, index)?;
         if claim.eliminated_by.is_some() {
             return Ok(());
@@ -97,7 +100,7 @@ impl Ledger<'_> {
             return self.eliminate_claim(job, index, evidence);
         }
         if claim.game.is_some_and(|game| job.record.defender != Some(game.defender)) {
-            self.leave_game(job.id, &mut claim)?;
+            self.leave_game(job.id, index, &mut claim)?;
             self.put_row::<Claims>(&(job.id, index), &claim);
         }
         self.review_challenge(job, index, &claim)
@@ -107,7 +110,7 @@ impl Ledger<'_> {
     fn refund_claim(&mut self, job: &JobEntry, index: ClaimIndex, mut claim: Claim) -> Result<()> {
         if job.record.first_challenge_height.is_some() {
             self.end_challenge(job.id, index)?;
-            self.leave_game(job.id, &mut claim)?;
+            self.leave_game(job.id, index, &mut claim)?;
             self.ensure_row::<Claims>(&(job.id, index), &claim)?;
         }
         self.change_bond(&claim.account, claim.bond, Amount::ZERO)

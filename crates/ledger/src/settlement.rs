@@ -86,6 +86,10 @@ impl Ledger<'_> {
     ) -> Result<Vec<Option<(ClaimIndex, AccountId)>>> {
         let find_claim = |index: Option<ClaimIndex>| {
             let Some(index) = index else { return Ok(None) };
+            if let Some(account) = job.find_run_account(index) {
+                let is_standing = job.state.get_leading_digest() == Some(digest);
+                return Ok(is_standing.then_some((index, account)));
+            }
             let claim = self.get_claim(job.id, index)?;
             let is_standing = claim.eliminated_by.is_none() && claim.trace_digest == digest;
             Ok(is_standing.then_some((index, claim.account)))

@@ -189,7 +189,7 @@ impl Ledger<'_> {
                 }
             }
             TimerEvent::Pruning if job.state.has_open_run() => job.state.end_runs(&[]),
-            TimerEvent::Pruning => return self.prune_job(&timer, JOB_BUDGET),
+            TimerEvent::Pruning => return self.prune_job(&job, &timer, JOB_BUDGET),
         }
         self.save_job(job)?;
         Ok(work_count)

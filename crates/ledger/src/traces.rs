@@ -4,11 +4,9 @@ use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Result};
 use crate::schema::{RivalOrder, RivalTraces, TraceClaims};
 use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::tables::{Claims, JobSpecs, Programs, Traces};
 use gerdt_types::{ClaimIndex, Hash, JobId, TableRead, Trace, validate_range};
-
-/// The first claims of a job have no row in [`TraceClaims`], so an ordinary job writes none.
-const UNINDEXED_CLAIM_COUNT: ClaimIndex = 4;
 
 /// The trace that has stood longest without a break.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -121,7 +119,7 @@ impl Ledger<'_> {
         digest: Hash,
         index: ClaimIndex,
     ) -> Result<()> {
-        if index >= UNINDEXED_CLAIM_COUNT || self.protocol_version < 4 {
+        if self.is_indexed_claim(index) {
             self.put_row::<TraceClaims>(&(job.id, digest, index), &());
         }
         match &mut job.state.leader {

@@ -195,3 +195,29 @@ async fn the_state_decides_the_outcome_of_a_claim() {
     let batch = run_with_timeout(client.wait_for_batch(0, |_| {})).await.unwrap();
     assert_eq!(batch.total_payout, Amount(42));
 }
+
+#[tokio::test]
+async fn a_claim_is_confirmed_with_and_without_an_index_row() {
+    let network = Network::start().await;
+    let (client, executor, request) =
+        (network.create_client(), create_signer(1), create_request(1));
+    register_worker(&client, &executor, Role::Executor).await;
+    let claim_count = gerdt_types::limits::UNINDEXED_CLAIM_COUNT as u8 + 2;
+    let signers = Vec::from_iter((1..=claim_count).map(create_signer));
+    let transfers = signers.iter().map(|signer| Action::Transfer {
+        recipient: signer.get_account(),
+        amount: Amount::from_units(10_000),
+    });
+    client.submit_actions(&create_signer(0), transfers.collect()).await;
+    client.submit_batch(&create_signer(0), &request, |_| {}).await.unwrap();
+    let trace = TraceReference::Full(compute_trace(&request).into());
+    let action = Action::Claim { job: JobId { batch: 0, index: 0 }, trace, shards: None };
+    let transactions = Vec::from_iter(signers.iter().map(|signer| {
+        Transaction::sign(&client.get_chain_id(), &signer.key, None, None, action.clone())
+    }));
+    // The lease holder claims first (C5).
+    for transactions in [&transactions[..1], &transactions[1..]] {
+        let outcomes = client.submit_transactions(transactions).await;
+        assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    }
+}

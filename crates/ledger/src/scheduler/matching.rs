@@ -8,7 +8,7 @@ use super::index::{ShareId, WorkerGroup, WorkerRank};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
 use crate::schema::{JobQueues, PendingGroups, RankedWorkers, Shares, WaitingOwners, WorkerStates};
-use gerdt_types::tables::{AccountClaims, Accounts, DefaultOwners, Table, Workers};
+use gerdt_types::tables::{Accounts, DefaultOwners, Table, Workers};
 use gerdt_types::{
     AccountId, Amount, JobId, KeyRange, StateRead, TableRead, TableRow, Worker, WorkerId,
 };
@@ -354,9 +354,7 @@ impl Matching<'_, '_> {
     ) -> Result<bool> {
         let late_leases = &job.state.get_schedule().late_leases;
         Ok(late_leases.iter().any(|late| late.lease.worker == id)
-            || (run_index == 0
-                && job.record.claim_count > 0
-                && self.ledger.has_row::<AccountClaims>(&(job.id, worker.account))?))
+            || (run_index == 0 && self.ledger.has_claimed(job, worker.account)?))
     }
 
     /// Returns the funds, bonded ones included, of an executor whose balance is below the bond.

@@ -91,7 +91,7 @@ define_tables! {
     Jobs = 13: JobId => Job;
     /// Claims in order of admission.
     Claims = 14: (JobId, ClaimIndex) => Claim;
-    /// The one claim of an account on a job (C4).
+    /// The one claim of an account on a job (C4), from [`limits::UNINDEXED_CLAIM_COUNT`] on.
     AccountClaims = 15: (JobId, AccountId) => ClaimIndex;
     /// Traces by digest.
     Traces = 16: (JobId, Hash) => Trace;

@@ -82,7 +82,7 @@ impl LedgerModel {
     }
 
     fn find_honest_claim(&self, chain: &TestChain) -> Option<Claim> {
-        let index = chain.find_row::<AccountClaims>(&(JOB, self.honest_account))?;
+        let index = chain.find_claim_index(self.honest_account)?;
         chain.find_row::<Claims>(&(JOB, index))
     }
 

@@ -34,9 +34,7 @@ impl LedgerModel {
             actions.push(Submit(self.honest_account, self.create_honest_claim(chain)));
         }
         let mut sybils = self.sybils.iter().copied();
-        if let Some(sybil) =
-            sybils.find(|&sybil| chain.find_row::<AccountClaims>(&(JOB, sybil)).is_none())
-        {
+        if let Some(sybil) = sybils.find(|&sybil| chain.find_claim_index(sybil).is_none()) {
             let traces = self.histories.iter().map(|history| chain.create_trace(history));
             actions.extend(traces.map(|trace| Submit(sybil, create_claim(JOB, &trace))));
         }

@@ -299,6 +299,12 @@ impl TestChain {
         .collect()
     }
 
+    /// Returns the claim of `account` on [`JOB`].
+    pub fn find_claim_index(&self, account: AccountId) -> Option<ClaimIndex> {
+        let mut claims = self.list_rows::<Claims>(&JOB).into_iter();
+        claims.find(|(_, claim)| claim.account == account).map(|((_, index), _)| index)
+    }
+
     pub fn get_job(&self) -> Job {
         self.get_row::<Jobs>(&JOB)
     }
