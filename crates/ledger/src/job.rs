@@ -5,6 +5,7 @@ use crate::replays::SegmentCertificate;
 use crate::review::Review;
 use crate::scheduler::{Appended, LateLease, Pool, Run, RunStage, Schedule};
 use crate::schema::JobStates;
+use crate::stored_state::{RecordProgress, StoredState};
 use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
@@ -52,7 +53,8 @@ pub struct JobEntry {
     pub id: JobId,
     pub record: Job,
     pub state: JobState,
-    stored: Option<(Job, JobState)>,
+    /// Both as they were loaded, and the row from which the state came.
+    stored: Option<(Job, JobState, StoredState)>,
 }
 
 impl JobState {
@@ -236,8 +238,9 @@ impl Ledger<'_> {
     }
 
     fn load_job_state(&self, id: JobId, record: Job) -> Result<JobEntry> {
-        let mut state = self.get_existing_row::<JobStates>(&id)?;
-        let stored = Some((record.clone(), state.clone()));
+        let row = self.get_existing_row::<JobStates>(&id)?;
+        let mut state = self.restore_job_state(id, &record, row.clone())?;
+        let stored = Some((record.clone(), state.clone(), row));
         if self.protocol_version >= 4 && state.schedule.0.is_none() {
             state.schedule = self.load_initial_state(id)?.schedule;
         }
@@ -250,14 +253,17 @@ impl Ledger<'_> {
         job.update_runs();
         self.end_obsolete_leases(&mut job)?;
         job.record.status = job.compute_status();
+        if let Some(schedule) = &mut job.state.schedule.0 {
+            schedule.progress = RecordProgress::new(&job.record);
+        }
         let JobEntry { id, record, state, stored } = job;
-        let (old_record, old_state) =
-            stored.as_ref().map(|(record, state)| (record, state)).unzip();
+        let (old, row) = stored.map(|(record, state, row)| ((record, state), row)).unzip();
+        let (old_record, old_state) = old.as_ref().map(|(record, state)| (record, state)).unzip();
         if old_record != Some(&record) {
             self.put_row::<Jobs>(&id, &record);
         }
-        if old_state != Some(&state) {
-            self.put_row::<JobStates>(&id, &state);
+        if !row.is_some_and(|row| row.implies_state(&record, &state)) {
+            self.put_row::<JobStates>(&id, &StoredState(state.clone()));
         }
         if let Some(schedule) = &state.schedule.0 {
             self.move_loads(old_state, &state)?;

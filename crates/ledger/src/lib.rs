@@ -43,6 +43,7 @@ mod scheduler;
 mod schema;
 mod settlement;
 mod shard_holders;
+mod stored_state;
 mod supply;
 #[cfg(test)]
 mod tests;

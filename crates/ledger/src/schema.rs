@@ -1,11 +1,11 @@
 //! The tables that only the ledger reads. Their records are defined beside their rules.
 
-use crate::job::JobState;
 use crate::job_sets::{JobBitmap, PageIndex};
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
 use crate::scheduler::index::{QueueId, Share, ShareId, WorkerGroup, WorkerRank, WorkerState};
+use crate::stored_state::StoredState;
 use crate::timers::TimerGroup;
 use crate::traces::RivalTrace;
 use crate::v3::games::GameState;
@@ -33,7 +33,7 @@ define_tables! {
     Uploads = 131: (Hash, AccountId) => Upload;
     /// The escrow of an incomplete batch that no job's limit has taken yet.
     UnallocatedLimits = 132: BatchNumber => Amount;
-    JobStates = 133: JobId => JobState;
+    JobStates = 133: JobId => StoredState;
     /// The standing claims of each trace, oldest first. Version 4 omits the first few of a job.
     TraceClaims = 138: (JobId, Hash, ClaimIndex) => ();
     /// The standing traces other than the leading one, by digest.

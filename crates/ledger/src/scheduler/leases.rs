@@ -29,6 +29,14 @@ const MAX_EXCLUSIVE_LEASE_COUNT: u8 = 2;
 /// The idle watchers that one late lease suspends.
 const MAX_PROBED_WATCHER_COUNT: usize = 1024;
 
+impl Assignment {
+    /// Returns the assignment of a job's first executor, whose `lease` no expiry has doubled.
+    pub fn from_first_lease(Lease { worker, start_height, deadline_height, .. }: Lease) -> Self {
+        let late_height = start_height + (deadline_height - start_height) / EXPIRY_FACTOR;
+        Self { worker, height: start_height, deadline_height: late_height, occupies_slot: true }
+    }
+}
+
 impl JobEntry {
     /// Returns the executor's lease under which `account` may claim, with the bond that it holds.
     pub fn find_lease(&self, account: AccountId) -> Option<(Lease, Amount)> {

@@ -10,6 +10,7 @@ mod leases;
 pub mod matching;
 
 use crate::job::JobEntry;
+use crate::stored_state::RecordProgress;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::{AccountId, Amount, ClaimIndex, Height, Lease, WorkerId};
 
@@ -76,6 +77,7 @@ pub struct Schedule {
     pub is_unserved: bool,
     /// Whether version 3 counted one executor's claim as a verifier's too.
     pub is_self_verified: bool,
+    pub progress: RecordProgress,
 }
 
 /// A last field that version 3 did not store. Without a value it encodes as no bytes.
@@ -123,6 +125,7 @@ impl Schedule {
             failed_lease_count: 0,
             is_unserved: false,
             is_self_verified: false,
+            progress: RecordProgress::default(),
         }
     }
 }

@@ -96,7 +96,7 @@ fn evidence_against_thousands_of_claims_is_applied_over_several_blocks() {
     chain.advance_blocks(1);
 
     // The window is closed and only a refuted trace stands, but the pending review prevents C7.
-    let (job, state) = (chain.get_job(), chain.get_row::<JobStates>(&JOB));
+    let (job, state) = (chain.get_job(), chain.get_job_state(JOB));
     assert!(state.is_window_closed() && state.rival_count == 0);
     assert_eq!((job.eliminated_claim_count, job.settlement), (1024, None));
     chain.advance_blocks(2);

@@ -39,7 +39,7 @@ fn a_quorum_changes_the_terms_of_later_jobs_once() {
     approve_change(&mut chain, 3, &change).unwrap();
     chain.advance_blocks(1);
     chain.submit_batch(&[spec], &[]);
-    let new_terms = chain.get_row::<crate::schema::JobStates>(&JobId { batch: 1, index: 0 }).terms;
+    let new_terms = chain.get_job_state(JobId { batch: 1, index: 0 }).terms;
     assert_eq!((new_terms.window_blocks, chain.get_terms()), (10 + 10, terms));
     assert!(new_terms.bond >= Amount::from_units(510));
     let refusal = create_range_refusal("the index of the change", 0, 1, 1);

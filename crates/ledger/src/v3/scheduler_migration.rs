@@ -40,7 +40,7 @@ impl Ledger<'_> {
             for row in &rows {
                 let (id, state) = JobStates::decode_row(row)?;
                 // The other jobs are settled, and get their schedule if they are loaded again.
-                if state.has_open_run()
+                if state.0.has_open_run()
                     || !self.get_existing_row::<gerdt_types::tables::Jobs>(&id)?.has_ended()
                 {
                     self.migrate_job(id)?;

@@ -34,7 +34,7 @@ impl ModelState {
     /// of past events are left out.
     fn encode_identity(&self) -> Vec<u8> {
         let chain = &self.chain;
-        let (job, state) = (chain.get_job(), chain.get_row::<JobStates>(&JOB));
+        let (job, state) = (chain.get_job(), chain.get_job_state(JOB));
         let claims = chain
             .list_rows::<Claims>(&())
             .into_iter()

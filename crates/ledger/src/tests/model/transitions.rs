@@ -94,7 +94,7 @@ impl LedgerModel {
         chain.end_block_with(chain.create_watermarks(signers.iter().copied(), drained));
         if self.find_honest_claim(chain).is_some() {
             let is_delayed = chain.get_job().first_challenge_height.is_some()
-                && !chain.get_row::<JobStates>(&JOB).is_job_replay_requested;
+                && !chain.get_job_state(JOB).is_job_replay_requested;
             state.delay_blocks = if is_delayed { state.delay_blocks + 1 } else { 0 };
             return;
         }

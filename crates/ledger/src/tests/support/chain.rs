@@ -1,6 +1,7 @@
 //! A chain in memory. A script submits transactions to the open block, then ends the block.
 
 use super::*;
+use crate::job::JobState;
 use crate::ledger::Ledger;
 use crate::schema::{ChainStates, JobQueues, JobStates, Version3Heights};
 use crate::timers::{Timer, TimerQueue};
@@ -305,12 +306,31 @@ impl TestChain {
         claims.find(|(_, claim)| claim.account == account).map(|((_, index), _)| index)
     }
 
+    pub fn find_job_state(&self, id: JobId) -> Option<JobState> {
+        let ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        let stored = self.find_row::<JobStates>(&id)?;
+        Some(ledger.restore_job_state(id, &self.get_row::<Jobs>(&id), stored).unwrap())
+    }
+
+    #[track_caller]
+    pub fn get_job_state(&self, id: JobId) -> JobState {
+        self.find_job_state(id).unwrap()
+    }
+
+    pub fn list_job_states(&self) -> Vec<(JobId, JobState)> {
+        let ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        let restore_state = |(id, stored)| {
+            (id, ledger.restore_job_state(id, &self.get_row::<Jobs>(&id), stored).unwrap())
+        };
+        self.list_rows::<JobStates>(&()).into_iter().map(restore_state).collect()
+    }
+
     pub fn get_job(&self) -> Job {
         self.get_row::<Jobs>(&JOB)
     }
 
     pub fn get_terms(&self) -> JobTerms {
-        self.get_row::<JobStates>(&JOB).terms
+        self.get_job_state(JOB).terms
     }
 
     pub fn get_account(&self, account: AccountId) -> Account {

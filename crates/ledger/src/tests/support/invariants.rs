@@ -20,7 +20,7 @@ impl TestChain {
         {
             jobs.iter().for_each(|(id, job)| self.assert_verifiers_cover_result(*id, job));
         }
-        let states = self.list_rows::<JobStates>(&());
+        let states = self.list_job_states();
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
             self.assert_bonds(&unsettled);
             self.assert_no_orphan_rows(&unsettled);
@@ -46,7 +46,7 @@ impl TestChain {
         if settlement.outcome.result_bytes == 0 {
             return assert_eq!(self.find_row::<ResultRuns>(&id), None);
         }
-        let runs = self.find_row::<JobStates>(&id).map_or(Vec::new(), |state| state.runs);
+        let runs = self.find_job_state(id).map_or(Vec::new(), |state| state.runs);
         let open_runs = runs.iter().filter(|run| run.stage != RunStage::Idle);
         let mut pools = Vec::from_iter(open_runs.map(|run| run.pool));
         assert!(!pools.contains(&Pool::Executors));
@@ -80,7 +80,7 @@ impl TestChain {
             let mut expected = self.find_row::<UnallocatedLimits>(&number).unwrap_or_default();
             for id in unsettled.iter().filter(|id| id.batch == number) {
                 let spec = self.get_row::<JobSpecs>(id);
-                expected += spec.limit + self.get_row::<JobStates>(id).terms.execution_fee;
+                expected += spec.limit + self.get_job_state(*id).terms.execution_fee;
             }
             assert_eq!(batch.escrow, expected);
         }
@@ -100,7 +100,7 @@ impl TestChain {
     fn assert_scheduler_loads(&self, unsettled: &BTreeSet<JobId>) {
         let (mut outstanding_ms, mut backlogs_ms) = (BTreeMap::new(), BTreeMap::<_, u64>::new());
         let mut leasing_shares = BTreeSet::new();
-        for (id, state) in self.list_rows::<JobStates>(&()) {
+        for (id, state) in self.list_job_states() {
             let Some(schedule) = &state.schedule.0 else { continue };
             if unsettled.contains(&id) {
                 *outstanding_ms.entry(schedule.owner).or_default() += schedule.run_ms;
@@ -131,7 +131,7 @@ impl TestChain {
         for (_, worker) in self.list_rows::<Workers>(&()) {
             *expected.entry(worker.account).or_default() += worker.deposit;
         }
-        for (id, state) in self.list_rows::<JobStates>(&()) {
+        for (id, state) in self.list_job_states() {
             let (Some(schedule), Some(lease)) = (state.schedule.0, self.get_row::<Jobs>(&id).lease)
             else {
                 continue;
@@ -162,7 +162,7 @@ impl TestChain {
         ids.extend(task_keys.filter_map(|(_, id, key)| match key {
             TaskKey::Store => None,
             // So may an executor's late lease (S4).
-            TaskKey::Execute if self.get_row::<JobStates>(&id).has_late_executor() => None,
+            TaskKey::Execute if self.get_job_state(id).has_late_executor() => None,
             TaskKey::Execute => Some(id).filter(lacks_result_run),
             _ => Some(id),
         }));
