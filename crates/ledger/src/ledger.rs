@@ -175,6 +175,11 @@ impl<'a> Ledger<'a> {
         });
     }
 
+    /// Inserts an absent row or deletes a present one. Two calls in one block cancel each other.
+    pub fn toggle_row<T: Table<Value = ()>>(&mut self, key: &T::Key, exists: bool) {
+        with_encoded_key::<T, _>(&self.key_buffer, key, |key| self.state.toggle_key(key, exists));
+    }
+
     /// Writes a row unless it has this value. Every write wakes the clients that follow its key.
     pub fn ensure_row<T: Table>(&mut self, key: &T::Key, value: &T::Value) -> Result<()> {
         if self.read_row::<T>(key)?.is_none_or(|old| old != encode(value)) {
@@ -187,9 +192,7 @@ impl<'a> Ledger<'a> {
     pub fn replace_rows(&mut self, mut old_rows: Vec<Row>, new_rows: Vec<Row>) {
         for (key, value) in new_rows {
             let old_index = old_rows.iter().position(|row| row.0 == key);
-            if old_index.is_none() && self.protocol_version >= 4 {
-                self.state.insert_bytes(&key, &value);
-            } else if old_index.is_none_or(|index| old_rows.swap_remove(index).1 != value) {
+            if old_index.is_none_or(|index| old_rows.swap_remove(index).1 != value) {
                 self.state.write_bytes(&key, Some(&value));
             }
         }

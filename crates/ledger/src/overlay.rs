@@ -14,8 +14,8 @@ struct Write {
     key: Range<usize>,
     /// `None` deletes the key.
     value: Option<Range<usize>>,
-    /// Whether the base is known to lack the key, so that its deletion is no change.
-    is_new: bool,
+    /// Whether toggles have restored what the base has, so that this is no change.
+    is_reverted: bool,
 }
 
 #[derive(Default)]
@@ -50,10 +50,12 @@ impl<'a> Overlay<'a> {
         self.write_with(key, value.map(|value| move |buffer: &mut Vec<u8>| buffer.extend(value)));
     }
 
-    /// Writes a key that the state lacks. If this block deletes it again, it causes no change.
-    pub fn insert_bytes(&mut self, key: &[u8], value: &[u8]) {
-        self.find_or_add_write(key, true);
-        self.write_bytes(key, Some(value));
+    /// Inserts an absent `key` with an empty value, or deletes a present one. No other method may
+    /// write this key.
+    pub fn toggle_key(&mut self, key: &[u8], exists: bool) {
+        let (table_index, index) = self.find_or_add_write(key, true);
+        let write = &mut self.tables[table_index].writes[index];
+        (write.value, write.is_reverted) = (exists.then_some(0..0), !write.is_reverted);
     }
 
     /// Sets `key` to the bytes that `append_value` appends, or deletes it.
@@ -75,7 +77,7 @@ impl<'a> Overlay<'a> {
     }
 
     /// Returns the table index and the write index of `key`. A new write is a deletion.
-    fn find_or_add_write(&mut self, key: &[u8], is_new: bool) -> (usize, usize) {
+    fn find_or_add_write(&mut self, key: &[u8], is_reverted: bool) -> (usize, usize) {
         let (Self { buffer, tables, hasher, .. }, table_index) = (self, get_table_index(key));
         if table_index >= tables.len() {
             tables.resize_with(table_index + 1, TableWrites::default);
@@ -90,7 +92,7 @@ impl<'a> Overlay<'a> {
                 writes.push(Write {
                     key: buffer.len()..buffer.len() + key.len(),
                     value: None,
-                    is_new,
+                    is_reverted,
                 });
                 buffer.extend_from_slice(key);
                 (table_index, writes.len() - 1)
@@ -129,7 +131,7 @@ impl<'a> Overlay<'a> {
         let mut changes = Vec::with_capacity(write_count);
         for table in &self.tables {
             let start = changes.len();
-            let writes = table.writes.iter().filter(|write| write.value.is_some() || !write.is_new);
+            let writes = table.writes.iter().filter(|write| !write.is_reverted);
             changes.extend(writes.map(|write| self.get_change(write)));
             // Most tables are written in a few ascending runs, which this sort merges.
             changes[start..].sort_by_key(|change| change.0);

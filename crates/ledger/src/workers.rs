@@ -11,7 +11,7 @@ use gerdt_types::{
 use std::collections::BTreeSet;
 
 /// A worker's public row, and the scheduler's.
-type WorkerEntry = (Worker, WorkerState);
+pub type WorkerEntry = (Worker, WorkerState);
 
 impl Ledger<'_> {
     pub fn plan_worker_authorization(
@@ -177,11 +177,7 @@ impl Ledger<'_> {
         if state != old_state {
             self.set_row::<WorkerStates>(&id, state);
         }
-        let [old_rows, new_rows] = [&old, &new].map(|entry| match entry {
-            Some((worker, state)) => self.derive_rank_rows(id, worker, state),
-            None => Vec::new(),
-        });
-        self.replace_rows(old_rows, new_rows);
+        self.index_worker(id, old.as_ref(), new.as_ref());
         // A worker that leaves matters too, because a job may then have no executor (S5).
         for (worker, state) in old.iter().chain(&new) {
             self.changed_groups.extend(state.list_groups(worker));

@@ -2,13 +2,14 @@
 
 use super::{Assignment, LateLease, Pool, RunStage, Schedule};
 use crate::job::JobState;
-use crate::ledger::{Ledger, Result, encode_row};
+use crate::ledger::{Ledger, Result};
 use crate::schema::{PendingGroups, RankedWorkers, Shares, WaitingOwners};
 use crate::timers::TimerEvent;
+use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::KeyPart;
-use gerdt_types::{AccountId, Height, Job, JobId, Role, Row, Worker, WorkerId};
+use gerdt_types::{AccountId, Height, Job, JobId, Role, Worker, WorkerId};
 use std::collections::BTreeSet;
 
 /// A run with this many late leases gets no further one until the first expires.
@@ -24,9 +25,13 @@ const MIN_PREFETCH_MS: u64 = 250;
 pub type ShareId = (Pool, AccountId);
 
 /// The order in which workers get leases: the declared time that a new job would wait for (0 with
-/// an idle core, the maximum without a free slot or beyond its prefetch window), the share of used cores, the age of the latest
-/// answer, and the height of the latest lease.
+/// an idle core), the share of used cores, the age of the latest answer, and the height of the
+/// latest lease.
 pub type WorkerRank = (u64, u32, u64, Height);
+
+/// The rank of every worker without a free slot or beyond its prefetch window. One that claims a
+/// job and gets the next in the same block therefore keeps its row.
+const BUSY_RANK: WorkerRank = (u64::MAX, 0, 0, 0);
 
 /// The order within a share (S1): the class, the batch, and the complement of the declared blocks.
 pub type QueueRank = (u8, u32, u32);
@@ -152,13 +157,13 @@ impl Ledger<'_> {
             return None;
         }
         let wait_ms = match worker.used_slot_count {
-            count if count >= worker.slot_count => u64::MAX,
+            count if count >= worker.slot_count => return Some(BUSY_RANK),
             count if count < worker.core_count => 0,
-            _ => match state.backlog_ms.div_ceil(worker.core_count.into()) {
-                wait_ms if wait_ms > MIN_PREFETCH_MS + state.extra_prefetch_ms => u64::MAX,
-                wait_ms => wait_ms,
-            },
+            _ => state.backlog_ms.div_ceil(worker.core_count.into()),
         };
+        if wait_ms > MIN_PREFETCH_MS + state.extra_prefetch_ms {
+            return Some(BUSY_RANK);
+        }
         // Executors compete for fees, so all that have answered in one period rank equally.
         let answer_rank = match worker.role {
             Role::Executor => state.answer_height / self.rules.verification_blocks,
@@ -168,10 +173,26 @@ impl Ledger<'_> {
         Some((wait_ms, used_share, !answer_rank, worker.last_lease_height))
     }
 
-    pub fn derive_rank_rows(&self, id: WorkerId, worker: &Worker, state: &WorkerState) -> Vec<Row> {
-        let Some(rank) = self.compute_worker_rank(worker, state) else { return Vec::new() };
-        let groups = state.list_groups(worker).into_iter();
-        groups.map(|group| encode_row::<RankedWorkers>(&(group, rank, id), &())).collect()
+    /// Moves the worker `id` from its `old` to its `new` rows in [`RankedWorkers`].
+    pub fn index_worker(
+        &mut self,
+        id: WorkerId,
+        old: Option<&WorkerEntry>,
+        new: Option<&WorkerEntry>,
+    ) {
+        let [old, new] = [old, new].map(|entry| {
+            let (worker, state) = entry?;
+            Some((self.compute_worker_rank(worker, state)?, state.list_groups(worker)))
+        });
+        if old == new {
+            return;
+        }
+        for (rows, exists) in [(old, false), (new, true)] {
+            let Some((rank, groups)) = rows else { continue };
+            for group in groups {
+                self.toggle_row::<RankedWorkers>(&(group, rank, id), exists);
+            }
+        }
     }
 
     /// Returns the queue of the run at `run_index`, if it awaits a worker (S1).

@@ -221,7 +221,12 @@ impl Matching<'_, '_> {
             }
             Pool::Executors => vec![WorkerGroup::ListingExecutors(owner)],
         };
-        let ranges = groups.iter().map(RankedWorkers::get_prefix_range).collect();
+        let mut ranges = Vec::new();
+        for mut range in groups.iter().map(RankedWorkers::get_prefix_range) {
+            // No lease adds a worker to a group, so an empty group is not scanned again.
+            let has_worker = self.ledger.peek_row::<RankedWorkers>(&mut range)?.is_some();
+            ranges.extend(has_worker.then_some(range));
+        }
         Ok(WorkerCursor { ranges, max_funds: None, is_default_owner })
     }
 

@@ -1,7 +1,6 @@
 //! Many sybils on one job: delay and money (P2, B2).
 
 use super::support::*;
-use crate::schema::JobStates;
 
 /// Starts a job on which the honest [`EXECUTOR`] faces sybils that each lie at their own step.
 fn start_flood(sybil_count: usize, arity: u32) -> (TestChain, History, Vec<Player>) {

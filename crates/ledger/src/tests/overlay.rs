@@ -10,17 +10,17 @@ fn generate_bytes() -> impl Strategy<Value = Vec<u8>> {
 }
 
 #[test]
-fn a_row_that_one_block_inserts_and_deletes_is_no_change() {
-    let base = State::from([(vec![1], vec![7])]);
+fn toggles_that_restore_a_row_are_no_change() {
+    let base = State::from([(vec![1], vec![]), (vec![2], vec![])]);
     let mut overlay = Overlay::new(&base);
-    overlay.write_bytes(&[1], None);
-    for key in [[1], [2], [3]] {
-        overlay.insert_bytes(&key, &[8]);
-        overlay.write_bytes(&key, None);
+    for (key, toggle_count) in [(1, 2), (2, 3), (3, 2), (4, 3)] {
+        for _ in 0..toggle_count {
+            overlay.toggle_key(&[key], overlay.get_bytes(&[key]) == Ok(None));
+        }
     }
-    overlay.insert_bytes(&[3], &[9]);
-    assert_eq!(overlay.get_bytes(&[2]), Ok(None));
-    assert_eq!(overlay.into_changes(), Changes::from([(vec![1], None), (vec![3], Some(vec![9]))]));
+    let rows = overlay.scan_bytes(&KeyRange { start: Vec::new(), end: None }, usize::MAX);
+    assert_eq!(rows, Ok(vec![(vec![1], vec![]), (vec![4], vec![])]));
+    assert_eq!(overlay.into_changes(), Changes::from([(vec![2], None), (vec![4], Some(vec![]))]));
 }
 
 proptest! {

@@ -58,10 +58,10 @@ impl Ledger<'_> {
             let state = WorkerState { machine_version: 1, ..WorkerState::default() };
             self.put_row::<Workers>(&id, &worker);
             self.put_row::<WorkerStates>(&id, &state);
-            self.replace_rows(Vec::new(), self.derive_rank_rows(id, &worker, &state));
             if worker.role == Role::Watcher && !worker.is_suspended {
                 watcher_core_count += u64::from(worker.core_count);
             }
+            self.index_worker(id, None, Some(&(worker, state)));
         }
         Ok(watcher_core_count)
     }

@@ -1,7 +1,6 @@
 //! Everything that can happen next in the model.
 
 use super::{HonestRole, LedgerModel, ModelState};
-use crate::schema::JobStates;
 use crate::tests::support::*;
 
 #[derive(Clone, Debug, PartialEq)]

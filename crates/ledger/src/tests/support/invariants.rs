@@ -25,6 +25,7 @@ impl TestChain {
             self.assert_bonds(&unsettled);
             self.assert_no_orphan_rows(&unsettled);
             for (id, _) in states {
+                self.assert_run_claims(id);
                 let claims = self.list_rows::<Claims>(&id);
                 // A job that is leased again after its pruning has a state but no claims (R8).
                 if claims.is_empty() && !unsettled.contains(&id) {
@@ -75,6 +76,19 @@ impl TestChain {
         }
     }
 
+    /// The claims whose rows the ledger does not read are what the job's state says.
+    fn assert_run_claims(&self, id: JobId) {
+        let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        let job = ledger.load_job(id).unwrap();
+        for ((_, index), claim) in self.list_rows::<Claims>(&id) {
+            if let Some(account) = job.find_run_account(index) {
+                assert_eq!((claim.account, claim.bond), (account, job.state.terms.bond));
+                assert_eq!(Some(claim.trace_digest), job.state.get_leading_digest());
+                assert_eq!((claim.game, claim.eliminated_by), (None, None));
+            }
+        }
+    }
+
     fn assert_escrow(&self, unsettled: &BTreeSet<JobId>) {
         for (number, batch) in self.list_rows::<Batches>(&()) {
             let mut expected = self.find_row::<UnallocatedLimits>(&number).unwrap_or_default();
@@ -119,7 +133,13 @@ impl TestChain {
         let mut rank_rows = Vec::new();
         for (id, state) in self.list_rows::<WorkerStates>(&()) {
             assert_eq!(state.backlog_ms, backlogs_ms.remove(&id).unwrap_or_default());
-            rank_rows.extend(ledger.derive_rank_rows(id, &self.get_row::<Workers>(&id), &state));
+            let worker = self.get_row::<Workers>(&id);
+            if let Some(rank) = ledger.compute_worker_rank(&worker, &state) {
+                let groups = state.list_groups(&worker).into_iter();
+                rank_rows.extend(
+                    groups.map(|group| (RankedWorkers::encode_key(&(group, rank, id)), Vec::new())),
+                );
+            }
         }
         rank_rows.sort();
         let range = RankedWorkers::get_prefix_range(&());
