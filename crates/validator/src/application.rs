@@ -23,9 +23,11 @@ use tokio::sync::Semaphore;
 /// The limit on the blocks that are applied ahead of the executed state. A voter must apply as many
 /// as a leader may, or it could wait for a block that is never final without its vote.
 const MAX_SPECULATIVE_BLOCK_COUNT: u64 = 4;
-/// How long a leader waits for its parent's state. It leaves the rest of the payload timeout for
-/// the selection.
-const PARENT_STATE_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a leader waits for the state of its parent, and then for that of its grandparent. With
+/// the latter, validators vote on one block while they apply the previous one, so a full block takes
+/// the longer of the two times and not their sum (journal/block-pipeline.md). The timeouts leave the
+/// rest of the payload timeout for the selection.
+const STATE_TIMEOUTS: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(220)];
 /// A voter may compute a root this much later than its leader and still vote well within the view.
 const TOLERATED_VOTE_DELAY: Duration = Duration::from_millis(500);
 /// Fewer signatures than this are not worth another thread.
@@ -51,16 +53,12 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         if let Some(payload) = self.activation.propose_activation(&self.node, &parent) {
             return Some(payload);
         }
-        let parent_state = tokio::select! {
-            biased;
-            state = self.compute_commitment(parent.height, ancestors.clone()) => Some(state),
-            () = self.context.sleep(PARENT_STATE_TIMEOUT) => None,
-        };
+        let applied_state = self.wait_for_recent_state(parent.height, &ancestors).await;
         let Selection { transactions, drained } =
-            (self.select_transactions(ancestors, parent_state.is_some()).await)
+            (self.select_transactions(ancestors, applied_state.map(|state| state.height)).await)
                 .map_err(|error| self.node.report_fault(error))
                 .ok()?;
-        let state = self.choose_commitment(parent_state);
+        let state = self.choose_commitment(applied_state);
         let state =
             state.filter(|state| state.height > parent.state.height).unwrap_or(parent.state);
         if self.get_executed_height() > parent.height {
@@ -133,11 +131,27 @@ impl<E: Runtime> LedgerApplication<E> {
         }
     }
 
+    /// Returns the state at `parent_height` or the one before it, if either is known in time.
+    async fn wait_for_recent_state(
+        &self,
+        parent_height: Height,
+        ancestors: &[Arc<Block>],
+    ) -> Option<StateCommitment> {
+        for (height, timeout) in (0..=parent_height).rev().zip(STATE_TIMEOUTS) {
+            tokio::select! {
+                biased;
+                state = self.compute_commitment(height, ancestors.to_vec()) => return Some(state),
+                () = self.context.sleep(timeout) => {}
+            }
+        }
+        None
+    }
+
     /// Returns the newest state that voters can check in time.
-    fn choose_commitment(&self, parent_state: Option<StateCommitment>) -> Option<StateCommitment> {
+    fn choose_commitment(&self, applied_state: Option<StateCommitment>) -> Option<StateCommitment> {
         let mut commitments = self.commitments.lock();
         let released = commitments.release_commitments(self.context.current());
-        parent_state.filter(|_| !commitments.has_held_root()).or(released)
+        applied_state.filter(|_| !commitments.has_held_root()).or(released)
     }
 
     /// Applies `blocks` in the background, so that execution overlaps the two rounds of votes.
@@ -180,20 +194,22 @@ impl<E: Runtime> LedgerApplication<E> {
         }
     }
 
+    /// `applied_height` is that of the latest of `ancestors` whose state is known.
     async fn select_transactions(
         &self,
         mut ancestors: Vec<Arc<Block>>,
-        are_ancestors_applied: bool,
+        applied_height: Option<Height>,
     ) -> Result<Selection, StorageError> {
         let node = self.node.clone();
         run_blocking(&self.context, move || {
             let (mempool, state) = (node.get_mempool(), remove_executed(&node, &mut ancestors));
-            match are_ancestors_applied {
-                true => {
+            let is_applied = |block: &Arc<Block>| Some(block.header.height) <= applied_height;
+            match ancestors.partition_point(is_applied) {
+                count if count == ancestors.len() => {
                     let state = node.get_writer().applier.compute_state(&state, &ancestors)?;
                     mempool.select_transactions(&state, &ancestors)
                 }
-                false => mempool.select_unchecked_transactions(&ancestors),
+                count => mempool.select_unchecked_transactions(&ancestors, count),
             }
         })
         .await

@@ -7,19 +7,21 @@
 use super::pool::{Entry, TransactionPool};
 use super::read_set::RecordingState;
 use super::{Checker, Contents, LANE_PRIORITY, Mempool, collect_jobs, v3};
-use gerdt_ledger::estimate_base_cost_us;
 use gerdt_store::Snapshot;
 use gerdt_types::limits::{LANE_RESERVED_BYTES, MAX_BLOCK_BYTES};
 use gerdt_types::{Action, Block, Hash, Lane, StorageError, Transaction, get_encoded_length};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-/// The estimated execution time of one lane's part of a block, as a share of the interval.
-const LANE_COST_PERCENT: u64 = 60;
-/// For each lane, the most unexecuted ancestors behind which a leader that has not applied them
+/// The estimated execution time that a block reserves for each lane, as a share of the interval.
+const LANE_COST_PERCENT: u64 = 40;
+/// The estimated execution time up to which lanes use what the others leave, unless execution lags.
+/// The estimates are for the worst case, so such a block normally takes under one interval.
+const BLOCK_COST_PERCENT: u64 = 160;
+/// The lanes in order of priority, each with the most unapplied ancestors behind which a leader
 /// still serves it. Shedding load in this order lets execution catch up.
-const MAX_UNCHECKED_LAG_BLOCKS: [(Lane, usize); 4] =
-    [(Lane::Claim, 8), (Lane::Challenge, 8), (Lane::Dispute, 6), (Lane::General, 2)];
+const MAX_UNAPPLIED_COUNTS: [(Lane, usize); 4] =
+    [(Lane::Claim, 8), (Lane::Challenge, 8), (Lane::Dispute, 6), (Lane::General, 1)];
 
 /// A leader considers only this many entries of the `dispute` lane. A block holds fewer.
 const MAX_DISPUTE_CANDIDATE_COUNT: usize = 8192;
@@ -39,31 +41,28 @@ impl Mempool {
     ) -> Result<Selection, StorageError> {
         let parent_state = RecordingState::new(parent_state.clone());
         let checker = Checker::new(&self.genesis, &parent_state)?;
-        self.fill_block(ancestors, Some(&checker), &LANE_PRIORITY)
+        self.fill_block(ancestors, Some(&checker), 0)
     }
 
-    /// Like [`Self::select_transactions`], but without applying `ancestors`.
+    /// Like [`Self::select_transactions`], for a leader that has applied only the first
+    /// `applied_count` of `ancestors`.
     pub fn select_unchecked_transactions(
         &self,
         ancestors: &[Arc<Block>],
+        applied_count: usize,
     ) -> Result<Selection, StorageError> {
-        let transactions = ancestors.iter().flat_map(|block| &block.transactions);
-        let backlog_us: u64 = transactions.map(estimate_base_cost_us).sum();
-        let lanes = (MAX_UNCHECKED_LAG_BLOCKS.into_iter())
-            .filter_map(|(lane, max_blocks)| (ancestors.len() <= max_blocks).then_some(lane))
-            .filter(|lane| *lane != Lane::General || backlog_us < self.get_max_lane_cost_us());
-        self.fill_block(ancestors, None, &Vec::from_iter(lanes))
+        self.fill_block(ancestors, None, ancestors.len() - applied_count)
     }
 
-    fn get_max_lane_cost_us(&self) -> u64 {
-        self.tick_interval.as_micros() as u64 * LANE_COST_PERCENT / 100
+    fn compute_interval_share_us(&self, percent: u64) -> u64 {
+        self.tick_interval.as_micros() as u64 * percent / 100
     }
 
     fn fill_block(
         &self,
         ancestors: &[Arc<Block>],
         checker: Option<&Checker>,
-        served_lanes: &[Lane],
+        unapplied_count: usize,
     ) -> Result<Selection, StorageError> {
         let ids = ancestors.iter().flat_map(|block| self.compute_ids(&block.transactions));
         let included_ids = HashSet::from_iter(ids);
@@ -75,14 +74,16 @@ impl Mempool {
         let mut free_bytes =
             MAX_BLOCK_BYTES - watermarks.iter().map(get_encoded_length).sum::<usize>();
         for lane_limit_bytes in [LANE_RESERVED_BYTES, MAX_BLOCK_BYTES] {
-            for &lane in served_lanes {
-                let mut max_cost_us = self.get_max_lane_cost_us();
-                // The last lane also gets the part of the interval that the others have left.
-                if (lane, lane_limit_bytes) == (Lane::General, MAX_BLOCK_BYTES) {
-                    let other_us = lanes[..lane as usize].iter().map(|other| other.cost_us).sum();
-                    let interval_us = self.tick_interval.as_micros() as u64;
-                    max_cost_us = max_cost_us.max(interval_us.saturating_sub(other_us));
-                }
+            for (lane, _) in MAX_UNAPPLIED_COUNTS.into_iter().filter(|row| unapplied_count <= row.1)
+            {
+                let other_us = lanes.iter().map(|other| other.cost_us).sum::<u64>()
+                    - lanes[lane as usize].cost_us;
+                let max_cost_us = match lane_limit_bytes {
+                    MAX_BLOCK_BYTES if unapplied_count <= 1 => {
+                        self.compute_interval_share_us(BLOCK_COST_PERCENT).saturating_sub(other_us)
+                    }
+                    _ => self.compute_interval_share_us(LANE_COST_PERCENT),
+                };
                 let candidates = &mut lanes[lane as usize];
                 let limit_bytes =
                     free_bytes.min(lane_limit_bytes - candidates.get_selected_bytes());

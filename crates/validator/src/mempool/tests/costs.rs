@@ -31,12 +31,12 @@ fn the_general_lane_gets_the_time_that_the_other_lanes_leave() {
     chain.get_mempool().admit_transactions(transfers.collect(), Origin::Peer).unwrap();
     let transfer_us =
         gerdt_ledger::estimate_base_cost_us(&sign_transfer(&chain.genesis, 4, 0, Amount(1)));
-    chain.writer.mempool.tick_interval = Duration::from_micros(1000 * transfer_us);
+    chain.writer.mempool.tick_interval = Duration::from_micros(500 * transfer_us);
     let count_transfers = || {
         let transactions = chain.select_transactions(&[]).transactions.into_iter();
         transactions.filter(|transaction| transaction.body.action.get_job().is_none()).count()
     };
-    assert_eq!(count_transfers(), 1000);
+    assert_eq!(count_transfers(), 800);
     (10..30).for_each(|index| _ = chain.admit_transaction(&chain.sign_claim(index, 0)));
-    assert_eq!(count_transfers(), 600);
+    assert_eq!(count_transfers(), 200);
 }

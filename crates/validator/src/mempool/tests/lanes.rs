@@ -100,7 +100,7 @@ fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
     );
     let select_unchecked = |lag_blocks| {
         let ancestors = vec![chain.create_block(Vec::new()); lag_blocks];
-        chain.get_mempool().select_unchecked_transactions(&ancestors).unwrap()
+        chain.get_mempool().select_unchecked_transactions(&ancestors, 0).unwrap()
     };
     let max_lag_blocks = chain.genesis.parameters.base_window_blocks as usize / 2;
     assert_eq!(select_unchecked(max_lag_blocks).drained, [true; 4]);
@@ -113,7 +113,7 @@ fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
         sign_transfer(&chain.genesis, 4, 0, Amount(1)),
     ];
     chain.get_mempool().admit_transactions(one_per_lane.to_vec(), Origin::Peer).unwrap();
-    for (lag_blocks, lane_count) in [(2, 4), (3, 3), (7, 2), (9, 0)] {
+    for (lag_blocks, lane_count) in [(1, 4), (2, 3), (7, 2), (9, 0)] {
         let Selection { transactions, drained } = select_unchecked(lag_blocks);
         assert_eq!(transactions, one_per_lane[..lane_count]);
         assert_eq!(drained, std::array::from_fn(|index| index < lane_count));
@@ -136,7 +136,7 @@ fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit(
     let select_behind_claim = |job_index, lag_blocks| {
         let mut ancestors = vec![chain.create_block(vec![chain.sign_claim(3, job_index)])];
         ancestors.resize(lag_blocks, chain.create_block(Vec::new()));
-        let selection = chain.get_mempool().select_unchecked_transactions(&ancestors).unwrap();
+        let selection = chain.get_mempool().select_unchecked_transactions(&ancestors, 0).unwrap();
         (selection.transactions.len(), selection.drained[Lane::Challenge as usize])
     };
     assert_eq!(select_behind_claim(0, 1), (1, true));
@@ -145,7 +145,7 @@ fn a_pending_claim_that_an_unapplied_ancestor_makes_a_challenge_clears_that_bit(
 }
 
 #[test]
-fn each_lane_has_a_cost_budget_and_a_costly_backlog_sheds_the_general_lane() {
+fn a_block_has_a_cost_budget_and_only_unapplied_ancestors_shed_the_general_lane() {
     let mut chain = TestChain::new();
     let transfers = (0..6500).map(|salt| sign_transfer(&chain.genesis, 3, salt, Amount(1)));
     let transactions = Vec::from_iter(transfers.chain([chain.sign_claim(LEASE_HOLDER, 0)]));
@@ -156,8 +156,14 @@ fn each_lane_has_a_cost_budget_and_a_costly_backlog_sheds_the_general_lane() {
     assert_eq!(chain.select_transactions(&[]).drained, [true, true, true, false]);
 
     let parent = chain.create_block(chain.select_transactions(&[]).transactions);
-    let selection = chain.get_mempool().select_unchecked_transactions(&[parent]).unwrap();
-    assert_eq!((selection.transactions.len(), selection.drained), (0, [true, true, true, false]));
+    let ancestors = [parent, chain.create_block(Vec::new())];
+    let count_selected = |applied_count| {
+        let selection =
+            chain.get_mempool().select_unchecked_transactions(&ancestors, applied_count);
+        selection.unwrap().transactions.len()
+    };
+    assert_eq!(count_selected(0), 0);
+    assert!(count_selected(1) > 0);
 }
 
 #[test]
