@@ -2,7 +2,7 @@
 //!
 //! It trusts only the genesis. Every reply is checked against a finalization certificate and a
 //! range proof, and its height is at least that of every reply received before the request was
-//! sent. Requests go to one random *primary* validator, which is replaced when it fails, lies, is
+//! sent. Requests go to one nearby *primary* validator, which is replaced when it fails, lies, is
 //! silent or lags. See `docs/client.md`.
 
 mod batch;
@@ -90,7 +90,9 @@ struct SharedState {
     /// When a storage request to each URL last timed out.
     storage_timeouts: Mutex<BTreeMap<String, tokio::time::Instant>>,
     move_delivery_permits: Mutex<BTreeMap<transport::RpcUrl, Arc<tokio::sync::Semaphore>>>,
+    redundant_write_permits: tokio::sync::Semaphore,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
+    primary_choice: std::sync::Once,
 }
 
 impl Client {
@@ -116,6 +118,8 @@ impl Client {
             certificates: certificates.into(),
             floor: height::HeightFloor::open(height_file)?,
             last_cross_check: Mutex::default(),
+            primary_choice: std::sync::Once::new(),
+            redundant_write_permits: tokio::sync::Semaphore::new(write::MAX_REDUNDANT_WRITE_COUNT),
             storage_timeouts: Mutex::default(),
             move_delivery_permits: Mutex::default(),
             genesis,

@@ -11,12 +11,12 @@ use tokio::time::{Duration, Instant, sleep_until};
 
 /// The payload of one transaction of an upload.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
-/// The chunks that await their receipts. Leaders take about five per block, and a receipt takes
+/// The chunks that await their receipts. Leaders take about ten per block, and a receipt takes
 /// up to eight blocks on a wide-area network. More would wait long enough to be sent again.
-const MAX_PENDING_CHUNK_COUNT: usize = 40;
+const MAX_PENDING_CHUNK_COUNT: usize = 64;
 /// Jobs are sent at about the rate at which leaders take them. A backlog would be forwarded to
 /// each new leader, raise the lane's fee (B3), and lose the order of concurrent requests.
-const JOB_SEND_INTERVAL: Duration = Duration::from_micros(90);
+const JOB_SEND_INTERVAL: Duration = Duration::from_micros(50);
 
 impl Client {
     /// Stores the ELF file on the ledger unless it is there, and returns its hash.

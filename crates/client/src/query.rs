@@ -27,6 +27,9 @@ const MAX_REPLY_BYTES: usize = 4 * MAX_QUERY_BYTES;
 const MAX_LAG_BLOCKS: u32 = 10;
 /// Validators asked for their height after a stale reply.
 const STALE_PROBE_COUNT: usize = 4;
+/// Validators among which a new client chooses the fastest as its primary. With three sites, nine
+/// clients in ten then use their own (journal/block-pipeline.md).
+const NEARBY_PROBE_COUNT: usize = 6;
 /// The fresher states on which a failed validation is repeated.
 const MAX_REFRESH_COUNT: usize = 3;
 /// When the whole ledger lags, every client probes at this interval, and adds to the load.
@@ -86,6 +89,7 @@ impl Client {
         ranges: &[KeyRange],
         condition: WaitCondition,
     ) -> Result<Page, ClientError> {
+        self.shared.primary_choice.call_once(|| drop(tokio::spawn(self.clone().choose_primary())));
         let page = self.query_with_failover(ranges, condition).await?;
         let height = page.height;
         if self.is_stale(&page) {
@@ -99,6 +103,20 @@ impl Client {
             tokio::spawn(async move { client.cross_check_height(threshold, 1).await });
         }
         Ok(page)
+    }
+
+    /// Makes the first of a few validators that proves a recent state the primary validator.
+    async fn choose_primary(self) {
+        let order = self.shared.transport.choose_order();
+        let mut probes: FuturesUnordered<_> = (order.iter().take(NEARBY_PROBE_COUNT))
+            .map(|url| self.attempt_query(url, &[], WaitCondition::None, Duration::ZERO))
+            .collect();
+        let deadline = Instant::now() + HEDGE_DELAY;
+        while let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await {
+            if result.is_ok_and(|page| !self.is_stale(&page)) {
+                return self.shared.transport.replace_primary_validator(&order[0], url);
+            }
+        }
     }
 
     pub(crate) fn is_stale(&self, page: &Page) -> bool {

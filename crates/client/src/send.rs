@@ -69,9 +69,22 @@ impl Client {
         transactions: &[Transaction],
         attempt: u32,
     ) -> Vec<Delivery> {
+        self.send_to_validators(transactions, attempt, false).await
+    }
+
+    /// With `is_redundant`, attempt 0 reaches three validators whatever the transactions are.
+    pub(crate) async fn send_to_validators(
+        &self,
+        transactions: &[Transaction],
+        attempt: u32,
+        is_redundant: bool,
+    ) -> Vec<Delivery> {
         let requests = self.encode_requests(transactions);
         let mut deliveries = vec![Delivery::default(); transactions.len()];
         let (targets, mut target_count) = self.choose_targets(transactions, attempt);
+        if is_redundant {
+            target_count = target_count.max(JOB_TARGET_COUNT);
+        }
         let mut targets = targets.into_iter();
         let mut tasks = FuturesUnordered::new();
         let are_moves = transactions.iter().all(|transaction| transaction.body.action.is_move());

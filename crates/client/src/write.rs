@@ -17,6 +17,10 @@ const TRANSACTION_LIFETIME_BLOCKS: u64 = 600;
 const RESEND_INTERVAL_BLOCKS: u64 = 5;
 const BULK_RESEND_INTERVAL_BLOCKS: u64 = 12;
 const MIN_BULK_BYTES: usize = 48 << 10;
+/// This many calls at a time, of up to [`MAX_REDUNDANT_BYTES`], start with three validators, so that
+/// a censoring one costs no resend. Bulk data goes to one, except for its first chunks.
+pub(crate) const MAX_REDUNDANT_WRITE_COUNT: usize = 4;
+const MAX_REDUNDANT_BYTES: usize = 128 << 10;
 /// Each read proves the records of all pending transactions. While thousands wait for block space
 /// and a few are included per block, reading at each change would have a quadratic cost.
 const MAX_RECORDS_PER_BLOCK: u32 = 256;
@@ -136,7 +140,9 @@ impl Client {
         transactions: &[Transaction],
         outcomes: &mut [Option<WriteOutcome>],
     ) -> Result<(), ClientError> {
-        let deliveries = self.send_transactions(transactions, 0).await;
+        let permit = (self.shared.redundant_write_permits.try_acquire().ok())
+            .filter(|_| get_encoded_length(&transactions) <= MAX_REDUNDANT_BYTES);
+        let deliveries = self.send_to_validators(transactions, 0, permit.is_some()).await;
         let mut pending: Vec<PendingWrite> = (transactions.iter().zip(outcomes).zip(deliveries))
             .filter_map(|((transaction, outcome), delivery)| {
                 let record_ranges = self.list_record_ranges(transaction)?;
