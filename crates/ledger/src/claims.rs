@@ -166,7 +166,8 @@ impl Ledger<'_> {
         self.end_account_leases(&mut job, claim.account)?;
         self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
         if lease.is_some() || job.state.is_verifier(claim.account) {
-            self.record_answer(claim.worker)?;
+            let is_on_time = lease.is_some_and(|lease| self.is_on_time(&lease));
+            self.record_answer(claim.worker, is_on_time)?;
         }
         if lease.is_some() {
             self.replace_lease(&mut job, lease)?;
@@ -223,7 +224,9 @@ impl Ledger<'_> {
             || job.state.escalated_defender == Some(index)
             || !matches!(evidence, Evidence::Step { .. });
         self.slash_bond(job, &claim, was_escalated)?;
-        self.update_worker(claim.worker, |worker| worker.is_suspended = true)?;
+        self.update_worker_state(claim.worker, |worker, state| {
+            (worker.is_suspended, state.has_failed) = (true, true)
+        })?;
         self.record_event(job, DisputeEventKind::Eliminated { claim: index, evidence });
         // A settlement has already counted the claims that it eliminates.
         if job.record.settlement.is_none() {

@@ -115,11 +115,14 @@ impl Ledger<'_> {
     }
 
     /// Records that the worker `id` is alive, which ranks it ahead of silent ones (S2).
-    pub fn record_answer(&mut self, id: WorkerId) -> Result<()> {
+    pub fn record_answer(&mut self, id: WorkerId, is_claim_on_time: bool) -> Result<()> {
         let height = self.height;
         match self.protocol_version {
             ..4 => Ok(()),
-            _ => self.update_worker_state(id, |_, state| state.answer_height = height),
+            _ => self.update_worker_state(id, |_, state| {
+                state.answer_height = height;
+                state.has_failed &= !is_claim_on_time;
+            }),
         }
     }
 

@@ -79,6 +79,8 @@ pub struct WorkerState {
     pub extra_prefetch_ms: u64,
     /// The height of an executor's latest claim, or of any sign of life of a watcher.
     pub answer_height: Height,
+    /// Whether an executor has had a late lease or an eliminated claim since its last claim on time (S4).
+    pub has_failed: bool,
 }
 
 macro_rules! borsh_key_parts {
@@ -166,7 +168,8 @@ impl Ledger<'_> {
         }
         // Executors compete for fees, so all that have answered in one period rank equally.
         let answer_rank = match worker.role {
-            Role::Executor => state.answer_height / self.rules.verification_blocks,
+            Role::Executor if state.has_failed => 0,
+            Role::Executor => 1 + state.answer_height / self.rules.verification_blocks,
             Role::Watcher => state.answer_height,
         };
         let used_share = worker.used_slot_count * MAX_SLOT_COUNT / worker.core_count;

@@ -6,7 +6,7 @@ use crate::job::JobEntry;
 use crate::ledger::{
     Ledger, Plan, PlanResult, Result, get_key_range, is_planted, require_condition,
 };
-use crate::schema::RankedWorkers;
+use crate::schema::{RankedWorkers, WorkerStates};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{Table, Tasks, Workers};
 use gerdt_types::{
@@ -91,6 +91,12 @@ impl Ledger<'_> {
         self.rules.base_lease_blocks.div_ceil(2)
     }
 
+    /// Returns whether an executor's `lease` would still be on time for one that has not failed.
+    pub fn is_on_time(&self, lease: &Lease) -> bool {
+        (self.height - lease.start_height) * EXPIRY_FACTOR
+            <= lease.deadline_height - lease.start_height
+    }
+
     /// Leases the run at `run_index` to `worker`, which has `wait_ms` of work ahead of it (S3).
     pub(super) fn start_lease(
         &mut self,
@@ -103,8 +109,11 @@ impl Ledger<'_> {
         let declared_ms = wait_ms + job.state.get_schedule().run_ms;
         let run_blocks = (declared_ms + declared_ms / 4).div_ceil(self.rules.block_interval_ms);
         let late_height = height + self.get_base_late_blocks() + run_blocks;
-        let assignment =
-            Assignment { worker, height, deadline_height: late_height, occupies_slot: true };
+        // A known hoarder must not hold a batch's last job for long. Its lease expires no sooner.
+        let has_failed =
+            run_index == 0 && self.get_existing_row::<WorkerStates>(&worker)?.has_failed;
+        let deadline_height = late_height - u64::from(has_failed) * self.get_base_late_blocks() / 2;
+        let assignment = Assignment { worker, height, deadline_height, occupies_slot: true };
         job.state.runs[run_index].stage = RunStage::Assigned(assignment);
         let is_first_lease = !std::mem::replace(&mut job.state.get_schedule_mut().was_leased, true);
         if is_first_lease && job.record.claim_count == 0 {
@@ -151,7 +160,7 @@ impl Ledger<'_> {
             (false, self.height.saturating_sub(self.get_base_late_blocks()));
         self.update_worker_state(worker, |worker, state| {
             is_silent = !worker.is_suspended && state.answer_height <= silence_height;
-            (worker.is_suspended, state.answer_height) = (true, 0);
+            (worker.is_suspended, state.answer_height, state.has_failed) = (true, 0, true);
         })?;
         match run.pool {
             Pool::Watchers(verifier) if is_silent => {
@@ -301,7 +310,7 @@ impl Ledger<'_> {
                 }
                 ledger.save_job(job)?;
             }
-            if is_watcher { ledger.record_answer(worker) } else { Ok(()) }
+            if is_watcher { ledger.record_answer(worker, false) } else { Ok(()) }
         });
         // The job's owner has paid for the claim that an executor does not make.
         Ok(Plan { lane: Lane::Claim, conflict_key, is_prepaid: !is_watcher, ..plan })

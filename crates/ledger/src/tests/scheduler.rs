@@ -280,6 +280,35 @@ fn workers_that_have_answered_are_preferred() {
 }
 
 #[test]
+fn a_failed_executor_ranks_last_and_is_late_sooner_until_it_claims_on_time() {
+    let (mut chain, trace) = create_chain_from(create_genesis(1), &[1000], &[]);
+    let spec = chain.get_row::<JobSpecs>(&JOB);
+    // Returns the blocks after which the lease of the job of `batch` was late, and would expire.
+    let hoard_job = |chain: &mut TestChain, batch| {
+        let job = JobId { batch, index: 0 };
+        register_executor(chain, EXECUTOR, 1, 1);
+        wait_until_suspended(chain, EXECUTOR);
+        let Lease { start_height, deadline_height, .. } =
+            chain.get_row::<Jobs>(&job).lease.unwrap();
+        let late_blocks = chain.height - start_height;
+        chain.apply_action(EXECUTOR, create_claim(job, &trace));
+        chain.advance_blocks(10);
+        (late_blocks, deadline_height - start_height)
+    };
+    let (late_blocks, expiry_blocks) = hoard_job(&mut chain, 0);
+    chain.submit_batch(std::slice::from_ref(&spec), &[]);
+    assert_eq!(hoard_job(&mut chain, 1), (late_blocks - 5, expiry_blocks));
+    // That claim would have been on time for any other executor.
+    chain.submit_batch(std::slice::from_ref(&spec), &[]);
+    assert_eq!(hoard_job(&mut chain, 2), (late_blocks, expiry_blocks));
+
+    [EXECUTOR, get_sybil(0)].iter().for_each(|&id| register_executor(&mut chain, id, 1, 1));
+    chain.submit_batch(&[spec], &[]);
+    chain.advance_blocks(1);
+    assert_eq!(list_job_ids(&chain, get_sybil(0)), [JobId { batch: 3, index: 0 }]);
+}
+
+#[test]
 fn only_a_live_workers_expiry_doubles_the_next_lease() {
     for (is_live, expected) in [(true, [48, 96, 192]), (false, [48; 3])] {
         let (mut chain, _) = create_chain(&[1000]);
