@@ -130,6 +130,12 @@ pub(super) async fn read_records(
     let controls = source.scan_rows::<PaymentControls>(&number).await?.value;
     let jobs = read_jobs(source, number, &batch).await?;
     let (mut counts, mut heights) = (Vec::new(), Vec::new());
+    // The ledger marks a batch that has a version 4 run with a control on an index that no job has.
+    let has_version_4_run = controls.iter().any(|(job, _)| job.index == u32::MAX);
+    if format_version < 2 && (has_version_4_run || genesis.protocol_version >= 4) {
+        let reason = "format version 1 cannot hold this batch's records of protocol version 4";
+        return Err(EvidenceError::Inconsistent(reason.into()));
+    }
     if format_version >= 2 {
         counts = source.scan_rows::<ExecutionCounts>(&number).await?.value;
         heights = source.scan_rows::<Version4Heights>(&()).await?.value;

@@ -95,6 +95,23 @@ async fn altered_missing_repeated_and_stale_records_are_rejected() {
     }
 }
 
+/// Format 1 reads no run of protocol version 4, so it would show exported payments as payable.
+#[tokio::test]
+async fn a_bundle_cannot_hide_a_run_by_naming_format_1() {
+    const FORMAT_2_REPLY_INDEXES: [usize; 5] = [10, 9, 5, 4, 2];
+    let network = Network::start().await;
+    let (client, owner) = (network.create_client(), create_signer(0));
+    settle_batch(&client).await;
+    let release = PaymentDecision::ReleaseUnverified;
+    client.control_payments(&owner, 0, &[1], release, u64::MAX).await.unwrap();
+    client.record_payment_run(&owner, 0, "morning").await.unwrap();
+    let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
+    bundle.0.1 = 1;
+    FORMAT_2_REPLY_INDEXES.into_iter().for_each(|index| drop(bundle.2.remove(index)));
+    let payments = verify_evidence(&encode(&bundle), client.get_genesis()).map(|row| row.payments);
+    assert!(payments.is_err(), "{payments:?}");
+}
+
 /// The ledger publishes 8 runs a block, and a run covers payments from the block that records it.
 #[tokio::test]
 async fn a_bundle_has_every_run_that_was_recorded_by_its_height() {
