@@ -3,12 +3,19 @@
 //! The `blake3` crate batches only inputs of one length that is a multiple of 64 bytes, and rows
 //! have any length. The compiler vectorizes the loop over lanes in [`compress_lanes`].
 
+use std::ops::Range;
+
 use gerdt_types::Hash;
 
 const LANE_COUNT: usize = 16;
 /// Fewer inputs are hashed faster one at a time.
 const MIN_BATCH_COUNT: usize = 3;
 const BLOCK_BYTES: usize = blake3::BLOCK_LEN;
+
+/// Whole blocks are loaded, so a buffer needs this much after an input that ends inside a block.
+pub const PADDING_BYTES: usize = BLOCK_BYTES;
+/// The block at offset `BLOCK_BYTES - n` keeps the first `n` bytes of another.
+static LENGTH_MASKS: [[u8; BLOCK_BYTES]; 2] = [[u8::MAX; BLOCK_BYTES], [0; BLOCK_BYTES]];
 
 const CHUNK_START: u32 = 1;
 const CHUNK_END: u32 = 2;
@@ -27,16 +34,16 @@ struct Lanes {
     flags: [u32; LANE_COUNT],
 }
 
-/// Returns `blake3::keyed_hash(key, input)` for each of `inputs`.
-pub fn hash_batch(key: &[u8; 32], inputs: &[&[u8]]) -> Vec<Hash> {
+/// Returns `blake3::keyed_hash(key, &buffer[input])` for each of `inputs`.
+pub fn hash_batch(key: &[u8; 32], buffer: &[u8], inputs: &[Range<usize>]) -> Vec<Hash> {
     let mut hashes = vec![Hash([0; 32]); inputs.len()];
     // The inputs of one group have equally many blocks, so that no lane waits for another.
     let mut groups = [([0; LANE_COUNT], 0); blake3::CHUNK_LEN / BLOCK_BYTES];
     let mut hash_indexes = |indexes: &[usize]| match indexes.len() {
-        MIN_BATCH_COUNT.. => hash_group(key, inputs, indexes, &mut hashes),
+        MIN_BATCH_COUNT.. => hash_group(key, buffer, inputs, indexes, &mut hashes),
         _ => {
             for &index in indexes {
-                hashes[index] = blake3::keyed_hash(key, inputs[index]).into();
+                hashes[index] = blake3::keyed_hash(key, &buffer[inputs[index].clone()]).into();
             }
         }
     };
@@ -55,45 +62,70 @@ pub fn hash_batch(key: &[u8; 32], inputs: &[&[u8]]) -> Vec<Hash> {
     hashes
 }
 
-fn get_last_block_index(input: &[u8]) -> usize {
+fn get_last_block_index(input: &Range<usize>) -> usize {
     input.len().saturating_sub(1) / BLOCK_BYTES
 }
 
 /// Hashes the `inputs` at `indexes`, which are single chunks of equally many blocks.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
-fn hash_group(key: &[u8; 32], inputs: &[&[u8]], indexes: &[usize], hashes: &mut [Hash]) {
+fn hash_group(
+    key: &[u8; 32],
+    buffer: &[u8],
+    inputs: &[Range<usize>],
+    indexes: &[usize],
+    hashes: &mut [Hash],
+) {
     let mut lanes = Lanes::default();
     for (words, bytes) in lanes.chaining_values.iter_mut().zip(key.as_chunks().0) {
         words.fill(u32::from_le_bytes(*bytes));
     }
-    let last_block_index = get_last_block_index(inputs[indexes[0]]);
+    let last_block_index = get_last_block_index(&inputs[indexes[0]]);
     for block_index in 0..=last_block_index {
-        let mut blocks = [[[0; 4]; 16]; LANE_COUNT];
         for (lane, &index) in indexes.iter().enumerate() {
-            let remainder = &inputs[index][block_index * BLOCK_BYTES..];
-            let block = blocks[lane].as_flattened_mut();
-            match remainder.first_chunk::<BLOCK_BYTES>() {
-                Some(bytes) => block.copy_from_slice(bytes),
-                None => block[..remainder.len()].copy_from_slice(remainder),
-            }
-            lanes.block_lengths[lane] = remainder.len().min(BLOCK_BYTES) as u32;
+            let start = inputs[index].start + block_index * BLOCK_BYTES;
+            let length = (inputs[index].end - start).min(BLOCK_BYTES);
+            let block = load_block(&buffer[start..]);
+            let mask = load_block(&LENGTH_MASKS.as_flattened()[BLOCK_BYTES - length..]);
+            lanes.blocks[lane] = std::array::from_fn(|index| block[index] & mask[index]);
+            lanes.block_lengths[lane] = length as u32;
         }
-        for (lane, block) in blocks.iter().enumerate() {
-            for (words, bytes) in lanes.blocks.iter_mut().zip(block) {
-                words[lane] = u32::from_le_bytes(*bytes);
-            }
-        }
+        transpose_words(&mut lanes.blocks);
         let start_flags = if block_index == 0 { CHUNK_START } else { 0 };
         let end_flags = if block_index == last_block_index { CHUNK_END | ROOT } else { 0 };
         lanes.flags.fill(KEYED_HASH | start_flags | end_flags);
         compress_lanes(&mut lanes);
     }
-    for (lane, &index) in indexes.iter().enumerate() {
-        for (bytes, words) in
-            hashes[index].0.as_chunks_mut().0.iter_mut().zip(&lanes.chaining_values)
-        {
-            *bytes = words[lane].to_le_bytes();
+    lanes.blocks[..8].copy_from_slice(&lanes.chaining_values);
+    transpose_words(&mut lanes.blocks);
+    for (words, &index) in lanes.blocks.iter().zip(indexes) {
+        for (bytes, word) in hashes[index].0.as_chunks_mut().0.iter_mut().zip(words) {
+            *bytes = word.to_le_bytes();
         }
+    }
+}
+
+#[inline(always)]
+fn load_block(bytes: &[u8]) -> [u32; 16] {
+    let words = bytes[..BLOCK_BYTES].as_chunks().0;
+    std::array::from_fn(|index| u32::from_le_bytes(words[index]))
+}
+
+/// Transposes by four interleavings, which compile to shuffles. A plain loop compiles to gathers.
+#[inline(always)]
+fn transpose_words(matrix: &mut [[u32; 16]; 16]) {
+    let mut buffer = [[0; 16]; 16];
+    for _ in 0..2 {
+        interleave_halves(matrix, &mut buffer);
+        interleave_halves(&buffer, matrix);
+    }
+}
+
+#[inline(always)]
+fn interleave_halves(input: &[[u32; 16]; 16], output: &mut [[u32; 16]; 16]) {
+    let (first, second) = std::hint::black_box(input).as_flattened().split_at(128);
+    let pairs = output.as_flattened_mut().as_chunks_mut().0;
+    for (pair, (first, second)) in pairs.iter_mut().zip(first.iter().zip(second)) {
+        *pair = [*first, *second];
     }
 }
 
@@ -162,11 +194,13 @@ mod tests {
         let key = std::array::from_fn(|index| index as u8 + 1);
         let bytes = Vec::from_iter((0..4000u32).map(|index| (index * index % 251) as u8));
         // The lengths are a permutation of 0..1100, which crosses the chunk boundary.
-        let inputs = Vec::from_iter((0..1100).map(|index| &bytes[index..][..index * 7 % 1100]));
+        let inputs = Vec::from_iter((0..1100).map(|index| index..index + index * 7 % 1100));
         for count in (0..40).chain([inputs.len()]) {
             let inputs = &inputs[..count];
-            let expected = inputs.iter().map(|input| Hash::from(blake3::keyed_hash(&key, input)));
-            assert_eq!(hash_batch(&key, inputs), Vec::from_iter(expected));
+            let expected = inputs
+                .iter()
+                .map(|input| Hash::from(blake3::keyed_hash(&key, &bytes[input.clone()])));
+            assert_eq!(hash_batch(&key, &bytes, inputs), Vec::from_iter(expected));
         }
     }
 }

@@ -9,7 +9,7 @@ use gerdt_types::Hash;
 use gerdt_types::proof::{BRANCH_DOMAIN, LEAF_DOMAIN, VALUE_DOMAIN, compute_value_hash};
 
 use crate::{
-    batch_hash::hash_batch,
+    batch_hash::{PADDING_BYTES, hash_batch},
     branch::MAX_CHILD_COUNT,
     node::{NO_CRITICAL_BIT, Node, Tree, find_critical_bit},
     pages::MAX_PAGE_BYTES,
@@ -56,6 +56,7 @@ impl TreeBuilder {
 
     /// Removes the items after `start`, and returns their tree.
     pub fn split_off_tree(&mut self, start: Position) -> Tree {
+        self.row_bytes.extend([u8::MAX; PADDING_BYTES]);
         let mut shape = Shape::new(&self.row_bytes);
         shape.link_items(start.row_offset, &self.subtrees[start.subtree_count..]);
         shape.hash_branches();
@@ -111,6 +112,7 @@ fn get_size_class(row_bytes: u64) -> u32 {
 }
 
 struct Shape<'a> {
+    /// Followed by [`PADDING_BYTES`] that are no row.
     row_bytes: &'a [u8],
     /// In post-order.
     pending_nodes: Vec<PendingNode>,
@@ -136,8 +138,10 @@ impl<'a> Shape<'a> {
     fn link_items(&mut self, mut offset: usize, subtrees: &'a [(usize, Node)]) {
         let rows = Vec::from_iter(list_rows(&self.row_bytes[offset..]));
         self.pending_nodes.reserve(2 * (rows.len() + subtrees.len()));
-        let (mut leaves, mut subtrees) =
-            (rows.iter().zip(hash_leaves(&rows)), subtrees.iter().peekable());
+        let (mut leaves, mut subtrees) = (
+            rows.iter().zip(hash_leaves(&self.row_bytes[offset..], &rows)),
+            subtrees.iter().peekable(),
+        );
         loop {
             if let Some((_, node)) = subtrees.next_if(|(next_offset, _)| *next_offset == offset) {
                 self.push_item(
@@ -221,11 +225,15 @@ impl<'a> Shape<'a> {
 
     fn hash_branches(&mut self) {
         for branches in &self.levels {
-            let pairs = Vec::from_iter(branches.iter().map(|&[_, left, right]| {
+            let get_pair = |&[_, left, right]: &[usize; 3]| {
                 [self.pending_nodes[left].hash.0, self.pending_nodes[right].hash.0]
-            }));
-            let inputs = Vec::from_iter(pairs.iter().map(|pair| pair.as_flattened()));
-            for ([index, ..], hash) in branches.iter().zip(hash_batch(BRANCH_DOMAIN, &inputs)) {
+            };
+            let pairs = Vec::from_iter(branches.iter().map(get_pair));
+            let offsets = (0..pairs.len()).map(|index| index * size_of::<[Hash; 2]>());
+            let inputs =
+                Vec::from_iter(offsets.map(|offset| offset..offset + size_of::<[Hash; 2]>()));
+            let hashes = hash_batch(BRANCH_DOMAIN, pairs.as_flattened().as_flattened(), &inputs);
+            for ([index, ..], hash) in branches.iter().zip(hashes) {
                 self.pending_nodes[*index].hash = hash;
             }
         }
@@ -272,22 +280,25 @@ impl NodeFactory<'_> {
     }
 }
 
-/// Returns `compute_leaf_hash` of each of `rows`.
-fn hash_leaves(rows: &[RowView]) -> Vec<Hash> {
-    let values = Vec::from_iter(rows.iter().map(|row| row.value).filter(|value| !value.is_empty()));
-    let mut value_hashes = hash_batch(VALUE_DOMAIN, &values).into_iter().peekable();
-    let get_length = |row: &RowView| size_of::<Hash>() + row.key.len();
-    let mut preimages = Vec::with_capacity(rows.iter().map(get_length).sum());
-    let empty_hash = *EMPTY_VALUE_HASH;
+/// Returns `compute_leaf_hash` of each of `rows`, which are at the start of the padded `buffer`.
+fn hash_leaves(buffer: &[u8], rows: &[RowView]) -> Vec<Hash> {
+    let (mut values, mut end) = (Vec::with_capacity(rows.len()), 0);
     for row in rows {
-        let value_hash = value_hashes.next_if(|_| !row.value.is_empty()).unwrap_or(empty_hash);
-        preimages.extend_from_slice(&value_hash.0);
-        preimages.extend_from_slice(row.key);
+        end += row.encoding.len();
+        values.extend(Some(end - row.value.len()..end).filter(|value| !value.is_empty()));
     }
-    let mut offset = 0;
-    let inputs = Vec::from_iter(rows.iter().map(get_length).map(|length| {
-        offset += length;
-        &preimages[offset - length..offset]
+    let mut value_hashes = hash_batch(VALUE_DOMAIN, buffer, &values).into_iter();
+    let key_bytes: usize = rows.iter().map(|row| row.key.len()).sum();
+    let mut preimages =
+        Vec::with_capacity(rows.len() * size_of::<Hash>() + key_bytes + PADDING_BYTES);
+    let empty_hash = *EMPTY_VALUE_HASH;
+    let inputs = Vec::from_iter(rows.iter().map(|row| {
+        let start = preimages.len();
+        let value_hash = if row.value.is_empty() { None } else { value_hashes.next() };
+        preimages.extend_from_slice(&value_hash.unwrap_or(empty_hash).0);
+        preimages.extend_from_slice(row.key);
+        start..preimages.len()
     }));
-    hash_batch(LEAF_DOMAIN, &inputs)
+    preimages.extend([0; PADDING_BYTES]);
+    hash_batch(LEAF_DOMAIN, &preimages, &inputs)
 }
