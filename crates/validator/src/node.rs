@@ -64,7 +64,12 @@ impl Node {
         let hooks = config.hooks.unwrap_or_else(|| Arc::new(HonestHooks));
         Ok(Self(Arc::new(NodeState {
             chain_id: genesis.compute_chain_id(),
-            writer: StateWriter::new(genesis.clone(), config.store, hooks.clone())?,
+            writer: StateWriter::new(
+                genesis.clone(),
+                config.store,
+                hooks.clone(),
+                config.thread_count,
+            )?,
             genesis,
             operator_key: config.consensus.operator_key,
             hooks,
