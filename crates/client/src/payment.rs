@@ -9,7 +9,7 @@ pub use states::{Payment, PaymentRecords, PaymentState};
 
 use crate::{BatchError, Client, ClientError, Signer, decode_rows, poller::BlockPoller};
 use gerdt_types::{
-    Action, Amount, BatchNumber, ChainId, PaymentRun, hash_name, hash_value,
+    Action, Amount, BatchNumber, ChainId, Job, JobSpec, PaymentRun, hash_name, hash_value,
     tables::{PaymentRuns, PendingPaymentRuns, Table, Version3PaymentRuns},
 };
 use serde::Serialize;
@@ -109,13 +109,15 @@ impl Client {
         }
     }
 
-    /// Returns the payments of `run`, which this client has fetched or recorded.
+    /// Returns the payments of `run`, which this client has fetched or recorded. `jobs` is as in
+    /// [`Client::fetch_payments_with_jobs`].
     pub async fn fetch_payment_export(
         &self,
         batch: BatchNumber,
         run: PaymentRun,
+        mut jobs: Vec<(JobSpec, Job)>,
     ) -> Result<PaymentExport, BatchError> {
-        let payments = self.fetch_payments(batch).await?;
+        let payments = self.fetch_payments_with_jobs(batch, &mut jobs).await?;
         let currency = &self.get_genesis().currency;
         Ok(PaymentExport::new(self.get_chain_id(), currency, batch, run, payments))
     }

@@ -5,6 +5,7 @@ use crate::{
     BankAccount, BankDetails, MissingAccount, Notice, PaymentFile, RejectedPayments,
     SchemeViolation, output::PaymentOutput, scheme::validate_party,
 };
+use futures::future::try_join;
 use gerdt_client::{
     BatchError, Client, ClientConfig, ClientError, Payment, PaymentExport, PaymentState,
     RecordedRun, files::FileError,
@@ -127,13 +128,15 @@ pub async fn export_payments(
     let output = PaymentOutput::open(&request.output_path)?;
 
     let batch = client.find_batch(config.resolve_batch_owner()?, batch_id).await?;
+    let mut jobs = Vec::new();
     let RecordedRun { run, is_repeat } = match client.fetch_payment_run(batch, run_id).await? {
         Some(run) => RecordedRun { run, is_repeat: true },
         None => {
             client.get_genesis().validate_minor_unit().map_err(ExportError::from_unrecorded)?;
             // Without bank details, no row can make a CSV file invalid.
             if request.is_dry_run || *format == PaymentFormat::Pain001 || bank_details.is_some() {
-                let preview = exporter.create_preview(client.fetch_payments(batch).await?);
+                let preview = exporter
+                    .create_preview(client.fetch_payments_with_jobs(batch, &mut jobs).await?);
                 let content = exporter.render_file(&preview, false);
                 let content = content.map_err(ExportError::from_unrecorded)?;
                 output.validate_vacant().map_err(ExportError::from_unrecorded)?;
@@ -146,11 +149,21 @@ pub async fn export_payments(
                 }
             }
             output.validate_vacant().map_err(ExportError::from_unrecorded)?;
-            let result = client.record_payment_run(&config.load_signer()?, batch, run_id).await;
-            result.map_err(ExportError::Unconfirmed)?
+            let signer = config.load_signer()?;
+            // The ledger takes seconds to record and check a run. A failed download is repeated.
+            let download = async {
+                if jobs.is_empty() {
+                    jobs =
+                        client.fetch_jobs(batch).await.map(|jobs| jobs.value).unwrap_or_default();
+                }
+                Ok(())
+            };
+            let result =
+                try_join(client.record_payment_run(&signer, batch, run_id), download).await;
+            result.map_err(ExportError::Unconfirmed)?.0
         }
     };
-    let export = client.fetch_payment_export(batch, run).await;
+    let export = client.fetch_payment_export(batch, run, jobs).await;
     let export = export.map_err(ExportError::from_unwritten)?;
     // A concurrent run can take every payment. Repeating the export would never help then.
     if *format == PaymentFormat::Pain001 && export.payments.is_empty() {

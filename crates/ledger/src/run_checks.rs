@@ -19,7 +19,7 @@ use gerdt_types::{
 /// The jobs that one owner's turn visits.
 pub const TURN_JOB_COUNT: usize = 1024;
 /// The turns of one block.
-pub const BLOCK_TURN_COUNT: usize = 8;
+pub const BLOCK_TURN_COUNT: usize = 24;
 /// A turn ends early once it has hashed this much job input.
 const TURN_INPUT_BYTES: usize = 1 << 20;
 

@@ -22,8 +22,11 @@ impl Client {
         name: &str,
     ) -> Result<OutcomeCounts, BatchError> {
         let jobs = loop {
-            let scan =
-                async { Ok(self.scan_rows::<Jobs>(&self.find_batch(owner, name).await?).await?) };
+            let scan = async {
+                let number = self.find_batch(owner, name).await?;
+                let job_count = self.fetch_batch(number).await?.added_count;
+                Ok(self.scan_job_rows::<Jobs>(number, job_count).await?)
+            };
             match scan.await {
                 Err(BatchError::Read(ClientError::Unavailable { .. })) => {
                     tokio::time::sleep(RETRY_DELAY).await;

@@ -134,7 +134,7 @@ impl Client {
     }
 
     /// Returns the rows of the first `job_count` jobs of `batch`, with the lowest of their heights.
-    async fn scan_job_rows<T: Table<Key = JobId>>(
+    pub async fn scan_job_rows<T: Table<Key = JobId>>(
         &self,
         batch: BatchNumber,
         job_count: u32,

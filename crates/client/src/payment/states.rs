@@ -142,15 +142,30 @@ impl PaymentRecords {
 impl Client {
     /// Returns the payment of every job of a batch, by job index.
     pub async fn fetch_payments(&self, batch: BatchNumber) -> Result<Vec<Payment>, BatchError> {
+        self.fetch_payments_with_jobs(batch, &mut Vec::new()).await
+    }
+
+    /// Like [`Client::fetch_payments`]. `jobs` is empty or an earlier result of
+    /// [`Client::fetch_jobs`], which is read again unless every job had ended.
+    pub async fn fetch_payments_with_jobs(
+        &self,
+        batch: BatchNumber,
+        jobs: &mut Vec<(JobSpec, Job)>,
+    ) -> Result<Vec<Payment>, BatchError> {
         let records = self.fetch_payment_records(batch).await?;
-        let jobs = self.fetch_jobs(batch).await?.value;
-        let mut payments = records.derive_payments(self.get_chain_id(), batch, &jobs);
-        let candidates = (0..).zip(&jobs).filter_map(|(index, (spec, job))| {
+        if jobs.is_empty() || !jobs.iter().all(|(_, job)| job.has_ended()) {
+            *jobs = self.fetch_jobs(batch).await?.value;
+        }
+        let mut payments = records.derive_payments(self.get_chain_id(), batch, jobs);
+        let candidates = Vec::from_iter((0..).zip(&*jobs).filter_map(|(index, (spec, job))| {
             let id = JobId { batch, index };
             records.needs_lookup(id, job).then_some((id, spec))
-        });
+        }));
+        if candidates.is_empty() {
+            return Ok(payments);
+        }
         let owner = self.fetch_batch(batch).await?.owner;
-        for (id, batch_name) in self.find_paying_batches(owner, candidates.collect()).await? {
+        for (id, batch_name) in self.find_paying_batches(owner, candidates).await? {
             let payment = &mut payments[id.index as usize];
             (payment.state, payment.paid_in_batch) = (PaymentState::Duplicate, Some(batch_name));
         }

@@ -112,13 +112,13 @@ async fn a_bundle_cannot_hide_a_run_by_naming_format_1() {
     assert!(payments.is_err(), "{payments:?}");
 }
 
-/// The ledger publishes 8 runs a block, and a run covers payments from the block that records it.
+/// The ledger publishes 24 runs a block, and a run covers payments from the block that records it.
 #[tokio::test]
 async fn a_bundle_has_every_run_that_was_recorded_by_its_height() {
     let network = Network::start().await;
     let client = network.create_client();
     settle_batch(&client).await;
-    let runs = Vec::from_iter((0..200).map(|index| {
+    let runs = Vec::from_iter((0..600).map(|index| {
         let action =
             Action::RecordPaymentRun { batch: 0, name: format!("run-{index}"), timestamp_s: 0 };
         client.sign_action(&create_signer(0), action)

@@ -160,7 +160,7 @@ impl RecordingClient {
         self.retry_call(&format!("export {run_id} of batch {batch}"), || async {
             let RecordedRun { run, is_repeat } =
                 self.client.record_payment_run(&self.load.submitter, number, run_id).await?;
-            let export = self.client.fetch_payment_export(number, run).await?;
+            let export = self.client.fetch_payment_export(number, run, Vec::new()).await?;
             let payouts = export
                 .payments
                 .into_iter()
