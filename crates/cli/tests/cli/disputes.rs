@@ -181,9 +181,12 @@ async fn terminated_executor_finishes_its_leases_and_deregisters() {
 /// Runs a benchmark with 20 sybils and a censor, and returns how many lost at one instruction.
 async fn run_attack(arguments: &str) -> u64 {
     let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
-    let arguments = format!("bench {arguments} --sybils 20 --censors 1 --executors 2");
+    let arguments = format!(
+        "bench {arguments} --sybils 20 --censors 1 --executors 2 --calm-jobs 20 --ordinary-rate 10"
+    );
     let report: Value = run_json(directory.path(), &arguments).await;
     assert_eq!(report["eliminated_claim_count"], 20, "{report}");
+    assert_eq!(report["ordinary_calm"]["job_count"], 20, "{report}");
     assert!(report["ordinary_attacked"]["job_count"].as_u64() > Some(0), "{report}");
     report["step_elimination_count"].as_u64().unwrap()
 }

@@ -43,7 +43,7 @@ pub struct BenchNetwork {
     pub submitter: Signer,
     /// The accounts of the nodes that have no adversarial behaviour.
     pub honest_accounts: BTreeSet<AccountId>,
-    timeout: Duration,
+    pub timeout: Duration,
     /// Declared after `devnet`, so that it is deleted after the nodes have exited.
     temporary_directory: TempDir,
 }

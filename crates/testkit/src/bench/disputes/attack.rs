@@ -1,22 +1,24 @@
 //! The attacked batch and its sybils.
 //!
-//! The batch's verifier is an account of the benchmark that claims only after the last challenge
-//! has landed. Every window therefore stays open (C6), and all disputes start together.
+//! The batch's owner is its verifier, and claims only after the last challenge has landed. Every
+//! window therefore stays open (C6), and all disputes start together. The ordinary jobs have another
+//! owner, so their windows do not depend on this batch's declared time.
 
 use super::AttackOptions;
-use crate::{adversary::Sybil, bench::BenchNetwork};
+use crate::adversary::Sybil;
+use crate::bench::{BenchNetwork, network::submit_until_decided};
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
 use gerdt_client::{BatchRequest, Signer, WriteOutcome};
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
 use gerdt_types::{
-    Action, Amount, BatchNumber, JobSpec, Role, SecretKey, TableRow, TraceReference, Transaction,
-    tables::Traces,
+    Action, Amount, BatchNumber, Height, JobSpec, Refusal, Role, SecretKey, TableRow,
+    TraceReference, Transaction, tables::Traces,
 };
-use gerdt_worker::WorkerRuntime;
-use std::{num::NonZeroUsize, time::Duration};
-use tokio::{task::JoinSet, time::timeout};
+use gerdt_worker::{TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime, run_daemon};
+use std::{future::pending, num::NonZeroUsize, time::Duration};
+use tokio::{sync::watch, task::JoinSet, time::timeout};
 use tracing::info;
 
 /// An account can challenge each job once, so a storm needs few. These spread its requests.
@@ -39,6 +41,19 @@ pub struct Attack<'a> {
     challenge_count: usize,
     specs: Vec<JobSpec>,
     traces: Vec<TableRow<Traces>>,
+    players: JoinSet<Result<(), WorkerError>>,
+    start_signal: watch::Sender<bool>,
+}
+
+/// A sybil that follows its games from the start, but moves only after the signal. Earlier moves
+/// would end the first games before the last have begun.
+struct WaitingSybil(Sybil, watch::Receiver<bool>);
+
+impl WorkerHooks for WaitingSybil {
+    async fn perform_task(&self, context: TaskContext) -> Result<TaskOutput, WorkerError> {
+        let _ = self.1.clone().wait_for(|&has_started| has_started).await;
+        self.0.perform_task(context).await
+    }
 }
 
 impl<'a> Attack<'a> {
@@ -57,38 +72,57 @@ impl<'a> Attack<'a> {
             |index| Sybil::generate(options.network.seed.rotate_left(32) ^ index, options.strategy);
         let sybils = Vec::from_iter((0..account_count as u64).map(generate_sybil));
         let verifier = Signer::from(SecretKey::generate());
-        let signers = sybils.iter().map(|sybil| &sybil.signer).chain([&verifier]);
-        let transfers = signers.map(|signer| Action::Transfer {
-            recipient: signer.get_account(),
-            amount: ACCOUNT_BALANCE,
-        });
+        let owner_balance =
+            ACCOUNT_BALANCE + specs.iter().map(|spec| spec.limit + spec.limit).sum();
+        let balances = sybils.iter().map(|sybil| (&sybil.signer, ACCOUNT_BALANCE));
+        let transfers = balances
+            .chain([(&verifier, owner_balance)])
+            .map(|(signer, amount)| Action::Transfer { recipient: signer.get_account(), amount });
         submit_actions(network, &network.submitter, transfers.collect()).await?;
 
         let batch = submit_batch(network, &verifier, list).await?;
-        let duration = Duration::from_secs(options.network.timeout.into());
-        let traces = timeout(duration, wait_for_traces(network, batch, specs.len())).await;
+        let traces = timeout(network.timeout, wait_for_traces(network, batch, specs.len())).await;
         let traces = traces.context("the executors did not claim every job within --timeout")??;
-        Ok(Self { batch, network, verifier, sybils, challenge_count, specs, traces })
-    }
-
-    /// Sends every challenge, and plays the games until the batch is settled or timed out.
-    pub async fn play_until_settled(&self) -> Result<()> {
-        for outcome in self
-            .submit_claims((0..self.challenge_count).map(|index| self.create_challenge(index)))
-            .await
-        {
-            outcome.context("a sybil's challenge was not included")?;
-        }
-        info!("all challenges are on the ledger");
-        // Earlier moves would end the first games before the last have begun.
-        let mut players = JoinSet::new();
-        for group in self.sybils.chunks(self.sybils.len().div_ceil(CLIENT_COUNT)) {
-            let client = self.network.devnet.create_client()?;
+        let (mut players, start_signal) = (JoinSet::new(), watch::Sender::new(false));
+        for group in sybils.chunks(sybils.len().div_ceil(CLIENT_COUNT)) {
+            let client = network.devnet.create_client()?;
             let runtime = WorkerRuntime::new(client, Engine::default(), NonZeroUsize::MIN, 0);
             for sybil in group {
-                players.spawn(sybil.clone().play_games(runtime.clone()));
+                let hooks = WaitingSybil(sybil.clone(), start_signal.subscribe());
+                let signer = sybil.signer.clone();
+                players.spawn(run_daemon(runtime.clone(), signer, None, hooks, pending()));
             }
         }
+        Ok(Self {
+            batch,
+            network,
+            verifier,
+            sybils,
+            challenge_count,
+            specs,
+            traces,
+            players,
+            start_signal,
+        })
+    }
+
+    /// Sends every challenge, and plays the games until the batch is settled or timed out. Returns
+    /// the height of the last challenge.
+    pub async fn play_until_settled(mut self) -> Result<Height> {
+        let challenges = (0..self.challenge_count).map(|index| self.create_challenge(index));
+        let mut challenge_height = 0;
+        for outcome in self.submit_claims(challenges).await {
+            match outcome {
+                // A replay can end a flood before its last challenges have landed (D4).
+                Err(error) if matches!(error.get_refusal(), Some(Refusal::JobSettled(_))) => {}
+                outcome => {
+                    let height = outcome.context("a sybil's challenge was not included")?;
+                    challenge_height = challenge_height.max(height);
+                }
+            }
+        }
+        info!("all challenges are on the ledger");
+        self.start_signal.send_replace(true);
         let verifications = self.traces.iter().map(|&((job, digest), _)| {
             (
                 &self.verifier,
@@ -99,9 +133,10 @@ impl<'a> Attack<'a> {
         // failure the job is reported as stuck.
         self.submit_claims(verifications).await;
         tokio::select! {
-            result = self.network.wait_for_batch(self.batch) => result,
-            Some(result) = players.join_next() => result?,
+            result = self.network.wait_for_batch(self.batch) => result?,
+            Some(result) = self.players.join_next() => result??,
         }
+        Ok(challenge_height)
     }
 
     /// Takes the jobs in turn, and gives each challenge of one job to another sybil.
@@ -143,18 +178,12 @@ async fn submit_batch(
     list: JobList,
 ) -> Result<BatchNumber> {
     let machine_version = gerdt_vm::MACHINE_VERSION;
-    let actions = vec![
-        Action::AuthorizeSubmitter {
-            submitter: network.submitter.get_account(),
-            is_authorized: true,
-        },
-        Action::RegisterWorker {
-            role: Role::Watcher,
-            slot_count: 1,
-            core_count: 1,
-            machine_version,
-        },
-    ];
+    let actions = vec![Action::RegisterWorker {
+        role: Role::Watcher,
+        slot_count: 1,
+        core_count: 1,
+        machine_version,
+    }];
     submit_actions(network, verifier, actions).await?;
     let request = BatchRequest {
         rates: Default::default(),
@@ -163,7 +192,7 @@ async fn submit_batch(
         programs: list.programs,
         verifiers: vec![verifier.get_account()],
     };
-    network.submit_batch(&request).await
+    submit_until_decided(&network.client, verifier, &request, network.timeout).await
 }
 
 async fn wait_for_traces(

@@ -9,7 +9,8 @@ pub use options::{AttackOptions, FloodOptions, StormOptions};
 pub use ordinary::OrdinaryFigures;
 
 use super::{
-    BenchNetwork, BenchReport, HeightClock, RoleUsage, Violations, night::create_reference,
+    BenchNetwork, BenchReport, Distribution, HeightClock, RoleUsage, Violations,
+    night::create_reference,
 };
 use crate::devnet::{Devnet, DevnetOptions, NodeRole};
 use anyhow::{Result, ensure};
@@ -18,16 +19,18 @@ use gerdt_client::{Client, ClientOptions};
 use gerdt_formats::JobList;
 use gerdt_types::{BatchNumber, Evidence, Job, Parameters, tables::Claims};
 use ordinary::OrdinaryJobs;
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap};
 use tracing::info;
-
-const CALM_BATCH_COUNT: usize = 3;
 
 /// What `bench flood` and `bench storm` measure.
 #[derive(Debug, serde::Serialize)]
 pub struct DisputeFigures {
     /// From the sending of the challenges to the last elimination.
     pub resolution_s: f64,
+    /// The part of it until the last challenge was on the ledger.
+    pub challenges_s: f64,
+    /// By how much `ordinary_attacked.final_s` exceeds `ordinary_calm.final_s`.
+    pub ordinary_delay_s: Option<Distribution>,
     /// `ordinary_attacked.inclusion_s.p99`.
     pub inclusion_p99_s: Option<f64>,
     pub validator_count: usize,
@@ -41,9 +44,13 @@ pub struct DisputeFigures {
     pub work_cpu_s: f64,
     /// The validators' own counters of replays and start states, summed.
     pub replays: BTreeMap<String, u64>,
+    /// The jobs that were settled before the first challenge was sent.
     pub ordinary_calm: OrdinaryFigures,
+    /// The jobs that arrived during `resolution_s`.
     pub ordinary_attacked: OrdinaryFigures,
     pub block_interval_s: f64,
+    /// The same during `resolution_s`.
+    pub attacked_block_interval_s: f64,
     pub max_block_gap_s: f64,
     /// CPU time since the challenges were sent, and peak memory.
     pub usage: BTreeMap<NodeRole, RoleUsage>,
@@ -69,46 +76,57 @@ async fn run_attack(
     let reference =
         tokio::task::spawn_blocking(move || create_reference(local_list, expected_path)).await??;
     let network = start_network(options, executor_count).await?;
-    let ordinary = OrdinaryJobs::generate(&network, options.network.seed)?;
-
     let clock = HeightClock::start(network.devnet.create_client()?);
-    let attack = Attack::prepare(&network, options, list, sybil_count).await?;
-
-    let calm_batches =
-        ordinary.submit_batches(|batch_count| batch_count == CALM_BATCH_COUNT).await?;
-    let mut violations = Violations::default();
-    let ordinary_calm = ordinary.check_batches(&calm_batches, &clock, &mut violations).await?;
+    let (rate, seed) = (options.ordinary_rate.get(), options.network.seed);
+    let mut ordinary = OrdinaryJobs::create_batch(&network, &clock, rate, seed).await?;
+    let has_calm_count = |job_count| job_count == options.calm_jobs.get() as usize;
+    // Without this warm-up, workers would load the programs during the calm phase.
+    let (attack, _) = tokio::try_join!(
+        Attack::prepare(&network, options, list, sybil_count),
+        ordinary.run_phase(has_calm_count)
+    )?;
+    info!("measuring {} ordinary jobs without an attack", options.calm_jobs);
+    let calm_times_s = ordinary.run_phase(has_calm_count).await?;
 
     info!("sending {sybil_count} challenges");
     let (start_s, initial_usage) = (clock.get_elapsed_s(), network.read_resource_usage());
-    let is_over = std::cell::Cell::new(false);
-    let play_attack = async { attack.play_until_settled().await.map(|()| is_over.set(true)) };
-    let ((), attacked_batches) =
-        tokio::try_join!(play_attack, ordinary.submit_batches(|_| is_over.get()))?;
-    let ordinary_attacked =
-        ordinary.check_batches(&attacked_batches, &clock, &mut violations).await?;
+    let attacked_batch = attack.batch;
+    let (start_height, is_over) = (network.client.fetch_height().await?, Cell::new(false));
+    let play_attack = async { attack.play_until_settled().await.inspect(|_| is_over.set(true)) };
+    let (challenge_height, _) =
+        tokio::try_join!(play_attack, ordinary.run_phase(|_| is_over.get()))?;
     let (elapsed_s, mut usage) = (clock.get_elapsed_s(), network.read_resource_usage());
     for (role, initial) in initial_usage {
         usage.entry(role).and_modify(|usage| usage.total_cpu_s -= initial.total_cpu_s);
     }
 
-    violations.check_batch(&network, attack.batch, &reference.rows).await?;
-    let rows = network.client.fetch_jobs(attack.batch).await?.value;
+    let mut violations = Violations::default();
+    let ordinary_jobs = ordinary.check_jobs(&mut violations).await?;
+    violations.check_batch(&network, attacked_batch, &reference.rows).await?;
+    let rows = network.client.fetch_jobs(attacked_batch).await?.value;
     let jobs = Vec::from_iter(rows.into_iter().map(|(_, job)| job));
     let last_height = jobs.iter().filter_map(|job| job.last_elimination_height).max();
+    let last_height = last_height.unwrap_or(network.client.get_height());
+    let end_s = clock.get_time_s(last_height);
+    let ordinary_calm = OrdinaryFigures::measure(&ordinary_jobs, calm_times_s, &clock);
+    let ordinary_attacked = OrdinaryFigures::measure(&ordinary_jobs, start_s..end_s, &clock);
     let figures = DisputeFigures {
-        resolution_s: last_height.map_or(elapsed_s, |height| clock.get_time_s(height)) - start_s,
+        resolution_s: end_s - start_s,
+        challenges_s: clock.get_time_s(challenge_height) - start_s,
+        ordinary_delay_s: ordinary_attacked.compute_delay_s(&ordinary_calm),
         inclusion_p99_s: ordinary_attacked.inclusion_s.map(|times| times.p99),
         validator_count: network.client.get_validators().0.len(),
         sybil_count,
         eliminated_claim_count: jobs.iter().map(|job| job.eliminated_claim_count).sum(),
-        step_elimination_count: count_step_eliminations(&network, attack.batch).await?,
+        step_elimination_count: count_step_eliminations(&network, attacked_batch).await?,
         peak_disputed_job_count: count_peak_disputes(&jobs),
         work_cpu_s: reference.cpu_time.as_secs_f64(),
         replays: fetch_replay_counters(&network.devnet).await?,
         ordinary_calm,
         ordinary_attacked,
         block_interval_s: clock.get_block_interval_s(),
+        attacked_block_interval_s: (end_s - start_s)
+            / last_height.saturating_sub(start_height).max(1) as f64,
         max_block_gap_s: clock.get_max_gap_s(),
         usage,
     };

@@ -25,6 +25,12 @@ pub struct AttackOptions {
     /// Take the right outcomes of --jobs from this output of `batch run-local --json`
     #[arg(long, value_name = "FILE", requires = "jobs")]
     pub expected: Option<PathBuf>,
+    /// Ordinary jobs that arrive per second, open-loop, before and during the attack
+    #[arg(long, value_name = "N", default_value = "50")]
+    pub ordinary_rate: NonZeroU32,
+    /// Ordinary jobs that measure the calm latency before the attack
+    #[arg(long, value_name = "N", default_value = "1000")]
+    pub calm_jobs: NonZeroU32,
     /// Parts in a dissection
     #[arg(long, value_name = "K", default_value_t = 16, conflicts_with = "network")]
     pub arity: u32,
