@@ -5,9 +5,9 @@
 
 use crate::ledger::{Ledger, Result};
 use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_ELF_BYTES, MAX_TRANSACTION_BYTES};
-use gerdt_types::tables::{AcknowledgementGroups, Batches};
-use gerdt_types::{Action, Lane, MAX_VALIDATOR_COUNT, Transaction, get_encoded_length};
-use gerdt_vm::Program;
+use gerdt_types::tables::{AcknowledgementGroups, Batches, JobSpecs, Replays};
+use gerdt_types::{Action, Hash, Lane, MAX_VALIDATOR_COUNT, Transaction, get_encoded_length};
+use gerdt_vm::{Program, compute_stride};
 
 /// A transaction's own bytes are copied, hashed and logged at this rate.
 const BYTES_PER_US: u64 = 128;
@@ -15,8 +15,10 @@ const BYTES_PER_US: u64 = 128;
 const PROGRAM_PAGE_US: u64 = 12;
 /// What each verifier after the first adds to a job: its queue entry.
 const VERIFIER_RUN_US: u64 = 4;
-/// Reading and comparing two traces of the maximum length, and hashing the largest input.
-const CHALLENGE_US: u64 = 600;
+/// Starting a game, without the bytes of the job's traces and input.
+const CHALLENGE_US: u64 = 60;
+/// Applying a certificate, which can settle the job and close its first claims.
+const CERTIFICATE_US: u64 = 370;
 /// Marking one encoding as stored or overdue, and paying its fee.
 const ENCODING_US: u64 = 40;
 /// Checking one validator's proof of possession.
@@ -59,8 +61,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,
         // A witness, the signature of its assertion, and an elimination.
         Action::Refute(_) => 250,
-        // The last attestation settles the job and closes its first claims.
-        Action::Attest(_) => 400,
+        Action::Attest(_) => 30,
         Action::AcknowledgeShards { groups } | Action::ReportMissingShards { groups } => {
             30 + 15 * groups.len() as u64
         }
@@ -75,7 +76,20 @@ impl Ledger<'_> {
     /// Returns the cost of `transaction`, which is valid and belongs to `lane`.
     pub fn estimate_cost_us(&self, transaction: &Transaction, lane: Lane) -> Result<u64> {
         let state_us = match &transaction.body.action {
-            Action::Claim { .. } if matches!(lane, Lane::Challenge | Lane::Dispute) => CHALLENGE_US,
+            Action::Claim { job, .. } if matches!(lane, Lane::Challenge | Lane::Dispute) => {
+                // It compares two traces of any valid length, and may hash the input.
+                let spec = self.get_existing_row::<JobSpecs>(job)?;
+                let stride = compute_stride(spec.step_limit, self.rules.min_stride_steps);
+                let trace_bytes = spec.step_limit.div_ceil(stride) * size_of::<Hash>() as u64;
+                CHALLENGE_US + (trace_bytes + spec.input.len() as u64) / BYTES_PER_US
+            }
+            // Each missing attestation is charged an equal share, as for an acknowledgement.
+            Action::Attest(statement) => {
+                let replay = self.get_existing_row::<Replays>(&statement.get_replay_key())?;
+                let threshold = self.validators.get_max_faulty_count() + 1;
+                CERTIFICATE_US
+                    .div_ceil(threshold.saturating_sub(replay.attestations.len()).max(1) as u64)
+            }
             Action::AddJobs { batch, jobs, .. } => {
                 let verifier_count = self.get_existing_row::<Batches>(batch)?.spec.verifiers.len();
                 VERIFIER_RUN_US * (verifier_count.saturating_sub(1) * jobs.len()) as u64
