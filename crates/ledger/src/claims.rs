@@ -188,6 +188,7 @@ impl Ledger<'_> {
             }
         }
         self.add_standing_claim(&mut job, claim.trace_digest, index)?;
+        self.replay_if_flooded(&mut job);
         self.put_row::<Claims>(&(job.id, index), &claim);
         if self.is_indexed_claim(index) {
             self.put_row::<AccountClaims>(&(job.id, claim.account), &index);

@@ -14,6 +14,9 @@ use gerdt_types::{
 /// The steps that a core executes (2 x 10^9 per second) while a 1 Gbit/s link carries one byte.
 const STEPS_PER_STATE_BYTE: u64 = 16;
 
+/// A flood has at least this many standing traces besides the leading one (D6).
+const MIN_FLOOD_TRACE_COUNT: u32 = 64;
+
 /// The end hash that f+1 validators computed for a segment (D5).
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SegmentCertificate {
@@ -53,6 +56,12 @@ impl JobState {
         self.terms.run_steps < self.segment_cost_steps
     }
 
+    /// Whether games would cost the defender several executions, where a replay takes one.
+    fn is_flooded(&self) -> bool {
+        self.rival_count >= MIN_FLOOD_TRACE_COUNT
+            && u64::from(self.rival_count) * self.terms.stride >= self.terms.run_steps
+    }
+
     fn get_replay_steps(&self, target: ReplayTarget) -> u64 {
         match target {
             ReplayTarget::Segment { .. } => self.terms.stride,
@@ -65,7 +74,18 @@ impl Ledger<'_> {
     /// D6.
     pub fn request_job_replay(&mut self, job: &mut JobEntry) {
         if !std::mem::replace(&mut job.state.is_job_replay_requested, true) {
-            self.create_replay(job, ReplayTarget::Job);
+            self.create_replay(job, ReplayTarget::Job, true);
+        }
+    }
+
+    /// Replays a flooded job without waiting for G (D6). Its many bonds pay for every validator, so
+    /// the replay does not wait for the faulty members of a committee either (D7).
+    pub fn replay_if_flooded(&mut self, job: &mut JobEntry) {
+        if self.protocol_version >= 4
+            && job.state.is_flooded()
+            && !std::mem::replace(&mut job.state.is_job_replay_requested, true)
+        {
+            self.create_replay(job, ReplayTarget::Job, false);
         }
     }
 
@@ -102,18 +122,20 @@ impl Ledger<'_> {
                 return Ok(None);
             }
             self.put_row::<SegmentRequests>(&key, &SegmentRequest::default());
-            self.create_replay(job, segment.to_target());
+            self.create_replay(job, segment.to_target(), true);
         }
         Ok(Some(segment))
     }
 
     /// D7.
-    fn create_replay(&mut self, job: &mut JobEntry, target: ReplayTarget) {
+    fn create_replay(&mut self, job: &mut JobEntry, target: ReplayTarget, has_committee: bool) {
         let run_blocks = self.rules.compute_run_blocks(job.state.get_replay_steps(target));
+        let committee_blocks =
+            if has_committee { self.rules.base_widening_blocks + run_blocks } else { 0 };
         let replay = Replay {
             rotation_offset: self.chain.rotation_offset,
             requested_height: self.height,
-            widening_height: self.height + self.rules.base_widening_blocks + run_blocks,
+            widening_height: self.height + committee_blocks,
             attestations: Vec::new(),
         };
         self.chain.rotation_offset += self.validators.get_max_faulty_count() as u64 + 1;

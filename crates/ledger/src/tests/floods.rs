@@ -39,7 +39,34 @@ fn time_to_finality_is_flat_in_the_number_of_sybils_that_stall() {
         chain.serve_replays(&truth);
         chain.assert_settles_to(&truth).height
     });
-    assert_eq!(heights, [2 + 42 + 1; 3]);
+    assert_eq!(heights, [2 + 42 + 1, 2 + 42 + 1, 2]);
+}
+
+#[test]
+fn job_is_replayed_at_once_by_every_validator_from_64_rival_traces_and_one_per_segment() {
+    for (stride, min_sybil_count) in [(64, 64), (8, 125)] {
+        let mut genesis = create_genesis(min_sybil_count + 1);
+        genesis.parameters.min_stride_steps = stride;
+        let (mut chain, truth) = TestChain::with_job(genesis, &create_program(512), &[]);
+        assert_eq!(chain.get_terms().run_steps.div_ceil(stride).max(64), min_sybil_count as u64);
+        chain.claim_history(EXECUTOR, &truth);
+        // The first two sybils share a trace, which counts once.
+        for index in 0..=min_sybil_count {
+            assert_eq!(chain.list_replay_targets(), []);
+            let salt = index.max(1) as u64;
+            chain.claim_history(get_sybil(index), &truth.forge_run(salt, 512, salt));
+        }
+        let replay = chain.get_row::<Replays>(&(JOB, ReplayTarget::Job));
+        assert_eq!((replay.requested_height, replay.widening_height), (chain.height, chain.height));
+        chain.serve_replays(&truth);
+        chain.assert_settles_to(&truth);
+        chain.advance_blocks(1);
+        let bond = chain.get_terms().bond;
+        assert!(
+            (0..=min_sybil_count).all(|index| chain.get_account(get_sybil(index)).slashed == bond)
+        );
+        chain.assert_invariants();
+    }
 }
 
 /// Each certificate only hands the lead to the next sybil, which lies one segment later.
