@@ -28,6 +28,10 @@ pub enum Violation {
     LostReceipt,
     /// The correct validators' disks could not restore a stored result after a power loss.
     LostResult,
+    /// A job settled with another payout than that of its execution.
+    WrongPayout,
+    /// A claim on the right trace was eliminated.
+    SlashedHonestClaim,
     /// A validator answered before it had caught up, or with a lower height than before.
     StaleReply,
     /// A validator with a healthy disk stopped.

@@ -7,7 +7,8 @@ use super::{night::Night, shards::list_lost_results};
 use gerdt_consensus::simulation::{SimulatedIdentity, Simulation, create_genesis};
 use gerdt_store::Snapshot;
 use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
-use gerdt_types::{Action, Amount, ChainId, Expiry, Hash, SecretKey, Transaction};
+use gerdt_types::tables::Claims;
+use gerdt_types::{Action, Amount, ChainId, Expiry, Hash, SecretKey, TableRead, Transaction};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 /// How often the client queries every machine.
@@ -40,7 +41,7 @@ impl Cluster {
         let mut genesis = create_genesis(validator_count, scenario.epoch_length_blocks);
         genesis.balances.insert(client_key.get_public_key(), Amount::from_units(1_000_000));
         let night = (scenario.job_count > 0)
-            .then(|| Night::new(&mut genesis, scenario.job_count).expect("the job is valid"));
+            .then(|| Night::new(&mut genesis, scenario).expect("the job is valid"));
         let genesis = Arc::new(genesis);
         let hooks = Vec::from_iter(
             (0..validator_count).map(|_| Arc::new(SimulationHooks::new(planted_bug))),
@@ -187,7 +188,14 @@ impl Cluster {
         }
         let twins = &self.machines[self.correct_indices.end..];
         let conflicts = twins.iter().filter_map(|machine| machine.hooks.votes.find_conflict());
-        Report { equivocating_twin_count: conflicts.count(), ..self.checker.into_report() }
+        let claims =
+            self.get_latest_state().map(|state| state.scan_rows::<Claims>(&(), usize::MAX));
+        let claims = claims.transpose().expect("a disk in memory is readable").unwrap_or_default();
+        Report {
+            equivocating_twin_count: conflicts.count(),
+            eliminations: claims.into_iter().filter_map(|(_, claim)| claim.eliminated_by).collect(),
+            ..self.checker.into_report()
+        }
     }
 
     fn run_client_step(&mut self) {
@@ -212,6 +220,9 @@ impl Cluster {
             return Ok(());
         };
         self.checker.ignored_ids.extend(night.run_step(&state, &self.machines)?);
+        for (violation, job) in night.list_violations(&state)? {
+            self.checker.record_violation(violation, format!("job {job}"));
+        }
         self.machines.iter().for_each(|machine| machine.repair_shards(&self.machines));
         let numbers = list_lost_results(&self.machines[self.correct_indices.clone()], &state)?;
         if !numbers.is_empty() {

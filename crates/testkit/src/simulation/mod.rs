@@ -1,7 +1,8 @@
 //! The shipped validator in a seeded simulation with faulty disks, partitions and twins.
 //!
 //! Everything except the HTTP server runs: handshakes, consensus, mempool, ledger and store. A
-//! client submits transfers throughout, workers may run a `night` with its `shards`, and the `checker` tests every vote, state root and reply.
+//! client submits transfers throughout, workers may run a `night` with its `shards` and
+//! `disputes`, and the `checker` tests every vote, state root and reply.
 //! At the end only a quorum is repaired, and it must settle every transfer.
 //!
 //! The first f validators may be faulty. Some are *twins*, two machines with one key, which
@@ -9,6 +10,7 @@
 
 mod checker;
 mod cluster;
+mod disputes;
 mod faults;
 mod machine;
 mod night;
@@ -22,7 +24,7 @@ pub use faults::Fault;
 pub use planted_bugs::PlantedBug;
 
 use gerdt_consensus::simulation::run_simulation;
-use gerdt_types::{Hash, Height};
+use gerdt_types::{Evidence, Hash, Height};
 use std::{collections::BTreeMap, time::Duration};
 
 /// Everything that determines a run.
@@ -39,6 +41,8 @@ pub struct Scenario {
     pub fault_count: usize,
     /// The jobs that workers settle and store meanwhile. With 0 there is no result storage.
     pub job_count: usize,
+    /// Whether the executor lies on three of four jobs.
+    pub has_disputes: bool,
     pub planted_bug: Option<PlantedBug>,
 }
 
@@ -52,6 +56,8 @@ pub struct Report {
     /// Pairs of twins that signed conflicting votes.
     pub equivocating_twin_count: usize,
     pub receipt_count: usize,
+    /// What eliminated each claim that has lost.
+    pub eliminations: Vec<Evidence>,
     pub state_roots: BTreeMap<Height, Hash>,
 }
 

@@ -2,22 +2,26 @@
 //!
 //! The executor withholds every third result and sends every other third to only f+1 holders.
 
-use super::machine::Machine;
+use super::disputes::{DisputeKind, Lie, PADDING_STEP_COUNT, configure_parameters};
+use super::{Scenario, Violation, machine::Machine};
 use gerdt_client::{compute_shard_commitment, encode_result};
 use gerdt_engine::{Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache};
 use gerdt_store::Snapshot;
 use gerdt_types::limits::MAX_TRANSACTION_LIFETIME_BLOCKS;
 use gerdt_types::storage::{EncodingNumber, Shard, ShardCommitment};
-use gerdt_types::tables::{Batches, Encodings, Jobs, Programs, Tasks, Workers};
+use gerdt_types::tables::{Batches, Claims, Encodings, GameTasks, Jobs, Programs, Tasks, Workers};
 use gerdt_types::{
-    Action, Amount, BatchSpec, ChainId, Expiry, Genesis, Hash, JobSpec, Role, SecretKey,
+    Action, Amount, BatchSpec, ChainId, Expiry, Genesis, Hash, JobId, JobSpec, Role, SecretKey,
     StorageError, TableRead, Task, Trace, TraceReference, Transaction, hash_program, hash_value,
 };
-use gerdt_vm::assembler::{A1, A2, T6, build_elf, exit_program, load_immediate, sd, store_payout};
+use gerdt_vm::assembler::{
+    A1, A2, T6, addi, build_elf, exit_program, load_immediate, sd, store_payout,
+};
 use std::collections::BTreeSet;
 
 /// The length of each result, and each payout in minor units.
 const RESULT_BYTES: u64 = 3000;
+const STEP_LIMIT: u64 = 100;
 const JOBS_PER_ADDITION: usize = 3;
 /// Jobs are added at this interval, so that every fault meets results in each stage.
 const ADDITION_INTERVAL_BLOCKS: u64 = 12;
@@ -33,10 +37,13 @@ pub(super) struct Night {
     trace: Trace,
     commitment: ShardCommitment,
     shards: Vec<Shard>,
+    /// Absent in a night without disputes.
+    lie: Option<Lie>,
 }
 
-fn create_program() -> Vec<u8> {
-    let mut code = load_immediate(A1, RESULT_BYTES);
+fn create_program(padding_step_count: usize) -> Vec<u8> {
+    let mut code = vec![addi(A1, A1, 1); padding_step_count];
+    code.extend(load_immediate(A1, RESULT_BYTES));
     code.extend(load_immediate(A2, gerdt_vm::layout::v1::RESULT_BASE));
     // The first store makes the shards differ. The result's length follows the payout.
     code.extend([vec![sd(A1, A2, 0)], store_payout(A1), vec![sd(A1, T6, 8)]].concat());
@@ -45,20 +52,27 @@ fn create_program() -> Vec<u8> {
 
 impl Night {
     /// Funds the workers in `genesis`, and shortens its windows and leases.
-    pub fn new(genesis: &mut Genesis, job_count: usize) -> anyhow::Result<Self> {
+    pub fn new(genesis: &mut Genesis, scenario: &Scenario) -> anyhow::Result<Self> {
+        let &Scenario { job_count, has_disputes, .. } = scenario;
         let [owner_key, executor_key] = [[2; 32], [3; 32]].map(SecretKey::from_seed);
         for key in [&owner_key, &executor_key] {
             genesis.balances.insert(key.get_public_key(), Amount::from_units(1_000_000));
         }
         (genesis.parameters.base_lease_blocks, genesis.parameters.base_window_blocks) = (12, 4);
-        let elf = create_program();
+        if has_disputes {
+            configure_parameters(&mut genesis.parameters);
+        }
+        let elf = create_program(if has_disputes { PADDING_STEP_COUNT } else { 0 });
         let jobs = Vec::from_iter((0..job_count).map(|index| JobSpec {
             name: format!("job-{index}"),
             beneficiary: "policy".into(),
             limit: Amount(RESULT_BYTES),
             program: hash_program(&elf),
-            expected_steps: 100,
-            step_limit: 100,
+            expected_steps: match has_disputes {
+                true => DisputeKind::derive(index as u32).get_expected_steps(STEP_LIMIT),
+                false => STEP_LIMIT,
+            },
+            step_limit: STEP_LIMIT,
             memory_bytes: 0,
             input: Vec::new(),
             data: None,
@@ -75,7 +89,8 @@ impl Night {
             compute_shard_commitment(&output.result, genesis.validators.0.len() as u16);
         let shards = encode_result(&output.result, commitment).expect("it is the result's own");
         let (chain_id, trace) = (genesis.compute_chain_id(), output.trace);
-        Ok(Self { chain_id, owner_key, executor_key, elf, jobs, trace, commitment, shards })
+        let lie = has_disputes.then(|| Lie::new(&execution)).transpose()?;
+        Ok(Self { chain_id, owner_key, executor_key, elf, jobs, trace, commitment, shards, lie })
     }
 
     /// Sends what `state` asks of the owner and the workers to every running machine, and returns
@@ -98,9 +113,7 @@ impl Night {
             }
             for ((_, job, _), task) in state.scan_rows::<Tasks>(&worker, usize::MAX)? {
                 if let Task::Execute { is_claimable: true, .. } = task {
-                    let trace = TraceReference::Full(self.trace.clone().into());
-                    actions
-                        .push((key, Action::Claim { job, trace, shards: Some(self.commitment) }));
+                    actions.push((key, self.create_claim(role, job)));
                 } else if let Task::Store { number } = task {
                     let shard_count = match (role, job.index % 3) {
                         (Role::Executor, 1) => 0,
@@ -109,6 +122,16 @@ impl Night {
                     };
                     self.upload_shards(number, &machines[..shard_count]);
                 }
+            }
+        }
+        let watcher = self.owner_key.get_public_key();
+        for ((_, job, _), task) in state.scan_rows::<GameTasks>(&watcher, usize::MAX)? {
+            if let (Some(lie), Task::Play(pairing), DisputeKind::Refutation) =
+                (&self.lie, task, DisputeKind::derive(job.index))
+            {
+                let action =
+                    lie.create_refutation(&self.chain_id, &self.executor_key, job, pairing);
+                actions.push((&self.owner_key, action));
             }
         }
         // A new salt in each block lets a worker register again.
@@ -122,6 +145,15 @@ impl Night {
             let _ = node.submit_transactions(transactions.clone());
         }
         Ok(transactions.iter().map(|sent| sent.body.compute_id(&self.chain_id)).collect())
+    }
+
+    fn create_claim(&self, role: Role, job: JobId) -> Action {
+        let is_disputed = DisputeKind::derive(job.index) != DisputeKind::Undisputed;
+        let (trace, shards) = match &self.lie {
+            Some(lie) if role == Role::Executor && is_disputed => (&lie.trace, None),
+            _ => (&self.trace, Some(self.commitment)),
+        };
+        Action::Claim { job, trace: TraceReference::Full(trace.clone().into()), shards }
     }
 
     fn plan_submission(&self, state: &Snapshot) -> Result<Option<Action>, StorageError> {
@@ -155,6 +187,24 @@ impl Night {
         for machine in holders {
             self.shards.iter().for_each(|shard| machine.upload_shard(number, shard));
         }
+    }
+
+    /// Returns the wrong payouts and the slashed right claims in `state`.
+    pub fn list_violations(
+        &self,
+        state: &Snapshot,
+    ) -> Result<Vec<(Violation, JobId)>, StorageError> {
+        let jobs = state.scan_rows::<Jobs>(&(), usize::MAX)?.into_iter();
+        let wrong_payouts = jobs.filter_map(|(id, job)| {
+            (job.settlement?.payout != Amount(RESULT_BYTES)).then_some((Violation::WrongPayout, id))
+        });
+        let right_digest = self.trace.compute_digest();
+        let slashed_claims = (state.scan_rows::<Claims>(&(), usize::MAX)?.into_iter())
+            .filter(|(_, claim)| {
+                claim.eliminated_by.is_some() && claim.trace_digest == right_digest
+            })
+            .map(|((id, _), _)| (Violation::SlashedHonestClaim, id));
+        Ok(wrong_payouts.chain(slashed_claims).collect())
     }
 
     /// Returns whether every job in `state` has its right payout and a stored result.

@@ -1,7 +1,8 @@
 //! Deliberate bugs that show that each check can fail.
 
+use crate::adversary::ValidatorBehavior;
 use gerdt_consensus::{ConsensusHooks, simulation::VoteRecorder};
-use gerdt_types::{Height, Lane, Transaction, api::QueryReply};
+use gerdt_types::{Action, Height, Lane, Transaction, api::QueryReply};
 use gerdt_validator::{CertifiedState, Payload, ValidatorHooks};
 use std::sync::{Arc, OnceLock};
 
@@ -17,6 +18,8 @@ pub enum PlantedBug {
     RegressingState,
     /// Replies carry a header that the certificate does not sign.
     ForgedReplies,
+    /// Every attestation states a wrong result.
+    FalseAttestations,
     DroppedTransactions,
     PanickingProposer,
 }
@@ -49,6 +52,13 @@ impl ValidatorHooks for SimulationHooks {
 
     fn alter_payload(&self, _: &mut Payload, _: Height) {
         assert_ne!(self.bug, Some(PlantedBug::PanickingProposer));
+    }
+
+    fn alter_action(&self, action: &mut Action) {
+        let falsifies_replays = self.bug == Some(PlantedBug::FalseAttestations);
+        ValidatorBehavior { falsifies_replays, ..Default::default() }
+            .into_hooks()
+            .alter_action(action);
     }
 
     fn select_state(&self, latest: Arc<CertifiedState>) -> Arc<CertifiedState> {

@@ -1,6 +1,7 @@
 //! Set `GERDT_SEEDS=FIRST..END` to run other seeds than the default ones.
 
-use super::{Fault, Fault::*, PlantedBug, Scenario, Violation, run_scenario};
+use super::{Fault, Fault::*, PlantedBug, Report, Scenario, Violation, run_scenario};
+use gerdt_types::Evidence;
 
 const ALL_FAULTS: &[Fault] =
     &[Crash, PowerLoss, TotalPowerLoss, Partition, FullDisk, DamagedDisk, OldDisk, EmptyDisk];
@@ -14,6 +15,7 @@ fn create_scenario(faults: &'static [Fault], fault_count: usize) -> Scenario {
         faults,
         fault_count,
         job_count: 0,
+        has_disputes: false,
         planted_bug: None,
     }
 }
@@ -24,9 +26,9 @@ fn get_seeds() -> std::ops::Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-/// Returns how often a pair of twins equivocated.
-fn assert_no_violation(scenario: Scenario) -> usize {
-    let mut equivocation_count = 0;
+/// Returns the report of each seed.
+fn assert_no_violation(scenario: Scenario) -> Vec<Report> {
+    let mut reports = Vec::new();
     for seed in get_seeds() {
         let report = run_scenario(&Scenario { seed, ..scenario });
         assert!(
@@ -38,9 +40,9 @@ fn assert_no_violation(scenario: Scenario) -> usize {
             seed + 1,
             std::thread::current().name().unwrap_or_default(),
         );
-        equivocation_count += report.equivocating_twin_count;
+        reports.push(report);
     }
-    equivocation_count
+    reports
 }
 
 fn assert_violation(scenario: Scenario, expected: Violation) {
@@ -72,7 +74,11 @@ fn twins_across_partitions_cannot_fork_the_state() {
         epoch_length_blocks: 200,
         ..create_scenario(&[Partition, Partition, PowerLoss], 12)
     };
-    assert!(assert_no_violation(scenario) > 0, "the twins never equivocated");
+    let reports = assert_no_violation(scenario);
+    assert!(
+        reports.iter().any(|report| report.equivocating_twin_count > 0),
+        "the twins never equivocated"
+    );
 }
 
 #[test]
@@ -98,6 +104,29 @@ fn all_faults_together_break_no_promise() {
 fn every_job_is_paid_and_its_result_stays_stored_through_power_losses_and_lost_disks() {
     let faults = &[PowerLoss, TotalPowerLoss, FullDisk, Partition, OldDisk, EmptyDisk];
     assert_no_violation(Scenario { job_count: 24, ..create_scenario(faults, 10) });
+}
+
+#[test]
+fn every_lie_loses_to_a_refutation_or_a_replay_through_power_losses_and_lost_disks() {
+    let faults = &[PowerLoss, TotalPowerLoss, TotalPowerLoss, Partition, OldDisk, EmptyDisk];
+    let scenario = Scenario { job_count: 24, has_disputes: true, ..create_scenario(faults, 10) };
+    for Report { eliminations, .. } in assert_no_violation(scenario) {
+        let expected_kinds = [
+            Evidence::Step { step: 36 },
+            Evidence::SegmentReplay { segment_index: 1 },
+            Evidence::JobReplay,
+        ];
+        assert!(expected_kinds.iter().all(|kind| eliminations.contains(kind)), "{eliminations:?}");
+    }
+}
+
+#[test]
+fn false_attestations_pay_a_wrong_amount_and_slash_a_right_claim() {
+    let planted_bug = Some(PlantedBug::FalseAttestations);
+    let scenario =
+        Scenario { job_count: 3, has_disputes: true, planted_bug, ..create_scenario(&[], 0) };
+    assert_violation(scenario.clone(), Violation::WrongPayout);
+    assert_violation(scenario, Violation::SlashedHonestClaim);
 }
 
 #[test]
