@@ -91,7 +91,10 @@ pub async fn play_game(
         }
         _ => None,
     });
-    Ok(TaskOutput::Action(refutation.await))
+    let refutation = refutation.await;
+    let [game_ms, compute_ms] = channel.get_durations().map(|duration| duration.as_millis());
+    tracing::info!(job = %context.job, step, game_ms, compute_ms, "refuting the opponent's assertion");
+    Ok(TaskOutput::Action(refutation))
 }
 
 impl TaskContext {

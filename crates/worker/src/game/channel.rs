@@ -24,6 +24,8 @@ pub struct GameChannel {
     subscription: Subscription,
     latest_move: Option<Arc<RelayMessage>>,
     start_time: Instant,
+    /// Spent on this player's own moves, including the wait for a core.
+    compute_time: Duration,
 }
 
 impl GameChannel {
@@ -39,6 +41,7 @@ impl GameChannel {
             subscription,
             latest_move: None,
             start_time: Instant::now(),
+            compute_time: Duration::ZERO,
         }
     }
 
@@ -67,7 +70,7 @@ impl GameChannel {
     }
 
     /// Awaits `computation`. Once the game nears its escalation, it tells every validator so (D7).
-    pub(super) async fn report_progress<T>(&self, computation: impl Future<Output = T>) -> T {
+    pub(super) async fn report_progress<T>(&mut self, computation: impl Future<Output = T>) -> T {
         let (client, games) = (&self.runtime.client, &self.runtime.games);
         let rules = &client.get_genesis().parameters;
         let interval =
@@ -89,10 +92,18 @@ impl GameChannel {
                 sleep_until(next_time).await;
             }
         };
-        tokio::select! {
+        let compute_start = Instant::now();
+        let output = tokio::select! {
             output = computation => output,
             output = send_notices => output,
-        }
+        };
+        self.compute_time += compute_start.elapsed();
+        output
+    }
+
+    /// Returns the time since the game's start, and the part that this player spent computing.
+    pub(super) fn get_durations(&self) -> [Duration; 2] {
+        [self.start_time.elapsed(), self.compute_time]
     }
 
     fn post_notice(&self) {
