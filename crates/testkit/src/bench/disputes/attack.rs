@@ -8,13 +8,13 @@ use super::AttackOptions;
 use crate::adversary::Sybil;
 use crate::bench::{BenchNetwork, network::submit_until_decided};
 use anyhow::{Context, Result};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use gerdt_client::{BatchRequest, Signer, WriteOutcome};
 use gerdt_engine::Engine;
 use gerdt_formats::JobList;
 use gerdt_types::{
-    Action, Amount, BatchNumber, Height, JobSpec, Refusal, Role, SecretKey, TableRow,
-    TraceReference, Transaction, tables::Traces,
+    Action, Amount, BatchNumber, Height, Refusal, Role, SecretKey, TableRow, TraceReference,
+    Transaction, limits::MAX_QUERY_RANGE_COUNT, tables::Traces,
 };
 use gerdt_worker::{TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime, run_daemon};
 use std::{future::pending, num::NonZeroUsize, time::Duration};
@@ -27,20 +27,16 @@ const ACCOUNT_BALANCE: Amount = Amount::from_units(10_000_000_000);
 /// Sybils share a client, and with it a primary validator, in this many groups.
 const CLIENT_COUNT: usize = 8;
 /// A submission repeats all its pending claims every 3 s (T3), so those in flight are limited to
-/// what a few blocks hold.
-const SUBMISSION_CLAIM_COUNT: usize = 2500;
-const MAX_SUBMISSION_COUNT: usize = 4;
+/// what a few blocks hold. Each has one query's claims, whose proofs then take one round trip.
+const MAX_SUBMISSION_COUNT: usize = 40;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A batch in which every job has one claim, and funded sybils that have not challenged it yet.
 pub struct Attack<'a> {
     pub batch: BatchNumber,
     network: &'a BenchNetwork,
-    verifier: Signer,
-    sybils: Vec<Sybil>,
-    challenge_count: usize,
-    specs: Vec<JobSpec>,
-    traces: Vec<TableRow<Traces>>,
+    challenges: Vec<Transaction>,
+    verifications: Vec<Transaction>,
     players: JoinSet<Result<(), WorkerError>>,
     start_signal: watch::Sender<bool>,
 }
@@ -93,25 +89,31 @@ impl<'a> Attack<'a> {
                 players.spawn(run_daemon(runtime.clone(), signer, None, hooks, pending()));
             }
         }
-        Ok(Self {
-            batch,
-            network,
-            verifier,
-            sybils,
-            challenge_count,
-            specs,
-            traces,
-            players,
-            start_signal,
-        })
+        let sign_claim = |signer: &Signer, action| {
+            Transaction::sign(&network.client.get_chain_id(), &signer.key, None, None, action)
+        };
+        // Takes the jobs in turn, and gives each challenge of one job to another sybil.
+        let challenges = Vec::from_iter((0..challenge_count).map(|index| {
+            let (round_index, job_index) = (index / specs.len(), index % specs.len());
+            let sybil = &sybils[(round_index + job_index) % sybils.len()];
+            let (((job, _), trace), genesis) = (&traces[job_index], network.client.get_genesis());
+            sign_claim(
+                &sybil.signer,
+                sybil.create_challenge(genesis, *job, &specs[job_index], trace),
+            )
+        }));
+        let verifications = Vec::from_iter(traces.iter().map(|&((job, digest), _)| {
+            let trace = TraceReference::Digest(digest);
+            sign_claim(&verifier, Action::Claim { job, trace, shards: None })
+        }));
+        Ok(Self { batch, network, challenges, verifications, players, start_signal })
     }
 
     /// Sends every challenge, and plays the games until the batch is settled or timed out. Returns
     /// the height of the last challenge.
     pub async fn play_until_settled(mut self) -> Result<Height> {
-        let challenges = (0..self.challenge_count).map(|index| self.create_challenge(index));
         let mut challenge_height = 0;
-        for outcome in self.submit_claims(challenges).await {
+        for outcome in self.submit_claims(&self.challenges).await {
             match outcome {
                 // A replay can end a flood before its last challenges have landed (D4).
                 Err(error) if matches!(error.get_refusal(), Some(Refusal::JobSettled(_))) => {}
@@ -123,15 +125,9 @@ impl<'a> Attack<'a> {
         }
         info!("all challenges are on the ledger");
         self.start_signal.send_replace(true);
-        let verifications = self.traces.iter().map(|&((job, digest), _)| {
-            (
-                &self.verifier,
-                Action::Claim { job, trace: TraceReference::Digest(digest), shards: None },
-            )
-        });
         // A job that a replay has settled meanwhile refuses the claim (D6). After any other
         // failure the job is reported as stuck.
-        self.submit_claims(verifications).await;
+        self.submit_claims(&self.verifications).await;
         tokio::select! {
             result = self.network.wait_for_batch(self.batch) => result?,
             Some(result) = self.players.join_next() => result??,
@@ -139,27 +135,14 @@ impl<'a> Attack<'a> {
         Ok(challenge_height)
     }
 
-    /// Takes the jobs in turn, and gives each challenge of one job to another sybil.
-    fn create_challenge(&self, index: usize) -> (&Signer, Action) {
-        let (round_index, job_index) = (index / self.specs.len(), index % self.specs.len());
-        let sybil = &self.sybils[(round_index + job_index) % self.sybils.len()];
-        let ((job, _), trace) = &self.traces[job_index];
-        let genesis = self.network.client.get_genesis();
-        (&sybil.signer, sybil.create_challenge(genesis, *job, &self.specs[job_index], trace))
-    }
-
-    async fn submit_claims(
-        &self,
-        claims: impl Iterator<Item = (&Signer, Action)>,
-    ) -> Vec<WriteOutcome> {
-        let client = &self.network.client;
-        let transactions = claims.map(|(signer, action)| {
-            Transaction::sign(&client.get_chain_id(), &signer.key, None, None, action)
+    /// Each submission is a task, so that verifying its proofs delays no ordinary job's arrival.
+    async fn submit_claims(&self, claims: &[Transaction]) -> Vec<WriteOutcome> {
+        let submissions = claims.chunks(MAX_QUERY_RANGE_COUNT).map(|chunk| {
+            let (client, chunk) = (self.network.client.clone(), chunk.to_vec());
+            let task = tokio::spawn(async move { client.submit_transactions(&chunk).await });
+            task.map(|result| result.expect("a submission must not panic"))
         });
-        let transactions = Vec::from_iter(transactions);
-        let chunks = transactions.chunks(SUBMISSION_CLAIM_COUNT);
-        let submissions = Vec::from_iter(chunks.map(|chunk| client.submit_transactions(chunk)));
-        stream::iter(submissions).buffered(MAX_SUBMISSION_COUNT).concat().await
+        stream::iter(submissions).buffer_unordered(MAX_SUBMISSION_COUNT).concat().await
     }
 }
 
