@@ -12,8 +12,8 @@ pub const MOVES_PATH: &str = "/v1/moves";
 pub const MAILBOX_PATH: &str = "/v1/mailbox";
 /// The most messages in one request to [`MOVES_PATH`].
 pub const MAX_POSTED_MESSAGE_COUNT: usize = 64;
-/// With 33 of 100 validators hostile, one worker in 13,000 has no honest relay among this many.
-pub const MAX_RELAY_COUNT: usize = 8;
+/// With 33 of 100 validators hostile, one worker in 187,000 has no honest relay among this many.
+pub const MAX_RELAY_COUNT: usize = 10;
 
 wire_types! {
     /// One direction of a game: the moves of `claim` against `opponent`.
