@@ -28,8 +28,8 @@ pub enum Violation {
     LostReceipt,
     /// The correct validators' disks could not restore a stored result after a power loss.
     LostResult,
-    /// A job settled with another payout than that of its execution.
-    WrongPayout,
+    /// A job settled with another trace or payout than that of its execution.
+    WrongOutcome,
     /// A claim on the right trace was eliminated.
     SlashedHonestClaim,
     /// A validator answered before it had caught up, or with a lower height than before.

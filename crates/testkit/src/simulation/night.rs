@@ -189,22 +189,25 @@ impl Night {
         }
     }
 
-    /// Returns the wrong payouts and the slashed right claims in `state`.
+    /// Returns the wrong outcomes and the slashed right claims in `state`.
     pub fn list_violations(
         &self,
         state: &Snapshot,
     ) -> Result<Vec<(Violation, JobId)>, StorageError> {
         let jobs = state.scan_rows::<Jobs>(&(), usize::MAX)?.into_iter();
-        let wrong_payouts = jobs.filter_map(|(id, job)| {
-            (job.settlement?.payout != Amount(RESULT_BYTES)).then_some((Violation::WrongPayout, id))
-        });
         let right_digest = self.trace.compute_digest();
+        let wrong_outcomes = jobs.filter_map(|(id, job)| {
+            let actual =
+                job.settlement.map(|settlement| (settlement.trace_digest, settlement.payout))?;
+            (actual != (right_digest, Amount(RESULT_BYTES)))
+                .then_some((Violation::WrongOutcome, id))
+        });
         let slashed_claims = (state.scan_rows::<Claims>(&(), usize::MAX)?.into_iter())
             .filter(|(_, claim)| {
                 claim.eliminated_by.is_some() && claim.trace_digest == right_digest
             })
             .map(|((id, _), _)| (Violation::SlashedHonestClaim, id));
-        Ok(wrong_payouts.chain(slashed_claims).collect())
+        Ok(wrong_outcomes.chain(slashed_claims).collect())
     }
 
     /// Returns whether every job in `state` has its right payout and a stored result.

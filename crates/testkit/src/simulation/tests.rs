@@ -121,11 +121,11 @@ fn every_lie_loses_to_a_refutation_or_a_replay_through_power_losses_and_lost_dis
 }
 
 #[test]
-fn false_attestations_pay_a_wrong_amount_and_slash_a_right_claim() {
+fn false_attestations_settle_a_wrong_trace_and_slash_a_right_claim() {
     let planted_bug = Some(PlantedBug::FalseAttestations);
     let scenario =
         Scenario { job_count: 3, has_disputes: true, planted_bug, ..create_scenario(&[], 0) };
-    assert_violation(scenario.clone(), Violation::WrongPayout);
+    assert_violation(scenario.clone(), Violation::WrongOutcome);
     assert_violation(scenario, Violation::SlashedHonestClaim);
 }
 
