@@ -9,7 +9,7 @@ use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
 use gerdt_types::{AccountId, Role, validate_range};
 use serde::{Deserialize, Serialize};
 
-use crate::{Capacity, WorkerError, WorkerRuntime};
+use crate::{Capacity, WorkerError, WorkerRuntime, core_queue::CoreQueue};
 
 /// Enough short jobs to keep a core busy during the blocks between a claim and the next lease.
 /// The ledger also bounds a worker's backlog in time, so long jobs do not fill these slots.
@@ -90,7 +90,7 @@ impl WorkerConfig {
         Ok(Signer { key, principal })
     }
 
-    pub(crate) fn create_runtime(&self) -> Result<Arc<WorkerRuntime>, WorkerError> {
+    pub(crate) fn create_runtime(&self, role: Role) -> Result<Arc<WorkerRuntime>, WorkerError> {
         std::fs::create_dir_all(&self.data_dir)
             .map_err(|error| FileError::new(&self.data_dir, error))?;
         let client_options = ClientOptions {
@@ -102,11 +102,16 @@ impl WorkerConfig {
             ..ClientOptions::default()
         };
         let cache_mib = self.snapshot_cache_mib.unwrap_or(DEFAULT_SNAPSHOT_CACHE_MIB);
-        Ok(WorkerRuntime::new(
+        let core_queue = CoreQueue::open_shared(role).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot open the core queue; jobs will not wait for a free core");
+            None
+        });
+        Ok(WorkerRuntime::with_core_queue(
             Client::new(gerdt_client::files::load_genesis(&self.genesis)?, client_options)?,
             self.engine,
             self.resolve_thread_count(),
             u64::from(cache_mib) << 20,
+            core_queue,
         ))
     }
 }

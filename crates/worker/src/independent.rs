@@ -95,7 +95,7 @@ pub async fn run_independent_watcher(
     on_change: impl FnMut(&Coverage),
 ) -> Result<Coverage, WorkerError> {
     let core_count = config.resolve_capacity(Role::Watcher)?.core_count as usize;
-    let (signer, runtime) = (config.load_signer()?, config.create_runtime()?);
+    let (signer, runtime) = (config.load_signer()?, config.create_runtime(Role::Watcher)?);
     gerdt_engine::run_self_test(config.engine)?;
     let watcher = Watcher {
         runtime: runtime.clone(),

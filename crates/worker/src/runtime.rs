@@ -47,10 +47,16 @@ impl WorkerRuntime {
         thread_count: NonZeroUsize,
         snapshot_cache_bytes: u64,
     ) -> Arc<Self> {
-        let core_queue = CoreQueue::open_shared().unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot open the core queue; jobs will not wait for a free core");
-            None
-        });
+        Self::with_core_queue(client, engine, thread_count, snapshot_cache_bytes, None)
+    }
+
+    pub(crate) fn with_core_queue(
+        client: Client,
+        engine: Engine,
+        thread_count: NonZeroUsize,
+        snapshot_cache_bytes: u64,
+        core_queue: Option<CoreQueue>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             core_queue,
             results: ResultBuffer::new(thread_count.get()),

@@ -14,8 +14,6 @@ use crate::{WorkerError, WorkerRuntime, play_game, supply_state};
 
 /// A shorter job takes less time than handing a core from one process to the next.
 const MIN_QUEUED_STEPS: u64 = 1 << 25;
-/// How much older than its lease a job counts in the core queue once another party has claimed it.
-const CHECK_PRIORITY_MS: u64 = 20_000;
 
 /// Everything that one task needs.
 #[derive(Clone)]
@@ -86,10 +84,7 @@ impl TaskContext {
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
         let (runtime, run_steps) = (self.runtime.clone(), self.spec.get_run_steps());
-        // The oldest lease goes first, except that a check that is behind its execution catches up.
-        // Otherwise the cores would be divided by each pool's number of processes (S1).
-        let is_claimed = matches!(self.task, Task::Execute { leading_trace: Some(_), .. });
-        let rank = read_clock_ms() - if is_claimed { CHECK_PRIORITY_MS } else { 0 };
+        let rank = read_clock_ms();
         self.run_engine(move |execution, cancellation| {
             let queue = runtime.core_queue.as_ref().filter(|_| run_steps >= MIN_QUEUED_STEPS);
             let _core = queue.map(|queue| queue.wait_for_core(rank, cancellation)).transpose()?;
