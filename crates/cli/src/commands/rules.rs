@@ -219,12 +219,23 @@ impl Rules {
     }
 
     /// Refuses a raised cap that this machine has not reached. A watcher that is slower than the
-    /// cap could miss a window.
+    /// cap could miss a window. `steps_per_block` is the cap of every program without its own.
     fn validate_caps(&self, change: &RuleChange, rates: &BTreeMap<Hash, u64>) -> Result<()> {
-        for (program, cap) in &change.program_caps {
-            let old_cap = self.program_caps.get(program).copied();
-            let old_cap = old_cap.unwrap_or(self.parameters.compute_default_rate());
-            let Some(cap) = cap.filter(|&cap| cap > old_cap) else { continue };
+        let [old_default, new_default] =
+            [self.parameters, change.parameters].map(|rules| rules.compute_default_rate());
+        let find_old_cap = |program| self.program_caps.get(program).copied();
+        let find_new_cap =
+            |program| change.program_caps.get(program).map_or(find_old_cap(program), |cap| *cap);
+        ensure!(
+            new_default <= old_default
+                || rates.keys().any(|program| find_new_cap(program).is_none()),
+            "the proposal raises steps_per_block; pass --jobs and --program to measure the slowest program without a cap"
+        );
+        for program in change.program_caps.keys().chain(rates.keys()) {
+            let cap = find_new_cap(program).unwrap_or(new_default);
+            if cap <= find_old_cap(program).unwrap_or(old_default) {
+                continue;
+            }
             let Some(&rate) = rates.get(program) else {
                 bail!(
                     "the proposal raises the cap of program {program}; pass --jobs and --program to measure it"

@@ -29,12 +29,18 @@ async fn a_quorum_approves_a_parameter_and_a_cap_that_each_validator_has_measure
             "rules propose --jobs jobs.csv --cap 1e5 --parameter min_bond=7.50 --output new",
         )
         .await;
+    network.run_command("rules propose --parameter steps_per_block=2000 --output faster").await;
+    network
+        .run_command("rules propose --parameter steps_per_block=100000000000 --output too_fast")
+        .await;
     assert!(network.run_command("rules review new").await.contains("min_bond = \"7.50\""));
     for (arguments, expected) in [
         ("propose --output empty".into(), "changes nothing"),
         ("propose --parameter block_interval_ms=9 --output fixed".into(), "block_interval_ms"),
         (format!("approve new {}", get_key(0)), "pass --jobs"),
         (format!("approve impossible --jobs jobs.csv {}", get_key(0)), "below the proposed cap"),
+        (format!("approve faster {}", get_key(0)), "raises steps_per_block"),
+        (format!("approve too_fast --jobs jobs.csv {}", get_key(0)), "below the proposed cap"),
     ] {
         let error = network.run_failing_command(&format!("rules {arguments}")).await;
         assert!(error.contains(expected), "{arguments}: {error}");
@@ -43,6 +49,7 @@ async fn a_quorum_approves_a_parameter_and_a_cap_that_each_validator_has_measure
     let approve = async |index| -> Value {
         network.run_json(&format!("rules approve new --jobs jobs.csv {}", get_key(index))).await
     };
+    network.run_command(&format!("rules approve faster --jobs jobs.csv {}", get_key(0))).await;
     approve(0).await;
     network.run_command(&format!("rules withdraw {}", get_key(0))).await;
     approve(1).await;
