@@ -4,6 +4,8 @@
 //! the order that their windows assume (C6), and claims only when a standing trace differs from its own. The ordinary daemon
 //! runs beside it and plays the games of those claims.
 
+mod traces;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
@@ -23,6 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::requests::{RETRY_DELAY, send_actions, skip_outage};
 use crate::view::CHALLENGE_ATTEMPT;
 use crate::{HonestHooks, WorkerConfig, WorkerError, WorkerRuntime, run_daemon};
+use traces::TraceStore;
 
 /// Polls within the shortest window, so that most of it remains for the challenge.
 const POLLS_PER_WINDOW: u64 = 6;
@@ -84,6 +87,7 @@ struct Watcher {
     executions: JoinSet<(JobId, Trace)>,
     /// Starts queued executions in order, so that they do not wait for a slow poll.
     core_permits: Arc<Semaphore>,
+    traces: TraceStore,
     settled: Coverage,
 }
 
@@ -106,6 +110,7 @@ pub async fn run_independent_watcher(
         jobs: BTreeMap::new(),
         executions: JoinSet::new(),
         core_permits: Semaphore::new(core_count).into(),
+        traces: TraceStore::open(&config.data_dir, runtime.client.get_chain_id(), config.engine)?,
         settled: Coverage::default(),
     };
     tokio::select! {
@@ -124,25 +129,32 @@ impl Watcher {
         let mut polls =
             interval(Duration::from_millis((poll_blocks * rules.block_interval_ms).max(1)));
         polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut last_coverage = None;
+        let (mut last_coverage, mut has_pruned) = (None, false);
         loop {
             tokio::select! {
                 biased;
                 Some(result) = self.executions.join_next() => {
-                    if let Ok((id, trace)) = result {
-                        self.jobs.entry(id).and_modify(|job| job.trace = Some(trace));
+                    if let Ok((id, trace)) = result && let Some(job) = self.jobs.get_mut(&id) {
+                        self.traces.save_trace(id, &job.spec, job.trace.insert(trace));
                     }
                     continue;
                 }
                 _ = polls.tick() => {}
             }
-            let is_complete = skip_outage(self.discover_jobs().await)? == Some(true);
+            let is_complete = skip_outage(self.discover_jobs().await)?;
+            // Batches may have settled while this process was down.
+            if is_complete.is_some()
+                && !std::mem::replace(&mut has_pruned, true)
+                && let Err(error) = self.traces.retain_traces(self.jobs.keys().copied())
+            {
+                tracing::warn!(%error, "cannot delete old traces in data_dir");
+            }
             skip_outage(self.refresh_jobs().await)?;
             let coverage = self.compute_coverage();
             if last_coverage.replace(coverage) != Some(coverage) {
                 on_change(&coverage);
             }
-            if is_complete && self.jobs.is_empty() {
+            if is_complete == Some(true) && self.jobs.is_empty() {
                 return Ok(coverage);
             }
         }
@@ -180,7 +192,9 @@ impl Watcher {
                 {
                     let declared = rates.get(&(number, spec.program)).copied();
                     let run_ms = rules.compute_run_ms(&spec, ProgramRates { declared, cap: None });
-                    self.jobs.insert(id, WatchedJob::new(spec, run_ms / rules.block_interval_ms));
+                    let trace = self.traces.load_trace(id, &spec);
+                    let run_blocks = run_ms / rules.block_interval_ms;
+                    self.jobs.insert(id, WatchedJob::new(spec, run_blocks, trace));
                 }
             }
         }
@@ -203,11 +217,8 @@ impl Watcher {
             if let Some(settlement) = record.settlement {
                 self.record_settlement(id, settlement.trace_digest);
             } else if record.has_ended() {
-                self.jobs
-                    .remove(&id)
-                    .and_then(|job| job.execution)
-                    .inspect(|handle| handle.abort());
-            } else if job.execution.is_none() {
+                self.remove_job(id);
+            } else if job.execution.is_none() && job.trace.is_none() {
                 let deadline_height = record.window_deadline_height.unwrap_or(Height::MAX);
                 new_jobs.insert((deadline_height.saturating_sub(job.run_blocks), id));
             } else if job.trace.is_some() && job.compared_count < record.claim_count {
@@ -242,9 +253,15 @@ impl Watcher {
         Ok(())
     }
 
+    fn remove_job(&mut self, id: JobId) -> Option<WatchedJob> {
+        let job = self.jobs.remove(&id)?;
+        job.execution.iter().for_each(|handle| handle.abort());
+        self.traces.delete_trace(id);
+        Some(job)
+    }
+
     fn record_settlement(&mut self, id: JobId, final_digest: Hash) {
-        let Some(WatchedJob { spec, trace, execution, .. }) = self.jobs.remove(&id) else { return };
-        execution.inspect(|handle| handle.abort());
+        let Some(WatchedJob { spec, trace, .. }) = self.remove_job(id) else { return };
         match trace.map(|trace| trace.compute_digest()) {
             Some(digest) if digest == final_digest => self.settled.confirmed_count += 1,
             Some(_) => {
@@ -283,12 +300,12 @@ impl Watcher {
 }
 
 impl WatchedJob {
-    fn new(spec: JobSpec, run_blocks: u64) -> Self {
+    fn new(spec: JobSpec, run_blocks: u64, trace: Option<Trace>) -> Self {
         Self {
             run_blocks,
             spec: spec.into(),
             execution: None,
-            trace: None,
+            trace,
             compared_count: 0,
             claim_sender: None,
         }

@@ -7,6 +7,7 @@ use gerdt_types::{Action, Amount, BatchSpec, JobSpec, tables::JobSpecs};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::{collections::BTreeMap, process::Stdio};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
 const BOND_CONFIG: &str = "--config bond/client.toml";
@@ -129,6 +130,33 @@ async fn independent_watcher_defends_only_its_beneficiary() {
         initial_balance + sum_amounts(&["total_earnings"]),
         sum_amounts(&["slashed_bond", "expired_lease", "total_fees", "bonded", "balance"])
     );
+}
+
+#[tokio::test]
+async fn independent_watcher_confirms_a_job_that_settled_while_it_was_down() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 0, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.create_worker_keys().await;
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let text = "job_id,beneficiary,limit,steps,result_bytes\na,b,1,2000000,0\n";
+    std::fs::write(network.get_file_path("night.csv"), text).unwrap();
+    let executor = network.devnet.get_node("executor-0").unwrap();
+    executor.send_signal(Signal::STOP);
+    network.run_command("batch submit night.csv --batch-id night --no-verifier").await;
+
+    let watch = format!("watch --config worker/worker.toml --owner {owner} --batch-id night");
+    let mut watcher = network.create_command(&watch).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let wait_for_check =
+        async { while !lines.next_line().await.unwrap().unwrap().contains("checked 1") {} };
+    timeout(TIMEOUT, wait_for_check).await.unwrap();
+    watcher.kill().await.unwrap();
+    executor.send_signal(Signal::CONT);
+    network.run_command("batch wait night").await;
+
+    let coverage = network.run_command(&watch).await;
+    assert!(coverage.ends_with("confirmed 1, missed 0, contradicted 0\n"), "{coverage}");
+    assert_eq!(network.get_file_path("worker/data/traces").read_dir().unwrap().count(), 0);
 }
 
 #[tokio::test]
