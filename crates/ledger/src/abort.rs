@@ -8,6 +8,9 @@ use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_BATCH_JOB_COUNT};
 use gerdt_types::tables::{Batches, JobSpecs, Jobs};
 use gerdt_types::{AccountId, Amount, BatchNumber, JobId, JobStatus, validate_range};
 
+/// What each job in the range of an abort counts as (B3).
+const JOB_WORK_BYTES: u64 = 128;
+
 impl Ledger<'_> {
     /// Skips the jobs that are missing, claimed or aborted, so that no claim can refuse an abort.
     pub fn plan_abort(
@@ -20,7 +23,7 @@ impl Ledger<'_> {
         self.get_owned_batch(owner, batch)?;
         validate_range("first_index", first_index.into(), 0..=MAX_BATCH_JOB_COUNT.into())?;
         validate_range("job_count", job_count.into(), 1..=MAX_ABORTED_JOB_COUNT.into())?;
-        Ok(Plan::new(move |ledger| {
+        let plan = Plan::new(move |ledger| {
             for id in (first_index..first_index + job_count).map(|index| JobId { batch, index }) {
                 let record = ledger.get_row::<Jobs>(&id)?;
                 if record.is_some_and(|record| record.claim_count == 0 && !record.has_ended()) {
@@ -28,7 +31,8 @@ impl Ledger<'_> {
                 }
             }
             Ok(())
-        }))
+        });
+        Ok(Plan { work_bytes: JOB_WORK_BYTES * u64::from(job_count), ..plan })
     }
 
     /// Pays the executor whose lease is on time, and returns the rest of the escrow.

@@ -4,7 +4,7 @@
 //! with the rows and bytes that every applied transaction touches (journal/transaction-costs.md).
 
 use crate::ledger::{Ledger, Result};
-use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_ELF_BYTES, MAX_TRANSACTION_BYTES};
+use gerdt_types::limits::MAX_ABORTED_JOB_COUNT;
 use gerdt_types::tables::{AcknowledgementGroups, Batches, JobSpecs, Replays};
 use gerdt_types::{Action, Hash, Lane, MAX_VALIDATOR_COUNT, Transaction, get_encoded_length};
 use gerdt_vm::{Program, compute_stride};
@@ -46,9 +46,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::ApproveRules(_) => 400,
         Action::UploadProgram { chunk_count, bytes, .. } => {
             // Any chunk may be the one that completes the program.
-            let other_bytes =
-                u64::from(*chunk_count).saturating_sub(1) * MAX_TRANSACTION_BYTES as u64;
-            let elf_bytes = MAX_ELF_BYTES.min(bytes.len() as u64 + other_bytes);
+            let elf_bytes = gerdt_types::compute_max_program_bytes(*chunk_count, bytes.len());
             30 + elf_bytes / BYTES_PER_US + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
         }
         Action::AddJobs { jobs, .. } => 40 + 18 * jobs.len() as u64,

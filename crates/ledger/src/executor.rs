@@ -2,7 +2,7 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS};
-use gerdt_types::tables::{Authorizations, Receipts};
+use gerdt_types::tables::{Accounts, Authorizations, Receipts};
 use gerdt_types::{
     Action, Amount, Block, Changes, Expiry, Genesis, Hash, Height, Lane, Receipt, Refusal, Role,
     StateRead, Transaction, TransactionBody, get_encoded_length, validate_range,
@@ -22,14 +22,20 @@ pub struct Classification {
 
 /// Returns the writes of `block` on `state`, which is the state after its parent.
 ///
-/// Only storage can fail. A refused transaction has no effect but its receipt.
+/// Only storage can fail. A refused transaction has no effect but its receipt and, if only an
+/// earlier one of its block has made it invalid, its fee (B3).
 pub fn apply_block(genesis: &Genesis, state: &dyn StateRead, block: &Block) -> Result<Changes> {
     genesis.validate_executable_state(state)?;
     let chain_id = std::cell::LazyCell::new(|| genesis.compute_chain_id());
     let mut executor = BlockExecutor::new(genesis, state, block.header.height)?;
+    let (parent, mut ids) = (Ledger::new(genesis, state, block.header.height)?, BTreeSet::new());
     for transaction in &block.transactions {
         let id = transaction.body.compute_id(&chain_id);
+        let is_first_copy = ids.insert(id);
         if let Err(refusal) = executor.apply_transaction(transaction, &id)? {
+            if is_first_copy && parent.protocol_version >= 4 {
+                executor.charge_conflict(&parent, transaction, &id)?;
+            }
             executor.ledger.record_refusal(&transaction.body, &id, refusal)?;
         }
     }
@@ -89,6 +95,23 @@ impl<'a> BlockExecutor<'a> {
         Ok(Ok(planned.classification))
     }
 
+    /// Charges the refused `transaction` if it is valid on `parent`, where its leader has judged it.
+    /// Otherwise transactions that invalidate one another would fill a lane for one fee.
+    fn charge_conflict(
+        &mut self,
+        parent: &Ledger,
+        transaction: &Transaction,
+        id: &Hash,
+    ) -> Result<()> {
+        let Ok(planned) = split_error(parent.plan_transaction(transaction, id))? else {
+            return Ok(());
+        };
+        let account = transaction.body.get_account();
+        let balance = self.ledger.get_row::<Accounts>(&account)?.unwrap_or_default().balance;
+        self.applied_bytes[planned.plan.lane as usize] += planned.byte_count;
+        self.ledger.charge_fee(&account, planned.fee.min(balance))
+    }
+
     /// Applies expiries, then new leases (T5).
     fn finish_block(self, block: &Block) -> Result<Changes> {
         let (mut ledger, header) = (self.ledger, &block.header);
@@ -138,10 +161,13 @@ impl Ledger<'_> {
         require_condition(version <= self.protocol_version, Refusal::InactiveProtocol { version })?;
         self.validate_authority(body)?;
         let plan = self.plan_action(body, id)?;
-        let fee = match plan.is_prepaid {
+        let mut fee = match plan.is_prepaid {
             true => Amount::ZERO,
             false => self.compute_fee(&body.action, plan.lane, byte_count),
         };
+        if self.protocol_version >= 4 {
+            fee += self.rules.compute_work_fee(plan.work_bytes);
+        }
         let classification = Classification {
             lane: plan.lane,
             reserved_funds: self.validate_funds(&body.get_account(), plan.debit, fee)?,

@@ -58,6 +58,8 @@ pub struct Plan<'t> {
     pub debit: Amount,
     /// Whether a job's owner has paid the fee in advance (B3).
     pub is_prepaid: bool,
+    /// What the action pays for beyond its size, at the minimum fee (B3).
+    pub work_bytes: u64,
     /// Equal for actions of which only one can apply. Defaults to the transaction's identifier.
     pub conflict_key: Option<Hash>,
     pub effect: Effect<'t>,
@@ -73,6 +75,7 @@ impl<'t> Plan<'t> {
             lane: Lane::General,
             debit: Amount::ZERO,
             is_prepaid: false,
+            work_bytes: 0,
             conflict_key: None,
             effect,
         }

@@ -8,13 +8,13 @@ use gerdt_types::tables::{
     Version3PaymentRuns,
 };
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, Height, JobId, MAX_RUN_TIMESTAMP_S, PaymentControl,
-    PaymentDecision, PaymentRun, Refusal, hash_name, hash_value, validate_name, validate_range,
+    AccountId, BatchNumber, Height, JobId, MAX_RUN_TIMESTAMP_S, PaymentControl, PaymentDecision,
+    PaymentRun, Refusal, hash_name, hash_value, validate_name, validate_range,
 };
 
-/// A run's check reads every job of the batch, and costs the minimum fee of 8 bytes for each.
+/// A run's check reads every job of the batch, and each counts as this many bytes (B3).
 /// It pays for whole turns, because a short turn delays other owners as much as a full one.
-const CHECKED_JOBS_PER_KIB: u64 = 128;
+const JOB_WORK_BYTES: u64 = 32;
 
 impl Ledger<'_> {
     pub fn plan_payment_run<'t>(
@@ -36,15 +36,13 @@ impl Ledger<'_> {
         let run = PaymentRun { name: name.to_owned(), start_height, end_height, timestamp_s };
         let plan = if self.protocol_version >= 4 {
             let job_count = job_count.max(1).next_multiple_of(TURN_JOB_COUNT as u64);
-            let fee = Amount(self.rules.min_fee_per_kib.0 * (job_count / CHECKED_JOBS_PER_KIB));
             let plan = Plan::new(move |ledger| {
                 ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
                 ledger.put_row::<PendingPaymentRuns>(&key, &());
                 ledger.exclude_version_3_readers(batch);
-                ledger.queue_run_check(owner, batch, CheckedRuns::New(run))?;
-                ledger.charge_fee(&owner, fee)
+                ledger.queue_run_check(owner, batch, CheckedRuns::New(run))
             });
-            Plan { debit: fee, ..plan }
+            Plan { work_bytes: JOB_WORK_BYTES * job_count, ..plan }
         } else {
             Plan::new(move |ledger| {
                 ledger.put_row::<PaymentCutoffs>(&batch, &end_height);

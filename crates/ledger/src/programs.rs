@@ -7,7 +7,7 @@ use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
 use gerdt_types::tables::{ProgramChunks, Programs, Table};
 use gerdt_types::{
     AccountId, Hash, Height, ProgramRecord, Refusal, StateRead, TableRead, TransactionBody,
-    hash_program, hash_value, validate_range,
+    compute_upload_work_bytes, hash_program, hash_value, validate_range,
 };
 use gerdt_vm::MachineVersion;
 use std::collections::BTreeMap;
@@ -74,7 +74,8 @@ impl Ledger<'_> {
             }
             Ok(())
         });
-        Ok(Plan { conflict_key: Some(hash_value("chunk slot", &chunk_key)), ..plan })
+        let work_bytes = compute_upload_work_bytes(chunk_count, bytes.len());
+        Ok(Plan { work_bytes, conflict_key: Some(hash_value("chunk slot", &chunk_key)), ..plan })
     }
 
     /// Deletes the chunks of programs that their uploader has abandoned (T7).

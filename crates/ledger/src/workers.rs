@@ -10,6 +10,10 @@ use gerdt_types::{
 };
 use std::collections::BTreeSet;
 
+/// What each slot in a watcher's registration counts as (B3). Each can get a lease that becomes
+/// late and expires, for which a watcher pays no penalty.
+const SLOT_WORK_BYTES: u64 = 128;
+
 /// A worker's public row, and the scheduler's.
 pub type WorkerEntry = (Worker, WorkerState);
 
@@ -80,7 +84,8 @@ impl Ledger<'_> {
             ledger.change_bond(&account, old_deposit, worker.deposit)?;
             ledger.save_worker(id, old, (worker, state))
         });
-        Ok(Plan { debit, ..plan })
+        let work_bytes = if role == Role::Watcher { SLOT_WORK_BYTES } else { 0 };
+        Ok(Plan { debit, work_bytes: work_bytes * u64::from(slot_count), ..plan })
     }
 
     /// A watcher delays only the batches of its own account, so it needs no deposit.

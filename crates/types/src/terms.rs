@@ -1,6 +1,6 @@
 //! The durations and prices that a chain derives for a job. `docs/sizing.md` explains them.
 
-use crate::limits::MAX_STEP_LIMIT;
+use crate::limits::{MAX_ELF_BYTES, MAX_STEP_LIMIT, MAX_TRANSACTION_BYTES};
 use crate::{Amount, Genesis, JobSpec, Parameters};
 
 /// A job is sized for at least its step limit over this factor, so that an understated
@@ -14,6 +14,8 @@ const MAX_RUN_MS: u64 = 1 << 40;
 const CLAIM_BASE_BYTES: u64 = 512;
 /// `prefetch_steps` refers to a core that is this many times faster than `steps_per_block`.
 const PREFETCH_SPEED_FACTOR: u64 = 4;
+/// What loading one page of a program counts as (B3).
+const PROGRAM_PAGE_WORK_BYTES: u64 = 64;
 
 wire_types! {
     /// What the chain's rules fix for one job (C1).
@@ -43,6 +45,18 @@ pub struct ProgramRates {
     pub declared: Option<u64>,
     /// What validators have approved. Windows and bonds assume no higher rate.
     pub cap: Option<u64>,
+}
+
+/// Returns the size of the largest program that a chunk of `chunk_bytes` can complete.
+pub fn compute_max_program_bytes(chunk_count: u32, chunk_bytes: usize) -> u64 {
+    let other_bytes = u64::from(chunk_count).saturating_sub(1) * MAX_TRANSACTION_BYTES as u64;
+    MAX_ELF_BYTES.min(chunk_bytes as u64 + other_bytes)
+}
+
+/// Returns what a chunk pays for loading the largest program that it can complete (B3).
+pub fn compute_upload_work_bytes(chunk_count: u32, chunk_bytes: usize) -> u64 {
+    let elf_bytes = compute_max_program_bytes(chunk_count, chunk_bytes);
+    PROGRAM_PAGE_WORK_BYTES * gerdt_vm::Program::get_max_page_count(elf_bytes)
 }
 
 impl JobSpec {
@@ -104,6 +118,12 @@ impl Parameters {
         let checkpoint_bytes = (spec.step_limit / stride) * size_of::<crate::Hash>() as u64;
         let byte_count = checkpoint_bytes + CLAIM_BASE_BYTES * (1 + verifier_count as u64);
         Amount((self.min_fee_per_kib.0 * byte_count).div_ceil(1024))
+    }
+
+    /// Returns the fee for work that counts as `work_bytes` (B3). It is rounded down, because every
+    /// transaction's size is rounded up.
+    pub fn compute_work_fee(&self, work_bytes: u64) -> Amount {
+        Amount(self.min_fee_per_kib.0.saturating_mul(work_bytes) / 1024)
     }
 
     /// Derives the terms of `spec` on a chain whose quorum has `quorum_count` validators. They

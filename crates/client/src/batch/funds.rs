@@ -9,8 +9,8 @@ use crate::{Client, ClientError, Signer, program::CHUNK_BYTES};
 use gerdt_types::storage::{DataManifest, hash_data_commitment};
 use gerdt_types::tables::{Accounts, DataFiles, DataUploads, Programs};
 use gerdt_types::{
-    Account, AccountId, Amount, BatchNumber, BatchSpec, JobSpec, Refusal, get_encoded_length,
-    hash_program, limits::MAX_FEE_MULTIPLIER,
+    Account, AccountId, Amount, BatchNumber, BatchSpec, JobSpec, Refusal,
+    compute_upload_work_bytes, get_encoded_length, hash_program, limits::MAX_FEE_MULTIPLIER,
 };
 
 /// A bound on the size of a transaction of a submission without its payload.
@@ -99,7 +99,12 @@ impl Client {
         let (Account { balance: available, .. }, records) =
             tokio::try_join!(self.fetch_account(account), self.get_rows::<Programs>(&hashes))?;
         for (elf, _) in programs.iter().zip(records.value).filter(|pair| pair.1.is_none()) {
-            costs.transaction_sizes.extend(elf.chunks(CHUNK_BYTES).map(<[u8]>::len));
+            let chunk_count = elf.len().div_ceil(CHUNK_BYTES) as u32;
+            for chunk in elf.chunks(CHUNK_BYTES) {
+                let work_bytes = compute_upload_work_bytes(chunk_count, chunk.len());
+                costs.add_fixed(pricing.parameters.compute_work_fee(work_bytes));
+                costs.transaction_sizes.push(chunk.len());
+            }
         }
         if let Some(manifest @ DataManifest { commitment, .. }) = manifest
             && self.get_row::<DataUploads>(&manifest.compute_id()).await?.value.is_none()

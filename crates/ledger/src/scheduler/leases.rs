@@ -28,6 +28,8 @@ const PENALTY_FEE_FACTOR: u64 = 2;
 const MAX_EXCLUSIVE_LEASE_COUNT: u8 = 2;
 /// The idle watchers that one late lease suspends.
 const MAX_PROBED_WATCHER_COUNT: usize = 1024;
+/// What each job in a slot release counts as (B3).
+const RELEASE_WORK_BYTES: u64 = 64;
 
 impl Assignment {
     /// Returns the assignment of a job's first executor, whose `lease` no expiry has doubled.
@@ -295,12 +297,18 @@ impl Ledger<'_> {
         let mut occupying_ids = BTreeSet::new();
         for &id in job_ids {
             let task = self.get_row::<Tasks>(&(worker, id, TaskKey::Execute))?;
-            if matches!(task, Some(Task::Execute { occupies_slot: true, .. })) {
+            if matches!(task, Some(Task::Execute { occupies_slot: true, .. }))
+                && !occupying_ids.contains(&id)
+                && (is_watcher || self.may_decline_lease(&self.load_job(id)?, worker))
+            {
                 occupying_ids.insert(id);
             }
         }
         let first_id = occupying_ids.first().ok_or(Refusal::Duplicate)?;
         let conflict_key = Some(hash_value("worker slot", &(worker, first_id)));
+        // A job's owner has paid for the claim that an executor does not make.
+        let prepaid_count = if is_watcher { 0 } else { occupying_ids.len() };
+        let work_bytes = RELEASE_WORK_BYTES * (job_ids.len() - prepaid_count) as u64;
         let plan = Plan::new(move |ledger| {
             for id in occupying_ids {
                 let mut job = ledger.load_job(id)?;
@@ -312,35 +320,38 @@ impl Ledger<'_> {
             }
             if is_watcher { ledger.record_answer(worker, false) } else { Ok(()) }
         });
-        // The job's owner has paid for the claim that an executor does not make.
-        Ok(Plan { lane: Lane::Claim, conflict_key, is_prepaid: !is_watcher, ..plan })
+        Ok(Plan { lane: Lane::Claim, conflict_key, is_prepaid: !is_watcher, work_bytes, ..plan })
     }
 
-    /// Ends the lease of the executor `worker`. That is free if it is superseded, or if it is the
-    /// job's first lease and at most `base_window_blocks` old (S4).
+    /// Returns whether the lease of the executor `worker` is superseded, or is the job's first and
+    /// at most `base_window_blocks` old (S4). No decline has a penalty, because anyone can repeat
+    /// an old one against a later lease (P8).
+    fn may_decline_lease(&self, job: &JobEntry, worker: WorkerId) -> bool {
+        if job.state.list_late_leases().iter().any(|late| late.lease.worker == worker) {
+            return job.record.claim_count > 0 && job.state.runs[0].stage == RunStage::Idle;
+        }
+        let lease = job.record.lease.expect("an executor's task has a lease");
+        self.height <= lease.start_height + self.rules.base_window_blocks
+            && job.state.get_schedule().failed_lease_count == 0
+    }
+
+    /// Ends the lease of the executor `worker`, and refunds its bond.
     fn decline_lease(&mut self, job: &mut JobEntry, worker: WorkerId) -> Result<()> {
-        let is_superseded = job.record.claim_count > 0 && job.state.runs[0].stage == RunStage::Idle;
         let schedule = job.state.get_schedule_mut();
         let index = schedule.late_leases.iter().position(|late| late.lease.worker == worker);
-        let (lease, reserved_bond, is_free) = match index {
+        let (lease, reserved_bond) = match index {
             Some(index) => {
                 let late = schedule.late_leases.remove(index);
-                (late.lease, late.reserved_bond, is_superseded)
+                (late.lease, late.reserved_bond)
             }
             None => {
-                let lease = job.record.lease.expect("an executor's task has a lease");
-                let is_early = self.height <= lease.start_height + self.rules.base_window_blocks;
-                let is_free = is_early && schedule.failed_lease_count == 0;
                 let reserved_bond = std::mem::take(&mut schedule.reserved_bond);
                 job.state.runs[0].stage = RunStage::Queued;
                 self.count_failed_lease(job);
-                (lease, reserved_bond, is_free)
+                (job.record.lease.expect("an executor's task has a lease"), reserved_bond)
             }
         };
-        match is_free {
-            true => self.change_bond(&lease.account, reserved_bond, Amount::ZERO),
-            false => self.charge_lease_penalty(job, lease.account, reserved_bond),
-        }
+        self.change_bond(&lease.account, reserved_bond, Amount::ZERO)
     }
 }
 

@@ -156,9 +156,11 @@ fn fee_rises_to_its_cap_while_the_lane_is_full_and_then_falls() {
         chunk_count: 2,
         bytes: vec![0; 100_000],
     };
+    // The fee for loading the program does not rise.
+    let work_fee = Amount(68);
     let get_fee = |chain: &mut TestChain| {
         let transaction = chain.create_transaction(SUBMITTER, SUBMITTER, chunk.clone());
-        chain.check_transaction(&transaction).unwrap().reserved_funds
+        chain.check_transaction(&transaction).unwrap().reserved_funds - work_fee
     };
     let fill_block = |chain: &mut TestChain, sender, drained| {
         let transactions =

@@ -131,9 +131,9 @@ fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
     assert_eq!(chain.list_rows::<DuplicatePayments>(&()), [((id, 0), "batch-1".into())]);
     assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER).len(), BLOCK_JOB_COUNT + 1);
     let min_fee = chain.genesis.parameters.min_fee_per_kib.0;
-    assert!(chain.get_account(SUBMITTER).fees_paid.0 >= min_fee * BLOCK_JOB_COUNT as u64 / 128);
+    assert!(chain.get_account(SUBMITTER).fees_paid.0 >= min_fee * BLOCK_JOB_COUNT as u64 / 32);
     // A batch of one job pays for a whole turn.
-    assert!(chain.get_account(WATCHER).fees_paid.0 >= min_fee * TURN_JOB_COUNT as u64 / 128);
+    assert!(chain.get_account(WATCHER).fees_paid.0 >= min_fee * TURN_JOB_COUNT as u64 / 32);
 }
 
 #[test]

@@ -227,18 +227,19 @@ fn a_claim_after_the_verifiers_earns_no_fee_and_counts_as_no_execution() {
 }
 
 #[test]
-fn only_an_early_decline_of_the_first_lease_is_free() {
-    for (age_blocks, expected) in [(10, [0, 2]), (11, [2, 2])] {
+fn only_a_recent_first_lease_can_be_declined() {
+    for (age_blocks, expected) in [(10, [true, false]), (11, [false, false])] {
         let (mut chain, _) = create_chain(&[1000]);
         let accounts = [get_sybil(0), get_sybil(1)];
         accounts.iter().for_each(|&account| register_executor(&mut chain, account, 1, 1));
         chain.advance_blocks(age_blocks);
-        for account in accounts {
-            chain.apply_action(account, Action::ReleaseSlots { jobs: vec![JOB] });
+        let are_declined = accounts.map(|account| {
+            let result = chain.submit_action(account, Action::ReleaseSlots { jobs: vec![JOB] });
             chain.advance_blocks(1);
-        }
-        let penalties = accounts.map(|account| chain.get_account(account).penalties);
-        assert_eq!(penalties, expected.map(Amount::from_units));
+            result.is_ok()
+        });
+        assert_eq!(are_declined, expected);
+        assert_eq!(accounts.map(|account| chain.get_account(account).penalties), [Amount::ZERO; 2]);
     }
 }
 

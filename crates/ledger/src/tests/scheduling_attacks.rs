@@ -195,6 +195,37 @@ fn a_late_executor_pays_no_penalty_while_a_closed_window_refuses_its_claim() {
     assert_eq!((account.penalties, account.bonded), (Amount::ZERO, deposit));
 }
 
+/// A decline has no expiry, so anyone can copy it from its block.
+#[test]
+fn a_repeated_decline_does_not_end_a_later_lease_of_the_same_job() {
+    let (mut chain, program) = create_chain(1, 64);
+    let (executor, liar) = (get_sybil(1), EXECUTOR);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], JOB_RATE);
+    chain.advance_blocks(1);
+    chain.apply_action(liar, create_registration(Role::Executor, 1, 1));
+    chain.advance_blocks(JOB_BLOCKS * 13 / 10);
+    chain.apply_action(liar, create_claim(JOB, &create_night_trace(7)));
+    chain.apply_action(OUTSIDER, create_claim(JOB, &create_night_trace(9)));
+    let decline =
+        chain.create_transaction(executor, executor, Action::ReleaseSlots { jobs: vec![JOB] });
+    chain.submit_transaction(&decline).unwrap();
+    chain.apply_action(executor, create_registration(Role::Executor, 1, 1));
+    chain.advance_blocks(chain.get_terms().game_blocks + 1);
+    let [ReplayTarget::Segment { segment_index, start_hash }] = chain.list_replay_targets()[..]
+    else {
+        panic!("expected one segment replay")
+    };
+    let end_hash = create_night_trace(5).get_end_hash(segment_index as usize);
+    let statement = ReplayStatement::Segment { job: JOB, segment_index, start_hash, end_hash };
+    chain.certify_statement(&statement);
+    chain.advance_blocks(2);
+    assert_eq!(chain.get_job().lease.unwrap().account, executor);
+
+    _ = chain.submit_transaction(&decline);
+    assert_eq!(chain.get_account(executor).penalties, Amount::ZERO);
+    assert_eq!(chain.list_tasks(executor).len(), 1);
+}
+
 /// Returns a production chain on which only [`SUBMITTER`], [`EXECUTOR`] and [`WATCHER`] are default
 /// owners, and [`OUTSIDER`] has funds.
 fn create_closed_chain() -> (TestChain, Hash) {

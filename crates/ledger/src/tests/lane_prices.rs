@@ -1,0 +1,104 @@
+//! What it costs to fill a lane, under the production rules (P6, B3). A leader fills a lane by
+//! estimated time, so a small transaction with a large estimate displaces many others.
+
+use super::support::*;
+use gerdt_types::limits::{MAX_ABORTED_JOB_COUNT, MAX_PROGRAM_CHUNK_COUNT, MAX_SLOT_COUNT};
+
+const HOUR_US: u64 = 3_600_000_000;
+/// The least that transactions with an estimated time of one hour cost.
+const MIN_HOURLY_FEE: Amount = Amount::from_units(30_000);
+
+/// Creates a chain on which [`EXECUTOR`] and [`WATCHER`] lease [`JOB`].
+fn create_chain() -> TestChain {
+    let genesis = Genesis { parameters: Parameters::default(), ..create_genesis(9) };
+    let (mut chain, _) = TestChain::with_job(genesis, &create_program(300), &[WATCHER]);
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+    chain.advance_blocks(1);
+    chain
+}
+
+fn create_chunk(chunk_count: u32, bytes: Vec<u8>) -> Action {
+    Action::UploadProgram { program: hash_program(&bytes), chunk_index: 0, chunk_count, bytes }
+}
+
+/// Returns the fees that `accounts` pay in a block of `transactions`.
+fn charge_block(
+    chain: &mut TestChain,
+    accounts: &[AccountId],
+    transactions: Vec<Transaction>,
+) -> Amount {
+    let sum_fees = |chain: &TestChain| -> Amount {
+        accounts.iter().map(|&account| chain.get_account(account).fees_paid).sum()
+    };
+    let old_fees = sum_fees(chain);
+    chain.end_block(chain.get_proposer(), ALL_DRAINED, transactions);
+    sum_fees(chain) - old_fees
+}
+
+/// Asserts the price of a block of `actions`, each of which is valid before that block.
+#[track_caller]
+fn assert_hourly_fee(actions: Vec<(AccountId, Action)>) {
+    let (mut chain, mut cost_us) = (create_chain(), 0);
+    let accounts = Vec::from_iter(actions.iter().map(|action| action.0));
+    let transactions = Vec::from_iter(actions.into_iter().map(|(account, action)| {
+        let transaction = chain.create_transaction(account, account, action);
+        let lane = chain.check_transaction(&transaction).unwrap().lane;
+        cost_us += chain.estimate_cost_us(&transaction, lane);
+        transaction
+    }));
+    let fees = charge_block(&mut chain, &accounts, transactions);
+    let hourly_fee = Amount(fees.0 * HOUR_US / cost_us);
+    assert!(hourly_fee >= MIN_HOURLY_FEE, "{fees} buy {cost_us} µs, so an hour costs {hourly_fee}");
+}
+
+#[test]
+fn an_abort_pays_for_its_whole_range() {
+    let job_count = MAX_ABORTED_JOB_COUNT;
+    assert_hourly_fee(vec![(SUBMITTER, Action::AbortJobs { batch: 0, first_index: 1, job_count })]);
+}
+
+#[test]
+fn a_chunk_pays_for_the_largest_program_that_it_can_complete() {
+    for chunk_count in [1, 2, 33, MAX_PROGRAM_CHUNK_COUNT] {
+        for chunk_bytes in [1, 120, 850, 1856, 127 << 10] {
+            assert_hourly_fee(vec![(SUBMITTER, create_chunk(chunk_count, vec![0; chunk_bytes]))]);
+        }
+    }
+}
+
+#[test]
+fn a_slot_release_pays_for_each_job_whose_lease_it_does_not_decline() {
+    for account in [EXECUTOR, WATCHER] {
+        let jobs = vec![JOB; MAX_SLOT_COUNT as usize];
+        assert_hourly_fee(vec![(account, Action::ReleaseSlots { jobs })]);
+    }
+}
+
+/// The first chunk completes the program, so the ledger refuses the other eight.
+#[test]
+fn transactions_that_an_earlier_one_of_their_block_invalidates_pay_their_fee() {
+    let create_action = |index| {
+        let chunk_count = if index == 0 { 1 } else { MAX_PROGRAM_CHUNK_COUNT };
+        (get_sybil(index), create_chunk(chunk_count, create_program(10)))
+    };
+    assert_hourly_fee((0..9).map(create_action).collect());
+}
+
+#[test]
+fn a_leader_cannot_charge_for_a_copy_or_for_a_transaction_that_was_already_invalid() {
+    let mut chain = create_chain();
+    let release =
+        chain.create_transaction(WATCHER, WATCHER, Action::ReleaseSlots { jobs: vec![JOB] });
+    assert_eq!(charge_block(&mut chain, &[WATCHER], vec![release.clone(); 3]), Amount(1));
+    assert_eq!(charge_block(&mut chain, &[WATCHER], vec![release]), Amount::ZERO);
+}
+
+/// Each slot gets a lease that becomes late and expires, which takes about 100 µs in all.
+#[test]
+fn a_watcher_pays_for_the_leases_that_its_registration_can_leave_unanswered() {
+    let mut chain = create_chain();
+    let registration = create_registration(Role::Watcher, MAX_SLOT_COUNT, MAX_SLOT_COUNT);
+    let transaction = chain.create_transaction(WATCHER, WATCHER, registration);
+    let fees = charge_block(&mut chain, &[WATCHER], vec![transaction]);
+    assert!(fees.0 * HOUR_US / (100 * u64::from(MAX_SLOT_COUNT)) >= MIN_HOURLY_FEE.0, "{fees}");
+}
