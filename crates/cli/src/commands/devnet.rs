@@ -1,11 +1,11 @@
 //! `gerdt devnet`
 
-use crate::context::{Context, run_until_interrupted};
+use super::worker;
+use crate::context::{Context, block_on, run_until_interrupted};
 use anyhow::{Result, ensure};
-use gerdt_testkit::devnet::{
-    AUTHORIZER_VARIABLE, Devnet, DevnetOptions, LOCAL_HOST, NodeRole, authorize_watcher,
-};
-use gerdt_worker::WorkerConfig;
+use gerdt_client::files::load_config;
+use gerdt_testkit::devnet::{Devnet, DevnetOptions, LOCAL_HOST, NodeRole, authorize_watcher};
+use gerdt_types::Role;
 use std::{env::current_exe, path::PathBuf};
 
 #[derive(clap::Subcommand)]
@@ -36,6 +36,16 @@ pub enum Command {
     },
     /// Stop every node on this machine; the data is kept
     Down(Location),
+    /// Authorize a watcher's key, and then run it. `devnet start` cannot wait to authorize it,
+    /// because the validators may be on machines that start later
+    #[command(hide = true)]
+    Watcher {
+        /// The client configuration of the watcher's account
+        #[arg(long, value_name = "FILE")]
+        authorizer: PathBuf,
+        #[command(subcommand)]
+        command: worker::Command,
+    },
 }
 
 #[derive(clap::Args)]
@@ -96,14 +106,6 @@ impl Shape {
     }
 }
 
-/// Authorizes the key of a watcher that `devnet start` has launched. Does nothing for other workers.
-pub async fn authorize_devnet_watcher(config: &WorkerConfig) -> Result<()> {
-    match std::env::var_os(AUTHORIZER_VARIABLE) {
-        Some(path) => authorize_watcher(path.as_ref(), config).await,
-        None => Ok(()),
-    }
-}
-
 impl Location {
     fn open_devnet(&self) -> Result<Devnet> {
         Ok(Devnet::open(&current_exe()?, &self.dir)?.detach())
@@ -138,6 +140,13 @@ impl Command {
                 devnet = location.open_devnet()?;
                 nodes.iter().try_for_each(|name| devnet.get_node(name).map(drop))?;
                 devnet.start_nodes(|node| nodes.contains(&node.name))?;
+            }
+            Self::Watcher { authorizer, command } => {
+                let config = load_config(context.get_config_path()?)?;
+                return block_on(async {
+                    authorize_watcher(&authorizer, &config).await?;
+                    command.run(context, Role::Watcher).await
+                });
             }
             Self::Down(location) => {
                 devnet = location.open_devnet()?;

@@ -1,6 +1,6 @@
 //! `gerdt executor` and `gerdt watcher`
 
-use super::{devnet::authorize_devnet_watcher, worker_metrics::start_worker_metrics};
+use super::worker_metrics::start_worker_metrics;
 use crate::{allocator::start_background_purging, context::Context};
 use anyhow::Result;
 use gerdt_client::files::load_config;
@@ -22,7 +22,6 @@ impl Command {
     pub async fn run(self, context: &Context, role: Role) -> Result<()> {
         let config = load_config(context.get_config_path()?)?;
         start_worker_metrics(&config, None).await?;
-        authorize_devnet_watcher(&config).await?;
         start_background_purging()?;
         #[cfg(feature = "adversaries")]
         if let Self::Run { behavior: Some(json) } = self {

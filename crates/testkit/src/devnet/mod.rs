@@ -30,9 +30,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Names the client configuration with whose key a devnet's watcher authorizes itself. `devnet start`
-/// cannot wait to do that, because the validators may be on machines that start later.
-pub const AUTHORIZER_VARIABLE: &str = "GERDT_DEVNET_AUTHORIZER";
 const CLIENT_CONFIG_FILE: &str = "client.toml";
 const GENESIS_FILE: &str = "genesis.json";
 /// With more nodes than this, workers run at the lowest priority, or they would starve consensus.

@@ -36,10 +36,13 @@ impl Node {
         if has_low_priority {
             command.args(["-n", "19"]).arg(binary);
         }
-        command.args([&self.role.to_string(), "run", "--config"]).arg(self.get_config_path());
+        match authorizer_config {
+            Some(path) => command.args(["devnet", "watcher", "--authorizer"]).arg(path),
+            None => command.arg(self.role.to_string()),
+        };
+        command.args(["run", "--config"]).arg(self.get_config_path());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         self.add_clock_environment(&mut command);
-        command.envs(authorizer_config.map(|path| (super::AUTHORIZER_VARIABLE, path)));
         if let Some(behavior) = &self.behavior {
             command.args(["--behavior", &behavior.to_string()]);
         }
