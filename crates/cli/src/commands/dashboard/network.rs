@@ -12,8 +12,8 @@ use tokio::sync::watch;
 const POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// The period over which the block rate is measured.
 const SAMPLE_PERIOD: Duration = Duration::from_mins(1);
-/// Over fewer blocks, the interval of the genesis is the better estimate.
-const MIN_SAMPLE_BLOCKS: Height = 20;
+/// A shorter sample is too imprecise to show.
+const MIN_SAMPLE_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Serialize)]
 pub struct NetworkView {
@@ -24,7 +24,7 @@ pub struct NetworkView {
     pub outage_s: f64,
     pub has_stalled_lane: bool,
     quorum_count: usize,
-    block_interval_s: f64,
+    block_interval_s: Option<f64>,
     validators: Vec<ValidatorHealth>,
 }
 
@@ -45,23 +45,34 @@ async fn fetch_view(client: &Client, samples: &mut VecDeque<(Instant, Height)>) 
     let status = client.fetch_status().await;
     samples.retain(|(time, _)| time.elapsed() < SAMPLE_PERIOD);
     samples.extend(status.iter().map(|status| (Instant::now(), status.height)));
-    let genesis = client.get_genesis();
-    let block_interval_s = match samples.front().zip(samples.back()) {
-        Some((&(start, start_height), &(end, height)))
-            if height >= start_height + MIN_SAMPLE_BLOCKS =>
-        {
-            (end - start).as_secs_f64() / (height - start_height) as f64
-        }
-        _ => Duration::from_millis(genesis.parameters.block_interval_ms).as_secs_f64(),
-    };
     NetworkView {
-        chain_name: genesis.chain_name.clone(),
+        chain_name: client.get_genesis().chain_name.clone(),
         height: client.get_height(),
         has_quorum: status.as_ref().is_ok_and(|status| status.has_quorum),
         outage_s: status.iter().find(|row| !row.has_quorum).map_or(0.0, |row| row.block_age_s),
         has_stalled_lane: status.is_ok_and(|status| !status.stalled_lanes.is_empty()),
         quorum_count: client.get_validators().get_quorum_count(),
-        block_interval_s,
+        block_interval_s: compute_block_interval_s(samples),
         validators: client.probe_validators().await,
+    }
+}
+
+fn compute_block_interval_s(samples: &VecDeque<(Instant, Height)>) -> Option<f64> {
+    let (&(start, start_height), &(end, height)) = samples.front().zip(samples.back())?;
+    (height > start_height && end - start >= MIN_SAMPLE_PERIOD)
+        .then(|| (end - start).as_secs_f64() / (height - start_height) as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_interval_is_measured_or_absent() {
+        let start = Instant::now();
+        for (seconds, height, expected) in [(60, 15, Some(12.0)), (3, 22, None), (60, 10, None)] {
+            let samples = [(start, 10), (start + Duration::from_secs(seconds), height)];
+            assert_eq!(compute_block_interval_s(&samples.into()), expected);
+        }
     }
 }

@@ -101,7 +101,7 @@ export function renderJob(details, currency) {
     return;
   }
   const { row, failure, settled_ms, storage, timeline } = details;
-  const payout = row.payout === null ? "none" : formatAmount(row.payout);
+  const payout = row.payout === null ? "not settled" : formatAmount(row.payout);
   const fields = {
     Beneficiary: [row.beneficiary],
     Payout: [`${payout} (limit ${formatAmount(row.limit)} ${currency})`],

@@ -184,7 +184,7 @@ export function renderNetwork(network) {
   });
   const healthyCount = validators.filter(({ className }) => className === "ok").length;
   const parts = [`${healthyCount} of ${validators.length} healthy`, `quorum ${quorum_count}`];
-  if (has_quorum) parts.push(`${block_interval_s.toFixed(2)} s per block`);
+  if (has_quorum && block_interval_s) parts.push(`${block_interval_s.toFixed(2)} s per block`);
   setChildren("validators", ...badges);
   setChildren("validator-summary", parts.join(" · "));
   setChildren("chain", `${chain_name} · verified at height ${formatCount(height)}`);
