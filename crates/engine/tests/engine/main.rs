@@ -1,4 +1,22 @@
 //! Tests of the engine's public API, with the reference interpreter as the oracle.
+//!
+//! ```sh
+//! GERDT_SEEDS=0..10000 cargo test -p gerdt-engine corrupted   # flip more bits of machine code
+//! GERDT_PROGRAMS=/tmp/programs/tuning cargo test -p gerdt-engine compiled_programs
+//! cargo test -p gerdt-engine --test engine -- --ignored stock_programs guests
+//! ```
+//!
+//! `guests/third_party/build.sh` writes those programs, and `guests/build.sh` rebuilds the committed
+//! guests of machine version 2. The `agree` tests also fail on a rejected translation, which would
+//! otherwise hide a miscompilation. About one generated program in 3,000 is rejected although its
+//! states agree.
+//!
+//! | Code that the equivalence proof trusts | Tests |
+//! |---|---|
+//! | The checker | `corrupted_translations_change_no_result`, `random_expressions_keep_their_values` |
+//! | Floating point | `every_instruction_agrees_on_edge_operands` |
+//! | The decoder and the reference | `every_opcode_matches_qemu` |
+//! | The rest | `agree` |
 
 mod differential;
 mod execution;

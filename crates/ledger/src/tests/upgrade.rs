@@ -1,4 +1,20 @@
 //! Activation of a protocol version (U1-U4), and the keys and names that the ledger refuses.
+//!
+//! To change a rule:
+//!
+//! - Raise `PROTOCOL_VERSION` once per release, and gate the rule on `Ledger::protocol_version`.
+//! - Move what only the previous version needs into a module named after it (`v3`), and migrate
+//!   its rows in `crate::upgrade`.
+//! - Append enum variants and add tables. Never change a stored struct, or the golden digests and
+//!   recordings of a released version.
+//!
+//! Other checks of an upgrade:
+//!
+//! - `crates/cli/tests/cli/upgrade.rs` opens a devnet that each release wrote, killed during a
+//!   dispute. `generate.sh` and `activate.sh` in `crates/cli/tests/fixtures` write them.
+//! - `rolling_upgrade.sh OLD_BINARY NEW_BINARY` there upgrades under load, with workers and clients
+//!   of both releases.
+//! - `gerdt bench chaos --upgrade-from OLD_BINARY` upgrades under faults.
 
 use super::formats::record_versioned_scenario;
 use super::support::*;

@@ -1,4 +1,7 @@
 //! Tests of the machine through its public API.
+//!
+//! `--include-ignored` adds the tests that need qemu-riscv64, riscv64-unknown-elf-gcc, clang and lld.
+//! `GERDT_FUZZ_SCALE=50` runs 50 times the fuzzing seeds.
 
 mod abi;
 mod batch_hashing;

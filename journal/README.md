@@ -1,0 +1,106 @@
+# Design journal
+
+One entry per decision: the problem, each option with its numbers, the wrong guesses and the choice. An entry describes
+the code of its day; [the docs](../README.md#documentation) describe today's. † marks a design that protocol version 4 replaced.
+
+## The night
+
+- [The night on separate machines](night-at-scale.md)
+- [The roofline of a night](night-roofline.md)
+- [The baseline and the night benchmark](baseline.md)
+- [Why the attacked night collapsed](attacked-night.md)
+- [The cost of a job under protocol version 4](job-cost.md)
+- [Why a job cost more in a large batch](linear-cost.md)
+- [The order and pace of a submission](submission-order.md)
+- [Latency, and leaders whose execution lags](latency.md)
+
+## Protocol
+
+- [The settlement protocol](protocol.md)
+- [Watermarks instead of drained bits](watermarks.md)
+- [Scheduling and windows of version 4](scheduling.md)
+- [Leasing: prefetch against stragglers](protocol-scheduler.md) †
+- [Measuring the rate that a batch declares](declared-rates.md)
+- [Cancellation, transfers and the price of a replay](escrow-and-prices.md)
+- [Ledger money and bank money](money-supply.md)
+- [Changing the validator set](validator-changes.md)
+- [Changing the rules of a running chain](upgrades.md)
+
+## Disputes
+
+- [Games outside blocks](games-outside-blocks.md)
+- [The cost of defending against a flood](flood-defense.md)
+- [The cost of a silent storm](silent-storm.md)
+- [Replays outside the validator's process](replay-isolation.md)
+- [A watcher that is not a verifier](independent-watcher.md)
+- [Large storms](large-storms.md) †
+- [Ordinary jobs beside a playing storm](storm-throttle.md) †
+- [The time per move](turn-hints.md) †
+
+## Payments and inputs
+
+- [Exactly-once payment export](payments.md)
+- [One payment per job across batches](duplicate-payments.md)
+- [Which payouts are valid](payout-validity.md)
+- [Absent and rewritten inputs](absent-inputs.md)
+- [Payment files that a bank executes](bank-files.md)
+- [Minor units of a currency](currencies.md)
+- [Evidence bundles and the dashboard](audit.md)
+- [Certified times in the dashboard](dashboard-times.md)
+
+## Consensus and mempool
+
+- [The consensus library](consensus-library.md)
+- [The voting guard](voting-guard.md)
+- [The gap between blocks with f validators killed](failover.md)
+- [Starting a network on an overloaded machine](slow-start.md)
+- [Clocks](clocks.md)
+- [Relaying large blocks](block-relay.md)
+- [One dialer for each pair of validators](peer-connections.md)
+- [The mempool and its drained bits](mempool.md)
+- [Transaction dissemination](transaction-dissemination.md)
+- [What a transaction can cost](transaction-costs.md)
+
+## State
+
+- [The state tree and its storage](state-tree.md)
+- [The cost of executing a block](block-execution.md)
+- [The cost of applying a block](protocol-throughput.md)
+- [State sync](state-sync.md)
+- [Recovery after a failed sync](failed-syncs.md)
+- [A validator's memory over seven nights](validator-memory.md)
+
+## Results
+
+- [Storing results](results.md)
+- [One rule for results](result-deadlines.md)
+- [Results that nobody owed](result-runs.md) †
+- [The upload deadline](upload-deadline.md) †
+
+## Machine and engine
+
+- [The machine: instruction set, layout and state hash](machine.md)
+- [Machine version 2: floating point, system calls and compatibility](machine-2.md)
+- [System calls for stock programs](runtime.md)
+- [Translating RV64IM to x86-64](engine-translator.md)
+- [Redesigning the translator around trees](engine-trees.md)
+- [Proving each translation](engine-equivalence.md)
+- [Translating floating point](engine-floating-point.md)
+- [Hashes and snapshots](engine-commitments.md)
+- [The translator's warm-up, and its remaining headroom](engine-warm-up.md)
+- [Prefetching for scattered accesses](engine-prefetching.md)
+
+## Workers and clients
+
+- [The worker daemon](worker.md)
+- [Workers that share cores](shared-cores.md)
+- [The verifying client](client.md)
+- [Serving readers](serving-readers.md)
+- [TLS for the API](https.md)
+- [The Python package and the OpenAPI document](python.md)
+
+## Testing
+
+- [The independent check](independent-check.md)
+- [Fuzzing, and assumptions about libraries](fuzzing-and-libraries.md)
+- [How often the simulation exposes a planted bug](simulation-sensitivity.md)
