@@ -51,7 +51,9 @@ pub(super) async fn serve_requests(
         }
         let duration = Duration::from_secs(charged_bytes as u64) / MAX_BYTES_PER_SECOND;
         let elapsed = context.current().duration_since(start).unwrap_or_default();
-        context.sleep(duration.saturating_sub(elapsed)).await;
+        if !gerdt_types::is_switched_off("sync_rate") {
+            context.sleep(duration.saturating_sub(elapsed)).await;
+        }
     }
 }
 
