@@ -146,7 +146,7 @@ impl Client {
         requests: Arc<[Request]>,
         are_moves: bool,
     ) -> BoxFuture<'static, Option<Vec<Admission>>> {
-        let permit = (are_moves && !gerdt_types::is_switched_off("move_deliveries")).then(|| {
+        let permit = are_moves.then(|| {
             let mut permits = self.shared.move_delivery_permits.lock();
             let create_permits = || Arc::new(Semaphore::new(MAX_DETACHED_MOVE_DELIVERY_COUNT));
             permits.entry(url.clone()).or_insert_with(create_permits).clone().try_acquire_owned()

@@ -170,7 +170,7 @@ impl Client {
             }
             let resend_height = sent_height + self.get_resend_interval(&pending, attempt);
             let mut wait_blocks = resend_height.saturating_sub(height).max(1) as u32;
-            if attempt > 0 && !gerdt_types::is_switched_off("receipt_pacing") {
+            if attempt > 0 {
                 let pause_blocks =
                     (pending.len() as u32 / MAX_RECORDS_PER_BLOCK).min(wait_blocks - 1);
                 tokio::time::sleep(self.get_block_interval() * pause_blocks).await;

@@ -69,10 +69,3 @@ pub use validator_change::*;
 pub use validator_set::*;
 pub use version::*;
 pub use worker::*;
-
-/// Whether `GERDT_OFF` names the load control `name`. See journal/load-controls.md.
-pub fn is_switched_off(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("GERDT_OFF").unwrap_or_default());
-    NAMES.split(',').any(|entry| entry == name)
-}

@@ -114,11 +114,6 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         let commitment = StateCommitment { height: state.get_height(), root: state.get_root() };
         let execution_time = now.duration_since(start_time).unwrap_or_default();
         let hold_time = execution_time.saturating_sub(TOLERATED_VOTE_DELAY);
-        if !hold_time.is_zero() {
-            tracing::info!(?hold_time, "holding a root");
-        }
-        let hold_time =
-            if gerdt_types::is_switched_off("root_hold") { Duration::ZERO } else { hold_time };
         self.commitments.lock().push_commitment(commitment, now, hold_time);
         Ok(())
     }

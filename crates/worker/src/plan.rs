@@ -122,9 +122,7 @@ fn plan_send(view: &View, id: TaskId, state: &TaskState) -> Option<Effect> {
         if attempt > 0 || !is_verifier {
             attempt = CHALLENGE_ATTEMPT;
         }
-    } else if view.active_send_count >= MAX_ACTIVE_SEND_COUNT
-        && !gerdt_types::is_switched_off("active_sends")
-    {
+    } else if view.active_send_count >= MAX_ACTIVE_SEND_COUNT {
         return None;
     }
     Some(Effect::Send { action, tasks: vec![id], attempt })

@@ -87,7 +87,7 @@ impl TaskState {
     fn get_resend_interval_blocks(&self) -> u32 {
         let is_move = !matches!(self.task, Task::Execute { .. });
         let is_resent = self.last_send.is_some_and(|record| record.attempt > 0);
-        if is_move && is_resent && !gerdt_types::is_switched_off("move_backoff") {
+        if is_move && is_resent {
             QUEUED_MOVE_RESEND_INTERVAL_BLOCKS
         } else {
             RESEND_INTERVAL_BLOCKS

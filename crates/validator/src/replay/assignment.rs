@@ -97,9 +97,6 @@ fn compute_schedule(
     };
     let [low_byte, high_byte, ..] = hash_value("backup order", &(key, index)).0;
     let offset = u64::from(u16::from_le_bytes([low_byte, high_byte])) % BACKUP_DELAY_BLOCKS;
-    if gerdt_types::is_switched_off("backup_order") {
-        return (start_height, requested_height);
-    }
     (start_height, requested_height + BACKUP_DELAY_BLOCKS + offset)
 }
 

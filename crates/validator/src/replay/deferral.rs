@@ -20,9 +20,6 @@ impl<E: Runtime> ReplayService<E> {
     /// Waits until urgent work leaves a core idle. Work that is probably redundant calls this
     /// first, because it would get its share of the cores at once.
     pub(super) async fn wait_for_spare_core(&self) {
-        if gerdt_types::is_switched_off("spare_core") {
-            return;
-        }
         tokio::select! {
             biased;
             () = self.slots.wait_for_free_urgent_slot() => {}
@@ -34,9 +31,6 @@ impl<E: Runtime> ReplayService<E> {
     pub(super) async fn wait_for_game(&self, assignment: ReplayAssignment) -> Result<()> {
         let ReplayAssignment { key: (job, _), terms, requested_height, start_height, .. } =
             assignment;
-        if gerdt_types::is_switched_off("deferral") {
-            return Ok(());
-        }
         let mut is_deferred = false;
         while self.pending_count.load(Ordering::Relaxed) > MAX_UNDEFERRED_REPLAY_COUNT {
             let state = self.node.get_executed_state();

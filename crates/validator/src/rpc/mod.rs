@@ -55,12 +55,7 @@ impl RpcServer {
             .max_blocking_threads(work_thread_count + STATE_CHUNK_THREAD_COUNT + 1)
             .thread_name("rpc")
             // Linux applies this to the calling thread. It fails only if the priority is lower already.
-            .on_thread_start(|| {
-                _ = rustix::process::setpriority_process(
-                    None,
-                    if gerdt_types::is_switched_off("rpc_niceness") { 0 } else { RPC_NICENESS },
-                )
-            })
+            .on_thread_start(|| _ = rustix::process::setpriority_process(None, RPC_NICENESS))
             .enable_all()
             .build()?;
         let listener = (runtime.block_on(async { create_listener(address) }))

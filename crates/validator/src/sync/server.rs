@@ -51,9 +51,7 @@ pub(super) async fn serve_requests(
         }
         let duration = Duration::from_secs(charged_bytes as u64) / MAX_BYTES_PER_SECOND;
         let elapsed = context.current().duration_since(start).unwrap_or_default();
-        if !gerdt_types::is_switched_off("sync_rate") {
-            context.sleep(duration.saturating_sub(elapsed)).await;
-        }
+        context.sleep(duration.saturating_sub(elapsed)).await;
     }
 }
 
