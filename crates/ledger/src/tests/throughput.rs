@@ -1,6 +1,7 @@
 //! The CPU time of a night and of transfers on the real store (journal/block-execution.md). For
 //! 40,000 jobs: `GERDT_SCALE=20 cargo test --release -p gerdt-ledger throughput -- --nocapture`.
-//! `GERDT_JOB_COUNT` gives the same workers another number of jobs.
+//! `GERDT_JOB_COUNT` gives the same workers another number of jobs, and `GERDT_TURN_BLOCKS=1`
+//! makes them five times as fast.
 
 use super::support::*;
 use crate::apply_block;
@@ -16,8 +17,6 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 const VALIDATOR_COUNT: usize = 100;
 const JOBS_PER_BLOCK: usize = 2000;
 const JOBS_PER_TRANSACTION: usize = 500;
-/// A core finishes a job, and a validator acknowledges shards, once in this many blocks.
-const TURN_BLOCKS: usize = 5;
 const TRANSFERS_PER_BLOCK: usize = 2500;
 
 /// Returns the output of `work` and the CPU time that it took on this thread.
@@ -269,6 +268,8 @@ fn store_and_memory_agree_after_an_admission() {
 fn store_and_memory_agree_after_a_night() {
     let scale = read_setting("GERDT_SCALE", 1) as usize;
     let job_count = read_setting("GERDT_JOB_COUNT", 2000 * scale as u64) as usize;
+    // A core finishes a job, and a validator acknowledges shards, once in this many blocks.
+    let turn_blocks = read_setting("GERDT_TURN_BLOCKS", 5) as usize;
     let (mut chain, workers) = create_chain(120 * scale);
     let (executors, watchers) = workers.split_at(100 * scale);
     for &executor in executors {
@@ -280,11 +281,11 @@ fn store_and_memory_agree_after_a_night() {
     let (mut admissions, trace) = create_night(&mut chain, job_count);
     let mut store = MeasuredStore::new(&chain);
     while (chain.get_row::<Batches>(&0).settled_count as usize) < job_count {
-        let (mut transactions, turn) = (Vec::new(), chain.height as usize % TURN_BLOCKS);
-        for &worker in workers.iter().skip(turn).step_by(TURN_BLOCKS) {
+        let (mut transactions, turn) = (Vec::new(), chain.height as usize % turn_blocks);
+        for &worker in workers.iter().skip(turn).step_by(turn_blocks) {
             transactions.extend(create_worker_transactions(&mut chain, worker, &trace));
         }
-        for holder_index in (turn..VALIDATOR_COUNT).step_by(TURN_BLOCKS) {
+        for holder_index in (turn..VALIDATOR_COUNT).step_by(turn_blocks) {
             transactions.extend(create_acknowledgements(&mut chain, holder_index));
         }
         transactions.extend(create_admissions(&mut chain, &mut admissions));
