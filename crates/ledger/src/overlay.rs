@@ -1,6 +1,6 @@
 //! A block's writes on top of the state before it.
 //!
-//! All keys and values share one buffer, because an allocation per row usually misses the
+//! A table's keys and values share one buffer, because an allocation per row usually misses the
 //! processor's cache (journal/job-cost.md). Point reads use a hash table, whose order is never
 //! observed. Only a scan orders the keys of its tables.
 
@@ -9,21 +9,29 @@ use hashbrown::{DefaultHashBuilder, HashTable, hash_table::Entry};
 use std::cell::RefCell;
 use std::{borrow::Cow, collections::BTreeMap, hash::BuildHasher, ops::Range};
 
-/// The latest write to a key, as ranges of [`Overlay::buffer`].
+/// A range of [`TableWrites::buffer`].
+#[derive(Clone, Copy, Default)]
+struct Span {
+    start: u32,
+    end: u32,
+}
+
+/// The latest write to a key.
 struct Write {
-    key: Range<usize>,
+    key: Span,
     /// `None` deletes the key.
-    value: Option<Range<usize>>,
+    value: Option<Span>,
     /// Whether toggles have restored what the base has, so that this is no change.
     is_reverted: bool,
 }
 
 #[derive(Default)]
 struct TableWrites {
+    buffer: Vec<u8>,
     /// In the order of their keys' first writes.
     writes: Vec<Write>,
     /// The hash of each key and its index in `writes`.
-    indexes: HashTable<(u64, usize)>,
+    indexes: HashTable<(u32, u32)>,
     /// The indexes of the leading `writes`, which a scan has ordered.
     ordered_indexes: RefCell<BTreeMap<Vec<u8>, usize>>,
 }
@@ -32,10 +40,75 @@ fn get_table_index(key: &[u8]) -> usize {
     key.first().copied().map_or(0, usize::from)
 }
 
+/// The hash table takes a slot from the low bits and a tag from the high ones.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl Span {
+    fn new(Range { start, end }: Range<usize>) -> Self {
+        let end = u32::try_from(end).expect("a block writes less than 4 GiB to one table");
+        Self { start: start as u32, end }
+    }
+
+    fn to_range(self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+impl TableWrites {
+    fn get_change(&self, write: &Write) -> Change<'_> {
+        let get_bytes = |span: Span| &self.buffer[span.to_range()];
+        (get_bytes(write.key), write.value.map(get_bytes))
+    }
+
+    fn find_write(&self, key: &[u8], hash: u32) -> Option<&Write> {
+        let get_write = |&(_, index): &(u32, u32)| &self.writes[index as usize];
+        let has_key =
+            |entry: &(u32, u32)| entry.0 == hash && self.get_change(get_write(entry)).0 == key;
+        self.indexes.find(widen_hash(hash), has_key).map(get_write)
+    }
+
+    /// Returns the write of `key` and the buffer. A new write is reverted.
+    fn find_or_add_write(&mut self, key: &[u8], hash: u32) -> (&mut Write, &mut Vec<u8>) {
+        let Self { buffer, writes, indexes, .. } = self;
+        let has_key = |entry: &(u32, u32)| {
+            entry.0 == hash && buffer[writes[entry.1 as usize].key.to_range()] == *key
+        };
+        let index = match indexes.entry(widen_hash(hash), has_key, |entry| widen_hash(entry.0)) {
+            Entry::Occupied(entry) => entry.get().1 as usize,
+            Entry::Vacant(entry) => {
+                entry.insert((hash, writes.len() as u32));
+                let span = Span::new(buffer.len()..buffer.len() + key.len());
+                writes.push(Write { key: span, value: None, is_reverted: true });
+                buffer.extend_from_slice(key);
+                writes.len() - 1
+            }
+        };
+        (&mut writes[index], buffer)
+    }
+
+    /// Returns the changes in key order. The leading bytes of most keys decide it, as one integer.
+    fn list_changes(&self) -> impl Iterator<Item = Change<'_>> {
+        let writes = self.writes.iter().filter(|write| !write.is_reverted);
+        let mut entries = Vec::from_iter(writes.map(|write| {
+            let (key, mut prefix) = (self.get_change(write).0, [0; size_of::<u128>()]);
+            let length = key.len().min(prefix.len());
+            prefix[..length].copy_from_slice(&key[..length]);
+            (u128::from_be_bytes(prefix), write)
+        }));
+        entries.sort_unstable_by(|left, right| {
+            left.0
+                .cmp(&right.0)
+                .then_with(|| self.get_change(left.1).0.cmp(self.get_change(right.1).0))
+        });
+        entries.into_iter().map(|(_, write)| self.get_change(write))
+    }
+}
+
 /// The state that `base` has after the writes so far.
 pub struct Overlay<'a> {
     base: &'a dyn StateRead,
-    buffer: Vec<u8>,
     /// By [`get_table_index`].
     tables: Vec<TableWrites>,
     hasher: DefaultHashBuilder,
@@ -43,7 +116,7 @@ pub struct Overlay<'a> {
 
 impl<'a> Overlay<'a> {
     pub fn new(base: &'a dyn StateRead) -> Self {
-        Self { base, buffer: Vec::new(), tables: Vec::new(), hasher: Default::default() }
+        Self { base, tables: Vec::new(), hasher: Default::default() }
     }
 
     pub fn write_bytes(&mut self, key: &[u8], value: Option<&[u8]>) {
@@ -53,65 +126,41 @@ impl<'a> Overlay<'a> {
     /// Inserts an absent `key` with an empty value, or deletes a present one. No other method may
     /// write this key.
     pub fn toggle_key(&mut self, key: &[u8], exists: bool) {
-        let (table_index, index) = self.find_or_add_write(key, true);
-        let write = &mut self.tables[table_index].writes[index];
-        (write.value, write.is_reverted) = (exists.then_some(0..0), !write.is_reverted);
+        let (write, _) = self.find_or_add_write(key);
+        (write.value, write.is_reverted) = (exists.then(Span::default), !write.is_reverted);
     }
 
     /// Sets `key` to the bytes that `append_value` appends, or deletes it.
     pub fn write_with(&mut self, key: &[u8], append_value: Option<impl FnOnce(&mut Vec<u8>)>) {
-        let (table_index, index) = self.find_or_add_write(key, false);
-        let (write, start) = (&mut self.tables[table_index].writes[index], self.buffer.len());
-        let Some(append_value) = append_value else {
-            write.value = None;
-            return;
-        };
-        append_value(&mut self.buffer);
-        match &write.value {
-            Some(old) if old.len() == self.buffer.len() - start => {
-                self.buffer.copy_within(start.., old.start);
-                self.buffer.truncate(start);
+        let (write, buffer) = self.find_or_add_write(key);
+        write.is_reverted = false;
+        write.value = append_value.map(|append_value| {
+            let start = buffer.len();
+            append_value(buffer);
+            match write.value {
+                Some(old) if old.to_range().len() == buffer.len() - start => {
+                    buffer.copy_within(start.., old.start as usize);
+                    buffer.truncate(start);
+                    old
+                }
+                _ => Span::new(start..buffer.len()),
             }
-            _ => write.value = Some(start..self.buffer.len()),
-        }
+        });
     }
 
-    /// Returns the table index and the write index of `key`. A new write is a deletion.
-    fn find_or_add_write(&mut self, key: &[u8], is_reverted: bool) -> (usize, usize) {
-        let (Self { buffer, tables, hasher, .. }, table_index) = (self, get_table_index(key));
-        if table_index >= tables.len() {
-            tables.resize_with(table_index + 1, TableWrites::default);
+    fn find_or_add_write(&mut self, key: &[u8]) -> (&mut Write, &mut Vec<u8>) {
+        let table_index = get_table_index(key);
+        if table_index >= self.tables.len() {
+            self.tables.resize_with(table_index + 1, TableWrites::default);
         }
-        let TableWrites { writes, indexes, .. } = &mut tables[table_index];
-        let has_key = |&(_, index): &(u64, usize)| buffer[writes[index].key.clone()] == *key;
-        let hash = hasher.hash_one(key);
-        match indexes.entry(hash, has_key, |&(hash, _)| hash) {
-            Entry::Occupied(entry) => (table_index, entry.get().1),
-            Entry::Vacant(entry) => {
-                entry.insert((hash, writes.len()));
-                writes.push(Write {
-                    key: buffer.len()..buffer.len() + key.len(),
-                    value: None,
-                    is_reverted,
-                });
-                buffer.extend_from_slice(key);
-                (table_index, writes.len() - 1)
-            }
-        }
-    }
-
-    fn get_change(&self, write: &Write) -> Change<'_> {
-        (&self.buffer[write.key.clone()], write.value.clone().map(|value| &self.buffer[value]))
+        self.tables[table_index].find_or_add_write(key, self.hasher.hash_one(key) as u32)
     }
 
     /// Returns the latest write to `key` in this block.
-    pub fn find_change(&self, key: &[u8]) -> Option<Change<'_>> {
-        let table = self.tables.get(get_table_index(key))?;
-        let get_change = |&(_, index): &(u64, usize)| self.get_change(&table.writes[index]);
-        table
-            .indexes
-            .find(self.hasher.hash_one(key), |entry| get_change(entry).0 == key)
-            .map(get_change)
+    fn find_change(&self, key: &[u8]) -> Option<Change<'_>> {
+        let table =
+            self.tables.get(get_table_index(key)).filter(|table| !table.writes.is_empty())?;
+        Some(table.get_change(table.find_write(key, self.hasher.hash_one(key) as u32)?))
     }
 
     /// Like [`StateRead::get_bytes`], without copying a written value.
@@ -129,13 +178,7 @@ impl<'a> Overlay<'a> {
     pub fn into_changes(self) -> Changes {
         let write_count = self.tables.iter().map(|table| table.writes.len()).sum();
         let mut changes = Vec::with_capacity(write_count);
-        for table in &self.tables {
-            let start = changes.len();
-            let writes = table.writes.iter().filter(|write| !write.is_reverted);
-            changes.extend(writes.map(|write| self.get_change(write)));
-            // Most tables are written in a few ascending runs, which this sort merges.
-            changes[start..].sort_by_key(|change| change.0);
-        }
+        self.tables.iter().for_each(|table| changes.extend(table.list_changes()));
         Changes::from_sorted(&changes)
     }
 
@@ -150,10 +193,10 @@ impl<'a> Overlay<'a> {
         for table in self.tables.iter().take(table_count).skip(get_table_index(&range.start)) {
             let mut indexes = table.ordered_indexes.borrow_mut();
             for (index, write) in table.writes.iter().enumerate().skip(indexes.len()) {
-                indexes.insert(self.get_change(write).0.to_vec(), index);
+                indexes.insert(table.get_change(write).0.to_vec(), index);
             }
             for (_, &index) in indexes.range::<Vec<u8>, _>(&range.start..) {
-                let (key, value) = self.get_change(&table.writes[index]);
+                let (key, value) = table.get_change(&table.writes[index]);
                 if rows.len() >= max_rows || !range.contains(key) {
                     break;
                 }
