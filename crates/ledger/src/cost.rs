@@ -5,8 +5,10 @@
 
 use crate::ledger::{Ledger, Result};
 use gerdt_types::limits::MAX_ABORTED_JOB_COUNT;
-use gerdt_types::tables::{AcknowledgementGroups, Batches, JobSpecs, Replays};
-use gerdt_types::{Action, Hash, Lane, MAX_VALIDATOR_COUNT, Transaction, get_encoded_length};
+use gerdt_types::tables::{AcknowledgementGroups, Batches, JobSpecs, Replays, Table, Traces};
+use gerdt_types::{
+    Action, Hash, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction, get_encoded_length,
+};
 use gerdt_vm::{Program, compute_stride};
 
 /// A transaction's own bytes are copied, hashed and logged at this rate.
@@ -49,10 +51,11 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
             let elf_bytes = gerdt_types::compute_max_program_bytes(*chunk_count, bytes.len());
             30 + elf_bytes / BYTES_PER_US + PROGRAM_PAGE_US * Program::get_max_page_count(elf_bytes)
         }
-        Action::AddJobs { jobs, .. } => 40 + 18 * jobs.len() as u64,
+        Action::AddJobs { jobs, .. } => 40 + 12 * jobs.len() as u64,
         Action::ControlPayments { job_indexes, .. } => 15 + 5 * job_indexes.len() as u64,
         Action::ReleaseSlots { jobs } => 10 + 40 * jobs.len() as u64,
-        Action::Claim { .. } | Action::AcknowledgeData { .. } => 100,
+        Action::Claim { .. } => 70,
+        Action::AcknowledgeData { .. } => 100,
         Action::Dissect { .. } | Action::Select { .. } => 80,
         Action::Prove { .. } => 150,
         // It reads the approval of every validator.
@@ -87,6 +90,10 @@ impl Ledger<'_> {
                 let threshold = self.validators.get_max_faulty_count() + 1;
                 CERTIFICATE_US
                     .div_ceil(threshold.saturating_sub(replay.attestations.len()).max(1) as u64)
+            }
+            &Action::Claim { job, trace: TraceReference::Digest(digest), .. } => {
+                let trace = self.state.read_bytes(&Traces::encode_key(&(job, digest)))?;
+                trace.map_or(0, |bytes| bytes.len() as u64) / BYTES_PER_US
             }
             Action::AddJobs { batch, jobs, .. } => {
                 let verifier_count = self.get_existing_row::<Batches>(batch)?.spec.verifiers.len();
