@@ -2,10 +2,11 @@
 
 use crate::support::*;
 use gerdt_client::ReportRow;
-use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
+use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_types::Amount;
 use serde_json::Value;
-use std::{fs, time::Duration};
+use std::{fs, os::unix::process::ExitStatusExt, time::Duration};
+use tokio::process::Command;
 
 /// Returns the `job_id,beneficiary,payout` of each row of a payment CSV file.
 fn read_payments(network: &TestNetwork, file_name: &str) -> Vec<String> {
@@ -20,6 +21,30 @@ async fn export_run(network: &TestNetwork, run_id: &str, file_name: &str) -> Vec
         ))
         .await;
     read_payments(network, file_name)
+}
+
+/// The kernel kills the export when its file reaches a size limit within the first payment.
+async fn kill_export_within_its_write(network: &TestNetwork, run_id: &str) {
+    // Above the size of the height file.
+    const MAX_FILE_BYTES: usize = 128;
+    let directory = tempfile::tempdir().unwrap();
+    let status = Command::new("prlimit")
+        .args([&format!("--fsize={MAX_FILE_BYTES}"), "--core=0", BINARY])
+        .args(["payment", "export", "night", "--run-id", run_id, "--output", "payments.csv"])
+        .env("GERDT_CONFIG", network.devnet.get_client_config_path())
+        .current_dir(&directory)
+        .output()
+        .await
+        .unwrap()
+        .status;
+    assert_eq!(status.signal(), Some(Signal::XFSZ.as_raw()), "{status}");
+    let path = fs::read_dir(&directory).unwrap().next().unwrap().unwrap().path();
+    let text = fs::read_to_string(&path).unwrap();
+    assert!(text.starts_with("job_id,") && text.len() == MAX_FILE_BYTES, "{text}");
+    assert!(
+        !directory.path().join("payments.csv").exists(),
+        "a partial file has the output's name"
+    );
 }
 
 fn list_expected_payments(rows: &[ReportRow]) -> Vec<String> {
@@ -75,6 +100,7 @@ async fn killed_and_concurrent_exports_cover_each_payment_once() {
     let error = network.run_failing_command(&format!("payment hold night {}", held_ids[0])).await;
     assert!(error.contains("already covers"), "{error}");
     network.run_command(&format!("payment release night {}", held_ids[1])).await;
+    kill_export_within_its_write(&network, "d").await;
     assert_eq!(export_run(&network, "d", "d.csv").await, expected[1..2]);
     assert_eq!(export_run(&network, "e", "e.csv").await, expected[..0]);
 }

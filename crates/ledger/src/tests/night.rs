@@ -170,6 +170,13 @@ fn night_with_few_jobs_per_worker_ends_with_its_longest_job() {
 }
 
 #[test]
+fn night_with_few_jobs_per_worker_meets_its_target_beside_hoarders() {
+    let [elapsed_blocks, floor_blocks, window_blocks, tail_blocks] =
+        Night { jobs_per_executor: 6, hoarder_percent: 10, ..SYNTHETIC_NIGHT }.simulate_night();
+    assert!(elapsed_blocks <= floor_blocks * 125 / 100 + window_blocks + tail_blocks);
+}
+
+#[test]
 fn night_with_scarce_workers_meets_its_targets() {
     Night { executor_count: 10, jobs_per_executor: 400, ..SYNTHETIC_NIGHT }.assert_targets();
 }

@@ -303,7 +303,7 @@ fn random_adversary_finds_each_planted_fault() {
         (Fault::MinorityExpiresDeadlines, "P5"),
     ] {
         PLANTED_FAULT.set(Some(fault));
-        let seed = (0..5000).find(|&seed| Simulation::new(seed).find_violation() == Some(expected));
+        let seed = (0..1000).find(|&seed| Simulation::new(seed).find_violation() == Some(expected));
         println!(
             "{fault:?} violates {expected} with seed {}",
             seed.expect("no seed finds the fault")
