@@ -1,7 +1,7 @@
 //! An auditor's reads: evidence bundles, the money supply, and the earnings of honest workers.
 
 use super::history::{Observation, ObservedFunds, ObservedStatement};
-use super::load::RecordingClient;
+use super::load::{ConfirmedBatch, RecordingClient};
 use anyhow::{Result, ensure};
 use gerdt_client::{Verified, decode_rows, verify_evidence};
 use gerdt_types::storage::ResultEncoding;
@@ -9,7 +9,7 @@ use gerdt_types::{
     Account, AccountId, Amount, KeyRange,
     tables::{
         Accounts, ActiveProtocolVersion, Batches, BeneficiaryPayouts, Claims, Encodings, JobSpecs,
-        Jobs, Table, Workers,
+        Jobs, Penalties, Table, Workers,
     },
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -46,9 +46,8 @@ impl RecordingClient {
     /// Exports a bundle and verifies it offline, unaltered and with one bit flipped.
     pub async fn read_evidence(&self, batch: usize) -> Result<Observation> {
         let Self { load, client, .. } = self;
-        let mut bundle = client
-            .export_evidence(load.submitter.get_account(), &load.get_batch(batch).name)
-            .await?;
+        let ConfirmedBatch { owner, name, .. } = load.get_batch(batch);
+        let mut bundle = client.export_evidence(owner.get_account(), &name).await?;
         let evidence = match verify_evidence(&bundle, &load.genesis) {
             Ok(evidence) => evidence,
             Err(error) => return Ok(Observation::WrongVerdict(error.to_string())),
@@ -110,7 +109,7 @@ impl RecordingClient {
         let jobs = decode_rows::<Jobs>(&tables[4])?;
         for ((id, spec), (_, job)) in decode_rows::<JobSpecs>(&tables[3])?.iter().zip(jobs) {
             let (limits, fees) = liabilities.entry(id.batch).or_default();
-            *limits += job.settlement.map_or(spec.limit, |_| Amount::ZERO);
+            *limits += if job.has_ended() { Amount::ZERO } else { spec.limit };
             *fees += load.genesis.compute_job_terms(spec).execution_fee;
         }
         for (number, batch) in batches {
@@ -133,6 +132,20 @@ impl RecordingClient {
             Some((heights, job.eliminated_claim_count))
         });
         Ok(Observation::Disputes(disputes.collect()))
+    }
+
+    /// Records each lease penalty of `account`, whose workers are `nodes`.
+    pub async fn audit_penalties(&self, account: AccountId, nodes: &[usize]) {
+        let rows = loop {
+            if let Ok(rows) = self.client.scan_rows::<Penalties>(&account).await {
+                break rows.value;
+            }
+            tokio::time::sleep(AUDIT_INTERVAL).await;
+        };
+        for ((_, height, job), _) in rows.iter().filter(|row| row.1.expired_lease > Amount::ZERO) {
+            let penalty = Observation::LeasePenalty { nodes: nodes.into(), height: *height };
+            self.record_call(&format!("read the penalty for {job:?}"), async { Ok(penalty) }).await;
+        }
     }
 
     /// Computes what B2, B4 and R4 owe `account`, whose workers are `nodes`. Every job of the run
@@ -166,7 +179,8 @@ impl RecordingClient {
                     continue;
                 }
                 let terms = load.genesis.compute_job_terms(spec);
-                let reward = (terms.bond.0 / 2 - terms.replay_share.0) * eliminated.len() as u64;
+                let reward = eliminated.iter().map(|claim| claim.bond.0 / 2 - terms.replay_share.0);
+                let reward: u64 = reward.sum();
                 statement.min_earnings += Amount(reward / standing.len() as u64);
                 match first_encodings.get(&job_id) {
                     Some(encoding) if encoding.uploaders[0].account != account => {}

@@ -10,12 +10,13 @@ use gerdt_engine::Engine;
 use gerdt_formats::{JobList, ProgramOptions, read_jobs};
 use gerdt_reference::execute_jobs_with_data;
 use gerdt_types::tables::{Jobs, Traces};
-use gerdt_types::{Action, Amount, JobId, JobStatus, SecretKey, Trace, Transaction};
+use gerdt_types::{Action, Amount, Height, JobId, JobStatus, SecretKey, Trace, Transaction};
 use gerdt_vm::SharedData;
 use gerdt_worker::WorkerRuntime;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, num::NonZeroUsize, ops::Range, sync::Arc, sync::OnceLock};
+use std::{future::pending, slice::from_ref};
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Duration, sleep};
 use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
@@ -24,6 +25,7 @@ const TERRAIN_ELF: &[u8] = include_bytes!("../../../../../guests/elf/terrain.elf
 /// Two chunks, the second one partial.
 const DATA_BYTES: usize = 1_500_000;
 const BATCH_INTERVAL: Duration = Duration::from_secs(1);
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(50);
 const SYBIL_COUNT: usize = 32;
 const STRATEGIES: [Strategy; 4] =
     [Strategy::Play, Strategy::Stall, Strategy::Lose, Strategy::Silent];
@@ -86,15 +88,16 @@ fn generate_program_jobs(
 }
 
 impl RecordingClient {
-    /// Funds the sybils, and adds a task to `players` that plays the games of each.
+    /// Funds every further account, and adds a task to `players` for the games of each sybil.
     pub async fn start_sybils(&self, players: &mut JoinSet<Result<()>>) -> Result<Arc<[Sybil]>> {
         let Self { load, client, .. } = self;
         let mut rng = load.create_rng("sybils");
         let strategies = STRATEGIES.into_iter().cycle().take(SYBIL_COUNT);
         let sybils: Arc<[_]> =
             strategies.map(|strategy| Sybil::generate(rng.random(), strategy)).collect();
-        let transfers = sybils.iter().map(|sybil| async {
-            let (account, amount) = (sybil.signer.get_account(), Amount::from_units(1_000_000_000));
+        let signers = sybils.iter().map(|sybil| &sybil.signer);
+        let transfers = signers.chain([&load.second_owner, &load.outsider]).map(|signer| async {
+            let (account, amount) = (signer.get_account(), Amount::from_units(10_000_000_000));
             let name = account.to_string();
             while client.transfer_funds(&load.submitter, &name, account, amount).await.is_err()
                 && load.is_active()
@@ -155,17 +158,15 @@ impl RecordingClient {
         data: Option<&Arc<SharedData>>,
         expected_rows: &[ReportRow],
     ) -> usize {
-        let Self { load, client, .. } = self;
+        let Self { client, signer, .. } = self;
         let index = OnceLock::new();
         self.retry_call(&format!("submit batch {}", request.name), || async {
             if let Some(data) = data {
-                client.upload_data(&load.submitter, data).await?;
+                client.upload_data(signer, data).await?;
             }
-            let SubmittedBatch { batch_id, number, height, .. } =
-                client.submit_batch(&load.submitter, request, drop).await?;
-            let has_verifier = !request.verifiers.is_empty();
-            let (batch, submission) =
-                load.add_batch(batch_id, number, height, expected_rows.into(), has_verifier);
+            let SubmittedBatch { number, height, .. } =
+                client.submit_batch(signer, request, drop).await?;
+            let (batch, submission) = self.add_batch(request, number, height, expected_rows.into());
             index.get_or_init(|| batch);
             Ok(submission)
         })
@@ -204,7 +205,13 @@ impl RecordingClient {
                     let transaction =
                         Transaction::sign(&client.get_chain_id(), &key, None, None, action);
                     let sender = self.clone_as(format!("challenger {batch}/{}", challenges.len()));
-                    challenges.spawn(sender.submit_challenge(batch, job.index, transaction));
+                    let deadline = jobs.value[job.index as usize].1.window_deadline_height;
+                    challenges.spawn(sender.submit_challenge(
+                        batch,
+                        job.index,
+                        deadline,
+                        transaction,
+                    ));
                 }
             }
         }
@@ -215,14 +222,31 @@ impl RecordingClient {
         self,
         batch: usize,
         job_index: u32,
+        deadline_height: Option<Height>,
         transaction: Transaction,
     ) -> Result<()> {
         let account = transaction.body.get_account();
-        self.record_call("submit challenge", async {
-            let height = self.client.submit_transactions(&[transaction]).await.remove(0)?;
+        let submission = self.record_call("submit challenge", async {
+            let height = self.client.submit_transactions(from_ref(&transaction)).await.remove(0)?;
             Ok(Observation::Challenge { batch, job_index, account, height })
-        })
-        .await;
+        });
+        let read_receipts = async {
+            while self.load.honest_accounts.contains(&account) {
+                sleep(RECEIPT_INTERVAL).await;
+                if let Some(height) = self.client.fetch_receipt_height(&transaction).await {
+                    if Some(height) <= deadline_height {
+                        let receipts = Observation::Receipts { batch, job_index };
+                        self.record_call("read receipts", async { Ok(receipts) }).await;
+                    }
+                    break;
+                }
+            }
+            pending().await
+        };
+        tokio::select! {
+            _ = submission => {}
+            () = read_receipts => {}
+        }
         Ok(())
     }
 }

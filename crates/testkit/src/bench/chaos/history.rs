@@ -3,7 +3,7 @@
 use super::{membership::Change, schedule::Fault};
 use gerdt_client::ReportRow;
 use gerdt_types::{
-    Account, AccountId, Amount, BatchNumber, ClaimIndex, Hash, Height, PaymentDecision,
+    Account, AccountId, Amount, BatchNumber, ClaimIndex, Evidence, Hash, Height, PaymentDecision,
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -30,7 +30,11 @@ pub enum Observation {
         batch: usize,
         height: Height,
         expected_rows: Vec<ReportRow>,
-        has_verifier: bool,
+        verifiers: Vec<AccountId>,
+    },
+    /// The `Submission` that follows has the rows that the abort left.
+    Abort {
+        aborted_count: usize,
     },
     /// The jobs of `batch` are copies of those with the same ids in `original_batch`.
     Resubmission {
@@ -57,6 +61,10 @@ pub enum Observation {
         height: Height,
         claims: Vec<ObservedClaim>,
     },
+    Windows {
+        batch: usize,
+        windows: Vec<ObservedWindow>,
+    },
     /// `saved_height` is absent after a proven refusal. Each transfer has its own recipient.
     Transfer {
         transfer: usize,
@@ -77,6 +85,22 @@ pub enum Observation {
         payouts: Vec<(String, Amount)>,
         is_repeat: bool,
     },
+    /// The pain.001 file of a run, with each of its control counts and totals.
+    BankFile {
+        batch: usize,
+        run_id: String,
+        digest: Hash,
+        counts: Vec<usize>,
+        totals: Vec<Amount>,
+        transfers: Vec<ObservedTransfer>,
+    },
+    /// An action that its signer may not take. `saved_height` is absent after a proven refusal.
+    UnauthorizedWrite {
+        saved_height: Option<Height>,
+    },
+    LaneFlood {
+        overloaded_count: usize,
+    },
     /// A hold or a release. `saved_height` is absent after a proven refusal.
     Decision {
         batch: usize,
@@ -90,6 +114,11 @@ pub enum Observation {
         job_index: u32,
         account: AccountId,
         height: Height,
+    },
+    /// 2f+1 validators have signed for an honest challenge by its window's deadline (T4).
+    Receipts {
+        batch: usize,
+        job_index: u32,
     },
     /// For each disputed job of a settled batch, the dispute's heights and its eliminated claims.
     Disputes(Vec<(Range<Height>, u32)>),
@@ -108,6 +137,15 @@ pub enum Observation {
     ValidatorChange {
         change: Change,
         is_approved: bool,
+    },
+    /// `is_approved` tells whether the rules changed only with a quorum, and to the approved ones.
+    RuleChange {
+        is_approved: bool,
+    },
+    /// An honest account, whose workers are `nodes`, paid for a lease.
+    LeasePenalty {
+        nodes: Vec<usize>,
+        height: Height,
     },
     Download {
         batch: usize,
@@ -133,9 +171,14 @@ pub enum Observation {
     Header(ObservedHeader),
     /// An honest validator's report about itself.
     Status {
+        validator: usize,
         equivocators: Vec<AccountId>,
         is_voting: bool,
         executed_height: Height,
+    },
+    /// The validator at this index of the manifest is down, so a new process sends its next reply.
+    Restart {
+        validator: usize,
     },
     /// `faults` were in force throughout the event.
     Faults {
@@ -158,19 +201,44 @@ pub struct ObservedClaim {
     pub job_index: u32,
     pub claim_index: ClaimIndex,
     pub account: AccountId,
-    pub is_eliminated: bool,
+    pub height: Height,
+    pub bond: Amount,
+    pub eliminated_by: Option<Evidence>,
+}
+
+/// The window of one job (C6).
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ObservedWindow {
+    /// The earliest close that the genesis allows, given the job's admission and first claim.
+    pub min_height: Height,
+    pub deadline_height: Option<Height>,
+    /// Absent for a challenged job too, which a replay may make final at once (D6).
+    pub final_height: Option<Height>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ObservedTransfer {
+    pub payment_id: String,
+    pub job_id: String,
+    pub amount: Amount,
+    pub iban: String,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct ObservedHeader {
+    /// The index in the manifest of the validator that replied.
+    pub validator: usize,
     pub height: Height,
+    /// The height of the state from which it replied.
+    pub state_height: Height,
     pub hash: Hash,
     pub parent: Hash,
     pub timestamp_ms: u64,
     pub epoch: u64,
     pub set_index: u32,
     pub validator_count: usize,
-    pub signer_count: usize,
+    /// Bit i is set if the validator at index i of the manifest signed the certificate.
+    pub signer_mask: u128,
     /// Whether the certificate and the range proof of the reply are valid.
     pub is_proven: bool,
 }
@@ -209,8 +277,22 @@ impl Observation {
     pub fn get_kind(&self) -> &'static str {
         match self {
             Self::Resubmission { .. } => "resubmission",
-            Self::Submission { has_verifier: true, .. } => "submission",
-            Self::Submission { has_verifier: false, .. } => "submission_without_verifier",
+            Self::Submission { verifiers, .. } => match verifiers.len() {
+                0 => "submission_without_verifier",
+                1 => "submission",
+                _ => "submission_with_several_verifiers",
+            },
+            Self::Abort { aborted_count: 0 } => "late_abort",
+            Self::Abort { .. } => "abort",
+            Self::Windows { .. } => "windows",
+            Self::BankFile { .. } => "bank_file",
+            Self::UnauthorizedWrite { .. } => "unauthorized_write",
+            Self::LaneFlood { overloaded_count: 0 } => "lane_flood",
+            Self::LaneFlood { .. } => "full_lane",
+            Self::Receipts { .. } => "receipts",
+            Self::RuleChange { .. } => "rule_change",
+            Self::LeasePenalty { .. } => "lease_penalty",
+            Self::Restart { .. } => "restart",
             Self::Chunk { job_ids, .. } if job_ids.is_empty() => "refused_chunk",
             Self::Chunk { .. } => "saved_chunk",
             Self::Cancellation { .. } => "cancellation",

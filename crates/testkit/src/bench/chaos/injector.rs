@@ -177,6 +177,12 @@ impl Injector<'_> {
         let damaged = &next.select_nodes(&[FaultKind::Wipe]) | &(&had_backup - &has_backup);
         (self.load.recovering_validators.lock())
             .extend(damaged.iter().map(|index| nodes[*index].account));
+        for (validator, node) in nodes[..self.topology.validator_count].iter().enumerate() {
+            if !node.is_running() {
+                let restart = Ok(Observation::Restart { validator });
+                self.load.history.record_event(&node.name, "process", read_time_ms(), restart);
+            }
+        }
         let old_nodes = &BTreeSet::from_iter(self.upgrade.old_nodes.clone()) - &is_down;
         self.devnet.set_binary(&self.upgrade.old_binary);
         self.devnet.start_nodes(|node| contains_name(&old_nodes, &node.name))?;

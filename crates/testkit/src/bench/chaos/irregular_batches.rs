@@ -2,6 +2,7 @@
 
 use super::history::Observation;
 use super::load::{POLL_INTERVAL, RecordingClient, join_tasks};
+use super::second_owner::create_aborted_row;
 use super::writes::get_saved_height;
 use crate::bench::JobOptions;
 use anyhow::Result;
@@ -113,7 +114,9 @@ impl RecordingClient {
                 false => create_placeholder_row(spec),
             })
             .collect();
-        let (batch, submission) = load.add_batch(name, number, jobs.height, expected_rows, true);
+        let verifiers = vec![load.submitter.get_account()];
+        let request = BatchRequest { name, verifiers, ..Default::default() };
+        let (batch, submission) = self.add_batch(&request, number, jobs.height, expected_rows);
         self.record_call("read cancelled batch", async { Ok(submission) }).await;
         batch
     }
@@ -167,18 +170,12 @@ impl RecordingClient {
 /// A placeholder fails after one step and pays nothing.
 fn create_placeholder_row(spec: JobSpec) -> ReportRow {
     ReportRow {
-        job_id: spec.name,
-        beneficiary: spec.beneficiary,
         status: JobStatus::Failed,
         payout: Some(Amount::ZERO),
         step_count: Some(1),
         result_root: Some(gerdt_vm::compute_result_root(&[])),
-        final_height: None,
-        verified: false,
-        eliminated_claims: 0,
-        executions: None,
-        capped: false,
         failure: Some(gerdt_vm::Failure::StepLimit(1).to_string()),
+        ..create_aborted_row(&spec)
     }
 }
 

@@ -5,8 +5,8 @@ use super::history::{History, Observation, read_time_ms};
 use crate::bench::BenchNetwork;
 use crate::devnet::{Node, NodeRole};
 use anyhow::Result;
-use gerdt_client::{Client, ClientOptions, ReportRow, Signer};
-use gerdt_types::{AccountId, BatchNumber, Genesis, Height, PublicKey, hash_value};
+use gerdt_client::{BatchRequest, Client, ClientOptions, ReportRow, Signer};
+use gerdt_types::{AccountId, BatchNumber, Genesis, Height, PublicKey, SecretKey, hash_value};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,8 +24,9 @@ pub const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct ConfirmedBatch {
     pub name: String,
+    pub owner: Signer,
     pub number: BatchNumber,
-    pub job_count: usize,
+    pub expected_rows: Arc<[ReportRow]>,
     pub has_verifier: bool,
 }
 
@@ -34,10 +35,14 @@ pub struct Load {
     pub genesis: Genesis,
     pub http: reqwest::Client,
     pub submitter: Signer,
+    pub second_owner: Signer,
+    pub outsider: Signer,
     pub validators: Vec<Node>,
     pub honest_accounts: BTreeSet<AccountId>,
     pub batch_job_count: u32,
     pub has_upgrade: bool,
+    /// Whether some batches also name the outsider as a verifier, and so wait for its deadline.
+    pub has_absent_verifier: bool,
     /// No new write starts after this time.
     pub end_time: Instant,
     /// The operator keys of validators that have lost data and not reported a vote since.
@@ -59,13 +64,17 @@ pub struct Load {
 impl Load {
     pub fn new(network: &BenchNetwork, options: &ChaosOptions) -> Result<Arc<Self>> {
         let genesis = network.client.get_genesis().clone();
+        let [second_owner, outsider] = [(); 2].map(|()| Signer::from(SecretKey::generate()));
         Ok(Arc::new(Self {
             history: History::default(),
             genesis,
             http: reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?,
             submitter: network.submitter.clone(),
             validators: network.devnet.list_nodes(NodeRole::Validator).cloned().collect(),
-            honest_accounts: network.honest_accounts.clone(),
+            honest_accounts: &network.honest_accounts | &[second_owner.get_account()].into(),
+            second_owner,
+            outsider,
+            has_absent_verifier: options.verification_blocks.is_some(),
             batch_job_count: options.job_count,
             has_upgrade: options.upgrade_from.is_some(),
             end_time: Instant::now() + Duration::from_secs(options.duration.into()),
@@ -97,21 +106,6 @@ impl Load {
         PublicKey(hash_value("chaos-recipient", &self.format_name(transfer)).0)
     }
 
-    /// Makes a batch known to the other clients, and returns its index and its record.
-    pub fn add_batch(
-        &self,
-        name: String,
-        number: BatchNumber,
-        height: Height,
-        expected_rows: Vec<ReportRow>,
-        has_verifier: bool,
-    ) -> (usize, Observation) {
-        let mut batches = self.batches.lock();
-        let batch = batches.len();
-        batches.push(ConfirmedBatch { name, number, job_count: expected_rows.len(), has_verifier });
-        (batch, Observation::Submission { batch, height, expected_rows, has_verifier })
-    }
-
     pub fn get_batch(&self, batch: usize) -> ConfirmedBatch {
         self.batches.lock()[batch].clone()
     }
@@ -125,7 +119,7 @@ impl Load {
     }
 
     pub fn count_jobs(&self, batch: usize) -> usize {
-        self.batches.lock()[batch].job_count
+        self.batches.lock()[batch].expected_rows.len()
     }
 
     pub fn list_honest_validators(&self) -> impl Iterator<Item = &Node> {
@@ -149,6 +143,7 @@ impl Load {
             client: Client::new(self.genesis.clone(), options)?,
             rng: Mutex::new(self.create_rng(name)),
             load: self.clone(),
+            signer: self.submitter.clone(),
             name: name.to_owned(),
         })
     }
@@ -174,6 +169,8 @@ pub struct RecordingClient {
     pub load: Arc<Load>,
     pub client: Client,
     pub name: String,
+    /// The account for which it submits batches and other writes.
+    pub signer: Signer,
     rng: Mutex<ChaCha8Rng>,
 }
 
@@ -181,7 +178,32 @@ impl RecordingClient {
     /// Returns a client with the same connections, whose calls may overlap with those of this one.
     pub fn clone_as(&self, name: String) -> Self {
         let rng = Mutex::new(self.load.create_rng(&name));
-        Self { load: self.load.clone(), client: self.client.clone(), name, rng }
+        let (client, signer) = (self.client.clone(), self.signer.clone());
+        Self { load: self.load.clone(), client, name, signer, rng }
+    }
+
+    pub fn with_signer(self, signer: &Signer) -> Self {
+        Self { signer: signer.clone(), ..self }
+    }
+
+    /// Makes a batch known to the other clients, and returns its index and its record.
+    pub fn add_batch(
+        &self,
+        request: &BatchRequest,
+        number: BatchNumber,
+        height: Height,
+        expected_rows: Vec<ReportRow>,
+    ) -> (usize, Observation) {
+        let (mut batches, verifiers) = (self.load.batches.lock(), request.verifiers.clone());
+        batches.push(ConfirmedBatch {
+            name: request.name.clone(),
+            owner: self.signer.clone(),
+            number,
+            expected_rows: expected_rows.clone().into(),
+            has_verifier: !verifiers.is_empty(),
+        });
+        let batch = batches.len() - 1;
+        (batch, Observation::Submission { batch, height, expected_rows, verifiers })
     }
 
     /// Waits until this client has verified `min_height`.

@@ -1,7 +1,7 @@
 //! Validator set changes: the spare validator leaves, returns and rotates its key, repeatedly.
 
 use super::history::{Observation, read_time_ms};
-use super::load::{POLL_INTERVAL, RecordingClient};
+use super::load::{Load, POLL_INTERVAL, RecordingClient};
 use crate::devnet::Node;
 use anyhow::{Context, Result};
 use gerdt_client::{Signer, Verified, files};
@@ -11,14 +11,20 @@ use gerdt_validator::{ValidatorConfig, get_next_key_path};
 use std::sync::atomic::Ordering;
 use tokio::time::sleep;
 
+impl Load {
+    pub fn load_operators(&self) -> Result<Vec<Signer>> {
+        (self.validators.iter())
+            .map(|node| Ok(files::read_key(&load_config(node)?.operator_key_file)?.into()))
+            .collect()
+    }
+}
+
 impl RecordingClient {
     /// Changes the set until the load has ended and `spare` is a member. `rotates_keys` requires
     /// an injector, which restarts `spare`.
     pub async fn change_validators(self, spare: Node, rotates_keys: bool) -> Result<()> {
         let load = &self.load;
-        let operators = (load.validators.iter())
-            .map(|node| Ok(files::read_key(&load_config(node)?.operator_key_file)?.into()))
-            .collect::<Result<Vec<Signer>>>()?;
+        let operators = load.load_operators()?;
         let (mut set_index, mut validators) = self.wait_for_validator_set(0).await.value;
         let index = validators.find_index(&spare.account);
         let index = index.with_context(|| format!("{} is not in the validator set", spare.name))?;

@@ -2,6 +2,7 @@
 //! checks the history against the promises of docs/guarantees.md.
 
 mod audits;
+mod bank_files;
 mod batches;
 mod checker;
 mod clocks;
@@ -11,9 +12,12 @@ mod injector;
 mod irregular_batches;
 mod load;
 mod membership;
+mod outsider;
 mod proxy;
 mod reads;
+mod rule_changes;
 mod schedule;
+mod second_owner;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -77,6 +81,9 @@ pub struct ChaosOptions {
     /// Delete settled jobs' claims and results after this many blocks [default: not within a run]
     #[arg(long, value_name = "N", conflicts_with = "network")]
     pub retention_blocks: Option<u64>,
+    /// Let windows wait this many blocks for verifiers, and name one that checks nothing
+    #[arg(long, value_name = "N", conflicts_with = "network")]
+    pub verification_blocks: Option<u64>,
     /// Start on this `gerdt` executable of release 0.3.0, and upgrade during the faults
     #[arg(long, value_name = "FILE", conflicts_with = "network")]
     pub upgrade_from: Option<PathBuf>,
@@ -97,6 +104,8 @@ pub struct ChaosFigures {
     pub fault_counts: BTreeMap<FaultKind, usize>,
     /// Steps of one node's wall clock. With `--upgrade-from` or `--network` there are none.
     pub clock_step_count: usize,
+    /// The `--behavior` of each Byzantine validator.
+    pub byzantine_behaviors: Vec<serde_json::Value>,
     pub coverage: Coverage,
     /// Events by kind. `unknown` counts the calls that failed or were cancelled.
     pub event_counts: BTreeMap<&'static str, usize>,
@@ -202,6 +211,11 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
         max_block_gap_s: max_gap_ms.map(|gap_ms| gap_ms as f64 / 1000.0),
         fault_counts,
         clock_step_count,
+        byzantine_behaviors: load
+            .validators
+            .iter()
+            .filter_map(|node| node.behavior.clone())
+            .collect(),
         coverage,
         event_counts,
     };
@@ -209,15 +223,11 @@ pub async fn run_chaos(options: ChaosOptions) -> Result<BenchReport<ChaosFigures
 }
 
 fn create_rules(load: &Load, options: &ChaosOptions) -> checker::Rules {
-    let Parameters { block_interval_ms, retention_blocks, result_retention_blocks, .. } =
-        load.genesis.parameters;
     checker::Rules {
         honest_accounts: load.honest_accounts.clone(),
         genesis_version: load.genesis.protocol_version,
-        block_interval_ms,
+        parameters: load.genesis.parameters,
         max_block_gap_ms: u64::from(options.max_block_gap) * 1000,
-        retention_blocks,
-        result_retention_blocks,
     }
 }
 
@@ -241,6 +251,9 @@ async fn start_network(options: &ChaosOptions) -> Result<(BenchNetwork, Option<P
             result_retention_blocks: options
                 .retention_blocks
                 .unwrap_or(defaults.result_retention_blocks),
+            verification_blocks: options
+                .verification_blocks
+                .unwrap_or(defaults.verification_blocks),
             ..defaults
         },
         retained_block_count: 128,
@@ -298,7 +311,7 @@ fn choose_behavior(rng: &mut ChaCha8Rng) -> ValidatorBehavior {
     }
 }
 
-/// Adds the sybils, which play until they are cancelled, to `readers`.
+/// Adds the sybils and a watcher, which run until they are cancelled, to `readers`.
 async fn spawn_writers(
     load: &Arc<Load>,
     readers: &mut JoinSet<Result<()>>,
@@ -311,6 +324,13 @@ async fn spawn_writers(
     tasks.spawn(submitter.submit_batches(sybils));
     tasks.spawn(create_client("irregular submitter")?.submit_irregular_batches());
     tasks.spawn(create_client("controller")?.control_payments());
+    tasks.spawn(create_client("rule operators")?.change_rules());
+    let create_owner = |name| anyhow::Ok(create_client(name)?.with_signer(&load.second_owner));
+    tasks.spawn(create_owner("second owner")?.submit_second_batches());
+    readers.spawn(create_owner("second watcher")?.run_watcher());
+    let create_outsider = |name| anyhow::Ok(create_client(name)?.with_signer(&load.outsider));
+    tasks.spawn(create_outsider("outsider")?.submit_unauthorized_writes());
+    tasks.spawn(create_outsider("flooder")?.flood_general_lane());
     if let Some(spare) = load.validators.last()
         && has_spare_validator(load.validators.len())
     {
@@ -388,6 +408,7 @@ async fn complete_load(
     auditor.wait_for_height(final_height).await;
     for (account, indexes) in honest_workers {
         auditor.retry_call("read statement", || auditor.read_statement(account, &indexes)).await;
+        auditor.audit_penalties(account, &indexes).await;
     }
     join_tasks(&mut tasks).await?;
     if load.has_upgrade {

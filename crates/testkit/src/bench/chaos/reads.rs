@@ -1,6 +1,6 @@
 //! The readers of a chaos run: verifying clients, and raw probes of each honest validator.
 
-use super::history::{Observation, ObservedClaim, ObservedHeader};
+use super::history::{Observation, ObservedClaim, ObservedHeader, ObservedWindow};
 use super::load::{Load, MAX_CALL_TIMEOUT, POLL_INTERVAL, RecordingClient, select_validator};
 use crate::devnet::Node;
 use anyhow::{Context, Result};
@@ -10,9 +10,9 @@ use gerdt_types::api::{
 };
 use gerdt_types::certificate::{FinalityProof, FinalityVerifier};
 use gerdt_types::tables::{Accounts, Claims, Jobs, Table};
-use gerdt_types::{Amount, Height, JobId};
+use gerdt_types::{AccountId, Amount, Height, JobId};
 use std::sync::{Arc, atomic::Ordering};
-use std::time::Duration;
+use std::{io, time::Duration};
 use tokio::time::sleep;
 
 /// Above the 2 s for which a lagging validator waits before it replies with a stale state.
@@ -87,6 +87,7 @@ impl RecordingClient {
         if let Some(batch) = self.choose_batch() {
             self.record_call(&format!("read report {batch}"), self.read_report(batch)).await;
             self.record_call(&format!("read claims {batch}"), self.read_claims(batch)).await;
+            self.record_call(&format!("read windows {batch}"), self.read_windows(batch)).await;
         }
         sleep(POLL_INTERVAL).await;
     }
@@ -113,9 +114,28 @@ impl RecordingClient {
             job_index: job.index,
             claim_index,
             account: claim.account,
-            is_eliminated: claim.eliminated_by.is_some(),
+            height: claim.height,
+            bond: claim.bond,
+            eliminated_by: claim.eliminated_by,
         });
         Ok(Observation::Claims { batch, height: rows.height, claims: claims.collect() })
+    }
+
+    pub async fn read_windows(&self, batch: usize) -> Result<Observation> {
+        let jobs = self.client.fetch_jobs(self.load.get_batch_number(batch)).await?.value;
+        let rules = &self.load.genesis.parameters;
+        let windows = jobs.iter().map(|(spec, job)| {
+            let run_height = job.added_height + spec.get_run_steps() / rules.steps_per_block;
+            let settlement =
+                job.settlement.as_ref().filter(|_| job.first_challenge_height.is_none());
+            ObservedWindow {
+                min_height: run_height.max(job.first_claim_height.unwrap_or(0))
+                    + rules.base_window_blocks,
+                deadline_height: job.window_deadline_height,
+                final_height: settlement.map(|settlement| settlement.height),
+            }
+        });
+        Ok(Observation::Windows { batch, windows: windows.collect() })
     }
 
     pub async fn download_result(&self, batch: usize, job_index: usize) -> Result<Observation> {
@@ -140,8 +160,17 @@ impl Load {
     pub async fn probe_validator(self: Arc<Self>, validator: Node) -> Result<()> {
         let name = format!("probe of {}", validator.name);
         let mut verifier = FinalityVerifier::new(&self.genesis)?;
+        let index = self.find_validator(&validator.account);
         loop {
-            let read_header = self.read_header(&validator, &mut verifier);
+            let read_header = async {
+                match self.read_header(&validator, &mut verifier).await {
+                    // On another machine, only this shows that its process has ended.
+                    Err(error) if is_connection_refused(&error) => {
+                        Ok(Observation::Restart { validator: index })
+                    }
+                    result => result,
+                }
+            };
             self.history.record_call(&name, "read header", MAX_CALL_TIMEOUT, read_header).await;
             let read_status = async {
                 let NodeStatus { equivocators, is_voting, executed_height, .. } =
@@ -149,7 +178,12 @@ impl Load {
                 if is_voting {
                     self.recovering_validators.lock().remove(&validator.account);
                 }
-                Ok(Observation::Status { equivocators, is_voting, executed_height })
+                Ok(Observation::Status {
+                    validator: index,
+                    equivocators,
+                    is_voting,
+                    executed_height,
+                })
             };
             self.history.record_call(&name, "read status", MAX_CALL_TIMEOUT, read_status).await;
             sleep(POLL_INTERVAL).await;
@@ -174,6 +208,12 @@ impl Load {
     pub async fn fetch_status(&self, validator: &Node) -> Result<NodeStatus> {
         let request = self.http.get(format_url(validator, STATUS_PATH)?).timeout(MAX_CALL_TIMEOUT);
         Ok(request.send().await?.error_for_status()?.json().await?)
+    }
+
+    /// Returns the index in the manifest of the validator with this operator key.
+    fn find_validator(&self, key: &AccountId) -> usize {
+        let index = self.validators.iter().position(|node| node.account == *key);
+        index.expect("the manifest lists every validator")
     }
 
     async fn read_header(
@@ -201,15 +241,19 @@ impl Load {
             is_proven = !changes.is_empty()
                 && changes.into_iter().all(|change| verifier.add_change(change).is_ok());
         }
+        let members = &verifier.get_epoch_validators(header.epoch).1.0;
+        let signers = finality.certificate.get_signers().filter_map(|index| members.get(index));
         Ok(Observation::Header(ObservedHeader {
+            validator: self.find_validator(&validator.account),
+            state_height: header.state.height,
             height: header.height,
             hash: header.compute_hash(),
             parent: header.parent,
             timestamp_ms: header.timestamp_ms,
             epoch: header.epoch,
             set_index: header.validator_set_index,
-            validator_count: verifier.get_epoch_validators(header.epoch).1.0.len(),
-            signer_count: finality.certificate.get_signers().count(),
+            validator_count: members.len(),
+            signer_mask: signers.map(|signer| 1 << self.find_validator(&signer.operator_key)).sum(),
             is_proven: is_proven
                 && verifier.verify(&finality).is_ok()
                 && matches!(&proofs[..], [proof] if proof.verify(&header.state.root, &range).is_ok()),
@@ -217,7 +261,12 @@ impl Load {
     }
 }
 
-fn format_url(validator: &Node, path: &str) -> Result<String> {
+fn is_connection_refused(error: &anyhow::Error) -> bool {
+    let cause = error.root_cause().downcast_ref::<io::Error>();
+    cause.is_some_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+}
+
+pub fn format_url(validator: &Node, path: &str) -> Result<String> {
     Ok(validator.rpc_url.clone().with_context(|| format!("{} has no rpc_url", validator.name))?
         + path)
 }

@@ -1,15 +1,16 @@
 //! Each check accepts a correct history, and fails when its bug is planted in that history.
 
+use super::bank_files::derive_iban;
 use super::checker::{Check, Rules, check_history, count_violations};
 use super::coverage::{Coverage, measure_coverage};
 use super::history::{Event, Observation, Observation::*, ObservedClaim, ObservedHeader};
-use super::history::{ObservedFunds, ObservedStatement};
+use super::history::{ObservedFunds, ObservedStatement, ObservedTransfer, ObservedWindow};
 use super::membership::Change;
 use super::schedule::{Fault, FaultKind, Phase, Schedule, Topology};
 use crate::bench::Violations;
 use gerdt_client::ReportRow;
 use gerdt_types::PaymentDecision::{self, *};
-use gerdt_types::{Account, AccountId, Amount, Hash, Height, JobStatus, PublicKey};
+use gerdt_types::{Account, AccountId, Amount, Hash, Height, JobStatus, Parameters, PublicKey};
 use rand::SeedableRng;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,10 +29,15 @@ fn create_rules() -> Rules {
     Rules {
         honest_accounts: [HONEST].into(),
         genesis_version: 1,
-        block_interval_ms: 10,
+        parameters: Parameters {
+            block_interval_ms: 10,
+            base_lease_blocks: 4,
+            verification_blocks: 20,
+            retention_blocks: 100,
+            result_retention_blocks: 200,
+            ..Parameters::default()
+        },
         max_block_gap_ms: 1000,
-        retention_blocks: 100,
-        result_retention_blocks: 200,
     }
 }
 
@@ -57,7 +63,7 @@ fn create_submission(batch: usize) -> Observation {
         batch,
         height: 1,
         expected_rows: vec![create_row("job", 5, Some(0))],
-        has_verifier: true,
+        verifiers: vec![HONEST],
     }
 }
 
@@ -69,7 +75,7 @@ fn create_batch_without_verifier(
 ) -> Vec<Observation> {
     let expected_rows = vec![create_row("job", 5, Some(0))];
     let rows = vec![ReportRow { verified, ..create_row("job", payout, Some(10)) }];
-    let submission = Submission { batch: 1, height: 1, expected_rows, has_verifier: false };
+    let submission = Submission { batch: 1, height: 1, expected_rows, verifiers: Vec::new() };
     [&[submission, Report { batch: 1, height: 10, rows }], replies].concat()
 }
 
@@ -86,12 +92,22 @@ fn create_report(
     Report { batch, height, rows: vec![create_row("job", payout, final_height)] }
 }
 
+fn create_claim(account: AccountId) -> ObservedClaim {
+    ObservedClaim {
+        job_index: 0,
+        claim_index: 0,
+        account,
+        height: 2,
+        bond: Amount(100),
+        eliminated_by: None,
+    }
+}
+
 fn create_claims(height: Height, claims: &[(AccountId, bool)]) -> Observation {
     let claims = (0..).zip(claims).map(|(claim_index, &(account, is_eliminated))| ObservedClaim {
-        job_index: 0,
         claim_index,
-        account,
-        is_eliminated,
+        eliminated_by: is_eliminated.then_some(gerdt_types::Evidence::JobReplay),
+        ..create_claim(account)
     });
     Claims { batch: 0, height, claims: claims.collect() }
 }
@@ -112,20 +128,22 @@ fn create_run(batch: usize, run_id: &str, end_height: Height, payout: Option<u64
 fn create_header(height: u8) -> ObservedHeader {
     let (hash, parent) = (Hash([height; 32]), Hash([height - 1; 32]));
     ObservedHeader {
+        validator: 0,
         height: height.into(),
+        state_height: height.into(),
         hash,
         parent,
         timestamp_ms: 1,
         epoch: 0,
         set_index: 0,
         validator_count: 4,
-        signer_count: 3,
+        signer_mask: 0b111,
         is_proven: true,
     }
 }
 
 fn create_status(equivocator: AccountId, is_voting: bool, executed_height: Height) -> Observation {
-    Status { equivocators: vec![equivocator], is_voting, executed_height }
+    Status { validator: 0, equivocators: vec![equivocator], is_voting, executed_height }
 }
 
 fn create_decision(decision: PaymentDecision, saved_height: Option<Height>) -> Observation {
@@ -161,6 +179,23 @@ fn create_phase(kind: FaultKind, nodes: impl IntoIterator<Item = usize>) -> Obse
         allows_quorum: false,
         has_healthy_quorum: false,
         faults: vec![Fault { kind, nodes: nodes.into_iter().collect() }],
+    }
+}
+
+/// Returns the file of the run `late`, as `alter_transfer` leaves it.
+fn create_bank_file(alter_transfer: impl FnOnce(&mut ObservedTransfer)) -> Observation {
+    let (payment_id, job_id, iban) = ("id".into(), "job".into(), derive_iban("policy"));
+    let mut transfer = ObservedTransfer { payment_id, job_id, amount: Amount(5), iban };
+    alter_transfer(&mut transfer);
+    let (counts, totals, transfers) = (vec![1; 2], vec![Amount(5); 2], vec![transfer]);
+    BankFile { batch: 0, run_id: "late".into(), digest: RESULT_ROOT, counts, totals, transfers }
+}
+
+fn create_window(deadline_height: Height, final_height: Height) -> Observation {
+    let (deadline_height, final_height) = (Some(deadline_height), Some(final_height));
+    Windows {
+        batch: 0,
+        windows: vec![ObservedWindow { min_height: 10, deadline_height, final_height }],
     }
 }
 
@@ -207,6 +242,10 @@ fn create_history(planted: &[Observation]) -> Vec<Event> {
         ProtocolVersion { height: 5, version: 1 },
         Upgrade { old_nodes: vec![0], has_quorum: true },
         ProtocolVersion { height: 7, version: 2 },
+        create_bank_file(|_| ()),
+        create_window(10, 10),
+        UnauthorizedWrite { saved_height: None },
+        RuleChange { is_approved: true },
     ];
     let events = correct.iter().map(|reply| create_event("first", reply));
     events.chain(planted.iter().map(|reply| create_event("second", reply))).collect()
@@ -220,6 +259,7 @@ fn list_failed_checks(planted: &[Observation]) -> Vec<Check> {
 fn each_planted_bug_fails_exactly_its_check() {
     use Check::*;
     assert_eq!(list_failed_checks(&[]), []);
+    let other_bond = ObservedClaim { claim_index: 1, bond: Amount(101), ..create_claim(HONEST) };
     for (expected, planted) in [
         (Agreement, vec![Header(ObservedHeader { hash: RESULT_ROOT, ..create_header(6) })]),
         (Agreement, vec![Header(ObservedHeader { parent: RESULT_ROOT, ..create_header(7) })]),
@@ -237,7 +277,7 @@ fn each_planted_bug_fails_exactly_its_check() {
         (AuthenticReplies, vec![Report { batch: 0, height: 10, rows: Vec::new() }]),
         (AuthenticReplies, vec![create_balance(0, 3, 7)]),
         (AuthenticReplies, vec![create_balance(0, 4, 6)]),
-        (Quorum, vec![Header(ObservedHeader { signer_count: 2, ..create_header(7) })]),
+        (Quorum, vec![Header(ObservedHeader { signer_mask: 0b11, ..create_header(7) })]),
         (Quorum, vec![Header(ObservedHeader { timestamp_ms: 120, ..create_header(7) })]),
         (ExactlyOnce, vec![create_balance(0, 9, 14)]),
         (FinalRefusals, vec![create_balance(1, 9, 7)]),
@@ -284,6 +324,17 @@ fn each_planted_bug_fails_exactly_its_check() {
         (Cancellations, vec![Cancellation { number: 9, job_ids: create_job_ids(&[2]) }]),
         (Cancellations, vec![Cancellation { number: 9, job_ids: create_job_ids(&[1, 2, 3]) }]),
         (Escrows, vec![Funds(ObservedFunds { unbalanced_escrows: vec![9], ..Default::default() })]),
+        (Check::Windows, vec![create_window(10, 9)]),
+        (BankFiles, vec![create_bank_file(|transfer| transfer.amount = Amount(6))]),
+        (BankFiles, vec![create_bank_file(|transfer| transfer.iban = derive_iban("other"))]),
+        (Authorization, vec![UnauthorizedWrite { saved_height: Some(3) }]),
+        (RuleChanges, vec![RuleChange { is_approved: false }]),
+        (
+            RuleChanges,
+            vec![Claims { batch: 0, height: 8, claims: vec![create_claim(LIAR), other_bond] }],
+        ),
+        (HonestPenalties, vec![LeasePenalty { nodes: vec![9], height: 6 }]),
+        (MonotonicHeights, vec![Header(create_header(5))]),
         (Durability, vec![create_claims(109, &[])]),
         (Retention, vec![create_claims(118, &[(LIAR, true), (HONEST, false)])]),
         (Retention, vec![OldestEncoding { age_blocks: 209 }]),
@@ -314,10 +365,8 @@ fn only_a_job_that_nobody_checked_may_be_wrong_and_it_needs_a_release() {
     let challenge = Challenge { batch: 1, job_index: 0, account: HONEST, height: 7 };
     let create_release =
         |decision| Decision { batch: 1, job_index: 0, decision, saved_height: Some(9) };
-    let create_claim = |account| {
-        let claim = ObservedClaim { job_index: 0, claim_index: 0, account, is_eliminated: false };
-        Claims { batch: 1, height: 10, claims: vec![claim] }
-    };
+    let create_claim =
+        |account| Claims { batch: 1, height: 10, claims: vec![create_claim(account)] };
     let run = create_run(1, "late", 11, Some(6));
     for (payout, verified, replies, expected) in [
         (6, false, vec![create_claim(LIAR), create_run(1, "late", 11, None)], None),
@@ -325,6 +374,7 @@ fn only_a_job_that_nobody_checked_may_be_wrong_and_it_needs_a_release() {
         (6, false, vec![create_release(Release), run], Some(PaymentRuns)),
         (6, false, vec![challenge], Some(CorrectPayouts)),
         (6, false, vec![create_claim(HONEST)], Some(CorrectPayouts)),
+        (6, false, vec![Receipts { batch: 1, job_index: 0 }], Some(CorrectPayouts)),
         (6, true, vec![], Some(CorrectPayouts)),
         (5, true, vec![create_claim(HONEST)], Some(Verification)),
     ] {
@@ -390,6 +440,97 @@ fn a_block_gap_counts_only_while_a_healthy_quorum_exists() {
     }
 }
 
+fn list_timed_failures<const N: usize>(events: [(u64, u64, Observation); N]) -> Vec<Check> {
+    let rules = Rules { genesis_version: 4, max_block_gap_ms: u64::MAX, ..create_rules() };
+    check_history(&create_timed_events(events), &rules).into_keys().collect()
+}
+
+#[test]
+fn a_restarted_validator_neither_answers_nor_votes_before_it_has_caught_up() {
+    let create_reply = |validator, height: u8, signer_mask| {
+        Header(ObservedHeader {
+            validator,
+            signer_mask,
+            timestamp_ms: 2000 + 10 * u64::from(height),
+            ..create_header(height)
+        })
+    };
+    for (header, is_voting, executed_height, is_early) in [
+        (create_reply(0, 12, 0b1110), true, 12, false),
+        (create_reply(0, 11, 0b1110), true, 12, true),
+        (create_reply(1, 21, 0b1110), true, 11, true),
+        (create_reply(1, 21, 0b1110), false, 11, false),
+        (create_reply(1, 21, 0b0111), false, 11, true),
+    ] {
+        let failures = list_timed_failures([
+            (1, 2, create_reply(0, 20, 0b111)),
+            (3, 3, Restart { validator: 0 }),
+            (2000, 2001, header),
+            (2002, 2003, create_status(LIAR, is_voting, executed_height)),
+        ]);
+        assert_eq!(failures, is_early.then_some(Check::CatchUp).as_slice());
+    }
+}
+
+#[test]
+fn a_deadline_never_falls() {
+    for (deadline_height, expected) in [(12, None), (11, Some(Check::Windows))] {
+        let events = [(0, 0, create_window(12, 12)), (1, 1, create_window(deadline_height, 12))];
+        assert_eq!(list_timed_failures(events), expected.as_slice());
+    }
+}
+
+#[test]
+fn only_an_outage_of_its_worker_excuses_a_lease_penalty() {
+    for (end_height, penalty_height, is_excused) in [(7, 20, true), (6, 20, false), (7, 22, false)]
+    {
+        let failures = list_timed_failures([
+            (1, 2, Header(create_header(5))),
+            (3, 4, Header(create_header(end_height))),
+            (2, 4, create_phase(FaultKind::Pause, [8])),
+            (5, 5, LeasePenalty { nodes: vec![8], height: penalty_height }),
+        ]);
+        assert_eq!(failures, (!is_excused).then_some(Check::HonestPenalties).as_slice());
+    }
+}
+
+#[test]
+fn an_aborted_job_stays_aborted_and_gets_no_claim() {
+    let rows = vec![ReportRow {
+        status: JobStatus::Aborted,
+        verified: false,
+        ..create_row("job", 5, None)
+    }];
+    let abort = Submission { batch: 1, height: 5, expected_rows: rows.clone(), verifiers: vec![] };
+    for (reply, is_correct) in [
+        (create_report(1, 4, 5, None), true),
+        (create_report(1, 5, 5, None), false),
+        (Claims { batch: 1, height: 4, claims: vec![create_claim(LIAR)] }, false),
+        (Report { batch: 0, height: 4, rows: rows.clone() }, false),
+    ] {
+        let planted = [abort.clone(), reply, Report { batch: 1, height: 6, rows: rows.clone() }];
+        let expected = (!is_correct).then_some(Check::Aborts);
+        assert_eq!(list_failed_checks(&planted), expected.as_slice(), "{planted:?}");
+    }
+}
+
+#[test]
+fn a_job_that_one_of_its_verifiers_ignores_is_unverified_after_the_deadline() {
+    for (final_height, verified, is_correct) in
+        [(22, false, true), (21, false, false), (22, true, false)]
+    {
+        let row = ReportRow { verified, ..create_row("job", 5, Some(final_height)) };
+        let (expected_rows, verifiers) = (vec![row.clone()], vec![HONEST, LIAR]);
+        let planted = [
+            Submission { batch: 1, height: 1, expected_rows, verifiers },
+            Claims { batch: 1, height: 30, claims: vec![create_claim(HONEST)] },
+            Report { batch: 1, height: 30, rows: vec![row] },
+        ];
+        let expected = (!is_correct).then_some(Check::Verification);
+        assert_eq!(list_failed_checks(&planted), expected.as_slice(), "{planted:?}");
+    }
+}
+
 fn create_timed_events<const N: usize>(events: [(u64, u64, Observation); N]) -> [Event; N] {
     events.map(|(start_ms, end_ms, reply)| Event {
         client: String::new(),
@@ -422,10 +563,16 @@ fn violations_count_each_job_and_claim_once() {
 #[test]
 fn coverage_counts_only_faults_that_overlap_with_their_load() {
     let next_header = ObservedHeader { epoch: 1, set_index: 1, ..create_header(70) };
+    let eliminated_by = Some(gerdt_types::Evidence::Step { step: 1 });
+    let refuted_claim = ObservedClaim { eliminated_by, ..create_claim(LIAR) };
     let events = [
         (0, 0, Disputes(vec![(5..70, 1); 16])),
         (0, 0, Disputes(vec![(1..2, 16)])),
         (0, 1, Header(create_header(5))),
+        (1, 1, Upgrade { old_nodes: vec![], has_quorum: true }),
+        (1, 1, ProtocolVersion { height: 4, version: 3 }),
+        (1, 1, ProtocolVersion { height: 5, version: 4 }),
+        (1, 1, Claims { batch: 0, height: 5, claims: vec![refuted_claim; 2] }),
         (2, 3, create_phase(FaultKind::Kill, 0..7)),
         (4, 5, create_phase(FaultKind::Kill, 0..8)),
         (6, 7, create_status(LIAR, false, 0)),
@@ -448,6 +595,9 @@ fn coverage_counts_only_faults_that_overlap_with_their_load() {
         wipes_across_epoch_change: 1,
         wipes_across_validator_change: 1,
         exports_during_partition: 1,
+        upgrades_mid_dispute: 1,
+        disputes_at_activation: 16,
+        refutations: 1,
     };
     assert_eq!(measure_coverage(&events, TOPOLOGY), expected);
 }

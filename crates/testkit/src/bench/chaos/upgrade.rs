@@ -70,6 +70,12 @@ impl RecordingClient {
         Ok(Observation::ProtocolVersion { height: row.height, version })
     }
 
+    /// Returns false also if the version cannot be read.
+    pub async fn has_version_4(&self) -> bool {
+        let reply = self.read_protocol_version().await;
+        matches!(reply, Ok(Observation::ProtocolVersion { version: 4.., .. }))
+    }
+
     /// Waits until the chain follows this binary's protocol version.
     pub async fn wait_for_activation(&self) {
         self.retry_call("read protocol version", || async {

@@ -3,10 +3,10 @@
 use super::history::Observation;
 use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient};
 use anyhow::Result;
-use gerdt_client::{RecordedRun, WriteError, WriteOutcome};
+use gerdt_client::{RecordedRun, Signer, WriteError, WriteOutcome};
 use gerdt_types::tables::{Claims, Jobs};
-use gerdt_types::{Action, Amount, Expiry, Height, PaymentDecision, Transaction};
-use std::{sync::atomic::Ordering, time::Duration};
+use gerdt_types::{Action, Amount, Expiry, Height, PaymentDecision, Refusal, Transaction};
+use std::{sync::OnceLock, sync::atomic::Ordering, time::Duration};
 use tokio::time::sleep;
 
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(500);
@@ -99,7 +99,8 @@ impl RecordingClient {
             decision,
             observed_height: self.client.get_height(),
         };
-        let transactions = [self.sign_expiring(action, DECISION_LIFETIME_BLOCKS)];
+        let owner = self.load.get_batch(batch).owner;
+        let transactions = [self.sign_expiring_as(&owner, action, DECISION_LIFETIME_BLOCKS)];
         self.retry_call("hold or release a payment", || async {
             let outcome = self.client.submit_transactions(&transactions).await.remove(0);
             let saved_height = get_saved_height(outcome)?;
@@ -114,6 +115,7 @@ impl RecordingClient {
         self.client.wait_for_batch(self.load.get_batch_number(batch), |_| ()).await?;
         self.export_run(batch, "last").await;
         self.retry_call("export evidence", || self.read_evidence(batch)).await;
+        self.retry_call("read windows", || self.read_windows(batch)).await;
         self.retry_call("read disputes", || self.read_disputes(batch)).await;
         for job_index in self.wait_for_stored_results(batch).await? {
             let request = format!("download result {batch}/{job_index}");
@@ -125,13 +127,14 @@ impl RecordingClient {
     /// Returns the indexes of the jobs that have a verifier or an honest executor's claim.
     async fn wait_for_stored_results(&self, batch: usize) -> Result<Vec<usize>> {
         let Self { load, client, .. } = self;
-        let ConfirmedBatch { number, job_count, has_verifier, .. } = load.get_batch(batch);
+        let ConfirmedBatch { number, expected_rows, has_verifier, .. } = load.get_batch(batch);
         if has_verifier {
             // The wait ends when a result is overdue (R9), but the verifier must still store it.
             while client.wait_for_results(number).await?.pending_count > 0 {
                 sleep(POLL_INTERVAL).await;
             }
-            return Ok((0..job_count).collect());
+            let has_result = |index: &usize| expected_rows[*index].result_root.is_some();
+            return Ok((0..expected_rows.len()).filter(has_result).collect());
         }
         loop {
             if let Ok((jobs, claims)) = tokio::try_join!(
@@ -150,17 +153,37 @@ impl RecordingClient {
     }
 
     pub fn sign_expiring(&self, action: Action, lifetime_blocks: u64) -> Transaction {
+        self.sign_expiring_as(&self.signer, action, lifetime_blocks)
+    }
+
+    pub fn sign_expiring_as(
+        &self,
+        signer: &Signer,
+        action: Action,
+        lifetime_blocks: u64,
+    ) -> Transaction {
         let height = self.client.get_height() + lifetime_blocks;
-        let (key, expiry) = (&self.load.submitter.key, Some(Expiry { height, salt: 0 }));
+        let (key, expiry) = (&signer.key, Some(Expiry { height, salt: 0 }));
         Transaction::sign(&self.client.get_chain_id(), key, None, expiry, action)
     }
 
+    /// Repeats an action that has no further effect the second time, until it has applied.
+    pub async fn apply_action(&self, signer: &Signer, action: Action) {
+        while let Err(error) = self.client.submit_action(signer, action.clone()).await
+            && error.get_refusal() != Some(&Refusal::Duplicate)
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     async fn export_run(&self, batch: usize, run_id: &str) {
-        let number = self.load.get_batch_number(batch);
+        let ConfirmedBatch { number, owner, .. } = self.load.get_batch(batch);
+        let has_payment = OnceLock::new();
         self.retry_call(&format!("export {run_id} of batch {batch}"), || async {
             let RecordedRun { run, is_repeat } =
-                self.client.record_payment_run(&self.load.submitter, number, run_id).await?;
+                self.client.record_payment_run(&owner, number, run_id).await?;
             let export = self.client.fetch_payment_export(number, run, Vec::new()).await?;
+            has_payment.get_or_init(|| !export.payments.is_empty());
             let payouts = export
                 .payments
                 .into_iter()
@@ -175,6 +198,9 @@ impl RecordingClient {
             })
         })
         .await;
+        if has_payment.get() == Some(&true) {
+            self.retry_call("write pain.001", || self.write_bank_file(batch, run_id)).await;
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod batches;
 mod money;
+mod restarts;
 mod time;
 
 pub use time::list_block_gaps;
@@ -9,7 +10,7 @@ pub use time::list_block_gaps;
 use super::history::{Event, Observation, ObservedClaim, list_replies};
 use crate::bench::Violations;
 use gerdt_client::ReportRow;
-use gerdt_types::{AccountId, Amount, Height, JobStatus};
+use gerdt_types::{AccountId, Amount, Height, JobStatus, Parameters};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,15 +23,21 @@ pub enum Check {
     CorrectPayouts,
     CorrectResults,
     Verification,
+    Windows,
     HonestBonds,
+    HonestPenalties,
     Durability,
     MonotonicHeights,
     AuthenticReplies,
+    CatchUp,
     Quorum,
     ExactlyOnce,
     FinalRefusals,
     PaymentRuns,
+    BankFiles,
+    Authorization,
     Cancellations,
+    Aborts,
     Escrows,
     Retention,
     Evidence,
@@ -38,6 +45,7 @@ pub enum Check {
     HonestFees,
     Slashing,
     ValidatorSets,
+    RuleChanges,
     ProtocolVersions,
     BlockInterval,
     BlockGaps,
@@ -57,10 +65,9 @@ pub struct Failure {
 pub struct Rules {
     pub honest_accounts: BTreeSet<AccountId>,
     pub genesis_version: u32,
-    pub block_interval_ms: u64,
+    /// Those of the genesis.
+    pub parameters: Parameters,
     pub max_block_gap_ms: u64,
-    pub retention_blocks: u64,
-    pub result_retention_blocks: u64,
 }
 
 /// Returns the checks that `events` fail.
@@ -83,6 +90,10 @@ pub fn check_history(events: &[Event], rules: &Rules) -> BTreeMap<Check, Failure
     checker.check_block_gaps();
     checker.check_retention();
     checker.check_protocol_versions();
+    checker.check_restarts();
+    checker.check_windows();
+    checker.check_aborts();
+    checker.check_bank_files();
     checker.failures
 }
 
@@ -115,10 +126,12 @@ struct Checker<'a> {
     rules: &'a Rules,
     /// The outcomes of local execution by batch.
     expected_rows: BTreeMap<usize, &'a [ReportRow]>,
-    /// The first settled row that any client saw, by batch and job id.
+    /// The first settled or aborted row that any client saw, by batch and job id.
     final_rows: BTreeMap<(usize, &'a str), &'a ReportRow>,
-    batches_without_verifier: BTreeSet<usize>,
-    /// The batch and the job index of each honest claim.
+    verifiers: BTreeMap<usize, &'a [AccountId]>,
+    /// By batch and job index.
+    first_claim_heights: BTreeMap<(usize, usize), Height>,
+    /// The batch and the job index of each honest claim that was in time (T4).
     honest_claims: BTreeSet<(usize, usize)>,
     failures: BTreeMap<Check, Failure>,
 }
@@ -126,35 +139,51 @@ struct Checker<'a> {
 impl<'a> Checker<'a> {
     fn new(events: &'a [Event], rules: &'a Rules) -> Self {
         let (mut expected_rows, mut final_rows) = (BTreeMap::new(), BTreeMap::new());
-        let (mut batches_without_verifier, mut claimants) = (BTreeSet::new(), BTreeSet::new());
+        let (mut verifiers, mut first_claim_heights) = (BTreeMap::new(), BTreeMap::new());
+        let mut honest_claims = BTreeSet::new();
         for (_, reply) in list_replies(events) {
             match reply {
-                Observation::Submission { batch, expected_rows: rows, has_verifier, .. } => {
+                Observation::Submission {
+                    batch, expected_rows: rows, verifiers: accounts, ..
+                } => {
                     expected_rows.insert(*batch, &rows[..]);
-                    batches_without_verifier.extend((!has_verifier).then_some(*batch));
+                    verifiers.insert(*batch, &accounts[..]);
                 }
                 Observation::Report { batch, rows, .. } => {
-                    for row in rows.iter().filter(|row| row.final_height.is_some()) {
+                    let has_ended = |row: &&ReportRow| {
+                        row.final_height.is_some() || row.status == JobStatus::Aborted
+                    };
+                    for row in rows.iter().filter(has_ended) {
                         final_rows.entry((*batch, row.job_id.as_str())).or_insert(row);
                     }
                 }
                 Observation::Claims { batch, claims, .. } => {
-                    claimants.extend(claims.iter().map(|row| (*batch, row.job_index, row.account)));
+                    for claim in claims {
+                        let job = (*batch, claim.job_index as usize);
+                        first_claim_heights
+                            .extend((claim.claim_index == 0).then_some((job, claim.height)));
+                        honest_claims
+                            .extend(rules.honest_accounts.get(&claim.account).map(|_| job));
+                    }
                 }
                 Observation::Challenge { batch, job_index, account, .. } => {
-                    claimants.insert((*batch, *job_index, *account));
+                    let job = (*batch, *job_index as usize);
+                    honest_claims.extend(rules.honest_accounts.get(account).map(|_| job));
+                }
+                Observation::Receipts { batch, job_index } => {
+                    honest_claims.insert((*batch, *job_index as usize));
                 }
                 _ => {}
             }
         }
-        claimants.retain(|(.., account)| rules.honest_accounts.contains(account));
         Self {
             events,
             rules,
             expected_rows,
             final_rows,
-            batches_without_verifier,
-            honest_claims: claimants.iter().map(|claim| (claim.0, claim.1 as usize)).collect(),
+            verifiers,
+            first_claim_heights,
+            honest_claims,
             failures: BTreeMap::new(),
         }
     }
@@ -175,9 +204,16 @@ impl<'a> Checker<'a> {
         self.final_rows.get(&(batch, job_id)).copied()
     }
 
+    /// Returns whether the job had no verifier, or settled as `row` after its deadline (C6).
+    fn may_be_unverified(&self, batch: usize, job_index: usize, row: &ReportRow) -> bool {
+        let claim_height = self.first_claim_heights.get(&(batch, job_index)).unwrap_or(&0);
+        self.verifiers[&batch].is_empty()
+            || row.final_height >= Some(claim_height + self.rules.parameters.verification_blocks)
+    }
+
     /// Returns whether nothing promises that the settled `row` equals honest execution (P1, P5).
     fn is_unchecked(&self, batch: usize, job_index: usize, row: &ReportRow) -> bool {
-        self.batches_without_verifier.contains(&batch)
+        self.may_be_unverified(batch, job_index, row)
             && !self.honest_claims.contains(&(batch, job_index))
             && !row.verified
     }
@@ -191,7 +227,7 @@ impl<'a> Checker<'a> {
     fn may_be_pruned(&self, batch: usize, job_index: u32, height: Height) -> bool {
         let row = self.find_final_row(batch, job_index as usize);
         let age_blocks = row.and_then(|row| height.checked_sub(row.final_height?));
-        age_blocks >= Some(self.rules.retention_blocks)
+        age_blocks >= Some(self.rules.parameters.retention_blocks)
     }
 
     fn check_nodes(&mut self) {
@@ -205,6 +241,12 @@ impl<'a> Checker<'a> {
             self.require_condition(Check::Liveness, event, !matches!(reply, Observation::Timeout));
             if let Observation::ValidatorChange { is_approved, .. } = reply {
                 self.require_condition(Check::ValidatorSets, event, *is_approved);
+            }
+            if let Observation::RuleChange { is_approved } = reply {
+                self.require_condition(Check::RuleChanges, event, *is_approved);
+            }
+            if let Observation::UnauthorizedWrite { saved_height } = reply {
+                self.require_condition(Check::Authorization, event, saved_height.is_none());
             }
             if let Observation::Status { equivocators, .. } = reply {
                 let names_honest_key = equivocators.iter().any(|key| honest_accounts.contains(key));
@@ -235,7 +277,8 @@ impl<'a> Checker<'a> {
                 outage.contains(&header.timestamp_ms) && outage.contains(&event.end_ms)
             });
             let quorum_count = header.validator_count - (header.validator_count - 1) / 3;
-            let has_quorum = header.signer_count >= quorum_count && !is_final_in_outage;
+            let has_quorum =
+                header.signer_mask.count_ones() as usize >= quorum_count && !is_final_in_outage;
             self.require_condition(Check::Quorum, event, has_quorum);
         }
     }
@@ -291,6 +334,7 @@ impl<'a> Checker<'a> {
             let Observation::Report { batch, height, rows } = reply else { continue };
             for row in rows {
                 if let Some(first) = self.final_rows.get(&(*batch, &row.job_id))
+                    && first.status != JobStatus::Aborted
                     && (first.final_height <= Some(*height) || row.final_height.is_some())
                 {
                     let is_equal = row.final_height == first.final_height
@@ -312,6 +356,10 @@ impl<'a> Checker<'a> {
             let Observation::Claims { batch, height, claims } = reply else { continue };
             let has_lost_bond = claims.iter().any(|claim| is_lost_bond(claim, honest_accounts));
             self.require_condition(Check::HonestBonds, event, !has_lost_bond);
+            // A rule change leaves the terms of an admitted job alone (V5).
+            let has_one_bond = (claims.array_windows())
+                .all(|[left, right]| left.job_index != right.job_index || left.bond == right.bond);
+            self.require_condition(Check::RuleChanges, event, has_one_bond);
             let keys = claims
                 .iter()
                 .map(|claim| (claim.job_index, claim.claim_index, claim.account))
@@ -365,13 +413,15 @@ impl<'a> Checker<'a> {
             for (key, saved_height) in challenges.get(batch).into_iter().flatten() {
                 let is_final = (self.find_final_row(*batch, key.0 as usize))
                     .is_some_and(|row| row.final_height <= Some(*height));
-                let (check, condition) =
-                    match claims.iter().find(|claim| (claim.job_index, claim.account) == *key) {
-                        Some(_) if self.rules.honest_accounts.contains(&key.1) => continue,
-                        None if self.may_be_pruned(*batch, key.0, *height) => continue,
-                        Some(claim) => (Check::Slashing, claim.is_eliminated || !is_final),
-                        None => (Check::Durability, height < saved_height),
-                    };
+                let (check, condition) = match claims
+                    .iter()
+                    .find(|claim| (claim.job_index, claim.account) == *key)
+                {
+                    Some(_) if self.rules.honest_accounts.contains(&key.1) => continue,
+                    None if self.may_be_pruned(*batch, key.0, *height) => continue,
+                    Some(claim) => (Check::Slashing, claim.eliminated_by.is_some() || !is_final),
+                    None => (Check::Durability, height < saved_height),
+                };
                 self.require_condition(check, event, condition);
             }
         }
@@ -379,7 +429,7 @@ impl<'a> Checker<'a> {
 }
 
 fn is_lost_bond(claim: &ObservedClaim, honest_accounts: &BTreeSet<AccountId>) -> bool {
-    claim.is_eliminated && honest_accounts.contains(&claim.account)
+    claim.eliminated_by.is_some() && honest_accounts.contains(&claim.account)
 }
 
 fn get_outcome(row: &ReportRow) -> impl PartialEq + use<> {

@@ -1,5 +1,6 @@
 //! The checks of payment runs, evidence bundles, the money supply and earnings.
 
+use super::super::bank_files::derive_iban;
 use super::super::history::{Observation, ObservedStatement, find_header};
 use super::{Check, Checker, get_outcome};
 use gerdt_types::{Amount, Height, JobStatus, PaymentDecision};
@@ -78,6 +79,37 @@ impl Checker<'_> {
         }
     }
 
+    /// A file pays exactly its run to the beneficiaries' accounts, and is the same each time. No
+    /// two payments have the same id.
+    pub(super) fn check_bank_files(&mut self) {
+        let (mut runs, mut digests) = (BTreeMap::new(), BTreeMap::new());
+        let mut payment_ids = BTreeSet::new();
+        for (event, reply) in self.list_replies() {
+            if let Observation::PaymentRun { batch, run_id, payouts, .. } = reply {
+                runs.insert((batch, run_id), payouts);
+            }
+            let Observation::BankFile { batch, run_id, digest, counts, totals, transfers } = reply
+            else {
+                continue;
+            };
+            let payouts = runs[&(batch, run_id)];
+            let expected = payouts.iter().map(|(job_id, payout)| {
+                let row = self.expected_rows[batch].iter().find(|row| row.job_id == *job_id);
+                (job_id, *payout, row.map(|row| derive_iban(&row.beneficiary)))
+            });
+            let actual =
+                transfers.iter().map(|row| (&row.job_id, row.amount, Some(row.iban.clone())));
+            let is_exact = actual.eq(expected)
+                && *counts == [payouts.len(); 2]
+                && *totals == [payouts.iter().map(|row| row.1).sum::<Amount>(); 2];
+            let is_unique = match digests.insert((batch, run_id), digest) {
+                Some(earlier) => earlier == digest,
+                None => transfers.iter().all(|row| payment_ids.insert(&row.payment_id)),
+            };
+            self.require_condition(Check::BankFiles, event, is_exact && is_unique);
+        }
+    }
+
     /// Returns the lowest height at which the chain is known to have left its genesis's version.
     fn find_max_activation_height(&self) -> Height {
         let genesis_version = self.rules.genesis_version;
@@ -145,26 +177,35 @@ impl Checker<'_> {
                     account.slashed == Amount::ZERO && account.bonded == statement.deposits;
                 self.require_condition(Check::HonestBonds, event, is_refunded);
                 let is_paid = account.earnings >= statement.min_earnings
-                    && overdue_uploads.iter().all(|heights| self.may_be_faulty(nodes, heights));
+                    && overdue_uploads
+                        .iter()
+                        .all(|heights| self.count_faulty_blocks(nodes, heights).is_some());
                 self.require_condition(Check::HonestFees, event, is_paid);
+            } else if let Observation::LeasePenalty { nodes, height } = reply {
+                // A lease expires after 2 x `base_lease_blocks` or more, and is late after half (S3).
+                let base_blocks = self.rules.parameters.base_lease_blocks;
+                let heights = height.saturating_sub(4 * base_blocks)..*height;
+                let is_excused = self.count_faulty_blocks(nodes, &heights) >= Some(base_blocks / 2);
+                self.require_condition(Check::HonestPenalties, event, is_excused);
             }
         }
     }
 
-    /// Returns whether a fault affected one of `nodes` within `heights`, or no fault is known.
-    fn may_be_faulty(&self, nodes: &[usize], heights: &Range<Height>) -> bool {
+    /// Returns the blocks of `heights` during which a fault affected one of `nodes`, or `None` if
+    /// no fault did. If the faults are unknown, it returns all of them.
+    fn count_faulty_blocks(&self, nodes: &[usize], heights: &Range<Height>) -> Option<u64> {
         let get_height = |time_ms| find_header(self.events, time_ms).map_or(0, |last| last.height);
-        let mut has_phases = false;
+        let (mut has_phases, mut block_count) = (false, None);
         for (event, reply) in self.list_replies() {
             let Observation::Faults { faults, .. } = reply else { continue };
             has_phases = true;
             if faults.iter().flat_map(|fault| &fault.nodes).any(|index| nodes.contains(index))
-                && get_height(event.start_ms) <= heights.end
-                && get_height(event.end_ms) >= heights.start
+                && let Some(count) = (get_height(event.end_ms).min(heights.end))
+                    .checked_sub(get_height(event.start_ms).max(heights.start))
             {
-                return true;
+                *block_count.get_or_insert(0) += count;
             }
         }
-        !has_phases
+        if has_phases { block_count } else { Some(heights.end - heights.start) }
     }
 }

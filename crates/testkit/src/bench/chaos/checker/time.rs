@@ -19,7 +19,7 @@ impl Checker<'_> {
                 headers.insert(header.height, (header.timestamp_ms, event));
             }
         }
-        let interval_ms = i128::from(self.rules.block_interval_ms);
+        let interval_ms = i128::from(self.rules.parameters.block_interval_ms);
         // The time at which a chain at full speed would have had height 0. Outages raise it.
         let mut max_origin_ms = i128::MIN;
         for (height, (timestamp_ms, event)) in headers {
@@ -36,6 +36,21 @@ impl Checker<'_> {
         }
     }
 
+    /// No job is final before its earliest close, and under version 4 no deadline falls (P7).
+    pub(super) fn check_windows(&mut self) {
+        let mut deadlines = BTreeMap::new();
+        for (event, reply) in self.list_replies() {
+            let Observation::Windows { batch, windows } = reply else { continue };
+            for (job_index, window) in windows.iter().enumerate() {
+                let key = (&event.client, batch, job_index);
+                let earlier = deadlines.insert(key, window.deadline_height).flatten();
+                let is_kept = self.rules.genesis_version < 4 || earlier <= window.deadline_height;
+                let is_early = window.final_height.is_some_and(|height| height < window.min_height);
+                self.require_condition(Check::Windows, event, is_kept && !is_early);
+            }
+        }
+    }
+
     /// Claims (T7) and encodings (R5) are deleted after their retention. Other checks fail if
     /// they are deleted before.
     pub(super) fn check_retention(&mut self) {
@@ -47,7 +62,7 @@ impl Checker<'_> {
                 }),
                 Observation::OldestEncoding { age_blocks } => {
                     age_blocks.saturating_sub(MAX_PRUNING_DELAY_BLOCKS)
-                        > self.rules.result_retention_blocks
+                        > self.rules.parameters.result_retention_blocks
                 }
                 _ => false,
             };
