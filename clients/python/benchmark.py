@@ -19,9 +19,12 @@ import gerdt
 # With the default of 16, workers wait for leases rather than execute such short jobs.
 SLOT_COUNT = 1024
 BENEFICIARY_COUNT = 10_000
+# More job ids would exceed the length of a command line.
+MAX_HELD_COUNT = 40_000
 JOBS_TABLE = 13
-PAIN001 = "--format pain001 --bank-details bank.csv --debtor policy-0"
-PAIN001_OPTIONS = {"format": "pain001", "bank_details_path": "bank.csv", "debtor": "policy-0"}
+IBAN = "DE89370400440532013000"
+PAIN001 = "--format pain001 --bank-details bank.csv --debtor insurer"
+PAIN001_OPTIONS = {"format": "pain001", "bank_details_path": "bank.csv", "debtor": "insurer"}
 
 http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -88,33 +91,37 @@ def run_devnet():
             run_command("devnet down --dir .")
 
 
-def write_inputs(job_count):
+def write_inputs(batch, job_count):
+    """An owner's job is paid once, so each batch gets its own beneficiaries."""
     with open("jobs.csv", "w") as file:
         file.write("job_id,beneficiary,limit,steps,seed,kernel,result_bytes\n")
         for index in range(job_count):
-            file.write(f"j{index},policy-{index % BENEFICIARY_COUNT},10,1e4,{index},montecarlo,0\n")
+            beneficiary = f"{batch}-{index % BENEFICIARY_COUNT}"
+            file.write(f"j{index},{beneficiary},10,1e4,{index},montecarlo,0\n")
     with open("bank.csv", "w") as file:
-        file.write("beneficiary,name,iban\n")
+        file.write(f"beneficiary,name,iban\ninsurer,Insurer,{IBAN}\n")
         for index in range(BENEFICIARY_COUNT):
-            file.write(f"policy-{index},Holder {index},DE89370400440532013000\n")
+            file.write(f"{batch}-{index},Holder {index},{IBAN}\n")
 
 
 def measure_commands(timings, batch):
     """Return the batch's total payout."""
     measure, bundle = timings.measure_command, "bundle --genesis genesis.json"
-    job_ids = " ".join(f"j{index}" for index in range(timings.job_count))
+    job_ids = " ".join(f"j{index}" for index in range(min(timings.job_count, MAX_HELD_COUNT)))
+    write_inputs(batch, timings.job_count)
     measure("batch run-local", "batch run-local jobs.csv")
     for operation in ["batch submit", "batch submit, repeated"]:
         measure(operation, f"batch submit jobs.csv --batch-id {batch}")
     total = json.loads(measure("batch wait", f"batch wait {batch} --json"))["total_payout"]
+    measure("batch wait, settled", f"batch wait {batch}")
     measure("status", "status")
     measure("account statement", "account statement")
     measure("batch report", f"batch report {batch}")
     measure("job show", f"job show {batch} j7")
     measure("result get", f"result get {batch} j7 --output result")
     measure("payment list", f"payment list {batch}")
-    measure("payment hold, every job", f"payment hold {batch} {job_ids}")
-    measure("payment release, every job", f"payment release {batch} {job_ids}")
+    measure("payment hold", f"payment hold {batch} {job_ids}")
+    measure("payment release", f"payment release {batch} {job_ids}")
     export = f"payment export {batch} --run-id run --output"
     measure("payment export, new run, pain.001", f"{export} {batch}.xml {PAIN001}")
     measure("payment export, repeated, CSV", f"{export} {batch}.csv")
@@ -130,16 +137,18 @@ def measure_commands(timings, batch):
 def measure_calls(timings, batch):
     """Return the batch's number and total payout."""
     measure, client = timings.measure_call, gerdt.Client("client.toml")
+    write_inputs(batch, timings.job_count)
     for operation in ["batch submit", "batch submit, repeated"]:
         number = measure(operation, client.submit_batch, batch, "jobs.csv").number
     measure("batch wait", client.wait_for_batch, batch)
+    measure("batch wait, settled", client.wait_for_batch, batch)
     measure("status", client.fetch_status)
     rows = measure("batch report", client.fetch_report, batch)
     measure("result get", client.fetch_result, batch, "j7")
     measure("payment list", client.fetch_payments, batch)
-    job_ids = [row.job_id for row in rows]
-    measure("payment hold, every job", client.hold_payments, batch, job_ids)
-    measure("payment release, every job", client.release_payments, batch, job_ids)
+    job_ids = [row.job_id for row in rows[:MAX_HELD_COUNT]]
+    measure("payment hold", client.hold_payments, batch, job_ids)
+    measure("payment release", client.release_payments, batch, job_ids)
     export = client.export_payments, batch, "run"
     measure("payment export, new run, pain.001", *export, f"{batch}.xml", **PAIN001_OPTIONS)
     run = measure("payment export, repeated, CSV", *export, f"{batch}.csv")
@@ -161,7 +170,7 @@ def measure_requests(timings, number):
         try:
             url = f"{dashboard.stdout.readline().strip()}api/batches/{number}"
             measure("dashboard, first totals", url)
-            measure("dashboard, search", f"{url}/jobs?filter=all&search=policy&page_index=0")
+            measure("dashboard, search", f"{url}/jobs?filter=all&search=python&page_index=0")
             measure("job show", f"{url}/jobs/7")
         finally:
             dashboard.terminate()
@@ -171,21 +180,15 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("job_counts", type=int, nargs="+", help="at least 8 each")
     parser.add_argument("--run-count", type=int, default=3)
-    parser.add_argument("--large-job-count", type=int, help="finally time one such submission")
     arguments, timings = parser.parse_args(), Timings()
     with run_devnet():
         for job_count in arguments.job_counts:
             timings.job_count = job_count
-            write_inputs(job_count)
             for index in range(arguments.run_count):
                 expected_total = measure_commands(timings, f"command-{job_count}-{index}")
                 number, total = measure_calls(timings, f"python-{job_count}-{index}")
                 assert total == expected_total
                 measure_requests(timings, number)
-        if arguments.large_job_count:
-            timings.job_count = arguments.large_job_count
-            write_inputs(timings.job_count)
-            timings.measure_command("batch submit", "batch submit jobs.csv --batch-id large")
     timings.print_table()
 
 
