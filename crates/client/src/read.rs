@@ -4,6 +4,7 @@ use crate::{
     Client, ClientError,
     query::{RETRY_DELAY, WaitCondition},
 };
+use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_types::{
     Height, KeyRange, Row, TableRow,
     limits::MAX_QUERY_RANGE_COUNT,
@@ -14,10 +15,13 @@ use std::{collections::VecDeque, marker::PhantomData, time::Duration};
 /// An honest validator truncates a reply only at its size limits, which are normally above this.
 pub(crate) const MIN_TRUNCATED_PAGE_BYTES: usize = 1 << 20;
 
+/// The requests in flight for a read of more than [`MAX_QUERY_RANGE_COUNT`] ranges.
+const CONCURRENT_REQUEST_COUNT: usize = 8;
+
 /// A value proven against a finalization certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified<T> {
-    /// The height of the state that was read. Pages after the first may come from later states.
+    /// The height of the state that was read. Some pages of a long read may come from later states.
     pub height: Height,
     pub value: T,
 }
@@ -94,7 +98,30 @@ impl Client {
         &self,
         ranges: Vec<KeyRange>,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
-        self.poll_ranges(ranges, WaitCondition::None).await
+        if ranges.len() <= MAX_QUERY_RANGE_COUNT {
+            return self.poll_ranges(ranges, WaitCondition::None).await;
+        }
+        let chunks = Vec::from_iter(ranges.chunks(MAX_QUERY_RANGE_COUNT).map(<[_]>::to_vec));
+        self.read_concurrently(chunks, CONCURRENT_REQUEST_COUNT, Ok).await
+    }
+
+    /// Reads each group of ranges, `request_count` at a time, and concatenates what `convert` makes
+    /// of their rows. The height is the lowest.
+    pub(crate) async fn read_concurrently<T>(
+        &self,
+        groups: Vec<Vec<KeyRange>>,
+        request_count: usize,
+        convert: impl Fn(Vec<Vec<Row>>) -> Result<Vec<T>, ClientError>,
+    ) -> Result<Verified<Vec<T>>, ClientError> {
+        let replies =
+            stream::iter(groups).map(|ranges| self.poll_ranges(ranges, WaitCondition::None));
+        let mut replies = replies.buffered(request_count);
+        let mut items = Verified { height: Height::MAX, value: Vec::new() };
+        while let Some(reply) = replies.try_next().await? {
+            items.height = items.height.min(reply.height);
+            items.value.extend(convert(reply.value)?);
+        }
+        Ok(items)
     }
 
     pub(crate) async fn poll_ranges(

@@ -24,7 +24,7 @@ impl Client {
         let jobs = loop {
             let scan = async {
                 let number = self.find_batch(owner, name).await?;
-                let job_count = self.fetch_batch(number).await?.added_count;
+                let job_count = self.fetch_batch(number).await?.spec.job_count;
                 Ok(self.scan_job_rows::<Jobs>(number, job_count).await?)
             };
             match scan.await {

@@ -2,7 +2,6 @@
 
 use super::{BatchError, validate_complete};
 use crate::{Client, ClientError, Verified, decode_rows};
-use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_types::{
     Amount, Batch, BatchNumber, Genesis, Hash, Height, Job, JobId, JobSpec, JobStatus, KeyRange,
     Settlement, TableRow,
@@ -143,14 +142,22 @@ impl Client {
             start: T::encode_key(&JobId { batch, index }),
             end: Some(T::encode_key(&JobId { batch, index: index + PAGE_JOB_COUNT })),
         });
-        let pages = stream::iter(Vec::from_iter(ranges)).map(|range| self.read_ranges(vec![range]));
-        let mut pages = pages.buffered(CONCURRENT_PAGE_COUNT);
-        let mut rows = Verified { height: Height::MAX, value: Vec::new() };
-        while let Some(page) = pages.try_next().await? {
-            rows.height = rows.height.min(page.height);
-            rows.value.extend(decode_rows::<T>(&page.value[0])?);
-        }
-        Ok(rows)
+        let groups = ranges.map(|range| vec![range]).collect();
+        self.read_concurrently(groups, CONCURRENT_PAGE_COUNT, |rows| decode_rows::<T>(&rows[0]))
+            .await
+    }
+
+    /// Returns the rows of the ascending `ids`, with one proof for each consecutive run.
+    pub(crate) async fn read_job_rows<T: Table<Key = JobId>>(
+        &self,
+        ids: &[JobId],
+    ) -> Result<Vec<TableRow<T>>, ClientError> {
+        let runs = ids.chunk_by(|left, right| JobId { index: left.index + 1, ..*left } == *right);
+        let ranges = runs.map(|run| KeyRange {
+            start: T::encode_key(&run[0]),
+            ..KeyRange::from_key(T::encode_key(&run[run.len() - 1]))
+        });
+        decode_rows::<T>(&self.read_ranges(ranges.collect()).await?.value.concat())
     }
 
     /// Returns the report of a batch in submission order. Range proofs show that it is complete.

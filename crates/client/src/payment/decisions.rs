@@ -39,13 +39,13 @@ impl Client {
         let mut summary =
             self.control_payments(signer, batch, &indexes, decision, observed_height).await?;
         if decision != PaymentDecision::Hold && !decision.allows_unverified() {
-            let jobs = self.get_rows::<Jobs>(&ids).await?.value.into_iter().flatten();
-            let settlements = jobs.filter_map(|job| job.settlement);
+            let jobs = self.read_job_rows::<Jobs>(&ids).await?.into_iter();
+            let settlements = jobs.filter_map(|(_, job)| job.settlement);
             summary.unverified_count = settlements.filter(|row| !row.is_verified).count();
         }
         if decision != PaymentDecision::Hold && !decision.allows_duplicate() {
-            let specs = self.get_rows::<JobSpecs>(&ids).await?.value;
-            let jobs = ids.iter().zip(&specs).filter_map(|(&id, spec)| Some((id, spec.as_ref()?)));
+            let specs = self.read_job_rows::<JobSpecs>(&ids).await?;
+            let jobs = specs.iter().map(|(id, spec)| (*id, spec));
             summary.duplicate_count =
                 self.find_paying_batches(signer.get_account(), jobs.collect()).await?.len();
         }

@@ -2,7 +2,6 @@
 
 use super::derive_identifier;
 use crate::{BatchError, Client, ClientError, decode_rows, query::WaitCondition};
-use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_types::{
     AccountId, Amount, BatchNumber, ChainId, Height, Job, JobFingerprint, JobId, JobSpec,
     PaymentControl, PaymentExclusion, PaymentRun, TableRow,
@@ -14,9 +13,6 @@ use gerdt_types::{
 };
 use serde::Serialize;
 use std::collections::{BTreeMap, HashMap, btree_map::Entry};
-
-/// Requests in flight while jobs are looked up in [`PaidJobs`].
-const CONCURRENT_LOOKUP_COUNT: usize = 8;
 
 /// Where a job's payment stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, serde::Deserialize)]
@@ -230,10 +226,7 @@ impl Client {
                 return Ok(keys.iter().map(|key| rows.get(key).copied()).collect());
             }
         }
-        let chunks = Vec::from_iter(keys.chunks(MAX_QUERY_RANGE_COUNT).map(<[_]>::to_vec));
-        let lookups = stream::iter(chunks)
-            .map(async |chunk| self.get_rows::<PaidJobs>(&chunk).await.map(|reply| reply.value));
-        lookups.buffered(CONCURRENT_LOOKUP_COUNT).try_concat().await
+        Ok(self.get_rows::<PaidJobs>(&keys).await?.value)
     }
 }
 

@@ -117,7 +117,7 @@ impl BatchSnapshot {
             Some(snapshot) => (snapshot.jobs.clone(), Vec::new()),
             None => {
                 let (jobs, workers) = tokio::try_join!(
-                    client.scan_rows::<Jobs>(&number),
+                    client.scan_job_rows::<Jobs>(number, batch.spec.job_count),
                     client.scan_rows::<Workers>(&())
                 )?;
                 let workers = workers.value.into_iter().map(|(_, worker)| worker);
@@ -129,7 +129,8 @@ impl BatchSnapshot {
         let specs = match previous.filter(|snapshot| snapshot.specs.len() >= jobs.len()) {
             Some(snapshot) => snapshot.specs.clone(),
             None => {
-                Arc::new(HashMap::from_iter(client.scan_rows::<JobSpecs>(&number).await?.value))
+                let specs = client.scan_job_rows::<JobSpecs>(number, batch.spec.job_count).await?;
+                Arc::new(HashMap::from_iter(specs.value))
             }
         };
         let mut snapshot = Self {
