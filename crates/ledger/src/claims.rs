@@ -107,6 +107,14 @@ impl Ledger<'_> {
         let debit = bond - lease.map_or(Amount::ZERO, |(_, reserved_bond)| reserved_bond);
         let is_prepaid = self.protocol_version >= 4 && (lease.is_some() || is_verifier);
         let is_execution = lease.is_some() && self.is_first_execution(&job, trace_digest)?;
+        // The job's owner has paid for one copy of the trace, and can name itself as 8 verifiers.
+        let is_repeated = is_verifier && job.state.get_leading_digest() == Some(trace_digest);
+        let work_bytes = match reference {
+            TraceReference::Full(trace) if is_repeated => {
+                size_of_val(&trace.checkpoints[..]) as u64
+            }
+            _ => 0,
+        };
         let plan = Plan::new(move |ledger| {
             if let Some(shards) = shards.filter(|_| is_execution || is_verifier) {
                 let uploader = Uploader { account, worker };
@@ -115,7 +123,7 @@ impl Ledger<'_> {
             let lease = lease.map(|(lease, _)| lease).filter(|_| is_execution);
             ledger.admit_claim(job, claim, &trace, lease)
         });
-        Ok(Plan { lane, debit, is_prepaid, conflict_key, ..plan })
+        Ok(Plan { lane, debit, is_prepaid, work_bytes, conflict_key, ..plan })
     }
 
     /// Returns whether the claim `index` has rows in `AccountClaims` and `TraceClaims`.

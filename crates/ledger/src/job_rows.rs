@@ -138,7 +138,11 @@ impl Ledger<'_> {
                 && (assignment.occupies_slot || state.is_claimable)
             {
                 let height = assignment.deadline_height.max(min_height);
-                visit(lease_queue, height, TimerEvent::Lease(index));
+                let queue = match (lease_queue, &state.schedule.0) {
+                    (TimerQueue::Lease, Some(_)) => TimerQueue::Lateness,
+                    _ => lease_queue,
+                };
+                visit(queue, height, TimerEvent::Lease(index));
             }
         }
         for (index, late) in (0..).zip(state.list_late_leases()) {

@@ -51,12 +51,16 @@ define_tables! {
     /// The jobs that await a worker, by share and rank.
     JobQueues = 146: (QueueId, PageIndex) => JobBitmap;
     Shares = 147: ShareId => Share;
-    /// The owners that may have queued jobs for a group that serves several.
+    /// The default owners that may have queued jobs for a group that serves several.
     WaitingOwners = 148: (WorkerGroup, AccountId) => ();
     /// The groups that are scheduled at a height even if nothing changes.
     PendingGroups = 149: (Height, WorkerGroup) => ();
     /// The jobs that have each deadline.
     Timers = 150: (TimerGroup, PageIndex) => JobBitmap;
+    /// The shares that may have queued jobs, of owners other than the default ones.
+    PolledShares = 158: ShareId => ();
+    /// The last share that the previous block has polled, unless it reached the end.
+    PollCursor = 159: () => ShareId;
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
     /// The pending checks of payment runs by owner, oldest first.

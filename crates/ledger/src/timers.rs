@@ -11,6 +11,9 @@ use gerdt_types::{BatchNumber, ClaimIndex, Height, InclusionHeights, JobId, Lane
 const QUEUE_BUDGET: usize = 4096;
 /// The claims or rows that one job may take from that budget before the next job's turn.
 const JOB_BUDGET: usize = 1024;
+/// A lease is late this multiple of `base_lease_blocks` after its deadline even if a lane is held,
+/// so that a hoarder gains little by holding one. Lateness has no penalty (T4).
+const MAX_LATENESS_WAIT_FACTOR: u64 = 4;
 
 /// A class of timers that wait for the same lanes.
 #[derive(Clone, Copy, PartialEq)]
@@ -22,6 +25,8 @@ pub enum TimerQueue {
     Lease,
     ChallengedLease,
     Pruning,
+    /// From version 4 on, the leases of unchallenged jobs until they are late (S3).
+    Lateness,
 }
 
 /// What happens when a timer fires.
@@ -57,7 +62,7 @@ pub struct Timer {
 
 impl TimerQueue {
     /// In firing order: evidence is applied before any window closes.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Escalation,
         Self::Review,
         Self::Window,
@@ -65,6 +70,7 @@ impl TimerQueue {
         Self::Lease,
         Self::ChallengedLease,
         Self::Pruning,
+        Self::Lateness,
     ];
 
     /// Returns the first deadline that has not expired, unless the queue goes by plain height.
@@ -78,7 +84,7 @@ impl TimerQueue {
             Self::Escalation | Self::Review | Self::Pruning => &[],
             Self::Window => &[Lane::Challenge],
             Self::ChallengedWindow => &[Lane::Challenge, Lane::Dispute],
-            Self::Lease => &[Lane::Challenge, Lane::Claim],
+            Self::Lease | Self::Lateness => &[Lane::Challenge, Lane::Claim],
             Self::ChallengedLease => &[Lane::Challenge, Lane::Claim, Lane::Dispute],
         }
     }
@@ -116,7 +122,12 @@ pub fn has_deadline_between(
 impl Ledger<'_> {
     pub fn fire_timers(&mut self, inclusion_heights: [Height; Lane::ALL.len()]) -> Result<()> {
         for queue in TimerQueue::ALL {
-            let end_height = queue.find_end_height(&inclusion_heights).unwrap_or(self.height + 1);
+            let mut end_height =
+                queue.find_end_height(&inclusion_heights).unwrap_or(self.height + 1);
+            if queue == TimerQueue::Lateness {
+                let max_wait_blocks = MAX_LATENESS_WAIT_FACTOR * self.rules.base_lease_blocks;
+                end_height = end_height.max(self.height.saturating_sub(max_wait_blocks));
+            }
             let mut work_count = 0;
             for timer in self.list_timers(queue, end_height, QUEUE_BUDGET)? {
                 // An earlier timer of this block may have cancelled this one.

@@ -3,7 +3,7 @@
 use super::{Assignment, LateLease, Pool, RunStage, Schedule};
 use crate::job::JobState;
 use crate::ledger::{Ledger, Result};
-use crate::schema::{PendingGroups, RankedWorkers, Shares, WaitingOwners};
+use crate::schema::{PendingGroups, PolledShares, RankedWorkers, Shares, WaitingOwners};
 use crate::timers::TimerEvent;
 use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -294,8 +294,14 @@ impl Ledger<'_> {
     }
 
     /// Lists the share `id` under the group that serves many owners, and returns the group through
-    /// which it is scheduled.
-    pub fn register_waiting_share(&mut self, (pool, owner): ShareId) -> Result<WorkerGroup> {
+    /// which it is scheduled. Unless its owner is a default owner, it is polled instead.
+    pub fn register_waiting_share(
+        &mut self,
+        id @ (pool, owner): ShareId,
+    ) -> Result<Option<WorkerGroup>> {
+        if !self.is_default_owner(&owner)? {
+            return self.ensure_row::<PolledShares>(&id, &()).map(|()| None);
+        }
         let (shared_group, group) = match pool {
             Pool::Executors => {
                 (WorkerGroup::DefaultExecutors, WorkerGroup::ListingExecutors(owner))
@@ -304,17 +310,15 @@ impl Ledger<'_> {
                 (WorkerGroup::Watchers(verifier), WorkerGroup::Watchers(verifier))
             }
         };
-        if pool != Pool::Executors || self.is_default_owner(&owner)? {
-            self.ensure_row::<WaitingOwners>(&(shared_group, owner), &())?;
-        }
-        Ok(group)
+        self.ensure_row::<WaitingOwners>(&(shared_group, owner), &())?;
+        Ok(Some(group))
     }
 
     /// Returns the groups that gained a job or a free slot since the last call.
     pub fn take_changed_groups(&mut self) -> Result<BTreeSet<WorkerGroup>> {
         for id in std::mem::take(&mut self.changed_shares) {
             let group = self.register_waiting_share(id)?;
-            self.changed_groups.insert(group);
+            self.changed_groups.extend(group);
         }
         Ok(std::mem::take(&mut self.changed_groups))
     }

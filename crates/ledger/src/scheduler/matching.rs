@@ -1,13 +1,17 @@
 //! Assigns queued jobs to workers at the end of a block (S1, S2, S5, S6).
 //!
 //! The share with the least load gets the next lease, for its first job, on the first worker that
-//! can take it. Only shares that gained a job, or whose workers gained a slot, are visited.
+//! can take it. A default owner's share is visited when it gains a job or its workers gain a slot.
+//! Anyone can create other shares, so each block polls a fixed number of those, in rotation.
 
 use super::Pool;
 use super::index::{ShareId, WorkerGroup, WorkerRank};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result, get_key_range, is_planted};
-use crate::schema::{JobQueues, PendingGroups, RankedWorkers, Shares, WaitingOwners, WorkerStates};
+use crate::schema::{
+    JobQueues, PendingGroups, PollCursor, PolledShares, RankedWorkers, Shares, WaitingOwners,
+    WorkerStates,
+};
 use gerdt_types::tables::{Accounts, DefaultOwners, Table, Workers};
 use gerdt_types::{
     AccountId, Amount, JobId, KeyRange, StateRead, TableRead, TableRow, Worker, WorkerId,
@@ -17,9 +21,14 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The jobs that are leased or marked as unserved in one block. Any other visit ends its share's
 /// turn or passes over a worker, and is not counted, because an account can repeat it for free.
 pub const JOB_BUDGET: usize = 8192;
-/// The workers that are passed over in one block, after which each job tries only its first. Default
-/// owners and the others each have this budget, so that no outsider can use up the former's.
+/// The workers that are passed over in one block, after which they are suspended. Default owners and
+/// the others each have this budget, so that no outsider can use up the former's.
 pub const SKIP_BUDGET: usize = 16_384;
+/// The workers that are then suspended, after which each job tries only its first. So keeping a fit
+/// worker from a job costs this many registrations per block.
+pub const SUSPENSION_BUDGET: usize = 256;
+/// The shares of owners other than the default ones that one block visits.
+pub const POLL_BUDGET: usize = 512;
 /// More than the transactions of one block can change, so that they cannot build a backlog.
 const GROUP_BUDGET: usize = 1 << 16;
 /// Workers that are tried for a job before it goes to an account that has already failed it.
@@ -72,7 +81,18 @@ struct Matching<'l, 'a> {
     ledger: &'l mut Ledger<'a>,
     changed_job_count: usize,
     /// Indexed by whether the share's owner is a default owner.
-    skipped_counts: [usize; 2],
+    skips: [Skips; 2],
+}
+
+/// The workers that a block has passed over.
+#[derive(Default)]
+struct Skips {
+    count: usize,
+    /// The first ones, up to [`SUSPENSION_BUDGET`]. A later one would always be the same honest one
+    /// behind sybils that stay within [`SKIP_BUDGET`].
+    workers: BTreeSet<WorkerId>,
+    /// Those of `workers` that are not suspended yet.
+    active_workers: Vec<WorkerId>,
 }
 
 impl Ledger<'_> {
@@ -91,7 +111,8 @@ impl Ledger<'_> {
             cursors.insert(id, ShareCursor { rows, jobs: Vec::new(), batch: None, workers });
             order.insert((self.get_share_load(id)?, id));
         }
-        let mut matching = Matching { ledger: self, changed_job_count: 0, skipped_counts: [0; 2] };
+        let mut matching =
+            Matching { ledger: self, changed_job_count: 0, skips: Default::default() };
         while matching.changed_job_count < JOB_BUDGET {
             let Some((_, id)) = order.pop_first() else { break };
             let cursor = cursors.get_mut(&id).expect("every ordered share has a cursor");
@@ -110,8 +131,9 @@ impl Ledger<'_> {
     }
 
     fn retry_share(&mut self, id: ShareId, delay_blocks: u64) -> Result<()> {
-        let group = self.register_waiting_share(id)?;
-        self.put_row::<PendingGroups>(&(self.height + delay_blocks, group), &());
+        if let Some(group) = self.register_waiting_share(id)? {
+            self.put_row::<PendingGroups>(&(self.height + delay_blocks, group), &());
+        }
         Ok(())
     }
 
@@ -123,11 +145,12 @@ impl Ledger<'_> {
             groups.insert(PendingGroups::decode_row(row)?.0.1);
         }
         self.delete_rows(rows);
-        let mut shares = BTreeSet::new();
+        let mut shares = self.poll_next_shares()?;
         for group in groups {
             let pool = match group {
                 WorkerGroup::ListingExecutors(owner) => {
-                    shares.insert((Pool::Executors, owner));
+                    shares
+                        .extend(self.is_default_owner(&owner)?.then_some((Pool::Executors, owner)));
                     continue;
                 }
                 WorkerGroup::DefaultExecutors => Pool::Executors,
@@ -137,6 +160,24 @@ impl Ledger<'_> {
             shares.extend(owners.into_iter().map(|((_, owner), ())| (pool, owner)));
         }
         Ok(shares)
+    }
+
+    fn poll_next_shares(&mut self) -> Result<BTreeSet<ShareId>> {
+        let (mut range, old_id) =
+            (PolledShares::get_prefix_range(&()), self.get_row::<PollCursor>(&())?);
+        if let Some(id) = old_id {
+            range.start = PolledShares::encode_key(&id);
+            skip_first_key(&mut range);
+        }
+        let mut ids = Vec::new();
+        for row in self.state.scan_bytes(&range, POLL_BUDGET)? {
+            ids.push(PolledShares::decode_row(&row)?.0);
+        }
+        let last_id = ids.get(POLL_BUDGET - 1);
+        if last_id != old_id.as_ref() {
+            self.set_row::<PollCursor>(&(), last_id);
+        }
+        Ok(BTreeSet::from_iter(ids))
     }
 
     /// Advances `cursor` past the next job of its share, and returns that job.
@@ -208,6 +249,9 @@ impl Matching<'_, '_> {
         };
         if self.ledger.has_row::<WaitingOwners>(&(group, owner))? {
             self.ledger.delete_row::<WaitingOwners>(&(group, owner));
+        }
+        if self.ledger.has_row::<PolledShares>(&id)? {
+            self.ledger.delete_row::<PolledShares>(&id);
         }
         self.ledger.update_share(id, |share| share.unserved_height = None)
     }
@@ -323,15 +367,30 @@ impl Matching<'_, '_> {
                 fallback = Some(first);
                 own_cursor.get_or_insert_with(|| cursor.clone());
             }
-            let skipped_count = &mut self.skipped_counts[usize::from(cursor.is_default_owner)];
-            *skipped_count += 1;
-            if *skipped_count > SKIP_BUDGET {
+            if !self.record_skip(id, cursor.is_default_owner)? {
+                let share_id = (job.state.runs[run_index].pool, job.state.get_schedule().owner);
+                self.ledger.retry_share(share_id, 1)?;
                 // Anyone can register unfit executors, so the verifier must not wait for a fit one.
-                let result = if run_index == 0 { Match::Absent } else { Match::Retry(1) };
-                return Ok(fallback.unwrap_or(result));
+                return Ok(fallback.unwrap_or(Match::Absent));
             }
             skip_first_key(&mut own_cursor.as_mut().unwrap_or(&mut *cursor).ranges[range_index]);
         }
+    }
+
+    /// Counts that `worker` was passed over (S5). Returns whether the search may continue.
+    fn record_skip(&mut self, worker: WorkerId, is_default_owner: bool) -> Result<bool> {
+        let skips = &mut self.skips[usize::from(is_default_owner)];
+        skips.count += 1;
+        if skips.workers.len() < SUSPENSION_BUDGET && skips.workers.insert(worker) {
+            skips.active_workers.push(worker);
+        }
+        if skips.count <= SKIP_BUDGET {
+            return Ok(true);
+        }
+        for id in skips.active_workers.drain(..) {
+            self.ledger.update_worker(id, |worker| worker.is_suspended = true)?;
+        }
+        Ok(skips.workers.len() < SUSPENSION_BUDGET)
     }
 
     /// A verifier's own executors would count as both parties (S1).

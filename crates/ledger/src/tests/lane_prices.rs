@@ -102,3 +102,22 @@ fn a_watcher_pays_for_the_leases_that_its_registration_can_leave_unanswered() {
     let fees = charge_block(&mut chain, &[WATCHER], vec![transaction]);
     assert!(fees.0 * HOUR_US / (100 * u64::from(MAX_SLOT_COUNT)) >= MIN_HOURLY_FEE.0, "{fees}");
 }
+
+#[test]
+fn a_verifier_pays_for_a_second_copy_of_the_leading_trace() {
+    let genesis = Genesis { parameters: Parameters::default(), ..create_genesis(1) };
+    let (elf, stride) = (create_program(10), genesis.parameters.min_stride_steps);
+    let spec = create_job_spec(0, hash_program(&elf), 1024 * stride);
+    let (mut chain, _) = TestChain::with_spec(genesis, &elf, spec, &[WATCHER, get_sybil(0)]);
+    let trace = create_synthetic_trace(1024 * stride, stride, 5);
+    chain.apply_action(EXECUTOR, create_claim(JOB, &trace));
+    let digest = TraceReference::Digest(trace.compute_digest());
+    let fees = [
+        (WATCHER, Action::Claim { job: JOB, trace: digest, shards: None }),
+        (get_sybil(0), create_claim(JOB, &trace)),
+    ]
+    .map(|(account, action)| {
+        chain.apply_action(account, action).reserved_funds - chain.get_terms().bond
+    });
+    assert_eq!(fees, [Amount::ZERO, Amount(31)]);
+}

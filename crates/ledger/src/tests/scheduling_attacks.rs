@@ -2,7 +2,8 @@
 //! 20 minutes. Each is bounded, or priced in proportion (P6-P9).
 
 use super::support::*;
-use crate::scheduler::matching::{JOB_BUDGET, SKIP_BUDGET};
+use crate::scheduler::matching::{JOB_BUDGET, POLL_BUDGET, SKIP_BUDGET, SUSPENSION_BUDGET};
+use crate::schema::ChainStates;
 
 const JOB_STEPS: u64 = 1_000_000_000_000;
 const JOB_BLOCKS: u64 = 3000;
@@ -265,15 +266,74 @@ fn submit_current_batch(
     chain.apply_action(owner, Action::AddJobs { batch, first_index: 0, jobs });
 }
 
-/// One registration of a watcher makes the ledger visit every share that waits for its account.
+/// Adds `owner_count` owners with one job each, whose verifier is [`OUTSIDER`].
+fn add_sybil_owners(chain: &mut TestChain, program: Hash, owner_count: usize) {
+    for owner in (1..=owner_count).map(get_sybil) {
+        let account = Account { balance: Amount::from_units(1), ..Account::default() };
+        chain.state.insert(Accounts::encode_key(&owner), encode(&account));
+        let spec = JobSpec { limit: Amount::ZERO, ..create_job_spec(0, program, 1000) };
+        let jobs = vec![spec];
+        let spec = BatchSpec { machine_version: 2, ..create_batch_spec("b", &jobs, &[OUTSIDER]) };
+        let batch = chain.get_row::<ChainStates>(&()).batch_count;
+        let authorization = Action::AuthorizeSubmitter { submitter: owner, is_authorized: true };
+        chain.apply_action(OUTSIDER, authorization);
+        chain.apply_action(owner, Action::CreateBatch(spec));
+        chain.apply_action(owner, Action::AddJobs { batch, first_index: 0, jobs });
+    }
+}
+
+/// Returns the time of the reads and writes of a block in which [`OUTSIDER`] registers a watcher.
+fn measure_registration_block_us(chain: &mut TestChain) -> u64 {
+    let registration = create_registration(Role::Watcher, 1, 1);
+    let transaction = chain.create_transaction(OUTSIDER, OUTSIDER, registration);
+    let block = chain.create_block(chain.get_proposer(), ALL_DRAINED, vec![transaction]);
+    let state = MeteredState::new(&chain.state);
+    let changes = crate::apply_block(&chain.genesis, &state, &block).unwrap();
+    let time_us = state.compute_time_us(&changes);
+    chain.commit_block(changes);
+    time_us
+}
+
+/// Windows count blocks, so slow blocks delay every payout.
+#[test]
+fn the_time_of_a_block_does_not_grow_with_the_shares_of_sybil_owners() {
+    let [few_us, many_us] = [POLL_BUDGET, 8 * POLL_BUDGET].map(|owner_count| {
+        let (mut chain, program) = create_closed_chain();
+        add_sybil_owners(&mut chain, program, owner_count);
+        chain.advance_blocks(120);
+        (0..4).map(|_| measure_registration_block_us(&mut chain)).max().unwrap()
+    });
+    assert!(many_us < 2 * few_us, "a block takes {few_us} µs and {many_us} µs");
+}
+
+/// The sybils pass over their own unfit watchers more often than the skip budget allows, and list
+/// the honest owner on an unfit executor.
+#[test]
+fn sybil_owners_delay_a_listed_owner_by_at_most_one_rotation() {
+    let (mut chain, program) = create_closed_chain();
+    let (owner, owner_count) = (get_sybil(60_000), 2 * POLL_BUDGET);
+    add_old_workers(&mut chain, OUTSIDER, Role::Watcher, 2 * SKIP_BUDGET / POLL_BUDGET);
+    add_sybil_owners(&mut chain, program, owner_count);
+    let amount = Amount::from_units(100_000);
+    chain.apply_action(SUBMITTER, Action::Transfer { recipient: owner, amount });
+    for (account, machine_version) in [(OUTSIDER, 1), (EXECUTOR, 2)] {
+        let owners = [owner].into();
+        let action =
+            Action::RegisterExecutor { slot_count: 8, core_count: 8, machine_version, owners };
+        chain.apply_action(account, action);
+    }
+    submit_current_batch(&mut chain, (owner, owner_count as u32), program, WATCHER);
+    // Each sybil owner has two shares.
+    chain.advance_blocks((2 * owner_count / POLL_BUDGET + 1) as u64);
+    assert_eq!(chain.list_tasks(EXECUTOR).len(), 8);
+    let is_suspended = |id| chain.get_row::<Workers>(&id).is_suspended;
+    assert_eq!([get_worker(0), EXECUTOR].map(is_suspended), [true, false]);
+}
+
 #[test]
 fn waiting_shares_of_sybil_owners_take_no_lease_from_another_owner() {
     let (mut chain, program) = create_closed_chain();
-    for owner in (1..=JOB_BUDGET).map(get_sybil) {
-        let account = Account { balance: Amount::from_units(1), ..Account::default() };
-        chain.state.insert(Accounts::encode_key(&owner), encode(&account));
-        chain.submit_owned_batch(owner, &create_endless_jobs(program, 1), &[OUTSIDER]);
-    }
+    add_sybil_owners(&mut chain, program, JOB_BUDGET);
     chain.advance_blocks(100);
     register_current_worker(&mut chain, EXECUTOR, Role::Executor);
     chain.submit_rated_batch(SUBMITTER, &create_night(program, 8), &[], JOB_RATE);
@@ -302,15 +362,57 @@ fn unfit_workers_of_an_outsider_do_not_use_the_skip_budget_of_a_default_owner() 
     assert_eq!(chain.list_tasks(EXECUTOR).len(), 16);
 }
 
-#[test]
-fn more_unfit_executors_than_the_skip_budget_let_the_verifier_claim_first() {
+/// Returns a chain on which `worker_count` unfit executors rank ahead of [`EXECUTOR`].
+fn create_chain_with_unfit_executors(worker_count: usize) -> TestChain {
     let (mut chain, program) = create_closed_chain();
-    add_old_workers(&mut chain, OUTSIDER, Role::Executor, SKIP_BUDGET + 1);
+    add_old_workers(&mut chain, OUTSIDER, Role::Executor, worker_count);
     chain.advance_blocks(1);
     register_current_worker(&mut chain, EXECUTOR, Role::Executor);
     register_current_worker(&mut chain, WATCHER, Role::Watcher);
     submit_current_batch(&mut chain, (SUBMITTER, 0), program, WATCHER);
-    chain.advance_blocks(chain.genesis.parameters.base_lease_blocks / 2 + 2);
+    chain
+}
+
+#[test]
+fn unfit_executors_beyond_the_skip_budget_are_suspended_until_a_fit_one_is_reached() {
+    let mut chain = create_chain_with_unfit_executors(SKIP_BUDGET + 4 * SUSPENSION_BUDGET);
+    chain.advance_blocks(5);
+    assert_eq!(chain.list_tasks(EXECUTOR).len(), 8);
+}
+
+/// A sybil that registers again ranks behind [`EXECUTOR`] until that has its first lease.
+#[test]
+fn unfit_executors_that_keep_registering_let_the_verifier_claim_first() {
+    let mut chain = create_chain_with_unfit_executors(SKIP_BUDGET + 1);
+    let old_fees = chain.get_account(OUTSIDER).fees_paid;
+    let block_count = chain.genesis.parameters.base_lease_blocks + 2;
+    for _ in 0..block_count {
+        chain.advance_blocks(1);
+        for (id, _) in chain.list_rows::<Workers>(&()).into_iter().filter(|row| row.1.is_suspended)
+        {
+            let registration = create_registration(Role::Executor, 1, 1);
+            chain.submit_worker_action(OUTSIDER, id, registration).unwrap();
+        }
+    }
     let is_claimable = |task: &&Task| matches!(task, Task::Execute { is_claimable: true, .. });
-    assert_eq!(chain.list_tasks(WATCHER).iter().filter(is_claimable).count(), 8);
+    assert_eq!(chain.list_tasks(EXECUTOR).len(), 1);
+    assert_eq!(chain.list_tasks(WATCHER).iter().filter(is_claimable).count(), 7);
+    let fees = chain.get_account(OUTSIDER).fees_paid - old_fees;
+    assert_eq!(fees.0, block_count * SUSPENSION_BUDGET as u64);
+}
+
+/// No validator vouches for a lane that has overflowed (T3).
+#[test]
+fn hoarders_that_hold_the_claim_lane_delay_the_verifier_by_under_40_minutes() {
+    let (mut chain, program) = create_chain(2, 64);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[WATCHER], JOB_RATE);
+    chain.advance_congested_blocks(JOB_BLOCKS + 2 * HOUR_BLOCKS / 3, &[Lane::Claim]);
+    chain.apply_action(WATCHER, create_claim(JOB, &create_night_trace(5)));
+    chain.advance_congested_blocks(3 * JOB_BLOCKS, &[Lane::Claim]);
+    assert!(chain.get_job().settlement.unwrap().is_verified);
+    // Their claims could have been lost, so their leases do not expire (P8).
+    assert_eq!(
+        [1, 2].map(|index| chain.get_account(get_sybil(index)).penalties),
+        [Amount::ZERO; 2]
+    );
 }

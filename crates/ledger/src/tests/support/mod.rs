@@ -10,6 +10,7 @@ mod watermarks;
 pub use chain::*;
 pub use gerdt_types::{tables::*, *};
 pub use history::*;
+pub use meter::MeteredState;
 pub use player::*;
 
 /// Sorts before the other accounts. The last byte is set because the all-zero key has small order.
