@@ -11,6 +11,8 @@ use gerdt_vm::{DataCommitment, SharedData};
 pub const RESULT_OFFER_PATH: &str = "/v1/results/offer";
 /// `POST` [`ResultUpload`]. The validator encodes the result and sends each holder its shards.
 pub const RESULT_UPLOAD_PATH: &str = "/v1/results/upload";
+/// `POST` [`ShardOffer`], returns the list of [`EncodingNumber`] whose shards the validator lacks.
+pub const SHARD_OFFER_PATH: &str = "/v1/shards/offer";
 /// `POST` [`ShardUpload`].
 pub const SHARD_UPLOAD_PATH: &str = "/v1/shards/upload";
 /// `POST` a list of [`EncodingNumber`], returns the validator's list of [`Shard`] for each.
@@ -20,6 +22,8 @@ pub const CHUNK_UPLOAD_PATH: &str = "/v1/data/upload";
 /// `POST` [`ChunkId`], returns the chunk as a byte list.
 pub const CHUNK_DOWNLOAD_PATH: &str = "/v1/data/download";
 
+/// Encodings in one [`ShardOffer`].
+pub const MAX_OFFER_COUNT: usize = 256;
 /// Encodings in one shard download.
 pub const MAX_DOWNLOAD_COUNT: usize = 256;
 /// The sum of `result_bytes` over the encodings of one shard download, unless it has only one.
@@ -121,6 +125,13 @@ wire_types! {
         pub min_height: Height,
         pub number: EncodingNumber,
         pub result: Vec<u8>,
+    }
+
+    /// Asks a validator which shards it lacks, and for the capacity to receive them.
+    pub struct ShardOffer {
+        /// A height at which the encodings exist.
+        pub min_height: Height,
+        pub numbers: Vec<EncodingNumber>,
     }
 
     /// Shards for the validator that holds them.

@@ -2,6 +2,7 @@
 
 mod coding;
 mod data;
+mod delivery;
 mod result_state;
 mod results;
 mod set_change;

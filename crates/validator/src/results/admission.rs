@@ -17,6 +17,7 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The capacity for dispersals of one validator.
 pub struct DispersalCapacity {
+    capacity_bytes: usize,
     capacity: Arc<Semaphore>,
     reservations: Arc<Mutex<BTreeMap<EncodingNumber, OwnedSemaphorePermit>>>,
     was_congested: AtomicBool,
@@ -24,19 +25,28 @@ pub struct DispersalCapacity {
 
 impl Default for DispersalCapacity {
     fn default() -> Self {
-        Self {
-            capacity: Semaphore::new(DISPERSAL_BYTES).into(),
-            reservations: Arc::default(),
-            was_congested: AtomicBool::default(),
-        }
+        Self::new(DISPERSAL_BYTES)
     }
 }
 
 impl DispersalCapacity {
+    pub fn new(capacity_bytes: usize) -> Self {
+        Self {
+            capacity_bytes,
+            capacity: Semaphore::new(capacity_bytes).into(),
+            reservations: Arc::default(),
+            was_congested: AtomicBool::default(),
+        }
+    }
+
     /// Waits, in order of arrival, for the capacity to disperse a result of `result_bytes`. One whose
     /// shards exceed the capacity is dispersed alone.
     pub async fn acquire_capacity(&self, result_bytes: u64) -> OwnedSemaphorePermit {
-        let size_bytes = compute_max_encoded_bytes(result_bytes as usize).min(DISPERSAL_BYTES);
+        self.acquire_bytes(compute_max_encoded_bytes(result_bytes as usize)).await
+    }
+
+    pub async fn acquire_bytes(&self, size_bytes: usize) -> OwnedSemaphorePermit {
+        let size_bytes = size_bytes.min(self.capacity_bytes);
         if self.capacity.available_permits() < size_bytes {
             self.record_congestion();
         }

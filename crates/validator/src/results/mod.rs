@@ -80,6 +80,7 @@ struct Service {
     data_dir: PathBuf,
     client: Client,
     admission: DispersalCapacity,
+    shard_admission: DispersalCapacity,
     pacer: Mutex<Pacer>,
     /// The results that this process has sent to their holders.
     dispersal_count: AtomicU64,
@@ -106,6 +107,9 @@ pub(crate) fn start_storage(
         data_dir: data_dir.to_owned(),
         client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
         admission: DispersalCapacity::default(),
+        shard_admission: DispersalCapacity::new(
+            std::env::var("GERDT_WINDOW").map_or(24, |text| text.parse().unwrap()) << 20,
+        ),
         pacer: Pacer::new(block_interval).into(),
         dispersal_count: AtomicU64::default(),
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,

@@ -3,7 +3,8 @@
 //! Their memory budgets are apart from those of queries and transactions. Replies are always binary.
 
 use super::uploads::{
-    handle_chunk_upload, handle_result_offer, handle_result_upload, handle_shard_upload,
+    handle_chunk_upload, handle_result_offer, handle_result_upload, handle_shard_offer,
+    handle_shard_upload,
 };
 use super::{
     Service,
@@ -18,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::storage::{
     CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, EncodingNumber, MAX_DOWNLOAD_BYTES,
     MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding, SHARD_DOWNLOAD_PATH,
-    SHARD_UPLOAD_PATH, Shard, ShardCommitment,
+    SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard, ShardCommitment,
 };
 use gerdt_types::tables::Encodings;
 use gerdt_types::{TableRead, get_encoded_length, limits::MAX_RESULT_BYTES};
@@ -59,6 +60,7 @@ pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
     Router::new()
         .route(RESULT_OFFER_PATH, create_route(context.clone(), handle_result_offer))
         .route(RESULT_UPLOAD_PATH, create_route(context.clone(), handle_result_upload))
+        .route(SHARD_OFFER_PATH, create_route(context.clone(), handle_shard_offer))
         .route(SHARD_UPLOAD_PATH, create_route(context.clone(), handle_shard_upload))
         .route_layer(map_response(record_refusal))
         .route(SHARD_DOWNLOAD_PATH, create_route(context.clone(), handle_shard_download))

@@ -6,8 +6,8 @@ use axum::http::StatusCode;
 use gerdt_client::encode_result;
 use gerdt_store::Snapshot;
 use gerdt_types::storage::{
-    ChunkUpload, DATA_CHUNK_BYTES, OfferReply, ResultEncoding, ResultOffer, ResultUpload,
-    ShardUpload, hash_stored_bytes,
+    ChunkUpload, DATA_CHUNK_BYTES, EncodingNumber, MAX_OFFER_COUNT, OfferReply, ResultEncoding,
+    ResultOffer, ResultUpload, ShardOffer, ShardUpload, hash_stored_bytes,
 };
 use gerdt_types::tables::{DataUploads, Encodings};
 use gerdt_types::{Height, TableRead};
@@ -119,10 +119,41 @@ pub(super) async fn handle_result_upload(
     Ok(())
 }
 
+pub(super) async fn handle_shard_offer(
+    service: Arc<Service>,
+    ShardOffer { min_height, numbers }: ShardOffer,
+) -> Result<Vec<EncodingNumber>, HandlerError> {
+    let deadline = Instant::now() + Duration::from_secs(12);
+    let (state, holders) = prepare_upload(&service, min_height, deadline).await?;
+    let (mut missing_numbers, mut size_bytes) = (Vec::new(), 0);
+    for number in numbers.into_iter().take(MAX_OFFER_COUNT) {
+        if let Some(encoding) = state.get_row::<Encodings>(&number)?
+            && !service.shards.has_own_shards(holders.position, (number, &encoding))
+        {
+            missing_numbers.push(number);
+            size_bytes +=
+                encoding.result_bytes as usize / encoding.shards.get_required_count() + 320;
+        }
+    }
+    drop(state);
+    let Some(&first_number) = missing_numbers.first() else { return Ok(missing_numbers) };
+    let admission = async {
+        let permit = service.shard_admission.acquire_bytes(size_bytes).await;
+        service.yield_to_execution().await;
+        permit
+    };
+    let permit = timeout_at(deadline, admission).await.map_err(|_| {
+        create_refusal(StatusCode::SERVICE_UNAVAILABLE, "the validator has no capacity for shards")
+    })?;
+    service.shard_admission.reserve_capacity(first_number, permit);
+    Ok(missing_numbers)
+}
+
 pub(super) async fn handle_shard_upload(
     service: Arc<Service>,
     ShardUpload { min_height, shards }: ShardUpload,
 ) -> Result<(), HandlerError> {
+    let _reservation = shards.first().map(|row| service.shard_admission.take_reservation(row.0));
     if service.node.get_hooks().should_discard_uploads() {
         return Ok(());
     }
