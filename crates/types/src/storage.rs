@@ -23,7 +23,9 @@ pub const CHUNK_UPLOAD_PATH: &str = "/v1/data/upload";
 pub const CHUNK_DOWNLOAD_PATH: &str = "/v1/data/download";
 
 /// Encodings in one [`ShardOffer`].
-pub const MAX_OFFER_COUNT: usize = 256;
+pub const MAX_OFFERED_COUNT: usize = 256;
+/// A [`ShardUpload`] takes no further shard once it has this size.
+pub const SHARD_BATCH_BYTES: usize = 1 << 20;
 /// Encodings in one shard download.
 pub const MAX_DOWNLOAD_COUNT: usize = 256;
 /// The sum of `result_bytes` over the encodings of one shard download, unless it has only one.
@@ -96,6 +98,7 @@ wire_types! {
     }
 
     /// A shard with its Merkle path to [`ShardCommitment::root`].
+    #[derive(Default)]
     pub struct Shard {
         pub index: u16,
         pub siblings: Vec<Hash>,

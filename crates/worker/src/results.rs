@@ -2,52 +2,33 @@
 
 mod cache;
 mod hold;
-mod queue;
-mod turns;
 
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
 
-use gerdt_client::{ResultSender, ResultSource, compute_shard_commitment};
+use gerdt_client::{ResultSender, compute_shard_commitment};
 use gerdt_engine::{Execution, JobOutput};
-use gerdt_types::{JobId, storage::EncodingNumber};
-use tokio::{sync::Semaphore, time::sleep};
+use gerdt_types::storage::EncodingNumber;
+use tokio::sync::Semaphore;
 
 use crate::{TaskContext, TaskOutput, WorkerError};
 use cache::ResultCache;
 use hold::ResultHold;
-use queue::{DeliveryQueue, deliver_result};
-use turns::{Turn, TurnQueue};
-
-/// Per thread, the size of the results that search for a disperser at a time. Under congestion each
-/// occupies a connection to a validator.
-const SEARCH_BYTES: usize = 1 << 20;
-/// Per thread, the size of the results that have started to upload and that no validator holds yet.
-const TRANSFER_BYTES: usize = 16 << 20;
-/// A smaller result counts as this size.
-const MIN_COUNTED_BYTES: usize = 64 << 10;
-/// The delay after a round in which every validator was asked.
-const ROUND_DELAY: Duration = Duration::from_secs(2);
 
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
-    pub cache: ResultCache,
+    pub cache: Arc<ResultCache>,
     hold: ResultHold,
-    queue: DeliveryQueue,
-    thread_count: usize,
-    search_turns: TurnQueue,
-    transfer_turns: TurnQueue,
+    /// Started by the first upload.
+    sender: OnceLock<ResultSender>,
     recomputation_permits: Semaphore,
 }
 
 impl ResultBuffer {
     pub fn new(thread_count: usize) -> Self {
         Self {
-            cache: ResultCache::new(thread_count),
+            cache: ResultCache::new(thread_count).into(),
             hold: ResultHold::default(),
-            queue: DeliveryQueue::new(thread_count),
-            thread_count,
-            search_turns: TurnQueue::default(),
-            transfer_turns: TurnQueue::default(),
+            sender: OnceLock::new(),
             recomputation_permits: Semaphore::new(thread_count),
         }
     }
@@ -70,56 +51,21 @@ pub(crate) async fn execute_job(context: &TaskContext) -> Result<TaskOutput, Wor
     Ok(TaskOutput::Trace(trace.into(), shards))
 }
 
-/// One round of offers of a buffered result. It gives up its turns as the upload progresses.
-struct BufferedSource<'a> {
-    buffer: &'a ResultBuffer,
-    job: JobId,
-    search_turn: Option<Turn<'a>>,
-    transfer_turn: Option<Turn<'a>>,
-}
-
-impl ResultSource for BufferedSource<'_> {
-    fn append_result(&mut self, body: &mut Vec<u8>) -> bool {
-        self.search_turn = None;
-        self.buffer.cache.append_result(self.job, body)
-    }
-
-    fn record_delivery(&mut self) {
-        (self.search_turn, self.transfer_turn) = (None, None);
-    }
-}
-
 /// Uploads the job's result as encoding `number`. It returns only an error: success deletes the
 /// task, which drops the future.
 pub(crate) async fn store_result(
     context: &TaskContext,
     number: EncodingNumber,
 ) -> Result<TaskOutput, WorkerError> {
-    let (buffer, job) = (&context.runtime.results, context.job);
-    let result_bytes = buffer_result(context).await?;
-    if std::env::var("GERDT_NO_HOLD").is_err() {
-        buffer.hold.wait_for_release(&context.runtime.client, job.batch, result_bytes).await?;
-    }
-    while std::env::var("GERDT_DIRECT").is_ok() {
-        let is_accepted = deliver_result(&context.runtime, number, result_bytes).await;
-        sleep(if is_accepted { 5 * ROUND_DELAY } else { ROUND_DELAY }).await;
-        buffer_result(context).await?;
-    }
-    let count_turns = |window_bytes: usize| {
-        (buffer.thread_count * window_bytes).div_ceil(result_bytes.max(MIN_COUNTED_BYTES))
-    };
-    let mut sender = ResultSender::new(&context.runtime.client, number, result_bytes);
+    let (buffer, client, job) = (&context.runtime.results, &context.runtime.client, context.job);
+    buffer.hold.wait_for_release(client, job.batch, buffer_result(context).await?).await?;
+    let (sender, cache) =
+        (buffer.sender.get_or_init(|| ResultSender::start(client)), buffer.cache.clone());
+    let (load_result, mut attempt_index) = (Arc::new(move || cache.load_result(job)), 0);
     loop {
-        // The oldest result has the earliest deadline (R8), so it goes first.
-        let transfer_turn =
-            Some(buffer.transfer_turns.wait_for_turn(number, count_turns(TRANSFER_BYTES)).await);
-        let search_turn =
-            Some(buffer.search_turns.wait_for_turn(number, count_turns(SEARCH_BYTES)).await);
-        if sender.run_round(&mut BufferedSource { buffer, job, search_turn, transfer_turn }).await {
-            sleep(ROUND_DELAY).await;
-        } else {
-            buffer_result(context).await?;
-        }
+        buffer_result(context).await?;
+        sender.run_attempt(number, load_result.clone(), attempt_index).await;
+        attempt_index += 1;
     }
 }
 

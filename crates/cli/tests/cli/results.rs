@@ -264,7 +264,6 @@ async fn an_encoding_that_no_validators_can_rebuild_is_reported_as_lost() {
 
 #[tokio::test]
 async fn a_frozen_and_then_a_wiped_validator_repair_all_their_shards() {
-    // The chance that the frozen validator is the first disperser of no result is below 1%.
     const RESULT_COUNT: usize = 20;
     let mut network = TestNetwork::start(create_options()).await;
     network.devnet.get_node("validator-0").unwrap().send_signal(Signal::STOP);
@@ -344,6 +343,7 @@ async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest()
         (RESULT_UPLOAD_PATH, encode_upload(u64::MAX, result.clone()), 404),
         (SHARD_UPLOAD_PATH, encode_shard(shards[1].clone()), 400),
         (SHARD_UPLOAD_PATH, encode_shard(Shard { index: 0, ..shards[1].clone() }), 400),
+        (SHARD_OFFER_PATH, encode(&ShardOffer { min_height, numbers: vec![0; 257] }), 400),
         (SHARD_DOWNLOAD_PATH, encode(&vec![0u64; MAX_DOWNLOAD_COUNT + 1]), 400),
         (CHUNK_UPLOAD_PATH, encode(&ChunkUpload { min_height, id, bytes: vec![1] }), 400),
     ] {

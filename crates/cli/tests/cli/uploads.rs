@@ -1,4 +1,4 @@
-//! Uploads through congestion, lying dispersers and slow links, and who gets the fee (R3, R4).
+//! Uploads through congestion, lying holders and slow links, and who gets the fee (R3, R4).
 
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
@@ -7,6 +7,7 @@ use gerdt_testkit::devnet::DevnetOptions;
 use gerdt_types::tables::Encodings;
 use gerdt_types::{Parameters, decode, encode, storage::*};
 use gerdt_validator::ValidatorConfig;
+use gerdt_worker::WorkerConfig;
 use serde_json::json;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -45,7 +46,7 @@ impl TestNetwork {
     }
 
     /// Sends each of `offers` to each of four validators in a loop, until the tasks are dropped.
-    fn repeat_offers(&self, offers: &[ResultOffer]) -> JoinSet<()> {
+    fn repeat_offers(&self, offers: &[ShardOffer]) -> JoinSet<()> {
         let storage = self.devnet.create_client().unwrap().create_storage_client();
         let mut tasks = JoinSet::new();
         for (index, offer) in
@@ -54,7 +55,7 @@ impl TestNetwork {
             let (storage, body) = (storage.clone(), encode(offer));
             tasks.spawn(async move {
                 loop {
-                    _ = storage.post_upload(index, RESULT_OFFER_PATH, body.clone().into()).await;
+                    _ = storage.post_upload(index, SHARD_OFFER_PATH, body.clone().into()).await;
                     tokio::time::sleep(Duration::from_millis(50)).await;
                 }
             });
@@ -110,7 +111,7 @@ async fn a_result_of_an_unsettled_batch_is_uploaded_after_the_hold_period() {
 }
 
 #[tokio::test]
-async fn an_executor_keeps_its_fee_when_dispersers_discard_its_results() {
+async fn an_executor_keeps_its_fee_when_holders_discard_its_shards() {
     let mut network = create_network(7).await;
     for name in ["validator-0", "validator-1"] {
         let behavior = json!({ "discards_uploads": true, "censored_lanes": ["claim"] });
@@ -123,7 +124,7 @@ async fn an_executor_keeps_its_fee_when_dispersers_discard_its_results() {
 
 #[tokio::test]
 async fn the_verifier_stores_withheld_results_although_offers_mimic_congestion() {
-    // Five reservations of this size fill a validator's capacity.
+    // Two reservations of all these shards exceed a validator's capacity.
     const RESULT_SIZES: [u64; 8] = [4 << 20; 8];
     let parameters = Parameters {
         base_lease_blocks: LEASE_BLOCKS,
@@ -135,9 +136,12 @@ async fn the_verifier_stores_withheld_results_although_offers_mimic_congestion()
         network.devnet.set_behavior(name, &json!({ "result_policy": "withhold" })).unwrap();
     }
     network.devnet.start_network().await.unwrap();
-    let mut offers = vec![ResultOffer { min_height: u64::MAX, number: 0 }];
-    offers
-        .extend((0..RESULT_SIZES.len() as u64).map(|number| ResultOffer { min_height: 0, number }));
+    let mut offers = vec![ShardOffer { min_height: u64::MAX, numbers: vec![0] }];
+    let mut numbers = Vec::from_iter(0..RESULT_SIZES.len() as u64);
+    for _ in RESULT_SIZES {
+        numbers.rotate_left(1);
+        offers.push(ShardOffer { min_height: 0, numbers: numbers.clone() });
+    }
     let _offer_tasks = network.repeat_offers(&offers);
     network.submit_results(&RESULT_SIZES).await;
     network.run_command("batch wait night").await;
@@ -201,8 +205,7 @@ async fn relay_bytes(
 ) -> std::io::Result<()> {
     let mut buffer = [0; 4096];
     while let byte_count @ 1.. = reader.read(&mut buffer).await? {
-        if drops_offers
-            && String::from_utf8_lossy(&buffer[..byte_count]).contains(RESULT_OFFER_PATH)
+        if drops_offers && String::from_utf8_lossy(&buffer[..byte_count]).contains(SHARD_OFFER_PATH)
         {
             return Err(std::io::ErrorKind::ConnectionAborted.into());
         }
@@ -261,6 +264,28 @@ async fn a_capped_link_blocks_neither_consensus_nor_other_holders() {
     wait_for_blocks(&network.devnet.create_client().unwrap(), 10).await;
     *link.lock().await = Duration::ZERO;
     network.wait_for_component("validator-0", "results", &held_status).await;
+}
+
+#[tokio::test]
+async fn a_worker_that_too_few_holders_answer_has_a_disperser_send_its_shards() {
+    let mut network = TestNetwork::create(create_options()).await;
+    // To the worker, a holder that refuses its shards is like one that it cannot reach.
+    ["validator-1", "validator-2"]
+        .iter()
+        .for_each(|name| network.set_min_free_disk(name, u32::MAX));
+    let url = network.devnet.get_node("validator-0").unwrap().rpc_url.clone().unwrap();
+    let config_path = network.devnet.get_node("executor-0").unwrap().get_config_path();
+    let config =
+        WorkerConfig { validator_urls: vec![url], ..files::load_config(&config_path).unwrap() };
+    files::write_config(&config_path, &config).unwrap();
+    network.devnet.start_network().await.unwrap();
+    network.submit_results(&[100_000]).await;
+    let client = network.devnet.create_validator_client("validator-0").unwrap();
+    wait_until("the result is dispersed", async || {
+        let status = client.fetch_node_status().await.unwrap();
+        !status.components["results"].ends_with(" 0 results dispersed")
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -21,12 +21,12 @@ fn compute_shard_bytes(result_bytes: usize, required_count: usize) -> usize {
 }
 
 /// Returns an upper bound on the encoded size of all shards of a result of `result_bytes`.
-pub fn compute_max_encoded_bytes(result_bytes: usize) -> usize {
+pub(super) fn compute_max_encoded_bytes(result_bytes: usize) -> usize {
     3 * result_bytes + MAX_VALIDATOR_COUNT * SHARD_OVERHEAD_BYTES
 }
 
 /// Returns an upper bound on the encoded size of the shards of one of `holder_count` holders (R6).
-pub(super) fn compute_max_holder_bytes(encoding: &ResultEncoding, holder_count: usize) -> usize {
+pub fn compute_max_holder_bytes(encoding: &ResultEncoding, holder_count: usize) -> usize {
     let shard_bytes =
         compute_shard_bytes(encoding.result_bytes as usize, encoding.shards.get_required_count());
     usize::from(encoding.shards.shard_count).div_ceil(holder_count)

@@ -2,19 +2,19 @@
 
 mod coding;
 mod data;
-mod delivery;
 mod result_state;
 mod results;
 mod set_change;
+mod shard_queue;
 mod transfer;
 mod upload;
 
 pub use coding::{
-    compute_max_encoded_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
+    compute_max_holder_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,
 };
 pub use result_state::{ResultCounts, ResultState};
 pub use transfer::{DownloadError, StorageClient};
-pub use upload::{ResultSender, ResultSource};
+pub use upload::{Receipts, ResultLoader, ResultSender, ShardSender};
 
 use crate::{ClientError, WriteError};
 use gerdt_types::{Hash, JobId};

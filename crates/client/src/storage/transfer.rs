@@ -56,18 +56,17 @@ impl StorageClient {
     /// that those with a recent timeout come last.
     pub(super) fn rank_validators(&self, seed: Hash) -> Vec<usize> {
         let mut order = Vec::from_iter(0..self.urls.len());
+        let timeout_times = self.client.shared.storage_timeouts.lock();
         order.sort_by_cached_key(|&index| {
-            (self.is_demoted(index), hash_value("storage rank", &(seed, index as u64)))
+            let is_demoted = timeout_times
+                .get(&self.urls[index])
+                .is_some_and(|time| time.elapsed() < DEMOTION_PERIOD);
+            (is_demoted, hash_value("storage rank", &(seed, index as u64)))
         });
         order
     }
 
-    pub(super) fn is_demoted(&self, index: usize) -> bool {
-        let timeout_times = self.client.shared.storage_timeouts.lock();
-        timeout_times.get(&self.urls[index]).is_some_and(|time| time.elapsed() < DEMOTION_PERIOD)
-    }
-
-    pub(super) fn record_timeout(&self, index: usize) -> ReplyError {
+    fn record_timeout(&self, index: usize) -> ReplyError {
         self.client.shared.storage_timeouts.lock().insert(self.urls[index].clone(), Instant::now());
         ReplyError::Timeout
     }

@@ -1,209 +1,209 @@
-//! The uploader's side of R3: it offers a result to more and more validators until it is stored.
-//!
-//! Normally one validator accepts the result and a second one says that it holds its shard. Either
-//! may lie, so the number of validators that are asked doubles while blocks pass. An honest one
-//! accepts only a result of which it lacks its shard, so slow acknowledgements cost no second transfer.
+//! The uploader's side of R3: it encodes results and queues each shard for its holder.
 
 use super::StorageClient;
+use super::coding::{compute_max_encoded_bytes, encode_result};
+use super::shard_queue::{QueuedShard, run_shard_queue};
 use crate::{Client, ReplyError};
-use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
 use gerdt_types::storage::{
-    EncodingNumber, OfferReply, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultOffer,
+    EncodingNumber, MAX_OFFERED_COUNT, RESULT_UPLOAD_PATH, ResultEncoding, ResultUpload, Shard,
 };
-use gerdt_types::{Hash, decode, encode, hash_value};
-use rand::seq::IteratorRandom;
-use std::{collections::BTreeSet, pin::pin, time::Duration};
-use tokio::time::{sleep, timeout};
+use gerdt_types::tables::{Encodings, ShardHolders};
+use gerdt_types::{Height, encode, get_encoded_length};
+use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep};
 
-/// A validator without capacity holds an offer for half of this time.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(4);
-/// Consecutive results share a disperser up to these limits, so that their shards share requests.
-const DISPERSER_RUN_BYTES: usize = 16 << 20;
-const MAX_DISPERSER_RUN_COUNT: usize = 256;
-/// The fan-out first doubles after `base_lease_blocks` over this number.
-const FIRST_DOUBLING_DIVISOR: u64 = 5;
-/// The same for later doublings. The fan-out reaches 128 after half of `base_lease_blocks`.
-const DOUBLING_DIVISOR: u64 = 20;
+/// The shards in all queues together. Holders that lag slow the sender down once they fill it.
+/// Otherwise the fastest 2f+1 would set the pace, and the others would repair at f+1 times the cost.
+const QUEUE_BYTES: usize = 64 << 20;
+/// The whole results that are sent to dispersers at a time.
+const MAX_DISPERSAL_COUNT: usize = 4;
+/// The first delay after an upload that fewer than 2f+1 holders accepted.
+const MIN_RETRY_BLOCKS: u64 = 8;
 
-/// One in this many rounds ends with a transfer to a validator that refused its offer. Unused
-/// reservations can starve offers, but not a result, which waits longer than they last.
-const ROUNDS_PER_FORCED_TRANSFER: usize = 4;
+/// Returns the bytes of a result, unless they are lost. It may block.
+pub type ResultLoader = Arc<dyn Fn() -> Option<Vec<u8>> + Send + Sync>;
 
-/// Supplies the bytes of a result when a validator has accepted it.
-pub trait ResultSource: Send {
-    /// Appends the result to `body`. Returns false if it is not available.
-    fn append_result(&mut self, body: &mut Vec<u8>) -> bool;
-
-    /// Called when a validator says that it holds its shard.
-    fn record_delivery(&mut self) {}
+struct Submission {
+    number: EncodingNumber,
+    load_result: ResultLoader,
+    /// Dropped if nothing is sent.
+    receipts: oneshot::Sender<Receipts>,
 }
 
-impl ResultSource for &[u8] {
-    fn append_result(&mut self, body: &mut Vec<u8>) -> bool {
-        body.extend_from_slice(self);
+/// The holders' replies about one result.
+pub struct Receipts {
+    receiver: mpsc::UnboundedReceiver<()>,
+    required_count: usize,
+}
+
+impl Receipts {
+    /// Returns whether about 2f+1 holders say that they have their shards. Only the ledger proves it.
+    pub async fn wait_for_quorum(mut self) -> bool {
+        for _ in 0..self.required_count {
+            if self.receiver.recv().await.is_none() {
+                return false;
+            }
+        }
         true
     }
 }
 
-/// The upload of one encoding. Only the ledger says when it is complete.
+/// A queue of shards to each holder (R6). Its shards are still sent after it is dropped.
+pub struct ShardSender {
+    urls: Arc<[String]>,
+    queues: Vec<mpsc::UnboundedSender<QueuedShard>>,
+    capacity: Arc<Semaphore>,
+}
+
+impl ShardSender {
+    /// `holders` are in the order of their indexes.
+    pub fn start(holders: &StorageClient) -> Self {
+        let start_queue = |index| {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            tokio::spawn(run_shard_queue(holders.clone(), index, receiver));
+            sender
+        };
+        let queues = (0..holders.urls.len()).map(start_queue).collect();
+        Self { urls: holders.urls.clone(), queues, capacity: Semaphore::new(QUEUE_BYTES).into() }
+    }
+
+    /// Waits, in order of arrival, for the capacity to queue the shards of `encoding`. A large result
+    /// counts as half of it, so that one holder's backlog does not exclude the next.
+    pub async fn acquire_capacity(&self, encoding: &ResultEncoding) -> OwnedSemaphorePermit {
+        let size_bytes =
+            compute_max_encoded_bytes(encoding.result_bytes as usize).min(QUEUE_BYTES / 2);
+        let permit = self.capacity.clone().acquire_many_owned(size_bytes as u32);
+        permit.await.expect("the semaphore stays open")
+    }
+
+    /// Queues each holder's part of `shards`. Each releases its share of `permit` when it is sent.
+    pub fn send_shards(
+        &self,
+        (number, created_height): (EncodingNumber, Height),
+        mut shards: Vec<Shard>,
+        mut permit: OwnedSemaphorePermit,
+    ) -> Receipts {
+        let (receipts, receiver) = mpsc::unbounded_channel();
+        let (queue_time, count) = (Instant::now(), shards.len().max(self.queues.len()));
+        let share_bytes = permit.num_permits() / count;
+        for index in (0..count).rev() {
+            // A shard is copied only if the set has grown and several holders share it.
+            let shard = if index < shards.len() {
+                shards.swap_remove(index)
+            } else {
+                shards[index % shards.len()].clone()
+            };
+            let _ = self.queues[index % self.queues.len()].send(QueuedShard {
+                number,
+                created_height,
+                size_bytes: get_encoded_length(&shard),
+                shard,
+                queue_time,
+                receipts: receipts.clone(),
+                _permit: permit.split(share_bytes).expect("the shares do not exceed the permit"),
+            });
+        }
+        Receipts { receiver, required_count: count - (count - 1) / 3 }
+    }
+}
+
+/// The uploads of one process, which share their requests to the ledger and to each holder.
 pub struct ResultSender {
-    storage: StorageClient,
-    number: EncodingNumber,
-    result_bytes: usize,
-    /// Orders the validators.
-    seed: Hash,
-    /// The validators that have replied [`OfferReply::Held`].
-    holder_indexes: BTreeSet<usize>,
-    completed_round_count: usize,
+    client: Client,
+    submissions: mpsc::UnboundedSender<Submission>,
+    disperser_permits: Semaphore,
 }
 
 impl ResultSender {
-    pub fn new(client: &Client, number: EncodingNumber, result_bytes: usize) -> Self {
-        let run_count = (DISPERSER_RUN_BYTES / result_bytes.next_power_of_two())
-            .clamp(1, MAX_DISPERSER_RUN_COUNT);
+    pub fn start(client: &Client) -> Self {
+        let (submissions, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_encoder(client.clone(), receiver));
         Self {
-            storage: client.create_storage_client(),
+            client: client.clone(),
+            submissions,
+            disperser_permits: Semaphore::new(MAX_DISPERSAL_COUNT),
+        }
+    }
+
+    /// Sends the shards of encoding `number` to the holders that lack them, and returns when it is
+    /// time to repeat that. Drop the future once the ledger has stored the encoding; the other
+    /// holders still get their shards.
+    pub async fn run_attempt(
+        &self,
+        number: EncodingNumber,
+        load_result: ResultLoader,
+        attempt_index: u32,
+    ) {
+        let (receipts, receiver) = oneshot::channel();
+        _ = self.submissions.send(Submission {
             number,
-            result_bytes,
-            seed: hash_value("disperser", &(number / run_count as u64)),
-            holder_indexes: BTreeSet::new(),
-            completed_round_count: 0,
-        }
-    }
-
-    /// Offers the result to every validator that is not known to hold its shard, and sends it to
-    /// those that accept. Returns false as soon as `source` lacks the result.
-    pub async fn run_round(&mut self, source: &mut impl ResultSource) -> bool {
-        self.refresh_validators();
-        let (storage, number) = (&self.storage.clone(), self.number);
-        let lease_blocks = storage.client.get_genesis().parameters.base_lease_blocks;
-        let start_timer =
-            |divisor: u64| wait_for_blocks(&storage.client, (lease_blocks / divisor).max(1));
-        let mut timer = pin!(start_timer(FIRST_DOUBLING_DIVISOR));
-        let (mut candidates, mut requests) = (self.list_candidates(None), FuturesUnordered::new());
-        let (mut fan_out, mut held_count, mut has_disperser) = (1usize, 0, false);
-        let (mut body, mut refusing_indexes) = (None, BTreeSet::from_iter(candidates.clone()));
-        while !(candidates.is_empty() && requests.is_empty()) {
-            while requests.len() + held_count < fan_out
-                && let Some(index) = candidates.pop()
-            {
-                requests.push(storage.send_offer_or_result(index, number, None));
-            }
-            let (index, reply) = tokio::select! {
-                Some(completion) = requests.next() => completion,
-                () = &mut timer => {
-                    fan_out = fan_out.saturating_mul(2);
-                    timer.set(start_timer(DOUBLING_DIVISOR));
-                    continue;
-                }
-            };
-            if reply.is_some() {
-                refusing_indexes.remove(&index);
-            }
-            match reply {
-                Some(OfferReply::Accepted) => {
-                    // A search that widened under congestion must not end in several transfers.
-                    if !std::mem::replace(&mut has_disperser, true) {
-                        requests.clear();
-                        (candidates, fan_out, held_count) =
-                            (self.list_candidates(Some(index)), 1, 0);
-                        timer.set(start_timer(FIRST_DOUBLING_DIVISOR));
-                    }
-                    body = body.or_else(|| self.create_body(source));
-                    if body.is_none() {
-                        return false;
-                    }
-                    requests.push(storage.send_offer_or_result(index, number, body.clone()));
-                }
-                Some(OfferReply::Held) => {
-                    self.holder_indexes.insert(index);
-                    (held_count, body) = (held_count + 1, None);
-                    source.record_delivery();
-                }
-                None => {}
-            }
-        }
-        self.completed_round_count += 1;
-        let forced_index = refusing_indexes.into_iter().choose(&mut rand::rng());
-        if let Some(index) = forced_index
-            && self.completed_round_count.is_multiple_of(ROUNDS_PER_FORCED_TRANSFER)
-        {
-            let Some(body) = body.or_else(|| self.create_body(source)) else { return false };
-            storage.send_offer_or_result(index, number, Some(body)).await;
-        }
-        true
-    }
-
-    /// Forgets the holders if the validators have changed, or if a quorum of them has not
-    /// sufficed: a power loss takes a shard that was not synced yet.
-    fn refresh_validators(&mut self) {
-        let storage = self.storage.client.create_storage_client();
-        let quorum_count = storage.client.get_validators().get_quorum_count();
-        if storage.urls != self.storage.urls
-            || self.holder_indexes.len() >= quorum_count.min(storage.urls.len())
-        {
-            (self.storage, self.holder_indexes) = (storage, BTreeSet::new());
-        }
-    }
-
-    /// Returns the validators to ask, the first one last.
-    fn list_candidates(&self, excluded_index: Option<usize>) -> Vec<usize> {
-        let order = self.storage.rank_validators(self.seed).into_iter().rev();
-        order
-            .filter(|index| !self.holder_indexes.contains(index) && Some(*index) != excluded_index)
-            .collect()
-    }
-
-    /// Encodes a [`ResultUpload`] with one copy of the result.
-    fn create_body(&self, source: &mut impl ResultSource) -> Option<Bytes> {
-        let min_height = self.storage.client.get_height();
-        let mut body = encode(&(min_height, self.number, self.result_bytes as u32));
-        body.reserve_exact(self.result_bytes);
-        source.append_result(&mut body).then(|| body.into())
-    }
-}
-
-impl StorageClient {
-    /// Sends `body` to the validator at `index`, or an offer if there is none. Returns `index`
-    /// with the reply to a successful offer.
-    async fn send_offer_or_result(
-        &self,
-        index: usize,
-        number: EncodingNumber,
-        body: Option<Bytes>,
-    ) -> (usize, Option<OfferReply>) {
-        let _permit = self.client.shared.transport.upload_permits.acquire().await;
-        let outcome = match body {
-            Some(body) => self.post_upload(index, RESULT_UPLOAD_PATH, body).await.map(|()| None),
-            None => self.offer_result(index, number).await.map(Some),
+            load_result: load_result.clone(),
+            receipts,
+        });
+        let mut is_accepted = match receiver.await {
+            Ok(receipts) => receipts.wait_for_quorum().await,
+            Err(_) => false,
         };
-        tracing::debug!(number, index, ?outcome, "an upload request ended");
-        (index, outcome.ok().flatten())
+        // This worker may have no route to the holders, or too slow a link for three times the bytes.
+        if !is_accepted && attempt_index > 0 {
+            let outcome = self.send_to_disperser(number, load_result).await;
+            tracing::debug!(number, ?outcome, "an upload to a disperser ended");
+            is_accepted = outcome == Some(Ok(()));
+        }
+        let max_blocks = self.client.get_genesis().parameters.base_lease_blocks;
+        let backoff_blocks = max_blocks.min(MIN_RETRY_BLOCKS << attempt_index.min(16));
+        let block_count = if is_accepted { max_blocks } else { backoff_blocks };
+        sleep(self.client.get_block_interval().mul_f64(block_count as f64)).await;
     }
 
-    async fn offer_result(
+    /// Has a random one of the client's validators send the shards.
+    async fn send_to_disperser(
         &self,
-        index: usize,
         number: EncodingNumber,
-    ) -> Result<OfferReply, ReplyError> {
-        let offer = encode(&ResultOffer { min_height: self.client.get_height(), number });
-        let request = self.post_request(index, RESULT_OFFER_PATH, offer.into(), 0);
-        let reply =
-            timeout(OFFER_TIMEOUT, request).await.map_err(|_| self.record_timeout(index))?;
-        Ok(decode(&reply?)?)
+        load_result: ResultLoader,
+    ) -> Option<Result<(), ReplyError>> {
+        let _permit = self.disperser_permits.acquire().await;
+        let (storage, min_height) = (self.client.create_storage_client(), self.client.get_height());
+        let body = encode(&ResultUpload { min_height, number, result: load_result()? });
+        let index = rand::random_range(0..storage.urls.len());
+        Some(storage.post_upload(index, RESULT_UPLOAD_PATH, body.into()).await)
     }
 }
 
-/// Waits for `block_count` blocks above the client's height, so that a slow ledger slows the offers.
-async fn wait_for_blocks(client: &Client, block_count: u64) {
-    let end_height = client.get_height() + block_count;
-    while let remaining_count @ 1.. = end_height.saturating_sub(client.get_height()) {
-        sleep(client.get_block_interval().mul_f64(remaining_count as f64)).await;
-        if client.get_height() < end_height
-            && let Err(error) = client.fetch_height().await
+/// Encodes the submitted results, oldest first, as fast as the holders take their shards.
+async fn run_encoder(client: Client, mut receiver: mpsc::UnboundedReceiver<Submission>) {
+    let (mut submissions, mut current) = (Vec::new(), None::<ShardSender>);
+    while receiver.recv_many(&mut submissions, MAX_OFFERED_COUNT).await > 0 {
+        let mut submissions = std::mem::take(&mut submissions);
+        submissions.sort_by_key(|submission| submission.number);
+        let numbers = Vec::from_iter(submissions.iter().map(|submission| submission.number));
+        let rows = tokio::try_join!(
+            client.get_required_row::<ShardHolders>(&()),
+            client.get_rows::<Encodings>(&numbers)
+        );
+        let Ok((holders, encodings)) = rows.inspect_err(|error| {
+            tracing::warn!(%error, "cannot read the encodings to upload");
+        }) else {
+            continue;
+        };
+        let urls = Vec::from_iter(holders.into_iter().map(|holder| holder.rpc_url));
+        current.take_if(|sender| *sender.urls != *urls);
+        let sender = current
+            .get_or_insert_with(|| ShardSender::start(&StorageClient::new(client.clone(), urls)));
+        for (Submission { number, load_result, receipts }, encoding) in
+            submissions.into_iter().zip(encodings.value)
         {
-            tracing::debug!(%error, "cannot read the height");
+            let Some(encoding) = encoding.filter(|_| !receipts.is_closed()) else { continue };
+            let permit = sender.acquire_capacity(&encoding).await;
+            let encode_shards = move || encode_result(&load_result()?, encoding.shards);
+            if let Ok(Some(shards)) = tokio::task::spawn_blocking(encode_shards).await {
+                _ = receipts.send(sender.send_shards(
+                    (number, encoding.created_height),
+                    shards,
+                    permit,
+                ));
+            }
         }
     }
 }

@@ -1,50 +1,40 @@
-//! The transfers that an upload costs, against 100 storage endpoints.
+//! The transfers that uploads cost, against 100 storage endpoints.
 
-use crate::mock::{Chain, Network};
+use crate::mock::{Network, run_with_timeout};
 use axum::extract::{Path, State};
 use axum::{Router, body::Bytes, http::StatusCode, routing::post};
-use gerdt_client::{Client, ClientOptions, ResultSender};
-use gerdt_types::{api::QUERY_PATH, decode, encode, storage::*};
+use futures::future::join_all;
+use gerdt_client::{ShardSender, StorageClient, compute_shard_commitment, encode_result};
+use gerdt_types::{Hash, JobId, decode, encode, storage::*};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use tokio::{net::TcpListener, sync::Notify, time::timeout};
+use tokio::net::TcpListener;
 
 const ENDPOINT_COUNT: usize = 100;
+const RESULT_COUNT: u64 = 20;
 const RESULT: &[u8] = &[7; 1000];
-const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug)]
 enum Behavior {
     Honest,
+    /// Has no endpoint for offers.
+    Release030,
+    /// Refuses offers and takes shards.
+    Reserved,
     Congested,
     /// Confirms the upload and discards it.
     Discarding,
     /// Accepts the offer and never answers the upload.
     Stalling,
-    /// Says that it holds its shard.
+    /// Says that it holds its shards.
     FalseHolder,
 }
 
-/// The first endpoints that the sender contacts are the faulty ones, which is its worst case.
 struct Endpoints {
-    chain: Arc<Mutex<Chain>>,
     fault: Behavior,
     faulty_count: usize,
-    contacted_indexes: Mutex<Vec<usize>>,
-    /// The uploads that honest endpoints received.
-    uploads: Mutex<Vec<ResultUpload>>,
-    dispersal_signal: Notify,
-}
-
-impl Endpoints {
-    fn assign_behavior(&self, index: usize) -> Behavior {
-        let mut indexes = self.contacted_indexes.lock();
-        if !indexes.contains(&index) {
-            indexes.push(index);
-        }
-        let is_faulty = indexes.iter().take(self.faulty_count).any(|&other| other == index);
-        if is_faulty { self.fault } else { Behavior::Honest }
-    }
+    /// The encodings of each upload that an endpoint took, by endpoint.
+    uploads: Mutex<Vec<Vec<Vec<EncodingNumber>>>>,
 }
 
 async fn handle_request(
@@ -52,70 +42,102 @@ async fn handle_request(
     Path((index, path)): Path<(usize, String)>,
     body: Bytes,
 ) -> Result<Vec<u8>, StatusCode> {
-    if path == QUERY_PATH[1..] {
-        let chain = endpoints.chain.lock();
-        return Ok(encode(&chain.create_reply(chain.get_height(), &decode(&body).unwrap())));
-    }
-    let (is_offer, is_dispersed) =
-        (path == RESULT_OFFER_PATH[1..], !endpoints.uploads.lock().is_empty());
-    Ok(match endpoints.assign_behavior(index) {
-        Behavior::Congested => Err(StatusCode::SERVICE_UNAVAILABLE)?,
-        Behavior::FalseHolder => encode(&OfferReply::Held),
-        Behavior::Honest if is_offer && is_dispersed => encode(&OfferReply::Held),
-        _ if is_offer => encode(&OfferReply::Accepted),
-        Behavior::Discarding => Vec::new(),
-        Behavior::Stalling => std::future::pending().await,
-        Behavior::Honest => {
-            endpoints.uploads.lock().push(decode(&body).unwrap());
-            endpoints.dispersal_signal.notify_one();
+    let behavior = if index < endpoints.faulty_count { endpoints.fault } else { Behavior::Honest };
+    Ok(match (behavior, path == SHARD_OFFER_PATH[1..]) {
+        (Behavior::Congested, _) | (Behavior::Reserved, true) => {
+            Err(StatusCode::SERVICE_UNAVAILABLE)?
+        }
+        (Behavior::Release030, true) => Err(StatusCode::NOT_FOUND)?,
+        (Behavior::FalseHolder, _) => encode(&Vec::<EncodingNumber>::new()),
+        (_, true) => {
+            let (ShardOffer { mut numbers, .. }, uploads) =
+                (decode(&body).unwrap(), endpoints.uploads.lock());
+            numbers.retain(|number| !uploads[index].concat().contains(number));
+            encode(&numbers)
+        }
+        (Behavior::Discarding, false) => Vec::new(),
+        (Behavior::Stalling, false) => std::future::pending().await,
+        (_, false) => {
+            let ShardUpload { shards, .. } = decode(&body).unwrap();
+            assert!(shards.iter().all(|(_, shard)| usize::from(shard.index) == index));
+            endpoints.uploads.lock()[index].push(shards.iter().map(|row| row.0).collect());
             Vec::new()
         }
     })
 }
 
-async fn start_endpoints(fault: Behavior, faulty_count: usize) -> (Arc<Endpoints>, ResultSender) {
-    let chain = Network::start().await.chain;
-    let genesis = chain.lock().genesis.clone();
-    let (contacted_indexes, uploads, dispersal_signal) = Default::default();
-    let endpoints = Arc::new(Endpoints {
-        chain,
-        fault,
-        faulty_count,
-        contacted_indexes,
-        uploads,
-        dispersal_signal,
-    });
+async fn start_endpoints(fault: Behavior, faulty_count: usize) -> (Arc<Endpoints>, ShardSender) {
+    let uploads = vec![Vec::new(); ENDPOINT_COUNT].into();
+    let endpoints = Arc::new(Endpoints { fault, faulty_count, uploads });
     let router = Router::new().route("/{index}/{*path}", post(handle_request));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(axum::serve(listener, router.with_state(endpoints.clone())).into_future());
-    let validator_urls =
-        (0..ENDPOINT_COUNT).map(|index| format!("http://{address}/{index}")).collect();
-    let client = Client::new(genesis, ClientOptions { validator_urls, ..Default::default() });
-    (endpoints, ResultSender::new(&client.unwrap(), 5, RESULT.len()))
+    let urls = (0..ENDPOINT_COUNT).map(|index| format!("http://{address}/{index}")).collect();
+    let holders = StorageClient::new(Network::start().await.create_client(), urls);
+    (endpoints, ShardSender::start(&holders))
 }
 
-#[tokio::test]
-async fn a_result_that_is_never_acknowledged_is_offered_to_all_and_transferred_once() {
-    let (endpoints, mut sender) = start_endpoints(Behavior::Honest, 0).await;
-    assert!(timeout(TIMEOUT, sender.run_round(&mut { RESULT })).await.unwrap());
-    assert_eq!(endpoints.contacted_indexes.lock().len(), ENDPOINT_COUNT);
-    let uploads = endpoints.uploads.lock();
-    let uploads = Vec::from_iter(uploads.iter().map(|upload| (upload.number, &upload.result[..])));
-    assert_eq!(uploads, [(5, RESULT)]);
-}
-
-#[tokio::test]
-async fn one_round_reaches_the_only_honest_validator_with_capacity() {
-    use Behavior::*;
-    let run_case = async |fault| {
-        let (endpoints, mut sender) = start_endpoints(fault, ENDPOINT_COUNT - 1).await;
-        let mut source = RESULT;
-        tokio::select! {
-            outcome = timeout(TIMEOUT, sender.run_round(&mut source)) => assert!(outcome.unwrap()),
-            () = endpoints.dispersal_signal.notified() => {}
-        }
-        assert_eq!(endpoints.uploads.lock().len(), 1, "{fault:?}");
+/// Returns whether 2f+1 holders accepted every result.
+async fn send_results(sender: &ShardSender) -> bool {
+    let encoding = ResultEncoding {
+        job: JobId { batch: 0, index: 0 },
+        result_root: Hash([0; 32]),
+        result_bytes: RESULT.len() as u64,
+        shards: compute_shard_commitment(RESULT, ENDPOINT_COUNT as u16),
+        created_height: 0,
+        uploaders: Vec::new(),
+        is_overdue: false,
+        stored_height: None,
     };
-    futures::future::join_all([Congested, Discarding, Stalling, FalseHolder].map(run_case)).await;
+    let (shards, mut quorums) = (encode_result(RESULT, encoding.shards).unwrap(), Vec::new());
+    for number in 0..RESULT_COUNT {
+        let permit = sender.acquire_capacity(&encoding).await;
+        quorums.push(sender.send_shards((number, 0), shards.clone(), permit).wait_for_quorum());
+    }
+    !run_with_timeout(join_all(quorums)).await.contains(&false)
+}
+
+/// Waits for the endpoints from `first_index`, and asserts that each took all shards in one upload.
+async fn assert_single_uploads(endpoints: &Endpoints, first_index: usize) {
+    run_with_timeout(async {
+        while endpoints.uploads.lock()[first_index..].iter().any(Vec::is_empty) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+    for uploads in &endpoints.uploads.lock()[first_index..] {
+        assert_eq!(*uploads, [Vec::from_iter(0..RESULT_COUNT)], "{:?}", endpoints.fault);
+    }
+}
+
+#[tokio::test]
+async fn shards_share_a_request_and_a_repeated_upload_transfers_none() {
+    let (endpoints, sender) = start_endpoints(Behavior::Honest, 0).await;
+    for _ in 0..2 {
+        assert!(send_results(&sender).await);
+        assert_single_uploads(&endpoints, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn every_honest_holder_gets_its_shards_whatever_the_others_do() {
+    use Behavior::*;
+    for fault in [Congested, Discarding, Stalling, FalseHolder] {
+        let (endpoints, sender) = start_endpoints(fault, 33).await;
+        assert!(send_results(&sender).await, "{fault:?}");
+        assert_single_uploads(&endpoints, 33).await;
+    }
+    let (endpoints, sender) = start_endpoints(Congested, ENDPOINT_COUNT - 1).await;
+    assert!(!send_results(&sender).await);
+    assert_single_uploads(&endpoints, ENDPOINT_COUNT - 1).await;
+}
+
+#[tokio::test]
+async fn holders_that_refuse_offers_still_get_their_shards() {
+    for fault in [Behavior::Release030, Behavior::Reserved] {
+        let (endpoints, sender) = start_endpoints(fault, ENDPOINT_COUNT).await;
+        assert!(send_results(&sender).await, "{fault:?}");
+        assert_single_uploads(&endpoints, 0).await;
+    }
 }

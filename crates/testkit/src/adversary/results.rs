@@ -1,14 +1,12 @@
 //! Workers that claim the right trace but do not store its result.
 
-use std::{future::pending, time::Duration};
+use std::{future::pending, sync::Arc};
 
 use gerdt_client::{ResultSender, compute_shard_commitment};
 use gerdt_engine::{Execution, JobOutput};
 use gerdt_types::Task;
 use gerdt_worker::{TaskContext, TaskOutput, WorkerError, WorkerHooks, perform_task};
 use serde::{Deserialize, Serialize};
-
-const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// What a worker does with a result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,10 +35,10 @@ impl WorkerHooks for ResultPolicy {
             }
             (Self::Corrupt, &Task::Store { number }) => {
                 let result = compute_corrupt_output(&context).await?.result;
-                let mut sender = ResultSender::new(client, number, result.len());
+                let (sender, load_result) =
+                    (ResultSender::start(client), Arc::new(move || Some(result.clone())));
                 loop {
-                    sender.run_round(&mut result.as_slice()).await;
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    sender.run_attempt(number, load_result.clone(), 0).await;
                 }
             }
             _ => perform_task(context).await,

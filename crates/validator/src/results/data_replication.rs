@@ -4,7 +4,7 @@
 //! validator. So a validator searches only with evidence of the bytes, and each kind of evidence has
 //! its own permits.
 
-use super::{Service, dispersal::Holders};
+use super::{Holders, Service};
 use futures::{StreamExt, stream};
 use gerdt_types::storage::{DATA_CHUNK_BYTES, DataManifest};
 use gerdt_types::tables::{DataFiles, DataUploads};

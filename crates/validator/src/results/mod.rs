@@ -1,8 +1,8 @@
 //! Storage of result shards and data files (R1-R7 in `docs/results.md`).
 //!
 //! ```text
-//! worker -> admission -> dispersal -> other validators' uploads -> shard_store -> acknowledgement -> ledger
-//!                                                 their shards -> repair -^
+//! worker -> admission -> uploads -> shard_store -> acknowledgement -> ledger
+//!         other validators -> repair -^
 //! ```
 //!
 //! The service has one thread and its own connections, so bulk data takes at most one core and
@@ -12,7 +12,6 @@ mod admission;
 mod data_files;
 mod data_replication;
 mod dispersal;
-mod pacing;
 mod rebuild;
 mod repair;
 mod repair_planner;
@@ -28,20 +27,19 @@ pub use repair_planner::{RepairPlan, RepairPlanner};
 pub use shard_store::{HolderPosition, ShardStore};
 
 use crate::Node;
-use admission::DispersalCapacity;
+use admission::Reservations;
 use anyhow::Context;
-use dispersal::Holders;
-use gerdt_client::{Client, ClientOptions};
+use gerdt_client::{Client, ClientOptions, ShardSender, StorageClient};
 use gerdt_store::{Snapshot, SystemDisk};
-use gerdt_types::storage::hash_data_commitment;
-use gerdt_types::tables::{DataFiles, OutstandingWork, ShardHolders};
-use gerdt_types::{Height, StorageError, TableRead};
+use gerdt_types::storage::{ShardHolder, hash_data_commitment};
+use gerdt_types::tables::{DataFiles, ShardHolders};
+use gerdt_types::{Height, TableRead};
 use gerdt_vm::{DataCommitment, SharedData};
-use pacing::Pacer;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, num::NonZeroU32, time::Duration};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
@@ -50,7 +48,7 @@ use tokio::time::{MissedTickBehavior, interval};
 const CONCURRENT_READ_COUNT: usize = 2;
 /// On a contended core, a consensus or execution thread gets nine times the CPU time of this service.
 const STORAGE_NICENESS: i32 = 10;
-/// The final blocks that may await execution when a dispersal or a repair starts.
+/// The final blocks that may await execution when an upload or a repair starts.
 const MAX_EXECUTION_LAG_BLOCKS: u64 = 1;
 
 /// The `[storage]` table of a validator's configuration file.
@@ -73,15 +71,27 @@ impl Default for StorageConfig {
     }
 }
 
+/// The validators that hold shards, this one among them (R6).
+struct Holders {
+    members: Vec<ShardHolder>,
+    position: HolderPosition,
+    endpoints: StorageClient,
+    /// Started by the first dispersal.
+    sender: OnceLock<ShardSender>,
+}
+
 /// What the routes and the background tasks share.
 struct Service {
     node: Node,
     config: StorageConfig,
     data_dir: PathBuf,
     client: Client,
-    admission: DispersalCapacity,
-    shard_admission: DispersalCapacity,
-    pacer: Mutex<Pacer>,
+    /// Bounds the shards whose offers are accepted, in bytes.
+    shard_window: Arc<Semaphore>,
+    shard_reservations: Reservations,
+    result_reservations: Reservations,
+    /// Set when an upload is delayed or refused, which restarts version 3's upload periods.
+    was_congested: AtomicBool,
     /// The results that this process has sent to their holders.
     dispersal_count: AtomicU64,
     shards: ShardStore,
@@ -100,17 +110,15 @@ pub(crate) fn start_storage(
     config: StorageConfig,
 ) -> anyhow::Result<axum::Router> {
     let open_disk = |name| SystemDisk::open(&data_dir.join(name)).map(Arc::new);
-    let block_interval = Duration::from_millis(node.get_genesis().parameters.block_interval_ms);
     let service = Arc::new(Service {
         node: node.clone(),
         config,
         data_dir: data_dir.to_owned(),
         client: Client::new((**node.get_genesis()).clone(), ClientOptions::default())?,
-        admission: DispersalCapacity::default(),
-        shard_admission: DispersalCapacity::new(
-            std::env::var("GERDT_WINDOW").map_or(24, |text| text.parse().unwrap()) << 20,
-        ),
-        pacer: Pacer::new(block_interval).into(),
+        shard_window: Semaphore::new(uploads::SHARD_WINDOW_BYTES).into(),
+        shard_reservations: Reservations::default(),
+        result_reservations: Reservations::default(),
+        was_congested: AtomicBool::default(),
         dispersal_count: AtomicU64::default(),
         shards: ShardStore::open(open_disk("shards")?).context("cannot open the shard log")?,
         data_files: DataFileStore::open(open_disk("data_files")?)?.into(),
@@ -184,22 +192,8 @@ impl Service {
         }
     }
 
-    /// Waits for the turn of a dispersal of `result_bytes`, if any payout is waiting for blocks.
-    async fn yield_to_payouts(&self, result_bytes: u64) -> Result<(), StorageError> {
-        loop {
-            let state = self.node.get_executed_state();
-            if state.scan_rows::<OutstandingWork>(&(), 1)?.is_empty()
-                || self.pacer.lock().try_start(
-                    tokio::time::Instant::now(),
-                    state.get_height(),
-                    result_bytes,
-                )
-            {
-                return Ok(());
-            }
-            drop(state);
-            tokio::time::sleep(self.get_block_interval()).await;
-        }
+    fn record_congestion(&self) {
+        self.was_congested.store(true, Ordering::Relaxed);
     }
 
     /// Returns the time that `repair_mib_per_s` allots to a download of `size_bytes`.
@@ -214,7 +208,12 @@ impl Service {
             *checked_height = state.get_height();
             let members = state.get_row::<ShardHolders>(&())?.unwrap_or_default();
             if holders.as_ref().is_none_or(|holders| holders.members != members) {
-                *holders = Holders::start(&self.node, &self.client, members).map(Arc::new);
+                let operator_key = self.node.get_operator_key().get_public_key();
+                *holders = HolderPosition::find(&members, operator_key).map(|position| {
+                    let urls = members.iter().map(|member| member.rpc_url.clone()).collect();
+                    let endpoints = StorageClient::new(self.client.clone(), urls);
+                    Arc::new(Holders { members, position, endpoints, sender: OnceLock::new() })
+                });
             }
         }
         Ok(holders.clone())

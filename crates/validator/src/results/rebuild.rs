@@ -1,6 +1,6 @@
 //! Rebuilds this validator's shards from those of f+1 others, at `repair_mib_per_s` (R6).
 
-use super::{Service, dispersal::Holders};
+use super::{Holders, Service};
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use gerdt_client::DownloadError;
 use gerdt_types::storage::{EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT};

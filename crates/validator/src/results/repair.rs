@@ -1,6 +1,6 @@
 //! Runs the passes of the repair, and reports its progress (R6).
 
-use super::{RepairPlan, RepairPlanner, Service, dispersal::Holders, rebuild::rebuild_shards};
+use super::{Holders, RepairPlan, RepairPlanner, Service, rebuild::rebuild_shards};
 use futures::TryStreamExt;
 use gerdt_client::DownloadError;
 use gerdt_store::Snapshot;
@@ -18,6 +18,9 @@ const MAX_PASS_INTERVAL: Duration = Duration::from_secs(16);
 /// How often lost encodings are tried again. A validator that is catching up serves no shards yet.
 const LOST_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 
+/// The passes in a row that download nothing while offers wait. Their shards cost 1/(f+1) of a repair.
+const MAX_DEFERRED_PASS_COUNT: u32 = 60;
+
 /// The repair of the shards that one list of holders assigns to this validator.
 struct Repair<'a> {
     service: &'a Arc<Service>,
@@ -26,6 +29,7 @@ struct Repair<'a> {
     /// The encodings of which all validators together served too few shards, and when. A bad
     /// encoding ends so, because nobody can rebuild its shards.
     loss_times: BTreeMap<EncodingNumber, Instant>,
+    deferred_pass_count: u32,
     repaired_count: u64,
     /// Encodings whose uploader committed to shards of something other than the result.
     bad_encoding_count: u64,
@@ -60,6 +64,7 @@ impl<'a> Repair<'a> {
             holders,
             planner,
             loss_times: BTreeMap::new(),
+            deferred_pass_count: 0,
             repaired_count: 0,
             bad_encoding_count: 0,
         }
@@ -74,6 +79,13 @@ impl<'a> Repair<'a> {
         let RepairPlan { mut missing_count, due_numbers } =
             self.service.run_blocking(plan_pass).await?;
         self.publish_status(missing_count)?;
+        if self.service.shard_window.available_permits() == 0
+            && self.deferred_pass_count < MAX_DEFERRED_PASS_COUNT
+        {
+            self.deferred_pass_count += 1;
+            return Ok(true);
+        }
+        self.deferred_pass_count = 0;
         let (service, holders) = (self.service, self.holders.clone());
         let mut batches = pin!(rebuild_shards(service, &holders, due_numbers));
         let mut is_successful = true;

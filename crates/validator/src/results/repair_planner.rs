@@ -7,7 +7,7 @@ use gerdt_types::storage::{EncodingNumber, GROUP_SIZE, ShardCommitment, get_grou
 use gerdt_types::tables::{AcknowledgementGroups, EncodingCounts, Encodings};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A shard may still be in its disperser's queue for this long after the result is stored.
+/// A shard may still be in its uploader's queue for this long after the result is stored.
 const GRACE_BLOCKS: u64 = 16;
 
 /// Follows the encodings of which one holder may lack a shard.

@@ -2,14 +2,9 @@
 //!
 //! Their memory budgets are apart from those of queries and transactions. Replies are always binary.
 
-use super::uploads::{
-    handle_chunk_upload, handle_result_offer, handle_result_upload, handle_shard_offer,
-    handle_shard_upload,
-};
-use super::{
-    Service,
-    dispersal::{BATCH_BYTES, Holders},
-};
+use super::dispersal::{handle_result_offer, handle_result_upload};
+use super::uploads::{handle_chunk_upload, handle_shard_offer, handle_shard_upload};
+use super::{Holders, Service};
 use crate::rpc::{ApiError, Encoding, MemoryBudget, decode_limited_request};
 use axum::routing::{MethodRouter, post};
 use axum::{
@@ -18,8 +13,8 @@ use axum::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::storage::{
     CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, EncodingNumber, MAX_DOWNLOAD_BYTES,
-    MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding, SHARD_DOWNLOAD_PATH,
-    SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard, ShardCommitment,
+    MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding, SHARD_BATCH_BYTES,
+    SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard, ShardCommitment,
 };
 use gerdt_types::tables::Encodings;
 use gerdt_types::{TableRead, get_encoded_length, limits::MAX_RESULT_BYTES};
@@ -28,7 +23,7 @@ use std::sync::Arc;
 use tokio::runtime::Handle;
 
 /// The largest result or shard, after an almost full batch.
-const MAX_BODY_BYTES: usize = MAX_RESULT_BYTES as usize + 2 * BATCH_BYTES;
+const MAX_BODY_BYTES: usize = MAX_RESULT_BYTES as usize + 2 * SHARD_BATCH_BYTES;
 /// The memory for the request and reply bodies of each endpoint.
 const ENDPOINT_BUDGET_BYTES: usize = 64 << 20;
 
@@ -53,7 +48,7 @@ pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
     // This also sees the bodies that are refused before they reach a handler.
     let record_refusal = move |response: Response| {
         if response.status().is_server_error() || response.status() == StatusCode::REQUEST_TIMEOUT {
-            service.admission.record_congestion();
+            service.record_congestion();
         }
         std::future::ready(response)
     };

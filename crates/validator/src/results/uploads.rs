@@ -1,27 +1,31 @@
-//! The handlers that receive results, shards and chunks.
+//! The handlers that receive shards and chunks.
 
 use super::routes::{HandlerError, create_refusal};
-use super::{Service, dispersal::Holders};
+use super::{Holders, Service};
 use axum::http::StatusCode;
-use gerdt_client::encode_result;
+use futures::FutureExt;
+use gerdt_client::compute_max_holder_bytes;
 use gerdt_store::Snapshot;
 use gerdt_types::storage::{
-    ChunkUpload, DATA_CHUNK_BYTES, EncodingNumber, MAX_OFFER_COUNT, OfferReply, ResultEncoding,
-    ResultOffer, ResultUpload, ShardOffer, ShardUpload, hash_stored_bytes,
+    ChunkUpload, DATA_CHUNK_BYTES, EncodingNumber, MAX_OFFERED_COUNT, ShardOffer, ShardUpload,
+    hash_stored_bytes,
 };
 use gerdt_types::tables::{DataUploads, Encodings};
 use gerdt_types::{Height, TableRead};
-use std::sync::{Arc, atomic::Ordering};
+use std::{pin::pin, sync::Arc};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Duration, Instant, timeout_at};
 
-/// How long an offer waits for its `min_height` and for capacity.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for a request with a large body, which a refusal would make its sender transfer again.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(8);
+/// The shards that are on their way to this validator. It is twice the bytes in flight on 1 Gbit/s
+/// with a round trip of 100 ms, so votes queue for about that long behind them.
+pub(super) const SHARD_WINDOW_BYTES: usize = 24 << 20;
+/// How long an offer waits for its `min_height` and for capacity. Its sender waits 15 s.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(12);
+/// The same for a request with a large body.
+pub(super) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// Returns a state of at least `min_height` with its holders, if this validator can store bytes.
-async fn prepare_upload(
+pub(super) async fn prepare_upload(
     service: &Service,
     min_height: Height,
     deadline: Instant,
@@ -42,118 +46,64 @@ async fn prepare_upload(
     Err(create_refusal(StatusCode::SERVICE_UNAVAILABLE, reason))
 }
 
-/// A dispersal costs all validators CPU time, so it also waits for the final blocks to execute.
-async fn admit_dispersal(
+/// Waits for `capacity`, and then for the final blocks to execute, which a transfer would delay.
+pub(super) async fn admit_transfer(
     service: &Service,
-    encoding: &ResultEncoding,
+    capacity: impl Future<Output = OwnedSemaphorePermit>,
     deadline: Instant,
 ) -> Result<OwnedSemaphorePermit, HandlerError> {
     let create_error = |reason| create_refusal(StatusCode::SERVICE_UNAVAILABLE, reason);
-    let permit = timeout_at(deadline, service.admission.acquire_capacity(encoding.result_bytes))
-        .await
-        .map_err(|_| create_error("the validator is dispersing too many results"))?;
+    let mut capacity = pin!(capacity);
+    let permit = match capacity.as_mut().now_or_never() {
+        Some(permit) => permit,
+        None => {
+            service.record_congestion();
+            (timeout_at(deadline, capacity).await)
+                .map_err(|_| create_error("the validator has too many uploads in progress"))?
+        }
+    };
     timeout_at(deadline, service.yield_to_execution())
         .await
         .map_err(|_| create_error("the validator has final blocks to execute first"))?;
-    timeout_at(deadline, service.yield_to_payouts(encoding.result_bytes))
-        .await
-        .map_err(|_| create_error("blocks are late, and payouts wait for them"))??;
     Ok(permit)
-}
-
-pub(super) async fn handle_result_offer(
-    service: Arc<Service>,
-    ResultOffer { min_height, number }: ResultOffer,
-) -> Result<OfferReply, HandlerError> {
-    let deadline = Instant::now() + OFFER_TIMEOUT;
-    let (state, holders) = prepare_upload(&service, min_height, deadline).await?;
-    let is_needed = |encoding: &ResultEncoding| {
-        encoding.stored_height.is_none()
-            && !service.shards.has_own_shards(holders.position, (number, encoding))
-    };
-    let Some(encoding) = state.get_row::<Encodings>(&number)?.filter(is_needed) else {
-        return Ok(OfferReply::Held);
-    };
-    drop(state);
-    let admission = admit_dispersal(&service, &encoding, deadline).await;
-    // The shard may have arrived meanwhile.
-    if !is_needed(&encoding) {
-        return Ok(OfferReply::Held);
-    }
-    service.admission.reserve_capacity(number, admission?);
-    Ok(OfferReply::Accepted)
-}
-
-pub(super) async fn handle_result_upload(
-    service: Arc<Service>,
-    ResultUpload { min_height, number, result }: ResultUpload,
-) -> Result<(), HandlerError> {
-    let reservation = service.admission.take_reservation(number);
-    let deadline = Instant::now() + UPLOAD_TIMEOUT;
-    let (state, holders) = prepare_upload(&service, min_height, deadline).await?;
-    let encoding = state.get_row::<Encodings>(&number)?.ok_or_else(|| {
-        create_refusal(StatusCode::NOT_FOUND, format!("there is no encoding {number}"))
-    })?;
-    drop(state);
-    if encoding.stored_height.is_some() || service.node.get_hooks().should_discard_uploads() {
-        return Ok(());
-    }
-    let create_mismatch = || {
-        let reason = format!("the result does not match encoding {number}");
-        create_refusal(StatusCode::BAD_REQUEST, reason)
-    };
-    if result.len() as u64 != encoding.result_bytes {
-        return Err(create_mismatch());
-    }
-    let _permit = match reservation {
-        Some(permit) => permit,
-        None => admit_dispersal(&service, &encoding, deadline).await?,
-    };
-    let shards = encode_result(&result, encoding.shards).ok_or_else(create_mismatch)?;
-    drop(result);
-    service.dispersal_count.fetch_add(1, Ordering::Relaxed);
-    if !holders.disperse_shards(number, encoding.created_height, shards).await {
-        let reason = "fewer than 2f+1 validators accepted their shards";
-        return Err(create_refusal(StatusCode::SERVICE_UNAVAILABLE, reason));
-    }
-    Ok(())
 }
 
 pub(super) async fn handle_shard_offer(
     service: Arc<Service>,
-    ShardOffer { min_height, numbers }: ShardOffer,
+    ShardOffer { min_height, mut numbers }: ShardOffer,
 ) -> Result<Vec<EncodingNumber>, HandlerError> {
-    let deadline = Instant::now() + Duration::from_secs(12);
+    if numbers.len() > MAX_OFFERED_COUNT {
+        let count = numbers.len();
+        let reason = format!("the offer names {count} encodings; the limit is {MAX_OFFERED_COUNT}");
+        return Err(create_refusal(StatusCode::BAD_REQUEST, reason));
+    }
+    let deadline = Instant::now() + OFFER_TIMEOUT;
     let (state, holders) = prepare_upload(&service, min_height, deadline).await?;
-    let (mut missing_numbers, mut size_bytes) = (Vec::new(), 0);
-    for number in numbers.into_iter().take(MAX_OFFER_COUNT) {
+    let mut size_bytes = 0;
+    for number in std::mem::take(&mut numbers) {
         if let Some(encoding) = state.get_row::<Encodings>(&number)?
             && !service.shards.has_own_shards(holders.position, (number, &encoding))
         {
-            missing_numbers.push(number);
-            size_bytes +=
-                encoding.result_bytes as usize / encoding.shards.get_required_count() + 320;
+            numbers.push(number);
+            size_bytes += compute_max_holder_bytes(&encoding, holders.members.len());
         }
     }
     drop(state);
-    let Some(&first_number) = missing_numbers.first() else { return Ok(missing_numbers) };
-    let admission = async {
-        let permit = service.shard_admission.acquire_bytes(size_bytes).await;
-        service.yield_to_execution().await;
-        permit
-    };
-    let permit = timeout_at(deadline, admission).await.map_err(|_| {
-        create_refusal(StatusCode::SERVICE_UNAVAILABLE, "the validator has no capacity for shards")
-    })?;
-    service.shard_admission.reserve_capacity(first_number, permit);
-    Ok(missing_numbers)
+    if let Some(&first_number) = numbers.first() {
+        let size_bytes = size_bytes.min(SHARD_WINDOW_BYTES) as u32;
+        let capacity = service.shard_window.clone().acquire_many_owned(size_bytes);
+        let capacity = capacity.map(|permit| permit.expect("the semaphore stays open"));
+        let permit = admit_transfer(&service, capacity, deadline).await?;
+        service.shard_reservations.reserve_capacity(first_number, permit);
+    }
+    Ok(numbers)
 }
 
 pub(super) async fn handle_shard_upload(
     service: Arc<Service>,
     ShardUpload { min_height, shards }: ShardUpload,
 ) -> Result<(), HandlerError> {
-    let _reservation = shards.first().map(|row| service.shard_admission.take_reservation(row.0));
+    let _reservation = shards.first().map(|row| service.shard_reservations.take_reservation(row.0));
     if service.node.get_hooks().should_discard_uploads() {
         return Ok(());
     }

@@ -4,7 +4,7 @@
 //! A report can cost an executor its fee, so every doubt about this validator's own availability
 //! restarts the count.
 
-use super::{Service, dispersal::Holders, rebuild::rebuild_shards};
+use super::{Holders, Service, rebuild::rebuild_shards};
 use futures::TryStreamExt;
 use gerdt_store::Snapshot;
 use gerdt_types::storage::{
@@ -13,6 +13,7 @@ use gerdt_types::storage::{
 use gerdt_types::tables::{AcknowledgementGroups, Encodings, JobSpecs, MissingShardReports};
 use gerdt_types::{Action, Genesis, StorageError, TableRead, WorkerId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::{convert::Infallible, pin::pin, sync::Arc};
 use tokio::time::{Duration, Instant, sleep};
 
@@ -138,7 +139,7 @@ async fn observe_blocks(service: &Service, block_count: u64) -> std::io::Result<
         // A halted ledger only pauses the count. Blocks that others finalized meanwhile restart it.
         let was_isolated = start.elapsed() > block_interval + STALL_TIMEOUT
             && node.get_consensus().get_status().finalized_height > height + 4;
-        if service.admission.take_congestion()
+        if service.was_congested.swap(false, Ordering::Relaxed)
             || was_isolated
             || !node.get_consensus().is_caught_up()
             || service.find_disk_shortage()?.is_some()

@@ -17,7 +17,7 @@ use gerdt_types::{
     storage::{
         CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, EncodingNumber,
         RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultOffer, ResultUpload, SHARD_DOWNLOAD_PATH,
-        SHARD_UPLOAD_PATH, ShardUpload,
+        SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, ShardOffer, ShardUpload,
     },
 };
 use schemars::{JsonSchema, SchemaGenerator, generate::SchemaSettings};
@@ -119,6 +119,14 @@ const ENDPOINTS: &[Endpoint] = &[
         request: Some(describe_either_encoding::<ResultUpload>),
         reply: describe_binary,
         reply_description: "Empty, once 2f+1 holders have accepted their shards",
+    },
+    Endpoint {
+        path: SHARD_OFFER_PATH,
+        operation_id: "offer_shards",
+        summary: "Ask which shards to upload, and reserve the capacity for them",
+        request: Some(describe_either_encoding::<ShardOffer>),
+        reply: describe_binary,
+        reply_description: "The numbers of the offered encodings whose shards the validator lacks",
     },
     Endpoint {
         path: SHARD_UPLOAD_PATH,

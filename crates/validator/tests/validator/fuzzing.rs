@@ -53,6 +53,7 @@ fn create_samples(genesis: &Genesis) -> Vec<Request> {
             ResultUpload { min_height, number: 0, result: vec![1] },
         ),
         encode_requests(RESULT_OFFER_PATH, ResultOffer { min_height, number: 0 }),
+        encode_requests(SHARD_OFFER_PATH, ShardOffer { min_height, numbers: vec![0, u64::MAX] }),
         encode_requests(SHARD_UPLOAD_PATH, ShardUpload { min_height, shards }),
         encode_requests(SHARD_DOWNLOAD_PATH, vec![0, u64::MAX]),
         encode_requests(CHUNK_UPLOAD_PATH, ChunkUpload { min_height, id, bytes: vec![1] }),

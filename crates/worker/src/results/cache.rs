@@ -6,8 +6,8 @@
 use gerdt_types::JobId;
 use lru::LruCache;
 use parking_lot::Mutex;
-use std::io::{self, Read, Seek, Write};
-use std::{fs::File, num::NonZeroUsize};
+use std::io::{self, Write};
+use std::{fs::File, num::NonZeroUsize, os::unix::fs::FileExt};
 
 /// Two results of the usual size. Further and larger ones go to files.
 const MEMORY_BYTES_PER_THREAD: usize = 4 << 20;
@@ -59,18 +59,18 @@ impl ResultCache {
         results.peek(&job).map(Vec::len).or_else(|| files.peek(&job).map(|entry| entry.1))
     }
 
-    /// Appends the result of `job` to `output`. Returns false if it is lost.
-    pub fn append_result(&self, job: JobId, output: &mut Vec<u8>) -> bool {
+    /// Returns a copy of the result of `job`, unless it is lost.
+    pub fn load_result(&self, job: JobId) -> Option<Vec<u8>> {
         let Entries { results, files } = &mut *self.entries.lock();
         if let Some(result) = results.peek(&job) {
-            output.extend_from_slice(result);
-            return true;
+            return Some(result.clone());
         }
-        let Some((file, _)) = files.peek_mut(&job) else { return false };
-        let Err(error) = file.rewind().and_then(|()| file.read_to_end(output)) else { return true };
+        let (file, size_bytes) = files.peek(&job)?;
+        let mut result = vec![0; *size_bytes];
+        let Err(error) = file.read_exact_at(&mut result, 0) else { return Some(result) };
         tracing::warn!(%job, %error, "cannot read a result from TMPDIR");
         files.pop(&job);
-        false
+        None
     }
 
     /// Frees the results of the jobs for which `is_needed` is false.
@@ -96,12 +96,11 @@ mod tests {
         jobs.clone().for_each(|job| cache.insert_result(job, create_result(job)));
         assert_eq!(cache.entries.lock().results.len(), 4);
         for job in jobs {
-            let (expected, mut output) = (create_result(job), Vec::new());
+            let expected = create_result(job);
             assert_eq!(cache.find_size(job), Some(expected.len()));
-            assert!(cache.append_result(job, &mut output) && cache.append_result(job, &mut output));
-            assert!(output == expected.repeat(2));
+            assert!((0..2).all(|_| cache.load_result(job).as_ref() == Some(&expected)));
             cache.retain_results(|other_job| other_job != job);
-            assert!(!cache.append_result(job, &mut output));
+            assert!(cache.load_result(job).is_none());
         }
     }
 }

@@ -1,0 +1,164 @@
+//! Sends the shards that are queued for one holder, in batches and one request at a time.
+//!
+//! The holder first gets an offer, which it answers when it has capacity. So each validator sets the
+//! rate on its own link, and a repeated upload transfers only what is missing.
+
+use super::StorageClient;
+use crate::ReplyError;
+use bytes::Bytes;
+use gerdt_types::storage::{
+    EncodingNumber, MAX_OFFERED_COUNT, SHARD_BATCH_BYTES, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH,
+    Shard, ShardOffer, ShardUpload,
+};
+use gerdt_types::{Height, decode, encode};
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// A smaller shard waits for [`BATCH_DELAY`], so that others can share its request.
+const MIN_UNDELAYED_BYTES: usize = SHARD_BATCH_BYTES / 4;
+const BATCH_DELAY: Duration = Duration::from_millis(200);
+/// A fifth of the request timeout.
+const TARGET_UPLOAD_TIME: Duration = Duration::from_secs(3);
+/// An older shard is dropped, which bounds the delay that a slow holder causes. It repairs later.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(60);
+/// The shards follow the last offer even if it is refused, so unused reservations cannot starve them.
+const MAX_OFFER_ATTEMPT_COUNT: usize = 2;
+const MAX_UPLOAD_ATTEMPT_COUNT: usize = 4;
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) struct QueuedShard {
+    pub number: EncodingNumber,
+    pub created_height: Height,
+    pub shard: Shard,
+    pub size_bytes: usize,
+    pub queue_time: Instant,
+    /// Receives a message once the holder has the shard.
+    pub receipts: mpsc::UnboundedSender<()>,
+    pub _permit: OwnedSemaphorePermit,
+}
+
+/// The state of the transfers to one holder.
+struct HolderLink {
+    holders: StorageClient,
+    index: usize,
+    /// False while a holder that refused the offers takes the shards.
+    needs_offer: bool,
+    /// Adapts to a slow link, on which full batches to all holders at once would all time out.
+    max_batch_bytes: usize,
+}
+
+pub(super) async fn run_shard_queue(
+    holders: StorageClient,
+    index: usize,
+    mut queue: mpsc::UnboundedReceiver<QueuedShard>,
+) {
+    let client = holders.client.clone();
+    let mut link =
+        HolderLink { holders, index, needs_offer: true, max_batch_bytes: SHARD_BATCH_BYTES };
+    while let Some(first) = queue.recv().await {
+        if first.queue_time.elapsed() > MAX_QUEUE_TIME {
+            continue;
+        }
+        if first.size_bytes < MIN_UNDELAYED_BYTES {
+            sleep_until(first.queue_time + BATCH_DELAY).await;
+        }
+        let _permit = client.shared.transport.upload_permits.acquire().await;
+        let (mut size_bytes, mut batch) = (first.size_bytes, vec![first]);
+        while size_bytes < link.max_batch_bytes
+            && batch.len() < MAX_OFFERED_COUNT
+            && let Ok(next) = queue.try_recv()
+        {
+            size_bytes += next.size_bytes;
+            batch.push(next);
+        }
+        match link.send_batch(&mut batch).await {
+            Ok(()) => batch.iter().for_each(|queued| _ = queued.receipts.send(())),
+            Err(error) => {
+                tracing::debug!(index, %error, "a shard upload failed");
+                // Each further batch would keep its memory for another timeout.
+                while error == ReplyError::Timeout && queue.try_recv().is_ok() {}
+            }
+        }
+        link.needs_offer |= queue.is_empty();
+    }
+}
+
+/// Returns the size of the next batch after an upload of `size_bytes` took `upload_time`.
+fn compute_batch_bytes(size_bytes: usize, upload_time: Duration) -> usize {
+    let target_bytes =
+        size_bytes as f64 * TARGET_UPLOAD_TIME.as_secs_f64() / upload_time.as_secs_f64();
+    SHARD_BATCH_BYTES.min(target_bytes as usize)
+}
+
+impl HolderLink {
+    /// Moves the bytes that the holder lacks out of `batch`, and sends them.
+    async fn send_batch(&mut self, batch: &mut [QueuedShard]) -> Result<(), ReplyError> {
+        let min_height = batch.iter().map(|queued| queued.created_height).max().unwrap_or(0);
+        let numbers = batch.iter().map(|queued| queued.number).collect();
+        let numbers = self.offer_shards(ShardOffer { min_height, numbers }).await?;
+        let missing = batch.iter_mut().filter(|queued| numbers.contains(&queued.number));
+        let shards = Vec::from_iter(
+            missing.map(|queued| (queued.number, std::mem::take(&mut queued.shard))),
+        );
+        if shards.is_empty() {
+            return Ok(());
+        }
+        let body = Bytes::from(encode(&ShardUpload { min_height, shards }));
+        for _ in 1..MAX_UPLOAD_ATTEMPT_COUNT {
+            match self.upload_shards(body.clone()).await {
+                Err(ReplyError::Status { status: 503, .. }) => self.needs_offer = true,
+                outcome => return outcome,
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        self.upload_shards(body).await
+    }
+
+    async fn upload_shards(&mut self, body: Bytes) -> Result<(), ReplyError> {
+        let (size_bytes, start) = (body.len(), Instant::now());
+        let outcome = self.holders.post_upload(self.index, SHARD_UPLOAD_PATH, body).await;
+        if size_bytes >= self.max_batch_bytes || start.elapsed() > TARGET_UPLOAD_TIME {
+            self.max_batch_bytes = compute_batch_bytes(size_bytes, start.elapsed());
+        }
+        outcome
+    }
+
+    /// Returns the encodings whose shards to send.
+    async fn offer_shards(&mut self, offer: ShardOffer) -> Result<Vec<EncodingNumber>, ReplyError> {
+        let body = Bytes::from(encode(&offer));
+        for _ in 0..if self.needs_offer { MAX_OFFER_ATTEMPT_COUNT } else { 0 } {
+            let request =
+                self.holders.post_request(self.index, SHARD_OFFER_PATH, body.clone(), body.len());
+            match request.await {
+                Ok(reply) => return Ok(decode(&reply)?),
+                Err(ReplyError::Status { status: 503, .. }) => sleep(RETRY_DELAY).await,
+                Err(error @ (ReplyError::Timeout | ReplyError::Status { status: 507, .. })) => {
+                    return Err(error);
+                }
+                // A validator of release 0.3.0 takes shards but no offers.
+                Err(_) => break,
+            }
+        }
+        self.needs_offer = false;
+        Ok(offer.numbers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_shrink_on_a_slow_link_and_recover() {
+        for (size_bytes, upload_ms, expected) in [
+            (600_000, 15_000, 120_000),
+            (120_000, 3000, 120_000),
+            (120_000, 1000, 360_000),
+            (360_000, 100, SHARD_BATCH_BYTES),
+            (1, 0, SHARD_BATCH_BYTES),
+        ] {
+            assert_eq!(compute_batch_bytes(size_bytes, Duration::from_millis(upload_ms)), expected);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+# Moving a night's results
+
+## The problem
+
+On the reference cluster, 40,000 results of 2 MB without compute were paid at 53 s (39 s without results) and stored at 156 s. In the
+attacked night a validator's tunnel took a quarter of both cores, and block execution took three times as long at the peak. Uploads
+cost workers 0.2 of the compute floor in the kernel. [Pacing](night-at-scale.md#version-4) had only traded one target for the other.
+
+Each validator must receive 40,000 shards of 59 kB: 2.35 GB, or 19 s at 1 Gbit/s. With [dispersers](results.md) it also receives
+0.8 GB of results and sends 2.35 GB.
+
+## The experiment
+
+31 two-core validators at 1 Gbit/s in three sites 100 ms apart, 2,000 executors and 120 watchers on 15 eight-core machines, and 40,000
+results of 650 kB without compute. A shard's size, a validator's shards, bytes and uploaders, and a worker machine's bytes and
+connections are then those of the full cluster. Acknowledgements and votes are fewer. One run each, of the commit "Let workers send
+shards straight to their holders", which has both designs.
+
+| Uploads | Paid | Export | Stored | Stored after the last payout |
+|---|--:|--:|--:|--:|
+| Direct, at once | 59.2 s | 4.8 s | 68.7 s | 9.5 s |
+| Held, then through dispersers | 33.6 s | 2.8 s | 107.6 s | 74 s |
+| Held, then direct, 4 shards per request | 36.9 s | 6.1 s | 74.0 s | 37 s |
+
+A fourth run, with 10 shards per request and a window of 40 MiB, was cut off by our script after 34,600 shards. It had moved about
+1,350 a second, like the third, so the number of requests is not the limit.
+
+## Holding (R10)
+
+Holding alone pays 22 s earlier and stores 5 s later. A validator's cores are the limit either way, so the rule only orders the work.
+
+| Rule | Verdict |
+|---|---|
+| Validators pace dispersals while blocks are late | Built earlier, and removed. Blocks still took 0.38 to 0.42 s, and every refused worker widened its offers to all validators |
+| A low priority for storage threads | Already so. The network's CPU time and the link's queue have no priority |
+| Hold while the worker has leases | Workers go idle just when the last windows run, so all bytes would arrive then |
+| Hold each result for a fixed time | A night of real length would gain nothing, and a crash would lose more results |
+| Hold until the batch is settled, within a period from its creation | Chosen. It needs one row, and no state at the worker |
+
+The period is one block per 32 jobs, so small batches are unchanged. It ends within 10 minutes under the production rules, before the
+first 20-minute job does: such a night produces 3 MB a second, and needs no hold. R8's deadlines start after the period. Otherwise the
+first results would become overdue while they are held, and be executed again. No run had an overdue result.
+
+The direct transfer doubled the export's time, so workers now wait one more block per 3,072 settled jobs. A worker reads the batch less
+often the more jobs are unsettled, because each read costs it a certificate check.
+
+## Direct uploads
+
+We had rejected them for their 200,000 connections and 4 million requests. That was wrong twice. Held results share requests, and the
+cost is per byte and packet, not per request. The workers' machines were two thirds idle while they sent 170 MB/s each.
+
+- **Offers.** 2,000 workers start together, with ten times as many flows as packets fit on a validator's link. So a holder admits
+  24 MiB at a time, in order of arrival. Its reply also says what it lacks, which replaces the doubling search for an honest disperser.
+- **A queue per holder.** The experiment sent one batch to all holders and waited up to 15 s for the last. A frozen holder would
+  have stalled every worker for that long. With queues in one 64 MiB pool, it only keeps its own share.
+- **Slow links.** Full batches to all holders need 36 Mbit/s to beat their timeouts, and would fail forever below that. A queue
+  therefore sizes its batches for 3 s. After two failures the worker also uses a disperser, which needs a third of the bytes.
+- **Repair.** A slow validator began to rebuild shards that were still queued for it, at 34 times their size. It now defers repair
+  while offers wait.
+
+Dispersers remain for that fallback and for workers of 0.3.0. They use the same queues, so their own queues, capacity and pacer are gone.
+
+## Where a validator's time goes
+
+During the direct transfer, at about 80 MB/s. The host took another 0.28 cores.
+
+| Part | Share of two cores |
+|---|--:|
+| The cluster's tunnel and its kernel threads | 31% |
+| Storage threads, in the kernel: page cache, syncs and wake-ups | 13% |
+| Storage threads, in the process: hashing and row reads are a quarter each | 7% |
+| Consensus and execution, acknowledgements included | 14 to 17% |
+| HTTP, of which copies are a tenth | 11 to 13% |
+| Writeback and other kernel threads | 7% |
+| Idle | 11 to 14% |
+
+## Not built
+
+- **Fewer copies.** All copies in the process are under 2%.
+- **`O_DIRECT`.** Appending and syncing 400 MB took 496 to 523 ms of CPU time in writes of one shard, 368 to 387 ms in writes of five,
+  and 122 to 192 ms with `O_DIRECT`. That is 2 s of a validator's 60 for a night, and at most 8 s by the profile. It needs a file
+  system that supports it, and a bounded buffer in front of a synchronous device.
+- **2f+1 shards first.** A result would be stored after 72% of the bytes if it had five spare holders. But it would then wait for nearly
+  the slowest of its chosen holders, instead of the 67th fastest of all, and their speeds differ by a factor of two. The other shards
+  must still be sent, because a repair costs 34 times as much.
