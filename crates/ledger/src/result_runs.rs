@@ -154,8 +154,7 @@ impl Ledger<'_> {
         let period_count = self.height.saturating_sub(start_height) / period_blocks + 1;
         let deadline_height = (start_height + period_count.next_power_of_two() * period_blocks)
             .min(final_height + self.rules.result_retention_blocks);
-        self.put_row::<ResultDeadlines>(&(deadline_height, id), &());
-        Ok(())
+        self.set_membership::<ResultDeadlines, _>((deadline_height, id.batch), id.index, true)
     }
 
     /// Ends a block: deletes expired encodings (R5), and applies the deadlines that are due (R8).
@@ -166,10 +165,14 @@ impl Ledger<'_> {
         self.continue_result_migration()?;
         self.expire_encodings()?;
         let range = get_key_range::<ResultDeadlines>(&(), &self.height);
+        let mut remaining_count = DEADLINE_BUDGET;
         for row in self.state.scan_bytes(&range, DEADLINE_BUDGET)? {
-            let (key, ()) = ResultDeadlines::decode_row(&row)?;
-            self.delete_row::<ResultDeadlines>(&key);
-            self.apply_result_deadline(key.1)?;
+            let (((height, batch), page_index), bitmap) = ResultDeadlines::decode_row(&row)?;
+            for index in bitmap.list_indexes(page_index).take(remaining_count) {
+                remaining_count -= 1;
+                self.set_membership::<ResultDeadlines, _>((height, batch), index, false)?;
+                self.apply_result_deadline(JobId { batch, index })?;
+            }
         }
         Ok(())
     }

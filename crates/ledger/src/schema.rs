@@ -83,5 +83,5 @@ define_tables! {
     /// The next job of the sweep that follows the activation of version 3 or 4.
     ResultSweepCursor = 174: () => JobId;
     /// The next deadline of each final job whose result may not be stored yet (R8).
-    ResultDeadlines = 175: (Height, JobId) => ();
+    ResultDeadlines = 175: ((Height, BatchNumber), PageIndex) => JobBitmap;
 }

@@ -41,7 +41,7 @@ fn a_result_that_is_stored_before_finality_needs_no_deadline_and_expires() {
     chain.acknowledge_shards(&[0, 1, 2], 1);
     chain.wait_for_settlement();
     assert_eq!(chain.list_earnings(), [fee, Amount::ZERO]);
-    assert_eq!(chain.list_rows::<ResultDeadlines>(&()), []);
+    assert!(chain.list_rows::<ResultDeadlines>(&()).is_empty());
     let created_height = chain.get_row::<Encodings>(&0).created_height;
     chain.advance_to_height(created_height + RESULT_RETENTION_BLOCKS + 1);
     assert!(chain.is_stored(0));
@@ -126,7 +126,7 @@ fn a_late_upload_ends_the_lease_that_its_deadline_started() {
     assert_eq!(chain.list_tasks(get_worker(0)), []);
     chain.advance_blocks(2 * PERIOD_BLOCKS);
     assert_eq!(chain.find_row::<ResultRuns>(&JOB), None);
-    assert_eq!(chain.list_rows::<ResultDeadlines>(&()), []);
+    assert!(chain.list_rows::<ResultDeadlines>(&()).is_empty());
 }
 
 #[test]

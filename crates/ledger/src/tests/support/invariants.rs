@@ -53,7 +53,10 @@ impl TestChain {
         assert!(!pools.contains(&Pool::Executors));
         assert_eq!(self.find_row::<ResultRuns>(&id).is_none(), pools.is_empty());
         let has_deadlines = self.genesis.load_protocol_version(&self.state).unwrap() >= 4;
-        if self.list_rows::<ResultDeadlines>(&()).iter().any(|((_, job), ())| *job == id) {
+        let mut deadlines = self.list_rows::<ResultDeadlines>(&()).into_iter();
+        if deadlines.any(|(((_, batch), page_index), bitmap)| {
+            batch == id.batch && bitmap.list_indexes(page_index).any(|index| index == id.index)
+        }) {
             return;
         }
         pools.retain(|_| !has_deadlines);
