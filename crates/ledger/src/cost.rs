@@ -5,6 +5,7 @@
 
 use crate::ledger::{Ledger, Result};
 use gerdt_types::limits::MAX_ABORTED_JOB_COUNT;
+use gerdt_types::storage::list_group_members;
 use gerdt_types::tables::{AcknowledgementGroups, Batches, JobSpecs, Replays, Table, Traces};
 use gerdt_types::{
     Action, Hash, Lane, MAX_VALIDATOR_COUNT, TraceReference, Transaction, get_encoded_length,
@@ -115,9 +116,12 @@ impl Ledger<'_> {
     /// ones is charged an equal share, so a block that holds them all is charged the whole.
     fn estimate_tally_us(&self, (group_index, bits): (u64, u64)) -> Result<u64> {
         let group = self.get_row::<AcknowledgementGroups>(&group_index)?.unwrap_or_default();
-        let bits = bits & group.pending_bits;
-        let holder_count = group.holder_bits.iter().filter(|&held| held & bits != 0).count();
-        let missing_count = self.validators.get_quorum_count().saturating_sub(holder_count).max(1);
-        Ok(ENCODING_US * u64::from(bits.count_ones()) / missing_count as u64)
+        let quorum_count = self.validators.get_quorum_count();
+        // Workers upload independently, so the encodings of a group are at different stages.
+        let shares_ns = list_group_members(group_index, bits & group.pending_bits).map(|number| {
+            let missing_count = quorum_count.saturating_sub(group.count_acknowledgements(number));
+            (1000 * ENCODING_US).div_ceil(missing_count.max(1) as u64)
+        });
+        Ok(shares_ns.sum::<u64>() / 1000)
     }
 }

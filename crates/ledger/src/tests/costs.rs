@@ -129,3 +129,19 @@ fn the_acknowledgement_that_completes_a_quorum_is_charged_for_its_encodings() {
     let encodings = chain.list_rows::<Encodings>(&());
     assert_eq!(encodings.iter().filter(|row| row.1.stored_height.is_some()).count(), JOB_COUNT);
 }
+
+#[test]
+fn an_encoding_near_its_quorum_raises_the_cost_of_no_other_in_its_group() {
+    let mut chain = create_leased_jobs(64, 0);
+    for index in 0..64 {
+        let claim = create_shard_claim(get_job_id(index), &create_long_trace(1, 1), 4, 1);
+        chain.apply_action(EXECUTOR, claim);
+    }
+    let action = Action::AcknowledgeShards { groups: vec![(0, u64::MAX)] };
+    let transaction = chain.create_transaction(get_validator(2), get_validator(2), action);
+    let initial_us = chain.estimate_cost_us(&transaction, Lane::General);
+    chain.acknowledge_shards(&[0, 1], 1);
+    let added_us = chain.estimate_cost_us(&transaction, Lane::General) - initial_us;
+    // Two thirds of one encoding's 40 µs.
+    assert_eq!(added_us, 27);
+}
