@@ -60,6 +60,13 @@ cost is per byte and packet, not per request. The workers' machines were two thi
 
 Dispersers remain for that fallback and for workers of 0.3.0. They use the same queues, so their own queues, capacity and pacer are gone.
 
+## The ledger's part
+
+- Held results are uploaded in no common order, so the 64 encodings of an acknowledgement group are at different stages. A leader charged
+  all of them as the most advanced one. In a model of 100 holders with up to 6 s of skew, that estimated 56 s of block time for a
+  night's tallies, which would have set the pace. Charging each encoding by its own count gives 7.7 s. This was not measured on machines.
+- A held batch's jobs share one deadline, so deadlines are now bitmaps. That saves one row write per job at finality.
+
 ## Where a validator's time goes
 
 During the direct transfer, at about 80 MB/s. The host took another 0.28 cores.
