@@ -15,7 +15,8 @@ use std::collections::BTreeSet;
 /// A run with this many late leases gets no further one until the first expires.
 const MAX_LATE_LEASE_COUNT: usize = 4;
 /// A lease adds its declared time to its share's load, within these bounds. A longer job holds no
-/// more than its core, and a shorter one still holds a slot for a round trip.
+/// more than its core, and a shorter one still holds a slot for a round trip. A late lease adds the
+/// upper bound, so that an owner gains no cores by declaring too short a time (P6).
 const LEASE_LOAD_MS: std::ops::RangeInclusive<u64> = 250..=4000;
 
 /// The backlog per core up to which every worker gets a further lease.
@@ -147,6 +148,11 @@ impl Schedule {
         self.run_ms.clamp(*LEASE_LOAD_MS.start(), *LEASE_LOAD_MS.end())
     }
 
+    /// Returns how much more a lease counts once it is known to hold a whole core.
+    pub fn get_extra_load_ms(&self) -> u64 {
+        LEASE_LOAD_MS.end() - self.get_load_ms()
+    }
+
     pub fn count_late_leases(&self, run_index: usize) -> usize {
         self.late_leases.iter().filter(|late| usize::from(late.run_index) == run_index).count()
     }
@@ -161,6 +167,8 @@ impl Ledger<'_> {
         let wait_ms = match worker.used_slot_count {
             count if count >= worker.slot_count => return Some(BUSY_RANK),
             count if count < worker.core_count => 0,
+            // Its backlog may be far longer than declared, and would never leave a core idle.
+            _ if state.has_failed && worker.role == Role::Executor => return Some(BUSY_RANK),
             _ => state.backlog_ms.div_ceil(worker.core_count.into()),
         };
         if wait_ms > MIN_PREFETCH_MS + state.extra_prefetch_ms {
@@ -239,11 +247,17 @@ impl Ledger<'_> {
             self.free_slot(new, slot)?;
         }
         for (index, run) in new.runs.iter().enumerate() {
-            let was_in_queue = old.is_some_and(|(old, schedule)| {
-                old.is_in_queue(schedule, index)
-                    && schedule.count_late_leases(index)
-                        == new.get_schedule().count_late_leases(index)
-            });
+            let late_count = schedule.count_late_leases(index) as u64;
+            let old_late_count = old.map_or(0, |old| old.1.count_late_leases(index) as u64);
+            if late_count != old_late_count {
+                let extra_ms = schedule.get_extra_load_ms();
+                self.update_share((run.pool, schedule.owner), |share| {
+                    share.load_ms =
+                        share.load_ms + late_count * extra_ms - old_late_count * extra_ms
+                })?;
+            }
+            let was_in_queue = late_count == old_late_count
+                && old.is_some_and(|(old, schedule)| old.is_in_queue(schedule, index));
             if !was_in_queue && new.is_in_queue(schedule, index) {
                 self.changed_shares.insert((run.pool, schedule.owner));
             }

@@ -46,6 +46,9 @@ struct ShareCursor {
     /// The batch that `workers` refers to. A worker is fit for all of a batch's jobs or for none.
     batch: Option<u32>,
     workers: WorkerCursor,
+    /// What this block's leases of idle cores count beyond their load, so that owners divide those
+    /// cores equally whatever time they declare (P6).
+    extra_load_ms: u64,
 }
 
 #[derive(Clone, Default)]
@@ -108,7 +111,10 @@ impl Ledger<'_> {
         let mut order = BTreeSet::new();
         for id in self.take_changed_shares()? {
             let (rows, workers) = (JobQueues::get_prefix_range(&id), WorkerCursor::default());
-            cursors.insert(id, ShareCursor { rows, jobs: Vec::new(), batch: None, workers });
+            cursors.insert(
+                id,
+                ShareCursor { rows, jobs: Vec::new(), batch: None, workers, extra_load_ms: 0 },
+            );
             order.insert((self.get_share_load(id)?, id));
         }
         let mut matching =
@@ -117,7 +123,7 @@ impl Ledger<'_> {
             let Some((_, id)) = order.pop_first() else { break };
             let cursor = cursors.get_mut(&id).expect("every ordered share has a cursor");
             if matching.visit_next_job(id, cursor)? {
-                order.insert((matching.ledger.get_share_load(id)?, id));
+                order.insert((matching.ledger.get_share_load(id)? + cursor.extra_load_ms, id));
             }
         }
         // A lease frees no slot, and a job that was moved back has been visited.
@@ -229,6 +235,9 @@ impl Matching<'_, '_> {
         match result {
             Match::Found { worker, account, wait_ms } => {
                 self.changed_job_count += 1;
+                if wait_ms == 0 {
+                    cursor.extra_load_ms += job.state.get_schedule().get_extra_load_ms();
+                }
                 self.ledger.start_lease(job, run_index, (worker, account), wait_ms).map(|()| true)
             }
             Match::Busy => Ok(false),

@@ -87,6 +87,17 @@ fn endless_jobs_of_a_served_owner_keep_only_half_of_the_executors() {
     assert_eq!(count_claimed_jobs(&chain, 1), 40);
 }
 
+/// The endless jobs are declared as 2 ms, so each core prefetches as many as it has slots.
+#[test]
+fn endless_jobs_that_are_declared_as_short_keep_only_half_of_the_executors() {
+    let (mut chain, program) = create_chain(20, 40);
+    chain.submit_rated_batch(OUTSIDER, &create_endless_jobs(program, 400), &[], Some(1 << 46));
+    run_executors(&mut chain, 1, 1000);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 40), &[], JOB_RATE);
+    run_executors(&mut chain, 1, 5 * JOB_BLOCKS + 200);
+    assert_eq!(count_claimed_jobs(&chain, 1), 40);
+}
+
 #[test]
 fn one_short_expiry_spares_the_long_jobs_of_a_many_core_executor() {
     let (mut chain, program) = create_chain(0, 64);
