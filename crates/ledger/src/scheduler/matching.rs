@@ -235,7 +235,7 @@ impl Matching<'_, '_> {
         match result {
             Match::Found { worker, account, wait_ms } => {
                 self.changed_job_count += 1;
-                if wait_ms == 0 {
+                if wait_ms == 0 && !is_planted!(SharesIgnoreLoad) {
                     cursor.extra_load_ms += job.state.get_schedule().get_extra_load_ms();
                 }
                 self.ledger.start_lease(job, run_index, (worker, account), wait_ms).map(|()| true)
