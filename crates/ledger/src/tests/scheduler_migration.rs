@@ -2,6 +2,7 @@
 
 use super::support::*;
 use super::v3_recordings::load_recordings;
+use crate::{schema::Version3Heights, v3::scheduler::QueuedJobs};
 
 /// Every later block is audited. Its transactions were made for version 3, so some are refused.
 #[test]
@@ -59,4 +60,32 @@ fn a_production_chain_keeps_its_owners_and_counts_its_watchers_cores() {
     chain.advance_blocks(1);
     assert_eq!(chain.get_job().status, JobStatus::Leased);
     assert_eq!(chain.get_row::<ActiveParameters>(&()).1.watch_cores, 500);
+}
+
+#[test]
+fn jobs_that_were_added_before_version_3_keep_their_order_and_leave_the_queue() {
+    for protocol_version in [3, 4] {
+        let mut genesis = Genesis { protocol_version: 2, ..create_genesis(0) };
+        genesis.parameters.prefetch_steps = 10_000;
+        let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
+        let jobs = [1100, 2500, 1200].into_iter().enumerate();
+        let jobs = jobs.map(|(index, steps)| create_job_spec(index, hash_program(&elf), steps));
+        let jobs = Vec::from_iter(jobs);
+        chain.apply_action(SUBMITTER, create_upload(&elf));
+        chain.state.insert(Version3Heights::encode_key(&()), encode(&(chain.height + 1)));
+        chain.submit_batch(&jobs, &[]);
+        chain.advance_blocks(1);
+        chain.submit_batch(&jobs, &[]);
+        let rows = chain.list_rows::<QueuedJobs>(&()).into_iter();
+        let queue = Vec::from_iter(rows.map(|((_, _, job), ())| (job.batch, job.index)));
+        assert_eq!(queue, [(1, 1), (0, 1), (1, 0), (1, 2), (0, 2), (0, 0)]);
+
+        if protocol_version == 4 {
+            chain.activate_protocol(4);
+        }
+        chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 8));
+        chain.advance_blocks(2);
+        assert_eq!(chain.list_tasks(EXECUTOR).len(), 6);
+        assert!(chain.list_rows::<QueuedJobs>(&()).is_empty());
+    }
 }

@@ -25,7 +25,8 @@ const TERRAIN_ELF: &[u8] = include_bytes!("../../../../../guests/elf/terrain.elf
 /// Two chunks, the second one partial.
 const DATA_BYTES: usize = 1_500_000;
 const BATCH_INTERVAL: Duration = Duration::from_secs(1);
-const RECEIPT_INTERVAL: Duration = Duration::from_millis(50);
+/// This attempt of a transaction reaches every validator.
+const BROADCAST_ATTEMPT: u32 = 3;
 const SYBIL_COUNT: usize = 32;
 const STRATEGIES: [Strategy; 4] =
     [Strategy::Play, Strategy::Stall, Strategy::Lose, Strategy::Silent];
@@ -230,22 +231,22 @@ impl RecordingClient {
             let height = self.client.submit_transactions(from_ref(&transaction)).await.remove(0)?;
             Ok(Observation::Challenge { batch, job_index, account, height })
         });
+        // An honest sender stops as soon as it has receipts in time (T4).
         let read_receipts = async {
             while self.load.honest_accounts.contains(&account) {
-                sleep(RECEIPT_INTERVAL).await;
-                if let Some(height) = self.client.fetch_receipt_height(&transaction).await {
-                    if Some(height) <= deadline_height {
-                        let receipts = Observation::Receipts { batch, job_index };
-                        self.record_call("read receipts", async { Ok(receipts) }).await;
-                    }
-                    break;
+                self.client.send_transactions(from_ref(&transaction), BROADCAST_ATTEMPT).await;
+                let height = self.client.fetch_receipt_height(&transaction).await;
+                if height.is_some() && height <= deadline_height {
+                    let receipts = Observation::Receipts { batch, job_index };
+                    return self.record_call("read receipts", async { Ok(receipts) }).await;
                 }
+                sleep(POLL_INTERVAL).await;
             }
             pending().await
         };
         tokio::select! {
             _ = submission => {}
-            () = read_receipts => {}
+            _ = read_receipts => {}
         }
         Ok(())
     }

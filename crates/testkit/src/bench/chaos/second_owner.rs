@@ -21,6 +21,8 @@ const JOB_COUNT: usize = 4;
 const SHORT_JOB_STEPS: Range<u64> = 5_000_000..300_000_000;
 /// Hours of execution, so only the abort frees their workers.
 const ENDLESS_JOB_STEPS: Range<u64> = 10_000_000_000_000..20_000_000_000_000;
+/// At the chain's cap, this takes much longer than a lease and a claim.
+const COPY_STEP_LIMIT: u64 = 5_000_000_000;
 const MAX_ABORT_DELAY_MS: u64 = 1500;
 const WATCHER_SLOT_COUNT: u32 = 16;
 
@@ -93,7 +95,10 @@ impl RecordingClient {
         let jobs = jobs.value.into_iter().map(|(spec, _)| spec).zip(expected_rows.iter().cloned());
         // A placeholder has no program of its own, and a data file may have expired.
         let jobs = jobs.filter(|(spec, _)| spec.data.is_none() && spec.step_limit > 1);
-        let (jobs, rows): (Vec<_>, Vec<_>) = jobs.take(JOB_COUNT).unzip();
+        let (mut jobs, rows): (Vec<_>, Vec<_>) = jobs.take(JOB_COUNT).unzip();
+        for job in &mut jobs {
+            (job.expected_steps, job.step_limit) = (COPY_STEP_LIMIT, COPY_STEP_LIMIT);
+        }
         request.rates = jobs.iter().map(|job| (job.program, MAX_STEP_LIMIT)).collect();
         request.jobs = jobs;
         if !rows.is_empty() {
