@@ -20,12 +20,15 @@ use crate::Cancellation;
 /// After urgent work has run for this long in total, background work has a slice.
 const URGENT_SLICE: Duration = Duration::from_millis(300);
 const BACKGROUND_SLICE: Duration = Duration::from_millis(100);
+const FIRST_URGENT_KEY: WorkKey = (Priority::Urgent([0, 0, 0]), 0);
 const FIRST_BACKGROUND_KEY: WorkKey = (Priority::Background([0, 0, 0]), 0);
 
 /// The scheduling class of some work, with its rank in the class. Ranks start in lexicographic
 /// order, and equal ranks in order of submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
+    /// Urgent work that also preempts other urgent work.
+    Immediate([u64; 3]),
     /// Preempts background work.
     Urgent([u64; 3]),
     Background([u64; 3]),
@@ -34,7 +37,7 @@ pub enum Priority {
 /// A priority and a submission number.
 type WorkKey = (Priority, u64);
 
-/// Keeps at most `thread_count` threads busy, and at most as many paused. Clones share the limit.
+/// Keeps at most `thread_count` threads busy, and at most twice as many paused. Clones share the limit.
 #[derive(Clone)]
 pub struct ComputePool {
     thread_count: usize,
@@ -103,8 +106,10 @@ impl ComputePool {
 
     /// Returns the waiting work that has a core, and pauses the work that has none.
     fn schedule_work(&self, queues: &mut Queues) -> Vec<StartedWork> {
-        let mut starts =
-            self.start_work(queues, ..FIRST_BACKGROUND_KEY, queues.count_urgent_work());
+        let immediate_count = queues.started.range(..FIRST_URGENT_KEY).count();
+        let mut starts = self.start_work(queues, ..FIRST_URGENT_KEY, immediate_count);
+        let urgent_keys = FIRST_URGENT_KEY..FIRST_BACKGROUND_KEY;
+        starts.extend(self.start_work(queues, urgent_keys, queues.count_urgent_work()));
         let urgent_count = queues.count_urgent_work();
         let skipped_count = if queues.is_background_slice { urgent_count } else { 0 };
         let busy_count = queues.started.len() - skipped_count;
@@ -226,6 +231,20 @@ mod tests {
             }));
         assert_eq!((&mut lease).now_or_never(), None);
         assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(()));
+    }
+
+    #[test]
+    fn immediate_work_preempts_urgent_work_which_then_resumes() {
+        let pool = ComputePool::new(NonZeroUsize::MIN);
+        let (sender, receiver) = mpsc::channel();
+        let mut urgent_run =
+            Box::pin(pool.run_work(Priority::Urgent([0, 0, 0]), move |cancellation| {
+                let value = receiver.recv_timeout(Duration::from_secs(60));
+                cancellation.ensure_active().ok().map(|()| value)
+            }));
+        assert_eq!((&mut urgent_run).now_or_never(), None);
+        block_on(pool.run_work(Priority::Immediate([9, 0, 0]), move |_| sender.send(9).unwrap()));
+        assert_eq!(block_on(urgent_run), Some(Ok(9)));
     }
 
     #[test]

@@ -5,6 +5,7 @@ use crate::{
     Parameters, ValidatorInfo, ValidatorSet, WorkerId, compute_signing_digest, hash_value,
 };
 use gerdt_vm::Witness;
+use std::ops::RangeInclusive;
 
 /// `POST` a list of [`RelayMessage`], returns nothing.
 pub const MOVES_PATH: &str = "/v1/moves";
@@ -95,6 +96,14 @@ wire_types! {
     pub struct MailboxPage {
         pub last_sequence: u64,
         pub moves: Vec<SignedMove>,
+    }
+}
+
+impl MoveKey {
+    /// Returns the range of the keys of all games on `job`.
+    pub fn get_job_range(job: JobId) -> RangeInclusive<Self> {
+        let [first, last] = [0, ClaimIndex::MAX].map(|claim| Self { job, claim, opponent: claim });
+        first..=last
     }
 }
 

@@ -14,7 +14,7 @@ use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use gerdt_engine::EngineError;
 use gerdt_types::game::{Move, Pairing, Refutation, StepAssertion};
-use gerdt_types::{Action, Hash, Interval, JobId};
+use gerdt_types::{Action, Hash, Interval, JobId, Task};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::Instant};
@@ -98,6 +98,14 @@ pub async fn play_game(
 }
 
 impl TaskContext {
+    /// Such a move is short, and gains nothing from the scan. Behind the first rounds of other
+    /// jobs, all games of a burst would end with its last.
+    pub(crate) fn is_later_round_of_only_game(&self, interval: Interval) -> bool {
+        let worker = self.signer.key.get_public_key();
+        matches!(self.task, Task::Play(pairing) if pairing.interval != interval)
+            && !self.runtime.games.mailboxes.has_several_games(worker, self.job)
+    }
+
     async fn compute_dissection(&self, interval: Interval) -> Result<Vec<Hash>, EngineError> {
         let (arity, dissections) = (self.get_arity(), &self.runtime.games.dissections);
         let cell = dissections.lock().get_or_insert((self.job, interval), Arc::default).clone();

@@ -115,6 +115,10 @@ impl TaskContext {
         interval: Interval,
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
+        if self.is_later_round_of_only_game(interval) {
+            let priority = Priority::Immediate([interval.get_step_count(), 0, 0]);
+            return self.run_with_priority(priority, work).await;
+        }
         let rank = match is_move_prepared(&self.execution, &self.spec, interval, self.get_arity()) {
             true => get_prepared_rank(interval.start),
             false => self.runtime.sweep.compute_rank(self.job, interval.start),

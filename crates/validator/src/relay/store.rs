@@ -4,7 +4,7 @@
 //! and a later round moves it to the back, so opponents are served round-robin.
 
 use gerdt_types::game::{MailboxPage, MoveKey, SignedMove};
-use gerdt_types::{ClaimIndex, WorkerId, get_encoded_length};
+use gerdt_types::{WorkerId, get_encoded_length};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -67,10 +67,11 @@ impl MoveStore {
     }
 
     fn has_capacity(&self, key: MoveKey) -> bool {
-        let [first, last] =
-            [0, ClaimIndex::MAX].map(|claim| MoveKey { claim, opponent: claim, ..key });
-        let is_flooded =
-            self.entries.range(first..=last).nth(MAX_RESERVED_MOVES_PER_JOB - 1).is_some();
+        let is_flooded = self
+            .entries
+            .range(MoveKey::get_job_range(key.job))
+            .nth(MAX_RESERVED_MOVES_PER_JOB - 1)
+            .is_some();
         self.size_bytes < if is_flooded { self.capacity_bytes / 2 } else { self.capacity_bytes }
     }
 
@@ -129,7 +130,7 @@ impl MoveStore {
 mod tests {
     use super::*;
     use gerdt_types::game::{Move, StepAssertion};
-    use gerdt_types::{Hash, JobId, PublicKey, Signature};
+    use gerdt_types::{ClaimIndex, Hash, JobId, PublicKey, Signature};
 
     const RECIPIENT: WorkerId = PublicKey([1; 32]);
 

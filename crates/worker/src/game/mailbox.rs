@@ -55,6 +55,13 @@ struct Game {
 }
 
 impl Mailboxes {
+    pub fn has_several_games(&self, worker: WorkerId, job: JobId) -> bool {
+        let mailbox = self.0.lock().get(&worker).and_then(Weak::upgrade);
+        mailbox.is_some_and(|mailbox| {
+            mailbox.router.lock().games.range(MoveKey::get_job_range(job)).nth(1).is_some()
+        })
+    }
+
     pub fn subscribe(
         &self,
         client: &Client,
