@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gerdt_client::Signer;
 use gerdt_types::JobId;
-use gerdt_types::game::{MAX_RELAY_COUNT, Move, Pairing, RelayMessage, SignedMove, SignedNotice};
+use gerdt_types::game::{Move, Pairing, RelayMessage, SignedMove, SignedNotice};
 use tokio::time::{Instant, sleep_until};
 
 use super::mailbox::Subscription;
@@ -15,10 +15,6 @@ const MIN_RESEND_INTERVAL: Duration = Duration::from_secs(1);
 /// Well below the time for which a relay keeps a move.
 const MAX_RESEND_INTERVAL: Duration = Duration::from_secs(12);
 
-/// A worker with several games first posts each move to this many of the opponent's relays, in
-/// rotation. If all of them drop it, the next move or a repetition replaces it.
-const BUSY_RELAY_COUNT: usize = 5;
-
 /// Sends a player's moves, and receives the verified moves of its opponent.
 pub struct GameChannel {
     runtime: Arc<WorkerRuntime>,
@@ -27,7 +23,6 @@ pub struct GameChannel {
     pairing: Pairing,
     subscription: Subscription,
     latest_move: Option<Arc<RelayMessage>>,
-    move_count: usize,
     start_time: Instant,
     /// Spent on this player's own moves, including the wait for a core.
     compute_time: Duration,
@@ -45,7 +40,6 @@ impl GameChannel {
             pairing,
             subscription,
             latest_move: None,
-            move_count: 0,
             start_time: Instant::now(),
             compute_time: Duration::ZERO,
         }
@@ -58,9 +52,7 @@ impl GameChannel {
 
     pub fn send_move(&mut self, content: Move) {
         self.latest_move = Some(RelayMessage::Move(self.sign_move(content)).into());
-        self.move_count += 1;
-        let is_busy = self.subscription.has_other_games();
-        self.post_latest_move(if is_busy { BUSY_RELAY_COUNT } else { MAX_RELAY_COUNT });
+        self.post_latest_move();
     }
 
     /// Repeats the latest sent move until `accept` returns a value for the opponent's latest one.
@@ -72,7 +64,7 @@ impl GameChannel {
             {
                 return value;
             }
-            self.post_latest_move(MAX_RELAY_COUNT);
+            self.post_latest_move();
             interval = MAX_RESEND_INTERVAL.min(2 * interval);
         }
     }
@@ -121,13 +113,11 @@ impl GameChannel {
         self.runtime.games.outbox.post_message(client, &client.get_validators().0, &message);
     }
 
-    fn post_latest_move(&self, relay_count: usize) {
+    fn post_latest_move(&self) {
         let (client, validators) = (&self.runtime.client, self.runtime.client.get_validators());
         if let Some(message) = &self.latest_move {
             let relays = validators.list_relays(&self.pairing.opponent_worker);
-            let rotation = relays.iter().copied().cycle().skip(self.move_count * BUSY_RELAY_COUNT);
-            let targets = rotation.take(relay_count.min(relays.len()));
-            self.runtime.games.outbox.post_message(client, targets, message);
+            self.runtime.games.outbox.post_message(client, relays, message);
         }
     }
 }

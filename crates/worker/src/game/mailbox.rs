@@ -83,10 +83,6 @@ impl Mailboxes {
 }
 
 impl Subscription {
-    pub fn has_other_games(&self) -> bool {
-        self.mailbox.router.lock().games.len() > 1
-    }
-
     pub async fn wait_for<T>(&mut self, accept: impl Fn(&SignedMove) -> Option<T>) -> T {
         loop {
             if let Some(value) = self.receiver.borrow_and_update().as_ref().and_then(&accept) {
