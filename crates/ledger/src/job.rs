@@ -262,7 +262,7 @@ impl Ledger<'_> {
         if old_record != Some(&record) {
             self.put_row::<Jobs>(&id, &record);
         }
-        if !row.is_some_and(|row| row.implies_state(&record, &state)) {
+        if !row.is_some_and(|row| row.implies_state(&record, &state, self.get_base_late_blocks())) {
             self.put_row::<JobStates>(&id, &StoredState(state.clone()));
         }
         if let Some(schedule) = &state.schedule.0 {

@@ -35,19 +35,21 @@ impl RecordProgress {
 
 impl StoredState {
     /// Returns whether this row yields `state` beside `record`, so that it can stay.
-    pub fn implies_state(self, record: &Job, state: &JobState) -> bool {
+    pub fn implies_state(self, record: &Job, state: &JobState, late_blocks: u64) -> bool {
         // Only without a challenge is the leading trace that of the first claim.
         let get_digest = || {
             state.get_leading_digest().filter(|_| record.first_challenge_height.is_none()).ok_or(())
         };
-        self.apply_record(record, get_digest).is_ok_and(|predicted| predicted == *state)
+        self.apply_record(record, late_blocks, get_digest)
+            .is_ok_and(|predicted| predicted == *state)
     }
 
     /// Applies the events that `record` has gained since this row was written. It must depend on
-    /// nothing else that can change, such as the chain's parameters.
+    /// nothing else that can change. No rule change alters `late_blocks` (V5).
     fn apply_record<E>(
         self,
         record: &Job,
+        late_blocks: u64,
         get_first_digest: impl FnOnce() -> Result<Hash, E>,
     ) -> Result<JobState, E> {
         let mut state = self.0;
@@ -57,9 +59,10 @@ impl StoredState {
             state.runs[0].stage = RunStage::Assigned(Assignment::from_first_lease(lease));
             (schedule.was_leased, schedule.reserved_bond) = (true, state.terms.bond);
         }
-        if old.claim_count == 0 && record.claim_count > 0 {
+        if let Some(height) = record.first_claim_height.filter(|_| old.claim_count == 0) {
             (state.runs[0].stage, state.runs[0].claim) = (RunStage::Idle, Some(0));
-            (state.is_claimable, schedule.reserved_bond) = (true, Amount::ZERO);
+            schedule.reserved_bond = Amount::ZERO;
+            state.open_claims(height + late_blocks);
             state.leader =
                 Some(LeadingTrace { digest: get_first_digest()?, standing_claim_count: 0 });
         }
@@ -87,7 +90,7 @@ impl Ledger<'_> {
         record: &Job,
         stored: StoredState,
     ) -> Result<JobState> {
-        stored.apply_record(record, || match &record.settlement {
+        stored.apply_record(record, self.get_base_late_blocks(), || match &record.settlement {
             // Its claims may be pruned.
             Some(settlement) => Ok(settlement.trace_digest),
             None => Ok(self.get_claim(id, 0)?.trace_digest),

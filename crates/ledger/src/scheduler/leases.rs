@@ -2,7 +2,7 @@
 
 use super::index::WorkerGroup;
 use super::{Assignment, LateLease, Pool, RunStage};
-use crate::job::JobEntry;
+use crate::job::{JobEntry, JobState};
 use crate::ledger::{
     Ledger, Plan, PlanResult, Result, get_key_range, is_planted, require_condition,
 };
@@ -36,6 +36,22 @@ impl Assignment {
     pub fn from_first_lease(Lease { worker, start_height, deadline_height, .. }: Lease) -> Self {
         let late_height = start_height + (deadline_height - start_height) / EXPIRY_FACTOR;
         Self { worker, height: start_height, deadline_height: late_height, occupies_slot: true }
+    }
+}
+
+impl JobState {
+    /// Lets any account claim. No watcher that has released its slot is late before `min_height`.
+    pub fn open_claims(&mut self, min_height: Height) {
+        if std::mem::replace(&mut self.is_claimable, true) {
+            return;
+        }
+        for run in &mut self.runs {
+            if let RunStage::Assigned(assignment) = &mut run.stage
+                && !assignment.occupies_slot
+            {
+                assignment.deadline_height = assignment.deadline_height.max(min_height);
+            }
+        }
     }
 }
 
@@ -270,21 +286,11 @@ impl Ledger<'_> {
 
     /// Lets any account claim (C5). Watchers that were waiting for this get time to do so.
     pub fn open_claims(&self, job: &mut JobEntry) {
-        if std::mem::replace(&mut job.state.is_claimable, true) {
-            return;
-        }
-        let min_height = self.height
-            + match job.state.schedule.0 {
-                Some(_) => self.get_base_late_blocks(),
-                None => self.rules.base_lease_blocks,
-            };
-        for run in &mut job.state.runs {
-            if let RunStage::Assigned(assignment) = &mut run.stage
-                && !assignment.occupies_slot
-            {
-                assignment.deadline_height = assignment.deadline_height.max(min_height);
-            }
-        }
+        let delay_blocks = match job.state.schedule.0 {
+            Some(_) => self.get_base_late_blocks(),
+            None => self.rules.base_lease_blocks,
+        };
+        job.state.open_claims(self.height + delay_blocks);
     }
 
     /// Frees the slots that `worker` occupies for `job_ids`. It uses the claim lane, so that a full

@@ -12,6 +12,7 @@ mod floods;
 mod formats;
 mod game_model;
 mod games;
+mod job_sets;
 mod lane_prices;
 mod machine_2;
 mod model;
