@@ -286,6 +286,8 @@ fn store_and_memory_agree_after_a_night() {
         for &worker in workers.iter().skip(turn).step_by(turn_blocks) {
             transactions.extend(create_worker_transactions(&mut chain, worker, &trace));
         }
+        // Like a leader.
+        transactions.sort_by_key(|transaction| transaction.body.action.get_job());
         for holder_index in (turn..VALIDATOR_COUNT).step_by(turn_blocks) {
             transactions.extend(create_acknowledgements(&mut chain, holder_index));
         }
