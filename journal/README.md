@@ -64,6 +64,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 ## State
 
 - [The state tree and its storage](state-tree.md)
+- [Wide nodes in the state tree](wide-nodes.md)
 - [The cost of executing a block](block-execution.md)
 - [The cost of applying a block](protocol-throughput.md)
 - [State sync](state-sync.md)

@@ -46,7 +46,21 @@ Seconds, release build, on a shared machine with a load average near 250. The la
 | `payment list` | 0.03-0.04 | 0.59-0.64 |
 | `payment hold` | 0.41-0.86 | 0.49-0.63 |
 
-A new run reads the batch twice, so that missing bank details are found before anything is recorded.
+A new run then read the batch twice, so that missing bank details were found before anything was recorded.
+
+## From the last payout to the file
+
+With 100 validators 100 ms apart, the export of 40,000 jobs took 4.0 s: 1.0 s until a block had the run, 1.0 s for the four further blocks of
+its [check](duplicate-payments.md), and 2.0 s to certify that, download the jobs and write the file.
+
+| Change | Gain, by arithmetic |
+|---|---|
+| The jobs are downloaded while the run is recorded, or taken from the preview. An ended job never changes; if any had not ended, all are read again | The download: 12 MB and three round trips |
+| The check visits 24,576 jobs a block instead of 8,192 | Three blocks |
+| `batch wait` counts the outcomes from concurrent pages | One round trip |
+
+Computing the duplicates in the client, without waiting for the check, was rejected: it would be a second implementation of the rule
+that prevents a double payment. A check in one block was too: with a long history each lookup reads a cold page, at 20 to 40 µs.
 
 ## Found by following the manual
 

@@ -84,7 +84,7 @@ about 8% of the profile. The packing and the kernel were not timed apart. The `s
 figures above predate both.
 
 Considered but not built: caching a page's leaf hashes, which costs 32 bytes a row, and wide interior
-nodes, each copy of which touches a dozen reference counts.
+nodes, each copy of which touches a dozen reference counts. Those were [built later](wide-nodes.md).
 
 ## Checkpoints beside commits
 
