@@ -6,7 +6,7 @@
 //! accumulated, a checkpoint packs the changed subtrees into pages (`checkpoint`) and starts a new
 //! log, while commits continue. Pages are read back on demand through a bounded cache (`pages`).
 //!
-//! No thread outlives a call, nothing reads a clock, and all I/O goes through [`Disk`].
+//! Nothing here starts a thread or reads a clock, and all I/O goes through [`Disk`].
 
 mod batch_hash;
 mod branch;

@@ -56,15 +56,13 @@ impl PreparedCommit {
 }
 
 impl Snapshot {
-    /// Computes in memory the state at `height` that `changes` produce from this one, on up to
-    /// `thread_count` threads.
+    /// Computes in memory the state at `height` that `changes` produce from this one.
     pub fn prepare_commit(
         &self,
         height: u64,
         changes: Arc<Changes>,
-        thread_count: usize,
     ) -> std::result::Result<PreparedCommit, StoreError> {
-        let tree = apply_changes(&self.pages, &self.tree, &changes, thread_count)?;
+        let tree = apply_changes(&self.pages, &self.tree, &changes)?;
         let state = Self { height, tree, pages: self.pages.clone() };
         Ok(PreparedCommit { parent_root: self.get_root(), changes, state })
     }

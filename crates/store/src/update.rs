@@ -1,6 +1,6 @@
 //! Applies a sorted batch of changes to a tree, hashing each new node once.
 
-use gerdt_types::{Change, Changes, KeyRange, limits::MAX_KEY_BYTES};
+use gerdt_types::{Change, Changes, limits::MAX_KEY_BYTES};
 
 use crate::{
     StoreError,
@@ -10,70 +10,27 @@ use crate::{
     node::{Content, Node, Tree, compare_keys, find_critical_bit, get_bit},
     pages::{MAX_PAGE_BYTES, PageReader},
     rows::list_rows,
-    splice::{extract_range, replace_range},
 };
 
 /// A subtree is built once it has this many bytes of unhashed rows. That fills the SIMD lanes, and
 /// its old nodes are still in the processor's cache.
 const BATCH_BYTES: usize = 48 << 10;
-/// Fewer changes are not worth another thread.
-const MIN_CHANGES_PER_THREAD: usize = 1024;
 
 /// Returns `tree` with `changes` applied. The result shares all unchanged subtrees with `tree`.
-pub fn apply_changes(
-    pages: &PageReader,
-    tree: &Tree,
-    changes: &Changes,
-    thread_count: usize,
-) -> Result<Tree> {
+pub fn apply_changes(pages: &PageReader, tree: &Tree, changes: &Changes) -> Result<Tree> {
     let changes = Vec::from_iter(changes.iter());
     if let Some((key, _)) = changes.iter().find(|(key, _)| key.len() > MAX_KEY_BYTES) {
         return Err(StoreError::KeyTooLong { length_bytes: key.len() });
     }
-    apply_in_parallel(
-        pages,
-        tree,
-        &changes,
-        thread_count.min(changes.len() / MIN_CHANGES_PER_THREAD),
-    )
-}
-
-/// Applies each thread's share of `changes` to all of `tree`, and joins the changed key ranges.
-fn apply_in_parallel(
-    pages: &PageReader,
-    tree: &Tree,
-    changes: &[Change],
-    thread_count: usize,
-) -> Result<Tree> {
-    if thread_count <= 1 {
-        return merge_changes(pages, tree, changes);
-    }
-    let (lower, upper) = changes.split_at(changes.len() / thread_count);
-    let upper_range = KeyRange { start: upper[0].0.to_vec(), end: None };
-    std::thread::scope(|scope| {
-        let upper_thread = scope.spawn(|| {
-            extract_range(
-                pages,
-                &apply_in_parallel(pages, tree, upper, thread_count - 1)?,
-                &upper_range,
-            )
-        });
-        let lower_tree = merge_changes(pages, tree, lower);
-        let upper_tree = upper_thread.join().expect("the thread does not panic");
-        replace_range(pages, &lower_tree?, &upper_range, upper_tree?)
-    })
-}
-
-fn merge_changes(pages: &PageReader, tree: &Tree, changes: &[Change]) -> Result<Tree> {
     let mut merger = Merger { pages, builder: TreeBuilder::default() };
     match tree {
         Some(root) => {
-            let mut remainder = changes;
+            let mut remainder = &changes[..];
             let root_changes = take_changes(root, &mut remainder);
             merger.merge_subtree(root, root_changes, false)?;
             merger.push_changes(remainder);
         }
-        None => merger.push_changes(changes),
+        None => merger.push_changes(&changes),
     }
     Ok(merger.builder.into_tree())
 }

@@ -67,8 +67,8 @@ impl Version {
         local: &Changes,
     ) -> Result<(), StoreError> {
         self.set_height(height)?;
-        self.state = apply_changes(&self.pages, &self.state, state, 1)?;
-        self.local = apply_changes(&self.pages, &self.local, local, 1)?;
+        self.state = apply_changes(&self.pages, &self.state, state)?;
+        self.local = apply_changes(&self.pages, &self.local, local)?;
         Ok(())
     }
 

@@ -30,7 +30,7 @@ pub struct ValidatorConfig {
     /// The `rpc_url` of current validators, from which a start learns the validator set.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bootstrap_urls: Vec<String>,
-    /// Threads for each of: HTTP connections, proofs, admission, a block's signatures and the state tree.
+    /// Threads for each of: HTTP connections, proofs, admission, and a block's signatures.
     #[serde(default = "ValidatorConfig::get_default_thread_count")]
     pub thread_count: NonZeroUsize,
     /// Executed blocks that are kept for peers that are slightly behind. At least 128.

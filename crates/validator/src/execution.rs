@@ -18,7 +18,7 @@ use gerdt_store::{Snapshot, Store};
 use gerdt_types::certificate::FinalityProof;
 use gerdt_types::{Block, Changes, Genesis, Hash, Height, StateCommitment};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 use tokio::sync::{Notify, watch};
 
 /// The node-local row that binds a store to its chain.
@@ -99,14 +99,13 @@ impl StateWriter {
         genesis: Arc<Genesis>,
         store: Arc<Store>,
         hooks: Arc<dyn ValidatorHooks>,
-        thread_count: NonZeroUsize,
     ) -> anyhow::Result<Self> {
         let state = load_state(&store, &genesis)?;
         // An empty `data_dir` gets its first executable state from peers.
         if state.get_height() > 0 {
             genesis.validate_executable_state(&state)?;
         }
-        let applier = BlockApplier::new(genesis.clone(), thread_count);
+        let applier = BlockApplier::new(genesis.clone());
         Ok(Self {
             mempool: Mempool::new(genesis, store.clone(), hooks)?,
             applier,

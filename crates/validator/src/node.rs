@@ -64,12 +64,7 @@ impl Node {
         let hooks = config.hooks.unwrap_or_else(|| Arc::new(HonestHooks));
         Ok(Self(Arc::new(NodeState {
             chain_id: genesis.compute_chain_id(),
-            writer: StateWriter::new(
-                genesis.clone(),
-                config.store,
-                hooks.clone(),
-                config.thread_count,
-            )?,
+            writer: StateWriter::new(genesis.clone(), config.store, hooks.clone())?,
             genesis,
             operator_key: config.consensus.operator_key,
             hooks,

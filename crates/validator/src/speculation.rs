@@ -5,7 +5,6 @@ use gerdt_store::{PreparedCommit, Snapshot};
 use gerdt_types::{Block, Genesis, Hash, Height, StorageError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,14 +22,12 @@ type ResultCell = Arc<Mutex<Option<AppliedBlock>>>;
 /// The results of blocks that are not committed yet. All methods block.
 pub(crate) struct BlockApplier {
     genesis: Arc<Genesis>,
-    /// The threads that update the state tree.
-    thread_count: NonZeroUsize,
     results: Mutex<BTreeMap<(Height, Hash), ResultCell>>,
 }
 
 impl BlockApplier {
-    pub fn new(genesis: Arc<Genesis>, thread_count: NonZeroUsize) -> Self {
-        Self { genesis, thread_count, results: Mutex::default() }
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        Self { genesis, results: Mutex::default() }
     }
 
     /// Returns the result of `block`. Its hash determines the rows of `parent_state`.
@@ -49,8 +46,7 @@ impl BlockApplier {
             None => (apply_block(&self.genesis, parent_state, block)?.into(), start.elapsed()),
         };
         let tree_start = Instant::now();
-        let commit =
-            parent_state.prepare_commit(block.header.height, changes, self.thread_count.get())?;
+        let commit = parent_state.prepare_commit(block.header.height, changes)?;
         let applied = AppliedBlock { commit, execution_time, tree_time: tree_start.elapsed() };
         Ok(result.insert(applied).clone())
     }

@@ -21,7 +21,7 @@ enum PeerChannel {
 pub struct NodeConfig {
     pub consensus: ConsensusConfig,
     pub store: Arc<Store>,
-    /// Threads that verify a block's signatures and update the state tree.
+    /// Threads that verify a block's signatures.
     pub thread_count: NonZeroUsize,
     /// Executed blocks that are kept for peers.
     pub retained_block_count: u64,

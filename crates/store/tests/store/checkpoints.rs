@@ -92,7 +92,7 @@ fn prepared_commits_survive_checkpoints_on_another_thread() {
             apply_to_model(&mut model, &changes);
             let parents = [&store.get_snapshot(), &detached_state];
             let commits =
-                parents.map(|parent| parent.prepare_commit(height, changes.clone(), 1).unwrap());
+                parents.map(|parent| parent.prepare_commit(height, changes.clone()).unwrap());
             detached_state = commits[1].get_state().clone();
             assert_eq!(store.get_snapshot().get_height(), height - 1);
             if height % 3 == 0 {

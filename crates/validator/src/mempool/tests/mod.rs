@@ -54,13 +54,7 @@ impl TestChain {
     fn open(genesis: Arc<Genesis>, disk: MemoryDisk) -> Self {
         let store = Arc::new(Store::open_on_disk(disk.clone(), StoreConfig::default()).unwrap());
         Self {
-            writer: StateWriter::new(
-                genesis.clone(),
-                store,
-                Arc::new(HonestHooks),
-                std::num::NonZeroUsize::MIN,
-            )
-            .unwrap(),
+            writer: StateWriter::new(genesis.clone(), store, Arc::new(HonestHooks)).unwrap(),
             genesis,
             disk,
         }
