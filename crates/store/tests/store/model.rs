@@ -184,3 +184,27 @@ fn directory_is_locked_and_persists_rows() {
     drop(store);
     assert_eq!(read_all_rows(&Store::open(&directory).unwrap().get_snapshot()), model);
 }
+
+#[test]
+fn large_commits_match_the_model() {
+    let (disk, rng) = (MemoryDisk::default(), &mut ChaCha8Rng::seed_from_u64(3));
+    let (store, mut model) = (open_store(&disk), Model::new());
+    // These rows fill several levels of branches, which the deletions finally empty.
+    for (height, deleted_percent) in (1..).zip([0, 20, 50, 0, 90, 100]) {
+        let mut keys = Vec::from_iter(model.keys().filter(|_| deleted_percent >= 90).cloned());
+        keys.extend((0..5000).map(|_| rng.random_range(0..12_000u32).to_be_bytes().to_vec()));
+        let changes = Changes::from_iter(keys.into_iter().map(|key| {
+            let value = vec![rng.random(); rng.random_range(0..100)];
+            (key, (rng.random_range(0..100) >= deleted_percent).then_some(value))
+        }));
+        apply_to_model(&mut model, &changes);
+        let commit = store.get_snapshot().prepare_commit(height, changes.into());
+        let state = store.commit_prepared(&commit.unwrap()).unwrap();
+        assert_eq!(state.get_root(), compute_reference_root(&model));
+        assert_eq!(read_all_rows(&state), model);
+        for (key, value) in &model {
+            assert_eq!(state.get_bytes(key).unwrap().as_ref(), Some(value));
+        }
+    }
+    assert!(model.is_empty());
+}
