@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 
 use gerdt_types::{Action, JobId, Role, Task, TraceReference, limits::MAX_SLOT_COUNT};
 
-use crate::view::{CHALLENGE_ATTEMPT, Progress, TaskId, TaskState, View};
+use crate::view::{CHALLENGE_ATTEMPT, Progress, RESEND_ATTEMPT, TaskId, TaskState, View};
 use crate::{Capacity, TaskOutput};
 
 /// Further transactions wait and then share a request, so slow validators get fewer requests
@@ -115,14 +115,19 @@ fn plan_task_starts(view: &View) -> impl Iterator<Item = Effect> {
 fn plan_send(view: &View, id: TaskId, state: &TaskState) -> Option<Effect> {
     let mut attempt = view.get_due_attempt(state)?;
     let action = create_action(view, id.0, state)?;
-    if is_challenge(&state.task, &action) {
-        // A window waits for its verifiers (C6), so a watcher first tries the cheap delivery.
-        let is_verifier =
-            view.capacity.as_ref().is_some_and(|capacity| capacity.role == Role::Watcher);
-        if attempt > 0 || !is_verifier {
-            attempt = CHALLENGE_ATTEMPT;
-        }
-    } else if view.active_send_count >= MAX_ACTIVE_SEND_COUNT {
+    let is_challenge = is_challenge(&state.task, &action);
+    let is_verifier = view.capacity.as_ref().is_some_and(|capacity| capacity.role == Role::Watcher);
+    // A window waits for its verifiers (C6), so a watcher first tries a cheaper delivery.
+    if is_challenge && (attempt > 0 || !is_verifier) {
+        attempt = CHALLENGE_ATTEMPT;
+    } else if is_verifier
+        && (is_challenge || matches!(action, Action::Refute(_)))
+        && !view.has_unfinished_execution()
+    {
+        // The last disputes end a batch. One first attempt in 30 would reach only censors.
+        attempt = RESEND_ATTEMPT;
+    }
+    if !is_challenge && view.active_send_count >= MAX_ACTIVE_SEND_COUNT {
         return None;
     }
     Some(Effect::Send { action, tasks: vec![id], attempt })

@@ -176,6 +176,13 @@ impl View {
         is_due.then_some(RESEND_ATTEMPT)
     }
 
+    pub fn has_unfinished_execution(&self) -> bool {
+        self.tasks.values().any(|state| {
+            matches!(state.task, Task::Execute { .. })
+                && !matches!(state.progress, Progress::Done(_))
+        })
+    }
+
     /// Whether a resend may be due before the long poll, which waits for a change, shows it.
     pub fn needs_refresh(&self) -> bool {
         let may_be_due = |state: &TaskState| {

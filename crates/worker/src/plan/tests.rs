@@ -114,14 +114,14 @@ fn task_waits_for_its_spec() {
 #[test]
 fn claim_names_the_leading_trace_only_if_it_is_equal() {
     let digest = create_trace().compute_digest();
-    for (leading_trace, expected) in [
-        (Some(digest), TraceReference::Digest(digest)),
-        (Some(Hash([9; 32])), TraceReference::Full(create_trace())),
-        (None, TraceReference::Full(create_trace())),
+    for (leading_trace, expected, attempt) in [
+        (Some(digest), TraceReference::Digest(digest), 0),
+        (Some(Hash([9; 32])), TraceReference::Full(create_trace()), 1),
+        (None, TraceReference::Full(create_trace()), 0),
     ] {
         let mut view = create_view([create_lease(1, true, leading_trace)]);
         finish_execution(&mut view, 0);
-        assert_eq!(plan_actions(&view), create_claim_plan(expected, 0));
+        assert_eq!(plan_actions(&view), create_claim_plan(expected, attempt));
     }
 }
 
@@ -131,7 +131,7 @@ fn only_a_challenge_goes_to_all_validators() {
     for (role, leading_trace, expected_attempts) in [
         (Role::Executor, None, [0, 1, 1]),
         (Role::Executor, other_trace, [CHALLENGE_ATTEMPT; 3]),
-        (Role::Watcher, other_trace, [0, CHALLENGE_ATTEMPT, CHALLENGE_ATTEMPT]),
+        (Role::Watcher, other_trace, [1, CHALLENGE_ATTEMPT, CHALLENGE_ATTEMPT]),
     ] {
         let mut view = create_view([create_lease(1, true, leading_trace)]);
         view.capacity = Some(Capacity { role, ..CAPACITY });
@@ -144,6 +144,14 @@ fn only_a_challenge_goes_to_all_validators() {
             (view.height, view.read_time) = (view.height + 8, view.now);
         }
     }
+}
+
+#[test]
+fn busy_watcher_first_sends_a_challenge_like_any_claim() {
+    let mut view = create_view(vec![create_lease(1, true, Some(Hash([9; 32]))); 2]);
+    finish_execution(&mut view, 0);
+    get_task_mut(&mut view, 1).progress = Progress::Running;
+    assert_eq!(plan_actions(&view), create_claim_plan(TraceReference::Full(create_trace()), 0));
 }
 
 #[test]
@@ -199,7 +207,7 @@ fn result_is_kept_until_another_claim_has_its_trace() {
 
 #[test]
 fn only_a_challenge_exceeds_the_limit_on_active_sends() {
-    let challenge = create_claim_plan(TraceReference::Full(create_trace()), 0);
+    let challenge = create_claim_plan(TraceReference::Full(create_trace()), 1);
     for (leading_trace, expected) in
         [(None, WorkerPlan::Wait(WaitReason::Inclusion)), (Some(Hash([9; 32])), challenge)]
     {
