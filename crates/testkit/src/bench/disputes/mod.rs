@@ -29,7 +29,7 @@ pub struct DisputeFigures {
     pub resolution_s: f64,
     /// The part of it until the last challenge was on the ledger.
     pub challenges_s: f64,
-    /// By how much `ordinary_attacked.final_s` exceeds `ordinary_calm.final_s`.
+    /// By how much `ordinary_attacked.final_s` exceeds the median of `ordinary_calm.final_s`.
     pub ordinary_delay_s: Option<Distribution>,
     /// `ordinary_attacked.inclusion_s.p99`.
     pub inclusion_p99_s: Option<f64>,

@@ -166,13 +166,14 @@ impl OrdinaryFigures {
         }
     }
 
-    /// Returns by how much each percentile of `final_s` exceeds that of `calm`.
+    /// Returns by how much each percentile of `final_s` exceeds the median of `calm`. An outlier in
+    /// the calm phase therefore hides no delay.
     pub fn compute_delay_s(&self, calm: &Self) -> Option<Distribution> {
         let (own, calm) = self.final_s.zip(calm.final_s)?;
         Some(Distribution {
             p50: own.p50 - calm.p50,
-            p99: own.p99 - calm.p99,
-            max: own.max - calm.max,
+            p99: own.p99 - calm.p50,
+            max: own.max - calm.p50,
         })
     }
 }
