@@ -27,7 +27,7 @@ const MAX_SPECULATIVE_BLOCK_COUNT: u64 = 4;
 /// the latter, validators vote on one block while they apply the previous one, so a full block takes
 /// the longer of the two times and not their sum (journal/block-pipeline.md). The timeouts leave the
 /// rest of the payload timeout for the selection.
-const STATE_TIMEOUTS: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(220)];
+const STATE_TIMEOUTS: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(90)];
 /// A voter may compute a root this much later than its leader and still vote well within the view.
 const TOLERATED_VOTE_DELAY: Duration = Duration::from_millis(500);
 /// Fewer signatures than this are not worth another thread.

@@ -13,6 +13,8 @@ use std::collections::{HashMap, HashSet};
 
 /// The limit on messages whose signatures are verified together.
 const MAX_BATCH_MESSAGE_COUNT: usize = 32;
+/// A block that executes during an admission repeats its checks under the mempool's lock.
+const ADMISSION_CHUNK_SIZE: usize = 256;
 /// The limit on requests to one peer in a tick: more than a block of the smallest transactions.
 const MAX_REQUESTED_ID_COUNT: usize = 16_384;
 /// A longer inventory is not sent: the lane has a backlog, and the requester asks again.
@@ -105,7 +107,11 @@ impl MessageHandler {
                 None => self.mute_peer(sender),
             }
         }
-        let admissions = mempool.admit_transactions(transactions, Origin::Peer)?;
+        let (mut transactions, mut admissions) = (transactions.into_iter(), Vec::new());
+        while transactions.len() > 0 {
+            let chunk = transactions.by_ref().take(ADMISSION_CHUNK_SIZE).collect();
+            admissions.extend(mempool.admit_transactions(chunk, Origin::Peer)?);
+        }
         for (sender, admission) in senders.into_iter().zip(admissions) {
             if admission == Admission::Refused(Refusal::InvalidSignature) {
                 self.mute_peer(sender);

@@ -18,10 +18,16 @@ const LANE_COST_PERCENT: u64 = 40;
 /// The estimated execution time up to which lanes use what the others leave, unless execution lags.
 /// The estimates are for the worst case, so such a block normally takes under one interval.
 const BLOCK_COST_PERCENT: u64 = 160;
+/// A leader admits four blocks' transactions before its turn, so it lags when the others do not.
+const MAX_NORMAL_LAG_BLOCKS: usize = 2;
 /// The lanes in order of priority, each with the most unapplied ancestors behind which a leader
 /// still serves it. Shedding load in this order lets execution catch up.
-const MAX_UNAPPLIED_COUNTS: [(Lane, usize); 4] =
-    [(Lane::Claim, 8), (Lane::Challenge, 8), (Lane::Dispute, 6), (Lane::General, 1)];
+const MAX_UNAPPLIED_COUNTS: [(Lane, usize); 4] = [
+    (Lane::Claim, 8),
+    (Lane::Challenge, 8),
+    (Lane::Dispute, 6),
+    (Lane::General, MAX_NORMAL_LAG_BLOCKS),
+];
 
 /// A leader considers only this many entries of the `dispute` lane. A block holds fewer.
 const MAX_DISPUTE_CANDIDATE_COUNT: usize = 8192;
@@ -79,7 +85,7 @@ impl Mempool {
                 let other_us = lanes.iter().map(|other| other.cost_us).sum::<u64>()
                     - lanes[lane as usize].cost_us;
                 let max_cost_us = match lane_limit_bytes {
-                    MAX_BLOCK_BYTES if unapplied_count <= 1 => {
+                    MAX_BLOCK_BYTES if unapplied_count <= MAX_NORMAL_LAG_BLOCKS => {
                         self.compute_interval_share_us(BLOCK_COST_PERCENT).saturating_sub(other_us)
                     }
                     _ => self.compute_interval_share_us(LANE_COST_PERCENT),

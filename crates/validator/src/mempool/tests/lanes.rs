@@ -113,7 +113,7 @@ fn a_lagging_leader_sheds_lanes_in_order_and_sets_the_bits_of_the_others() {
         sign_transfer(&chain.genesis, 4, 0, Amount(1)),
     ];
     chain.get_mempool().admit_transactions(one_per_lane.to_vec(), Origin::Peer).unwrap();
-    for (lag_blocks, lane_count) in [(1, 4), (2, 3), (7, 2), (9, 0)] {
+    for (lag_blocks, lane_count) in [(2, 4), (3, 3), (7, 2), (9, 0)] {
         let Selection { transactions, drained } = select_unchecked(lag_blocks);
         assert_eq!(transactions, one_per_lane[..lane_count]);
         assert_eq!(drained, std::array::from_fn(|index| index < lane_count));
@@ -156,7 +156,7 @@ fn a_block_has_a_cost_budget_and_only_unapplied_ancestors_shed_the_general_lane(
     assert_eq!(chain.select_transactions(&[]).drained, [true, true, true, false]);
 
     let parent = chain.create_block(chain.select_transactions(&[]).transactions);
-    let ancestors = [parent, chain.create_block(Vec::new())];
+    let ancestors = [parent, chain.create_block(Vec::new()), chain.create_block(Vec::new())];
     let count_selected = |applied_count| {
         let selection =
             chain.get_mempool().select_unchecked_transactions(&ancestors, applied_count);
