@@ -47,7 +47,9 @@ Together, on a later ledger that writes a third fewer rows:
 | 2 KiB pages | 3.58, 3.55, 3.55 | 115 | 15.3, 15.0, 15.2 |
 | Both | 3.51, 3.52, 3.48 | 117 | 17.4, 17.0, 17.0 |
 
-The price is a third more per proof, which recomputes the inner hashes. Wider nodes gain 3 to 7% and cost proofs another 25 to 45%.
+The price is a third more per proof, which recomputes the inner hashes. `store_benchmark 300000 skewed` (one run each) shows both
+sides: commits fell from 130 to 81 ms and reads from 5.4 to 2.8 µs, and proofs rose from 9.7 to 16.6 µs. Serving clients was 2% of a
+validator's samples in a night on 100 validators. Wider nodes gain 3 to 7% and cost proofs another 25 to 45%.
 
 | No gain | Result |
 |---|---|
@@ -57,6 +59,12 @@ The price is a third more per proof, which recomputes the inner hashes. Wider no
 
 A hash index of hot rows was not built. It would save one or two of a read's three misses, add one to each write, and need
 a version for each speculated block.
+
+## A stack overflow
+
+Nodes are now passed by value, which enlarged every stack frame. A new test copies the deepest possible tree, of 1,152 levels, one row per
+chunk; it overflowed 2 MiB. Splicing now pushes the subtrees on each side of a bound to the builder, without
+recursion and in fewer lines, and the update's frames are smaller. The test has 1.5 MiB.
 
 ## Two threads
 

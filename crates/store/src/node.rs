@@ -209,14 +209,6 @@ pub fn get_row_bytes(tree: &Tree) -> u64 {
     tree.as_ref().map_or(0, |root| root.summary.row_bytes)
 }
 
-/// Joins the two sides of a subtree.
-pub fn join_children(left: Tree, right: Tree) -> Tree {
-    match (left, right) {
-        (Some(left), Some(right)) => Some(Node::join_nodes(&[left, right])),
-        (left, right) => left.or(right),
-    }
-}
-
 #[inline]
 pub fn get_bit(key: &[u8], bit_index: u16) -> bool {
     let bit_index = usize::from(bit_index);

@@ -22,7 +22,7 @@ use crate::{
 
 /// The state at one height. It is cheap to clone and stays readable across later commits.
 ///
-/// Once the store has taken a newer checkpoint, an old snapshot keeps up to
+/// Once the store has taken a newer checkpoint, an old snapshot keeps up to twice
 /// [`StoreConfig::dirty_bytes`](crate::StoreConfig) of memory and its deleted segment files alive.
 #[derive(Clone)]
 pub struct Snapshot {

@@ -3,73 +3,60 @@
 use gerdt_types::KeyRange;
 
 use crate::{
+    builder::TreeBuilder,
     error::Result,
-    node::{Node, Tree, find_critical_bit, get_bit, join_children},
+    node::{Content, Tree},
     pages::PageReader,
+    rows::list_rows,
 };
 
 /// Returns the tree of the rows of `tree` in `range`.
 pub fn extract_range(pages: &PageReader, tree: &Tree, range: &KeyRange) -> Result<Tree> {
-    let [_, inside, _] = split_at_range(pages, tree, range)?;
-    Ok(inside)
+    let mut builder = TreeBuilder::default();
+    push_range(&mut builder, pages, tree, range)?;
+    Ok(builder.into_tree())
 }
 
-/// Returns `tree` with its rows in `range` replaced by those of `replacement`, which lie in `range`.
+/// Returns `tree` with its rows in `range` replaced by those that `replacement` has in `range`.
 pub fn replace_range(
     pages: &PageReader,
     tree: &Tree,
     range: &KeyRange,
     replacement: Tree,
 ) -> Result<Tree> {
-    let [before, _, after] = split_at_range(pages, tree, range)?;
-    let mut parts = [before, replacement, after].into_iter().flatten();
-    let first = parts.next();
-    first
-        .map(|first| {
-            parts.try_fold(first, |lower, upper| concatenate_subtrees(pages, lower, upper))
-        })
-        .transpose()
-}
-
-fn split_at_range(pages: &PageReader, tree: &Tree, range: &KeyRange) -> Result<[Tree; 3]> {
-    let (before, rest) = split_at_key(pages, tree.clone(), &range.start)?;
-    let (inside, after) = match &range.end {
-        Some(end) => split_at_key(pages, rest, end)?,
-        None => (rest, None),
-    };
-    Ok([before, inside, after])
-}
-
-/// Returns the rows before `key`, and the others.
-fn split_at_key(pages: &PageReader, tree: Tree, key: &[u8]) -> Result<(Tree, Tree)> {
-    let Some(node) = tree.as_ref().filter(|node| node.get_first_key() < key) else {
-        return Ok((None, tree));
-    };
-    let bit = node.summary.critical_bit;
-    if find_critical_bit(node.get_first_key(), key) < bit {
-        return Ok((tree, None));
+    let mut builder = TreeBuilder::default();
+    let before = KeyRange { start: Vec::new(), end: Some(range.start.clone()) };
+    push_range(&mut builder, pages, tree, &before)?;
+    push_range(&mut builder, pages, &replacement, range)?;
+    if let Some(end) = &range.end {
+        let after = KeyRange { start: end.max(&range.start).clone(), end: None };
+        push_range(&mut builder, pages, tree, &after)?;
     }
-    let [left, right] = pages.load_children(node)?.map(Some);
-    if get_bit(key, bit) {
-        let (lower, upper) = split_at_key(pages, right, key)?;
-        Ok((join_children(left, lower), upper))
-    } else {
-        let (lower, upper) = split_at_key(pages, left, key)?;
-        Ok((lower, join_children(upper, right)))
-    }
+    Ok(builder.into_tree())
 }
 
-/// Merges two trees. Every key of `lower` is smaller than every key of `upper`.
-fn concatenate_subtrees(pages: &PageReader, lower: Node, upper: Node) -> Result<Node> {
-    let bit = find_critical_bit(lower.get_first_key(), upper.get_first_key());
-    let (lower_bit, upper_bit) = (lower.summary.critical_bit, upper.summary.critical_bit);
-    Ok(if bit < lower_bit.min(upper_bit) {
-        Node::join_nodes(&[lower, upper])
-    } else if lower_bit < upper_bit {
-        let [left, right] = pages.load_children(&lower)?;
-        Node::join_nodes(&[left, concatenate_subtrees(pages, right, upper)?])
-    } else {
-        let [left, right] = pages.load_children(&upper)?;
-        Node::join_nodes(&[concatenate_subtrees(pages, lower, left)?, right])
-    })
+/// Pushes the rows of `tree` in `range`. A subtree stays whole unless a bound has its prefix, so no
+/// key outside `range` has the prefix of a pushed subtree.
+fn push_range(
+    builder: &mut TreeBuilder,
+    pages: &PageReader,
+    tree: &Tree,
+    range: &KeyRange,
+) -> Result<()> {
+    let mut stack = Vec::from_iter(tree.clone());
+    while let Some(node) = stack.pop() {
+        if !range.end.iter().chain([&range.start]).any(|bound| node.shares_prefix(bound)) {
+            if range.contains(node.get_first_key()) {
+                builder.push_subtree(node);
+            }
+            continue;
+        }
+        match &*pages.load_content(&node)? {
+            Content::Branch(branch) => stack.extend(branch.children.iter().rev().cloned()),
+            Content::Rows(bytes) => list_rows(bytes)
+                .filter(|row| range.contains(row.key))
+                .for_each(|row| builder.push_encoded_rows(row.encoding)),
+        }
+    }
+    Ok(())
 }

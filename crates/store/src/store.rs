@@ -30,7 +30,8 @@ const CATCH_UP_COUNT: usize = 2;
 pub struct StoreConfig {
     /// Memory for pages that were loaded from disk.
     pub cache_bytes: u64,
-    /// Memory for changed subtrees, above which a commit waits for a checkpoint.
+    /// Memory for changed subtrees, above which a commit waits for a checkpoint. Those of the
+    /// last checkpoint take at most as much again.
     pub dirty_bytes: u64,
     /// Log length above which a commit waits for a checkpoint. It bounds the restart time.
     pub log_bytes: u64,

@@ -5,7 +5,7 @@ use gerdt_types::{Change, Changes, limits::MAX_KEY_BYTES};
 use crate::{
     StoreError,
     branch::{Branch, MAX_CHILD_COUNT},
-    builder::TreeBuilder,
+    builder::{Position, TreeBuilder},
     error::Result,
     node::{Content, Node, Tree, compare_keys, find_critical_bit, get_bit},
     pages::{MAX_PAGE_BYTES, PageReader},
@@ -51,7 +51,7 @@ impl Merger<'_> {
     ) -> Result<()> {
         self.push_changes(before);
         if inside.is_empty() && !is_fragment {
-            self.builder.push_subtree(node.clone());
+            self.push_unchanged(node);
             return Ok(());
         }
         let start = self.builder.get_position();
@@ -62,12 +62,24 @@ impl Merger<'_> {
                 self.merge_branch(branch, inside, fits_page)?;
             }
         }
+        self.build_full_batch(start);
+        Ok(())
+    }
+
+    // These two keep their nodes out of the recursion's frames, of which there may be 1,152.
+    #[inline(never)]
+    fn push_unchanged(&mut self, node: &Node) {
+        self.builder.push_subtree(node.clone());
+    }
+
+    /// Replaces the items after `start` with their subtree if they have [`BATCH_BYTES`] of rows.
+    #[inline(never)]
+    fn build_full_batch(&mut self, start: Position) {
         if self.builder.get_position().row_offset - start.row_offset >= BATCH_BYTES
             && let Some(subtree) = self.builder.split_off_tree(start)
         {
             self.builder.push_subtree(subtree);
         }
-        Ok(())
     }
 
     fn merge_branch<'a>(
@@ -84,7 +96,7 @@ impl Merger<'_> {
                 child.prefetch_content();
             }
         }
-        for (child, child_changes) in branch.children.iter().zip(changes_by_child) {
+        for (child, &child_changes) in branch.children.iter().zip(&changes_by_child) {
             self.merge_subtree(child, child_changes, fits_page)?;
         }
         self.push_changes(changes);

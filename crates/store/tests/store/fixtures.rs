@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use gerdt_store::{MemoryDisk, Snapshot, Store, StoreConfig};
-use gerdt_types::{Changes, Hash, KeyRange, StateRead, StorageError, proof::*};
+use gerdt_types::{
+    Changes, Hash, KeyRange, StateRead, StorageError, limits::MAX_KEY_BYTES, proof::*,
+};
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
@@ -55,6 +57,17 @@ pub fn generate_changes(rng: &mut ChaCha8Rng, model: &Model) -> Changes {
         changes.extend(deleted_rows.map(|(key, _)| (key.clone(), None)));
     }
     Changes::from_iter(changes)
+}
+
+/// Returns rows that branch at every bit of the longest key of zeros.
+pub fn create_deepest_model() -> Model {
+    let deepest_key = vec![0; MAX_KEY_BYTES];
+    let mut model = Model::from([(deepest_key.clone(), vec![1])]);
+    for index in 0..MAX_KEY_BYTES {
+        model.insert(deepest_key[..index].to_vec(), vec![2]);
+        model.extend((0..8).map(|bit| ([&deepest_key[..index], &[1 << bit]].concat(), vec![3])));
+    }
+    model
 }
 
 pub fn apply_to_model(model: &mut Model, changes: &Changes) {

@@ -81,11 +81,7 @@ fn root_matches_golden_digest() {
 #[test]
 fn deepest_possible_tree_has_bounded_proofs() {
     let deepest_key = vec![0; MAX_KEY_BYTES];
-    let mut model = Model::from([(deepest_key.clone(), vec![1])]);
-    for index in 0..MAX_KEY_BYTES {
-        model.insert(deepest_key[..index].to_vec(), vec![2]);
-        model.extend((0..8).map(|bit| ([&deepest_key[..index], &[1 << bit]].concat(), vec![3])));
-    }
+    let mut model = create_deepest_model();
     let store = open_store(&MemoryDisk::default());
     store.commit(1, &create_inserts(&model), &Changes::new()).unwrap();
     model.values_mut().for_each(|value| value.push(4));

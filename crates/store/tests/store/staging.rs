@@ -38,6 +38,34 @@ fn copy_state(source: &Snapshot, store: &Store) -> Result<Snapshot, StoreError> 
     store.install_staged_state(StateCommitment { height: TARGET_HEIGHT, root: source.get_root() })
 }
 
+/// Each chunk adds a binary node above the others, so this is the deepest recursion. It must leave a
+/// quarter of the 2 MiB of Tokio's threads.
+#[test]
+fn deepest_possible_tree_is_copied_and_changed_on_a_small_stack() {
+    let copy_and_change = || {
+        let mut model = create_deepest_model();
+        // Such rows are not merged into one page.
+        model.values_mut().for_each(|value| value.resize(1100, 0));
+        let source = create_snapshot(&model);
+        let store = Store::open_on_disk(MemoryDisk::default(), Default::default()).unwrap();
+        for chunk in source.list_chunks(1).unwrap() {
+            let bytes = source.export_chunk(&chunk.range).unwrap();
+            store.stage_chunk(chunk.verify_chunk(&bytes).unwrap()).unwrap();
+        }
+        let target = StateCommitment { height: TARGET_HEIGHT, root: source.get_root() };
+        let state = store.install_staged_state(target).unwrap();
+        assert_eq!(read_all_rows(&state), model);
+        state.prove_range(&FULL_RANGE, usize::MAX, usize::MAX).unwrap();
+        model.values_mut().for_each(|value| value.push(4));
+        let state = store.commit(TARGET_HEIGHT, &create_inserts(&model), &Changes::new()).unwrap();
+        assert_eq!(state.get_root(), compute_reference_root(&model));
+        // The second checkpoint moves the pages to the cache.
+        (0..2).for_each(|_| store.write_checkpoint().unwrap());
+        assert_eq!(read_all_rows(&store.get_snapshot()), model);
+    };
+    std::thread::Builder::new().stack_size(3 << 19).spawn(copy_and_change).unwrap().join().unwrap();
+}
+
 #[test]
 fn any_state_is_replaced_by_any_other() {
     for seed in 0..64 {
