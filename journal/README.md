@@ -19,6 +19,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The settlement protocol](protocol.md)
 - [Watermarks instead of drained bits](watermarks.md)
 - [Scheduling and windows of version 4](scheduling.md)
+- [The cheapest ways to stall a payout or fine a worker](cheapest-stalls.md)
 - [Leasing: prefetch against stragglers](protocol-scheduler.md) â€ 
 - [Measuring the rate that a batch declares](declared-rates.md)
 - [Cancellation, transfers and the price of a replay](escrow-and-prices.md)

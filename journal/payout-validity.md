@@ -34,6 +34,21 @@ negative value, and test a `double` by its bits, because `-ffast-math` removes `
 The rule cannot see a NaN that a guest has already turned into 0 or into a small negative number. Such a job pays nothing,
 but is not failed.
 
+## Should the two true payouts fail?
+
+A later review asked whether 2^31-1 and 2^32-1 should pay. They still fail.
+
+| Option | Fault |
+|---|---|
+| Pay them | `(int)NaN` pays the limit, finally. So does a true loss above 21,474,836.47 that has saturated, as too little |
+| Fail them only if they exceed the job's limit | A NaN pays 21 million on the largest policies, where a wrong payout costs most |
+| Pay them if they equal the limit | A NaN pays that limit |
+| Let the SDK mark a checked value | It needs another word in the terminal state, and built programs do not set it |
+
+A loss that is spread over tens of millions hits one given cent in about 10^9 jobs. A cast of NaN hits it every time. The failure is
+visible, and the owner can pay through the bank; a wrong final payout is neither. Nobody but the owner chooses the input, so it is no
+attack. The one systematic case is a model that clamps to a limit of exactly that size. The manual now names both values.
+
 ## The C library
 
 A program that prints 2,500 lines which the C standard fixes was compared with its native build. Besides the known

@@ -82,5 +82,4 @@ measured gain of its own. The cluster's later runs all had the rule, so they mus
 - C6 counts blocks. When blocks are slow, a window that would have closed during the work closes after it.
 - A batch's declared time comes from a short sample. An overestimate delays every window by the same proportion: jobs of 18
   minutes were declared for 24.
-- Owners that executors list by hand share one budget of skipped jobs with outsiders.
-- 16,384 executors that cannot take a job (163,840 in refundable deposits) leave it to its verifier alone, and stall a batch without one.
+- The attacks on the skip budget, and on the shares, are in [cheapest-stalls.md](cheapest-stalls.md).
