@@ -48,6 +48,7 @@ EXCHANGES = {
     "/v1/start-state": (STATE_CHUNK, 200),
     "/v1/results/offer": ({"min_height": 0, "number": 2**40}, 200),
     "/v1/results/upload": ({"min_height": 0, "number": 2**40, "result": [1]}, 404),
+    "/v1/shards/offer": ({"min_height": 0, "numbers": [2**40]}, 200),
     "/v1/shards/upload": (
         {"min_height": 0, "shards": [[2**40, {"index": 0, "siblings": [HASH], "bytes": [1]}]]},
         200,
