@@ -89,7 +89,8 @@ cores become idle one at a time B matters: 248 jobs in 6.7 hours against 55.
 | A served owner declares too high a rate: one job cost 20 executors 8.00 in an hour and 12.00 in three | 0.36 | Only the verifier could witness the job's speed, and that owner chooses the verifier and can compute the trace in advance. The penalties are burned, and the owner is named on the ledger |
 | A served owner takes the idle cores just before a night | Computed: 0.60 per core and 20 minutes; less with endless jobs, whose leases expire within 2.1 hours | Leases are not preempted |
 
-The busy sybil is the cheapest unbounded stall that is left. It also works when a batch has no honest executor at all. Each fix that I
+The busy sybil is the cheapest unbounded stall that is left. It also works when a batch has no honest executor at all. Without a sybil, such a job still
+holds its queue until every executor is idle. Each fix that I
 found has a cheaper attack or a cost to honest nights:
 
 - Moving a job back when an idle executor cannot fund it lets one unfunded sybil move every job back.

@@ -186,9 +186,8 @@ fn a_denial_that_the_verifier_never_checks_is_unverified() {
     assert_eq!(chain.get_job().get_payable_height(None), Err(PaymentExclusion::Unverified));
 }
 
-/// The job runs for about twice its expected steps, which is within its step limit.
-#[test]
-fn a_late_executor_pays_no_penalty_while_a_closed_window_refuses_its_claim() {
+/// Returns a chain on which two false traces of [`JOB`] stand, and the executor whose lease is late.
+fn create_dispute_beside_late_lease() -> (TestChain, AccountId) {
     let (mut chain, program) = create_chain(1, 64);
     let (executor, liar) = (get_sybil(1), EXECUTOR);
     chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], JOB_RATE);
@@ -197,6 +196,13 @@ fn a_late_executor_pays_no_penalty_while_a_closed_window_refuses_its_claim() {
     chain.advance_blocks(JOB_BLOCKS * 13 / 10);
     chain.apply_action(liar, create_claim(JOB, &create_night_trace(7)));
     chain.apply_action(OUTSIDER, create_claim(JOB, &create_night_trace(9)));
+    (chain, executor)
+}
+
+/// The job runs for about twice its expected steps, which is within its step limit.
+#[test]
+fn a_late_executor_pays_no_penalty_while_a_closed_window_refuses_its_claim() {
+    let (mut chain, executor) = create_dispute_beside_late_lease();
     chain.advance_to_height(2 * JOB_BLOCKS);
     let claim = create_claim(JOB, &create_night_trace(5));
     chain.assert_refused(executor, claim, Refusal::WindowClosed);
@@ -210,14 +216,7 @@ fn a_late_executor_pays_no_penalty_while_a_closed_window_refuses_its_claim() {
 /// A decline has no expiry, so anyone can copy it from its block.
 #[test]
 fn a_repeated_decline_does_not_end_a_later_lease_of_the_same_job() {
-    let (mut chain, program) = create_chain(1, 64);
-    let (executor, liar) = (get_sybil(1), EXECUTOR);
-    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], JOB_RATE);
-    chain.advance_blocks(1);
-    chain.apply_action(liar, create_registration(Role::Executor, 1, 1));
-    chain.advance_blocks(JOB_BLOCKS * 13 / 10);
-    chain.apply_action(liar, create_claim(JOB, &create_night_trace(7)));
-    chain.apply_action(OUTSIDER, create_claim(JOB, &create_night_trace(9)));
+    let (mut chain, executor) = create_dispute_beside_late_lease();
     let decline =
         chain.create_transaction(executor, executor, Action::ReleaseSlots { jobs: vec![JOB] });
     chain.submit_transaction(&decline).unwrap();
