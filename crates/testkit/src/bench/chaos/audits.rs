@@ -173,7 +173,10 @@ impl RecordingClient {
                 let (standing, eliminated): (Vec<_>, Vec<_>) =
                     rows.iter().map(|row| &row.1).partition(|claim| claim.eliminated_by.is_none());
                 let holds_lease = job.lease.as_ref().is_some_and(|lease| lease.account == account);
-                if !(holds_lease || account == load.submitter.get_account())
+                let is_verifier =
+                    account == load.submitter.get_account() && load.get_batch(batch).has_verifier;
+                let is_first = standing.first().is_some_and(|claim| claim.account == account);
+                if !(holds_lease || is_verifier || is_first)
                     || standing.iter().all(|claim| claim.account != account)
                 {
                     continue;
