@@ -61,12 +61,12 @@ impl Record {
 /// Returns the `core_count` jobs that may run: the running ones, then the lowest ranks within each
 /// role's share of the cores, then the lowest other ranks.
 ///
-/// Executors have three quarters, so their queue ends well before the watchers'. The last hoarded
+/// Executors have five eighths, so their queue ends before the watchers'. The last hoarded
 /// leases then become late while the cores still have checks to run (journal/worker-roofline.md).
 fn select_jobs(records: &[Record], core_count: usize, now_ms: u64) -> Vec<Record> {
     let mut jobs = Vec::from_iter(records.iter().copied().filter(|job| job.is_live(now_ms)));
     jobs.sort_unstable();
-    let mut shares = [3 * core_count / 4, core_count / 4];
+    let mut shares = [5 * core_count / 8, 3 * core_count / 8];
     let mut jobs = Vec::from_iter(jobs.into_iter().map(|job| {
         let share = &mut shares[usize::from(job.is_watcher)];
         let exceeds_share = *share == 0 && job.rank != RUNNING_RANK;

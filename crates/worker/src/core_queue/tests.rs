@@ -37,8 +37,8 @@ fn each_role_has_its_share_and_no_core_stays_idle() {
         assert_eq!(jobs.len(), core_count);
         jobs.iter().filter(|job| job.is_watcher).count()
     };
-    assert_eq!(count_watcher_jobs(8, &[(40, false, 1), (8, true, 2)]), 2);
-    assert_eq!(count_watcher_jobs(8, &[(40, false, 2), (8, true, 1)]), 2);
+    assert_eq!(count_watcher_jobs(8, &[(40, false, 1), (8, true, 2)]), 3);
+    assert_eq!(count_watcher_jobs(8, &[(40, false, 2), (8, true, 1)]), 3);
     assert_eq!(count_watcher_jobs(8, &[(1, false, 2), (8, true, 1)]), 7);
     assert_eq!(count_watcher_jobs(8, &[(40, false, 1), (5, true, RUNNING_RANK)]), 5);
     // One core has no shares, so neither role starves.
