@@ -97,6 +97,11 @@ impl Execution {
         *self.run.commitment_time.lock()
     }
 
+    /// Frees the snapshots of all clones. Later requests compute their states again.
+    pub fn discard_snapshots(&self) {
+        self.run.snapshots.clear_entries();
+    }
+
     /// Returns a liar's view of the same run. Its witnesses, states and result remain the honest ones.
     #[cfg(feature = "forgery")]
     pub fn derive_altered(&self, alteration: Alteration) -> Self {

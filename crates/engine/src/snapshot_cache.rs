@@ -288,10 +288,9 @@ impl CachePartition {
         });
         state.evict_excess(self.cache.capacity_bytes);
     }
-}
 
-impl Drop for CachePartition {
-    fn drop(&mut self) {
+    /// Removes everything that this partition has in the cache.
+    pub fn clear_entries(&self) {
         let mut state = self.cache.state.lock();
         state.idle_instances.retain(|idle| idle.partition_number != self.number);
         state.dispute_records.retain(|(number, _)| *number != self.number);
@@ -302,5 +301,11 @@ impl Drop for CachePartition {
         {
             state.remove_entry(key);
         }
+    }
+}
+
+impl Drop for CachePartition {
+    fn drop(&mut self) {
+        self.clear_entries();
     }
 }

@@ -1,6 +1,6 @@
 //! The event loop: it feeds the [`View`] and carries out the planner's effects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,7 +8,7 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
-use gerdt_types::{Action, JobId, JobSpec, KeyRange, Row, Task};
+use gerdt_types::{Action, JobId, JobSpec, KeyRange, Row, Task, TaskKey};
 
 use crate::plan::{Effect, WorkerPlan, plan_actions};
 use crate::requests::{
@@ -161,10 +161,19 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         let mut rows = decode_rows::<Tasks>(&update.value[1])?;
         rows.extend(decode_rows::<GameTasks>(&update.value[2])?);
         let tasks = rows.into_iter().map(|((_, job, key), task)| ((job, key), task));
+        let disputed_jobs = self.list_disputed_jobs();
         for id in self.view.replace_tasks(tasks) {
             self.running_tasks.remove(&id).inspect(|handle| handle.abort());
         }
+        for &job in disputed_jobs.difference(&self.list_disputed_jobs()) {
+            self.runtime.release_snapshots(job);
+        }
         Ok(())
+    }
+
+    fn list_disputed_jobs(&self) -> BTreeSet<JobId> {
+        let is_dispute = |id: &&TaskId| !matches!(id.1, TaskKey::Execute | TaskKey::Store);
+        self.view.tasks.keys().filter(is_dispute).map(|id| id.0).collect()
     }
 
     fn apply_effects(&mut self, effects: Vec<Effect>) {

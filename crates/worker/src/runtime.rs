@@ -21,6 +21,8 @@ const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 const MAX_CACHED_DATA_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// An execution outlives its claim, so that a later challenge finds its snapshots.
 const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+/// A job of more steps keeps its snapshots between disputes, because running it again takes long.
+const MAX_DISCARDED_STEPS: u64 = 1 << 32;
 /// Exported start states in memory at a time.
 const MAX_SUPPLIED_STATE_COUNT: usize = 2;
 
@@ -89,6 +91,15 @@ impl WorkerRuntime {
         };
         let create_execution = || Execution::new(definition, self.snapshots.clone());
         Ok(self.executions.lock().try_get_or_insert(job, create_execution)?.clone())
+    }
+
+    /// Frees the snapshots of a short `job` whose disputes have ended, so that the next dispute
+    /// reuses their memory instead of filling the cache.
+    pub(crate) fn release_snapshots(&self, job: JobId) {
+        let execution = self.executions.lock().peek(&job).cloned();
+        let is_short =
+            |execution: &&Execution| execution.get_job().config.step_limit <= MAX_DISCARDED_STEPS;
+        execution.iter().filter(is_short).for_each(Execution::discard_snapshots);
     }
 
     /// Downloads and hashes a data file once. [`Execution::new`] compares its commitment.

@@ -92,7 +92,10 @@ fn cancellation_stops_a_long_job_within_the_cache_limit() {
         assert!(matches!(thread.join().unwrap(), Err(EngineError::Cancelled)));
     });
     let steps: Vec<u64> = (1..8).map(|index| index * 5_000_000).collect();
-    execution.compute_hashes(&steps, &Cancellation::default()).unwrap();
+    let hashes = execution.compute_hashes(&steps, &Cancellation::default()).unwrap();
+    execution.discard_snapshots();
+    assert_eq!(cache.get_size_bytes(), 0);
+    assert_eq!(execution.compute_hashes(&steps, &Cancellation::default()).unwrap(), hashes);
     assert!((1..=CAPACITY_BYTES).contains(&cache.get_size_bytes()));
     drop(execution);
     assert_eq!(cache.get_size_bytes(), 0);
