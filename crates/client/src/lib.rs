@@ -89,7 +89,6 @@ struct SharedState {
     floor: height::HeightFloor,
     /// When a storage request to each URL last timed out.
     storage_timeouts: Mutex<BTreeMap<String, tokio::time::Instant>>,
-    move_delivery_permits: Mutex<BTreeMap<transport::RpcUrl, Arc<tokio::sync::Semaphore>>>,
     redundant_write_permits: tokio::sync::Semaphore,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
     primary_choice: std::sync::Once,
@@ -121,7 +120,6 @@ impl Client {
             primary_choice: std::sync::Once::new(),
             redundant_write_permits: tokio::sync::Semaphore::new(write::MAX_REDUNDANT_WRITE_COUNT),
             storage_timeouts: Mutex::default(),
-            move_delivery_permits: Mutex::default(),
             genesis,
             chain_id,
             timeout,

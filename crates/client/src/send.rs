@@ -3,7 +3,7 @@
 use crate::{Client, ReplyError, query::HEDGE_DELAY, transport::RpcUrl};
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_types::{
     Refusal, Transaction,
     api::{Admission, MAX_RESEND_INTERVAL_MS, Submission, TRANSACTIONS_PATH},
@@ -11,7 +11,6 @@ use gerdt_types::{
     limits::{MAX_BLOCK_BYTES, MAX_SUBMISSION_TRANSACTION_COUNT},
 };
 use std::{sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Each attempt reaches this many times as many validators as the one before.
@@ -20,9 +19,6 @@ const FAN_OUT_FACTOR: usize = 10;
 /// censoring, about one client in 30 starts without an honest one among them.
 const JOB_TARGET_COUNT: usize = 3;
 const MAX_REPLY_BYTES: usize = 1 << 20;
-/// The limit per validator. Each call returns with the fastest reply, so without it a storm's moves
-/// accumulate at a slower validator until it refuses every request of this address.
-const MAX_DETACHED_MOVE_DELIVERY_COUNT: usize = 32;
 
 /// What validators said about one transaction. It is a hint, not a receipt.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -87,11 +83,10 @@ impl Client {
         }
         let mut targets = targets.into_iter();
         let mut tasks = FuturesUnordered::new();
-        let are_moves = transactions.iter().all(|transaction| transaction.body.action.is_move());
         let mut has_reply = false;
         while !has_reply && (targets.len() > 0 || !tasks.is_empty()) {
             let urls = targets.by_ref().take(target_count);
-            tasks.extend(urls.map(|url| self.start_delivery(url, requests.clone(), are_moves)));
+            tasks.extend(urls.map(|url| self.start_delivery(url, requests.clone())));
             let deadline = Instant::now() + HEDGE_DELAY;
             while let Ok(Some(result)) = timeout_at(deadline, tasks.next()).await {
                 if let Some(admissions) = result {
@@ -138,23 +133,14 @@ impl Client {
     }
 
     /// Posts `requests` in a detached task, so that a slow validator still receives its copy after
-    /// the caller returns. Beyond [`MAX_DETACHED_MOVE_DELIVERY_COUNT`], dropping the returned future
-    /// cancels a delivery of moves. Moves have no deadline (D4), and their sender repeats them.
+    /// the caller returns.
     fn start_delivery(
         &self,
         url: RpcUrl,
         requests: Arc<[Request]>,
-        are_moves: bool,
-    ) -> BoxFuture<'static, Option<Vec<Admission>>> {
-        let permit = are_moves.then(|| {
-            let mut permits = self.shared.move_delivery_permits.lock();
-            let create_permits = || Arc::new(Semaphore::new(MAX_DETACHED_MOVE_DELIVERY_COUNT));
-            permits.entry(url.clone()).or_insert_with(create_permits).clone().try_acquire_owned()
-        });
-        let delivery = timeout(self.shared.timeout, self.clone().post_requests(url, requests))
-            .map(|result| result.ok()?.ok());
-        let Ok(permit) = permit.transpose() else { return delivery.boxed() };
-        tokio::spawn(delivery.inspect(move |_| drop(permit))).map(|result| result.ok()?).boxed()
+    ) -> impl Future<Output = Option<Vec<Admission>>> + use<> {
+        let delivery = timeout(self.shared.timeout, self.clone().post_requests(url, requests));
+        tokio::spawn(delivery).map(|result| result.ok()?.ok()?.ok())
     }
 
     async fn post_requests(

@@ -21,9 +21,6 @@ const MIN_BULK_BYTES: usize = 48 << 10;
 /// a censoring one costs no resend. Bulk data goes to one, except for its first chunks.
 pub(crate) const MAX_REDUNDANT_WRITE_COUNT: usize = 4;
 const MAX_REDUNDANT_BYTES: usize = 128 << 10;
-/// Each read proves the records of all pending transactions. While thousands wait for block space
-/// and a few are included per block, reading at each change would have a quadratic cost.
-const MAX_RECORDS_PER_BLOCK: u32 = 256;
 /// Blocks within which a state that one validator has executed is normally certified.
 const CERTIFICATION_BLOCKS: u64 = 8;
 
@@ -169,13 +166,7 @@ impl Client {
                 }
             }
             let resend_height = sent_height + self.get_resend_interval(&pending, attempt);
-            let mut wait_blocks = resend_height.saturating_sub(height).max(1) as u32;
-            if attempt > 0 {
-                let pause_blocks =
-                    (pending.len() as u32 / MAX_RECORDS_PER_BLOCK).min(wait_blocks - 1);
-                tokio::time::sleep(self.get_block_interval() * pause_blocks).await;
-                wait_blocks -= pause_blocks;
-            }
+            let wait_blocks = resend_height.saturating_sub(height).max(1) as u32;
             height = self.remove_decided(&mut pending, &mut poller, wait_blocks).await?;
         }
         Ok(())

@@ -12,9 +12,6 @@ use crate::TaskOutput;
 /// Blocks after which a transaction without effect is sent again. A certified state usually shows
 /// the effect after four, plus one for each censoring leader.
 const RESEND_INTERVAL_BLOCKS: u32 = 8;
-/// The same for a move that has been resent already. It is then almost certainly waiting for block
-/// space, behind thousands of others that would be repeated too. Moves have no deadline (D4).
-const QUEUED_MOVE_RESEND_INTERVAL_BLOCKS: u32 = 48;
 /// The attempt number of every resend. It adds a few random validators, of which one honest one is
 /// enough. A wider fan-out would multiply the traffic just when the ledger is congested.
 pub(crate) const RESEND_ATTEMPT: u32 = 1;
@@ -81,18 +78,6 @@ pub(crate) struct SendRecord {
     pub attempt: u32,
     pub height: Height,
     pub time: Instant,
-}
-
-impl TaskState {
-    fn get_resend_interval_blocks(&self) -> u32 {
-        let is_move = !matches!(self.task, Task::Execute { .. });
-        let is_resent = self.last_send.is_some_and(|record| record.attempt > 0);
-        if is_move && is_resent {
-            QUEUED_MOVE_RESEND_INTERVAL_BLOCKS
-        } else {
-            RESEND_INTERVAL_BLOCKS
-        }
-    }
 }
 
 impl View {
@@ -169,9 +154,8 @@ impl View {
         let is_due = if attempt == CHALLENGE_ATTEMPT {
             self.now + 2 * TICK_INTERVAL >= time + Duration::from_millis(MAX_RESEND_INTERVAL_MS)
         } else {
-            let interval_blocks = state.get_resend_interval_blocks();
-            self.height >= height + Height::from(interval_blocks)
-                && self.read_time >= time + self.block_interval * interval_blocks
+            self.height >= height + Height::from(RESEND_INTERVAL_BLOCKS)
+                && self.read_time >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
         };
         is_due.then_some(RESEND_ATTEMPT)
     }
@@ -187,11 +171,10 @@ impl View {
     pub fn needs_refresh(&self) -> bool {
         let may_be_due = |state: &TaskState| {
             let Some(SendRecord { height, time, .. }) = state.last_send else { return false };
-            let interval_blocks = state.get_resend_interval_blocks();
-            let due_height = height + Height::from(interval_blocks);
+            let due_height = height + Height::from(RESEND_INTERVAL_BLOCKS);
             let missing_blocks = due_height.saturating_sub(self.height) as u32;
             let min_delay = self.block_interval * missing_blocks.max(MIN_REFRESH_INTERVAL_BLOCKS);
-            self.now >= time + self.block_interval * interval_blocks
+            self.now >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
                 && self.now >= self.refresh_time.max(self.read_time) + min_delay
         };
         !self.is_refreshing && self.tasks.values().any(may_be_due)

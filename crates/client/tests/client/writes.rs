@@ -2,9 +2,7 @@
 
 use crate::mock::*;
 use gerdt_client::{Client, ClientError, ClientOptions, UnknownCause, WriteError};
-use gerdt_types::{
-    Action, Amount, Expiry, Game, Interval, JobId, Refusal, Transaction, api::Admission, limits,
-};
+use gerdt_types::{Action, Amount, Expiry, Refusal, Transaction, api::Admission, limits};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -101,37 +99,32 @@ async fn absence_proves_expiry_only_while_receipts_are_retained() {
 }
 
 #[tokio::test]
-async fn only_moves_have_a_limit_on_unanswered_requests_to_a_validator() {
+async fn a_slow_validator_still_gets_its_copy_after_the_send_returns() {
     const CALL_COUNT: usize = 50;
-    let (job, interval) = (JobId { batch: 0, index: 0 }, Interval { start: 0, end: 2 });
-    let dissection =
-        Action::Dissect { job, game: Game { defender: 0, interval }, interior_hashes: Vec::new() };
     let network = Network::start().await;
-    for (action, expected_count) in [(dissection, 32), (TRANSFER, CALL_COUNT)] {
-        // Each open request to the silent server holds one strong reference.
-        let counter = Arc::new(());
-        let weak_counter = Arc::downgrade(&counter);
-        let router = axum::Router::new().fallback(async move |_: axum::body::Bytes| {
-            let _reference = weak_counter.upgrade();
-            std::future::pending::<()>().await;
-        });
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let silent_url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, router).into_future());
-        let options = ClientOptions {
-            validator_urls: vec![silent_url, network.urls[0].clone()],
-            timeout: Duration::from_secs(600),
-            ..Default::default()
-        };
-        let client = Client::new(network.chain.lock().genesis.clone(), options).unwrap();
-        let transactions = [client.sign_action(&create_signer(0), action)];
-        let calls = (0..CALL_COUNT).map(|_| client.send_transactions(&transactions, 1));
-        futures::future::join_all(calls).await;
-        let wait_for_count = async {
-            while Arc::strong_count(&counter) - 1 != expected_count {
-                sleep(Duration::from_millis(10)).await;
-            }
-        };
-        timeout(Duration::from_secs(60), wait_for_count).await.unwrap();
-    }
+    // Each open request to the silent server holds one strong reference.
+    let counter = Arc::new(());
+    let weak_counter = Arc::downgrade(&counter);
+    let router = axum::Router::new().fallback(async move |_: axum::body::Bytes| {
+        let _reference = weak_counter.upgrade();
+        std::future::pending::<()>().await;
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let silent_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let options = ClientOptions {
+        validator_urls: vec![silent_url, network.urls[0].clone()],
+        timeout: Duration::from_secs(600),
+        ..Default::default()
+    };
+    let client = Client::new(network.chain.lock().genesis.clone(), options).unwrap();
+    let transactions = [client.sign_action(&create_signer(0), TRANSFER)];
+    let calls = (0..CALL_COUNT).map(|_| client.send_transactions(&transactions, 1));
+    futures::future::join_all(calls).await;
+    let wait_for_count = async {
+        while Arc::strong_count(&counter) - 1 != CALL_COUNT {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(60), wait_for_count).await.unwrap();
 }

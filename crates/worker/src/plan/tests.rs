@@ -169,26 +169,6 @@ fn slow_ledger_is_read_again_only_when_a_resend_can_be_due() {
 }
 
 #[test]
-fn move_is_resent_soon_once_and_then_rarely() {
-    let mut view = create_view([Task::Dissect { game: GAME }]);
-    let state = get_task_mut(&mut view, 0);
-    let action = Action::Dissect { job: create_task_id(0).0, game: GAME, interior_hashes: vec![] };
-    state.progress = Progress::Done(TaskOutput::Action(action));
-    let mut send_heights = Vec::new();
-    for height in 0..110 {
-        view.now += view.block_interval;
-        (view.height, view.read_time) = (height, view.now);
-        if let WorkerPlan::Act(effects) = plan_actions(&view)
-            && let [Effect::Send { attempt, .. }] = effects[..]
-        {
-            get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(attempt));
-            send_heights.push(height);
-        }
-    }
-    assert_eq!(send_heights, [0, 8, 56, 104]);
-}
-
-#[test]
 fn result_is_kept_until_another_claim_has_its_trace() {
     let job = create_task_id(0).0;
     let digest = create_trace().compute_digest();
