@@ -4,7 +4,6 @@
 //! to that state before the block is final, and final execution only writes the result.
 
 use crate::Node;
-use crate::commitments::CommitmentQueue;
 use crate::mempool::Selection;
 use crate::upgrade::{ActivationSchedule, is_activation_supported};
 use futures::future::join_all;
@@ -16,7 +15,6 @@ use gerdt_types::{
     Block, Height, MIN_EXECUTABLE_PROTOCOL_VERSION, StateCommitment, StorageError, ValidatorSet,
     verify_signatures,
 };
-use parking_lot::Mutex;
 use std::{future::pending, num::NonZeroUsize, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
@@ -28,8 +26,6 @@ const MAX_SPECULATIVE_BLOCK_COUNT: u64 = 4;
 /// the longer of the two times and not their sum (journal/block-pipeline.md). The timeouts leave the
 /// rest of the payload timeout for the selection.
 const STATE_TIMEOUTS: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(90)];
-/// A voter may compute a root this much later than its leader and still vote well within the view.
-const TOLERATED_VOTE_DELAY: Duration = Duration::from_millis(500);
 /// Fewer signatures than this are not worth another thread.
 const MIN_SIGNATURES_PER_THREAD: usize = 128;
 
@@ -37,7 +33,6 @@ pub(crate) struct LedgerApplication<E> {
     pub node: Node,
     context: E,
     thread_count: NonZeroUsize,
-    commitments: Mutex<CommitmentQueue>,
     /// Bounds the tasks that apply proposals.
     speculation_permits: Arc<Semaphore>,
     activation: ActivationSchedule,
@@ -58,9 +53,11 @@ impl<E: Runtime> Application for LedgerApplication<E> {
             (self.select_transactions(ancestors, applied_state.map(|state| state.height)).await)
                 .map_err(|error| self.node.report_fault(error))
                 .ok()?;
-        let state = self.choose_commitment(applied_state);
-        let state =
-            state.filter(|state| state.height > parent.state.height).unwrap_or(parent.state);
+        let state = applied_state.unwrap_or_else(|| {
+            let executed = self.node.get_executed_state();
+            StateCommitment { height: executed.get_height(), root: executed.get_root() }
+        });
+        let state = if state.height > parent.state.height { state } else { parent.state };
         if self.get_executed_height() > parent.height {
             // Another child of the parent is already final.
             return None;
@@ -103,19 +100,12 @@ impl<E: Runtime> Application for LedgerApplication<E> {
             // The first blocks need rules that this binary lacks, so only a state sync passes them.
             self.node.wait_for_execution(1).await;
         }
-        let (node, start_time) = (self.node.clone(), self.context.current());
+        let node = self.node.clone();
         run_blocking(&self.context, move || {
             node.get_hooks().delay_execution();
             node.get_writer().execute_block(&block, proof)
         })
-        .await?;
-
-        let (state, now) = (self.node.get_executed_state(), self.context.current());
-        let commitment = StateCommitment { height: state.get_height(), root: state.get_root() };
-        let execution_time = now.duration_since(start_time).unwrap_or_default();
-        let hold_time = execution_time.saturating_sub(TOLERATED_VOTE_DELAY);
-        self.commitments.lock().push_commitment(commitment, now, hold_time);
-        Ok(())
+        .await
     }
 }
 
@@ -125,7 +115,6 @@ impl<E: Runtime> LedgerApplication<E> {
             node,
             context,
             thread_count,
-            commitments: Mutex::default(),
             speculation_permits: Semaphore::new(MAX_SPECULATIVE_BLOCK_COUNT as usize).into(),
             activation: ActivationSchedule::default(),
         }
@@ -145,13 +134,6 @@ impl<E: Runtime> LedgerApplication<E> {
             }
         }
         None
-    }
-
-    /// Returns the newest state that voters can check in time.
-    fn choose_commitment(&self, applied_state: Option<StateCommitment>) -> Option<StateCommitment> {
-        let mut commitments = self.commitments.lock();
-        let released = commitments.release_commitments(self.context.current());
-        applied_state.filter(|_| !commitments.has_held_root()).or(released)
     }
 
     /// Applies `blocks` in the background, so that execution overlaps the two rounds of votes.

@@ -17,7 +17,6 @@ mod block_metrics;
 mod bootstrap;
 mod certified;
 mod changed_keys;
-mod commitments;
 mod config;
 mod execution;
 #[cfg(test)]
