@@ -1,13 +1,11 @@
 //! The moves of a game, which players exchange through relays instead of blocks (D2, D3).
 
 use crate::{ChainId, ClaimIndex, Hash, Interval, JobId, PublicKey, SecretKey, Signature};
-use crate::{
-    Parameters, ValidatorInfo, ValidatorSet, WorkerId, compute_signing_digest, hash_value,
-};
+use crate::{ValidatorInfo, ValidatorSet, WorkerId, compute_signing_digest, hash_value};
 use gerdt_vm::Witness;
 use std::ops::RangeInclusive;
 
-/// `POST` a list of [`RelayMessage`], returns nothing.
+/// `POST` a list of [`SignedMove`], returns nothing.
 pub const MOVES_PATH: &str = "/v1/moves";
 /// `POST` [`MailboxQuery`], returns [`MailboxPage`].
 pub const MAILBOX_PATH: &str = "/v1/mailbox";
@@ -57,21 +55,6 @@ wire_types! {
         pub key: MoveKey,
         pub content: Move,
         pub signature: Signature,
-    }
-
-    /// A player's report that it is still computing a move. It defers a replay in a backlog (D7).
-    pub struct SignedNotice {
-        pub key: MoveKey,
-        pub signature: Signature,
-    }
-
-    /// What a player sends to validators outside blocks.
-    #[serde(rename_all = "snake_case")]
-    pub enum RelayMessage {
-        /// For the opponent's relays.
-        Move(SignedMove),
-        /// For every validator.
-        Notice(SignedNotice),
     }
 
     /// A signed assertion, with the witness that it is false (D3).
@@ -187,33 +170,6 @@ impl SignedMove {
 /// Returns the digest that the sender of a move signs.
 pub fn compute_move_digest(chain_id: &ChainId, key: MoveKey, content: &Move) -> Hash {
     compute_signing_digest("move", chain_id, &(key, content))
-}
-
-impl SignedNotice {
-    pub fn sign(chain_id: &ChainId, secret_key: &SecretKey, key: MoveKey) -> Self {
-        Self { key, signature: secret_key.sign_digest(&compute_notice_digest(chain_id, key)) }
-    }
-}
-
-/// Returns the digest that the sender of a notice signs. Anyone can repeat a notice, which gains no
-/// more than its sender could.
-pub fn compute_notice_digest(chain_id: &ChainId, key: MoveKey) -> Hash {
-    compute_signing_digest("game notice", chain_id, &key)
-}
-
-impl RelayMessage {
-    pub fn get_key(&self) -> MoveKey {
-        match *self {
-            Self::Move(SignedMove { key, .. }) | Self::Notice(SignedNotice { key, .. }) => key,
-        }
-    }
-}
-
-impl Parameters {
-    /// Returns the period of a player's notices. A validator waits for twice as long.
-    pub fn get_notice_interval_blocks(&self) -> u64 {
-        self.base_game_blocks.div_ceil(4)
-    }
 }
 
 impl ValidatorSet {

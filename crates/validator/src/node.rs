@@ -3,7 +3,6 @@
 use crate::execution::StateWriter;
 use crate::hooks::HonestHooks;
 use crate::mempool::{Mempool, Origin};
-use crate::relay::GameNotices;
 use crate::results::DataFileStore;
 use crate::{CertifiedState, NodeConfig, ValidatorHooks};
 use anyhow::ensure;
@@ -45,7 +44,6 @@ struct NodeState {
     component_statuses: Mutex<BTreeMap<String, String>>,
     component_states: Mutex<ComponentStates>,
     data_files: OnceLock<Arc<DataFileStore>>,
-    game_notices: GameNotices,
     faults: mpsc::Sender<anyhow::Error>,
 }
 
@@ -72,7 +70,6 @@ impl Node {
             component_statuses: Mutex::default(),
             component_states: Mutex::default(),
             data_files: OnceLock::new(),
-            game_notices: GameNotices::default(),
             faults,
         })))
     }
@@ -211,10 +208,6 @@ impl Node {
     /// Returns the cell that the storage service fills when it starts.
     pub(crate) fn get_data_files(&self) -> &OnceLock<Arc<DataFileStore>> {
         &self.0.data_files
-    }
-
-    pub(crate) fn get_game_notices(&self) -> &GameNotices {
-        &self.0.game_notices
     }
 
     pub(crate) fn get_hooks(&self) -> &dyn ValidatorHooks {

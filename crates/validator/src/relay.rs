@@ -1,17 +1,12 @@
 //! Relays the moves of games between their players (D2). Nothing is stored on disk, because players
 //! repeat their latest move.
 
-mod notices;
 mod store;
-
-pub(crate) use notices::GameNotices;
 
 use crate::Node;
 use crate::node::wait_for_condition;
 use gerdt_store::Snapshot;
-use gerdt_types::game::{
-    MailboxPage, MoveKey, Pairing, RelayMessage, compute_move_digest, compute_notice_digest,
-};
+use gerdt_types::game::{MailboxPage, MoveKey, Pairing, SignedMove, compute_move_digest};
 use gerdt_types::tables::{Claims, GameTasks};
 use gerdt_types::{StorageError, TableRead, Task, TaskKey, WorkerId, verify_signatures};
 use parking_lot::Mutex;
@@ -38,45 +33,24 @@ impl Relay {
         Self { node, store, signals: (0..SIGNAL_COUNT).map(|_| Notify::new()).collect() }
     }
 
-    /// Takes those of `messages` that advance a game in progress. Returns `false`, and takes none, if
+    /// Takes those of `moves` that advance a game in progress. Returns `false`, and takes none, if
     /// one of those has an invalid signature. Blocking.
-    pub fn accept_messages(&self, messages: Vec<RelayMessage>) -> Result<bool, StorageError> {
+    pub fn accept_messages(&self, moves: Vec<SignedMove>) -> Result<bool, StorageError> {
         let (state, chain_id) = (self.node.get_executed_state(), self.node.get_chain_id());
         let arity = self.node.get_genesis().parameters.dissection_arity;
-        let (mut new_moves, mut noticed_jobs, mut signatures) =
-            (Vec::new(), Vec::new(), Vec::new());
-        for message in messages {
-            let key = message.get_key();
+        let (mut new_moves, mut signatures) = (Vec::new(), Vec::new());
+        for signed in moves {
+            let key = signed.key;
             let Some((sender, pairing)) = find_game(&state, key)? else { continue };
-            match message {
-                RelayMessage::Notice(notice) => {
-                    signatures.push((
-                        sender,
-                        compute_notice_digest(chain_id, key),
-                        notice.signature,
-                    ));
-                    noticed_jobs.push(key.job);
-                }
-                RelayMessage::Move(signed) => {
-                    let round = signed.content.find_round(pairing.interval, arity);
-                    let is_new =
-                        |&round: &u32| self.store.lock().note_round(key, round, Instant::now());
-                    let Some(round) = round.filter(is_new) else { continue };
-                    let digest = compute_move_digest(chain_id, key, &signed.content);
-                    signatures.push((sender, digest, signed.signature));
-                    new_moves.push(StoredMove {
-                        recipient: pairing.opponent_worker,
-                        round,
-                        signed,
-                    });
-                }
-            }
+            let round = signed.content.find_round(pairing.interval, arity);
+            let is_new = |&round: &u32| self.store.lock().note_round(key, round, Instant::now());
+            let Some(round) = round.filter(is_new) else { continue };
+            let digest = compute_move_digest(chain_id, key, &signed.content);
+            signatures.push((sender, digest, signed.signature));
+            new_moves.push(StoredMove { recipient: pairing.opponent_worker, round, signed });
         }
         if !signatures.is_empty() && !verify_signatures(signatures) {
             return Ok(false);
-        }
-        for job in noticed_jobs {
-            self.node.get_game_notices().record_notice(job, state.get_height());
         }
         new_moves.retain_mut(|stored| self.node.get_hooks().alter_relayed_move(&mut stored.signed));
         let recipients = Vec::from_iter(new_moves.iter().map(|stored| stored.recipient));

@@ -17,13 +17,12 @@ use gerdt_types::game::{Move, Pairing, Refutation, StepAssertion};
 use gerdt_types::{Action, Hash, Interval, JobId, Task};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::{sync::OnceCell, time::Instant};
+use tokio::sync::OnceCell;
 
 use crate::{TaskContext, TaskOutput, WorkerError};
 
 /// Covers the intervals of 500 games on one job.
 const MAX_CACHED_DISSECTION_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-const MAX_NOTICED_JOB_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
 
 type SharedDissection = Arc<OnceCell<Vec<Hash>>>;
 
@@ -31,8 +30,6 @@ type SharedDissection = Arc<OnceCell<Vec<Hash>>>;
 pub(crate) struct GameResources {
     /// A defender dissects an interval once for all challengers in it.
     dissections: Mutex<LruCache<(JobId, Interval), SharedDissection>>,
-    /// When the next notice about each job is due.
-    notice_times: Mutex<LruCache<JobId, Instant>>,
     mailboxes: mailbox::Mailboxes,
     outbox: Arc<outbox::Outbox>,
 }
@@ -41,7 +38,6 @@ impl Default for GameResources {
     fn default() -> Self {
         Self {
             dissections: LruCache::sparse(MAX_CACHED_DISSECTION_COUNT).into(),
-            notice_times: LruCache::sparse(MAX_NOTICED_JOB_COUNT).into(),
             mailboxes: Default::default(),
             outbox: Default::default(),
         }
@@ -64,7 +60,8 @@ pub async fn play_game(
     };
     while interval.get_step_count() > 1 {
         pause().await;
-        let interior_hashes = channel.report_progress(context.compute_dissection(interval)).await?;
+        let interior_hashes =
+            channel.time_computation(context.compute_dissection(interval)).await?;
         let own = Move::Dissection { interval, interior_hashes };
         channel.send_move(own.clone());
         interval =
@@ -77,7 +74,7 @@ pub async fn play_game(
         let hashes = execution.compute_hashes(&[step, step + 1], cancellation)?;
         Ok((hashes, execution.create_witness(step, cancellation)?))
     });
-    let (hashes, witness) = channel.report_progress(run).await?;
+    let (hashes, witness) = channel.time_computation(run).await?;
     let own = StepAssertion { step, start_hash: hashes[0], end_hash: hashes[1] };
     channel.send_move(Move::Assertion(own));
     if gerdt_vm::verify_step(&own.start_hash, &witness).ok() != Some(own.end_hash) {

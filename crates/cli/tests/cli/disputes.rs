@@ -4,8 +4,7 @@ use crate::support::{TestNetwork, acquire_network_permit, run_json, wait_until};
 use gerdt_testkit::adversary::{ClaimPolicy, Strategy, Sybil, WorkerBehavior};
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole, Signal};
 use gerdt_types::game::{
-    MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, Move, MoveKey, RelayMessage, SignedMove,
-    StepAssertion,
+    MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, Move, MoveKey, SignedMove, StepAssertion,
 };
 use gerdt_types::tables::{Claims, JobSpecs, Table, Tasks, Traces, Workers};
 use gerdt_types::{
@@ -81,9 +80,7 @@ async fn both_players_resume_a_game_after_losing_their_disks() {
         key,
         Move::Assertion(assertion),
     );
-    let reply = client
-        .post_bytes(&url, MOVES_PATH, encode(&vec![RelayMessage::Move(forged)]).into(), 1000)
-        .await;
+    let reply = client.post_bytes(&url, MOVES_PATH, encode(&vec![forged]).into(), 1000).await;
     assert!(reply.unwrap_err().to_string().contains("signature"));
 
     network.devnet.kill_nodes(|node| node.role != NodeRole::Validator).unwrap();

@@ -9,7 +9,6 @@ mod chaos;
 mod clocks;
 mod currencies;
 mod dashboard;
-mod deferral;
 mod demo;
 mod devnet;
 mod disputes;

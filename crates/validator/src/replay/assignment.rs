@@ -25,7 +25,6 @@ pub struct ReplayAssignment {
     pub owner: AccountId,
     pub step_limit: u64,
     pub memory_bytes: u64,
-    pub requested_height: Height,
     /// The height from which this validator serves the replay.
     pub start_height: Height,
     /// The position in the queue for a core.
@@ -66,7 +65,6 @@ impl ReplayAssignment {
             owner: batch.owner,
             step_limit: spec.step_limit,
             memory_bytes: spec.memory_bytes,
-            requested_height: replay.requested_height,
             start_height,
             rank: rank + round_index * ROUND_ROBIN_BLOCKS,
             follows_segment: round_index > 0,

@@ -5,7 +5,6 @@
 //! from the table. See `docs/replays.md`.
 
 mod assignment;
-mod deferral;
 mod inbox;
 mod queue;
 mod request;
@@ -26,7 +25,6 @@ use gerdt_types::tables::{ActiveValidators, Replays, Table};
 use gerdt_types::{StateRead, StorageError};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{num::NonZeroUsize, sync::Arc};
 use tokio::sync::Semaphore;
 
@@ -43,8 +41,6 @@ struct ReplayService<E> {
     client: Client,
     runner: Arc<dyn ReplayRunner>,
     slots: slots::Slots,
-    /// The number of tasks, deferred ones included.
-    pending_count: AtomicUsize,
     inbox: Arc<inbox::Inbox>,
     relay_budget: Semaphore,
     counters: Mutex<BTreeMap<&'static str, u64>>,
@@ -77,7 +73,6 @@ impl RunningNode {
                 client,
                 runner,
                 slots: slots::Slots::new(slot_count.get()),
-                pending_count: AtomicUsize::new(0),
                 inbox,
                 relay_budget: Semaphore::new(RELAY_CAPACITY_BYTES),
                 counters: Mutex::default(),
@@ -135,12 +130,10 @@ impl<E: Runtime> ReplayService<E> {
                 )?
                 && assignment.start_height < old_start_height
             {
-                self.pending_count.store(set.tasks.len() + 1, Ordering::Relaxed);
                 let task = task::spawn_task(self.clone(), assignment);
                 set.tasks.insert(row.0, (assignment.start_height, task));
             }
         }
-        self.pending_count.store(set.tasks.len(), Ordering::Relaxed);
         self.inbox.advance_to(state.get_height());
         set.height = Some(state.get_height());
         Ok(set)

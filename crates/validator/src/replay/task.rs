@@ -15,6 +15,8 @@ use std::{future::pending, sync::Arc, time::Duration};
 
 /// Puts a whole job of which a segment replay is pending too behind all others.
 const REDUNDANT_JOB_RANK_OFFSET: u64 = 1 << 48;
+/// Bounds the wait for a spare core, which a steady stream of urgent work would never end (P2).
+const SPARE_CORE_TIMEOUT_BLOCKS: u64 = 4096;
 const RETRY_DELAY_BLOCKS: u64 = 8;
 /// The period of a task that only waits. A storm leaves thousands of those.
 const POLL_INTERVAL_BLOCKS: u64 = 64;
@@ -59,7 +61,6 @@ impl<E: Runtime> ReplayService<E> {
         assignment: ReplayAssignment,
         request: Option<StateRequest>,
     ) -> Result<()> {
-        self.wait_for_game(assignment).await?;
         let (job, ReplayTarget::Segment { segment_index, start_hash }) = assignment.key else {
             return self.attest_statement(self.replay_job(assignment).await?).await;
         };
@@ -81,6 +82,16 @@ impl<E: Runtime> ReplayService<E> {
         // Boxed, so that the tasks that never get here do not pay for its size.
         let relay = Box::pin(self.relay_state(assignment.key, state));
         tokio::try_join!(self.attest_statement(statement), relay).map(drop)
+    }
+
+    /// Waits until urgent work leaves a core idle. Work that is probably redundant calls this
+    /// first, because it would get its share of the cores at once.
+    async fn wait_for_spare_core(&self) {
+        tokio::select! {
+            biased;
+            () = self.slots.wait_for_free_urgent_slot() => {}
+            () = self.sleep_blocks(SPARE_CORE_TIMEOUT_BLOCKS) => {}
+        }
     }
 
     /// Executes the whole job (D6).

@@ -5,7 +5,7 @@
 use crate::metrics::METRICS_PATH;
 use axum::{Router, http::header::CONTENT_TYPE, routing::get};
 use bytes::Bytes;
-use gerdt_types::game::{MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, RelayMessage};
+use gerdt_types::game::{MAILBOX_PATH, MOVES_PATH, MailboxPage, MailboxQuery, SignedMove};
 use gerdt_types::{
     Hash, PROTOCOL_VERSION, PendingReceipt,
     api::{
@@ -67,8 +67,8 @@ const ENDPOINTS: &[Endpoint] = &[
     Endpoint {
         path: MOVES_PATH,
         operation_id: "post_moves",
-        summary: "Give this validator moves to relay, and notices that games are in progress",
-        request: Some(describe_either_encoding::<Vec<RelayMessage>>),
+        summary: "Give this validator moves to relay",
+        request: Some(describe_either_encoding::<Vec<SignedMove>>),
         reply: describe_binary,
         reply_description: "Empty",
     },

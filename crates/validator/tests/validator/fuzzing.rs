@@ -2,9 +2,7 @@
 
 use crate::{api::create_query, cluster::Cluster, fixture::*};
 use futures::StreamExt;
-use gerdt_types::game::{
-    MAILBOX_PATH, MOVES_PATH, MailboxQuery, Move, MoveKey, RelayMessage, SignedMove,
-};
+use gerdt_types::game::{MAILBOX_PATH, MOVES_PATH, MailboxQuery, Move, MoveKey, SignedMove};
 use gerdt_types::{api::*, start_state::*, storage::*, *};
 
 /// A path, a content type and a body.
@@ -41,7 +39,7 @@ fn create_samples(genesis: &Genesis) -> Vec<Request> {
     [
         encode_requests(QUERY_PATH, Query { wait_ms: 0, ..create_query(None) }),
         encode_requests(TRANSACTIONS_PATH, Submission { transactions, min_height }),
-        encode_requests(MOVES_PATH, vec![RelayMessage::Move(signed)]),
+        encode_requests(MOVES_PATH, vec![signed]),
         encode_requests(
             MAILBOX_PATH,
             MailboxQuery { recipient: PublicKey([1; 32]), after_sequence: 0, wait_ms: 0 },

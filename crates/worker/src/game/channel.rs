@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use gerdt_client::Signer;
 use gerdt_types::JobId;
-use gerdt_types::game::{Move, Pairing, RelayMessage, SignedMove, SignedNotice};
-use tokio::time::{Instant, sleep_until};
+use gerdt_types::game::{Move, Pairing, SignedMove};
+use tokio::time::Instant;
 
 use super::mailbox::Subscription;
 use crate::{TaskContext, WorkerRuntime};
@@ -22,7 +22,7 @@ pub struct GameChannel {
     job: JobId,
     pairing: Pairing,
     subscription: Subscription,
-    latest_move: Option<Arc<RelayMessage>>,
+    latest_move: Option<Arc<SignedMove>>,
     start_time: Instant,
     /// Spent on this player's own moves, including the wait for a core.
     compute_time: Duration,
@@ -51,7 +51,7 @@ impl GameChannel {
     }
 
     pub fn send_move(&mut self, content: Move) {
-        self.latest_move = Some(RelayMessage::Move(self.sign_move(content)).into());
+        self.latest_move = Some(self.sign_move(content).into());
         self.post_latest_move();
     }
 
@@ -69,34 +69,10 @@ impl GameChannel {
         }
     }
 
-    /// Awaits `computation`. Once the game nears its escalation, it tells every validator so (D7).
-    pub(super) async fn report_progress<T>(&mut self, computation: impl Future<Output = T>) -> T {
-        let (client, games) = (&self.runtime.client, &self.runtime.games);
-        let rules = &client.get_genesis().parameters;
-        let interval =
-            Duration::from_millis(rules.get_notice_interval_blocks() * rules.block_interval_ms);
-        let send_notices = async {
-            sleep_until(self.start_time + 2 * interval).await;
-            loop {
-                // All games of a job share its notices.
-                let now = Instant::now();
-                let next_time = {
-                    let mut notice_times = games.notice_times.lock();
-                    let due_time = notice_times.get_or_insert_mut(self.job, || now);
-                    if *due_time <= now {
-                        *due_time = now + interval;
-                        self.post_notice();
-                    }
-                    *due_time
-                };
-                sleep_until(next_time).await;
-            }
-        };
+    /// Awaits `computation`, and counts its duration as this player's compute time.
+    pub(super) async fn time_computation<T>(&mut self, computation: impl Future<Output = T>) -> T {
         let compute_start = Instant::now();
-        let output = tokio::select! {
-            output = computation => output,
-            output = send_notices => output,
-        };
+        let output = computation.await;
         self.compute_time += compute_start.elapsed();
         output
     }
@@ -104,13 +80,6 @@ impl GameChannel {
     /// Returns the time since the game's start, and the part that this player spent computing.
     pub(super) fn get_durations(&self) -> [Duration; 2] {
         [self.start_time.elapsed(), self.compute_time]
-    }
-
-    fn post_notice(&self) {
-        let (client, key) = (&self.runtime.client, self.pairing.get_own_key(self.job));
-        let notice = SignedNotice::sign(&client.get_chain_id(), &self.signer.key, key);
-        let message = RelayMessage::Notice(notice).into();
-        self.runtime.games.outbox.post_message(client, &client.get_validators().0, &message);
     }
 
     fn post_latest_move(&self) {

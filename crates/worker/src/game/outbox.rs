@@ -1,10 +1,10 @@
-//! Posts moves and notices to validators, many per request.
+//! Posts moves to validators, many per request.
 
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 
 use gerdt_client::Client;
-use gerdt_types::game::{MAX_POSTED_MESSAGE_COUNT, MOVES_PATH, MoveKey, RelayMessage};
+use gerdt_types::game::{MAX_POSTED_MESSAGE_COUNT, MOVES_PATH, MoveKey, SignedMove};
 use gerdt_types::{ValidatorInfo, encode};
 use parking_lot::Mutex;
 
@@ -19,8 +19,8 @@ pub(super) struct Outbox(Mutex<BTreeMap<String, RelayQueue>>);
 
 #[derive(Default)]
 struct RelayQueue {
-    /// The latest move of each game, then the notices.
-    messages: BTreeMap<(bool, MoveKey), Arc<RelayMessage>>,
+    /// The latest move of each game.
+    messages: BTreeMap<MoveKey, Arc<SignedMove>>,
     sender_count: usize,
 }
 
@@ -29,13 +29,12 @@ impl Outbox {
         self: &Arc<Self>,
         client: &Client,
         relays: impl IntoIterator<Item = &'a ValidatorInfo>,
-        message: &Arc<RelayMessage>,
+        message: &Arc<SignedMove>,
     ) {
-        let key = (matches!(**message, RelayMessage::Notice(_)), message.get_key());
         let mut queues = self.0.lock();
         for url in relays.into_iter().map(|relay| &relay.rpc_url) {
             let queue = queues.entry(url.clone()).or_default();
-            queue.messages.insert(key, message.clone());
+            queue.messages.insert(message.key, message.clone());
             if queue.sender_count < MAX_REQUESTS_PER_RELAY {
                 queue.sender_count += 1;
                 tokio::spawn(self.clone().drain_queue(client.clone(), url.clone()));
@@ -57,7 +56,7 @@ impl Outbox {
     }
 
     /// Returns `None` if the queue is empty, which ends the calling sender.
-    fn take_messages(&self, url: &str) -> Option<Vec<Arc<RelayMessage>>> {
+    fn take_messages(&self, url: &str) -> Option<Vec<Arc<SignedMove>>> {
         let mut queues = self.0.lock();
         let queue = queues.get_mut(url).expect("`post_message` creates the queue");
         let messages = std::iter::from_fn(|| Some(queue.messages.pop_first()?.1));
