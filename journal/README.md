@@ -13,6 +13,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [Why a job cost more in a large batch](linear-cost.md)
 - [The order and pace of a submission](submission-order.md)
 - [Latency, and leaders whose execution lags](latency.md)
+- [Which load controls are needed](load-controls.md)
 
 ## Protocol
 
