@@ -97,6 +97,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 
 - [The worker daemon](worker.md)
 - [Workers that share cores](shared-cores.md)
+- [The workers' roofline in a night](worker-roofline.md)
 - [The verifying client](client.md)
 - [Serving readers](serving-readers.md)
 - [TLS for the API](https.md)

@@ -14,3 +14,9 @@ polls, and nearby jobs share one range proof.
 
 Each row is one run on a busy machine, and the builds differ, so the CPU times are not comparable. The two changes were not
 measured separately. A poll still reads every unsettled selected job.
+
+## Saved traces
+
+A restart executed every unsettled job again, and no window waits for that. Each trace is now a file with a checksum over the chain, the
+engine, the specification and the trace, because a claim on a damaged trace would lose its bond. A lost file costs only one execution, so
+nothing is synced. We rejected one log for all traces, which would need compaction.
