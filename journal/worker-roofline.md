@@ -43,7 +43,7 @@ Core-seconds from `perf` for the calm night of 850 jobs, before any change, at a
 The guess was wrong: the warm-up is 0.2%, because the three kernels are tiny. `scatter` is a third of the steps and 70% of the floor. It
 waits for memory, so its time varies by 25% with the machine's other load, which is more than all the rows above.
 
-The attack adds two costs. Thread CPU time by kind of work, over 15 nights of 500 or 700 jobs with the core queue:
+The attack adds two costs. Thread CPU time by kind of work, over 12 nights of 500 or 700 jobs with the core queue:
 
 | Work | % of the workers' CPU |
 |---|--:|
@@ -98,7 +98,7 @@ Seconds for the attacked night, in three runs. Shares are the cores of executors
 | Switched off | Effect | Verdict |
 |---|---|---|
 | The core queue | The night takes 4 to 11 s longer than with 6:2. Time-sliced jobs are late, and a sixth of the CPU goes to runs that are cancelled | Kept. It does nothing for a machine with one worker |
-| The prefetcher | `run-local` takes 278, 247 and 245 s instead of 229, 206 and 203: `scatter` is 28 to 34% slower | Kept |
+| The prefetcher | `run-local` takes 278, 247 and 245 s instead of 229, 206 and 203: `scatter` is 30 to 34% slower | Kept |
 
 There is one allocator, jemalloc, with two options and no re-execution.
 
