@@ -295,10 +295,104 @@ Optimized development builds on one shared 32-core machine, with `--timeout 240`
 In seed 1502 a burst of runs was recorded at height 554, and the ledger published 8 a block. A bundle at height 557 lacked one. The checker is unchanged.
 A seed does not fix thread timing, so the second run proves little; `a_bundle_has_every_run_that_was_recorded_by_its_height` forces the case.
 
+## Fifth pass
+
+A model that wrote none of the product compared the six promises of the design, P1 to P9 and the twelve guarantees with the checks.
+
+| Promise | Check before | Added |
+|---|---|---|
+| A validator catches up before it votes or answers | One test, with an empty disk | `catch_up`, at every restart |
+| Heights never fall | Only behind a client, which hides a stale validator | Raw headers too |
+| P1, P3, P5 | `correct_payouts`, `honest_bonds` | Floating-point jobs, and a challenger that stops once it has 2f+1 receipts |
+| P2, P4, P6 | `liveness`; times only in tests of the ledger | A second owner, endless jobs and a full `general` lane. Still no time |
+| P7 | Tests of the ledger | `windows`, with jobs that declare the highest rate |
+| P8 | Bonds and fees, but no penalties | `honest_penalties` |
+| P9 | Only batches without a verifier | Two verifiers, and with `--verification-blocks` a third that checks nothing |
+| Aborts, rule changes, ownership, pain.001 | Tests without faults | `aborts`, `rule_changes`, `authorization`, `bank_files` |
+
+Hostile relays, withheld and false watermarks, clock steps and the upgrade were in the load already. The report now shows that they occurred:
+each Byzantine validator's behaviour, the refutations, and the disputes that were open at the activation.
+
+| Question | Options | Choice |
+|---|---|---|
+| When a validator has voted | Its own status; its signature in a certificate of a later block | Both. A bug in the guard could also falsify the status |
+| When it has restarted | The injector's account; a refused connection | Both, because other machines have no injector |
+| What excuses a penalty | Any fault of the worker; an outage of half of `base_lease_blocks` | The second. Nearly every minute has some fault |
+| The second verifier | Claims signed by the harness; a real watcher in its process | A real one, which also plays and uploads |
+| An expired verification deadline | In every run; an option | An option. A short deadline would excuse an unverified job in every run |
+
+### Planted bugs
+
+The unit tests have 25 more altered histories. These bugs were planted in a temporary build, several to a run.
+
+| Bug | Seed | Failed checks |
+|---|--:|---|
+| A validator answers while it catches up | 1611 | `catch_up` |
+| Two approvals too few change the rules | 1611 | `rule_changes` |
+| Duplicates are detected across owners | 1611 | `payment_runs` |
+| pain.001 has one cent more | 1611 | `bank_files` |
+| An abort records a penalty | 1611 | `honest_penalties` |
+| Windows ignore the cap | 1611, 1613 | **None at first**; now `windows` |
+| A validator votes before it has executed the final blocks | 1612 | `catch_up` |
+| An abort skips a job | 1612 | `aborts` |
+| One of several verifiers verifies a job | 1612 | `verification`; `correct_payouts`, `correct_results` and `evidence` for the job that the abort skipped |
+| Anyone may act on a batch | 1613 | `authorization`, `payment_runs` |
+
+The copied jobs were shorter than a lease, so the first claim set their deadline and the cap did not matter. They now declare 5 x 10^9 steps. In the same
+runs no challenge ever had 2f+1 receipts, because a first attempt reaches three validators. The honest challenger now sends to all.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| Anyone could turn a bundle into format 1, by changing the version and dropping five replies. It verified at the same height, and showed an exported payment as `payable` | **A defect**, fixed by 1566349. No mutation of single bytes or replies reached it |
+| Seed 1701 failed `honest_fees`: the submitter had earned 1,427.53 too little | **The check was wrong.** In two jobs without a verifier, its challenge came after an honest lease holder's claim, and B2 owes it nothing. Those two shares are about 1,449. The check now follows B2 |
+
+### Loosened tests
+
+| Test | Judgement |
+|---|---|
+| The search for planted faults, 5,000 seeds (df88695) | 1,000 again. The four faults show at seeds 0, 2, 66 and 236 |
+| The night with few jobs, without hoarders (6128b18) | The case is back, with a bound below the original one. The bound of the other nights fails even without hoarders, because one window is ten times the floor |
+| `--max-block-gap 120` in the suite | The default of 20 s again. The same run on a machine with 2 cores had a gap of 3.4 s |
+| Exports killed at fixed delays | A file size limit now also kills one within its first payment, and the test requires that partial file |
+| The simulated watcher's delay, 11 to 10 blocks | Right: C6 now gives `base_window_blocks` after a claim, not W. With 11, P5 fails, so the test is at the limit |
+| The model's `base_window_blocks`, 0 to 1 | Right for the same reason. With 0, P5 fails |
+| One late lease in 200 (99abdcf) | 5175361 restores the assertion exactly. It has always exempted the night with 11 workers per core, which suspends 184 times |
+| The 56 tests of 0.3.0 whose names are gone | Renamed, or their mechanism or protocol version is gone, or the recordings of version 3 cover them. One was lost, for jobs queued before version 3, and is back |
+
+### Compatibility
+
+A script ran 144 commands from the manual of 0.3.0: the README, batches, payments, evidence, the model guide, the API, monitoring, accounts and a production
+deployment with a validator change and a key rotation. It ran once on the new binary alone, and once on 0.3.0 with a switch of binaries part-way, so that the new one
+opened its data directories, keys, configurations, height files, bundles, payment files and a half-approved validator proposal.
+
+- No command, option, CSV column, JSON field or metric of those outputs is lost. Of 452 options, the default of `--game-blocks` changed.
+- A repeated pain.001 file has the same identifiers and amounts, but other bytes: it follows the SEPA rules.
+- On a test network a repeated CSV file has the column `notice`, so the export refuses to replace the file of 0.3.0. On a production chain it is identical.
+
+### Runs
+
+Optimized development builds, with `--timeout 240`. *Shared* is a 32-core machine at load averages of 70 to 450. *Idle* has 4 cores.
+
+| Seed | Validators/Byzantine | Duration | Machine | Option | Result |
+|--:|---|--:|---|---|---|
+| 1601 | 4/1 | 100 s | Shared | | Passed, with only 6 batches: a killed validator and the equivocator left no quorum for 60 s |
+| 1602 | 4/0 | 180 s | Shared | Upgrade | Passed; 43 disputes at the activation |
+| 1603 | 7/1 | 150 s | Shared | Verification deadline | Passed |
+| 1604 | 4/0 | 60 s | Shared | | Passed |
+| 1605 | 7/2 | 240 s | Idle | | Passed |
+| 1606 | 7/1 | 240 s | Idle | Upgrade | Passed; 5 disputes at the activation |
+| 1 | 4/0 | 80 s | 2 cores | The suite's | Passed |
+| 1701 | 8/1 | 200 s | 11 machines | | **Failed `honest_fees`**, wrongly |
+| 1702 | 8/1 | 200 s | The same | Upgrade | Passed; 53 disputes at the activation |
+
+Seeds 1701 and 1702 were two networks on the same 8 validator and 2 worker machines, in two sites 60 ms apart, with a client machine each. The timetable had three
+power losses on all validators, one on all workers and one on a single validator, a wiped disk, a partition between the sites, a paused machine and a clock that was an
+hour ahead for 30 s. Network 1702 started on 0.3.0. Seven validators were upgraded between the first two power losses, and the eighth at the second.
+
 ## Not covered
 
-The chaos load has no pain.001 file, second verifier, expired verification deadline, full lane, abort, rule change or second owner; each has its own tests.
-No check covers lease penalties.
-Kills overlap with block pruning only by chance. An outage restarts the measurement of a gap. Upgrades from 0.1.0 run without faults,
-because its adversaries take other options. Upgrades, expiry and key rotations were not run on separate machines, and no network had over
-11 validators. Version 4 was not run on separate machines.
+The chaos load has no issuance, independent watcher, hoarder or full `claim` lane, and measures no job's delay; each has its own tests. Kills overlap with block
+pruning only by chance. An outage restarts the measurement of a gap. Expiry and key rotations were not run under faults on separate machines, and no network had over
+11 validators.
