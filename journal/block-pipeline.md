@@ -1,0 +1,52 @@
+# The block pipeline, and the start and end of a night
+
+## Problem
+
+At 5175361, on the wide-area cluster, 40,000 jobs without compute took 42.9 s and the attacked night 119 s (floor 58 s). We had blamed
+the cost of a job. But a sampled validator was idle for 54% of the first night, and its block log showed why:
+
+| Observation | Cause |
+|---|---|
+| Full blocks came 0.55 s apart, although applying one took 0.15 s | A leader waited up to 250 ms for its parent's state, so execution and the round of votes were in series |
+| Every block had 1,480 claims, with 11,000 waiting | A lane got 60% of the interval by a worst-case estimate, which was twice the real time |
+| Workers idled for the first 6 s | About 25 reads in series from a random validator, 100 ms away for two clients in three. A censoring one cost a resend too |
+| Workers starved from 60 s on | The short jobs come last, at over 2,000 a second, and the ledger managed 900 while results were uploaded |
+| 99% of the jobs were final at 100 s, the last at 115 s | The last jobs went from one hoarder to the next. A late lease reset an executor's time of answer, but the rank divides that by 216,000 blocks, so on a young chain it changed nothing |
+
+## Changes
+
+| Change | Its own effect in the block logs |
+|---|---|
+| A leader waits 30 ms for its parent's state, and otherwise commits to its grandparent's | Blocks of 4,000 claims came as often as those of 1,480 had |
+| Each lane has 40% of the interval, and they share the rest of 160% | The submission without compute fell from 29.8 to 13.4 s, together with the row above and [cheaper admission](job-cost.md) |
+| A client's primary validator is the fastest of six; up to four small writes at a time start with three validators | The first jobs reached a block after 2.2 s instead of 4.4, and under censors after 3.9 s instead of 5.6 |
+| An executor that was late or lost a claim ranks last among the idle, and its next leases are late 5 s sooner | The last first claim came 6 s after 99% of them, where it had come 21 s after |
+
+The cluster is too costly for a run per change, so those effects are read from one run before and one after, which also had
+[held results](result-transfer.md), fewer rows per job and a faster tree. The nights then took 23.8 and 94.7 s.
+
+The last rule helps only against executors that keep their key and misbehave from the start, as the benchmark's do. One that behaves
+until the last job still delays it by a whole late lease. For the same reason we did not ban a liar after its first lost dispute: that
+would remove most of the benchmark's 4,000 disputes, and none of a real attacker's.
+
+## Leaders are the slow validators
+
+In the second run a third of the blocks were small. Their leaders had waited 250 ms in vain and then shed load, while the others were
+half idle. A transaction goes to four leaders, so a validator admits four blocks' worth in the second before its turn. Three sampled
+leaders took 400 to 850 ms for a block that the others applied in 150 to 200. A fifth of their threads' time was the first touch of fresh
+memory, which is slow on these virtual machines.
+
+A leader now waits 120 ms in all, fills its block when it is two blocks behind, and admits 256 transactions at a time, because a block
+that executes meanwhile repeats the checks under the mempool's lock. These three were not measured apart.
+
+Not built: dividing the pending claims among the next leaders, so that each admits one block's worth. With a third of the leaders
+censoring, a claim that went to one would wait for its resend.
+
+## Other options
+
+| Option | Verdict |
+|---|---|
+| Keep short jobs in the file's order, to flatten the ledger's load | [Tried before](scheduling.md#order-within-a-share). It is unnecessary once the ledger takes 2,500 jobs a second |
+| Give a failed executor none of a batch's last jobs | With a program slower than declared every executor has failed, and the last round would run on half of them at a time |
+| Suspend it for twice as long each time | The same program would throttle every honest executor |
+| Upload the program beside `CreateBatch` | Saves 0.75 s on a program's first night only |
