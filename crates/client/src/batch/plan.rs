@@ -95,8 +95,11 @@ impl Client {
         let (mut work_ms, mut longest_ms, mut window_blocks, mut close_blocks) = (0, 0, 0, 0);
         for job in jobs {
             let (terms, run_ms) = (pricing.compute_terms(job), pricing.compute_run_ms(job));
-            let blocks = parameters.compute_close_blocks(&terms, run_ms, earlier_ms + work_ms);
-            close_blocks = close_blocks.max(blocks);
+            // Earlier versions have no earliest close, and their `watch_cores` is 0.
+            if pricing.has_version_4 {
+                let blocks = parameters.compute_close_blocks(&terms, run_ms, earlier_ms + work_ms);
+                close_blocks = close_blocks.max(blocks);
+            }
             window_blocks = window_blocks.max(terms.window_blocks);
             (work_ms, longest_ms) = (work_ms + run_ms, longest_ms.max(run_ms));
         }

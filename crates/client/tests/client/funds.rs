@@ -122,3 +122,14 @@ async fn a_batch_is_refused_until_its_verifier_can_fund_a_bond() {
     add_funds(&client, &signer, Amount(1)).await;
     client.submit_batch(&owner, &request, drop).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_batch_is_planned_before_version_4_has_set_watch_cores() {
+    let mut genesis = Genesis { protocol_version: 3, ..create_genesis() };
+    genesis.parameters.watch_cores = 0;
+    let network = Network::start_with_genesis(genesis).await;
+    let (client, owner, request) = (network.create_client(), create_signer(0), create_request(10));
+    let plan = client.plan_batch(owner.get_account(), &request, None).await.unwrap().unwrap();
+    assert_eq!(plan.limited_by, gerdt_client::Bottleneck::Window);
+    client.submit_batch(&owner, &request, drop).await.unwrap();
+}

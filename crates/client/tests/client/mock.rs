@@ -59,7 +59,7 @@ pub fn create_consensus_keys(count: usize) -> Vec<ConsensusKey> {
     (0..count).map(|index| ConsensusKey::from_seed([index as u8; 32])).collect()
 }
 
-fn create_genesis() -> Genesis {
+pub fn create_genesis() -> Genesis {
     let validators = (0..).zip(create_consensus_keys(VALIDATOR_COUNT)).map(|(index, key)| {
         let operator_key = create_signer(100 + index).get_account();
         ValidatorInfo {
@@ -85,9 +85,9 @@ fn create_genesis() -> Genesis {
 }
 
 impl Chain {
-    fn new() -> Self {
+    fn new(genesis: Genesis) -> Self {
         let mut chain = Self {
-            genesis: create_genesis(),
+            genesis,
             faults: Default::default(),
             is_stopped: false,
             clock_offset_ms: 0,
@@ -236,7 +236,11 @@ async fn handle_changes(State((chain, _)): State<Server>, body: Bytes) -> Vec<u8
 
 impl Network {
     pub async fn start() -> Self {
-        let chain = Arc::new(Mutex::new(Chain::new()));
+        Self::start_with_genesis(create_genesis()).await
+    }
+
+    pub async fn start_with_genesis(genesis: Genesis) -> Self {
+        let chain = Arc::new(Mutex::new(Chain::new(genesis)));
         let mut urls = Vec::new();
         for index in 0..VALIDATOR_COUNT {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
