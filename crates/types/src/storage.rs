@@ -24,7 +24,7 @@ pub const CHUNK_DOWNLOAD_PATH: &str = "/v1/data/download";
 
 /// Encodings in one [`ShardOffer`].
 pub const MAX_OFFERED_COUNT: usize = 256;
-/// A [`ShardUpload`] takes no further shard once it has this size.
+/// A [`ShardUpload`] may hold this much besides its last shard.
 pub const SHARD_BATCH_BYTES: usize = 1 << 20;
 /// Encodings in one shard download.
 pub const MAX_DOWNLOAD_COUNT: usize = 256;
@@ -98,7 +98,6 @@ wire_types! {
     }
 
     /// A shard with its Merkle path to [`ShardCommitment::root`].
-    #[derive(Default)]
     pub struct Shard {
         pub index: u16,
         pub siblings: Vec<Hash>,

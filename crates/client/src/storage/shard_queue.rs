@@ -15,16 +15,21 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// A smaller shard waits for [`BATCH_DELAY`], so that others can share its request.
-const MIN_UNDELAYED_BYTES: usize = SHARD_BATCH_BYTES / 4;
+/// A batch takes no further shard once it has this size. At 1 Gbit/s, one such batch from each of
+/// 2,000 workers arrives within the time that a holder lets an offer wait.
+const BATCH_BYTES: usize = SHARD_BATCH_BYTES / 5;
+/// How long a shard that does not fill a batch waits for others.
 const BATCH_DELAY: Duration = Duration::from_millis(200);
 /// A fifth of the request timeout.
 const TARGET_UPLOAD_TIME: Duration = Duration::from_secs(3);
 /// An older shard is dropped, which bounds the delay that a slow holder causes. It repairs later.
-const MAX_QUEUE_TIME: Duration = Duration::from_secs(60);
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(90);
 /// The shards follow the last offer even if it is refused, so unused reservations cannot starve them.
 const MAX_OFFER_ATTEMPT_COUNT: usize = 2;
+/// A busy holder gets a batch this many times, because repairing it would cost f+1 times as much.
 const MAX_UPLOAD_ATTEMPT_COUNT: usize = 4;
+/// A holder that has replied to no offer for this long is not busy but frozen or unreachable.
+const MAX_SILENCE: Duration = Duration::from_secs(40);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct QueuedShard {
@@ -46,6 +51,8 @@ struct HolderLink {
     needs_offer: bool,
     /// Adapts to a slow link, on which full batches to all holders at once would all time out.
     max_batch_bytes: usize,
+    /// When the holder last accepted or refused an offer.
+    reply_time: Option<Instant>,
 }
 
 pub(super) async fn run_shard_queue(
@@ -54,13 +61,18 @@ pub(super) async fn run_shard_queue(
     mut queue: mpsc::UnboundedReceiver<QueuedShard>,
 ) {
     let client = holders.client.clone();
-    let mut link =
-        HolderLink { holders, index, needs_offer: true, max_batch_bytes: SHARD_BATCH_BYTES };
+    let mut link = HolderLink {
+        holders,
+        index,
+        needs_offer: true,
+        max_batch_bytes: BATCH_BYTES,
+        reply_time: None,
+    };
     while let Some(first) = queue.recv().await {
         if first.queue_time.elapsed() > MAX_QUEUE_TIME {
             continue;
         }
-        if first.size_bytes < MIN_UNDELAYED_BYTES {
+        if first.size_bytes < BATCH_BYTES {
             sleep_until(first.queue_time + BATCH_DELAY).await;
         }
         let _permit = client.shared.transport.upload_permits.acquire().await;
@@ -72,7 +84,7 @@ pub(super) async fn run_shard_queue(
             size_bytes += next.size_bytes;
             batch.push(next);
         }
-        match link.send_batch(&mut batch).await {
+        match link.send_batch(&batch).await {
             Ok(()) => batch.iter().for_each(|queued| _ = queued.receipts.send(())),
             Err(error) => {
                 tracing::debug!(index, %error, "a shard upload failed");
@@ -88,31 +100,41 @@ pub(super) async fn run_shard_queue(
 fn compute_batch_bytes(size_bytes: usize, upload_time: Duration) -> usize {
     let target_bytes =
         size_bytes as f64 * TARGET_UPLOAD_TIME.as_secs_f64() / upload_time.as_secs_f64();
-    SHARD_BATCH_BYTES.min(target_bytes as usize)
+    BATCH_BYTES.min(target_bytes as usize)
 }
 
 impl HolderLink {
-    /// Moves the bytes that the holder lacks out of `batch`, and sends them.
-    async fn send_batch(&mut self, batch: &mut [QueuedShard]) -> Result<(), ReplyError> {
+    /// Sends the shards of `batch` that the holder lacks, and offers them again while it is busy.
+    async fn send_batch(&mut self, batch: &[QueuedShard]) -> Result<(), ReplyError> {
+        for _ in 1..MAX_UPLOAD_ATTEMPT_COUNT {
+            let outcome = self.try_send_batch(batch).await;
+            let is_busy = match outcome {
+                Err(ReplyError::Status { status: 503, .. }) => true,
+                Err(ReplyError::Timeout) => {
+                    self.reply_time.is_some_and(|time| time.elapsed() < MAX_SILENCE)
+                }
+                _ => false,
+            };
+            if !is_busy || batch[0].queue_time.elapsed() > MAX_QUEUE_TIME {
+                return outcome;
+            }
+            self.needs_offer = true;
+            sleep(RETRY_DELAY).await;
+        }
+        self.try_send_batch(batch).await
+    }
+
+    async fn try_send_batch(&mut self, batch: &[QueuedShard]) -> Result<(), ReplyError> {
         let min_height = batch.iter().map(|queued| queued.created_height).max().unwrap_or(0);
         let numbers = batch.iter().map(|queued| queued.number).collect();
         let numbers = self.offer_shards(ShardOffer { min_height, numbers }).await?;
-        let missing = batch.iter_mut().filter(|queued| numbers.contains(&queued.number));
-        let shards = Vec::from_iter(
-            missing.map(|queued| (queued.number, std::mem::take(&mut queued.shard))),
-        );
+        let missing = batch.iter().filter(|queued| numbers.contains(&queued.number));
+        let shards = Vec::from_iter(missing.map(|queued| (queued.number, queued.shard.clone())));
         if shards.is_empty() {
             return Ok(());
         }
-        let body = Bytes::from(encode(&ShardUpload { min_height, shards }));
-        for _ in 1..MAX_UPLOAD_ATTEMPT_COUNT {
-            match self.upload_shards(body.clone()).await {
-                Err(ReplyError::Status { status: 503, .. }) => self.needs_offer = true,
-                outcome => return outcome,
-            }
-            sleep(RETRY_DELAY).await;
-        }
-        self.upload_shards(body).await
+        let body = encode(&ShardUpload { min_height, shards });
+        self.upload_shards(body.into()).await
     }
 
     async fn upload_shards(&mut self, body: Bytes) -> Result<(), ReplyError> {
@@ -130,7 +152,11 @@ impl HolderLink {
         for _ in 0..if self.needs_offer { MAX_OFFER_ATTEMPT_COUNT } else { 0 } {
             let request =
                 self.holders.post_request(self.index, SHARD_OFFER_PATH, body.clone(), body.len());
-            match request.await {
+            let reply = request.await;
+            if matches!(reply, Ok(_) | Err(ReplyError::Status { .. })) {
+                self.reply_time = Some(Instant::now());
+            }
+            match reply {
                 Ok(reply) => return Ok(decode(&reply)?),
                 Err(ReplyError::Status { status: 503, .. }) => sleep(RETRY_DELAY).await,
                 Err(error @ (ReplyError::Timeout | ReplyError::Status { status: 507, .. })) => {
@@ -154,9 +180,9 @@ mod tests {
         for (size_bytes, upload_ms, expected) in [
             (600_000, 15_000, 120_000),
             (120_000, 3000, 120_000),
-            (120_000, 1000, 360_000),
-            (360_000, 100, SHARD_BATCH_BYTES),
-            (1, 0, SHARD_BATCH_BYTES),
+            (60_000, 1000, 180_000),
+            (360_000, 100, BATCH_BYTES),
+            (1, 0, BATCH_BYTES),
         ] {
             assert_eq!(compute_batch_bytes(size_bytes, Duration::from_millis(upload_ms)), expected);
         }

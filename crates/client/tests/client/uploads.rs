@@ -22,6 +22,8 @@ enum Behavior {
     /// Refuses offers and takes shards.
     Reserved,
     Congested,
+    /// Refuses an upload until it has had a second offer.
+    Overloaded,
     /// Confirms the upload and discards it.
     Discarding,
     /// Accepts the offer and never answers the upload.
@@ -33,6 +35,7 @@ enum Behavior {
 struct Endpoints {
     fault: Behavior,
     faulty_count: usize,
+    offer_counts: Mutex<Vec<usize>>,
     /// The encodings of each upload that an endpoint took, by endpoint.
     uploads: Mutex<Vec<Vec<Vec<EncodingNumber>>>>,
 }
@@ -49,7 +52,11 @@ async fn handle_request(
         }
         (Behavior::Release030, true) => Err(StatusCode::NOT_FOUND)?,
         (Behavior::FalseHolder, _) => encode(&Vec::<EncodingNumber>::new()),
+        (Behavior::Overloaded, false) if endpoints.offer_counts.lock()[index] < 2 => {
+            Err(StatusCode::SERVICE_UNAVAILABLE)?
+        }
         (_, true) => {
+            endpoints.offer_counts.lock()[index] += 1;
             let (ShardOffer { mut numbers, .. }, uploads) =
                 (decode(&body).unwrap(), endpoints.uploads.lock());
             numbers.retain(|number| !uploads[index].concat().contains(number));
@@ -68,7 +75,12 @@ async fn handle_request(
 
 async fn start_endpoints(fault: Behavior, faulty_count: usize) -> (Arc<Endpoints>, ShardSender) {
     let uploads = vec![Vec::new(); ENDPOINT_COUNT].into();
-    let endpoints = Arc::new(Endpoints { fault, faulty_count, uploads });
+    let endpoints = Arc::new(Endpoints {
+        fault,
+        faulty_count,
+        offer_counts: vec![0; ENDPOINT_COUNT].into(),
+        uploads,
+    });
     let router = Router::new().route("/{index}/{*path}", post(handle_request));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
@@ -134,8 +146,8 @@ async fn every_honest_holder_gets_its_shards_whatever_the_others_do() {
 }
 
 #[tokio::test]
-async fn holders_that_refuse_offers_still_get_their_shards() {
-    for fault in [Behavior::Release030, Behavior::Reserved] {
+async fn holders_that_refuse_offers_or_one_upload_still_get_their_shards() {
+    for fault in [Behavior::Release030, Behavior::Reserved, Behavior::Overloaded] {
         let (endpoints, sender) = start_endpoints(fault, ENDPOINT_COUNT).await;
         assert!(send_results(&sender).await, "{fault:?}");
         assert_single_uploads(&endpoints, 0).await;
