@@ -31,6 +31,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 ## Disputes
 
 - [Games outside blocks](games-outside-blocks.md)
+- [Bursts of games](game-bursts.md)
 - [The cost of defending against a flood](flood-defense.md)
 - [The cost of a silent storm](silent-storm.md)
 - [Replays outside the validator's process](replay-isolation.md)

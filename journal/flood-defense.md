@@ -69,3 +69,33 @@ Round 2 hashes at 2.7 ms per state, from main memory on a shared host. Without A
 | Exact dirty leaves in round 2 | By calculation 61% of the leaves change between two hashes, so 67% of the compressions remain, before the cost of finding them |
 | A rule that lets the defender choose the number of parts | 32 parts and then 8 took 32.8 and 36.4 s in the driver, against 38.5 and 41.6. That still misses the target, and doubles both players' hashes in the first round |
 | One pass fewer, by precomputing round 3 | By calculation 2.7 x 10^9 more compressions, or at least 13 s |
+
+## Replaying a flooded job
+
+Version 4 set the targets at 10 s playing and 45 s stalling. The tables above put one core's games at 16 s on `stencil`, and its
+roofline on `scatter` at 24 s, so no faster defender could meet the first. A stalled flood waited for G, and then for a committee with
+censors to widen: 21 + 23 s before the replay that decides it.
+
+But validators execute the job once, in 2 s, and the ledger already allowed that replay to about 19 silent sybils. Only the waiting
+was left to remove.
+
+| Option | Decision |
+|---|---|
+| Give the benchmark's defender eight cores | Rejected: it changes the scenario, and does nothing for stallers |
+| Escalate every challenge of a job with many claims | Not built: on a long job, 64 playing sybils would cause 64 segment replays that their games make unnecessary |
+| Replay the whole job once it has 64 rival traces, and one per stride | Kept. With fewer, segments or games are cheaper than that replay |
+| Let idle backups always join at once | Not built: it would triple the cost of every ordinary replay. Only a flooded job's replay starts without a committee |
+
+An attacker gains nothing: one silent bond on its own job already buys a whole replay, and this one costs 64.
+
+`gerdt bench flood` with 10 validators, 3 of them censors, on one machine at load averages of 25 to 130. The runs alternated. The new
+binary also has the [lower cost estimate](silent-storm.md#version-4) of a challenge, whose own gain is the last row.
+
+| Seconds | Games and G | Replay at once |
+|---|---|---|
+| Playing | 33.0, 15.4, 12.5 | 4.4, 2.0, 2.0 |
+| Silent | 23.8 | 3.5 |
+| Of these, until the last challenge has landed | 0.9 to 1.6 | 0.5 to 0.8 |
+
+On the wide-area network without censors, the playing flood took 3.9 s, against 25 s with release 0.3.0. The games themselves are no faster:
+500 sybils on a job of more than 500 strides still cost what the first section shows.

@@ -13,7 +13,7 @@ No timeout decides a game, so nothing needs the moves to be ordered.
 |---|---|---|
 | Who moves? | Both players dissect at once, and each derives the next interval: 8 messages in series | Dissect, then select: 15 messages, and the two computations of a round in series |
 | What can slash? | One signed step, (h_i, h_i+1) | Any signed dissection: the ledger would need a game's history to judge it |
-| Which relays? | Eight per recipient, by rendezvous hash | Per game: a defender in a storm would poll all 100. Gossip among validators: each would verify every move, as in blocks. Three, widened on a timeout: 7% of games would wait for the timeout |
+| Which relays? | Eight per recipient, by rendezvous hash; [later ten](game-bursts.md#delivery) | Per game: a defender in a storm would poll all 100. Gossip among validators: each would verify every move, as in blocks. Three, widened on a timeout: 7% of games would wait for the timeout |
 | What bounds a relay? | A move must be a node of the game's dissection tree, and deeper than the last | "A shorter interval than the last" would admit 2^28 moves per game |
 | Where are pairings? | A table of their own | In `Tasks`, where a worker of 0.3.0 exits on a row that it cannot decode |
 

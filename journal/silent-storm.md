@@ -149,3 +149,32 @@ games exhausted each validator's 4,096 requests per address, and the benchmark f
 
 Ten times the disputes cost executors 9.6 times the CPU, but validators 20 times. The games outlast G, so validators also
 escalate them, and a third ended by replay. [Large storms](large-storms.md) separates the causes.
+
+## Version 4
+
+Release 0.3.0 took 240 s, and we had put all of that down to CPU. But leaders charged each attestation 400 µs, the cost of the one that
+settles the job. At 150 ms per block, 170,000 of them fill 453 blocks: 170 s with 33 censors, or 212 s with G. And each challenge was
+charged for the longest trace and input, so 5,000 filled 23 blocks.
+
+An attestation now costs 30 µs plus its share of the certificate, and a challenge follows its job's size. One run each of 5,000 silent
+disputes on jobs of up to 10^6 steps, with 10 validators and 3 censors on one busy machine:
+
+| | Challenges landed | Resolution, with G at 20 s |
+|---|--:|--:|
+| Before | 8.8 s | 41.9 s |
+| After | 2.5 s | 33.1 s |
+
+That network needs 4 attestations per replay instead of 34, so it shows the challenges' gain and hardly that of attestations.
+
+We then suspected the suppliers' backoff, whose rounds are 32 s apart in the end. A model with 100 validators, their queues, inboxes
+and links, and 1.7 cores each for replays, says otherwise. The figures are seconds after G.
+
+| | No censors | 33 censors |
+|---|--:|--:|
+| Execution alone, spread evenly | 74 | 111 |
+| Rounds at most 32 s apart, as shipped | 81 | 123 |
+| At most 8 s apart | 81 | 122 |
+
+So the backoff stayed. Execution bounds the storm: 34 validators replay about 2.3 x 10^8 steps per dispute. A calm validator of the
+wide-area network has only 1.2 of its two cores idle, most of the rest being the kernel's networking. That makes the bound 105 s, or
+157 s with censors, before the 23 s of the challenges and G. The target of 120 s needs more cores or a shorter stride.
