@@ -64,7 +64,7 @@ That run had 100 validators, no censors and the scan. Its 5,000 playing disputes
 |---|--:|---|
 | Challenges | 1.8 s | Four blocks |
 | Games | about 7 s | The workers' 384 cores, with over a third of their time in the kernel |
-| Refutations | 10.6 s | 8.5 MB in nine nearly full blocks, which took 0.4 to 0.8 s each |
+| Refutations | 10.6 s | 8.5 MB, mostly in eight nearly full blocks of 0.4 to 0.8 s each |
 
 Its 497 ordinary jobs were 3.0 s late at the median and 5.0 s at p99, against a target of 2 s. The storm's 26 blocks took 10.1 s instead of
 6.5, and a window counts blocks. Validators were up to 90% busy while they relayed.
