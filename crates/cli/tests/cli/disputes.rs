@@ -175,14 +175,14 @@ async fn terminated_executor_finishes_its_leases_and_deregisters() {
     network.assert_settles_correctly("batch").await;
 }
 
-/// Runs a benchmark with 20 sybils and a censor, and returns how many lost at one instruction.
-async fn run_attack(arguments: &str) -> u64 {
+/// Runs a benchmark with a censor, and returns how many sybils lost at one instruction.
+async fn run_attack(arguments: &str, sybil_count: u32) -> u64 {
     let (_permit, directory) = (acquire_network_permit().await, tempfile::tempdir().unwrap());
     let arguments = format!(
-        "bench {arguments} --sybils 20 --censors 1 --executors 2 --calm-jobs 20 --ordinary-rate 10"
+        "bench {arguments} --sybils {sybil_count} --censors 1 --executors 2 --calm-jobs 20 --ordinary-rate 10"
     );
     let report: Value = run_json(directory.path(), &arguments).await;
-    assert_eq!(report["eliminated_claim_count"], 20, "{report}");
+    assert_eq!(report["eliminated_claim_count"], sybil_count, "{report}");
     assert_eq!(report["ordinary_calm"]["job_count"], 20, "{report}");
     assert!(report["ordinary_attacked"]["job_count"].as_u64() > Some(0), "{report}");
     report["step_elimination_count"].as_u64().unwrap()
@@ -192,13 +192,13 @@ async fn run_attack(arguments: &str) -> u64 {
 async fn playing_flood_loses_at_single_instructions() {
     let arguments =
         format!("flood --steps 60000 --kernel montecarlo --game-blocks {UNREACHED_BLOCKS}");
-    assert_eq!(run_attack(&arguments).await, 20);
+    assert_eq!(run_attack(&arguments, 20).await, 20);
 }
 
 #[tokio::test]
 async fn stalling_flood_with_arity_2_loses_by_replay() {
     assert_eq!(
-        run_attack("flood --steps 2000000 --strategy stall --arity 2 --game-blocks 12").await,
+        run_attack("flood --steps 2000000 --strategy stall --arity 2 --game-blocks 12", 20).await,
         0
     );
 }
@@ -207,5 +207,13 @@ async fn stalling_flood_with_arity_2_loses_by_replay() {
 async fn silent_storm_loses_by_replay() {
     let arguments =
         "storm --min-steps 200000 --max-steps 2000000 --strategy silent --game-blocks 8";
-    assert_eq!(run_attack(arguments).await, 0);
+    assert_eq!(run_attack(arguments, 20).await, 0);
+}
+
+#[tokio::test]
+async fn silent_flood_of_64_sybils_is_replayed_without_waiting_for_g() {
+    let arguments = format!(
+        "flood --steps 2000000 --strategy silent --game-blocks {UNREACHED_BLOCKS} --timeout 120"
+    );
+    assert_eq!(run_attack(&arguments, 64).await, 0);
 }
