@@ -147,6 +147,15 @@ fn a_seed_determines_the_run() {
 }
 
 #[test]
+fn a_seed_determines_the_disputes() {
+    let scenario =
+        Scenario { job_count: 6, has_disputes: true, ..create_scenario(&[PowerLoss], 2) };
+    let report = run_scenario(&scenario);
+    assert_eq!(run_scenario(&scenario), report);
+    assert_eq!(report.eliminations.len(), 5);
+}
+
+#[test]
 fn more_than_f_twins_fork_the_state() {
     let scenario =
         Scenario { twin_count: 2, epoch_length_blocks: 200, ..create_scenario(&[Partition], 8) };
