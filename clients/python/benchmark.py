@@ -5,6 +5,7 @@ It runs the `gerdt` on the PATH, checks that the interfaces agree, and prints a 
 
 import argparse
 import json
+import shlex
 import statistics
 import subprocess
 import tempfile
@@ -16,7 +17,7 @@ from pathlib import Path
 
 import gerdt
 
-# With the default of 16, workers wait for leases rather than execute such short jobs.
+# With the default, workers wait for leases rather than execute such short jobs.
 SLOT_COUNT = 1024
 BENEFICIARY_COUNT = 10_000
 # More job ids would exceed the length of a command line.
@@ -84,7 +85,9 @@ def run_devnet():
                 path.write_text(f"{path.read_text()}slot_count = {SLOT_COUNT}\n")
         try:
             run_command("devnet start --dir .")
-            while ",16," in run_command("account workers"):
+            # It fails until the validators listen.
+            command = create_command("account workers")
+            while f",{SLOT_COUNT}," not in subprocess.getoutput(shlex.join(command)):
                 time.sleep(1)
             yield
         finally:
@@ -127,7 +130,7 @@ def measure_commands(timings, batch):
     measure("payment export, repeated, CSV", f"{export} {batch}.csv")
     measure("evidence export", f"evidence export {batch} --output bundle")
     measure("evidence verify", f"evidence verify {bundle}")
-    verification = f"evidence verify {bundle} --payments {batch}.xml"
+    verification = f"evidence verify {bundle} --payments {batch}.xml --bank-details bank.csv"
     summary = measure("evidence verify, pain.001", verification)
     assert f"{total} EUR; its file matches" in summary
     measure("evidence rerun", f"evidence rerun {bundle} j7")
@@ -155,7 +158,8 @@ def measure_calls(timings, batch):
     bundle = measure("evidence export", client.export_evidence, batch)
     verification = gerdt.verify_evidence, bundle, "genesis.json"
     assert measure("evidence verify", *verification).rows == rows
-    measure("evidence verify, pain.001", *verification, payment_paths=[f"{batch}.xml"])
+    options = {"payment_paths": [f"{batch}.xml"], "bank_details_path": "bank.csv"}
+    measure("evidence verify, pain.001", *verification, **options)
     return number, str(run.total)
 
 
@@ -170,7 +174,7 @@ def measure_requests(timings, number):
         try:
             url = f"{dashboard.stdout.readline().strip()}api/batches/{number}"
             measure("dashboard, first totals", url)
-            measure("dashboard, search", f"{url}/jobs?filter=all&search=python&page_index=0")
+            measure("dashboard, search", f"{url}/jobs?filter=all&search=python&page=0")
             measure("job show", f"{url}/jobs/7")
         finally:
             dashboard.terminate()
