@@ -53,7 +53,7 @@ cost is per byte and packet, not per request. The workers' machines were two thi
   24 MiB at a time, in order of arrival. Its reply also says what it lacks, which replaces the doubling search for an honest disperser.
 - **A queue per holder.** The experiment sent one batch to all holders and waited up to 15 s for the last. A frozen holder would
   have stalled every worker for that long. With queues in one 64 MiB pool, it only keeps its own share.
-- **Slow links.** Full batches to all holders need 36 Mbit/s to beat their timeouts, and would fail forever below that. A queue
+- **Slow links.** Full batches to all holders need 13 Mbit/s to beat their timeouts, and would fail forever below that. A queue
   therefore sizes its batches for 3 s. After two failures the worker also uses a disperser, which needs a third of the bytes.
 - **Repair.** A slow validator began to rebuild shards that were still queued for it, at 34 times their size. It now defers repair
   while offers wait.
@@ -64,8 +64,28 @@ Dispersers remain for that fallback and for workers of 0.3.0. They use the same 
 
 - Held results are uploaded in no common order, so the 64 encodings of an acknowledgement group are at different stages. A leader charged
   all of them as the most advanced one. In a model of 100 holders with up to 6 s of skew, that estimated 56 s of block time for a
-  night's tallies, which would have set the pace. Charging each encoding by its own count gives 7.7 s. This was not measured on machines.
+  night's tallies. Charging each encoding by its own count gives 7.7 s.
 - A held batch's jobs share one deadline, so deadlines are now bitmaps. That saves one row write per job at finality.
+
+## With 100 validators
+
+40,000 results of 2 MB, one run each. Other changes of the same day made the payouts faster; without results they took 23.8 s.
+
+| Build | Worker machines | Exported | Stored |
+|---|--:|--:|--:|
+| A queue per holder, batches of up to 1 MiB | 48 | 26.8 s | 112.7 s |
+| And each encoding charged by its own tally | 24 | 27.8 s | about 83 s, read from the blocks' log |
+
+In the first run the validators' load fell at about 60 s. For the next 50 s, blocks were full by estimate with 8 to 30 acknowledgements
+that mostly took under 30 ms. In the second the lane was rarely full.
+
+The second run showed a mistake. The experiment had sent 4 shards per request, but the queues sent up to 11. With 2,000 workers an offer
+then waits 20 s and is refused after 12. The forced uploads that followed exceeded the validators' memory budget, were refused too,
+and were dropped. Holders lacked 1.3% of their shards on average and one lacked 16%, and their repairs sent 20 MB/s per validator.
+Batches are back at 4 shards, and a busy holder gets its batch offered again ("Send smaller batches of shards, and offer them again
+to a busy holder"). That change was not measured apart.
+
+Storing at 45 s needs payouts by 20 s and a transfer at the link's rate. Here the validators' cores allow about two thirds of that rate.
 
 ## Where a validator's time goes
 

@@ -19,7 +19,7 @@ The link is the limit, at a twelfth of the budget. The design's job is to keep p
 
 ## Options
 
-Only the chosen options were built. The figures for the others are arithmetic.
+Workers now [send shards themselves](result-transfer.md). At first, only the chosen options were built. The figures for the others are arithmetic.
 
 | Decision | Rejected | Chosen |
 |---|---|---|
