@@ -77,6 +77,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. �
 ## Results
 
 - [Storing results](results.md)
+- [Moving a night's results](result-transfer.md)
 - [One rule for results](result-deadlines.md)
 - [Results that nobody owed](result-runs.md) †
 - [The upload deadline](upload-deadline.md) †
