@@ -14,6 +14,7 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 - [The order and pace of a submission](submission-order.md)
 - [Latency, and leaders whose execution lags](latency.md)
 - [Which load controls are needed](load-controls.md)
+- [The block pipeline, and the start and end of a night](block-pipeline.md)
 
 ## Protocol
 
@@ -98,8 +99,8 @@ the code of its day; [the docs](../README.md#documentation) describe today's. â€
 ## Workers and clients
 
 - [The worker daemon](worker.md)
-- [Workers that share cores](shared-cores.md)
 - [The workers' roofline in a night](worker-roofline.md)
+- [Workers that share cores](shared-cores.md)
 - [The verifying client](client.md)
 - [Serving readers](serving-readers.md)
 - [TLS for the API](https.md)

@@ -99,3 +99,5 @@ a peer read and send.
 | Growing view timeouts, and the leader monitor | Measured alone: [slow start](slow-start.md), [failover](failover.md) |
 | A validator that lags by 16 blocks stops voting | It bounds the blocks that wait for execution |
 | The `dispute` lane's order by job | Its reason, games of many transactions, is gone. It is the next candidate |
+
+Other entries cover [the upload controls](result-transfer.md), [the core queue and the prefetcher](worker-roofline.md), and [block budgets](block-pipeline.md).
