@@ -81,7 +81,8 @@ Seconds for the attacked night, in three runs. Shares are the cores of executors
   - Ordering by lease age alone divides the cores by each role's number of processes. It was not measured again.
 - **Waking.** A job that ends sends its successor a datagram. By arithmetic, 42 waiting jobs poll 170 times a second instead of 1,100.
   Waking and purging were not measured apart. The kernel's median fell from 24 to 14 core-seconds, about 1.5% of the floor.
-- **Purging after 10 s**, jemalloc's default, removes a quarter of the page faults here, and half of a validator's.
+- **Purging after 10 s**, jemalloc's default, removes a quarter of the page faults here, and half of a validator's. It is the probable
+  reason why a defender with a full cache now peaks 19 to 29% above it, where an earlier storm measured 15%.
 - **Freeing a short job's snapshots when its disputes end.** They stayed until the cache was full: the mean worker peaked at 135 MiB
   in the attacked night and at 73 MiB in the calm one. Its gain in time was not measured; by the cluster's profile it is under 1%.
 
