@@ -84,6 +84,9 @@ Seconds, three runs each. `submit` had 48 chunks in flight.
 | `batch report` | 0.02-0.03 | 0.60-0.66 | 2.9-4.0 (unsettled, 514 MiB) |
 | `batch run-local`, 25,000-step jobs on 4 threads | 0.01 | 3.1-3.4 | |
 
+A read of more than 256 ranges later became concurrent, and adjacent jobs share one proof: a release of 40,000 payments had made 471
+serial requests. On one busy machine it takes 2.8 s, where 0.2.0 took 3.8 s. Round trips are negligible there, and the change was not timed alone.
+
 ## Reading CSV
 
 Of 67 generated variants of a jobs file, none was misread. One ordinary form, an extra remarks column, was

@@ -59,6 +59,9 @@ its [check](duplicate-payments.md), and 2.0 s to certify that, download the jobs
 | The check visits 24,576 jobs a block instead of 8,192 | Three blocks |
 | `batch wait` counts the outcomes from concurrent pages | One round trip |
 
+Together they shortened it to 1.1 s in a night without results and 1.9 s in one with them, one run each. That build also sent the
+client's requests to a near validator.
+
 Computing the duplicates in the client, without waiting for the check, was rejected: it would be a second implementation of the rule
 that prevents a double payment. A check in one block was too: with a long history each lookup reads a cold page, at 20 to 40 µs.
 
