@@ -323,7 +323,7 @@ each Byzantine validator's behaviour, the refutations, and the disputes that wer
 
 ### Planted bugs
 
-The unit tests have 25 more altered histories. These bugs were planted in a temporary build, several to a run.
+The unit tests have a new altered history for each new check. These bugs were planted in a temporary build, several to a run.
 
 | Bug | Seed | Failed checks |
 |---|--:|---|
@@ -346,6 +346,7 @@ runs no challenge ever had 2f+1 receipts, because a first attempt reaches three 
 | Finding | Outcome |
 |---|---|
 | Anyone could turn a bundle into format 1, by changing the version and dropping five replies. It verified at the same height, and showed an exported payment as `payable` | **A defect**, fixed by 1566349. No mutation of single bytes or replies reached it |
+| `batch submit` divided by zero on every chain that had not activated version 4, where `watch_cores` is 0. So an upgraded client could not submit during an upgrade | **A defect**, fixed by 68aa60a. `rolling_upgrade.sh` found it, which no test runs. The chaos load submits without a plan, and the fixtures activate at once |
 | Seed 1701 failed `honest_fees`: the submitter had earned 1,427.53 too little | **The check was wrong.** In two jobs without a verifier, its challenge came after an honest lease holder's claim, and B2 owes it nothing. Those two shares are about 1,449. The check now follows B2 |
 
 ### Loosened tests
@@ -355,21 +356,28 @@ runs no challenge ever had 2f+1 receipts, because a first attempt reaches three 
 | The search for planted faults, 5,000 seeds (df88695) | 1,000 again. The four faults show at seeds 0, 2, 66 and 236 |
 | The night with few jobs, without hoarders (6128b18) | The case is back, with a bound below the original one. The bound of the other nights fails even without hoarders, because one window is ten times the floor |
 | `--max-block-gap 120` in the suite | The default of 20 s again. The same run on a machine with 2 cores had a gap of 3.4 s |
-| Exports killed at fixed delays | A file size limit now also kills one within its first payment, and the test requires that partial file |
+| Exports killed at fixed delays | A file size limit now also kills one within its first payment, and the test requires that partial file. A planted direct write fails it |
 | The simulated watcher's delay, 11 to 10 blocks | Right: C6 now gives `base_window_blocks` after a claim, not W. With 11, P5 fails, so the test is at the limit |
 | The model's `base_window_blocks`, 0 to 1 | Right for the same reason. With 0, P5 fails |
 | One late lease in 200 (99abdcf) | 5175361 restores the assertion exactly. It has always exempted the night with 11 workers per core, which suspends 184 times |
 | The 56 tests of 0.3.0 whose names are gone | Renamed, or their mechanism or protocol version is gone, or the recordings of version 3 cover them. One was lost, for jobs queued before version 3, and is back |
 
+Every line that was removed from a test between 5175361 and 5c0d391 was read. No limit or timing of a fault test is looser. The tests of deferred replays, upload
+pacing and turns, held roots and limits on moves went with their mechanisms. Four tests follow new rules: a flood of 500 sybils is final at once, a decline that would
+cost a penalty is refused, one of 8 jobs now reaches the fit executor, and the test of pending runs has 600 instead of 200 because three times as many are published.
+
 ### Compatibility
 
 A script ran 144 commands from the manual of 0.3.0: the README, batches, payments, evidence, the model guide, the API, monitoring, accounts and a production
-deployment with a validator change and a key rotation. It ran once on the new binary alone, and once on 0.3.0 with a switch of binaries part-way, so that the new one
-opened its data directories, keys, configurations, height files, bundles, payment files and a half-approved validator proposal.
+deployment with a validator change and a key rotation. It ran on the new binary alone, with new clients on validators of 0.3.0, and on 0.3.0 with a switch of binaries part-way.
+The new one then opened its data directories, keys, configurations, height files, bundles, payment files and a half-approved validator proposal.
 
 - No command, option, CSV column, JSON field or metric of those outputs is lost. Of 452 options, the default of `--game-blocks` changed.
 - A repeated pain.001 file has the same identifiers and amounts, but other bytes: it follows the SEPA rules.
 - On a test network a repeated CSV file has the column `notice`, so the export refuses to replace the file of 0.3.0. On a production chain it is identical.
+- The Python example, `demo` and small versions of the benchmarks' commands run.
+- 52 of the 57 Python tests of 0.3.0 pass. Two use `/v1/turns`, and one compares the new column `executions` with local execution. Two pay the jobs of earlier tests again, which
+  are now duplicates, and pass alone. The changelog has the steps for the endpoint and the duplicates.
 
 ### Runs
 
@@ -384,12 +392,32 @@ Optimized development builds, with `--timeout 240`. *Shared* is a 32-core machin
 | 1605 | 7/2 | 240 s | Idle | | Passed |
 | 1606 | 7/1 | 240 s | Idle | Upgrade | Passed; 5 disputes at the activation |
 | 1 | 4/0 | 80 s | 2 cores | The suite's | Passed |
+| 1607 | 7/1 | 150 s | Shared | Upgrade | Passed |
+| 1608 | 4/0 | 150 s | Shared | Retention | Passed |
 | 1701 | 8/1 | 200 s | 11 machines | | **Failed `honest_fees`**, wrongly |
 | 1702 | 8/1 | 200 s | The same | Upgrade | Passed; 53 disputes at the activation |
 
 Seeds 1701 and 1702 were two networks on the same 8 validator and 2 worker machines, in two sites 60 ms apart, with a client machine each. The timetable had three
 power losses on all validators, one on all workers and one on a single validator, a wiped disk, a partition between the sites, a paused machine and a clock that was an
 hour ahead for 30 s. Network 1702 started on 0.3.0. Seven validators were upgraded between the first two power losses, and the eighth at the second.
+
+`rolling_upgrade.sh` **failed** on 56a4609 with the division by zero, and passed on 68aa60a.
+
+### Final runs on 5c0d391
+
+Optimized development builds, four or five at a time on the shared machine, for 240 s with `--timeout 240`. All passed at the first attempt, as did
+`rolling_upgrade.sh`. The three runs of the manual's commands had only the differences above.
+
+| Validators/Byzantine: seeds | Option |
+|---|---|
+| 4/0: 1801; 4/1: 1809; 7/1: 1802; 7/2: 1803; 10/2: 1808 | |
+| 4/0: 1804; 7/1: 1805 | Upgrade from 0.3.0 |
+| 7/1: 1806 | Retention of 300 blocks |
+| 4/0: 1807 | Verification deadline of 300 blocks |
+
+They had 222 faults, 1,700 clock steps, 658 batches, 81 aborts, 131 rule changes, 620 pain.001 files, 1,616 refutations,
+51 challenges that relied on receipts, and 37 kills of all validators mid-dispute. The two activations met 35 and 34 open disputes. No honest executor paid a
+penalty. The runs ended 86 to 146 s after healing, and the longest gap between blocks was 7.9 s.
 
 ## Not covered
 
