@@ -124,7 +124,7 @@ Microseconds per job at a load average of 20 to 45, with the wide nodes in the s
 | 40,000 jobs with `GERDT_SCALE=2`, during the next row's runs | | 129 to 158; median 142 of four |
 | 400,000 jobs with `GERDT_SCALE=2` | | 171, 172, 172 |
 
-On an idle machine, in alternating runs, release 0.3.0 took 182, 171 and 149 µs, and the second pass 95, 105 and 98. So a third of the
+On an idle machine, in alternating runs, release 0.3.0 took 182, 171 and 149 µs, and the second pass 95, 105 and 98. So a quarter to a third of the
 earlier figures was the busy machine.
 
 400,000 jobs cost 21% more, which narrowly misses that target too. Pruning adds 3% of writes. In the difference of two profiles, about
