@@ -196,3 +196,40 @@ omitted the second job's wait for a watcher's core; it now calls the ledger's ru
 
 A job of 5.3 x 10^12 steps with a declared rate and cap of 3.7 x 10^9 ran for 19.9 minutes and was paid after 25.0, as projected. Its lie
 lost in 8 blocks. The native time was not run whole: it is 18 minutes by the engine's ratio, and 25 at a slower machine's native rate.
+
+## Release 0.4.0
+
+The wide-area cluster again, with seed 52. [The block pipeline](block-pipeline.md) has the two runs that led here: 119 s at 5175361, and
+94.7 s before the [games of one liar](game-bursts.md) were reordered and the [shares of cores](worker-roofline.md) changed.
+
+| Run at 5c0d391 | Seconds | Floor | Ratio | Stored | Honest suspensions |
+|---|--:|--:|--:|--:|--:|
+| Attacked, jobs 1; does not count | 90.9 | 60.2 | 1.51 | 130 | 1,459 |
+| Attacked, jobs 2 | 92.6 | 60.8 | 1.52 | 133 | 1,525 |
+| Attacked, jobs 3 | 90.9 | 59.8 | 1.52 | 142 | 512 |
+| Attacked, jobs 1 | 88.7 | 60.2 | 1.47 | 136 | 629 |
+| Calm, jobs 2 | 73.8 | 60.8 | 1.21 | 107 | 2,964 |
+| The same with 33 validators killed | 73.6 | 60.8 | 1.21 | 108 | 2,286 |
+| Attacked, jobs 1, on 1,000 machines | 58.0 | 23.9 | 2.43 | 116 | 3 |
+
+The first run capped `scatter` at 9.5 x 10^8 steps a second, but the slowest machine ran it at 7.7 x 10^8. The later ones used 7.5. The
+caps of the section above were never checked that way, and were probably too high too; so may those on 1,000 machines be. The floors were
+measured once, before the nights, with equal parts on machines that differed by 2.1 to 2.5 times. A scheduler that follows their speeds
+can therefore beat a floor slightly. The nights without compute followed the calm one on its network.
+
+Suspensions rose from at most 554. Leases count blocks, which now come every 0.27 s instead of 0.4, and a late executor's next leases
+are late sooner. We did not separate the two, or count the runs that they duplicated.
+
+| Miss | Measured cause | Next step |
+|---|---|---|
+| Attacked, by 1 s | 99% of the checks end at 80 to 82 s, about 11 s later than when calm: disputes take 4 to 9% of the workers' CPU, and two thirds of them fall into the last 14 s. The last 1% take 3 to 6 s more, then a window and 2 s of export | Let a watcher run claimed jobs first; send an idle watcher's last claims to ten validators |
+| No compute: 21 s | Blocks take 0.37 s, because [leaders admit four blocks' worth](block-pipeline.md#leaders-are-the-slow-validators). 5 s are serial round trips and the window | Divide pending claims among leaders; several claims in a transaction |
+| Stored at 59 s | The transfer starts after the export and takes 36 s, where the links allow 19 | [Fewer copies](result-transfer.md) |
+| 1,000 machines, by 12 s | The checks end at 45 s, 1.7 floors after their start; 25,000 of them fall into the last 11 s, near the ledger's limit under censors. One job then held the night for 6 s. We kept no logs of that run | The ledger's, above |
+| 33 killed: 3.6 s | Not examined in this run. [Earlier](failover.md), runs of dead leaders and the slowest of 67 votes | |
+| Silent storm | Validators were 98% busy, half of it in the kernel, the tunnels or stolen by the host. One attested 2,740 segments in 215 s, more than its share of 2,540, yet only 45% of the jobs had the 34 attestations that they need. So the work was spread over unfinished jobs. Release 0.3.0 finished in 240 s with 500 executors; we cannot say whether this is slower | After widening, let all validators take the jobs in one order; send each start state once |
+| Ordinary jobs beside a playing storm | Blocks of refutations are 1 MiB, and took 0.35 s on average | Smaller witnesses |
+| Transfers: p99 2.1 s, was 1.4 | Not examined. This run had 2,384 polling workers and 120,000 settled jobs, and blocks took 0.30 s | Compare with 0.3.0 on one network |
+| Rejoin: 53 s, was 42 | Not examined. Our time limit ended the run after the validator voted, before its check of outcomes | The same |
+
+The catastrophe and two more calm nights were prepared but not run.

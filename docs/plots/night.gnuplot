@@ -2,11 +2,11 @@
 set terminal pngcairo size 1000,360 font "sans,10"
 set output "night.png"
 set datafile separator comma
-set key right center
+set key at 38,37000
 set grid
 set xlabel "Seconds since submission"
 set ylabel "Jobs"
-set xrange [0:130]
+set xrange [0:100]
 set yrange [0:41000]
 set multiplot layout 1,2
 set title "Calm"
