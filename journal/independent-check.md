@@ -419,6 +419,20 @@ They had 222 faults, 1,700 clock steps, 658 batches, 81 aborts, 131 rule changes
 51 challenges that relied on receipts, and 37 kills of all validators mid-dispute. The two activations met 35 and 34 open disputes. No honest executor paid a
 penalty. The runs ended 86 to 146 s after healing, and the longest gap between blocks was 7.9 s.
 
+The release build then ran for 280 s on separate machines. All five runs passed at the first attempt.
+
+| Seed | Validators/Byzantine | Machines | Option | Ended after the load |
+|--:|---|---|---|--:|
+| 1811 | 4/0 | One, idle | | 88 s |
+| 1812 | 7/2 | One, idle | | 88 s |
+| 1813 | 7/1 | One, idle | Upgrade; 94 disputes at the activation | 89 s |
+| 1901 | 8/1 | 11 | | 237 s |
+| 1902 | 8/1 | 11 | Upgrade; 54 disputes at the activation | 136 s |
+
+Seeds 1901 and 1902 had the timetable of 1701, and then a validator's machine was destroyed and replaced. They had 116 and 105 batches, 12 validator changes each, and no
+penalty of an honest executor. Seed 1901 came within 3 s of the timeout. Every job was exported and downloaded after 92 s; the harness then took 141 s to read three
+accounts' statements, one batch at a time and with 12 failed or cancelled attempts. A longer run on such a network needs a larger `--timeout`.
+
 ## Not covered
 
 The chaos load has no issuance, independent watcher, hoarder or full `claim` lane, and measures no job's delay; each has its own tests. Kills overlap with block
