@@ -98,6 +98,6 @@ a peer read and send.
 | Separate admission threads for claims | Without them a challenge waited 20 s behind transfers, and lies became final |
 | Growing view timeouts, and the leader monitor | Measured alone: [slow start](slow-start.md), [failover](failover.md) |
 | A validator that lags by 16 blocks stops voting | It bounds the blocks that wait for execution |
-| The `dispute` lane's order by job | Its reason, games of many transactions, is gone. It is the next candidate |
+| The `dispute` lane's order by job | Its reason, games of many transactions, is gone. One pair of storms of 5,000 took 23.1 s with it and 23.8 s without; our time limits ended five more pairs. It is the next candidate, and needs a storm that fills the lane |
 
 Other entries cover [the upload controls](result-transfer.md), [the core queue and the prefetcher](worker-roofline.md), and [block budgets](block-pipeline.md).
