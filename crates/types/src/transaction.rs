@@ -150,11 +150,15 @@ impl Action {
         }
         // Borsh starts an enum with the index of its variant, and versions only append variants.
         const VERSION_3_VARIANT_COUNT: u8 = 23;
+        const VERSION_4_VARIANT_COUNT: u8 = 30;
         let mut variant_index = [0];
         // The buffer is full after the first byte, which ends the serialization.
         _ = borsh::to_writer(&mut variant_index[..], self);
-        let is_known = variant_index[0] < VERSION_3_VARIANT_COUNT;
-        if is_known && self.get_min_machine_version() == MachineVersion::V1 { 3 } else { 4 }
+        match (variant_index[0], self.get_min_machine_version()) {
+            (..VERSION_3_VARIANT_COUNT, MachineVersion::V1) => 3,
+            (..VERSION_4_VARIANT_COUNT, MachineVersion::V1 | MachineVersion::V2) => 4,
+            _ => 5,
+        }
     }
 
     /// Returns the first machine version that has the machine states in this action.

@@ -1,13 +1,13 @@
 //! Protocol versions (U1-U4).
 //!
 //! A version names the rules by which blocks change the state. This binary also keeps the rules of
-//! the previous release, so that it computes the same state roots until its own version activates.
+//! earlier releases, so that it computes the same state roots until its own version activates.
 
 use crate::tables::ActiveProtocolVersion;
 use crate::{Action, Block, Genesis, StateRead, StorageError, TableRead};
 
 /// The latest version that this binary supports. New chains start with it.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 /// The earliest version whose rules this binary has. A genesis may name an earlier one.
 pub const MIN_EXECUTABLE_PROTOCOL_VERSION: u32 = 3;
 

@@ -186,6 +186,14 @@ fn version_4_matches_the_golden_digests_of_release_0_4_0() {
     assert_golden_digests(4, include_str!("golden_digests_v4.txt"));
 }
 
+#[test]
+fn every_action_of_release_0_4_0_is_valid_under_version_4() {
+    let (_, blocks) = record_versioned_scenario(4);
+    let actions = blocks.iter().flatten().map(|transaction| &transaction.body.action);
+    let versions = actions.map(|action| (encode(action)[0], action.get_min_protocol_version()));
+    assert_eq!(versions.max(), Some((29, 4)));
+}
+
 fn assert_golden_digests(protocol_version: u32, expected: &str) {
     let (mut chain, blocks) = record_versioned_scenario(protocol_version);
     let state_digests = Vec::from_iter(blocks.iter().map(|transactions| {

@@ -11,11 +11,16 @@ fn every_recorded_chain_keeps_its_invariants_across_an_activation() {
         let (mut chain, block_count) = (recording.create_chain(), recording.blocks.len().min(60));
         for (index, block) in recording.blocks[..block_count].iter().enumerate() {
             if index % 7 == 1 && block.header.next_validators.is_none() {
-                let mut chain = chain.clone();
-                println!("{} at height {}", recording.name, chain.height);
-                chain.activate_protocol(4);
-                for block in &recording.blocks[index..block_count] {
-                    chain.end_block(0, ALL_DRAINED, block.transactions.clone());
+                for versions in [&[4][..], &[5], &[4, 5]] {
+                    let mut chain = chain.clone();
+                    println!("{} at height {} to {versions:?}", recording.name, chain.height);
+                    for (offset, block) in recording.blocks[index..block_count].iter().enumerate() {
+                        if let Some(&version) = versions.get(offset / 3).filter(|_| offset % 3 == 0)
+                        {
+                            chain.activate_protocol(version);
+                        }
+                        chain.end_block(0, ALL_DRAINED, block.transactions.clone());
+                    }
                 }
             }
             chain.commit_block(crate::apply_block(&chain.genesis, &chain.state, block).unwrap());
@@ -63,8 +68,17 @@ fn a_production_chain_keeps_its_owners_and_counts_its_watchers_cores() {
 }
 
 #[test]
+fn declared_cores_do_not_set_watch_cores_at_the_activation_of_version_5() {
+    let mut chain = TestChain::new(Genesis { protocol_version: 3, ..create_genesis(1) });
+    chain.apply_action(get_sybil(0), create_registration(Role::Watcher, 1000, 1000));
+    chain.activate_protocol(5);
+    let expected = Parameters::default().watch_cores;
+    assert_eq!(chain.get_row::<ActiveParameters>(&()).1.watch_cores, expected);
+}
+
+#[test]
 fn jobs_that_were_added_before_version_3_keep_their_order_and_leave_the_queue() {
-    for protocol_version in [3, 4] {
+    for protocol_version in [3, 4, 5] {
         let mut genesis = Genesis { protocol_version: 2, ..create_genesis(0) };
         genesis.parameters.prefetch_steps = 10_000;
         let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
@@ -80,8 +94,8 @@ fn jobs_that_were_added_before_version_3_keep_their_order_and_leave_the_queue() 
         let queue = Vec::from_iter(rows.map(|((_, _, job), ())| (job.batch, job.index)));
         assert_eq!(queue, [(1, 1), (0, 1), (1, 0), (1, 2), (0, 2), (0, 0)]);
 
-        if protocol_version == 4 {
-            chain.activate_protocol(4);
+        if protocol_version >= 4 {
+            chain.activate_protocol(protocol_version);
         }
         chain.apply_action(EXECUTOR, create_registration(Role::Executor, 8, 8));
         chain.advance_blocks(2);

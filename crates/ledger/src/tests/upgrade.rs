@@ -48,10 +48,33 @@ fn only_a_block_activates_a_version_and_none_lowers_it() {
     let mut chain = create_version_3_chain();
     let transaction = chain.create_activation(4);
     assert_eq!(chain.submit_transaction(&transaction), Err(Refusal::ProposerOnly));
-    for (version, expected) in [(0, 3), (2, 3), (3, 3), (4, 4), (4, 4), (3, 4)] {
+    for (version, expected) in [(0, 3), (2, 3), (3, 3), (4, 4), (4, 4), (3, 4), (5, 5), (4, 5)] {
         chain.activate_protocol(version);
         assert_eq!(chain.get_protocol_version(), expected);
     }
+}
+
+#[test]
+fn each_version_migrates_once() {
+    let get_heights = |chain: &TestChain| {
+        (chain.find_row::<Version4Heights>(&()), chain.find_row::<Version5Heights>(&()))
+    };
+    let mut chain = create_version_3_chain();
+    chain.activate_protocol(5);
+    assert_eq!(get_heights(&chain), (Some(2), Some(2)));
+
+    let mut chain = create_version_3_chain();
+    chain.activate_protocol(4);
+    assert_eq!(get_heights(&chain), (Some(2), None));
+    for _ in 0..2 {
+        chain.activate_protocol(5);
+        assert_eq!(get_heights(&chain), (Some(2), Some(3)));
+    }
+
+    let mut chain = TestChain::new(Genesis { protocol_version: 4, ..create_genesis(0) });
+    chain.activate_protocol(5);
+    assert_eq!(get_heights(&chain), (None, Some(2)));
+    assert_eq!(chain.find_row::<ActiveParameters>(&()), None);
 }
 
 #[test]
@@ -81,7 +104,12 @@ fn a_later_version_stops_execution() {
 /// Every block is audited, so this also checks the supply and the indexes across the activation.
 #[test]
 fn activation_at_any_height_of_a_dispute_keeps_its_outcome() {
-    let (old_version, new_version) = (PROTOCOL_VERSION - 1, PROTOCOL_VERSION);
+    for (old_version, new_version) in [(3, 4), (3, 5), (4, 5)] {
+        assert_activation_keeps_outcome(old_version, new_version);
+    }
+}
+
+fn assert_activation_keeps_outcome(old_version: u32, new_version: u32) {
     let (initial_chain, blocks) = record_versioned_scenario(old_version);
     let compute_outcome = |activation_index: Option<usize>| {
         let mut chain = initial_chain.clone();

@@ -13,7 +13,7 @@ use gerdt_types::{JobId, Parameters, Role, StateRead, TableRead, Worker};
 const PAGE_ROW_COUNT: usize = 4096;
 
 impl Ledger<'_> {
-    pub fn migrate_scheduler(&mut self) -> Result<()> {
+    pub fn migrate_scheduler(&mut self, target_version: u32) -> Result<()> {
         for range in [
             QueuedJobs::get_prefix_range(&()),
             AvailableWorkers::get_prefix_range(&()),
@@ -28,8 +28,12 @@ impl Ledger<'_> {
             self.put_row::<DefaultOwners>(&batch.owner, &true);
         }
         let watcher_core_count = self.migrate_workers()?;
-        // A lower number than the chain has would lengthen every night until validators change it.
-        self.rules.watch_cores = watcher_core_count.max(Parameters::default().watch_cores);
+        let default_core_count = Parameters::default().watch_cores;
+        self.rules.watch_cores = match target_version {
+            4 => watcher_core_count.max(default_core_count),
+            // Any account can declare cores without a deposit, and more of them shorten windows.
+            _ => default_core_count,
+        };
         self.put_row::<ActiveParameters>(&(), &(0, self.rules));
 
         let mut range = JobStates::get_prefix_range(&());

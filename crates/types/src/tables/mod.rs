@@ -191,6 +191,8 @@ define_tables! {
     Version4Heights = 87: () => Height;
     /// How often each registered worker has been suspended (S4).
     SuspensionCounts = 88: WorkerId => u64;
+    /// The first height under protocol version 5, if a block activated it.
+    Version5Heights = 89: () => Height;
 }
 
 #[cfg(test)]

@@ -110,11 +110,12 @@ impl Checker<'_> {
         }
     }
 
-    /// Returns the lowest height at which the chain is known to have left its genesis's version.
+    /// Returns the lowest height at which the chain is known to have activated version 4, or 0
+    /// if its genesis has that version.
     fn find_max_activation_height(&self) -> Height {
-        let genesis_version = self.rules.genesis_version;
+        let has_old_genesis = self.rules.genesis_version < 4;
         let heights = self.list_replies().filter_map(|(_, reply)| match *reply {
-            Observation::ProtocolVersion { height, version } if version > genesis_version => {
+            Observation::ProtocolVersion { height, version: 4.. } if has_old_genesis => {
                 Some(height)
             }
             _ => None,
