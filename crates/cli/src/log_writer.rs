@@ -1,5 +1,6 @@
 //! Bounds each log line, whatever a peer's or client's input makes it quote.
 
+use crate::stderr::write_line;
 use gerdt_types::abbreviate_text;
 use serde_json::Value;
 use std::io::{self, Write};
@@ -13,14 +14,14 @@ pub struct LogWriter;
 impl Write for LogWriter {
     fn write(&mut self, event: &[u8]) -> io::Result<usize> {
         match event.len() {
-            ..=MAX_MESSAGE_BYTES => io::stderr().write_all(event)?,
-            _ => io::stderr().write_all(abbreviate_event(event).as_bytes())?,
+            ..=MAX_MESSAGE_BYTES => write_line(event),
+            _ => write_line(abbreviate_event(event).as_bytes()),
         }
         Ok(event.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        io::stderr().flush()
+        Ok(())
     }
 }
 

@@ -10,6 +10,7 @@ mod metrics_server;
 mod output;
 mod process;
 mod progress;
+mod stderr;
 
 use clap::Parser;
 use context::Context;
@@ -39,9 +40,12 @@ fn main() -> ExitCode {
     process::raise_descriptor_limit();
     output::initialize_logging(context.json);
     match command.run(&context) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => {
+            stderr::write_final_line(&[]);
+            ExitCode::SUCCESS
+        }
         Err(error) => {
-            output::print_message(format_args!("error: {error:#}"));
+            output::print_fatal_error(format_args!("{error:#}"));
             ExitCode::FAILURE
         }
     }

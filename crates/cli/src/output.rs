@@ -1,6 +1,7 @@
 //! Standard output, standard error and logging.
 
 use crate::log_writer::{LogWriter, MAX_MESSAGE_BYTES};
+use crate::stderr;
 use anyhow::{Context, Result};
 use std::{
     fmt::Display,
@@ -31,9 +32,17 @@ pub fn write_stdout(write_data: impl FnOnce(&mut dyn Write) -> io::Result<()>) -
 
 /// Prints a line on stderr. Unlike `eprintln!`, it does not panic when stderr is closed.
 pub fn print_message(message: impl Display) {
+    stderr::write_line(format_line(message).as_bytes());
+}
+
+/// Prints the error that ends the process.
+pub fn print_fatal_error(error: impl Display) {
+    stderr::write_final_line(format_line(format_args!("error: {error}")).as_bytes());
+}
+
+fn format_line(message: impl Display) -> String {
     // Space for the log tail of a devnet node, which an error may include.
-    let message = gerdt_types::abbreviate_text(&message.to_string(), 4 * MAX_MESSAGE_BYTES);
-    let _ = writeln!(io::stderr(), "{message}");
+    gerdt_types::abbreviate_text(&message.to_string(), 4 * MAX_MESSAGE_BYTES) + "\n"
 }
 
 /// Tells the user that printed data is from a ledger that has stopped.

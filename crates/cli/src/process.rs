@@ -1,7 +1,10 @@
 //! The limits and signal handling of this process.
 
+use crate::output::print_fatal_error;
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit,
+};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::sync::{Arc, atomic::AtomicBool};
 
@@ -11,6 +14,21 @@ pub fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // After a failure, connections are bounded in proportion to the old limit.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Keeps the secret keys in this process's memory out of core files.
+pub fn disable_core_dumps() -> Result<()> {
+    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    // The kernel ignores the limit if `core_pattern` names a program.
+    Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
+}
+
+/// Makes a panic on any thread end the process as a fatal error does.
+pub fn exit_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        print_fatal_error(gerdt_validator::describe_panic(panic));
+        std::process::exit(1)
+    }));
 }
 
 /// Makes SIGTERM and SIGINT end the process with `exit_code`. Without a handler, the kernel

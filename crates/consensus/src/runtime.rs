@@ -20,7 +20,7 @@ use crate::{ConsensusError, error::STORAGE_RECOVERY_ADVICE};
 use commonware_runtime::{Metrics, Network, Resolver, Runner, Storage, tokio};
 use gerdt_store::DiskFile;
 use rand::CryptoRng;
-use std::{fs, io, panic, path::Path, sync::Once, time::Duration};
+use std::{fs, io, panic::PanicHookInfo, path::Path, time::Duration};
 
 /// Threads that run asynchronous tasks.
 const WORKER_THREAD_COUNT: usize = 2;
@@ -57,8 +57,6 @@ pub fn run_on_tokio<F: Future>(
     storage_directory: &Path,
     main: impl FnOnce(TokioContext) -> F,
 ) -> Result<F::Output, ConsensusError> {
-    static PANIC_HOOK: Once = Once::new();
-    PANIC_HOOK.call_once(install_panic_hook);
     prepare_directory(storage_directory).map_err(ConsensusError::from_storage)?;
     let config = tokio::Config::new()
         .with_storage_directory(storage_directory)
@@ -90,15 +88,14 @@ fn sync_and_evict_files(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// The library reports a disk fault by panicking, which stops the node. This adds the remedy.
-fn install_panic_hook() {
-    let print_panic = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
-        print_panic(panic);
-        if panic.location().is_some_and(|location| location.file().contains("commonware")) {
-            eprintln!("consensus stopped on the error above. {STORAGE_RECOVERY_ADVICE}.");
-        }
-    }));
+/// Returns the text of `panic`. The library reports a disk fault by panicking, so its panics also
+/// get the remedy.
+pub fn describe_panic(panic: &PanicHookInfo) -> String {
+    let text = panic.to_string().replacen('\n', " ", 1);
+    match panic.location().is_some_and(|location| location.file().contains("commonware")) {
+        true => format!("consensus {text}. {STORAGE_RECOVERY_ADVICE}"),
+        false => text,
+    }
 }
 
 /// Runs `function`, which may block on the CPU or the disk, off the asynchronous threads. It must

@@ -40,7 +40,7 @@ mod upgrade;
 
 pub use certified::CertifiedState;
 pub use config::ValidatorConfig;
-pub use gerdt_consensus::Payload;
+pub use gerdt_consensus::{Payload, runtime::describe_panic};
 pub use hooks::ValidatorHooks;
 pub use metrics::{METRICS_PATH, Metrics};
 pub use next_key::get_next_key_path;

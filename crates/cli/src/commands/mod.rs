@@ -28,7 +28,7 @@ mod worker;
 mod worker_metrics;
 
 use crate::context::{Context, block_on};
-use crate::process::exit_on_signal;
+use crate::process::{disable_core_dumps, exit_on_panic, exit_on_signal};
 use anyhow::Result;
 use gerdt_types::Role;
 
@@ -115,8 +115,30 @@ impl Command {
         }
     }
 
+    /// Returns whether this command runs unattended, so that nobody may be reading its logs.
+    fn is_daemon(&self) -> bool {
+        matches!(
+            self,
+            Self::Validator(validator::Command::Run { .. })
+                | Self::Devnet(devnet::Command::Watcher { .. })
+                | Self::Executor(_)
+                | Self::Watcher(_)
+                | Self::Watch(_)
+                | Self::Monitor(_)
+                | Self::Dashboard(_)
+        )
+    }
+
     pub fn run(self, context: &Context) -> Result<()> {
         self.install_signal_handlers()?;
+        // A replay holds no key, and must stay the owner of its files in /proc.
+        if !matches!(self, Self::Validator(validator::Command::Replay { .. })) {
+            disable_core_dumps()?;
+        }
+        if self.is_daemon() {
+            crate::stderr::start_writer_thread()?;
+            exit_on_panic();
+        }
         match self {
             #[cfg(feature = "adversaries")]
             Self::Demo(arguments) => crate::context::run_until_interrupted(arguments.run(context)),

@@ -8,6 +8,7 @@ use gerdt_types::tables::{Accounts, Authorizations};
 use gerdt_types::{AccountId, Refusal};
 use gerdt_worker::{Coverage, JobSelection, run_independent_watcher};
 use std::io::{self, Write};
+use tokio::sync::watch;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,21 +28,21 @@ impl Arguments {
         let config = files::load_config(context.get_config_path()?)?;
         let reader = WorkerReader::new(&config)?;
         reader.client.validate_with_refresh(|| self.validate_accounts(&reader)).await?;
-        let (coverage_sender, coverage_receiver) = tokio::sync::watch::channel(Coverage::default());
-        start_worker_metrics(&config, Some(coverage_receiver)).await?;
+        let (coverage_sender, coverage_receiver) = watch::channel(Coverage::default());
+        start_worker_metrics(&config, Some(coverage_receiver.clone())).await?;
         let selection = JobSelection {
             owner: self.owner,
             batch_ids: self.batch_ids.into_iter().collect(),
             beneficiaries: self.beneficiaries.into_iter().collect(),
         };
-        // A failure of stdout must not stop the challenges.
-        let print_coverage = |coverage: &Coverage| {
-            coverage_sender.send_replace(*coverage);
-            drop(write_stdout(|stdout| write_coverage(stdout, coverage, context.json)));
-        };
+        let is_json = context.json;
+        let printer = std::thread::spawn(move || print_updates(coverage_receiver, is_json));
+        let publish_coverage =
+            move |coverage: &Coverage| _ = coverage_sender.send_replace(*coverage);
         crate::allocator::start_background_purging()?;
         let Coverage { confirmed_count, missed_count, contradicted_count, .. } =
-            run_independent_watcher(config, selection, print_coverage).await?;
+            run_independent_watcher(config, selection, publish_coverage).await?;
+        printer.join().expect("a panic ends the process");
         ensure!(
             missed_count + contradicted_count == 0,
             "{missed_count} job(s) settled before this watcher executed them, and {contradicted_count} on another trace"
@@ -71,6 +72,15 @@ impl Arguments {
             "account {account} has {funds}, but a challenge needs at least {min_bond}"
         );
         Ok(())
+    }
+}
+
+/// Prints the latest coverage until its sender is dropped. It needs its own thread, because a
+/// blocked or failing stdout must not stop the challenges.
+fn print_updates(mut receiver: watch::Receiver<Coverage>, is_json: bool) {
+    while futures::executor::block_on(receiver.changed()).is_ok() {
+        let coverage = *receiver.borrow_and_update();
+        drop(write_stdout(|stdout| write_coverage(stdout, &coverage, is_json)));
     }
 }
 

@@ -15,7 +15,7 @@ const BOND_KEY: &str = "--bond-key-file bond/account.key";
 
 impl TestNetwork {
     /// Creates a bond account with 50,000.00 and an authorized worker key. Returns both public keys.
-    async fn create_worker_keys(&self) -> [String; 2] {
+    pub async fn create_worker_keys(&self) -> [String; 2] {
         let account =
             self.run_command("key generate account --dir bond --genesis genesis.json").await;
         let arguments = "key generate worker --dir worker --genesis genesis.json --account";

@@ -19,6 +19,7 @@ mod junk_manifests;
 mod limits;
 mod monitoring;
 mod outage;
+mod output_faults;
 mod own_model;
 mod payments;
 mod rejoin;

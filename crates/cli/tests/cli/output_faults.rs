@@ -1,0 +1,114 @@
+//! Nodes whose standard output and error block or fail, and how a node reports a panic.
+
+use crate::support::{TIMEOUT, TestNetwork, wait_until};
+use gerdt_client::ReportRow;
+use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_types::Parameters;
+use procfs::process::{LimitValue, Process};
+use rustix::io::ioctl_fionbio;
+use std::fs::{self, File};
+use std::io::{self, PipeReader, Write};
+use std::os::fd::OwnedFd;
+use std::process::Stdio;
+use tokio::{process::Command, time::timeout};
+
+/// Returns a pipe to which every write blocks while the reader exists, and fails afterwards.
+fn create_full_pipe() -> (PipeReader, OwnedFd) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    ioctl_fionbio(&writer, false).unwrap();
+    (reader, writer.into())
+}
+
+fn open_full_device() -> OwnedFd {
+    File::options().write(true).open("/dev/full").unwrap().into()
+}
+
+async fn assert_watcher_challenges(output: OwnedFd) {
+    let options = DevnetOptions {
+        executor_count: 1,
+        lying_executor_count: 1,
+        watcher_count: 0,
+        parameters: Parameters { base_window_blocks: 60, ..Parameters::for_devnet() },
+        ..Default::default()
+    };
+    let network = TestNetwork::start(options).await;
+    network.create_worker_keys().await;
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let mut command =
+        network.create_command(&format!("watch --config worker/worker.toml --owner {owner}"));
+    let _watcher = command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap();
+
+    let text = "job_id,beneficiary,limit,steps,result_bytes\na,b,250000,2000000,64\n";
+    fs::write(network.get_file_path("night.csv"), text).unwrap();
+    network.run_command("batch submit night.csv --batch-id night --no-verifier").await;
+    network.assert_settles_correctly("night").await;
+    let rows: Vec<ReportRow> = network.run_json("batch report night").await;
+    assert_eq!(rows[0].eliminated_claims, 1);
+}
+
+#[tokio::test]
+async fn a_watcher_challenges_while_its_output_blocks() {
+    let (_reader, writer) = create_full_pipe();
+    assert_watcher_challenges(writer).await;
+}
+
+#[tokio::test]
+async fn a_watcher_challenges_while_its_output_fails() {
+    assert_watcher_challenges(open_full_device()).await;
+}
+
+/// Returns a stopped network of one validator, and the command that runs it.
+async fn create_validator() -> (TestNetwork, Command) {
+    let options = DevnetOptions {
+        validator_count: 1,
+        executor_count: 0,
+        watcher_count: 0,
+        ..Default::default()
+    };
+    let network = TestNetwork::create(options).await;
+    let config_path = network.devnet.get_node("validator-0").unwrap().get_config_path();
+    let command =
+        network.create_command(&format!("validator run --config {}", config_path.display()));
+    (network, command)
+}
+
+async fn wait_for_height(network: &TestNetwork, min_height: u64) {
+    let client = network.devnet.create_client().unwrap();
+    let has_height = async || client.fetch_height().await.is_ok_and(|height| height >= min_height);
+    wait_until("the validator makes blocks", has_height).await;
+}
+
+#[tokio::test]
+async fn a_validator_makes_blocks_while_its_log_blocks_or_fails() {
+    let (_reader, writer) = create_full_pipe();
+    for log in [open_full_device(), writer] {
+        let (network, mut command) = create_validator().await;
+        // This filter logs more lines than the queue holds.
+        let mut validator = command.env("RUST_LOG", "trace").stderr(log).spawn().unwrap();
+        tokio::select! {
+            status = validator.wait() => panic!("the validator ended: {status:?}"),
+            () = wait_for_height(&network, 40) => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_consensus_disk_fault_ends_with_an_error_line_and_no_core_file() {
+    let (network, mut command) = create_validator().await;
+    let validator = command.stderr(Stdio::piped()).spawn().unwrap();
+    wait_for_height(&network, 2).await;
+    let limits = Process::new(validator.id().unwrap() as i32).unwrap().limits().unwrap();
+
+    // The vote journal opens a file for each view, which fails below a regular file.
+    let directory = network.devnet.get_node("validator-0").unwrap().data_dir.join("consensus");
+    fs::rename(&directory, directory.with_extension("moved")).unwrap();
+    // If the journal has already created the directory again, its files are missing instead.
+    let _ = fs::write(&directory, "");
+    let output = timeout(TIMEOUT, validator.wait_with_output()).await.unwrap().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(log.lines().any(|line| line.starts_with("error: ") && line.contains("disk")), "{log}");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(matches!(limits.max_core_file_size.hard_limit, LimitValue::Value(0)));
+}
