@@ -1,9 +1,12 @@
 //! Checks that a challenge is in time before any block holds it (T4).
 
-use crate::Client;
+use crate::{Client, ClientError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use gerdt_types::{Height, PendingReceipt, Transaction, api::RECEIPT_PATH, decode, encode};
+use gerdt_types::tables::{ActiveValidators, ValidatorChanges};
+use gerdt_types::{
+    Height, PendingReceipt, Transaction, ValidatorSet, api::RECEIPT_PATH, decode, encode,
+};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::timeout;
 
@@ -11,11 +14,12 @@ const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_BYTES: usize = 4096;
 
 impl Client {
-    /// Returns a height by which 2f+1 of the current validators have saved `challenge`, by their
-    /// signed receipts. It is then in time for every deadline from that height on, even if its sender
-    /// dies. Returns `None` if too few hold it, as is also the case once a block has included it.
+    /// Returns a height by which 2f+1 of the current validators, and of their approved successors,
+    /// have saved `challenge`, by their signed receipts. It is then in time for every deadline from
+    /// that height on, even if its sender dies. Returns `None` if the ledger cannot be read or too
+    /// few hold it, as is also the case once a block has included it.
     pub async fn fetch_receipt_height(&self, challenge: &Transaction) -> Option<Height> {
-        let (chain_id, validators) = (self.get_chain_id(), self.get_validators());
+        let chain_id = self.get_chain_id();
         let id = challenge.body.compute_id(&chain_id);
         let (body, urls) = (Bytes::from(encode(&id)), self.shared.transport.get_urls());
         let mut replies = FuturesUnordered::from_iter(urls.iter().map(|url| {
@@ -28,14 +32,30 @@ impl Client {
         while let Some(reply) = replies.next().await {
             if let Ok(Ok(bytes)) = reply
                 && let Ok(Some(receipt)) = decode::<Option<PendingReceipt>>(&bytes)
-                && validators.find_index(&receipt.validator).is_some()
                 && receipt.verify_signature(&chain_id, &id)
             {
                 heights.insert(receipt.validator, receipt.height);
             }
         }
-        let mut heights = Vec::from_iter(heights.into_values());
-        heights.sort_unstable();
-        heights.get(validators.get_quorum_count() - 1).copied()
+        let find_quorum_height = |validators: &ValidatorSet| {
+            let members = validators.0.iter().map(|member| heights.get(&member.operator_key));
+            let mut heights = Vec::from_iter(members.flatten().copied());
+            heights.sort_unstable();
+            heights.get(validators.get_quorum_count() - 1).copied()
+        };
+        let mut height = find_quorum_height(&self.get_validators())?;
+        for validators in self.fetch_deadline_validators().await.ok()? {
+            height = height.max(find_quorum_height(&validators)?);
+        }
+        Some(height)
+    }
+
+    /// Returns the sets under which a deadline may expire: the active one and its approved successor.
+    async fn fetch_deadline_validators(&self) -> Result<Vec<ValidatorSet>, ClientError> {
+        let active = self.get_row::<ActiveValidators>(&()).await?.value;
+        let (set_index, validators) =
+            active.unwrap_or_else(|| (0, self.get_genesis().validators.clone()));
+        let change = self.get_row::<ValidatorChanges>(&set_index).await?.value;
+        Ok([validators].into_iter().chain(change.map(|change| change.validators)).collect())
     }
 }

@@ -25,6 +25,8 @@ const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap()
 const MAX_DISCARDED_STEPS: u64 = 1 << 32;
 /// Exported start states in memory at a time.
 const MAX_SUPPLIED_STATE_COUNT: usize = 2;
+/// An independent watcher's executions preempt every game, and so must what they wait for.
+const LOAD_PRIORITY: Priority = Priority::Immediate([0; 3]);
 
 /// The resources of one worker process.
 pub struct WorkerRuntime {
@@ -107,7 +109,7 @@ impl WorkerRuntime {
         let cell = self.data_files.lock().get_or_insert(commitment, Arc::default).clone();
         let initialize_cell = || async {
             let bytes = self.client.fetch_data(&commitment).await?;
-            let load = self.pool.run_work(Priority::Urgent([0; 3]), move |_| {
+            let load = self.pool.run_work(LOAD_PRIORITY, move |_| {
                 SharedData::new(bytes).map_err(EngineError::from)
             });
             Ok(Arc::new(load.await?))
@@ -120,9 +122,8 @@ impl WorkerRuntime {
         let cell = self.programs.lock().get_or_insert(program, Arc::default).clone();
         let initialize_cell = || async {
             let (elf, engine) = (self.client.fetch_program(&program).await?, self.engine);
-            let load = self
-                .pool
-                .run_work(Priority::Urgent([0; 3]), move |_| LoadedProgram::load(&elf, engine));
+            let load =
+                self.pool.run_work(LOAD_PRIORITY, move |_| LoadedProgram::load(&elf, engine));
             Ok(load.await?)
         };
         cell.get_or_try_init(initialize_cell).await.cloned()

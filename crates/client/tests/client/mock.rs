@@ -229,6 +229,14 @@ async fn handle_submission(
     Ok(encode(&admissions.collect::<Vec<_>>()))
 }
 
+/// Signs a receipt for any identifier, with the height of the next block.
+async fn handle_receipt(State(server): State<Server>, body: Bytes) -> Result<Vec<u8>, StatusCode> {
+    apply_fault(&server).await?;
+    let (chain, key) = (server.0.lock(), create_signer(100 + server.1 as u8).key);
+    let (chain_id, id) = (chain.genesis.compute_chain_id(), decode(&body).unwrap());
+    Ok(encode(&Some(PendingReceipt::sign(&chain_id, &key, &id, chain.get_height() + 1))))
+}
+
 /// Serves one change per request.
 async fn handle_changes(State((chain, _)): State<Server>, body: Bytes) -> Vec<u8> {
     encode(&Vec::from_iter(chain.lock().changes.get(decode::<u32>(&body).unwrap() as usize)))
@@ -248,6 +256,7 @@ impl Network {
             let router = Router::new()
                 .route(QUERY_PATH, post(handle_query))
                 .route(TRANSACTIONS_PATH, post(handle_submission))
+                .route(RECEIPT_PATH, post(handle_receipt))
                 .route(VALIDATOR_CHANGES_PATH, post(handle_changes))
                 .with_state((chain.clone(), index));
             tokio::spawn(axum::serve(listener, router).into_future());

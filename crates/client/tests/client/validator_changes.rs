@@ -2,7 +2,8 @@
 
 use crate::mock::*;
 use gerdt_client::ClientOptions;
-use gerdt_types::{api::QueryReply, certificate::FinalityProof, encode};
+use gerdt_types::certificate::{ConsensusKey, FinalityProof};
+use gerdt_types::{Action, Amount, ValidatorInfo, api::QueryReply, encode};
 use std::sync::Arc;
 
 #[tokio::test]
@@ -49,4 +50,36 @@ async fn a_restarted_client_rejects_a_retired_validator_set() {
     })));
     let error = network.create_client_with(options).fetch_height().await.unwrap_err().to_string();
     assert!(error.contains("set 0 certified the reply, but set 1 has replaced it"), "{error}");
+}
+
+#[tokio::test]
+async fn receipts_need_a_quorum_of_the_approved_successor_too() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    let mut validators = client.get_validators();
+    let challenge = client.sign_action(&create_signer(0), TRANSFER);
+    let has_receipts_without = async |index: usize| {
+        network.chain.lock().faults[index] = Fault::Unavailable;
+        let height = client.fetch_receipt_height(&challenge).await;
+        network.set_all_faults(Fault::None);
+        height.is_some()
+    };
+    assert!(has_receipts_without(3).await);
+
+    let (consensus_key, operator_key) =
+        (ConsensusKey::from_seed([9; 32]), create_signer(9).get_account());
+    validators.0[0] = ValidatorInfo {
+        operator_key,
+        consensus_key: consensus_key.get_public_key(),
+        proof_of_possession: consensus_key.create_proof_of_possession(&operator_key),
+        ..validators.0[0].clone()
+    };
+    for signer in (100..103).map(create_signer) {
+        let transfer = Action::Transfer { recipient: signer.get_account(), amount: Amount(500) };
+        client.submit_action(&create_signer(0), transfer).await.unwrap();
+        let approval = Action::ApproveValidators { set_index: 0, validators: validators.clone() };
+        client.submit_action(&signer, approval).await.unwrap();
+    }
+    assert!(!has_receipts_without(3).await);
+    assert!(has_receipts_without(0).await);
 }

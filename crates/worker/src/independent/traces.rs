@@ -1,30 +1,43 @@
-//! The traces that an independent watcher has computed for unsettled jobs, one file each.
+//! What an independent watcher keeps across a restart: the traces of unsettled jobs, one file each,
+//! and the verdicts on settled ones, one file per batch.
 //!
-//! No window waits for this watcher, so after a restart it has no time to execute them again. A
-//! file that is missing or damaged costs only that execution, so nothing is synced.
+//! A missing or damaged trace costs only its execution, and a lost verdict counts as missed, so
+//! nothing is synced.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::{collections::BTreeSet, fs, io};
+use std::{fs, io::Write};
 
 use gerdt_client::files::FileError;
 use gerdt_engine::Engine;
-use gerdt_types::{ChainId, Hash, JobId, JobSpec, Trace, decode, encode, hash_value};
+use gerdt_types::{BatchNumber, ChainId, Hash, JobId, JobSpec, Trace, decode, encode, hash_value};
+
+use super::Verdict;
 
 /// Versions the files. Each holds a checksum and a trace.
 const FORMAT_TAG: &str = "saved trace v1";
 const DIRECTORY_NAME: &str = "traces";
+/// Each line of its files holds a job's index and one of [`VERDICT_NAMES`].
+const VERDICT_DIRECTORY_NAME: &str = "verdicts";
+const VERDICT_NAMES: [(Verdict, &str); 2] =
+    [(Verdict::Confirmed, "confirmed"), (Verdict::Contradicted, "contradicted")];
 
+#[derive(Clone)]
 pub(super) struct TraceStore {
     directory: PathBuf,
+    verdict_directory: PathBuf,
     chain_id: ChainId,
     engine: Engine,
 }
 
 impl TraceStore {
     pub fn open(data_dir: &Path, chain_id: ChainId, engine: Engine) -> Result<Self, FileError> {
-        let directory = data_dir.join(DIRECTORY_NAME);
-        fs::create_dir_all(&directory).map_err(|error| FileError::new(&directory, error))?;
-        Ok(Self { directory, chain_id, engine })
+        let [directory, verdict_directory] =
+            [DIRECTORY_NAME, VERDICT_DIRECTORY_NAME].map(|name| data_dir.join(name));
+        for path in [&directory, &verdict_directory] {
+            fs::create_dir_all(path).map_err(|error| FileError::new(path, error))?;
+        }
+        Ok(Self { directory, verdict_directory, chain_id, engine })
     }
 
     pub fn save_trace(&self, job: JobId, spec: &JobSpec, trace: &Trace) {
@@ -39,21 +52,53 @@ impl TraceStore {
         (checksum == self.compute_checksum(spec, &trace)).then_some(trace)
     }
 
-    /// After an error, the next start deletes the file.
+    /// After an error, the next start finds the file again.
     pub fn delete_trace(&self, job: JobId) {
         let _ = fs::remove_file(self.get_path(job));
     }
 
-    /// Deletes every file but those of `jobs`.
-    pub fn retain_traces(&self, jobs: impl Iterator<Item = JobId>) -> io::Result<()> {
-        let paths = BTreeSet::from_iter(jobs.map(|job| self.get_path(job)));
-        for entry in fs::read_dir(&self.directory)? {
-            let path = entry?.path();
-            if !paths.contains(&path) {
-                fs::remove_file(path)?;
-            }
+    /// Saves the `verdict` on a settled job, and only then deletes its trace.
+    pub fn replace_trace(&self, job: JobId, verdict: Verdict) {
+        // The leading line break ends a line that a full disk has truncated.
+        let line = format!("\n{} {}", job.index, VERDICT_NAMES[verdict as usize].1);
+        let path = self.get_verdict_path(job.batch);
+        let file = fs::File::options().append(true).create(true).open(path);
+        match file.and_then(|mut file| file.write_all(line.as_bytes())) {
+            Ok(()) => self.delete_trace(job),
+            Err(error) => tracing::warn!(%job, %error, "cannot save a verdict in data_dir"),
         }
-        Ok(())
+    }
+
+    /// Returns the verdicts on the jobs of `batch`, by index.
+    pub fn load_verdicts(&self, batch: BatchNumber) -> BTreeMap<u32, Verdict> {
+        let bytes = fs::read(self.get_verdict_path(batch)).unwrap_or_default();
+        let parse_line = |line: &str| {
+            let (index, name) = line.split_once(' ')?;
+            Some((index.parse().ok()?, VERDICT_NAMES.iter().find(|row| row.1 == name)?.0))
+        };
+        String::from_utf8_lossy(&bytes).lines().filter_map(parse_line).collect()
+    }
+
+    /// Returns the batches that have a saved trace.
+    pub fn list_batches(&self) -> BTreeSet<BatchNumber> {
+        self.list_files().map(|(batch, _)| batch).collect()
+    }
+
+    /// Deletes the traces of every batch for which `is_selected` is false.
+    pub fn retain_batches(&self, is_selected: impl Fn(BatchNumber) -> bool) {
+        for (_, path) in self.list_files().filter(|(batch, _)| !is_selected(*batch)) {
+            let _ = fs::remove_file(path);
+        }
+    }
+
+    fn list_files(&self) -> impl Iterator<Item = (BatchNumber, PathBuf)> {
+        fs::read_dir(&self.directory).into_iter().flatten().flatten().filter_map(|entry| {
+            Some((entry.file_name().to_str()?.split_once('-')?.0.parse().ok()?, entry.path()))
+        })
+    }
+
+    fn get_verdict_path(&self, batch: BatchNumber) -> PathBuf {
+        self.verdict_directory.join(format!("{}-{batch}", self.chain_id))
     }
 
     fn get_path(&self, job: JobId) -> PathBuf {
@@ -90,9 +135,9 @@ mod tests {
             TraceStore::open(directory.path(), Hash([chain_byte; 32]), engine).unwrap()
         };
         let store = open_store(1, Engine::Translator);
-        let [job, other_job] = [0, 1].map(|index| JobId { batch: 0, index });
+        let [job, other_job] = [0, 1].map(|batch| JobId { batch, index: 0 });
         [job, other_job].iter().for_each(|&id| store.save_trace(id, &spec, &trace));
-        store.retain_traces([job].into_iter()).unwrap();
+        store.retain_batches(|batch| batch == job.batch);
         assert_eq!(open_store(1, Engine::Translator).load_trace(job, &spec), Some(trace));
         assert_eq!(store.load_trace(other_job, &spec), None);
         assert_eq!(open_store(2, Engine::Translator).load_trace(job, &spec), None);
@@ -107,6 +152,22 @@ mod tests {
                 fs::write(store.get_path(job), content).unwrap();
                 assert_eq!(store.load_trace(job, &spec), None);
             }
+        }
+    }
+
+    #[test]
+    fn a_truncated_verdict_costs_only_itself() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = TraceStore::open(directory.path(), Hash([1; 32]), Engine::Translator).unwrap();
+        let save_verdict = |index, verdict| store.replace_trace(JobId { batch: 0, index }, verdict);
+        save_verdict(10, Verdict::Confirmed);
+        save_verdict(11, Verdict::Confirmed);
+        let bytes = fs::read(store.get_verdict_path(0)).unwrap();
+        for length in bytes.len() / 2..bytes.len() {
+            fs::write(store.get_verdict_path(0), &bytes[..length]).unwrap();
+            save_verdict(2, Verdict::Contradicted);
+            let expected = [(2, Verdict::Contradicted), (10, Verdict::Confirmed)];
+            assert_eq!(store.load_verdicts(0), expected.into());
         }
     }
 }

@@ -1,0 +1,252 @@
+//! The independent watcher against mock validators whose blocks the tests produce.
+
+#[allow(dead_code, reason = "the client's tests use the rest")]
+#[path = "../../../client/tests/client/mock.rs"]
+mod mock;
+
+use gerdt_client::files;
+use gerdt_types::tables::{JobSpecs, Jobs, Table};
+use gerdt_types::*;
+use gerdt_vm::{Machine, Program, assembler::*};
+use gerdt_worker::{Coverage, JobSelection, WorkerConfig, run_independent_watcher};
+use mock::*;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+const OWNER: u8 = 0;
+const EXECUTOR: u8 = 1;
+const WATCHER: u8 = 2;
+const JOB: JobId = JobId { batch: 0, index: 0 };
+const SELECTED_BENEFICIARY: &str = "payee";
+
+struct Fixture {
+    network: Network,
+    directory: tempfile::TempDir,
+    elf: Vec<u8>,
+}
+
+/// A watcher that stops when it is dropped.
+struct RunningWatcher {
+    coverage: watch::Receiver<Option<Coverage>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl RunningWatcher {
+    async fn wait_for_coverage(&mut self, is_expected: impl Fn(&Coverage) -> bool) -> Coverage {
+        let change = self.coverage.wait_for(|value| value.as_ref().is_some_and(&is_expected));
+        run_with_timeout(change).await.unwrap().unwrap()
+    }
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    run_with_timeout(async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await
+}
+
+impl Fixture {
+    /// Starts a chain with an executor and a program that pays 0.42.
+    async fn start() -> Self {
+        let mut genesis = create_genesis();
+        genesis.parameters.watch_cores = 1;
+        let network = Network::start_with_genesis(genesis.clone()).await;
+        network.chain.lock().is_stopped = true;
+        let code = [vec![addi(A1, ZERO, 42)], store_payout(A1), exit_program(0)].concat();
+        let (elf, directory) = (build_elf(&code, &[]), tempfile::tempdir().unwrap());
+        files::write_genesis(&directory.path().join("genesis.json"), &genesis).unwrap();
+        files::write_key(&directory.path().join("key"), &create_signer(WATCHER).key).unwrap();
+        let fixture = Self { network, directory, elf: elf.clone() };
+        let program = hash_program(&elf);
+        let upload = Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes: elf };
+        fixture.apply_actions(OWNER, [upload]);
+        let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
+        let action =
+            Action::RegisterWorker { role, slot_count: 16, core_count: 16, machine_version };
+        fixture.apply_actions(EXECUTOR, [action]);
+        fixture
+    }
+
+    /// Produces a block with `actions` of the account `seed`.
+    fn apply_actions(&self, seed: u8, actions: impl IntoIterator<Item = Action>) {
+        let mut chain = self.network.chain.lock();
+        let (chain_id, key) = (chain.genesis.compute_chain_id(), create_signer(seed).key);
+        let expiry = Some(Expiry { height: chain.get_height() + 10, salt: 0 });
+        let sign_action = |action| Transaction::sign(&chain_id, &key, None, expiry, action);
+        chain.mempool.extend(actions.into_iter().map(sign_action));
+        chain.produce_block();
+    }
+
+    fn create_spec(&self, index: u32, beneficiary: &str) -> JobSpec {
+        JobSpec {
+            name: format!("job-{index}"),
+            beneficiary: beneficiary.into(),
+            limit: Amount(100),
+            program: hash_program(&self.elf),
+            expected_steps: 100,
+            step_limit: 100,
+            memory_bytes: 1 << 20,
+            input: Vec::new(),
+            data: None,
+        }
+    }
+
+    /// Submits the batches `numbers` in one block.
+    fn submit_batches(&self, numbers: std::ops::Range<u32>, job_count: u32, beneficiary: &str) {
+        let create_actions = |batch| {
+            let spec = BatchSpec {
+                name: format!("night-{batch}"),
+                machine_version: gerdt_vm::MACHINE_VERSION,
+                job_count,
+                total_limit: Amount(100 * u64::from(job_count)),
+                jobs_digest: Hash([0; 32]),
+                verifiers: Vec::new(),
+            };
+            let jobs = (0..job_count).map(|index| self.create_spec(index, beneficiary)).collect();
+            [Action::CreateBatch(spec), Action::AddJobs { batch, first_index: 0, jobs }]
+        };
+        self.apply_actions(OWNER, numbers.flat_map(create_actions));
+    }
+
+    /// Makes the executor claim `payout`, of which 42 is right.
+    fn claim_payout(&self, job: JobId, payout: u64) {
+        let (program, spec) = (Program::from_elf(&self.elf).unwrap(), self.create_spec(0, "a"));
+        let mut machine = Machine::new(program.into(), &spec.to_machine_config(), None).unwrap();
+        machine.run_until(spec.step_limit);
+        let mut terminal_state = machine.get_terminal_state().unwrap();
+        terminal_state.payout = payout;
+        let trace = TraceReference::Full(Trace { checkpoints: vec![], terminal_state }.into());
+        self.apply_actions(EXECUTOR, [Action::Claim { job, trace, shards: None }]);
+        assert_eq!(self.get_job(job).claim_count, 1);
+    }
+
+    fn get_job(&self, id: JobId) -> Job {
+        self.network.chain.lock().get_state().get_row::<Jobs>(&id).unwrap().unwrap()
+    }
+
+    fn settle_job(&self, id: JobId) {
+        while self.get_job(id).settlement.is_none() {
+            self.network.chain.lock().produce_block();
+        }
+    }
+
+    /// Starts a watcher with one core, and returns once it has read the ledger.
+    async fn start_watcher(&self, batch_ids: &[&str]) -> RunningWatcher {
+        let [genesis, key_file, data_dir] =
+            ["genesis.json", "key", "data"].map(|name| self.directory.path().join(name));
+        let config = WorkerConfig {
+            genesis,
+            key_file,
+            data_dir,
+            validator_urls: self.network.urls.clone(),
+            thread_count: Some(std::num::NonZeroUsize::MIN),
+            ..WorkerConfig::default()
+        };
+        let selection = JobSelection {
+            owner: create_signer(OWNER).get_account(),
+            batch_ids: batch_ids.iter().map(|id| id.to_string()).collect(),
+            beneficiaries: [SELECTED_BENEFICIARY.into()].into(),
+        };
+        let (sender, coverage) = watch::channel(None);
+        let on_change = move |coverage: &Coverage| _ = sender.send_replace(Some(*coverage));
+        let task =
+            async { _ = run_independent_watcher(config, selection, on_change).await.unwrap() };
+        let mut watcher =
+            RunningWatcher { coverage, _task: AbortOnDropHandle::new(tokio::spawn(task)) };
+        watcher.wait_for_coverage(|_| true).await;
+        watcher
+    }
+}
+
+#[tokio::test]
+async fn new_batches_are_read_in_one_request_and_only_once() {
+    let fixture = Fixture::start().await;
+    let mut watcher = fixture.start_watcher(&[]).await;
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        let reads_specs = query.ranges.iter().any(|range| range.start[0] == JobSpecs::ID);
+        counter.fetch_add(reads_specs.into(), Ordering::Relaxed);
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
+    fixture.submit_batches(0..100, 1, "other");
+    fixture.submit_batches(100..101, 1, SELECTED_BENEFICIARY);
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    // A slow reply makes the client repeat its request to each other validator.
+    assert!(request_count.load(Ordering::Relaxed) <= VALIDATOR_COUNT, "{request_count:?}");
+}
+
+#[tokio::test]
+async fn verdicts_outlast_a_restart() {
+    let fixture = Fixture::start().await;
+    fixture.submit_batches(0..1, 3, SELECTED_BENEFICIARY);
+    let mut watcher = fixture.start_watcher(&["night-0"]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 3).await;
+    for (index, payout) in [(0, 42), (1, 7)] {
+        fixture.claim_payout(JobId { index, ..JOB }, payout);
+        fixture.settle_job(JobId { index, ..JOB });
+    }
+    let expected = watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    assert_eq!((expected.confirmed_count, expected.contradicted_count), (1, 1));
+    drop(watcher);
+    assert_eq!(
+        fixture.start_watcher(&["night-0"]).await.wait_for_coverage(|_| true).await,
+        expected
+    );
+}
+
+#[tokio::test]
+async fn a_lie_that_became_final_during_a_restart_is_contradicted() {
+    let fixture = Fixture::start().await;
+    fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
+    fixture
+        .start_watcher(&[])
+        .await
+        .wait_for_coverage(|coverage| coverage.checked_count == 1)
+        .await;
+    fixture.claim_payout(JOB, 7);
+    fixture.settle_job(JOB);
+    let coverage = fixture.start_watcher(&[]).await.wait_for_coverage(|_| true).await;
+    assert_eq!(coverage, Coverage { contradicted_count: 1, ..Coverage::default() });
+}
+
+#[derive(Clone, Default)]
+struct LogBuffer(Arc<Mutex<Vec<u8>>>);
+
+impl std::io::Write for LogBuffer {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.lock().write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_challenge_is_reported_as_saved_only_with_receipts_in_time() {
+    for (late_blocks, expected) in [(0, "has saved the challenge"), (1, "may be dropped")] {
+        let (fixture, log) = (Fixture::start().await, LogBuffer::default());
+        let writer = log.clone();
+        let subscriber = tracing_subscriber::fmt().with_writer(move || writer.clone()).finish();
+        let _guard = tracing::subscriber::set_default(subscriber);
+        fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
+        let mut watcher = fixture.start_watcher(&[]).await;
+        watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+        fixture.claim_payout(JOB, 7);
+        // A receipt names the height of the next block.
+        let receipt_height = fixture.get_job(JOB).window_deadline_height.unwrap() + late_blocks;
+        while fixture.network.chain.lock().get_height() + 1 < receipt_height {
+            fixture.network.chain.lock().produce_block();
+        }
+        let read_log = || String::from_utf8(log.0.lock().clone()).unwrap();
+        wait_until(|| read_log().contains("the challenge")).await;
+        assert!(read_log().contains(expected), "{}", read_log());
+    }
+}
