@@ -201,7 +201,8 @@ fn repeated_commitments_leave_a_verifier_one_encoding_and_one_task() {
 #[test]
 fn a_report_of_missing_shards_is_refused() {
     let mut chain = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT).chain;
-    let refusal: Refusal = create_range_refusal("the protocol version", 4, 3, 3);
+    let refusal: Refusal =
+        create_range_refusal("the protocol version", PROTOCOL_VERSION.into(), 3, 3);
     let report = Action::ReportMissingShards { groups: vec![(0, 1)] };
     chain.assert_refused(get_validator(0), report, refusal);
 }
