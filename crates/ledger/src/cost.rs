@@ -55,7 +55,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::AddJobs { jobs, .. } => 40 + 12 * jobs.len() as u64,
         Action::ControlPayments { job_indexes, .. } => 15 + 5 * job_indexes.len() as u64,
         Action::ReleaseSlots { jobs } => 10 + 40 * jobs.len() as u64,
-        Action::Claim { .. } => 70,
+        Action::Claim { .. } | Action::ExtendWindow { .. } => 70,
         Action::AcknowledgeData { .. } => 100,
         Action::Dissect { .. } | Action::Select { .. } => 80,
         Action::Prove { .. } => 150,

@@ -220,6 +220,9 @@ impl Ledger<'_> {
             Action::Claim { job, ref trace, shards } => {
                 self.plan_claim(account, body.signer, job, trace, shards)
             }
+            Action::ExtendWindow { job, deadline_height } => {
+                self.plan_extension(account, job, deadline_height)
+            }
             Action::Dissect { job, game, ref interior_hashes } => {
                 self.plan_dissection(account, job, game, interior_hashes)
             }
@@ -269,7 +272,7 @@ impl Ledger<'_> {
         }
     }
 
-    /// A worker key may register, claim and move for its account, but cannot move funds.
+    /// A worker key may register, claim, extend and move for its account, but cannot move funds.
     fn validate_authority(&self, body: &TransactionBody) -> Result<(), PlanError> {
         let (account, signer) = (body.get_account(), body.signer);
         if account == signer {
@@ -280,6 +283,7 @@ impl Ledger<'_> {
             | Action::RegisterExecutor { .. }
             | Action::ReleaseSlots { .. }
             | Action::Claim { .. }
+            | Action::ExtendWindow { .. }
             | Action::Dissect { .. }
             | Action::Select { .. }
             | Action::Prove { .. }

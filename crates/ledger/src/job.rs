@@ -8,12 +8,13 @@ use crate::schema::JobStates;
 use crate::stored_state::{RecordProgress, StoredState};
 use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{
     Batches, DeclaredRates, DisputeEvents, JobSpecs, Jobs, OutstandingWork, ProgramCaps,
 };
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, ClaimIndex, DisputeEvent, DisputeEventKind, Hash,
-    Height, Job, JobId, JobSpec, JobStatus, JobTerms, ProgramRates, PublicKey, Refusal,
+    Height, Job, JobId, JobSpec, JobStatus, JobTerms, Parameters, ProgramRates, PublicKey, Refusal,
 };
 use std::collections::BTreeMap;
 
@@ -46,6 +47,26 @@ pub struct JobState {
     pub event_count: u32,
     /// Present in every job that is loaded under version 4.
     pub schedule: Appended<Schedule>,
+    /// Present in a job that was admitted or extended under version 5.
+    pub admission: Appended<AdmissionTerms>,
+}
+
+/// What version 5 fixes at a job's admission beside [`JobTerms`], and the job's extensions.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct AdmissionTerms {
+    /// What the job adds to [`OutstandingWork`] (C6).
+    pub check_ms: u64,
+    pub base_window_blocks: u64,
+    pub lease_penalty: Amount,
+    /// C10.
+    pub extension_count: u8,
+}
+
+impl AdmissionTerms {
+    fn new(rules: &Parameters, check_ms: u64) -> Self {
+        let Parameters { base_window_blocks, lease_penalty, .. } = *rules;
+        Self { check_ms, base_window_blocks, lease_penalty, extension_count: 0 }
+    }
 }
 
 /// A job that is being changed. [`Ledger::save_job`] writes it back.
@@ -91,6 +112,16 @@ impl JobState {
         self.is_window_expired && (self.is_verification_expired || self.have_verifiers_claimed())
     }
 
+    /// Returns whether the last extension has left the job to its whole replay (C10).
+    pub fn awaits_replay(&self) -> bool {
+        self.admission.0.is_some_and(|terms| terms.extension_count == MAX_EXTENSION_COUNT)
+    }
+
+    /// Returns what the job adds to [`OutstandingWork`]. Version 4 added its declared time.
+    pub fn get_check_ms(&self) -> u64 {
+        self.admission.0.map_or_else(|| self.get_schedule().run_ms, |terms| terms.check_ms)
+    }
+
     pub fn get_leading_digest(&self) -> Option<Hash> {
         self.leader.map(|leader| leader.digest)
     }
@@ -122,11 +153,12 @@ impl Ledger<'_> {
     /// Admits a job, which fixes the earliest close of its window (P7).
     pub fn create_job(&mut self, id: JobId, state: JobState) -> Result<()> {
         let mut window_deadline_height = None;
-        if let Some(Schedule { owner, run_ms, .. }) = state.schedule.0 {
-            let outstanding_ms = self.add_outstanding_work(owner, run_ms as i64)?;
+        if let Some(Schedule { owner, .. }) = state.schedule.0 {
+            let check_ms = state.get_check_ms();
+            let outstanding_ms = self.add_outstanding_work(owner, check_ms as i64)?;
             let outstanding_ms = if is_planted!(WindowIgnoresQueue) { 0 } else { outstanding_ms };
             let close_blocks =
-                self.rules.compute_close_blocks(&state.terms, run_ms, outstanding_ms);
+                self.rules.compute_close_blocks(&state.terms, check_ms, outstanding_ms);
             window_deadline_height = Some(self.height + close_blocks);
         }
         let record = Job {
@@ -146,7 +178,12 @@ impl Ledger<'_> {
         self.save_job(JobEntry { id, record, state, stored: None })
     }
 
-    /// Adds `change_ms` to the declared time of the unsettled jobs of `owner`. Returns the old sum.
+    /// A job from before version 5 follows the current rules.
+    pub fn get_admission_terms(&self, state: &JobState) -> AdmissionTerms {
+        state.admission.0.unwrap_or_else(|| AdmissionTerms::new(&self.rules, state.get_check_ms()))
+    }
+
+    /// Adds `change_ms` to the checking time of the unsettled jobs of `owner`. Returns the old sum.
     pub fn add_outstanding_work(&mut self, owner: AccountId, change_ms: i64) -> Result<u64> {
         let old_ms = self.get_row::<OutstandingWork>(&owner)?.unwrap_or(0);
         let new_ms = old_ms.saturating_add_signed(change_ms);
@@ -190,6 +227,11 @@ impl Ledger<'_> {
                 Some(Schedule::new(batch.owner, batch.spec.machine_version, spec.limit, run_ms)),
             )
         };
+        let admission = (self.protocol_version >= 5).then(|| {
+            let version =
+                if is_planted!(QueueUsesDeclaredRate) { 4 } else { self.protocol_version };
+            AdmissionTerms::new(&self.rules, self.rules.compute_check_ms(spec, rates, version))
+        });
         JobState {
             terms,
             step_limit: spec.step_limit,
@@ -209,6 +251,7 @@ impl Ledger<'_> {
             claimant_reward: Amount::ZERO,
             event_count: 0,
             schedule: Appended(schedule),
+            admission: Appended(admission),
         }
     }
 
@@ -268,7 +311,7 @@ impl Ledger<'_> {
         if let Some(schedule) = &state.schedule.0 {
             self.move_loads(old_state, &state)?;
             if record.has_ended() && old_record.is_some_and(|old| !old.has_ended()) {
-                self.add_outstanding_work(schedule.owner, -(schedule.run_ms as i64))?;
+                self.add_outstanding_work(schedule.owner, -(state.get_check_ms() as i64))?;
             }
         } else {
             for (index, run) in state.runs.iter().enumerate() {

@@ -1,7 +1,7 @@
 //! The queue entries, tasks and timers that are a function of a job's record.
 
 use crate::job::JobState;
-use crate::ledger::{Ledger, Result};
+use crate::ledger::{Ledger, Result, is_planted};
 use crate::scheduler::index::QueueId;
 use crate::scheduler::{Assignment, LateLease, Pool, RunStage};
 use crate::schema::JobQueues;
@@ -157,6 +157,9 @@ impl Ledger<'_> {
                 };
                 visit(TimerQueue::Pruning, height, TimerEvent::Pruning);
             }
+            return;
+        }
+        if state.awaits_replay() && !is_planted!(LastExtensionCloses) {
             return;
         }
         let window_height = record.window_deadline_height.filter(|_| state.leader.is_some());

@@ -14,7 +14,7 @@ const FEE_CHANGE_DIVISOR: u64 = 8;
 impl Ledger<'_> {
     /// Moves and validators' statements are free, because each turn admits only one (B3).
     pub fn compute_fee(&self, action: &Action, lane: Lane, byte_count: usize) -> Amount {
-        let is_move = action.get_job().is_some() && !matches!(action, Action::Claim { .. });
+        let is_move = action.get_job().is_some() && !action.needs_open_window();
         if is_move || action.is_acknowledgement() || matches!(action, Action::Watermark(_)) {
             return Amount::ZERO;
         }

@@ -22,6 +22,7 @@ mod claims;
 mod cost;
 mod data_files;
 mod executor;
+mod extensions;
 mod games;
 mod genesis;
 mod job;

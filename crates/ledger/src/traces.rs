@@ -203,7 +203,9 @@ impl Ledger<'_> {
             job.record.window_deadline_height =
                 leader.map(|_| self.height + job.state.terms.window_blocks);
         } else if leader.is_some() {
-            job.extend_window(self.height + self.rules.base_window_blocks);
+            job.extend_window(
+                self.height + self.get_admission_terms(&job.state).base_window_blocks,
+            );
         }
     }
 }

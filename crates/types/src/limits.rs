@@ -23,6 +23,10 @@ pub const MAX_NAME_BYTES: usize = 128;
 pub const MAX_BATCH_JOB_COUNT: u32 = 1_000_000;
 /// Steps of one job: about a day of one core.
 pub const MAX_STEP_LIMIT: u64 = 1 << 46;
+/// Extensions of one job's window, of which the last requests a whole replay (C10).
+pub const MAX_EXTENSION_COUNT: u8 = 16;
+/// An extension adds this multiple of `base_window_blocks`.
+pub const EXTENSION_WINDOW_FACTOR: u64 = 2;
 /// Chunks in which one program is uploaded.
 pub const MAX_PROGRAM_CHUNK_COUNT: u32 = 256;
 /// Verifier accounts of one batch.

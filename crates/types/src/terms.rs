@@ -1,6 +1,6 @@
 //! The durations and prices that a chain derives for a job. `docs/sizing.md` explains them.
 
-use crate::limits::{MAX_ELF_BYTES, MAX_STEP_LIMIT, MAX_TRANSACTION_BYTES};
+use crate::limits::{MAX_ELF_BYTES, MAX_EXTENSION_COUNT, MAX_STEP_LIMIT, MAX_TRANSACTION_BYTES};
 use crate::{Amount, Genesis, JobSpec, Parameters};
 
 /// A job is sized for at least its step limit over this factor, so that an understated
@@ -59,6 +59,18 @@ pub fn compute_upload_work_bytes(chunk_count: u32, chunk_bytes: usize) -> u64 {
     PROGRAM_PAGE_WORK_BYTES * gerdt_vm::Program::get_max_page_count(elf_bytes)
 }
 
+impl JobTerms {
+    /// Returns the price of the extension that follows `earlier_count` others (C10). The total grows
+    /// with the square of their number, up to the bond, so only a short delay is cheap.
+    pub fn compute_extension_price(&self, earlier_count: u8) -> Amount {
+        let compute_total = |count: u8| {
+            let dividend = u128::from(self.bond.0) * u128::from(count).pow(2);
+            dividend.div_ceil(u128::from(MAX_EXTENSION_COUNT).pow(2)) as u64
+        };
+        Amount(compute_total(earlier_count + 1) - compute_total(earlier_count))
+    }
+}
+
 impl JobSpec {
     /// Returns the step count that sizes the job's durations and its execution fee.
     pub fn get_run_steps(&self) -> u64 {
@@ -96,6 +108,23 @@ impl Parameters {
         self.convert_steps_to_ms(self.normalize_steps(spec.get_run_steps(), rates.declared))
     }
 
+    /// Returns the time that the windows of an owner's jobs allow a watcher for `spec` (C6). From
+    /// version 5 on that is its time at the capped rate, and before that its declared time.
+    pub fn compute_check_ms(
+        &self,
+        spec: &JobSpec,
+        rates: ProgramRates,
+        protocol_version: u32,
+    ) -> u64 {
+        let run_ms = self.compute_run_ms(spec, rates);
+        match protocol_version {
+            ..5 => run_ms,
+            _ => {
+                run_ms.max(self.compute_run_ms(spec, ProgramRates { declared: rates.cap, ..rates }))
+            }
+        }
+    }
+
     /// Returns the declared time per core from which a worker gets no further lease (S2).
     pub fn compute_prefetch_ms(&self) -> u64 {
         self.convert_steps_to_ms(self.prefetch_steps / PREFETCH_SPEED_FACTOR)
@@ -103,11 +132,16 @@ impl Parameters {
 
     /// Returns the blocks from a job's admission to the earliest close of its window (C6).
     ///
-    /// `outstanding_ms` is the declared time of the owner's earlier jobs that are not settled. On
+    /// `outstanding_ms` sums `check_ms` over the owner's earlier jobs that are not settled. On
     /// `watch_cores` cores the job starts within that time over their number, and then runs on one.
-    pub fn compute_close_blocks(&self, terms: &JobTerms, run_ms: u64, outstanding_ms: u64) -> u64 {
-        let check_ms = outstanding_ms.div_ceil(self.watch_cores).saturating_add(run_ms);
-        let check_blocks = check_ms.div_ceil(self.block_interval_ms).min(MAX_STEP_LIMIT);
+    pub fn compute_close_blocks(
+        &self,
+        terms: &JobTerms,
+        check_ms: u64,
+        outstanding_ms: u64,
+    ) -> u64 {
+        let end_ms = outstanding_ms.div_ceil(self.watch_cores).saturating_add(check_ms);
+        let check_blocks = end_ms.div_ceil(self.block_interval_ms).min(MAX_STEP_LIMIT);
         terms.window_blocks.max(self.base_window_blocks + check_blocks)
     }
 

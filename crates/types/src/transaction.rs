@@ -107,6 +107,9 @@ wire_types! {
         Watermark(Watermark),
         /// Ends a game: the claim that signed the assertion is eliminated (D3).
         Refute(Box<game::Refutation>),
+        /// Pays to move the deadline of a claimed job's window, while that is still
+        /// `deadline_height` (C10). Since protocol version 5.
+        ExtendWindow { job: JobId, deadline_height: Height },
     }
 
     /// The signed part of a transaction.
@@ -200,10 +203,16 @@ impl Action {
         )
     }
 
-    /// Returns the job of a claim, move or attestation.
+    /// Returns whether this is a claim or an extension, which only an open window admits.
+    pub fn needs_open_window(&self) -> bool {
+        matches!(self, Self::Claim { .. } | Self::ExtendWindow { .. })
+    }
+
+    /// Returns the job of a claim, extension, move or attestation.
     pub fn get_job(&self) -> Option<JobId> {
         match self {
             Self::Claim { job, .. }
+            | Self::ExtendWindow { job, .. }
             | Self::Dissect { job, .. }
             | Self::Select { job, .. }
             | Self::Prove { job, .. }

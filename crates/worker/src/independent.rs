@@ -2,11 +2,13 @@
 //!
 //! The ledger assigns it nothing, so it polls the jobs that it has selected, executes them in
 //! the order that their windows assume (C6), and claims only when a standing trace differs from its
-//! own. The ordinary daemon runs beside it and plays the games of those claims on idle cores.
+//! own. If it is late, it extends the window (C10). The ordinary daemon runs beside it and plays the
+//! games of its claims on idle cores.
 
 mod challenges;
 mod discovery;
 mod executions;
+mod extensions;
 mod traces;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +17,7 @@ use std::{sync::Arc, time::Duration};
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_types::tables::{Claims, Jobs, Table};
 use gerdt_types::{
-    AccountId, Claim, Hash, Height, JobId, JobSpec, JobTerms, KeyRange, Role, Trace,
+    AccountId, Claim, Hash, Height, Job, JobId, JobSpec, JobTerms, KeyRange, Role, Trace,
 };
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
@@ -26,6 +28,7 @@ use crate::requests::skip_outage;
 use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
 use discovery::{Discovery, JobFinder, SelectedJob};
 use executions::ExecutionQueue;
+use extensions::{Backlog, DueJob, repeat_extensions};
 use traces::TraceStore;
 
 /// Polls within the shortest window, so that most of it remains for the challenge.
@@ -90,6 +93,7 @@ struct Watcher {
     /// The selected jobs that are not settled.
     jobs: BTreeMap<JobId, WatchedJob>,
     executions: ExecutionQueue,
+    backlog: watch::Sender<Backlog>,
     traces: TraceStore,
     settled: Coverage,
 }
@@ -109,9 +113,15 @@ pub async fn run_independent_watcher(
     let (sender, discoveries) = mpsc::unbounded_channel();
     let finder = JobFinder::new(client.clone(), selection, traces.clone());
     let finder = tokio::spawn(finder.run_polls(create_poll_interval(&client), sender));
+    let (shared_signer, (backlog, backlogs)) =
+        (Arc::new(signer.clone()), watch::channel(Backlog::default()));
+    let extender =
+        repeat_extensions(client.clone(), shared_signer.clone(), core_count as u64, backlogs);
+    let _extender = AbortOnDropHandle::new(tokio::spawn(extender));
     let watcher = Watcher {
         client,
-        signer: signer.clone().into(),
+        signer: shared_signer,
+        backlog,
         jobs: BTreeMap::new(),
         executions: ExecutionQueue::start(runtime.clone(), traces.clone(), core_count),
         traces,
@@ -183,7 +193,9 @@ impl Watcher {
             }
         }
         let (mut changed_ids, mut new_jobs) = (Vec::new(), BTreeSet::new());
-        for (id, record) in decode_rows::<Jobs>(&rows.value.concat())? {
+        let records = decode_rows::<Jobs>(&rows.value.concat())?;
+        self.backlog.send_replace(self.compute_backlog(rows.height, &records));
+        for (id, record) in records {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
             job.deadline_height.send_replace(record.window_deadline_height);
             if let Some(settlement) = record.settlement {
@@ -205,6 +217,27 @@ impl Watcher {
             job.execution = Some(self.executions.push_job(id, job.spec.clone()));
         }
         self.compare_claims(changed_ids).await
+    }
+
+    /// An extension needs as long as a challenge to reach the validators: `base_window_blocks`.
+    fn compute_backlog(&self, height: Height, records: &[(JobId, Job)]) -> Backlog {
+        let due_height = height + self.client.get_genesis().parameters.base_window_blocks;
+        let mut backlog = Backlog::default();
+        for (id, record) in records.iter().filter(|(_, record)| !record.has_ended()) {
+            let Some(job @ &WatchedJob { terms, .. }) = self.jobs.get(id) else { continue };
+            backlog.max_bond = backlog.max_bond.max(terms.bond);
+            if job.trace.is_none() {
+                backlog.job_count += 1;
+                if let Some(deadline_height) = record.window_deadline_height
+                    && deadline_height <= due_height
+                    && record.defender.is_some()
+                {
+                    let limit = job.spec.limit;
+                    backlog.due_jobs.push(DueJob { id: *id, deadline_height, limit, terms });
+                }
+            }
+        }
+        backlog
     }
 
     /// A right leading trace is no reason to abstain, because its owner can lose on purpose (D3).

@@ -3,7 +3,8 @@
 use super::capacity::VerifierCapacity;
 use super::{BatchError, BatchRequest, FundsEstimate};
 use crate::Client;
-use gerdt_types::{AccountId, Amount, Hash, Height, tables::OutstandingWork};
+use gerdt_types::tables::{ActiveProtocolVersion, OutstandingWork};
+use gerdt_types::{AccountId, Amount, Hash, Height};
 use gerdt_vm::SharedData;
 use serde::Serialize;
 
@@ -81,24 +82,29 @@ impl Client {
         let fetch_capacities = async {
             Ok(tokio::try_join!(
                 self.fetch_pricing(request.rates.clone()),
+                self.get_row::<ActiveProtocolVersion>(&()),
                 self.get_row::<OutstandingWork>(&account),
                 self.fetch_executor_capacity(account, &request.verifiers),
                 self.fetch_verifier_capacities(&request.verifiers),
             )?)
         };
-        let (funds, (pricing, outstanding, executors, verifiers)) =
+        let (funds, (pricing, version, outstanding, executors, verifiers)) =
             tokio::try_join!(self.validate_submission(account, request, data), fetch_capacities)?;
         let Some(funds) = funds else { return Ok(None) };
 
         let (parameters, jobs) = (&pricing.parameters, &request.jobs);
+        let version = version.value.unwrap_or(self.get_genesis().protocol_version);
         let earlier_ms = outstanding.value.unwrap_or(0);
+        let mut queue_ms = earlier_ms;
         let (mut work_ms, mut longest_ms, mut window_blocks, mut close_blocks) = (0, 0, 0, 0);
         for job in jobs {
             let (terms, run_ms) = (pricing.compute_terms(job), pricing.compute_run_ms(job));
             // Earlier versions have no earliest close, and their `watch_cores` is 0.
             if pricing.has_version_4 {
-                let blocks = parameters.compute_close_blocks(&terms, run_ms, earlier_ms + work_ms);
-                close_blocks = close_blocks.max(blocks);
+                let check_ms =
+                    parameters.compute_check_ms(job, pricing.get_rates(&job.program), version);
+                let blocks = parameters.compute_close_blocks(&terms, check_ms, queue_ms);
+                (close_blocks, queue_ms) = (close_blocks.max(blocks), queue_ms + check_ms);
             }
             window_blocks = window_blocks.max(terms.window_blocks);
             (work_ms, longest_ms) = (work_ms + run_ms, longest_ms.max(run_ms));

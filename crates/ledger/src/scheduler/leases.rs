@@ -239,7 +239,8 @@ impl Ledger<'_> {
         reserved_bond: Amount,
     ) -> Result<()> {
         let fees = Amount(job.state.terms.execution_fee.0.saturating_mul(PENALTY_FEE_FACTOR));
-        let penalty = fees.max(self.rules.lease_penalty).min(reserved_bond);
+        let penalty =
+            fees.max(self.get_admission_terms(&job.state).lease_penalty).min(reserved_bond);
         self.change_bond(&account, reserved_bond - penalty, Amount::ZERO)?;
         self.burn_lease_penalty(account, job.id, penalty)
     }
@@ -337,7 +338,7 @@ impl Ledger<'_> {
             return job.record.claim_count > 0 && job.state.runs[0].stage == RunStage::Idle;
         }
         let lease = job.record.lease.expect("an executor's task has a lease");
-        self.height <= lease.start_height + self.rules.base_window_blocks
+        self.height <= lease.start_height + self.get_admission_terms(&job.state).base_window_blocks
             && job.state.get_schedule().failed_lease_count == 0
     }
 

@@ -7,6 +7,7 @@ mod clock_attack;
 mod costs;
 mod deadlines;
 mod dispute_prices;
+mod extensions;
 mod extremes;
 mod floods;
 mod formats;
@@ -57,6 +58,10 @@ pub enum Fault {
     StepEliminatesTrace,
     /// C6 ignores the work that is ahead of a job.
     WindowIgnoresQueue,
+    /// C6 counts the work that is ahead of a job at its declared rate.
+    QueueUsesDeclaredRate,
+    /// C10 lets the window close after its last extension, instead of requesting a replay.
+    LastExtensionCloses,
     /// T4 needs f+1 watermarks instead of 2f+1.
     MinorityExpiresDeadlines,
     /// S6 serves owners in the order of their keys.

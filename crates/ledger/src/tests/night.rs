@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 const READ_DELAY_BLOCKS: u64 = 3;
 /// 2 x 10^9 steps per second at 400 ms per block.
 const STEPS_PER_BLOCK: u64 = 800_000_000;
-/// In steps per second. The slowest jobs take 1.25 times their declared time.
+/// In steps per second, and approved as the cap. The slowest jobs take 1.25 times their declared time.
 const DECLARED_RATE: u64 = STEPS_PER_BLOCK * 1000 / 400 * 125 / 150;
 
 struct Night {
@@ -66,15 +66,17 @@ impl SimulatedWorker {
 }
 
 impl Night {
-    /// Returns the blocks until the last settlement, the compute floor, the longest window, and the
-    /// tail: the longest job's true time plus the part of a window that overlaps no execution.
+    /// Returns the blocks until the last settlement, the compute floor, the longest window without
+    /// a cap, and the tail: the longest job's true time plus the part of a window that overlaps no execution.
     fn simulate_night(&self) -> [u64; 4] {
         let mut random = ChaCha8Rng::seed_from_u64(read_setting("GERDT_SEED", 0));
         let executor_count = self.executor_count * read_setting("GERDT_NIGHT_SCALE", 1) as usize;
         let parameters =
             Parameters { watch_cores: 2 * executor_count as u64, ..Default::default() };
-        let genesis = Genesis { parameters, ..create_genesis(executor_count) };
-        let (mut chain, elf) = (TestChain::new(genesis), create_program(10));
+        let elf = create_program(10);
+        let program_caps = [(hash_program(&elf), DECLARED_RATE)].into();
+        let genesis = Genesis { parameters, program_caps, ..create_genesis(executor_count) };
+        let mut chain = TestChain::new(genesis);
         chain.is_audited = false;
         let jobs = Vec::from_iter((0..executor_count * self.jobs_per_executor).map(|index| {
             let min_steps = self.min_steps << random.random_range(0..self.doubling_count);
@@ -166,7 +168,7 @@ fn night_with_few_jobs_per_worker_ends_with_its_longest_job() {
     let [elapsed_blocks, _, window_blocks, _] =
         Night { jobs_per_executor: 6, ..SYNTHETIC_NIGHT }.simulate_night();
     // One block for the lease, and two for the deadline to expire (T4).
-    assert_eq!(elapsed_blocks, window_blocks + 3);
+    assert!(elapsed_blocks <= window_blocks + 3);
 }
 
 #[test]

@@ -47,6 +47,24 @@ fn a_quorum_changes_the_terms_of_later_jobs_once() {
 }
 
 #[test]
+fn an_admitted_job_keeps_its_base_window_and_lease_penalty() {
+    let (mut chain, truth) = TestChain::with_default_job(&[]);
+    let (rules, mut change) = (chain.genesis.parameters, create_change(&chain));
+    change.parameters.base_window_blocks = 100_000;
+    change.parameters.lease_penalty = Amount::from_units(10);
+    (0..3).for_each(|index| approve_change(&mut chain, index, &change).unwrap());
+    chain.advance_blocks(rules.base_window_blocks + 1);
+    let mut hoarded = chain.clone();
+    hoarded.assert_refused(EXECUTOR, Action::ReleaseSlots { jobs: vec![JOB] }, Refusal::Duplicate);
+    hoarded.advance_to_height(hoarded.get_job().lease.unwrap().deadline_height + 3);
+    let expected = rules.lease_penalty.max(Amount(2 * chain.get_terms().execution_fee.0));
+    assert_eq!(hoarded.get_account(EXECUTOR).penalties, expected);
+    chain.claim_history(EXECUTOR, &truth);
+    let expected = chain.height + rules.base_window_blocks;
+    assert_eq!(chain.get_job().window_deadline_height, Some(expected));
+}
+
+#[test]
 fn an_approved_owner_is_served_by_default_executors() {
     let mut chain = TestChain::new(Genesis { is_test_network: false, ..create_genesis(0) });
     let (owner, elf) = (get_worker(0), create_program(10));

@@ -27,6 +27,9 @@ struct Simulation {
     /// Signed watermarks that no block has included yet.
     watermarks: Vec<Transaction>,
     is_verifier: bool,
+    /// By job, the height at which a slow independent watcher has executed it. It extends the
+    /// window until then, and sybils extend windows too (C10).
+    execution_heights: Option<Vec<Height>>,
     /// Probabilities per block, in percent. With zero, that party is dead.
     claim_percent: u32,
     sybil_move_percent: u32,
@@ -78,10 +81,19 @@ impl Simulation {
             old_transactions: Vec::new(),
             watermarks: Vec::new(),
             is_verifier,
+            execution_heights: None,
             sybil_move_percent,
             honest_move_percent,
             segment_replay_percent,
         }
+    }
+
+    /// The programs run slower than any estimate, some for longer than all extensions last.
+    fn with_slow_jobs(seed: u64) -> Self {
+        let mut simulation = Self::new(seed);
+        let heights = (0..JOB_COUNT).map(|_| simulation.random.random_range(0..600));
+        simulation.execution_heights = Some(heights.collect());
+        simulation
     }
 
     fn get_true_digest(&self, id: JobId) -> Hash {
@@ -95,7 +107,14 @@ impl Simulation {
                 (&self.histories[id.index as usize][0], self.get_true_digest(id));
             let claim = create_shard_claim(id, &self.chain.create_trace(truth), 7, 0);
             let mut claims = self.chain.list_rows::<Claims>(&id).into_iter();
-            if self.is_verifier
+            let is_executing = (self.execution_heights.as_ref())
+                .is_some_and(|heights| self.chain.height < heights[id.index as usize]);
+            if is_executing {
+                let deadline_height = job.window_deadline_height.unwrap();
+                if deadline_height < self.chain.height + 10 {
+                    actions.push((WATCHER, Action::ExtendWindow { job: id, deadline_height }));
+                }
+            } else if self.is_verifier
                 || claims.any(|(_, claim)| {
                     claim.eliminated_by.is_none() && claim.trace_digest != true_digest
                 })
@@ -172,7 +191,13 @@ impl Simulation {
                 .random_ratio(self.claim_percent, 100)
                 .then(|| (account, create_claim(id, &self.chain.create_trace(history))))
         });
-        claims.collect()
+        let mut actions: Vec<_> = claims.collect();
+        if self.execution_heights.is_some() && self.random.random_ratio(1, 4) {
+            let job = get_job_id(self.random.random_range(0..JOB_COUNT));
+            let deadline_height = self.chain.get_row::<Jobs>(&job).window_deadline_height.unwrap();
+            actions.push((get_sybil(0), Action::ExtendWindow { job, deadline_height }));
+        }
+        actions
     }
 
     /// Validators 0 and 1 vouch for everything. Each honest transaction has their receipts, and
@@ -269,16 +294,22 @@ impl Simulation {
     }
 
     /// Returns whether a challenged job with an honest claim still lacks its whole replay after
-    /// W + 2(G + R).
+    /// W + 2(G + R) and its extensions.
     fn is_overdue(&self, id: JobId, job: &Job) -> bool {
+        if job.first_challenge_height.is_none() {
+            return false;
+        }
         let terms = self.chain.genesis.compute_job_terms(&self.chain.get_row::<JobSpecs>(&id));
         let mut claims = self.chain.list_rows::<Claims>(&id).into_iter().map(|(_, claim)| claim);
         let claim = claims.find(|claim| {
             claim.account == WATCHER || (claim.account == EXECUTOR && !self.is_verifier)
         });
-        let bound = terms.window_blocks + 2 * (terms.game_blocks + terms.replay_blocks);
-        job.first_challenge_height.is_some()
-            && claim.is_some_and(|claim| self.chain.height > claim.height + bound)
+        let admission = self.chain.get_job_state(id).admission.0.unwrap();
+        let extension_blocks =
+            u64::from(admission.extension_count) * 2 * admission.base_window_blocks;
+        let bound =
+            terms.window_blocks + 2 * (terms.game_blocks + terms.replay_blocks) + extension_blocks;
+        claim.is_some_and(|claim| self.chain.height > claim.height + bound)
             && self.chain.find_row::<Replays>(&(id, ReplayTarget::Job)).is_none()
     }
 }
@@ -292,6 +323,20 @@ fn random_adversary_violates_no_property() {
         );
         assert_eq!(Simulation::new(seed).find_violation(), None);
     }
+}
+
+#[test]
+fn random_adversary_with_slow_jobs_violates_no_property() {
+    let first_seed = read_setting("GERDT_SEED", 0);
+    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 30) {
+        assert_eq!(Simulation::with_slow_jobs(seed).find_violation(), None, "GERDT_SEED={seed}");
+    }
+}
+
+#[test]
+fn random_adversary_with_slow_jobs_finds_a_window_that_closes_after_its_last_extension() {
+    PLANTED_FAULT.set(Some(Fault::LastExtensionCloses));
+    assert!((0..1000).any(|seed| Simulation::with_slow_jobs(seed).find_violation() == Some("P5")));
 }
 
 #[test]

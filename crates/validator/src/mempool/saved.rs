@@ -7,7 +7,7 @@
 use super::{Mempool, Origin};
 use gerdt_store::Store;
 use gerdt_types::api::Admission;
-use gerdt_types::{Action, Changes, Hash, Height, KeyRange, Lane, StorageError, Transaction};
+use gerdt_types::{Changes, Hash, Height, KeyRange, Lane, StorageError, Transaction};
 use gerdt_types::{decode, encode};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
@@ -67,10 +67,10 @@ fn encode_key(id: &Hash) -> Vec<u8> {
     [KEY_PREFIX, &id.0].concat()
 }
 
-/// Returns whether `transaction` is a claim that races a window: a challenge, or on a challenged job.
+/// Returns whether `transaction` races a window: a challenge, a claim on a challenged job, or an
+/// extension.
 pub fn is_challenge(transaction: &Transaction, lane: Lane) -> bool {
-    matches!(transaction.body.action, Action::Claim { .. })
-        && matches!(lane, Lane::Challenge | Lane::Dispute)
+    transaction.body.action.needs_open_window() && matches!(lane, Lane::Challenge | Lane::Dispute)
 }
 
 impl SavedChallenges {

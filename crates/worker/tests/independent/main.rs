@@ -5,7 +5,7 @@
 mod mock;
 
 use gerdt_client::files;
-use gerdt_types::tables::{JobSpecs, Jobs, Table};
+use gerdt_types::tables::{JobSpecs, Jobs, Programs, Table};
 use gerdt_types::*;
 use gerdt_vm::{Machine, Program, assembler::*};
 use gerdt_worker::{Coverage, JobSelection, WorkerConfig, run_independent_watcher};
@@ -214,6 +214,39 @@ async fn a_lie_that_became_final_during_a_restart_is_contradicted() {
     fixture.settle_job(JOB);
     let coverage = fixture.start_watcher(&[]).await.wait_for_coverage(|_| true).await;
     assert_eq!(coverage, Coverage { contradicted_count: 1, ..Coverage::default() });
+}
+
+#[tokio::test]
+async fn the_window_of_a_claimed_job_is_extended_until_the_job_is_executed() {
+    let fixture = Fixture::start().await;
+    let is_blocked =
+        |query: &api::Query| query.ranges.iter().any(|range| range.start[0] == Programs::ID);
+    fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        if is_blocked(query) {
+            Vec::new()
+        } else {
+            encode(&chain.create_reply(chain.get_height(), query))
+        }
+    })));
+    fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
+    let _watcher = fixture.start_watcher(&[]).await;
+    fixture.claim_payout(JOB, 7);
+    let chain = &fixture.network.chain;
+    let include_next = async |is_expected: fn(&Action) -> bool| {
+        let is_sent = |transaction: &Transaction| is_expected(&transaction.body.action);
+        wait_until(|| chain.lock().mempool.iter().any(is_sent)).await;
+        chain.lock().produce_block();
+    };
+    for _ in 0..3 {
+        let deadline_height = fixture.get_job(JOB).window_deadline_height.unwrap();
+        while chain.lock().get_height() + 1 < deadline_height {
+            chain.lock().produce_block();
+        }
+        include_next(|action| matches!(action, Action::ExtendWindow { .. })).await;
+    }
+    fixture.network.set_all_faults(Fault::None);
+    include_next(|action| matches!(action, Action::Claim { .. })).await;
+    assert_eq!(fixture.get_job(JOB).status, JobStatus::Disputed);
 }
 
 #[derive(Clone, Default)]

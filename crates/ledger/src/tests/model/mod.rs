@@ -23,6 +23,8 @@ enum HonestRole {
     Verifier,
     /// Claims only when a wrong trace stands.
     Watcher,
+    /// Never finishes its execution, and extends the window instead (C10).
+    SlowWatcher,
 }
 
 struct LedgerModel {
@@ -192,7 +194,10 @@ fn assert_properties_hold(role: HonestRole) {
 }
 
 fn assert_fault_violates(fault: Fault, property: &'static str) {
-    let model = LedgerModel::new(HonestRole::Watcher, Some(fault), 2, 1);
+    let model = match fault {
+        Fault::LastExtensionCloses => LedgerModel::new(HonestRole::SlowWatcher, Some(fault), 1, 1),
+        _ => LedgerModel::new(HonestRole::Watcher, Some(fault), 2, 1),
+    };
     let builder = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
     let counterexample = builder.spawn_bfs().join().assert_any_discovery(property);
     println!("{fault:?} violates {property} in {} actions", counterexample.into_actions().len());
@@ -211,6 +216,20 @@ fn properties_hold_for_an_honest_verifier() {
 #[test]
 fn properties_hold_for_an_honest_watcher() {
     assert_properties_hold(HonestRole::Watcher);
+}
+
+#[test]
+fn no_wrong_trace_is_final_beside_a_watcher_that_never_finishes() {
+    let model = LedgerModel::new(HonestRole::SlowWatcher, None, 2, 1);
+    let checker =
+        model.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    println!("{} states, {} transitions", checker.unique_state_count(), checker.state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn window_that_closes_after_its_last_extension_violates_p5() {
+    assert_fault_violates(Fault::LastExtensionCloses, "P5");
 }
 
 #[test]

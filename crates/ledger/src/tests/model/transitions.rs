@@ -20,7 +20,17 @@ pub enum ModelAction {
 
 impl LedgerModel {
     fn create_honest_claim(&self, chain: &TestChain) -> Action {
-        create_claim(JOB, &chain.create_trace(&self.histories[0]))
+        let deadline_height = chain.get_job().window_deadline_height.unwrap();
+        match self.role {
+            HonestRole::SlowWatcher => Action::ExtendWindow { job: JOB, deadline_height },
+            _ => create_claim(JOB, &chain.create_trace(&self.histories[0])),
+        }
+    }
+
+    /// Returns the deadline that a slow watcher has to extend. After a change it starts again.
+    fn find_extensible_deadline(&self, chain: &TestChain) -> Option<Height> {
+        let job = (self.role == HonestRole::SlowWatcher).then(|| chain.get_job())?;
+        job.window_deadline_height.filter(|_| job.defender.is_some())
     }
 
     pub fn list_actions(&self, chain: &TestChain, actions: &mut Vec<ModelAction>) {
@@ -29,7 +39,9 @@ impl LedgerModel {
             return;
         }
         actions.extend([EndByzantineBlock, EndHonestBlock, EndCongestedBlock]);
-        if self.find_honest_claim(chain).is_none() {
+        let may_send = self.role != HonestRole::SlowWatcher
+            || self.find_extensible_deadline(chain).is_some_and(|height| height <= chain.height);
+        if self.find_honest_claim(chain).is_none() && may_send {
             actions.push(Submit(self.honest_account, self.create_honest_claim(chain)));
         }
         let mut sybils = self.sybils.iter().copied();
@@ -65,8 +77,11 @@ impl LedgerModel {
     pub fn apply_action(&self, mut state: ModelState, action: ModelAction) -> Option<ModelState> {
         match action {
             ModelAction::Submit(account, action) => {
+                let old_deadline = self.find_extensible_deadline(&state.chain);
                 state.chain.submit_action(account, action).ok()?;
-                if account == self.honest_account {
+                if account == self.honest_account
+                    || self.find_extensible_deadline(&state.chain) != old_deadline
+                {
                     state = ModelState::new(state.chain);
                 }
             }
@@ -89,7 +104,7 @@ impl LedgerModel {
     }
 
     fn end_block(&self, state: &mut ModelState, signers: &[usize], drained: [bool; 4]) {
-        let chain = &mut state.chain;
+        let (old_deadline, chain) = (self.find_extensible_deadline(&state.chain), &mut state.chain);
         chain.end_block_with(chain.create_watermarks(signers.iter().copied(), drained));
         if self.find_honest_claim(chain).is_some() {
             let is_delayed = chain.get_job().first_challenge_height.is_some()
@@ -97,10 +112,15 @@ impl LedgerModel {
             state.delay_blocks = if is_delayed { state.delay_blocks + 1 } else { 0 };
             return;
         }
+        let deadline = self.find_extensible_deadline(chain);
+        if deadline != old_deadline {
+            (state.is_claim_due, state.pending_lane) = (false, None);
+        }
         state.is_claim_sent = state.is_claim_due;
         state.is_claim_due |= match self.role {
             HonestRole::LeaseHolder => false,
             HonestRole::Verifier => true,
+            HonestRole::SlowWatcher => deadline.is_some_and(|height| height <= chain.height),
             HonestRole::Watcher => chain.list_rows::<Claims>(&()).iter().any(|(_, claim)| {
                 claim.eliminated_by.is_none() && claim.trace_digest != self.true_digest
             }),

@@ -120,7 +120,7 @@ impl TestChain {
         for (id, state) in self.list_job_states() {
             let Some(schedule) = &state.schedule.0 else { continue };
             if unsettled.contains(&id) {
-                *outstanding_ms.entry(schedule.owner).or_default() += schedule.run_ms;
+                *outstanding_ms.entry(schedule.owner).or_default() += state.get_check_ms();
             }
             for Slot { run_index: index, worker, .. } in state.list_slots(schedule) {
                 *backlogs_ms.entry(worker).or_default() += schedule.run_ms;

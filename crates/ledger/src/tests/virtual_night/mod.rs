@@ -24,6 +24,7 @@ const REPLAY_OVERHEAD_MS: u64 = 2000;
 /// The counts are those of a twentieth of the night.
 #[derive(Clone, Copy)]
 struct Night {
+    protocol_version: u32,
     parameters: Parameters,
     job_count: usize,
     executor_count: usize,
@@ -42,6 +43,8 @@ struct Night {
     adversaries: &'static [(Behavior, usize)],
     /// The last jobs, which a sybil challenges in the last block of their window.
     challenged_job_count: usize,
+    /// Whether it also buys every extension of their windows, each at the deadline (C10).
+    has_extensions: bool,
 }
 
 #[derive(Debug)]
@@ -78,6 +81,8 @@ struct Simulation {
     event_count: u64,
     mempool: Vec<Transaction>,
     claimed_job_count: usize,
+    /// The jobs that the sybil extends, with the deadline of its latest extension.
+    extended_jobs: BTreeMap<JobId, Height>,
     suspension_count: usize,
 }
 
@@ -107,6 +112,7 @@ impl Simulation {
         let machines = Vec::from_iter(machines);
         let cap = night.has_cap.then(|| (hash_program(&elf), night.rate / 100 * (100 - spread)));
         let mut chain = TestChain::new(Genesis {
+            protocol_version: night.protocol_version,
             parameters: night.parameters,
             program_caps: cap.into_iter().collect(),
             validators: create_validators(100),
@@ -144,6 +150,7 @@ impl Simulation {
             event_count: 0,
             mempool: Vec::new(),
             claimed_job_count: 0,
+            extended_jobs: BTreeMap::new(),
             suspension_count: 0,
         }
     }
@@ -222,7 +229,8 @@ impl Simulation {
         } else if table_id == Jobs::ID {
             let (id, job) =
                 (KeyPart::read_key(&mut input).unwrap(), decode(value.unwrap()).unwrap());
-            self.challenge_last_job(id, job);
+            self.challenge_last_job(id, &job);
+            self.extend_window(id, &job);
         }
     }
 
@@ -250,7 +258,7 @@ impl Simulation {
         }
     }
 
-    fn challenge_last_job(&mut self, id: JobId, job: Job) {
+    fn challenge_last_job(&mut self, id: JobId, job: &Job) {
         if job.first_claim_height != Some(self.chain.height) {
             return;
         }
@@ -260,6 +268,18 @@ impl Simulation {
             let delay_ms =
                 self.convert_blocks_to_ms(job.window_deadline_height.unwrap() - self.chain.height);
             self.schedule_event(delay_ms, Event::Submission(get_sybil(0), get_sybil(0), claim));
+            self.extended_jobs.extend(self.night.has_extensions.then_some((id, 0)));
+        }
+    }
+
+    fn extend_window(&mut self, id: JobId, job: &Job) {
+        let deadline_height = job.window_deadline_height.unwrap();
+        if let Some(old_height) = self.extended_jobs.get_mut(&id)
+            && std::mem::replace(old_height, deadline_height) != deadline_height
+        {
+            let action = Action::ExtendWindow { job: id, deadline_height };
+            let delay_ms = self.convert_blocks_to_ms(deadline_height - self.chain.height);
+            self.schedule_event(delay_ms, Event::Submission(get_sybil(0), get_sybil(0), action));
         }
     }
 
@@ -316,6 +336,7 @@ impl Night {
 /// 40,000 jobs of 18 to 22 minutes on 2,000 + 2,000 cores, under the production rules.
 fn create_real_length_night(rate: u64) -> Night {
     Night {
+        protocol_version: PROTOCOL_VERSION,
         parameters: Parameters::default(),
         job_count: 2000,
         executor_count: 100,
@@ -328,6 +349,7 @@ fn create_real_length_night(rate: u64) -> Night {
         has_cap: true,
         adversaries: &[],
         challenged_job_count: 0,
+        has_extensions: false,
     }
 }
 
@@ -349,7 +371,18 @@ fn real_length_night_meets_its_targets() {
 #[test]
 fn real_length_night_without_a_cap_meets_its_target() {
     let night = Night { has_cap: false, ..create_real_length_night(3_000_000_000) };
-    night.add_attackers().assert_settles_within("attacked, no cap", 1.3);
+    let night = night.add_attackers();
+    Night { protocol_version: 4, ..night }.assert_settles_within("no cap, version 4", 1.3);
+    // The default cap is a sixth of the rate, and `watch_cores` counts the executors' cores too.
+    night.assert_settles_within("attacked, no cap", 3.0 * 1.15);
+}
+
+/// The target of the attacked night, plus the 32 minutes of all extensions and a replay of 22.
+#[test]
+fn real_length_night_whose_last_windows_are_extended_ends_by_the_morning() {
+    let night = create_real_length_night(3_000_000_000).add_attackers();
+    let max_floor_ratio = 1.15 + 54.0 / 400.0;
+    Night { has_extensions: true, ..night }.assert_settles_within("extended", max_floor_ratio);
 }
 
 /// 40,000 jobs of 10^8 to 10^10 steps on 2,000 executors and 384 watchers that share 384 cores.

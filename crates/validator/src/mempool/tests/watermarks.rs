@@ -59,6 +59,22 @@ fn a_receipt_holds_its_lane_until_the_challenge_is_included() {
 }
 
 #[test]
+fn an_extension_is_saved_and_holds_the_challenge_lane() {
+    let chain = TestChain::with_open_window(1 << 20);
+    let deadline_height = chain.get_job_record().window_deadline_height.unwrap();
+    let action = Action::ExtendWindow { job: get_job(0), deadline_height };
+    let extension = sign_action(&chain.genesis, 2, 0, action);
+    assert_eq!(chain.admit_transaction(&extension), Admission::Pending);
+
+    let chain = chain.restart_after_power_loss();
+    chain.finish_resync();
+    assert_eq!(chain.compute_end_heights(), [6, 0, 6, 6]);
+    chain.execute_block(chain.select_transactions(&[]).transactions);
+    assert!(chain.get_job_record().window_deadline_height.unwrap() > deadline_height);
+    assert_eq!(chain.compute_end_heights(), [7; 4]);
+}
+
+#[test]
 fn watermarks_advance_under_traffic_that_never_leaves_a_lane_empty() {
     let chain = TestChain::with_open_window(1 << 20);
     chain.execute_block(vec![chain.sign_claim(2, 0)]);

@@ -1,0 +1,48 @@
+//! Paid extensions of a window (C10).
+//!
+//! An owner picks the program, so no estimate bounds the time that a watcher needs. A watcher that
+//! is still executing therefore buys time. The last extension escalates the job to a whole replay,
+//! which bounds both the delay and what the watcher pays, and never favours the standing claim.
+
+use crate::ledger::{Ledger, Plan, PlanResult, is_planted, require_condition};
+use gerdt_types::limits::{EXTENSION_WINDOW_FACTOR, MAX_EXTENSION_COUNT};
+use gerdt_types::{AccountId, Height, JobId, Lane, Refusal, hash_value, validate_range};
+
+impl Ledger<'_> {
+    /// Every change of a deadline leaves at least `base_window_blocks`, so a sender whose
+    /// `deadline_height` has become obsolete has time to send the next one.
+    pub fn plan_extension(
+        &self,
+        account: AccountId,
+        id: JobId,
+        deadline_height: Height,
+    ) -> PlanResult<'static> {
+        let mut job = self.load_unsettled_job(id)?;
+        require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
+        let trace_count = u64::from(job.state.leader.is_some());
+        validate_range("the number of standing traces", trace_count, 1..=u32::MAX.into())?;
+        let current_height = job.record.window_deadline_height.expect("a trace stands");
+        let is_obsolete = deadline_height < current_height || job.state.awaits_replay();
+        require_condition(!is_obsolete, Refusal::Duplicate)?;
+        validate_range("deadline_height", deadline_height, current_height..=current_height)?;
+
+        let mut terms = self.get_admission_terms(&job.state);
+        let price = job.state.terms.compute_extension_price(terms.extension_count);
+        let plan = Plan::new(move |ledger| {
+            ledger.charge_fee(&account, price)?;
+            terms.extension_count += 1;
+            job.state.admission.0 = Some(terms);
+            job.state.is_window_expired = false;
+            let block_count = EXTENSION_WINDOW_FACTOR * terms.base_window_blocks;
+            job.extend_window(current_height.max(ledger.height) + block_count);
+            if terms.extension_count == MAX_EXTENSION_COUNT && !is_planted!(LastExtensionCloses) {
+                job.record.first_challenge_height.get_or_insert(ledger.height);
+                ledger.request_job_replay(&mut job);
+            }
+            ledger.save_job(job)
+        });
+        // Every window waits for this lane, also that of a challenged job (T4).
+        let conflict_key = Some(hash_value("extension slot", &(id, account)));
+        Ok(Plan { lane: Lane::Challenge, debit: price, conflict_key, ..plan })
+    }
+}
