@@ -36,6 +36,8 @@ pub enum ReplyError {
     Malformed(#[from] DecodeError),
     #[error("the reply has {actual} items, expected {expected}")]
     WrongItemCount { expected: usize, actual: usize },
+    #[error("the reply completes {actual} ranges, but {expected} must come from one state")]
+    Truncated { expected: usize, actual: usize },
     #[error("the finality proof is invalid for this genesis: {0}")]
     InvalidCertificate(FinalityError),
     #[error(transparent)]

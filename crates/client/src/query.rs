@@ -1,7 +1,7 @@
 //! One verified query: failover, hedging and the cross-check for stale replies.
 
 use crate::{Client, ClientError, ReplyError, height::ChainPosition};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_types::{
     Height, KeyRange,
     api::{QUERY_PATH, Query, QueryReply},
@@ -64,6 +64,11 @@ impl Page {
     fn get_position(&self) -> ChainPosition {
         ChainPosition { height: self.height, set_index: self.set_index }
     }
+
+    fn validate_completeness(self, expected: usize) -> Result<Self, ReplyError> {
+        let actual = self.ranges.iter().take_while(|range| range.resume_key.is_none()).count();
+        if actual < expected { Err(ReplyError::Truncated { expected, actual }) } else { Ok(self) }
+    }
 }
 
 impl Client {
@@ -89,14 +94,25 @@ impl Client {
         ranges: &[KeyRange],
         condition: WaitCondition,
     ) -> Result<Page, ClientError> {
+        self.query_complete_page(ranges, condition, 0).await
+    }
+
+    /// Like [`Client::query_page`], but a reply counts as a failure unless it has all rows of the
+    /// first `complete_count` ranges.
+    pub(crate) async fn query_complete_page(
+        &self,
+        ranges: &[KeyRange],
+        condition: WaitCondition,
+        complete_count: usize,
+    ) -> Result<Page, ClientError> {
         self.shared.primary_choice.call_once(|| drop(tokio::spawn(self.clone().choose_primary())));
-        let page = self.query_with_failover(ranges, condition).await?;
+        let page = self.query_with_failover(ranges, condition, complete_count).await?;
         let height = page.height;
         if self.is_stale(&page) {
             if self.schedule_cross_check(STALE_PROBE_INTERVAL)
                 && self.cross_check_height(height, STALE_PROBE_COUNT).await?
             {
-                return self.query_with_failover(ranges, WaitCondition::None).await;
+                return self.query_with_failover(ranges, WaitCondition::None, complete_count).await;
             }
         } else if self.schedule_cross_check(CROSS_CHECK_INTERVAL) {
             let (client, threshold) = (self.clone(), height + Height::from(MAX_LAG_BLOCKS));
@@ -161,6 +177,7 @@ impl Client {
         &self,
         ranges: &[KeyRange],
         condition: WaitCondition,
+        complete_count: usize,
     ) -> Result<Page, ClientError> {
         let transport = &self.shared.transport;
         let order = transport.choose_order();
@@ -190,7 +207,10 @@ impl Client {
                 },
                 () = sleep_until(next_start), if attempt_count < order.len() => {
                     let wait = poll_end.saturating_duration_since(Instant::now());
-                    attempts.push(self.attempt_query(&order[attempt_count], ranges, condition, wait));
+                    let attempt = self.attempt_query(&order[attempt_count], ranges, condition, wait);
+                    attempts.push(attempt.map(|(url, result)| {
+                        (url, result.and_then(|page| page.validate_completeness(complete_count)))
+                    }));
                     attempt_count += 1;
                     next_start = Instant::now() + wait + HEDGE_DELAY;
                 }

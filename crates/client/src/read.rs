@@ -105,6 +105,16 @@ impl Client {
         self.read_concurrently(chunks, CONCURRENT_REQUEST_COUNT, Ok).await
     }
 
+    /// Like [`Client::read_ranges`], but the first `range_count` ranges are all from the state at the
+    /// returned height. Figures that are combined need that. Those ranges must fit in one reply.
+    pub async fn read_consistent_ranges(
+        &self,
+        ranges: Vec<KeyRange>,
+        range_count: usize,
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        self.read_pages(ranges, WaitCondition::None, range_count).await
+    }
+
     /// Reads each group of ranges, `request_count` at a time, and concatenates what `convert` makes
     /// of their rows. The height is the lowest.
     pub(crate) async fn read_concurrently<T>(
@@ -126,8 +136,18 @@ impl Client {
 
     pub(crate) async fn poll_ranges(
         &self,
+        ranges: Vec<KeyRange>,
+        condition: WaitCondition,
+    ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
+        self.read_pages(ranges, condition, 0).await
+    }
+
+    /// `condition` and `complete_count` apply to the first page.
+    async fn read_pages(
+        &self,
         mut ranges: Vec<KeyRange>,
         mut condition: WaitCondition,
+        mut complete_count: usize,
     ) -> Result<Verified<Vec<Vec<Row>>>, ClientError> {
         let mut rows = vec![Vec::new(); ranges.len()];
         let mut pending: VecDeque<usize> = (0..ranges.len()).collect();
@@ -137,7 +157,7 @@ impl Client {
                 .map(|&index| ranges[index].clone())
                 .collect();
             let unrequested_count = pending.len() - request.len();
-            let page = self.query_page(&request, condition).await?;
+            let page = self.query_complete_page(&request, condition, complete_count).await?;
             let height = *first_height.get_or_insert(page.height);
             let mut page_bytes = 0;
             for range in page.ranges {
@@ -156,7 +176,7 @@ impl Client {
             if pending.len() > unrequested_count && page_bytes < MIN_TRUNCATED_PAGE_BYTES {
                 self.shared.transport.rotate_primary_validator();
             }
-            condition = WaitCondition::None;
+            (condition, complete_count) = (WaitCondition::None, 0);
         }
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_types::{
     Refusal, Transaction,
-    api::{Admission, MAX_RESEND_INTERVAL_MS, Submission, TRANSACTIONS_PATH},
+    api::{Admission, MAX_RESEND_INTERVAL_MS, Submission, TRANSACTIONS_PATH, UNMETERED_BYTES},
     decode, encode, get_encoded_length,
     limits::{MAX_BLOCK_BYTES, MAX_SUBMISSION_TRANSACTION_COUNT},
 };
@@ -75,7 +75,7 @@ impl Client {
         attempt: u32,
         is_redundant: bool,
     ) -> Vec<Delivery> {
-        let requests = self.encode_requests(transactions);
+        let requests = self.encode_requests(transactions, MAX_BLOCK_BYTES / 2);
         let mut deliveries = vec![Delivery::default(); transactions.len()];
         let (targets, mut target_count) = self.choose_targets(transactions, attempt);
         if is_redundant {
@@ -122,9 +122,11 @@ impl Client {
         (transport.choose_order(), count)
     }
 
-    fn encode_requests(&self, transactions: &[Transaction]) -> Arc<[Request]> {
+    fn encode_requests(&self, transactions: &[Transaction], max_bytes: usize) -> Arc<[Request]> {
         let min_height = self.get_height();
-        split_by_size(transactions, MAX_SUBMISSION_TRANSACTION_COUNT, MAX_BLOCK_BYTES / 2)
+        let envelope_bytes =
+            get_encoded_length(&Submission { transactions: Vec::new(), min_height });
+        split_by_size(transactions, MAX_SUBMISSION_TRANSACTION_COUNT, max_bytes - envelope_bytes)
             .map(|chunk| Request {
                 body: encode(&Submission { transactions: chunk.to_vec(), min_height }).into(),
                 transaction_count: chunk.len(),
@@ -149,15 +151,34 @@ impl Client {
         requests: Arc<[Request]>,
     ) -> Result<Vec<Admission>, ReplyError> {
         let mut admissions = Vec::new();
-        for Request { body, transaction_count } in requests.iter() {
-            let reply =
-                self.post_bytes(&url, TRANSACTIONS_PATH, body.clone(), MAX_REPLY_BYTES).await?;
-            let reply: Vec<Admission> = decode(&reply)?;
-            let (expected, actual) = (*transaction_count, reply.len());
-            if actual != expected {
-                return Err(ReplyError::WrongItemCount { expected, actual });
+        for request in requests.iter() {
+            match self.post_request(&url, request).await {
+                // Others may hold the validator's memory for large bodies, but not that for small ones.
+                Err(ReplyError::Status { status: 503, .. })
+                    if request.body.len() > UNMETERED_BYTES && request.transaction_count > 1 =>
+                {
+                    let Submission { transactions, .. } = decode(&request.body)?;
+                    for part in self.encode_requests(&transactions, UNMETERED_BYTES).iter() {
+                        admissions.extend(self.post_request(&url, part).await?);
+                    }
+                }
+                reply => admissions.extend(reply?),
             }
-            admissions.extend(reply);
+        }
+        Ok(admissions)
+    }
+
+    async fn post_request(
+        &self,
+        url: &str,
+        request: &Request,
+    ) -> Result<Vec<Admission>, ReplyError> {
+        let reply =
+            self.post_bytes(url, TRANSACTIONS_PATH, request.body.clone(), MAX_REPLY_BYTES).await?;
+        let admissions: Vec<Admission> = decode(&reply)?;
+        let (expected, actual) = (request.transaction_count, admissions.len());
+        if actual != expected {
+            return Err(ReplyError::WrongItemCount { expected, actual });
         }
         Ok(admissions)
     }

@@ -25,6 +25,9 @@ pub const STATUS_PATH: &str = "/v1/status";
 pub const VALIDATOR_CHANGES_PATH: &str = "/v1/validator-changes";
 /// The size limit of the body of a [`Query`] or [`Submission`].
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// The part of each body that needs none of a validator's shared memory. It covers a claim with the
+/// longest trace, so bulk traffic cannot exclude a claim or a move. The connection limit bounds the sum.
+pub const UNMETERED_BYTES: usize = 40 << 10;
 /// A sender repeats a claim or move to all validators at least this often until it is included.
 /// A validator that lost transactions relies on that before it signs a watermark again (T3).
 pub const MAX_RESEND_INTERVAL_MS: u64 = 3000;

@@ -182,7 +182,7 @@ impl Rules {
             DefaultOwners::get_prefix_range(&()),
             RuleApprovals::get_prefix_range(&()),
         ];
-        let reply = client.read_ranges(ranges).await?;
+        let reply = client.read_consistent_ranges(ranges, 4).await?;
         let (index, parameters) = (decode_rows::<ActiveParameters>(&reply.value[0])?.pop())
             .map_or((0, client.get_genesis().parameters), |row| row.1);
         let digests = decode_rows::<RuleApprovals>(&reply.value[3])?;

@@ -160,7 +160,7 @@ impl Membership {
             ActiveValidators::get_prefix_range(&()),
             ValidatorApprovals::get_prefix_range(&()),
         ];
-        let reply = client.read_ranges(ranges).await?;
+        let reply = client.read_consistent_ranges(ranges, 2).await?;
         let (set_index, validators) = (decode_rows::<ActiveValidators>(&reply.value[0])?.pop())
             .map_or_else(|| (0, client.get_genesis().validators.clone()), |row| row.1);
         let digests = decode_rows::<ValidatorApprovals>(&reply.value[1])?;

@@ -9,6 +9,9 @@ use gerdt_types::{
 use serde::Serialize;
 use std::collections::BTreeMap;
 
+/// The claims and events of a job with more claims may exceed one reply, and so come from later states.
+const MAX_UNPAGED_CLAIM_COUNT: u32 = 256;
+
 /// A job with its claims and the timeline of its disputes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct JobDetails {
@@ -52,7 +55,10 @@ impl Client {
             Claims::get_prefix_range(&id),
             DisputeEvents::get_prefix_range(&id),
         ];
-        let Verified { height, value: rows } = self.read_ranges(ranges).await?;
+        let claim_count = self.get_row::<Jobs>(&id).await?.value.map_or(0, |job| job.claim_count);
+        let range_count = if claim_count <= MAX_UNPAGED_CLAIM_COUNT { ranges.len() } else { 2 };
+        let Verified { height, value: rows } =
+            self.read_consistent_ranges(ranges, range_count).await?;
         let ((_, spec), (_, job)) = (decode_rows::<JobSpecs>(&rows[0])?.pop())
             .zip(decode_rows::<Jobs>(&rows[1])?.pop())
             .ok_or_else(|| BatchError::UnknownJob(id.to_string()))?;

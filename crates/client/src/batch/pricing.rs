@@ -52,7 +52,8 @@ impl Client {
             ActiveProtocolVersion::get_prefix_range(&()),
             ProgramCaps::get_prefix_range(&()),
         ];
-        let (genesis, rows) = (self.get_genesis(), self.read_ranges(ranges).await?.value);
+        let (genesis, rows) =
+            (self.get_genesis(), self.read_consistent_ranges(ranges, 3).await?.value);
         let parameters = decode_rows::<ActiveParameters>(&rows[0])?.pop().map(|row| row.1.1);
         let version = decode_rows::<ActiveProtocolVersion>(&rows[1])?.pop().map(|row| row.1);
         Ok(Pricing {

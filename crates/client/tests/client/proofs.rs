@@ -164,3 +164,45 @@ async fn truncated_replies_are_completed_and_their_sender_is_replaced() {
     assert_eq!(client.read_ranges(ranges).await.unwrap(), expected);
     assert!(request_count.load(Ordering::Relaxed) < 5);
 }
+
+/// Proves only the first range, and then ends a block in which account 0 escrows a batch.
+fn create_truncation_fault(network: &Network) -> Fault {
+    let mut chain = network.chain.lock();
+    chain.is_stopped = true;
+    let old_height = chain.get_height();
+    let spec = BatchSpec {
+        name: "night".into(),
+        machine_version: 1,
+        job_count: 1,
+        total_limit: Amount(700),
+        jobs_digest: Hash([1; 32]),
+        verifiers: Vec::new(),
+    };
+    let (chain_id, expiry) = (chain.genesis.compute_chain_id(), Expiry { height: 500, salt: 0 });
+    let (key, action) = (create_signer(0).key, Action::CreateBatch(spec));
+    chain.mempool.push(Transaction::sign(&chain_id, &key, None, Some(expiry), action));
+    chain.produce_block();
+    let balance_range = Accounts::get_prefix_range(&create_signer(0).get_account());
+    let has_truncated = std::sync::atomic::AtomicBool::new(false);
+    Fault::Forge(Arc::new(move |chain, query| {
+        if has_truncated.load(Ordering::Relaxed) {
+            return encode(&chain.create_reply(chain.get_height(), query));
+        }
+        let mut reply = chain.create_reply(old_height, query);
+        if query.ranges.first() == Some(&balance_range) {
+            reply.proofs.truncate(1);
+            has_truncated.store(true, Ordering::Relaxed);
+        }
+        encode(&reply)
+    }))
+}
+
+#[tokio::test]
+async fn a_truncated_reply_adds_no_entry_to_a_statement() {
+    let network = Network::start().await;
+    network.set_all_faults(create_truncation_fault(&network));
+    let account = create_signer(0).get_account();
+    let statement = network.create_client().fetch_statement(account).await.unwrap().value;
+    let kinds = [EntryKind::UnrecordedIn, EntryKind::UnrecordedOut, EntryKind::Escrow];
+    assert_eq!(kinds.map(|kind| statement.get_total(kind).0), [0, 0, 700]);
+}

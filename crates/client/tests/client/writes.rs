@@ -2,7 +2,8 @@
 
 use crate::mock::*;
 use gerdt_client::{Client, ClientError, ClientOptions, UnknownCause, WriteError};
-use gerdt_types::{Action, Amount, Expiry, Refusal, Transaction, api::Admission, limits};
+use gerdt_types::api::{Admission, Submission, TRANSACTIONS_PATH};
+use gerdt_types::{Action, Amount, Expiry, Refusal, Transaction, decode, encode, limits};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -127,4 +128,27 @@ async fn a_slow_validator_still_gets_its_copy_after_the_send_returns() {
         }
     };
     timeout(Duration::from_secs(60), wait_for_count).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_validator_without_memory_for_large_bodies_receives_small_ones() {
+    let admit_small_body = async |body: axum::body::Bytes| {
+        let count = decode::<Submission>(&body).unwrap().transactions.len();
+        match body.len() <= 40 << 10 {
+            true => Ok(encode(&vec![Admission::Pending; count])),
+            false => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+        }
+    };
+    let router =
+        axum::Router::new().route(TRANSACTIONS_PATH, axum::routing::post(admit_small_body));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let options = ClientOptions { validator_urls, ..Default::default() };
+    let client = Client::new(create_genesis(), options).unwrap();
+
+    let transaction =
+        Transaction::sign(&client.get_chain_id(), &create_signer(0).key, None, None, TRANSFER);
+    let deliveries = client.send_transactions(&vec![transaction; 1000], 0).await;
+    assert!(deliveries.iter().all(|delivery| delivery.pending_count == 1));
 }

@@ -8,15 +8,13 @@ use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::TryStreamExt;
+pub use gerdt_types::api::UNMETERED_BYTES;
 use gerdt_types::api::{BINARY_CONTENT_TYPE, MAX_REQUEST_BYTES};
 use gerdt_types::{decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// The part of each body that needs no reservation. It covers a claim with the longest trace, so
-/// bulk traffic cannot exclude a claim or a move. The connection limit bounds the sum.
-pub const UNMETERED_BYTES: usize = 40 << 10;
 /// A buffer grows toward its body's declared length by this factor. Doubling would copy each byte
 /// once more, and trusting the length would let a header alone allocate it.
 const GROWTH_FACTOR: usize = 16;

@@ -6,11 +6,16 @@
 
 use super::ApiError;
 use axum::http::StatusCode;
-use std::{num::NonZeroUsize, sync::Arc};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
+use tokio::sync::{Semaphore, oneshot};
 
 /// The concurrent requests of one address: a long poll and a submission for each of 2,048 workers.
 const MAX_SOURCE_REQUEST_COUNT: usize = 4096;
+/// The refusal of an evicted request waits this long. Its connection's next request would otherwise
+/// evict another at once, until no request lasts long enough to be answered.
+const EVICTION_DELAY: Duration = Duration::from_secs(1);
 
 /// The kinds of work that have their own threads.
 #[derive(Clone, Copy)]
@@ -36,26 +41,54 @@ fn create_thread_permits(thread_count: NonZeroUsize) -> [Semaphore; 5] {
 
 /// What the connections of one address share. It is an extension of each of their requests.
 pub struct SourceQuota {
-    requests: Semaphore,
+    /// The requests in progress, oldest first. Dropping a sender evicts its request.
+    requests: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+    next_request_number: AtomicU64,
     queue_positions: [Semaphore; 5],
+}
+
+/// An entry of [`SourceQuota::requests`], which dropping it removes.
+struct RequestEntry<'a>(&'a SourceQuota, u64);
+
+impl Drop for RequestEntry<'_> {
+    fn drop(&mut self) {
+        self.0.requests.lock().remove(&self.1);
+    }
 }
 
 impl SourceQuota {
     pub fn new(thread_count: NonZeroUsize) -> Self {
         Self {
-            requests: Semaphore::new(MAX_SOURCE_REQUEST_COUNT),
+            requests: Mutex::default(),
+            next_request_number: AtomicU64::new(0),
             queue_positions: create_thread_permits(thread_count),
         }
     }
 
-    /// Returns the permit that a request holds until its reply, or refuses it without waiting.
-    pub fn admit_request(&self) -> Result<SemaphorePermit<'_>, ApiError> {
-        self.requests.try_acquire().map_err(|_| {
-            let reason = format!(
-                "this address is at its limit of {MAX_SOURCE_REQUEST_COUNT} concurrent requests"
-            );
-            ApiError(StatusCode::TOO_MANY_REQUESTS, reason)
-        })
+    /// Runs `request`. At the limit it evicts the address's oldest one: if it were refused instead,
+    /// idle requests could keep a watcher on the same address from reading and challenging.
+    pub async fn run_request<T>(&self, request: impl Future<Output = T>) -> Result<T, ApiError> {
+        let (_entry, eviction) = self.add_request();
+        tokio::select! {
+            biased;
+            output = request => return Ok(output),
+            _ = eviction => {}
+        }
+        tokio::time::sleep(EVICTION_DELAY).await;
+        let reason = format!(
+            "this address is at its limit of {MAX_SOURCE_REQUEST_COUNT} concurrent requests, and this was its oldest"
+        );
+        Err(ApiError(StatusCode::TOO_MANY_REQUESTS, reason))
+    }
+
+    fn add_request(&self) -> (RequestEntry<'_>, oneshot::Receiver<()>) {
+        let number = self.next_request_number.fetch_add(1, Ordering::Relaxed);
+        let ((sender, eviction), mut requests) = (oneshot::channel(), self.requests.lock());
+        if requests.len() >= MAX_SOURCE_REQUEST_COUNT {
+            requests.pop_first();
+        }
+        requests.insert(number, sender);
+        (RequestEntry(self, number), eviction)
     }
 }
 
@@ -89,14 +122,23 @@ mod tests {
     use super::*;
     use futures::{FutureExt, future::join_all};
 
-    #[test]
-    fn a_request_beyond_the_limit_is_refused_until_another_ends() {
+    #[tokio::test]
+    async fn a_request_beyond_the_limit_evicts_the_oldest_one_in_progress() {
         let quota = SourceQuota::new(NonZeroUsize::MIN);
-        let mut permits =
-            Vec::from_iter((0..MAX_SOURCE_REQUEST_COUNT).map(|_| quota.admit_request().unwrap()));
-        assert_eq!(quota.admit_request().unwrap_err().0, StatusCode::TOO_MANY_REQUESTS);
-        permits.pop();
-        assert!(quota.admit_request().is_ok());
+        let start_request = || {
+            let mut request = Box::pin(quota.run_request(std::future::pending::<()>()));
+            assert!((&mut request).now_or_never().is_none());
+            request
+        };
+        let mut requests = Vec::from_iter((0..MAX_SOURCE_REQUEST_COUNT).map(|_| start_request()));
+        // Only the first of these finds the address at its limit.
+        for _ in 0..3 {
+            quota.run_request(async {}).await.unwrap();
+        }
+        assert_eq!(requests.remove(0).await.unwrap_err().0, StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(quota.requests.lock().len(), requests.len());
+        requests.clear();
+        assert!(quota.requests.lock().is_empty());
     }
 
     #[tokio::test]

@@ -87,10 +87,8 @@ async fn route_request(
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     request.extensions_mut().insert(quota.clone());
-    match quota.admit_request() {
-        Ok(_permit) => TowerToHyperService::new(router).call(request).await,
-        Err(error) => Ok(error.into_response()),
-    }
+    let reply = quota.run_request(TowerToHyperService::new(router).call(request)).await;
+    reply.unwrap_or_else(|error| Ok(error.into_response()))
 }
 
 /// Serves `router`. Each connection beyond `max_connection_count` evicts another.

@@ -11,6 +11,9 @@ use std::cell::Cell;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 
+/// Held by the tests that need thousands of descriptors, since this process has both ends of each connection.
+static DESCRIPTOR_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
 /// Pipelines `query` until the replies exceed the kernel's buffers, and never reads one.
 async fn open_stalled_reader(cluster: &Cluster, query: &Query) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
@@ -27,6 +30,7 @@ async fn open_stalled_reader(cluster: &Cluster, query: &Query) -> TcpStream {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_thousand_subscribers_are_served_while_others_never_read() {
+    let _lock = DESCRIPTOR_LOCK.lock().await;
     let cluster = Cluster::start(&[None]).await;
     let action = Action::Transfer { recipient: PublicKey([0xed; 32]), amount: Amount(1) };
     let transfers = (0..1000).map(|salt| sign_action(&cluster.genesis, 0, salt, action.clone()));
@@ -197,5 +201,34 @@ async fn claims_and_challenges_pass_valid_traffic_of_ten_times_the_capacity() {
     {
         assert!(memory_bytes <= 32 << 20, "{lane:?} uses {memory_bytes} bytes");
         assert_eq!(is_synced, lane != Lane::General);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn requests_that_fill_the_limit_of_an_address_do_not_exclude_a_new_one() {
+    const REQUEST_LIMIT: usize = 4096;
+    let _lock = DESCRIPTOR_LOCK.lock().await;
+    let cluster = Cluster::start(&[None]).await;
+    let body = encode(&Query { min_height: Height::MAX, wait_ms: 30_000, ..create_query(None) });
+    let head = format!(
+        "POST {QUERY_PATH} HTTP/1.1\r\ncontent-type: {BINARY_CONTENT_TYPE}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    // Long polls, and bodies that never end.
+    for request in [[head.as_bytes(), &body].concat(), head.into_bytes()] {
+        let mut streams = Vec::new();
+        for _ in 0..=REQUEST_LIMIT {
+            let mut stream = TcpStream::connect(cluster.configs[0].rpc_address).await.unwrap();
+            stream.write_all(&request).await.unwrap();
+            streams.push(stream);
+        }
+        // The first reply shows that the address has reached its limit.
+        futures::future::select_all(streams.iter().map(|stream| Box::pin(stream.readable())))
+            .await
+            .0
+            .unwrap();
+        cluster.post_query(0, &create_query(None)).await;
+        let transfer = sign_transfer(&cluster.genesis, 0, request.len() as u32, Amount(1));
+        assert_eq!(cluster.post_transactions(0, vec![transfer]).await, [Admission::Pending]);
     }
 }
