@@ -1,12 +1,13 @@
 //! Manifests of data files whose bytes do not exist (R7).
 
-use crate::support::TestNetwork;
+use crate::support::{TestNetwork, wait_until};
 use gerdt_testkit::devnet::{DevnetOptions, Signal};
 use gerdt_types::storage::{
     CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes,
 };
-use gerdt_types::{Action, encode, hash_value};
+use gerdt_types::{Action, encode, hash_value, limits::MAX_DATA_BYTES};
 use gerdt_vm::{DataCommitment, SharedData};
+use std::fs;
 
 #[tokio::test]
 async fn junk_manifests_do_not_hold_up_a_real_upload() {
@@ -40,4 +41,41 @@ async fn junk_manifests_do_not_hold_up_a_real_upload() {
     let data = SharedData::new(bytes.clone()).unwrap();
     client.upload_data(&signer, &data).await.unwrap();
     assert!(client.fetch_data(&data.get_commitment()).await.unwrap() == bytes);
+}
+
+/// Release 0.4.0 copied such chunks from a faulty validator.
+#[tokio::test]
+async fn a_validator_starts_with_chunks_that_exceed_the_limit_of_a_data_file() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    let (client, signer) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    let mut chunk_sizes = vec![DATA_CHUNK_BYTES; MAX_DATA_BYTES as usize / DATA_CHUNK_BYTES];
+    chunk_sizes[0] += 1;
+    let manifest = DataManifest {
+        commitment: DataCommitment { root: hash_value("junk", &0), length_bytes: MAX_DATA_BYTES },
+        chunk_hashes: chunk_sizes.iter().map(|&size| hash_stored_bytes(&vec![0; size])).collect(),
+    };
+    client.submit_action(&signer, Action::RegisterData(manifest.clone())).await.unwrap();
+    let (name, height) = ("validator-0", client.get_height());
+    let own_client = network.devnet.create_validator_client(name).unwrap();
+    wait_until("the validator has the manifest", async || {
+        own_client.fetch_node_status().await.is_ok_and(|status| status.executed_height >= height)
+    })
+    .await;
+    network.devnet.kill_nodes(|node| node.name == name).unwrap();
+    let directory = network.devnet.get_node(name).unwrap().data_dir.join("data_files");
+    for ((id, hash), size) in manifest.list_chunks().into_iter().zip(chunk_sizes) {
+        let path = directory.join(format!("v1-{}-{}-{hash}", id.manifest_id, id.index));
+        fs::File::create(path).unwrap().set_len(size as u64).unwrap();
+    }
+    network.devnet.start_nodes(|node| node.name == name).unwrap();
+
+    let node = network.devnet.get_node(name).unwrap();
+    wait_until("the validator has checked the file", async || {
+        assert!(node.is_running(), "the validator stopped: {}", node.read_log_tail());
+        fs::read_to_string(node.get_log_path()).unwrap().contains("does not match its commitment")
+    })
+    .await;
+    network.wait_for_component(name, "data files", "complete").await;
 }

@@ -173,7 +173,11 @@ impl StorageClient {
         };
         let mut chunk = None;
         self.collect_replies(request, |reply| {
-            chunk = decode::<Vec<u8>>(reply).ok().filter(|bytes| hash_stored_bytes(bytes) == hash);
+            // Anyone can register the hash of an oversized chunk.
+            let is_valid = |bytes: &Vec<u8>| {
+                bytes.len() <= DATA_CHUNK_BYTES && hash_stored_bytes(bytes) == hash
+            };
+            chunk = decode(reply).ok().filter(is_valid);
             chunk.is_none().into()
         })
         .await;

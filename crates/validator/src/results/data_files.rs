@@ -1,6 +1,7 @@
 //! The chunks of data files on disk, one file each (R7). A chunk gets its name after its sync.
 
-use super::shard_log::read_file;
+use super::faults::is_resource_shortage;
+use super::shard_log::{read_file, remove_file};
 use gerdt_store::Disk;
 use gerdt_types::Hash;
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes};
@@ -76,11 +77,12 @@ impl DataFileStore {
     /// Returns the chunk, unless it is absent. A damaged one is deleted, so that it gets repaired.
     pub(super) fn read_chunk(&self, id: ChunkId) -> io::Result<Option<Vec<u8>>> {
         let Some(hash) = self.chunks.lock().get(&id).copied() else { return Ok(None) };
-        let bytes = read_file(&*self.disk, &get_file_name(id, hash))?;
-        if hash_stored_bytes(&bytes) == hash {
-            return Ok(Some(bytes));
-        }
-        tracing::warn!(?id, "a chunk of a data file is damaged and will be repaired");
+        let error = match read_file(&*self.disk, &get_file_name(id, hash)) {
+            Ok(bytes) if hash_stored_bytes(&bytes) == hash => return Ok(Some(bytes)),
+            Err(error) if is_resource_shortage(&error) => return Err(error),
+            outcome => outcome.err(),
+        };
+        tracing::warn!(?id, ?error, "a chunk of a data file is damaged and will be repaired");
         self.delete_chunks(|other| other == id).map(|()| None)
     }
 
@@ -102,17 +104,26 @@ impl DataFileStore {
         let chunks = Vec::from_iter(self.chunks.lock().extract_if(.., |&id, _| is_selected(id)));
         chunks
             .into_iter()
-            .try_for_each(|(id, hash)| self.disk.remove_file(&get_file_name(id, hash)))
+            .try_for_each(|(id, hash)| remove_file(&*self.disk, &get_file_name(id, hash)))
     }
 
-    /// Reads and hashes the chunks of `manifest`, unless one is absent.
-    pub(super) fn read_data(&self, manifest: &DataManifest) -> io::Result<Option<SharedData>> {
+    /// Concatenates the chunks of `manifest`, unless one is absent.
+    fn read_bytes(&self, manifest: &DataManifest) -> io::Result<Option<Vec<u8>>> {
         let mut bytes = Vec::with_capacity(manifest.chunk_hashes.len() * DATA_CHUNK_BYTES);
         for (id, _) in manifest.list_chunks() {
             let Some(chunk) = self.read_chunk(id)? else { return Ok(None) };
             bytes.extend(chunk);
         }
-        SharedData::new(bytes).map(Some).map_err(io::Error::other)
+        Ok(Some(bytes))
+    }
+
+    /// Syncs the chunks of a pending `manifest`, and returns whether they are the file that it
+    /// commits to, unless one is absent.
+    pub(super) fn verify_file(&self, manifest: &DataManifest) -> io::Result<Option<bool>> {
+        self.sync_chunks()?;
+        let matches_manifest =
+            |bytes| SharedData::new(bytes).is_ok_and(|data| DataManifest::new(&data) == *manifest);
+        Ok(self.read_bytes(manifest)?.map(matches_manifest))
     }
 
     /// Returns the stored file of `manifest`, unless a chunk is absent. Callers share one copy.
@@ -121,7 +132,9 @@ impl DataFileStore {
         let data =
             match cache.take().filter(|(data, _)| data.get_commitment() == manifest.commitment) {
                 Some((data, _)) => Some(data),
-                None => self.read_data(manifest)?.map(Arc::new),
+                None => (self.read_bytes(manifest)?.map(SharedData::new).transpose())
+                    .map_err(io::Error::other)?
+                    .map(Arc::new),
             };
         *cache = data.clone().map(|data| (data, Instant::now()));
         Ok(data)

@@ -57,6 +57,10 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
         sleep(POLL_INTERVAL).await;
         // An old state would make every newer file look abandoned.
         if !service.node.get_consensus().is_caught_up() {
+            service.node.update_component_states(|states| states.has_all_data_files = false);
+            service
+                .node
+                .set_component_status(STATUS_COMPONENT, "waiting for a current state".into());
             continue;
         }
         let files = service.run_blocking(review_files).await?;
@@ -127,13 +131,14 @@ impl Replication {
             let is_complete = service.data_files.list_missing_chunks(&manifest).is_empty();
             if is_pending && is_complete && !is_verified {
                 let (_guard, manifest) = (self.verification_lock.lock().await, manifest.clone());
-                let verify_file = move |service: &Service| {
-                    service.data_files.sync_chunks()?;
-                    let data = service.data_files.read_data(&manifest);
-                    data.map(|data| data.map(|data| DataManifest::new(&data) == manifest))
-                };
+                let manifest_id = manifest.compute_id();
+                let verify_file =
+                    move |service: &Service| service.data_files.verify_file(&manifest);
                 match service.run_blocking(verify_file).await? {
-                    Some(false) => return Ok(()),
+                    Some(false) => {
+                        tracing::warn!(%manifest_id, "a data file does not match its commitment");
+                        return Ok(());
+                    }
                     verdict => is_verified = verdict.is_some(),
                 }
             }

@@ -12,6 +12,7 @@ mod admission;
 mod data_files;
 mod data_replication;
 mod dispersal;
+mod faults;
 mod rebuild;
 mod repair;
 mod repair_planner;
@@ -29,6 +30,7 @@ pub use shard_store::{HolderPosition, ShardStore};
 use crate::Node;
 use admission::Reservations;
 use anyhow::Context;
+use faults::run_until_fault;
 use gerdt_client::{Client, ClientOptions, ShardSender, StorageClient};
 use gerdt_store::{Snapshot, SystemDisk};
 use gerdt_types::storage::{ShardHolder, hash_data_commitment};
@@ -128,12 +130,12 @@ pub(crate) fn start_storage(
     node.get_data_files().get_or_init(|| service.data_files.clone());
     let routes = routes::create_routes(service.clone(), runtime.handle().clone());
     runtime.spawn(async move {
-        let Err(error) = tokio::select! {
-            outcome = run_acknowledgement(&service) => outcome,
-            outcome = v3::run_deadlines(&service) => outcome,
-            outcome = repair::run_repair(&service) => outcome,
-            outcome = data_replication::run_replication(&service) => outcome,
-            outcome = scrub::run_scrub(&service) => outcome,
+        let error = tokio::select! {
+            error = run_until_fault(|| run_acknowledgement(&service)) => error,
+            error = run_until_fault(|| v3::run_deadlines(&service)) => error,
+            error = run_until_fault(|| repair::run_repair(&service)) => error,
+            error = run_until_fault(|| data_replication::run_replication(&service)) => error,
+            error = run_until_fault(|| scrub::run_scrub(&service)) => error,
         };
         service.node.report_fault(error.context("result storage failed"));
     });

@@ -16,7 +16,8 @@ const MAX_WINDOW_SIZE: usize = 8;
 /// A slower batch shrinks the window. On a slow link a full window would make every download time out.
 const TARGET_BATCH_TIME: Duration = Duration::from_secs(4);
 
-type BatchOutcomes = Vec<(EncodingNumber, Result<(), DownloadError>)>;
+type Outcome = (EncodingNumber, Result<(), DownloadError>);
+type BatchOutcomes = Vec<Outcome>;
 
 /// Tries each of the ascending `numbers` once, and yields outcomes once their shards are durable.
 /// It skips deleted encodings, and ends early if the disk is full.
@@ -88,10 +89,11 @@ async fn rebuild_batch(
     batch: Vec<TableRow<Encodings>>,
 ) -> anyhow::Result<BatchOutcomes> {
     let (results, mut outcomes) = (holders.endpoints.download_results(&batch).await, Vec::new());
-    for ((number, encoding), result) in batch.into_iter().zip(results) {
-        let (shards, position) = (&service.shards, holders.position);
+    let (shards, position) = (&service.shards, holders.position);
+    for ((number, encoding), result) in batch.iter().zip(results) {
+        let number = *number;
         let outcome = match result {
-            Ok(result) if shards.accept_result(position, (number, &encoding), &result)? => Ok(()),
+            Ok(result) if shards.accept_result(position, (number, encoding), &result)? => Ok(()),
             Ok(_) | Err(DownloadError::BadEncoding) => {
                 tracing::warn!(number, job = %encoding.job, "the shards do not encode the result");
                 Err(DownloadError::BadEncoding)
@@ -105,5 +107,9 @@ async fn rebuild_batch(
         tokio::task::yield_now().await;
     }
     service.run_blocking(|service| service.shards.log.sync_shards()).await?;
-    Ok(outcomes)
+    // The sync forgets the shards that went into a damaged file, and the next pass repeats them.
+    let is_settled = |((number, outcome), row): &(Outcome, &TableRow<Encodings>)| {
+        outcome.is_err() || shards.has_own_shards(position, (*number, &row.1))
+    };
+    Ok(outcomes.into_iter().zip(&batch).filter(is_settled).map(|pair| pair.0).collect())
 }

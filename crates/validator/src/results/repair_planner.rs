@@ -44,7 +44,7 @@ impl RepairPlanner {
             state.scan_rows::<Encodings>(&(), 1)?.pop().map_or(end_number, |row| row.0);
         shards.log.prune_shards(first_number)?;
         self.incomplete_numbers.extend(self.next_number.max(first_number)..end_number);
-        self.incomplete_numbers.append(&mut shards.damaged_numbers.lock());
+        self.incomplete_numbers.append(&mut shards.log.take_damaged_numbers());
         self.next_number = end_number;
 
         let groups =

@@ -3,6 +3,7 @@
 //! Their memory budgets are apart from those of queries and transactions. Replies are always binary.
 
 use super::dispersal::{handle_result_offer, handle_result_upload};
+use super::faults::is_transient;
 use super::uploads::{handle_chunk_upload, handle_shard_offer, handle_shard_upload};
 use super::{Holders, Service};
 use crate::rpc::{ApiError, Encoding, MemoryBudget, decode_limited_request};
@@ -16,7 +17,7 @@ use gerdt_types::storage::{
     MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding, SHARD_BATCH_BYTES,
     SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard, ShardCommitment,
 };
-use gerdt_types::tables::Encodings;
+use gerdt_types::tables::{EncodingCounts, Encodings};
 use gerdt_types::{TableRead, get_encoded_length, limits::MAX_RESULT_BYTES};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -27,7 +28,7 @@ const MAX_BODY_BYTES: usize = MAX_RESULT_BYTES as usize + 2 * SHARD_BATCH_BYTES;
 /// The memory for the request and reply bodies of each endpoint.
 const ENDPOINT_BUDGET_BYTES: usize = 64 << 20;
 
-/// A refused request, or a fault of this validator's disk.
+/// A refused request, or a fault of this validator's disk. Only the disk's errors may use `?`.
 pub(super) enum HandlerError {
     Refused(ApiError),
     Fault(anyhow::Error),
@@ -35,7 +36,10 @@ pub(super) enum HandlerError {
 
 impl<E: Into<anyhow::Error>> From<E> for HandlerError {
     fn from(error: E) -> Self {
-        Self::Fault(error.into())
+        match error.into() {
+            error if is_transient(&error) => Self::Refused(ApiError::from_unavailable(error)),
+            error => Self::Fault(error),
+        }
     }
 }
 
@@ -113,6 +117,13 @@ async fn handle_shard_download(
             numbers.len()
         );
         return Err(create_refusal(StatusCode::BAD_REQUEST, reason));
+    }
+    // An empty list would tell a repairing validator that the shard is lost.
+    let end_number = state.get_row::<EncodingCounts>(&())?.unwrap_or(0);
+    if let Some(number) = numbers.iter().find(|&&number| number >= end_number) {
+        let height = state.get_height();
+        let reason = format!("the validator is at height {height}, before encoding {number}");
+        return Err(create_refusal(StatusCode::SERVICE_UNAVAILABLE, reason));
     }
     let _permit = service.read_permits.acquire().await?;
     let holders = service.load_holders(&state)?;

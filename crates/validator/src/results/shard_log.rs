@@ -3,12 +3,16 @@
 //! A segment is a `.shards` file of payloads and an `.index` file of fixed-size entries. An entry
 //! is written only after its payload is durable, so opening reads just the indexes, and a torn
 //! entry only loses a shard that was never acknowledged. Each start begins a new segment.
+//!
+//! Appends use a descriptor and reads use the name, so each sync and read checks that the file of
+//! that name has the expected length.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_store::{Disk, DiskFile};
 use gerdt_types::{decode, encode, storage::EncodingNumber};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{io, sync::Arc};
 
 /// Starts every file name. Files of another version are ignored, and their shards are repaired.
 const FILE_PREFIX: &str = "v1-";
@@ -16,44 +20,93 @@ const FILE_PREFIX: &str = "v1-";
 const SEGMENT_BYTES: u64 = 64 << 20;
 const ENTRY_BODY_BYTES: usize = 26;
 const CHECKSUM_BYTES: usize = 6;
+const ENTRY_BYTES: usize = ENTRY_BODY_BYTES + CHECKSUM_BYTES;
 
 /// An encoding and a shard index.
 pub type ShardKey = (EncodingNumber, u16);
 type OpenShard = (ShardKey, Location, Arc<dyn DiskFile>);
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Location {
     segment_number: u32,
     offset: u64,
     length_bytes: u32,
 }
 
+impl Location {
+    fn get_end_offset(&self) -> u64 {
+        self.offset + u64::from(self.length_bytes)
+    }
+}
+
+#[derive(Default)]
+struct Segment {
+    /// Its highest encoding.
+    last_number: EncodingNumber,
+    /// The expected length of its payload file.
+    length_bytes: u64,
+    /// That length at the latest check of the file.
+    checked_bytes: u64,
+}
+
 /// The segment that receives appends.
 struct OpenSegment {
     number: u32,
     payload_file: Arc<dyn DiskFile>,
-    length_bytes: u64,
 }
 
 #[derive(Default)]
 struct LogState {
     durable: BTreeMap<ShardKey, Location>,
     unsynced: BTreeMap<ShardKey, Location>,
-    /// The highest encoding in each segment.
-    last_numbers: BTreeMap<u32, EncodingNumber>,
+    /// The encodings that have lost a shard since [`ShardLog::take_damaged_numbers`].
+    damaged_numbers: BTreeSet<EncodingNumber>,
+    segments: BTreeMap<u32, Segment>,
     open_segment: Option<OpenSegment>,
     /// The segments that `unsynced` refers to. A sync must use the descriptor that wrote.
     unsynced_files: BTreeMap<u32, Arc<dyn DiskFile>>,
     next_segment_number: u32,
 }
 
+impl LogState {
+    /// Opens the payload file of a segment by its name. If it was truncated or deleted, this closes
+    /// the segment and forgets the shards that it may have lost.
+    fn check_segment(&mut self, disk: &dyn Disk, number: u32) -> io::Result<Arc<dyn DiskFile>> {
+        let file = disk.open_file(&get_payload_name(number))?;
+        let (actual_bytes, segment) =
+            (file.get_length()?, self.segments.entry(number).or_default());
+        let Segment { length_bytes, checked_bytes, .. } = *segment;
+        (segment.length_bytes, segment.checked_bytes) = (actual_bytes, actual_bytes);
+        if actual_bytes != length_bytes {
+            tracing::warn!(number, actual_bytes, length_bytes, "a shard file has the wrong length");
+            // Every append since the latest check may have followed the truncation.
+            let intact_bytes =
+                actual_bytes.saturating_sub(length_bytes - checked_bytes).min(checked_bytes);
+            let is_lost = |_: &ShardKey, location: &mut Location| {
+                location.segment_number == number && location.get_end_offset() > intact_bytes
+            };
+            for shards in [&mut self.durable, &mut self.unsynced] {
+                self.damaged_numbers.extend(shards.extract_if(.., is_lost).map(|(key, _)| key.0));
+            }
+            self.open_segment.take_if(|segment| segment.number == number);
+        }
+        Ok(file)
+    }
+
+    /// Abandons every unsynced byte. A repeated sync would succeed without writing them.
+    fn discard_unsynced_shards(&mut self) {
+        self.damaged_numbers.extend(std::mem::take(&mut self.unsynced).keys().map(|key| key.0));
+        self.unsynced_files.clear();
+        self.open_segment = None;
+    }
+}
+
 /// The shards of one validator. It does not interpret or check their payloads.
 pub struct ShardLog {
     disk: Arc<dyn Disk>,
     state: Mutex<LogState>,
-    /// Orders syncs and pruning, which do their I/O without holding `state`. Its value is whether
-    /// a sync has failed: a repeated sync would succeed without writing the same bytes.
-    maintenance_lock: Mutex<bool>,
+    /// Orders syncs and pruning, which do their I/O without holding `state`.
+    maintenance_lock: Mutex<()>,
 }
 
 fn get_payload_name(segment_number: u32) -> String {
@@ -81,25 +134,32 @@ pub fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// Deletes the file `name`, unless it is absent.
+pub fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove_file(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
+}
+
 impl ShardLog {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let parse_name =
             |name: &String| name.strip_prefix(FILE_PREFIX)?.split_once('.')?.0.parse().ok();
         let names = disk.list_files()?;
-        let last_numbers = names.iter().filter_map(parse_name).map(|number| (number, 0)).collect();
-        let mut state = LogState { last_numbers, ..LogState::default() };
-        for (&segment_number, last_number) in &mut state.last_numbers {
-            let payload_bytes = disk.open_file(&get_payload_name(segment_number))?.get_length()?;
+        let mut state = LogState::default();
+        for segment_number in BTreeSet::from_iter(names.iter().filter_map(parse_name)) {
+            let length_bytes = disk.open_file(&get_payload_name(segment_number))?.get_length()?;
+            let mut segment = Segment { last_number: 0, length_bytes, checked_bytes: length_bytes };
             disk.open_file(&get_index_name(segment_number))?.sync_and_evict()?;
             let index = read_file(&*disk, &get_index_name(segment_number))?;
-            for (key, location) in
-                index.chunks_exact(ENTRY_BODY_BYTES + CHECKSUM_BYTES).filter_map(decode_entry)
-            {
-                if location.offset + u64::from(location.length_bytes) <= payload_bytes {
-                    *last_number = key.0.max(*last_number);
+            for (key, location) in index.chunks_exact(ENTRY_BYTES).filter_map(decode_entry) {
+                if location.get_end_offset() <= length_bytes {
+                    segment.last_number = key.0.max(segment.last_number);
                     state.durable.insert(key, location);
                 }
             }
+            state.segments.insert(segment_number, segment);
             state.next_segment_number = segment_number + 1;
         }
         Ok(Self { disk, state: state.into(), maintenance_lock: Mutex::default() })
@@ -128,48 +188,40 @@ impl ShardLog {
             return Ok(());
         }
         // After a failed append the segment's length is unknown, so it is not put back.
-        let mut segment = match state
-            .open_segment
-            .take()
-            .filter(|segment| segment.length_bytes < SEGMENT_BYTES)
-        {
-            Some(segment) => segment,
+        let has_capacity =
+            |open: &OpenSegment| state.segments[&open.number].length_bytes < SEGMENT_BYTES;
+        let open_segment = match state.open_segment.take().filter(has_capacity) {
+            Some(open_segment) => open_segment,
             None => {
                 let number = state.next_segment_number;
                 state.next_segment_number += 1;
                 OpenSegment {
                     number,
                     payload_file: self.disk.open_file(&get_payload_name(number))?,
-                    length_bytes: 0,
                 }
             }
         };
-        let last_number = state.last_numbers.entry(segment.number).or_default();
-        *last_number = key.0.max(*last_number);
-        segment.payload_file.append(payload)?;
-        let (offset, length_bytes) = (segment.length_bytes, payload.len() as u32);
-        state
-            .unsynced
-            .insert(key, Location { segment_number: segment.number, offset, length_bytes });
-        state.unsynced_files.insert(segment.number, segment.payload_file.clone());
-        segment.length_bytes += u64::from(length_bytes);
-        state.open_segment = Some(segment);
+        let (segment_number, length_bytes) = (open_segment.number, payload.len() as u32);
+        let segment = state.segments.entry(segment_number).or_default();
+        segment.last_number = key.0.max(segment.last_number);
+        open_segment.payload_file.append(payload)?;
+        let location = Location { segment_number, offset: segment.length_bytes, length_bytes };
+        segment.length_bytes = location.get_end_offset();
+        state.unsynced.insert(key, location);
+        state.unsynced_files.insert(segment_number, open_segment.payload_file.clone());
+        state.open_segment = Some(open_segment);
         Ok(())
     }
 
-    /// Makes every appended shard durable. Appends continue meanwhile. After one failure it fails
-    /// until the log is reopened.
+    /// Makes every appended shard durable, or else forgets it. Appends continue meanwhile.
     pub fn sync_shards(&self) -> io::Result<()> {
-        let mut has_failed = self.maintenance_lock.lock();
-        if *has_failed {
-            return Err(io::Error::other("an earlier sync of the shard log failed"));
-        }
-        self.write_index_entries().inspect_err(|_| *has_failed = true)
+        let _guard = self.maintenance_lock.lock();
+        self.write_index_entries().inspect_err(|_| self.state.lock().discard_unsynced_shards())
     }
 
     /// Syncs the unsynced payloads, and then appends and syncs their entries.
     fn write_index_entries(&self) -> io::Result<()> {
-        let (entries, files) = {
+        let (mut entries, files) = {
             let mut state = self.state.lock();
             (Vec::from_iter(state.unsynced.clone()), std::mem::take(&mut state.unsynced_files))
         };
@@ -178,9 +230,17 @@ impl ShardLog {
             // Shards are rarely read. Cached, they would displace the state's pages, and every
             // append would pay for the first touch of new memory.
             payload_file.evict_cache()?;
+            {
+                let mut state = self.state.lock();
+                state.check_segment(&*self.disk, segment_number)?;
+                entries.retain(|(key, location)| state.unsynced.get(key) == Some(location));
+            }
             let index_file = self.disk.open_file(&get_index_name(segment_number))?;
-            if index_file.get_length()? == 0 {
+            let index_bytes = index_file.get_length()?;
+            if index_bytes == 0 {
                 self.disk.sync()?;
+            } else if !index_bytes.is_multiple_of(ENTRY_BYTES as u64) {
+                index_file.truncate(index_bytes - index_bytes % ENTRY_BYTES as u64)?;
             }
             let own_entries =
                 entries.iter().filter(|entry| entry.1.segment_number == segment_number);
@@ -189,8 +249,10 @@ impl ShardLog {
         }
         let mut state = self.state.lock();
         for (key, location) in entries {
-            state.unsynced.remove(&key);
-            state.durable.insert(key, location);
+            if state.unsynced.get(&key) == Some(&location) {
+                state.unsynced.remove(&key);
+                state.durable.insert(key, location);
+            }
         }
         Ok(())
     }
@@ -198,12 +260,13 @@ impl ShardLog {
     /// Returns the key, location and payload file of every shard of encoding `number`.
     fn open_shards(&self, number: EncodingNumber) -> io::Result<Vec<OpenShard>> {
         // Opening under the lock keeps a pruned file from being created again.
-        let (state, keys) = (self.state.lock(), (number, 0)..=(number, u16::MAX));
+        let (mut state, keys) = (self.state.lock(), (number, 0)..=(number, u16::MAX));
         let entries = state.durable.range(keys.clone()).chain(state.unsynced.range(keys));
-        let open_shard = |(&key, &location): (_, &Location)| {
-            Ok((key, location, self.disk.open_file(&get_payload_name(location.segment_number))?))
+        let entries = Vec::from_iter(entries.map(|(&key, &location)| (key, location)));
+        let open_shard = |(key, location): (_, Location)| {
+            Ok((key, location, state.check_segment(&*self.disk, location.segment_number)?))
         };
-        entries.map(open_shard).collect()
+        entries.into_iter().map(open_shard).collect()
     }
 
     /// Frees the page cache of the segments that hold encoding `number`.
@@ -218,40 +281,49 @@ impl ShardLog {
         numbers
     }
 
-    /// Returns the payload of every shard of encoding `number`. A truncated one is empty.
+    /// Returns the payload of every shard of encoding `number`. An unreadable one is empty.
     pub fn read_shards(&self, number: EncodingNumber) -> io::Result<Vec<(ShardKey, Vec<u8>)>> {
         let read_payload = |(key, location, file): OpenShard| {
             let mut payload = vec![0; location.length_bytes as usize];
-            match file.read_exact_at(&mut payload, location.offset) {
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok((key, Vec::new())),
-                outcome => outcome.map(|()| (key, payload)),
+            if let Err(error) = file.read_exact_at(&mut payload, location.offset) {
+                tracing::warn!(number, %error, "cannot read a shard");
+                payload.clear();
             }
+            (key, payload)
         };
-        self.open_shards(number)?.into_iter().map(read_payload).collect()
+        Ok(self.open_shards(number)?.into_iter().map(read_payload).collect())
     }
 
     /// Forgets a damaged shard, so that it can be appended again.
     pub fn forget_shard(&self, key: ShardKey) {
-        self.state.lock().durable.remove(&key);
+        let mut state = self.state.lock();
+        state.durable.remove(&key);
+        state.unsynced.remove(&key);
+        state.damaged_numbers.insert(key.0);
+    }
+
+    /// Returns the encodings that have lost a shard since the previous call.
+    pub fn take_damaged_numbers(&self) -> BTreeSet<EncodingNumber> {
+        std::mem::take(&mut self.state.lock().damaged_numbers)
     }
 
     /// Forgets the encodings below `first_number`, and deletes the segments that hold no other.
     pub fn prune_shards(&self, first_number: EncodingNumber) -> io::Result<()> {
         let _guard = self.maintenance_lock.lock();
         let expired_segments = {
-            let LogState { durable, last_numbers, unsynced_files, open_segment, .. } =
+            let LogState { durable, segments, unsynced_files, open_segment, .. } =
                 &mut *self.state.lock();
             *durable = durable.split_off(&(first_number, 0));
-            let is_expired = |segment: &u32, last_number: &mut u64| {
-                *last_number < first_number && !unsynced_files.contains_key(segment)
+            let is_expired = |number: &u32, segment: &mut Segment| {
+                segment.last_number < first_number && !unsynced_files.contains_key(number)
             };
-            let expired_segments = Vec::from_iter(last_numbers.extract_if(.., is_expired));
-            open_segment.take_if(|segment| !last_numbers.contains_key(&segment.number));
+            let expired_segments = Vec::from_iter(segments.extract_if(.., is_expired));
+            open_segment.take_if(|segment| !segments.contains_key(&segment.number));
             expired_segments
         };
         for (segment_number, _) in expired_segments {
-            self.disk.remove_file(&get_index_name(segment_number))?;
-            self.disk.remove_file(&get_payload_name(segment_number))?;
+            remove_file(&*self.disk, &get_index_name(segment_number))?;
+            remove_file(&*self.disk, &get_payload_name(segment_number))?;
         }
         Ok(())
     }
@@ -262,6 +334,8 @@ impl ShardLog {
     }
 }
 
+#[cfg(test)]
+mod damage_tests;
 #[cfg(test)]
 mod pruning_tests;
 #[cfg(test)]

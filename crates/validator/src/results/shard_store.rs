@@ -13,7 +13,7 @@ use gerdt_types::storage::{
 use gerdt_types::tables::{AcknowledgementGroups, Encodings, ShardHolders};
 use gerdt_types::{Action, Height, PublicKey, StorageError, TableRead, decode, encode};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{io, sync::Arc};
 
 /// Validators take turns, so that a block has about this many acknowledgement transactions.
 const TURNS_PER_BLOCK: usize = 20;
@@ -46,16 +46,13 @@ impl HolderPosition {
 /// The verified shards of one validator. Its methods block on the disk.
 pub struct ShardStore {
     pub(super) log: ShardLog,
-    /// Encodings of which a shard failed its check when it was read.
-    pub(super) damaged_numbers: Mutex<BTreeSet<EncodingNumber>>,
     /// The height of this validator's next turn to acknowledge.
     next_turn_height: Mutex<Height>,
 }
 
 impl ShardStore {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let (damaged_numbers, next_turn_height) = Default::default();
-        Ok(Self { log: ShardLog::open(disk)?, damaged_numbers, next_turn_height })
+        Ok(Self { log: ShardLog::open(disk)?, next_turn_height: Mutex::default() })
     }
 
     /// Appends `shard`. Returns false unless it is a shard of `encoding` that `position` must keep.
@@ -110,7 +107,6 @@ impl ShardStore {
             } else {
                 tracing::warn!(number, "a shard is damaged and will be repaired");
                 self.log.forget_shard(key);
-                self.damaged_numbers.lock().insert(number);
             }
         }
         Ok(shards)
