@@ -2,15 +2,18 @@
 
 use crate::{Client, ClientError, ReplyError};
 use bytes::Bytes;
+use gerdt_dns::NameResolver;
 use gerdt_types::{
     DecodeError, ValidatorSet,
     api::{BINARY_CONTENT_TYPE, NodeStatus, STATUS_PATH},
 };
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Method, RequestBuilder};
 use rustix::process::{Resource, getrlimit};
 use std::{
+    net::SocketAddr,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -218,9 +221,23 @@ pub fn parse_rpc_url(text: &str) -> Result<String, InvalidRpcUrl> {
     url.map(String::from).ok_or_else(|| InvalidRpcUrl(text.to_owned()))
 }
 
+struct HostResolver(NameResolver);
+
+impl Resolve for HostResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        let resolver = self.0.clone();
+        Box::pin(async move {
+            let addresses = resolver.resolve_host(name.as_str()).await?.into_iter();
+            // The URL's port replaces port 0.
+            Ok(Box::new(addresses.map(|address| SocketAddr::new(address, 0))) as Addrs)
+        })
+    }
+}
+
 fn configure_client(max_idle_count_per_host: usize) -> reqwest::ClientBuilder {
     reqwest::Client::builder()
         .no_proxy()
+        .dns_resolver(HostResolver(NameResolver::default()))
         // A Byzantine validator must not direct requests at other hosts.
         .redirect(reqwest::redirect::Policy::none())
         .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)

@@ -1,4 +1,4 @@
-//! The library's Tokio context with a clock that never steps.
+//! The library's Tokio context with a clock that never steps, and name lookups on their own threads.
 //!
 //! The library computes every deadline and rate limit from `Clock::current`, which its Tokio
 //! context reads from the wall clock.
@@ -7,8 +7,10 @@ use crate::runtime::WallClock;
 use crate::wrapped_context::{Interceptor, WrappedContext};
 use commonware_runtime::{BlobVersion, Error, Network, Resolver, SinkOf, Storage, StreamOf, tokio};
 use commonware_utils::SystemTimeExt;
+use gerdt_dns::NameResolver;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 use std::time::{Instant, SystemTime};
 
 /// The [`crate::Runtime`] of a real process.
@@ -72,6 +74,31 @@ impl Network for TokioContext {
 
 impl Resolver for TokioContext {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        self.inner.resolve(host).await
+        static RESOLVER: LazyLock<NameResolver> = LazyLock::new(NameResolver::default);
+        RESOLVER.resolve_host(host).await.map_err(|error| Error::ResolveFailed(error.to_string()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::runtime::{MAX_BLOCKING_THREAD_COUNT, run_on_tokio};
+    use commonware_runtime::Resolver;
+    use std::time::Duration;
+
+    /// The vote journal needs those threads, and a lookup of a dead peer's name takes up to 30 s.
+    #[test]
+    fn name_lookups_use_no_blocking_thread_of_the_runtime() {
+        let directory = tempfile::tempdir().unwrap();
+        let outcome = run_on_tokio(directory.path(), async |context| {
+            let occupy_thread = |_| {
+                let (sender, receiver) = std::sync::mpsc::channel::<()>();
+                tokio::task::spawn_blocking(move || receiver.recv());
+                sender
+            };
+            let _senders = Vec::from_iter((0..MAX_BLOCKING_THREAD_COUNT).map(occupy_thread));
+            tokio::time::timeout(Duration::from_secs(30), context.resolve("localhost")).await
+        });
+        let addresses = outcome.unwrap().expect("the lookup waits for a blocking thread");
+        assert!(addresses.unwrap()[0].is_loopback());
     }
 }

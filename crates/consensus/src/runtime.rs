@@ -25,7 +25,7 @@ use std::{fs, io, panic::PanicHookInfo, path::Path, time::Duration};
 /// Threads that run asynchronous tasks.
 const WORKER_THREAD_COUNT: usize = 2;
 /// The limit on threads for file access and [`run_blocking`]. They start on demand.
-const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+pub(crate) const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 /// A connection that makes no progress for this long is closed, which frees the messages queued
 /// for a frozen peer.
 pub(crate) const SOCKET_TIMEOUT: Duration = Duration::from_secs(15);

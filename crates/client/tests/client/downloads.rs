@@ -1,0 +1,36 @@
+//! Downloads from the storage endpoints.
+
+use crate::mock::{create_genesis, run_with_timeout};
+use gerdt_client::{Client, ClientOptions, StorageClient};
+use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
+use gerdt_types::{Hash, encode};
+use tokio::net::TcpListener;
+
+/// Serves `chunk` on this machine under the name `host`, and returns whether a client accepts it.
+async fn is_chunk_accepted(host: &str, chunk: Vec<u8>) -> bool {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{host}:{}", listener.local_addr().unwrap().port());
+    let reply = encode(&chunk);
+    let routes = axum::Router::new().fallback(async move || reply);
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
+    let (storage, hash) = (StorageClient::new(client, vec![url]), hash_stored_bytes(&chunk));
+    let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
+    run_with_timeout(storage.download_chunk(id, hash, true)).await == Some(chunk)
+}
+
+#[tokio::test]
+async fn an_oversized_chunk_is_rejected_although_its_hash_matches() {
+    assert!(is_chunk_accepted("127.0.0.1", vec![0; DATA_CHUNK_BYTES]).await);
+    assert!(!is_chunk_accepted("127.0.0.1", vec![0; DATA_CHUNK_BYTES + 1]).await);
+}
+
+/// A lookup on a blocking thread would delay the disk, and the shutdown of the runtime.
+#[test]
+fn name_lookups_use_no_blocking_thread_of_the_runtime() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.max_blocking_threads(1).enable_all().build().unwrap();
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    runtime.spawn_blocking(move || receiver.recv());
+    assert!(runtime.block_on(is_chunk_accepted("localhost", vec![0])));
+}
