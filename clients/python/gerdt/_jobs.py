@@ -53,6 +53,7 @@ class SubmitOptions(TypedDict, total=False):
     no_data: bool
     no_verifier: bool
     allow_failures: bool
+    allow_zeroed_ids: bool
     rate: int | None
 
 
@@ -67,6 +68,7 @@ class JobTable:
     no_data: bool = False
     no_verifier: bool = False
     allow_failures: bool = False
+    allow_zeroed_ids: bool = False
     rate: int | None = None
 
 
@@ -90,7 +92,11 @@ def create_table(jobs: Jobs, options: SubmitOptions) -> JobTable:
                 f"jobs[{index}] is a {type(job).__name__}; "
                 f"{condition} program, expected {job_class.__name__}"
             )
-        writer.writerow([format_cell(index, name, getattr(job, name)) for name in names])
+        cells = [format_cell(index, name, getattr(job, name)) for name in names]
+        # The parser skips an empty row.
+        if not any(cells):
+            raise InvalidInputError(f"jobs[{index}].job_id: a value is required")
+        writer.writerow(cells)
     return JobTable(output.getvalue().encode(errors="surrogatepass"), None, **options)
 
 

@@ -69,6 +69,7 @@ struct JobTable {
     no_data: bool,
     no_verifier: bool,
     allow_failures: bool,
+    allow_zeroed_ids: bool,
     rate: Option<u64>,
 }
 
@@ -80,14 +81,13 @@ impl JobTable {
         let program = self.program.map(|elf| ProgramOptions::new(elf, commitment)).transpose();
         let program = program.map_err(|error| format!("program: {error}"))?;
         let has_program = program.is_some();
-        let list = read_chain_jobs(&self.csv[..], program, genesis).map_err(|error| {
-            match (self.file_name, error) {
-                (Some(file_name), error) => format!("{file_name}: {error}"),
-                (None, TableError::Cell { line, name, reason, .. }) => {
-                    format!("jobs[{}].{name}: {reason}", line - FIRST_JOB_LINE)
-                }
-                (None, error) => format!("jobs: {error}"),
+        let list = read_chain_jobs(&self.csv[..], program, Some(genesis), self.allow_zeroed_ids);
+        let list = list.map_err(|error| match (self.file_name, error) {
+            (Some(file_name), error) => format!("{file_name}: {error}"),
+            (None, TableError::Cell { line, name, reason, .. }) => {
+                format!("jobs[{}].{name}: {reason}", line - FIRST_JOB_LINE)
             }
+            (None, error) => format!("jobs: {error}"),
         })?;
         if has_program && !list.jobs.is_empty() {
             let options = SampleOptions {

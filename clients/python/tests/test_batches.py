@@ -7,7 +7,7 @@ from decimal import Decimal
 import pytest
 from conftest import REPOSITORY, TIMEOUT_S, Devnet, create_job
 
-from gerdt import Client, ProgramJob, errors
+from gerdt import Client, ProgramJob, WorkloadJob, errors
 
 
 def test_batch_equals_local_execution_and_the_commands_output(client, devnet, tmp_path):
@@ -122,6 +122,12 @@ def test_invalid_field_is_named_and_nothing_is_submitted(client, name, value, er
         client.submit_batch("invalid", [create_job(job_id="first"), create_job(**{name: value})])
     with pytest.raises(errors.NotFoundError, match="no batch"):
         client.fetch_report("invalid")
+
+
+def test_job_with_only_empty_fields_is_refused(client):
+    empty_job = WorkloadJob(job_id="", beneficiary="", limit=None)
+    with pytest.raises(errors.InvalidInputError, match=r"jobs\[1\]\.job_id"):
+        client.submit_batch("invalid", [create_job(), empty_job])
 
 
 def test_invalid_arguments_are_rejected(client, tmp_path):

@@ -2,6 +2,7 @@
 
 use crate::{
     Iban,
+    damage::validate_value,
     jobs::parse_name,
     scheme::{MAX_NAME_LENGTH, convert_text},
     table::{Schema, TableError, TableRow, read_table},
@@ -82,7 +83,7 @@ impl BankDetails {
     pub fn from_csv(input: impl Read) -> Result<Self, TableError> {
         let mut accounts = HashMap::new();
         read_table(input, &SCHEMA, |row| {
-            let reference = row.parse_required("beneficiary", parse_name)?;
+            let reference = row.parse_required("beneficiary", parse_text)?;
             match accounts.insert(reference.clone(), parse_account(row)?) {
                 Some(_) => {
                     Err(row.create_cell_error("beneficiary", format!("{reference:?} occurs twice")))
@@ -106,18 +107,23 @@ impl From<MissingAccount> for std::io::Error {
 
 pub(crate) fn parse_account(row: &TableRow) -> Result<BankAccount, TableError> {
     Ok(BankAccount {
-        name: row.parse_required("name", parse_name)?,
+        name: row.parse_required("name", parse_text)?,
         iban: row.parse_required("iban", str::parse)?,
         bic: row.parse_optional("bic", parse_bic)?,
         address: parse_address(row)?,
     })
 }
 
+fn parse_text(text: &str) -> Result<String, Box<dyn std::error::Error>> {
+    validate_value(text)?;
+    Ok(parse_name(text)?)
+}
+
 fn parse_address(row: &TableRow) -> Result<Option<Address>, TableError> {
     match (
-        row.parse_optional("address_street", parse_name)?,
-        row.parse_optional("address_postcode", parse_name)?,
-        row.parse_optional("address_town", parse_name)?,
+        row.parse_optional("address_street", parse_text)?,
+        row.parse_optional("address_postcode", parse_text)?,
+        row.parse_optional("address_town", parse_text)?,
         row.parse_optional("address_country", parse_country)?,
     ) {
         (None, None, None, None) => Ok(None),

@@ -6,8 +6,8 @@ use std::{collections::HashSet, sync::LazyLock};
 
 /// Spreadsheets keep this many digits of a number, and replace the others by zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
-/// Random ids end in this many zeros with a probability of one in a million.
-const MIN_ZEROED_DIGIT_COUNT: usize = 6;
+/// Ids count as rounded if random ones would have their zeros with a probability of 10^-this.
+const MIN_ZEROED_DIGIT_COUNT: f64 = 5.0;
 
 /// Defines a regular expression that must match the whole text.
 macro_rules! define_pattern {
@@ -17,12 +17,55 @@ macro_rules! define_pattern {
     };
 }
 
-// `#REF!`, `#NAME?`, their translations, "not available", and a column that is too narrow.
-define_pattern!(FORMULA_ERROR, r"#[\p{Lu}/0]+[!?]|#¡[\p{Lu}/0]+!|#N/[ABD]|#NV|#{3,}|Err:[0-9]{3}");
+// `#REF!`, `#N/A` and their translations, a column that is too narrow, and LibreOffice's codes.
+define_pattern!(
+    FORMULA_ERROR,
+    r"#[¡¿]?[\p{Lu}\p{Lo}](?:[\p{Lu}\p{Lo}\p{M}/_. ]|/0)+[!?]?|#{3,}|(?:Err|Erro|Error|Errore|Erreur|Fehler|Fout|Fel|Feil|Fejl|Virhe|Błąd|Chyba|Hiba|Hata|Ошибка)\s?:[0-9]{3}"
+);
 define_pattern!(EXPONENT_FORM, r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+");
 define_pattern!(DECIMAL_COMMA, r"(?:[0-9]+|[1-9][0-9]{0,2}(?:\.[0-9]{3})+),[0-9]+");
-define_pattern!(COMMA_GROUPS, r"[1-9][0-9]{0,2}(?:,[0-9]{3})+(?:\.[0-9]+)?");
+define_pattern!(
+    COMMA_GROUPS,
+    r"(?:[1-9][0-9]{0,2}(?:,[0-9]{3})+|[1-9][0-9]?(?:,[0-9]{2})+,[0-9]{3})(?:\.[0-9]+)?"
+);
 define_pattern!(POINT_GROUPS, r"[1-9][0-9]{0,2}(?:\.[0-9]{3})+");
+// No list of numbers with a decimal point has these forms.
+define_pattern!(UNAMBIGUOUS_POINT_GROUPS, r"[1-9][0-9]{0,2}(?:\.[0-9]{3})+(?:\.[0-9]{3}|,[0-9]+)");
+define_pattern!(NON_ASCII_NUMBER, r"[-+]?[\d--0-9][\d\u{66b}\u{66c}.,]*");
+/// Finds digit groups with other separators. Spaces also separate numbers, so they count only
+/// before a group with a leading zero.
+static OTHER_GROUPS: LazyLock<Regex> = LazyLock::new(|| {
+    let groups = r"(?:[\p{Zs}'’ʼ_\u{66c}--\x20][0-9]{3})+|(?:\x20[0-9]{3})*\x200[0-9]{2}";
+    Regex::new(&format!(r"(?:^|[^\w.])(-?[1-9][0-9]{{0,2}}(?:{groups}))\b")).expect("valid pattern")
+});
+define_pattern!(SPACE_GROUPS, r"-?[1-9][0-9]{0,2}(?: [0-9]{3})+(?:[.,][0-9]+)?");
+
+/// What a row's `limit` and separator show about the locale of its numbers.
+#[derive(Clone, Copy)]
+pub(crate) struct NumberStyle {
+    decimal_mark: Option<char>,
+    /// A semicolon is the separator, which suggests a decimal comma, and `limit` has no decimals.
+    may_have_point_groups: bool,
+    has_space_groups: bool,
+}
+
+impl NumberStyle {
+    /// A decimal point counts only beside the comma as the separator, because other separators
+    /// suggest a locale with a decimal comma.
+    pub fn infer_from_limit(limit: &str, separator: u8) -> Self {
+        let integer = limit.trim_end_matches(|character: char| character.is_ascii_digit());
+        let mark = integer.chars().next_back().filter(|_| limit.len() - integer.len() != 3);
+        let decimal_mark = match UNAMBIGUOUS_POINT_GROUPS.is_match(limit) {
+            true => Some(','),
+            false => mark.filter(|&mark| mark == ',' || (mark == '.' && separator == b',')),
+        };
+        Self {
+            decimal_mark,
+            may_have_point_groups: separator == b';' && mark != Some('.'),
+            has_space_groups: SPACE_GROUPS.is_match(limit),
+        }
+    }
+}
 
 /// A cell cannot be passed on as it is.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,20 +83,20 @@ pub(crate) enum Damage {
     LocalizedNumber(String),
 }
 
+/// Rejects what a spreadsheet shows in place of a formula's result.
+pub(crate) fn validate_value(text: &str) -> Result<(), Damage> {
+    if FORMULA_ERROR.is_match(text) { Err(Damage::FormulaError) } else { Ok(()) }
+}
+
 /// Rejects an id that no longer identifies one job or beneficiary.
 pub(crate) fn validate_id(text: &str) -> Result<(), Damage> {
-    if FORMULA_ERROR.is_match(text) {
-        return Err(Damage::FormulaError);
-    }
+    validate_value(text)?;
     if EXPONENT_FORM.is_match(text) { Err(Damage::Rounded) } else { Ok(()) }
 }
 
-/// Rejects a job's `input` that a program in the C locale could misread. `decimal_mark` is that of
-/// the file, if known.
-pub(crate) fn validate_input(text: &str, decimal_mark: Option<char>) -> Result<(), Damage> {
-    if FORMULA_ERROR.is_match(text) {
-        return Err(Damage::FormulaError);
-    }
+/// Rejects a job's `input` that a program in the C locale could misread.
+pub(crate) fn validate_input(text: &str, style: NumberStyle) -> Result<(), Damage> {
+    validate_value(text)?;
     if parse_integer(text) == Err(NumberError::Rounded) {
         return Err(Damage::Rounded);
     }
@@ -61,27 +104,61 @@ pub(crate) fn validate_input(text: &str, decimal_mark: Option<char>) -> Result<(
     if text.starts_with(['{', '[']) {
         return Ok(());
     }
+    let numbers = text.split(|character| !matches!(character, '0'..='9' | '.' | ','));
+    let numbers = numbers.map(|number| number.trim_matches(['.', ',']));
+    let numbers = Vec::from_iter(numbers.filter(|number| !number.is_empty()));
+    // A spreadsheet formats a cell that holds one number, whatever the format of other columns.
+    let is_single = numbers.len() == 1;
     let is_localized = |number: &&str| {
         COMMA_GROUPS.is_match(number)
-            || (decimal_mark != Some('.') && DECIMAL_COMMA.is_match(number))
-            || (decimal_mark == Some(',') && POINT_GROUPS.is_match(number))
+            || UNAMBIGUOUS_POINT_GROUPS.is_match(number)
+            || ((is_single || style.decimal_mark != Some('.')) && DECIMAL_COMMA.is_match(number))
+            || ((style.decimal_mark == Some(',') || (is_single && style.may_have_point_groups))
+                && POINT_GROUPS.is_match(number))
     };
-    let numbers = text.split(|character| !matches!(character, '0'..='9' | '.' | ','));
-    match numbers.map(|number| number.trim_matches(['.', ','])).find(is_localized) {
-        Some(number) => Err(Damage::LocalizedNumber(format!("{number:.60}"))),
-        None => Ok(()),
-    }
+    let is_whole_cell =
+        NON_ASCII_NUMBER.is_match(text) || (style.has_space_groups && SPACE_GROUPS.is_match(text));
+    let number = (numbers.iter().copied().find(is_localized))
+        .or_else(|| Some(OTHER_GROUPS.captures(text)?.get(1)?.as_str()))
+        .or(is_whole_cell.then_some(text));
+    number.map_or(Ok(()), |number| Err(Damage::LocalizedNumber(format!("{number:.60}"))))
 }
 
-/// Returns one of `ids` if a spreadsheet has zeroed the last digits of all long numeric ones.
-pub(crate) fn find_truncated_id<'a>(ids: impl Iterator<Item = &'a str>) -> Option<&'a str> {
-    let long_ids: HashSet<_> = ids
-        .filter(|id| id.len() > SPREADSHEET_DIGIT_COUNT)
-        .filter(|id| id.bytes().all(|byte| byte.is_ascii_digit()))
-        .collect();
-    let digits =
-        Vec::from_iter(long_ids.iter().flat_map(|id| id[SPREADSHEET_DIGIT_COUNT..].bytes()));
-    let is_zeroed =
-        digits.len() >= MIN_ZEROED_DIGIT_COUNT && digits.iter().all(|&digit| digit == b'0');
-    long_ids.into_iter().min().filter(|_| is_zeroed)
+/// The long numeric ids of a column, of which too many have only zeros after the 15th digit.
+pub(crate) struct RoundedIds {
+    pub long_count: usize,
+    pub zeroed_count: usize,
+    /// The index of the first row with such an id.
+    pub first_index: usize,
+}
+
+/// Returns the ids among `ids`, one per row, whose last digits a spreadsheet has zeroed.
+pub(crate) fn find_rounded_ids(ids: &[&str]) -> Option<RoundedIds> {
+    let is_long = |id: &str| {
+        id.len() > SPREADSHEET_DIGIT_COUNT && id.bytes().all(|byte| byte.is_ascii_digit())
+    };
+    let first_index = ids.iter().position(|id| is_long(id) && is_zeroed(id))?;
+    let long_ids = Vec::from_iter(ids.iter().copied().filter(|id| is_long(id)));
+    let (long_count, zeroed_count) =
+        (long_ids.len(), long_ids.iter().filter(|id| is_zeroed(id)).count());
+    // Rounding merges ids, so rows count too. But one intact id can have many rows.
+    let is_rounded =
+        has_improbable_zeros(&Vec::from_iter(HashSet::<_>::from_iter(long_ids.clone())))
+            || (2 * zeroed_count > long_count && has_improbable_zeros(&long_ids));
+    is_rounded.then_some(RoundedIds { long_count, zeroed_count, first_index })
+}
+
+fn is_zeroed(long_id: &str) -> bool {
+    long_id[SPREADSHEET_DIGIT_COUNT..].bytes().all(|digit| digit == b'0')
+}
+
+/// Bounds the probability that any k of n random ids are zeroed by C(n, k) / 10^(zeroed digits).
+fn has_improbable_zeros(long_ids: &[&str]) -> bool {
+    let zeroed_ids = long_ids.iter().filter(|id| is_zeroed(id));
+    let digit_counts = zeroed_ids.enumerate().map(|(index, id)| {
+        let choice_digits = ((long_ids.len() - index) as f64 / (index + 1) as f64).log10();
+        (id.len() - SPREADSHEET_DIGIT_COUNT) as f64 - choice_digits
+    });
+    // The sum of logarithms is inexact.
+    digit_counts.sum::<f64>() > MIN_ZEROED_DIGIT_COUNT - 1e-6
 }

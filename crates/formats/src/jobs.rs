@@ -1,7 +1,7 @@
 //! `jobs.csv`: one job per row.
 
 use crate::{
-    damage::{find_truncated_id, validate_id, validate_input},
+    damage::{NumberStyle, RoundedIds, find_rounded_ids, validate_id, validate_input},
     number::{parse_amount, parse_integer, parse_point_amount},
     table::{Schema, TableError, TableRow, read_table},
 };
@@ -60,24 +60,19 @@ pub fn read_jobs(
     input: impl std::io::Read,
     program: Option<ProgramOptions>,
 ) -> Result<JobList, TableError> {
-    read_job_table(input, program, true)
+    read_chain_jobs(input, program, None, false)
 }
 
 /// Like [`read_jobs`], for submission to the chain of `genesis`. A production chain pays real
 /// money, so there a built-in workload runs only for a row that names its `kernel`.
+/// `allows_zeroed_ids` states that long ids which end in zeros are not rounded.
 pub fn read_chain_jobs(
     input: impl std::io::Read,
     program: Option<ProgramOptions>,
-    genesis: &Genesis,
+    genesis: Option<&Genesis>,
+    allows_zeroed_ids: bool,
 ) -> Result<JobList, TableError> {
-    read_job_table(input, program, genesis.is_test_network)
-}
-
-fn read_job_table(
-    input: impl std::io::Read,
-    program: Option<ProgramOptions>,
-    has_default_kernel: bool,
-) -> Result<JobList, TableError> {
+    let has_default_kernel = genesis.is_none_or(|genesis| genesis.is_test_network);
     let schema = if program.is_some() { &PROGRAM_SCHEMA } else { &WORKLOAD_SCHEMA };
     let (mut jobs, mut lines_by_name) = (Vec::<JobSpec>::new(), HashMap::new());
     let result = read_table(input, schema, |row| {
@@ -100,8 +95,11 @@ fn read_job_table(
         }
         error => error,
     })?;
-    validate_long_ids("job_id", jobs.iter().map(|job| &*job.name))?;
-    validate_long_ids("beneficiary", jobs.iter().map(|job| &*job.beneficiary))?;
+    if !allows_zeroed_ids {
+        let get_line = |index: usize| lines_by_name[&jobs[index].name];
+        validate_long_ids("job_id", jobs.iter().map(|job| &*job.name), get_line)?;
+        validate_long_ids("beneficiary", jobs.iter().map(|job| &*job.beneficiary), get_line)?;
+    }
     let programs = match program {
         Some(program) => vec![program.elf],
         None => gerdt_engine::workloads::list_programs(&jobs),
@@ -123,11 +121,19 @@ fn parse_id(text: &str) -> Result<String, Box<dyn std::error::Error>> {
 fn validate_long_ids<'a>(
     name: &'static str,
     ids: impl Iterator<Item = &'a str>,
+    get_line: impl Fn(usize) -> u64,
 ) -> Result<(), TableError> {
-    let Some(id) = find_truncated_id(ids) else { return Ok(()) };
+    let ids = Vec::from_iter(ids);
+    let Some(RoundedIds { long_count, zeroed_count, first_index }) = find_rounded_ids(&ids) else {
+        return Ok(());
+    };
     let reason = format!(
-        "every long id, such as {id}, has only zeros after its 15th digit, so a spreadsheet has \
-         rounded them; restore the digits from the source, in a column formatted as text"
+        "{zeroed_count} of {long_count} long ids, such as {} in line {}, have only zeros after the \
+         15th digit, so a spreadsheet has probably rounded them; restore the digits from the \
+         source, in a column formatted as text, or if they are right pass --allow-zeroed-ids \
+         (Python: allow_zeroed_ids)",
+        ids[first_index],
+        get_line(first_index)
     );
     Err(TableError::Column { name, reason })
 }
@@ -151,7 +157,8 @@ fn parse_job(
     let step_limit = row.parse_required("step_limit", parse_in_range(1..=MAX_STEP_LIMIT))?;
     let expected_steps = row.parse_optional("expected_steps", parse_in_range(1..=step_limit))?;
     let memory_bytes = row.parse_optional("memory_bytes", parse_integer)?;
-    let decimal_mark = infer_decimal_mark(row)?;
+    let limit_text: String = row.parse_required("limit", str::parse)?;
+    let style = NumberStyle::infer_from_limit(&limit_text, row.separator);
     let job = JobSpec {
         name,
         beneficiary,
@@ -160,9 +167,7 @@ fn parse_job(
         expected_steps: expected_steps.unwrap_or(step_limit),
         step_limit,
         memory_bytes: memory_bytes.unwrap_or(program.loaded.get_default_memory_bytes()),
-        input: row
-            .parse_optional("input", |text| parse_input(text, decimal_mark))?
-            .unwrap_or_default(),
+        input: row.parse_optional("input", |text| parse_input(text, style))?.unwrap_or_default(),
         data: program.data,
     };
     match job.to_machine_config().validate_limits(&program.loaded.get_commitment()) {
@@ -170,15 +175,6 @@ fn parse_job(
         Err(error @ ConfigError::InputTooLarge(_)) => Err(row.create_cell_error("input", error)),
         Err(error) => Err(row.create_cell_error("memory_bytes", error)),
     }
-}
-
-/// Returns the decimal mark of the row's limit. A point counts only beside the comma as the
-/// separator, because other separators suggest a locale with a decimal comma.
-fn infer_decimal_mark(row: &TableRow) -> Result<Option<char>, TableError> {
-    let limit: String = row.parse_required("limit", str::parse)?;
-    let integer = limit.trim_end_matches(|character: char| character.is_ascii_digit());
-    let mark = integer.chars().next_back().filter(|_| limit.len() - integer.len() != 3);
-    Ok(mark.filter(|&mark| mark == ',' || (mark == '.' && row.separator == b',')))
 }
 
 fn parse_workload(row: &TableRow, has_default_kernel: bool) -> Result<Workload, TableError> {
@@ -210,14 +206,14 @@ fn parse_in_range(range: RangeInclusive<u64>) -> impl FnOnce(&str) -> Result<u64
     }
 }
 
-fn parse_input(text: &str, decimal_mark: Option<char>) -> Result<Vec<u8>, String> {
+fn parse_input(text: &str, style: NumberStyle) -> Result<Vec<u8>, String> {
     match text.strip_prefix("hex:") {
         Some(digits) => hex::decode(digits).map_err(|error| error.to_string()),
         // A stray quote would otherwise turn the rows up to the next one into this job's input.
         None if text.contains('\n') => {
             Err("the cell spans lines; close its quote, or write the bytes as hex:DIGITS".into())
         }
-        None => match validate_input(text, decimal_mark) {
+        None => match validate_input(text, style) {
             Ok(()) => Ok(text.into()),
             Err(damage) => Err(damage.to_string()),
         },

@@ -37,6 +37,15 @@ pub(crate) fn parse_point_amount(text: &str) -> Result<Amount, NumberError> {
     text.parse().or_else(|_| parse_amount(text))
 }
 
+/// Returns whether `text` is a number, valid or not, with at most a sign and a currency around it.
+pub(crate) fn resembles_number(text: &str) -> bool {
+    const MAX_CURRENCY_LENGTH: usize = 3;
+    let number = text.trim_matches(|character: char| !character.is_ascii_digit());
+    let count_letters = |text: &str| text.chars().filter(|letter| letter.is_alphabetic()).count();
+    count_letters(text) - count_letters(number) <= MAX_CURRENCY_LENGTH
+        && parse_integer(number) != Err(NumberError::Malformed)
+}
+
 /// Returns the value of `text` times 10^`decimal_count`.
 fn parse_scaled(text: &str, decimal_count: u8) -> Result<u64, NumberError> {
     let (mantissa, exponent) = match text.split_once(['e', 'E']) {

@@ -1,8 +1,12 @@
 //! The output path of a payment export. It never replaces a file that may have to be paid.
 
 use crate::Notice;
-use gerdt_client::files::{AtomicFile, FileError};
-use std::{fs, io, path::Path};
+use gerdt_client::files::{AtomicFile, FileError, get_parent_directory};
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
 
 pub(crate) struct PaymentOutput<'a> {
     path: &'a Path,
@@ -25,11 +29,14 @@ impl<'a> PaymentOutput<'a> {
 
     pub fn commit(self, content: &[u8]) -> Result<(), FileError> {
         let Self { path, file, .. } = self;
-        let result = match read_existing(path)? {
-            Some(existing) if is_replaceable(&existing) => {
-                file.commit(|output| output.write_all(content))
-            }
-            _ => file.commit_new(content),
+        let has_replaceable_file = || {
+            read_existing(path).map(|content| content.is_some_and(|bytes| is_replaceable(&bytes)))
+        };
+        // A rename is unconditional, so exports take turns from the last read until after it.
+        let lock = has_replaceable_file()?.then(|| lock_directory(path)).transpose()?;
+        let result = match lock.is_some() && has_replaceable_file()? {
+            true => file.commit(|output| output.write_all(content)),
+            false => file.commit_new(content),
         };
         // An earlier or concurrent export of the run may have written the same bytes.
         result.or_else(|error| match read_existing(path)? {
@@ -38,6 +45,14 @@ impl<'a> PaymentOutput<'a> {
             _ => Err(error),
         })
     }
+}
+
+/// Locks the directory of `path` until the result is dropped.
+fn lock_directory(path: &Path) -> Result<File, FileError> {
+    let directory = File::open(get_parent_directory(path));
+    (directory.and_then(|directory| directory.lock().map(|()| directory))).map_err(|error| {
+        FileError::new(path, format!("cannot lock its directory ({error}); use a new path"))
+    })
 }
 
 fn read_existing(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
@@ -59,4 +74,30 @@ fn create_conflict_error(path: &Path) -> FileError {
         path,
         "a different file exists, which an export never replaces; use another path",
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{sync::Barrier, thread};
+
+    #[test]
+    fn only_one_of_concurrent_exports_replaces_an_empty_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, barrier) = (directory.path().join("payments.csv"), Barrier::new(4));
+        for _ in 0..20 {
+            fs::write(&path, "").unwrap();
+            let commit_content = |content: &'static str| {
+                let output = PaymentOutput::open(&path).unwrap();
+                barrier.wait();
+                output.commit(content.as_bytes()).ok().map(|()| content)
+            };
+            let committed = thread::scope(|scope| {
+                let threads =
+                    ["a", "b", "c", "d"].map(|text| scope.spawn(move || commit_content(text)));
+                Vec::from_iter(threads.into_iter().filter_map(|thread| thread.join().unwrap()))
+            });
+            assert_eq!(committed, [fs::read_to_string(&path).unwrap()]);
+        }
+    }
 }

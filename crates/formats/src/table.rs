@@ -1,5 +1,6 @@
 //! CSV tables: finding the header and the separator, and naming the position of an error.
 
+use crate::{Iban, number::resembles_number};
 use csv::{ByteRecord, ReaderBuilder};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Serialize;
@@ -11,6 +12,9 @@ use std::{
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must start within this many bytes.
 const HEADER_SEARCH_BYTES: u64 = 16 << 10;
+
+/// A title or a total has fewer cells than a row, which has at least three required columns.
+const MIN_ROW_CELL_COUNT: usize = 3;
 
 /// Space for the largest input in hexadecimal, and for columns that are ignored.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -150,18 +154,65 @@ impl TableRow<'_> {
             .position(|column| matches!(column, Column::Known(known) if *known == name))
     }
 
+    /// Rejects a record above the header that is not a title.
+    fn validate_title(&self) -> Result<(), TableError> {
+        self.validate_quotes(0)?;
+        let cells = Vec::from_iter(self.record.iter());
+        // Commas in a sentence, as in `January 8, 2027`, are followed by spaces.
+        let is_sentence = !self.has_all_columns(cells.len())
+            && cells.iter().skip(1).all(|cell| cell.starts_with(b" "));
+        if !is_sentence && Self::resembles_row(&cells) {
+            return Err(self.create_row_error(
+                "the row is above the header; move the header to the top, or delete the row if it \
+                 is a title",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Rejects a record that spans more than `max_row_count` lines which look like whole rows.
+    fn validate_quotes(&self, max_row_count: usize) -> Result<(), TableError> {
+        if !self.record.as_slice().contains(&b'\n') {
+            return Ok(());
+        }
+        let text = Vec::from_iter(self.record.iter()).join(&self.separator);
+        let rows = text.split(|&byte| byte == b'\n').filter(|line| {
+            let cells = Vec::from_iter(line.split(|&byte| byte == self.separator));
+            self.has_all_columns(cells.len()) && Self::resembles_row(&cells)
+        });
+        if rows.count() > max_row_count {
+            return Err(self.create_row_error(
+                "a quote opens a cell that takes in the following rows; remove the quote, or write \
+                 it as \"\"\"\"",
+            ));
+        }
+        Ok(())
+    }
+
+    fn has_all_columns(&self, cell_count: usize) -> bool {
+        self.columns.iter().skip(cell_count).all(|column| *column == Column::Unnamed)
+    }
+
+    /// Returns whether `cells` fill several columns, one of them with a number or an IBAN.
+    fn resembles_row(cells: &[&[u8]]) -> bool {
+        let values = Vec::from_iter(
+            (cells.iter().map(|cell| cell.trim_ascii()).filter(|cell| !cell.is_empty()))
+                .map(String::from_utf8_lossy),
+        );
+        values.len() >= MIN_ROW_CELL_COUNT
+            && values.iter().any(|text| resembles_number(text) || text.parse::<Iban>().is_ok())
+    }
+
     /// Rejects a truncated row, and a row whose cells an unquoted separator has shifted.
     fn validate_shape(&self, first_row_length: usize) -> Result<(), TableError> {
         let (length, header_length) = (self.record.len(), self.columns.len());
-        let has_missing_cell =
-            self.columns.iter().skip(length).any(|column| *column != Column::Unnamed);
         let has_unnamed_value = self.record.iter().enumerate().any(|(index, cell)| {
             self.columns.get(index).is_none_or(|column| *column == Column::Unnamed)
                 && !cell.trim_ascii().is_empty()
         });
         let reason = if has_unnamed_value {
             "a value has no heading; quote values that contain the separator".to_owned()
-        } else if has_missing_cell {
+        } else if !self.has_all_columns(length) {
             format!("the row has {length} cells, but the header has {header_length}")
         } else if length != first_row_length && length.max(first_row_length) > header_length {
             format!("the row has {length} cells, but the first row has {first_row_length}")
@@ -172,7 +223,7 @@ impl TableRow<'_> {
     }
 }
 
-/// Streams the data rows of `input` to `visit_row`. Rows above the header and empty rows are skipped.
+/// Streams the data rows of `input` to `visit_row`. Titles above the header and empty rows are skipped.
 pub(crate) fn read_table(
     input: impl Read,
     schema: &Schema,
@@ -191,6 +242,7 @@ pub(crate) fn read_table(
 
     let mut reader = create_reader(prefix.chain(input).chain(&b"\n\n"[..]), separator);
     let (mut record, mut columns, mut first_row_length) = (ByteRecord::new(), Vec::new(), None);
+    let mut titles = Vec::new();
     while reader.read_byte_record(&mut record).map_err(io::Error::from)? {
         // The record's own position precedes the empty lines above it, so count back from its end.
         let newline_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
@@ -201,6 +253,14 @@ pub(crate) fn read_table(
                 columns = schema
                     .parse_header(&record)
                     .map_err(|reason| TableError::Header { line, reason })?;
+                for (line, record) in &titles {
+                    TableRow { line: *line, separator, columns: &columns, record }
+                        .validate_title()?;
+                }
+                TableRow { line, separator, columns: &columns, record: &record }
+                    .validate_quotes(0)?;
+            } else {
+                titles.push((line, record.clone()));
             }
         } else if !record.as_slice().trim_ascii().is_empty() {
             let row = TableRow { line, separator, columns: &columns, record: &record };
@@ -208,6 +268,7 @@ pub(crate) fn read_table(
             if record.as_slice().ends_with(b"\n\n") {
                 return Err(row.create_row_error("a quote is not closed"));
             }
+            row.validate_quotes(1)?;
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
             visit_row(&row)?;
         }

@@ -143,7 +143,8 @@ impl SampleArguments {
             return Ok(BTreeMap::new());
         };
         let (list, data) =
-            JobsFileArguments { jobs_file, program, data, no_data }.load_jobs(None, false)?;
+            JobsFileArguments { jobs_file, program, data, no_data, allow_zeroed_ids: true }
+                .load_jobs(None, false)?;
         let speeds = measure_programs(&list, data.as_ref(), parameters)?.into_iter();
         Ok(speeds.map(|(program, speed)| (program, speed.min_rate)).collect())
     }

@@ -132,6 +132,21 @@ fn an_input_with_a_localized_number_is_refused() {
         ('\t', "1", "1 1.234,5", "1.234,5 may have"),
         (';', "1,50", "250.000", "250.000 may have"),
         (',', "1.50", "3.2 250,000", "250,000 may have"),
+        (',', "1.50", "3,75", "3,75 may have"),
+        (',', "1.50", "-3,75 m", "3,75 may have"),
+        (',', "1.50", "1 1.234,5", "1.234,5 may have"),
+        (',', "1.50", "12,50,000", "12,50,000 may have"),
+        (',', "1.50", "1.250.000", "1.250.000 may have"),
+        (';', "1.250.000", "250.000 7", "250.000 may have"),
+        (';', "1", "250.000", "250.000 may have"),
+        (';', "1", "1\u{202f}250\u{202f}000", "may have"),
+        (';', "1", "3.2 12\u{a0}500.25", "may have"),
+        (';', "1", "1\u{2019}250\u{2019}000", "may have"),
+        (';', "1", "12'500", "12'500 may have"),
+        (';', "1", "3.2 1 250 000", "may have"),
+        (';', "1 250 500", "12 500", "12 500 may have"),
+        (',', "1", "1_250_000", "1_250_000 may have"),
+        (',', "1", "\u{663}\u{66b}\u{667}", "may have"),
         (',', "1.50", "1.23457E+11", "a spreadsheet has rounded it"),
         (',', "1.50", "#N/A", "error value"),
         (';', "1,50", "#WERT!", "error value"),
@@ -147,7 +162,11 @@ fn an_input_with_a_localized_number_is_refused() {
         (';', "250000,00", "3, 75"),
         (';', "1", "3.2,10,1"),
         (';', "1", "[3,75]"),
-        (',', "1.50", "3,75"),
+        (',', "1.50", "3,75 4,10"),
+        (',', "1", "3.2 250 100"),
+        (',', "1", "3.750"),
+        (';', "1.50", "3.750"),
+        (',', "1", "site_1_250 2027-01-08 001"),
         (',', "1.50", "3.125 1e+06"),
     ] {
         assert_eq!(read_input(separator, limit, input).as_deref(), Ok(input));
@@ -167,7 +186,7 @@ fn ids_that_a_spreadsheet_has_rewritten_are_refused() {
         assert!(read_ids(&[["a", id]]).unwrap_err().starts_with("line 2, column 2 (beneficiary)"));
     }
     let error = read_ids(&[["a", "123456789012345000"], ["b", "123456789012399000"]]).unwrap_err();
-    assert!(error.starts_with("column beneficiary: every long id"), "{error}");
+    assert!(error.starts_with("column beneficiary: 2 of 2 long ids"), "{error}");
     for rows in [
         [["12E45", "#17"], ["1.5", "E+11"]],
         [["a", "123456789012345000"], ["b", "123456789012399001"]],
@@ -175,4 +194,69 @@ fn ids_that_a_spreadsheet_has_rewritten_are_refused() {
     ] {
         assert_eq!(read_ids(&rows), Ok(()));
     }
+}
+
+#[test]
+fn long_ids_that_rounding_has_merged_are_refused() {
+    let read_ids = |ids: &mut dyn Iterator<Item = u64>| {
+        let rows = String::from_iter(ids.enumerate().map(|(job, id)| format!("j{job},{id},1\n")));
+        read_jobs(format!("job_id,beneficiary,limit\n{rows}").as_bytes(), None).map(drop)
+    };
+    let first_id = 4_000_123_456_789_011;
+    for (job_count, rounded_count) in [(5, 5), (41, 40), (1000, 600)] {
+        let round_id = |id| if id < first_id + rounded_count { id - id % 10 } else { id };
+        let result = read_ids(&mut (first_id..first_id + job_count).map(round_id));
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("4000123456789010 in line 2"), "{error}");
+    }
+    read_ids(&mut (first_id..first_id + 5000)).unwrap();
+    // A quarter of the rows belong to a beneficiary whose id ends in 0.
+    read_ids(&mut (0..4000).map(|index| first_id + 6 + index % 4)).unwrap();
+}
+
+#[test]
+fn translated_error_values_are_refused() {
+    for value in ["#¿NOMBRE?", "#Н/Д", "#I/T", "#YOK", "#NENÍ_K_DISPOZICI", "Fehler:502"] {
+        for row in [format!("a,{value},1,9,1"), format!("a,b,1,9,{value}")] {
+            let text = format!("job_id,beneficiary,limit,step_limit,input\n{row}");
+            let error = read_jobs(text.as_bytes(), create_program()).unwrap_err().to_string();
+            assert!(error.contains("error value"), "{error}");
+        }
+    }
+    read_jobs(&b"job_id,beneficiary,limit\n#A100,policy:502,1"[..], None).unwrap();
+}
+
+#[test]
+fn a_job_above_the_header_is_refused_and_a_title_is_not() {
+    for row in ["a,b,1000.00,,", "a,b,1000", "a,b,€ 5,,", "a,,#N/A,100,scatter", "a, b, 1, ,"] {
+        let error = read_jobs(format!("Title\n\n{row}\n{CLEAN_FILE}").as_bytes(), None);
+        let error = error.unwrap_err().to_string();
+        assert!(error.starts_with("line 3: the row is above the header"), "{row}: {error}");
+    }
+    for title in [
+        "Flood jobs, January 8, 2027",
+        "Exported,by operations,2027-01-08,08.01.2027,12:30",
+        "Total,,60000.00,,",
+        "Job number,Payee,Maximum payout,Length,Model",
+        "\"Flood jobs,\nnight 1\",,,,",
+    ] {
+        let list = read_jobs(format!("{title}\n{CLEAN_FILE}").as_bytes(), None);
+        assert_eq!(list.unwrap_or_else(|error| panic!("{title}: {error}")).jobs.len(), 2);
+    }
+}
+
+#[test]
+fn a_job_inside_a_stray_quote_is_refused_and_a_remark_may_span_lines() {
+    let columns = "job_id,beneficiary,limit,steps,seed,kernel,result_bytes";
+    for (text, expected_line) in [
+        (format!("{columns},Remarks\na,b,1,,,,,\"\nc,d,2,,,,,\"\n"), 2),
+        (format!("{columns},\"Remarks\na,b,1,,,,,12\" high\nc,d,2,,,,,\n"), 1),
+        (format!("Remarks,{columns}\n\",a,b,1,,,,\n\",c,d,2,,,,\n"), 2),
+        (format!("\"Title\na,b,1,,,,\nend\"\n{columns}\nc,d,2,,,,\n"), 1),
+    ] {
+        let error = read_jobs(text.as_bytes(), None).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("line {expected_line}: a quote")), "{error}");
+    }
+    let text = format!("{columns},Remarks\na,b,1,,,,,\"call back\nrooms 1, 2, 3\"\nc,d,2,,,,,\n");
+    assert_eq!(read_jobs(text.as_bytes(), None).unwrap().jobs.len(), 2);
 }

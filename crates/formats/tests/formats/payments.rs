@@ -199,6 +199,7 @@ fn invalid_bank_details_are_named_by_line_and_column() {
         ("c;C;BE41539007547035;", "line 4, column 3 (iban)"),
         ("c;C;DE89370400440532013000;COBA12FF", "line 4, column 4 (bic)"),
         ("c;\"C;=1\";DE89370400440532013000;", "line 4, column 2 (name)"),
+        ("c;#N/A;DE89370400440532013000;", "line 4, column 2 (name)"),
         ("c;=cmd();DE89370400440532013000;", "line 4, column 2 (name)"),
         ("a;C;DE89370400440532013000;", "line 4, column 1 (beneficiary)"),
     ] {

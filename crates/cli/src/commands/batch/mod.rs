@@ -18,9 +18,7 @@ use crate::{
 };
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, files::read_file};
-use gerdt_formats::{
-    JobList, ProgramOptions, SampleOptions, read_chain_jobs, read_jobs, validate_sample,
-};
+use gerdt_formats::{JobList, ProgramOptions, SampleOptions, read_chain_jobs, validate_sample};
 use gerdt_types::{BatchNumber, Genesis, limits::MAX_STEP_LIMIT};
 use gerdt_vm::{MAX_ELF_BYTES, SharedData};
 use std::{
@@ -93,6 +91,9 @@ pub struct JobsFileArguments {
     /// Run without a data file although the program refers to one
     #[arg(long, requires = "program", conflicts_with = "data")]
     pub no_data: bool,
+    /// Accept long numeric ids that end in zeros, as if a spreadsheet had rounded them
+    #[arg(long)]
+    pub allow_zeroed_ids: bool,
 }
 
 impl JobsFileArguments {
@@ -111,10 +112,7 @@ impl JobsFileArguments {
         let program = program.transpose()?;
         let list = add_path_context(&self.jobs_file, || {
             let file = fs::File::open(&self.jobs_file)?;
-            let list = match genesis {
-                Some(genesis) => read_chain_jobs(file, program, genesis)?,
-                None => read_jobs(file, program)?,
-            };
+            let list = read_chain_jobs(file, program, genesis, self.allow_zeroed_ids)?;
             ensure!(!list.jobs.is_empty(), "the file has a header but no jobs");
             Ok(list)
         })?;
