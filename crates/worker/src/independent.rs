@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
+use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{Claims, Jobs, Table};
 use gerdt_types::{
     AccountId, Claim, Hash, Height, Job, JobId, JobSpec, JobTerms, KeyRange, Role, Trace,
@@ -81,6 +82,8 @@ struct WatchedJob {
     /// What an earlier process has found, if the job had settled by then.
     saved_verdict: Option<Verdict>,
     deadline_height: watch::Sender<Option<Height>>,
+    /// The deadlines that have needed an extension.
+    due_heights: BTreeSet<Height>,
     /// The claims that have been compared with `trace`.
     compared_count: u32,
     /// Repeats this watcher's claim until the ledger has it.
@@ -194,7 +197,7 @@ impl Watcher {
         }
         let (mut changed_ids, mut new_jobs) = (Vec::new(), BTreeSet::new());
         let records = decode_rows::<Jobs>(&rows.value.concat())?;
-        self.backlog.send_replace(self.compute_backlog(rows.height, &records));
+        self.update_backlog(rows.height, &records);
         for (id, record) in records {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
             job.deadline_height.send_replace(record.window_deadline_height);
@@ -220,24 +223,27 @@ impl Watcher {
     }
 
     /// An extension needs as long as a challenge to reach the validators: `base_window_blocks`.
-    fn compute_backlog(&self, height: Height, records: &[(JobId, Job)]) -> Backlog {
+    fn update_backlog(&mut self, height: Height, records: &[(JobId, Job)]) {
         let due_height = height + self.client.get_genesis().parameters.base_window_blocks;
         let mut backlog = Backlog::default();
         for (id, record) in records.iter().filter(|(_, record)| !record.has_ended()) {
-            let Some(job @ &WatchedJob { terms, .. }) = self.jobs.get(id) else { continue };
-            backlog.max_bond = backlog.max_bond.max(terms.bond);
+            let Some(job) = self.jobs.get_mut(id) else { continue };
+            backlog.max_bond = backlog.max_bond.max(job.terms.bond);
             if job.trace.is_none() {
                 backlog.job_count += 1;
                 if let Some(deadline_height) = record.window_deadline_height
                     && deadline_height <= due_height
                     && record.defender.is_some()
                 {
-                    let limit = job.spec.limit;
-                    backlog.due_jobs.push(DueJob { id: *id, deadline_height, limit, terms });
+                    job.due_heights.insert(deadline_height);
+                    let count = job.due_heights.len().min(MAX_EXTENSION_COUNT.into()) as u8;
+                    let (limit, price) =
+                        (job.spec.limit, job.terms.compute_extension_price(count - 1));
+                    backlog.due_jobs.push(DueJob { id: *id, deadline_height, limit, price });
                 }
             }
         }
-        backlog
+        self.backlog.send_replace(backlog);
     }
 
     /// A right leading trace is no reason to abstain, because its owner can lose on purpose (D3).
@@ -311,6 +317,7 @@ impl From<SelectedJob> for WatchedJob {
             trace,
             saved_verdict: verdict,
             deadline_height: watch::Sender::new(None),
+            due_heights: BTreeSet::new(),
             compared_count: 0,
             claim_sender: None,
         }

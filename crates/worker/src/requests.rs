@@ -8,10 +8,11 @@ use gerdt_types::{Action, Height, JobId, JobSpec, Refusal, Transaction, tables::
 
 use crate::{Capacity, WorkerError};
 
-pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The pause after a failed attempt.
+pub const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Logs a network outage and returns `None` for it. Any other error is local and fatal.
-pub(crate) fn skip_outage<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
+pub fn skip_outage<T>(result: Result<T, ClientError>) -> Result<Option<T>, ClientError> {
     match result {
         Err(error @ (ClientError::Unavailable { .. } | ClientError::NoQuorum { .. })) => {
             tracing::warn!(%error, "cannot read the ledger; retrying");

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use gerdt_client::files;
 use gerdt_types::tables::{Accounts, Authorizations};
 use gerdt_types::{AccountId, Refusal};
-use gerdt_worker::{Coverage, JobSelection, run_independent_watcher};
+use gerdt_worker::{Coverage, JobSelection, RETRY_DELAY, run_independent_watcher, skip_outage};
 use std::io::{self, Write};
 use tokio::sync::watch;
 
@@ -27,7 +27,12 @@ impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = files::load_config(context.get_config_path()?)?;
         let reader = WorkerReader::new(&config)?;
-        reader.client.validate_with_refresh(|| self.validate_accounts(&reader)).await?;
+        while let Err(error) =
+            reader.client.validate_with_refresh(|| self.validate_accounts(&reader)).await
+        {
+            skip_outage::<()>(Err(error.downcast()?))?;
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
         let (coverage_sender, coverage_receiver) = watch::channel(Coverage::default());
         start_worker_metrics(&config, Some(coverage_receiver.clone())).await?;
         let selection = JobSelection {

@@ -160,6 +160,24 @@ async fn independent_watcher_confirms_a_job_that_settled_while_it_was_down() {
 }
 
 #[tokio::test]
+async fn independent_watcher_waits_out_an_outage_at_its_start() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 0, ..Default::default() };
+    let mut network = TestNetwork::create(options).await;
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let mut command = network.create_command(&format!("watch --owner {owner} --config"));
+    command.arg(network.devnet.get_node("executor-0").unwrap().get_config_path());
+    let mut watcher = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(watcher.stderr.take().unwrap()).lines();
+    let line = timeout(TIMEOUT, log.next_line()).await.unwrap().unwrap().unwrap();
+    assert!(line.contains("retrying"), "{line}");
+
+    network.devnet.start_nodes(|node| node.name.starts_with("validator")).unwrap();
+    let mut lines = BufReader::new(watcher.stdout.take().unwrap()).lines();
+    let line = timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap();
+    assert!(line.unwrap().starts_with("queued 0"));
+}
+
+#[tokio::test]
 async fn owner_statement_reconciles_through_a_night_and_an_issuance() {
     let options = DevnetOptions { lying_executor_count: 1, ..Default::default() };
     let network = TestNetwork::start(options).await;
