@@ -7,7 +7,7 @@ use crate::scheduler::Pool;
 use crate::traces::{TraceHashes, validate_trace};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::storage::{ShardCommitment, Uploader};
-use gerdt_types::tables::{AccountClaims, Claims, Traces, Workers};
+use gerdt_types::tables::{AccountClaims, Accounts, Claims, Traces, Workers};
 use gerdt_types::{
     AccountId, Amount, Claim, ClaimIndex, DisputeEventKind, Evidence, Hash, JobId, Lane, Lease,
     Refusal, Role, Trace, TraceReference, WorkerId, hash_value,
@@ -24,7 +24,7 @@ impl JobEntry {
     }
 
     /// Returns the account of the claim `index`, if it belongs to a run of an unchallenged job.
-    /// Such a claim stands on the leading trace with the job's bond, so its row need not be read.
+    /// Such a claim stands on the leading trace, so its row need not be read.
     pub fn find_run_account(&self, index: ClaimIndex) -> Option<AccountId> {
         let run = self.state.runs.iter().find(|run| run.claim == Some(index))?;
         match run.pool {
@@ -98,7 +98,8 @@ impl Ledger<'_> {
             Err(Refusal::RefutedTrace { segment_index })?;
         }
 
-        let (lane, bond) = (job.get_claim_lane(account, trace_digest), job.state.terms.bond);
+        let lane = job.get_claim_lane(account, trace_digest);
+        let bond = self.get_claim_bond(&job, account, trace_digest)?;
         let height = self.height;
         let claim =
             Claim { account, worker, trace_digest, bond, height, game: None, eliminated_by: None };
@@ -124,6 +125,19 @@ impl Ledger<'_> {
             ledger.admit_claim(job, claim, &trace, lease)
         });
         Ok(Plan { lane, debit, is_prepaid, work_bytes, conflict_key, ..plan })
+    }
+
+    /// A verifier that lacks the bond confirms an undisputed trace without one, so that no bond waits
+    /// for another account's (S8). It could equally wait until its claim closes the window.
+    fn get_claim_bond(&self, job: &JobEntry, account: AccountId, digest: Hash) -> Result<Amount> {
+        let (state, bond) = (&job.state, job.state.terms.bond);
+        let is_unbonded = self.protocol_version >= 5
+            && state.is_verifier(account)
+            && state.get_leading_digest() == Some(digest)
+            && state.rival_count == 0
+            && job.find_lease(account).is_none()
+            && self.get_unreserved_balance(&account)? < bond;
+        Ok(if is_unbonded { Amount::ZERO } else { bond })
     }
 
     /// Returns whether the claim `index` has rows in `AccountClaims` and `TraceClaims`.
@@ -227,11 +241,18 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let mut claim = self.get_claim(job.id, index)?;
         claim.eliminated_by = Some(evidence);
+        if claim.bond == Amount::ZERO {
+            // A confirmation without a bond loses as much of one as its account has by now (S8).
+            let account = self.get_row::<Accounts>(&claim.account)?.unwrap_or_default();
+            claim.bond = job.state.terms.bond.min(account.balance);
+            self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
+        }
         self.leave_game(job.id, index, &mut claim)?;
         self.put_row::<Claims>(&(job.id, index), &claim);
         let was_escalated = self.end_challenge(job.id, index)?
             || job.state.escalated_defender == Some(index)
-            || !matches!(evidence, Evidence::Step { .. });
+            || !matches!(evidence, Evidence::Step { .. })
+            || self.has_unbonded_claim(job)?;
         self.slash_bond(job, &claim, was_escalated)?;
         self.update_worker_state(claim.worker, |worker, state| {
             (worker.is_suspended, state.has_failed) = (true, true)
@@ -246,10 +267,20 @@ impl Ledger<'_> {
         Ok(())
     }
 
+    /// The replay that eliminates such a claim is paid from the other claims' bonds.
+    fn has_unbonded_claim(&self, job: &JobEntry) -> Result<bool> {
+        for index in job.state.get_verifier_runs().iter().filter_map(|run| run.claim) {
+            if self.protocol_version >= 5 && self.get_claim(job.id, index)?.bond == Amount::ZERO {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// B2. Burning half makes an attacker lose even when it is its own opponent.
     fn slash_bond(&mut self, job: &mut JobEntry, claim: &Claim, was_escalated: bool) -> Result<()> {
-        let (burned, replay_share) =
-            (Amount(claim.bond.0.div_ceil(2)), job.state.terms.replay_share);
+        let burned = Amount(claim.bond.0.div_ceil(2));
+        let replay_share = job.state.terms.replay_share.min(claim.bond - burned);
         let refund = if was_escalated { Amount::ZERO } else { replay_share };
         self.chain.burned += burned;
         job.state.signer_reward += replay_share - refund;

@@ -52,6 +52,7 @@ mod timers;
 mod traces;
 mod upgrade;
 mod v3;
+mod v4;
 mod validators;
 mod workers;
 

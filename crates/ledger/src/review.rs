@@ -75,7 +75,11 @@ impl Ledger<'_> {
     }
 
     fn review_claim(&mut self, job: &mut JobEntry, index: ClaimIndex) -> Result<()> {
-        if let (Some(_), Some(account)) = (&job.record.settlement, job.find_run_account(index)) {
+        // A verifier's claim may have no bond (S8).
+        let has_full_bond = self.protocol_version < 5 || job.state.runs[0].claim == Some(index);
+        if let (Some(_), Some(account), true) =
+            (&job.record.settlement, job.find_run_account(index), has_full_bond)
+        {
             return self.change_bond(&account, job.state.terms.bond, Amount::ZERO);
         }
         let mut claim = self.get_claim(job.id, index)?;

@@ -4,7 +4,8 @@ use crate::job_sets::{JobBitmap, PageIndex};
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
-use crate::scheduler::index::{QueueId, Share, ShareId, WorkerGroup, WorkerRank, WorkerState};
+use crate::scheduler::index::{QueueId, Share, ShareId, WorkerGroup, WorkerRank};
+use crate::scheduler::{cursors::QueuePosition, visit::BatchStall};
 use crate::stored_state::StoredState;
 use crate::timers::TimerGroup;
 use crate::traces::RivalTrace;
@@ -45,7 +46,6 @@ define_tables! {
     /// Only up to protocol version 3.
     Games = 142: (JobId, Game) => GameState;
     SegmentRequests = 143: (JobId, ReplayTarget) => SegmentRequest;
-    WorkerStates = 144: WorkerId => WorkerState;
     /// The workers that are neither suspended nor draining, in the order in which they get leases.
     RankedWorkers = 145: (WorkerGroup, WorkerRank, WorkerId) => ();
     /// The jobs that await a worker, by share and rank.
@@ -84,4 +84,14 @@ define_tables! {
     ResultSweepCursor = 174: () => JobId;
     /// The next deadline of each final job whose result may not be stored yet (R8).
     ResultDeadlines = 175: ((Height, BatchNumber), PageIndex) => JobBitmap;
+}
+
+define_tables! {
+    /// The sum of the deposits of each account's workers. These four tables exist from version 5 on.
+    AccountDeposits = 210: AccountId => Amount;
+    /// The bond that a verifier's leases and confirmations leave in its balance, and until when (S8).
+    VerifierReserves = 211: AccountId => (Amount, Height);
+    /// The last job that a share's unfinished walk has passed over (S5).
+    ResumePositions = 212: ShareId => QueuePosition;
+    BatchStalls = 213: BatchNumber => BatchStall;
 }

@@ -41,6 +41,7 @@ impl Ledger<'_> {
     fn migrate_to_version_5(&mut self) -> Result<()> {
         self.protocol_version = 5;
         self.put_row::<Version5Heights>(&(), &(self.height + 1));
+        self.migrate_version_4_scheduler()?;
         Ok(())
     }
 }

@@ -1,12 +1,12 @@
 //! Worker keys, registration and deposits.
 
 use crate::ledger::{Ledger, Plan, PlanResult, Result};
-use crate::scheduler::index::WorkerState;
-use crate::schema::WorkerStates;
+use crate::scheduler::index::WorkerGroup;
 use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
 use gerdt_types::tables::{AccountWorkers, Authorizations, SuspensionCounts, Workers};
 use gerdt_types::{
-    AccountId, Amount, JobId, Refusal, Role, TransactionBody, Worker, WorkerId, validate_range,
+    AccountId, Amount, JobId, Refusal, Role, TransactionBody, Worker, WorkerId, WorkerState,
+    WorkerStates, validate_range,
 };
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 /// late and expires, for which a watcher pays no penalty.
 const SLOT_WORK_BYTES: u64 = 128;
 
-/// A worker's public row, and the scheduler's.
+/// A worker's two rows.
 pub type WorkerEntry = (Worker, WorkerState);
 
 impl Ledger<'_> {
@@ -158,6 +158,10 @@ impl Ledger<'_> {
         let deposit = self.compute_deposit(worker).min(worker.deposit);
         self.change_bond(&worker.account, worker.deposit, deposit)?;
         worker.deposit = deposit;
+        if self.protocol_version >= 5 {
+            let old_deposit = old.as_ref().map_or(Amount::ZERO, |old| old.0.deposit);
+            self.change_deposits(&worker.account, old_deposit, deposit)?;
+        }
         let key = (worker.account, worker.role, id);
         let new = (worker.slot_count > 0 || worker.used_slot_count > 0).then_some(new);
         if old.is_some() != new.is_some() {
@@ -188,7 +192,7 @@ impl Ledger<'_> {
         self.index_worker(id, old.as_ref(), new.as_ref());
         // A worker that leaves matters too, because a job may then have no executor (S5).
         for (worker, state) in old.iter().chain(&new) {
-            self.changed_groups.extend(state.list_groups(worker));
+            self.changed_groups.extend(WorkerGroup::list_groups(worker, state));
         }
         Ok(())
     }

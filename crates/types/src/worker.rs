@@ -1,6 +1,7 @@
 //! Accounts, their workers, and the tasks that the ledger assigns to workers.
 
-use crate::{AccountId, Amount, ClaimIndex, Game, Hash, Height};
+use crate::{AccountId, Amount, ClaimIndex, Game, Hash, Height, WorkerId};
+use std::collections::BTreeSet;
 
 wire_types! {
     /// The funds of one account.
@@ -49,6 +50,22 @@ wire_types! {
         pub deposit: Amount,
     }
 
+    /// What the scheduler keeps for each worker beside its [`Worker`] row.
+    #[derive(Default)]
+    pub struct WorkerState {
+        pub machine_version: u32,
+        /// The owners that an executor lists (S6).
+        pub owners: BTreeSet<AccountId>,
+        /// The declared time of the jobs in its used slots.
+        pub backlog_ms: u64,
+        /// How far its prefetch window has grown beyond the minimum (S2).
+        pub extra_prefetch_ms: u64,
+        /// The height of an executor's latest claim, or of any sign of life of a watcher.
+        pub answer_height: Height,
+        /// Whether an executor has had a late lease or an eliminated claim since its last claim on time (S4).
+        pub has_failed: bool,
+    }
+
     /// Distinguishes the tasks that one worker has on one job.
     #[derive(Copy, PartialOrd, Ord)]
     #[serde(rename_all = "snake_case")]
@@ -84,4 +101,9 @@ wire_types! {
         /// Play this game through relays (D2). It is a row of [`crate::tables::GameTasks`].
         Play(crate::game::Pairing),
     }
+}
+
+crate::define_tables! {
+    /// It has rows from protocol version 4 on. Its identifier dates from when no client read it.
+    WorkerStates = 144: WorkerId => WorkerState;
 }

@@ -9,7 +9,7 @@ use crate::workers::WorkerEntry;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::KeyPart;
-use gerdt_types::{AccountId, Height, Job, JobId, Role, Worker, WorkerId};
+use gerdt_types::{AccountId, Height, Job, JobId, Role, Worker, WorkerId, WorkerState};
 use std::collections::BTreeSet;
 
 /// A run with this many late leases gets no further one until the first expires.
@@ -32,7 +32,7 @@ pub type WorkerRank = (u64, u32, u64, Height);
 
 /// The rank of every worker without a free slot or beyond its prefetch window. One that claims a
 /// job and gets the next in the same block therefore keeps its row.
-const BUSY_RANK: WorkerRank = (u64::MAX, 0, 0, 0);
+pub const BUSY_RANK: WorkerRank = (u64::MAX, 0, 0, 0);
 
 /// The order within a share (S1): the class, the batch, and the complement of the declared blocks.
 pub type QueueRank = (u8, u32, u32);
@@ -54,7 +54,7 @@ pub enum QueueClass {
 pub struct Share {
     /// The sum over its leases, each within [`LEASE_LOAD_MS`].
     pub load_ms: u64,
-    /// The height since which no executor has existed for its first job (S5).
+    /// Under version 4, the height since which no executor has existed for its first job.
     pub unserved_height: Option<Height>,
 }
 
@@ -66,22 +66,6 @@ pub enum WorkerGroup {
     /// The executors that list this owner.
     ListingExecutors(AccountId),
     Watchers(AccountId),
-}
-
-/// What the scheduler keeps for each worker beside its public row.
-#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct WorkerState {
-    pub machine_version: u32,
-    /// The owners that an executor lists (S6).
-    pub owners: BTreeSet<AccountId>,
-    /// The declared time of the jobs in its used slots.
-    pub backlog_ms: u64,
-    /// How far its prefetch window has grown beyond [`MIN_PREFETCH_MS`] (S2).
-    pub extra_prefetch_ms: u64,
-    /// The height of an executor's latest claim, or of any sign of life of a watcher.
-    pub answer_height: Height,
-    /// Whether an executor has had a late lease or an eliminated claim since its last claim on time (S4).
-    pub has_failed: bool,
 }
 
 macro_rules! borsh_key_parts {
@@ -100,13 +84,13 @@ macro_rules! borsh_key_parts {
 
 borsh_key_parts!(Pool, WorkerGroup, TimerEvent);
 
-impl WorkerState {
-    pub fn list_groups(&self, worker: &Worker) -> Vec<WorkerGroup> {
+impl WorkerGroup {
+    pub fn list_groups(worker: &Worker, state: &WorkerState) -> Vec<Self> {
         match worker.role {
             Role::Watcher => vec![WorkerGroup::Watchers(worker.account)],
-            Role::Executor if self.owners.is_empty() => vec![WorkerGroup::DefaultExecutors],
+            Role::Executor if state.owners.is_empty() => vec![WorkerGroup::DefaultExecutors],
             Role::Executor => {
-                self.owners.iter().copied().map(WorkerGroup::ListingExecutors).collect()
+                state.owners.iter().copied().map(WorkerGroup::ListingExecutors).collect()
             }
         }
     }
@@ -121,6 +105,11 @@ pub struct Slot {
 }
 
 impl JobState {
+    pub fn get_run_index(&self, pool: Pool) -> usize {
+        let index = self.runs.iter().position(|run| run.pool == pool);
+        index.expect("a queue entry is derived from a run")
+    }
+
     pub fn list_slots(&self, schedule: &Schedule) -> Vec<Slot> {
         let slots = self.runs.iter().enumerate().filter_map(|(run_index, run)| match run.stage {
             RunStage::Assigned(Assignment { worker, height, occupies_slot: true, .. }) => {
@@ -193,7 +182,10 @@ impl Ledger<'_> {
     ) {
         let [old, new] = [old, new].map(|entry| {
             let (worker, state) = entry?;
-            Some((self.compute_worker_rank(worker, state)?, state.list_groups(worker)))
+            Some((
+                self.compute_worker_rank(worker, state)?,
+                WorkerGroup::list_groups(worker, state),
+            ))
         });
         if old == new {
             return;

@@ -6,12 +6,12 @@ use crate::job::{JobEntry, JobState};
 use crate::ledger::{
     Ledger, Plan, PlanResult, Result, get_key_range, is_planted, require_condition,
 };
-use crate::schema::{RankedWorkers, WorkerStates};
+use crate::schema::RankedWorkers;
 use gerdt_types::limits::MAX_SLOT_COUNT;
 use gerdt_types::tables::{Table, Tasks, Workers};
 use gerdt_types::{
     AccountId, Amount, Height, JobId, Lane, Lease, Refusal, Role, StateRead, StorageError, Task,
-    TaskKey, WorkerId, hash_value, validate_range,
+    TaskKey, WorkerId, WorkerStates, hash_value, validate_range,
 };
 use std::collections::BTreeSet;
 
@@ -167,6 +167,9 @@ impl Ledger<'_> {
                 (job.record.lease.expect("an executor's assignment has a lease"), reserved_bond)
             }
             Pool::Watchers(account) => {
+                if self.protocol_version >= 5 {
+                    self.reserve_missing_bond(&account, job, deadline_height)?;
+                }
                 (Lease { account, worker, start_height: height, deadline_height }, Amount::ZERO)
             }
         };

@@ -1,13 +1,18 @@
-//! Which worker runs which job (S1-S7).
+//! Which worker runs which job (S1-S8).
 //!
 //! A job is run once by each *pool*: the executors, and each verifier's watchers. The jobs of one
 //! owner in one pool form a *share*, which has its own queue. This module holds the records;
-//! [`leases`] follows a lease from its start to its end, [`matching`] assigns new ones, and
-//! [`index`] keeps the rows that make an assignment cost a constant number of row operations.
+//! [`leases`] follows a lease from its start to its end, [`matching`] assigns new ones in a
+//! [`visit`] of each share, and [`index`] keeps the rows that make an assignment cost a constant
+//! number of row operations.
 
+mod candidates;
+pub mod cursors;
+mod funds;
 pub mod index;
 mod leases;
 pub mod matching;
+pub mod visit;
 
 use crate::job::JobEntry;
 use crate::stored_state::RecordProgress;
@@ -104,6 +109,13 @@ impl Run {
 }
 
 impl RunStage {
+    pub fn get_worker(self) -> Option<WorkerId> {
+        match self {
+            Self::Assigned(assignment) => Some(assignment.worker),
+            _ => None,
+        }
+    }
+
     pub fn get_slot_owner(self) -> Option<WorkerId> {
         match self {
             Self::Assigned(Assignment { worker, occupies_slot: true, .. }) => Some(worker),

@@ -40,6 +40,7 @@ mod v3_games;
 mod v3_recordings;
 mod validators;
 mod virtual_night;
+mod waiting_jobs;
 mod watermarks;
 
 use crate::job::JobEntry;

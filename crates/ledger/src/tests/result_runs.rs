@@ -118,14 +118,17 @@ fn a_late_verifier_takes_no_fee_from_an_executor_that_uploads() {
 
 #[test]
 fn a_verifier_without_funds_for_a_bond_replaces_a_bad_encoding_after_its_deadline() {
-    for protocol_version in [3, PROTOCOL_VERSION] {
+    for protocol_version in [3, 4, PROTOCOL_VERSION] {
         let mut scenario = Scenario::new(protocol_version);
         let amount = scenario.chain.get_account(WATCHER).balance - Amount(100);
         scenario.chain.apply_action(WATCHER, Action::Transfer { recipient: SUBMITTER, amount });
         scenario.claim_as_executor(BAD_ROOT);
         scenario.chain.acknowledge_shards(&[0, 1, 2], 1);
         scenario.start_watcher(0);
-        assert!(matches!(scenario.claim_as_watcher(0), Err(Refusal::InsufficientFunds { .. })));
+        // Version 5 would admit this claim (S8), so there the watcher misses the window instead.
+        if protocol_version < 5 {
+            assert!(matches!(scenario.claim_as_watcher(0), Err(Refusal::InsufficientFunds { .. })));
+        }
         scenario.chain.wait_for_settlement();
         scenario.wait_for_result_deadline();
         scenario.start_watcher(0);

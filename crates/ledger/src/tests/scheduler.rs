@@ -2,8 +2,7 @@
 //! expires after 48, and each deadline fires two blocks later (T4).
 
 use super::support::*;
-use crate::scheduler::{Pool, index::WorkerState};
-use crate::schema::WorkerStates;
+use crate::scheduler::Pool;
 
 const BOND: Amount = Amount::from_units(110);
 const SLOT_DEPOSIT: Amount = Amount::from_units(10);

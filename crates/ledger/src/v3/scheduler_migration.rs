@@ -4,10 +4,11 @@ use super::scheduler::{AvailableWorkers, PoolOrder, QueuedJobs, QueuedPools};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
 use crate::scheduler::RunStage;
-use crate::scheduler::index::WorkerState;
-use crate::schema::{JobStates, WorkerStates};
+use crate::schema::JobStates;
 use gerdt_types::tables::{ActiveParameters, Batches, DefaultOwners, Table, Workers};
-use gerdt_types::{JobId, Parameters, Role, StateRead, TableRead, Worker};
+use gerdt_types::{
+    JobId, Parameters, Role, StateRead, TableRead, Worker, WorkerState, WorkerStates,
+};
 
 /// The job states that are held in memory at a time.
 const PAGE_ROW_COUNT: usize = 4096;

@@ -1,7 +1,10 @@
 //! What must hold after every block.
 
 use super::*;
-use crate::scheduler::{Pool, RunStage, index::Slot};
+use crate::scheduler::{
+    Pool, RunStage,
+    index::{Slot, WorkerGroup},
+};
 use crate::schema::*;
 use crate::v3::scheduler::QueuedJobs;
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,7 +88,9 @@ impl TestChain {
         let job = ledger.load_job(id).unwrap();
         for ((_, index), claim) in self.list_rows::<Claims>(&id) {
             if let Some(account) = job.find_run_account(index) {
-                assert_eq!((claim.account, claim.bond), (account, job.state.terms.bond));
+                let may_lack_bond = ledger.protocol_version >= 5 && job.state.is_verifier(account);
+                assert!(claim.bond == job.state.terms.bond || (may_lack_bond && claim.bond.0 == 0));
+                assert_eq!(claim.account, account);
                 assert_eq!(Some(claim.trace_digest), job.state.get_leading_digest());
                 assert_eq!((claim.game, claim.eliminated_by), (None, None));
             }
@@ -138,7 +143,7 @@ impl TestChain {
             assert_eq!(state.backlog_ms, backlogs_ms.remove(&id).unwrap_or_default());
             let worker = self.get_row::<Workers>(&id);
             if let Some(rank) = ledger.compute_worker_rank(&worker, &state) {
-                let groups = state.list_groups(&worker).into_iter();
+                let groups = WorkerGroup::list_groups(&worker, &state).into_iter();
                 rank_rows.extend(
                     groups.map(|group| (RankedWorkers::encode_key(&(group, rank, id)), Vec::new())),
                 );
@@ -153,6 +158,10 @@ impl TestChain {
         let mut expected = BTreeMap::<AccountId, Amount>::new();
         for (_, worker) in self.list_rows::<Workers>(&()) {
             *expected.entry(worker.account).or_default() += worker.deposit;
+        }
+        if self.genesis.load_protocol_version(&self.state).unwrap() >= 5 {
+            let deposits = expected.clone().into_iter().filter(|(_, sum)| *sum > Amount::ZERO);
+            assert_eq!(self.list_rows::<AccountDeposits>(&()), Vec::from_iter(deposits));
         }
         for (id, state) in self.list_job_states() {
             let (Some(schedule), Some(lease)) = (state.schedule.0, self.get_row::<Jobs>(&id).lease)

@@ -1,0 +1,66 @@
+//! The funds from which an account's executors and watchers post bonds (S2, S8).
+
+use crate::job::JobEntry;
+use crate::ledger::{Ledger, Result};
+use crate::schema::{AccountDeposits, VerifierReserves};
+use gerdt_types::{AccountId, Amount, Height, tables::Accounts};
+
+impl Ledger<'_> {
+    /// Changes the deposit of one worker from `old` to `new` in the sum of `account`.
+    pub fn change_deposits(&mut self, account: &AccountId, old: Amount, new: Amount) -> Result<()> {
+        if old != new {
+            let sum = self.get_row::<AccountDeposits>(account)?.unwrap_or_default() - old + new;
+            self.set_row::<AccountDeposits>(account, (sum > Amount::ZERO).then_some(&sum));
+        }
+        Ok(())
+    }
+
+    /// Returns the balance of `account` once all its bonds have returned. Deposits do not return.
+    pub fn get_bond_funds(&self, account: &AccountId) -> Result<Amount> {
+        let record = self.get_row::<Accounts>(account)?.unwrap_or_default();
+        let deposits = self.get_row::<AccountDeposits>(account)?.unwrap_or_default();
+        Ok(record.balance + record.bonded - deposits)
+    }
+
+    /// Returns what the leases and confirmations of `account` may lock.
+    pub fn get_unreserved_balance(&self, account: &AccountId) -> Result<Amount> {
+        let balance = self.get_row::<Accounts>(account)?.unwrap_or_default().balance;
+        Ok(balance.checked_sub(self.get_reserve(account)?.0).unwrap_or_default())
+    }
+
+    fn get_reserve(&self, verifier: &AccountId) -> Result<(Amount, Height)> {
+        let reserve = self.get_row::<VerifierReserves>(verifier)?;
+        Ok(reserve.filter(|(_, end_height)| self.height <= *end_height).unwrap_or_default())
+    }
+
+    /// Returns whether `verifier` lacks the bond for a challenge or first claim of `job`. If so, it
+    /// keeps returning funds for that bond until `end_height`.
+    pub fn reserve_missing_bond(
+        &mut self,
+        verifier: &AccountId,
+        job: &JobEntry,
+        end_height: Height,
+    ) -> Result<bool> {
+        let (bond, account) = (job.state.terms.bond, self.get_row::<Accounts>(verifier)?);
+        let is_missing = !job.record.has_ended() && account.unwrap_or_default().balance < bond;
+        if is_missing && self.get_bond_funds(verifier)? >= bond {
+            let old = self.get_reserve(verifier)?;
+            self.put_row::<VerifierReserves>(verifier, &(old.0.max(bond), old.1.max(end_height)));
+        }
+        Ok(is_missing)
+    }
+
+    /// Returns whether a watcher would probably hold the run at `run_index` until it expires again,
+    /// because its account cannot fund a challenge.
+    pub fn defer_unfunded_run(&mut self, job: &JobEntry, run_index: usize) -> Result<bool> {
+        let run = &job.state.runs[run_index];
+        match run.pool {
+            super::Pool::Watchers(verifier) if run.expiry_count > 0 => {
+                let end_height =
+                    self.height + self.rules.base_lease_blocks + job.state.terms.window_blocks;
+                self.reserve_missing_bond(&verifier, job, end_height)
+            }
+            _ => Ok(false),
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! One block's walk through the queue of a share (S5).
+//!
+//! A job that cannot be leased now is passed over, is retried by a timer, and holds up no other job.
+//! The walk ends only when no worker is ready, or after a budget of passes. It spends the first part
+//! of that budget at the front of the queue, and then resumes where the previous walk ended.
+
+use super::candidates::{Availability, Candidate, Candidates, Offer, QueuedRun};
+use super::cursors::QueueCursor;
+use super::index::ShareId;
+use super::matching::{Matching, RETRY_BLOCKS, ShareVisit};
+use crate::job::JobEntry;
+use crate::ledger::{Ledger, Result};
+use crate::schema::{BatchStalls, ResumePositions};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::{BatchNumber, Height, JobId};
+use std::collections::VecDeque;
+
+/// The jobs or batches that one walk passes over if the share's owner is a default owner.
+pub const PASS_BUDGET: usize = 256;
+/// The same for other owners, of which a block visits hundreds.
+const POLLED_PASS_BUDGET: usize = 16;
+/// The budget over this is spent at the front of the queue.
+const FRONT_BUDGET_DIVISOR: usize = 4;
+
+/// Why no executor has leased a job of a batch since its latest lease.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct BatchStall {
+    /// The height since which no executor has been fit for it.
+    absent_height: Option<Height>,
+    /// The first height at which a fit and ready executor could not take one of its jobs.
+    passed_height: Option<Height>,
+}
+
+pub struct Visit {
+    id: ShareId,
+    queue: QueueCursor,
+    /// Created for the first job.
+    workers: Option<Candidates>,
+    pass_count: usize,
+    /// The jobs that are leased only if no other job is left, in their order.
+    deferred_jobs: VecDeque<JobId>,
+    /// The batch of the latest lease.
+    leased_batch: Option<BatchNumber>,
+    extra_load_ms: u64,
+}
+
+impl ShareVisit for Visit {
+    fn new(id: ShareId) -> Self {
+        Self {
+            id,
+            queue: QueueCursor::new(id),
+            workers: None,
+            pass_count: 0,
+            deferred_jobs: VecDeque::new(),
+            leased_batch: None,
+            extra_load_ms: 0,
+        }
+    }
+
+    fn visit_next_job(&mut self, matching: &mut Matching) -> Result<bool> {
+        let queued_id = self.queue.take_job(matching.ledger)?;
+        let Some(job_id) = queued_id.or_else(|| self.deferred_jobs.pop_front()) else {
+            return self.end_queue(matching).map(|()| false);
+        };
+        let job = matching.ledger.load_job(job_id)?;
+        let run = QueuedRun { job: &job, index: job.state.get_run_index(self.id.0) };
+        let workers = match &mut self.workers {
+            Some(workers) => workers,
+            None => self.workers.insert(Candidates::new(matching.ledger, self.id)?),
+        };
+        let worker = workers.find_worker(matching, run)?;
+        if queued_id.is_none() {
+            self.clear_resume_position(matching.ledger)?;
+            return worker.map_or(Ok(true), |worker| self.lease_job(matching, job, worker));
+        }
+        if let Some(worker) = worker {
+            if !matching.ledger.defer_unfunded_run(&job, run.index)? {
+                return self.lease_job(matching, job, worker);
+            }
+            self.deferred_jobs.push_back(job_id);
+            return self.pass_jobs(matching.ledger, false);
+        }
+
+        let mut availability = None;
+        if run.index == 0 && !job.state.get_schedule().is_unserved {
+            availability = Some(workers.find_availability(matching, run)?);
+        }
+        let offer = *workers.get_offer(run);
+        if workers.is_exhausted {
+            matching.ledger.retry_share(self.id, 1)?;
+        }
+        if let Some(availability) = &availability
+            && self.is_unserved(matching.ledger, &job, availability, offer)?
+        {
+            return matching.mark_unserved(job);
+        }
+        // Later batches need their own timers if they have no executor either.
+        if !offer.has_ready_worker && availability != Some(Availability::Absent) {
+            return Ok(false);
+        }
+        self.pass_jobs(matching.ledger, offer.max_balance.is_none())
+    }
+
+    fn get_extra_load_ms(&self) -> u64 {
+        self.extra_load_ms
+    }
+}
+
+impl Visit {
+    fn end_queue(&mut self, matching: &mut Matching) -> Result<()> {
+        if self.workers.is_none() {
+            matching.forget_empty_share(self.id)?;
+        }
+        self.clear_resume_position(matching.ledger)
+    }
+
+    fn clear_resume_position(&self, ledger: &mut Ledger) -> Result<()> {
+        if ledger.has_row::<ResumePositions>(&self.id)? {
+            ledger.delete_row::<ResumePositions>(&self.id);
+        }
+        Ok(())
+    }
+
+    fn lease_job(
+        &mut self,
+        matching: &mut Matching,
+        job: JobEntry,
+        worker: Candidate,
+    ) -> Result<bool> {
+        let (ledger, wait_ms) = (&mut *matching.ledger, worker.get_wait_ms());
+        // A worker starts the longest of one block's leases first, which would make the others late.
+        if wait_ms > 0
+            && job.state.get_schedule().run_ms > ledger.rules.compute_prefetch_ms()
+            && worker.last_lease_height == ledger.height
+        {
+            return ledger.retry_share(self.id, 1).map(|()| false);
+        }
+        let (run_index, batch) = (job.state.get_run_index(self.id.0), job.id.batch);
+        if run_index == 0
+            && self.leased_batch.replace(batch) != Some(batch)
+            && ledger.has_row::<BatchStalls>(&batch)?
+        {
+            ledger.delete_row::<BatchStalls>(&batch);
+        }
+        let holder = (worker.get_id(), worker.account);
+        self.extra_load_ms += matching.lease_job(job, run_index, holder, wait_ms)?;
+        Ok(true)
+    }
+
+    /// Returns whether `job` has waited for an executor for long enough that any account may claim.
+    fn is_unserved(
+        &self,
+        ledger: &mut Ledger,
+        job: &JobEntry,
+        availability: &Availability,
+        offer: Offer,
+    ) -> Result<bool> {
+        let old = ledger.get_row::<BatchStalls>(&job.id.batch)?.unwrap_or_default();
+        let (mut stall, height) = (BatchStall { absent_height: None, ..old }, ledger.height);
+        let end_height = match availability {
+            Availability::Never => height,
+            // An executor may be restarting.
+            Availability::Absent => {
+                let start_height = *stall.absent_height.insert(old.absent_height.unwrap_or(height));
+                let end_height = start_height + ledger.get_base_late_blocks();
+                if height < end_height {
+                    ledger.retry_share(self.id, end_height - height)?;
+                }
+                end_height
+            }
+            // The bonds of the owner's earlier jobs return by this job's earliest close.
+            Availability::Later if offer.max_balance.is_some() => {
+                let start_height = Some(*stall.passed_height.get_or_insert(height));
+                start_height.max(job.record.window_deadline_height).unwrap_or(height)
+                    + ledger.rules.base_lease_blocks
+                    + job.state.terms.window_blocks
+            }
+            Availability::Later => Height::MAX,
+        };
+        if stall != old {
+            let row = (stall != BatchStall::default()).then_some(&stall);
+            ledger.set_row::<BatchStalls>(&job.id.batch, row);
+        }
+        Ok(height >= end_height)
+    }
+
+    /// Passes over the current job, and the rest of its batch if `is_whole_batch`. Returns whether
+    /// the walk continues.
+    fn pass_jobs(&mut self, ledger: &mut Ledger, is_whole_batch: bool) -> Result<bool> {
+        if self.pass_count == 0 {
+            ledger.retry_share(self.id, RETRY_BLOCKS)?;
+        }
+        self.pass_count += 1;
+        let budget = match self.workers.as_ref().is_some_and(Candidates::is_default_owner) {
+            true => PASS_BUDGET,
+            false => POLLED_PASS_BUDGET,
+        };
+        let mut position =
+            if is_whole_batch { self.queue.get_batch_end() } else { self.queue.position };
+        if self.pass_count >= budget / FRONT_BUDGET_DIVISOR {
+            position =
+                position.max(ledger.get_row::<ResumePositions>(&self.id)?.unwrap_or_default());
+            ledger.ensure_row::<ResumePositions>(&self.id, &position)?;
+        }
+        if self.pass_count == budget {
+            return ledger.retry_share(self.id, 1).map(|()| false);
+        }
+        self.queue.skip_jobs(ledger, position).map(|()| true)
+    }
+}

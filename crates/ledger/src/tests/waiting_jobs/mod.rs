@@ -1,0 +1,273 @@
+//! Jobs that wait for funds or for a fit worker hold up no other job, and bonds never deadlock (S5, S8).
+
+mod fleet;
+mod simulation;
+
+use super::support::*;
+use crate::scheduler::visit::PASS_BUDGET;
+use fleet::*;
+
+const ACCOUNTS: [AccountId; 2] = [get_sybil(0), get_sybil(1)];
+const TIMEOUT_BLOCKS: u64 = 300;
+
+/// Asserts that the `scenario` stalls under version 4, and that `expected_count` jobs settle under
+/// version 5, also if that activates during the stall.
+#[track_caller]
+fn assert_stall_ends(expected_count: usize, scenario: impl Fn(u32) -> Fleet) {
+    let mut fleet = scenario(5);
+    fleet.run_blocks(TIMEOUT_BLOCKS);
+    assert_eq!(fleet.count_settled_jobs(), expected_count, "under version 5");
+
+    let mut fleet = scenario(4);
+    fleet.run_blocks(TIMEOUT_BLOCKS);
+    assert!(fleet.count_settled_jobs() < expected_count, "version 4 does not stall");
+    fleet.chain.activate_protocol(5);
+    fleet.run_blocks(2 * TIMEOUT_BLOCKS);
+    assert_eq!(fleet.count_settled_jobs(), expected_count, "after the activation");
+}
+
+fn is_claimable(fleet: &Fleet, job: JobId) -> bool {
+    fleet.chain.get_job_state(job).is_claimable
+}
+
+/// Returns an executor that holds the lease of another owner's long job, and never claims it.
+fn start_busy_executor(fleet: &mut Fleet, account: AccountId) {
+    let id = fleet.start_worker(account, Role::Executor, 1, 1);
+    fleet.workers.remove(&id);
+    let job = fleet.create_job(0, SMALL_BOND);
+    let job = JobSpec { expected_steps: 1_000_000, step_limit: 1_000_000, ..job };
+    fleet.chain.submit_owned_batch(EXECUTOR, &[job], &[]);
+    fleet.run_blocks(1);
+    assert_eq!(fleet.chain.list_tasks(id).len(), 1);
+}
+
+#[test]
+fn the_deposits_of_an_accounts_other_executors_do_not_count_as_funds() {
+    let create_fleet = |version| {
+        let mut fleet = Fleet::new(version, &[1000 + 2 * 160]);
+        (0..2).for_each(|_| _ = fleet.start_worker(ACCOUNTS[0], Role::Executor, 16, 1));
+        fleet.start_worker(WATCHER, Role::Watcher, 8, 1);
+        fleet.submit_batch(SUBMITTER, &[LARGE_BOND, SMALL_BOND, SMALL_BOND], &[WATCHER], 1);
+        fleet
+    };
+    assert_stall_ends(3, create_fleet);
+    let mut fleet = create_fleet(5);
+    fleet.run_blocks(1);
+    assert!(is_claimable(&fleet, JOB));
+}
+
+#[test]
+fn an_unfundable_job_blocks_no_job_that_once_had_no_executor() {
+    assert_stall_ends(2, |version| {
+        let mut fleet = Fleet::new(version, &[500]);
+        fleet.submit_batch(SUBMITTER, &[LARGE_BOND, SMALL_BOND, SMALL_BOND], &[], 1);
+        fleet.run_blocks(15);
+        fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
+        fleet
+    });
+}
+
+#[test]
+fn a_credit_to_an_executors_account_restarts_the_queue() {
+    assert_stall_ends(2, |version| {
+        let mut fleet = Fleet::new(version, &[500]);
+        fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
+        fleet.submit_batch(SUBMITTER, &[LARGE_BOND; 2], &[], 1);
+        fleet.run_blocks(15);
+        fleet.add_funds(ACCOUNTS[0], 10_000);
+        fleet
+    });
+}
+
+/// The busy executor's account can fund the first job's bond only in the second case.
+#[test]
+fn a_busy_executor_keeps_no_job_from_an_idle_one_or_from_the_verifier() {
+    for balance in [LARGE_BOND, 100 * LARGE_BOND] {
+        assert_stall_ends(3, |version| {
+            let mut fleet = Fleet::new(version, &[balance + 6500, 500]);
+            start_busy_executor(&mut fleet, ACCOUNTS[0]);
+            fleet.start_worker(ACCOUNTS[1], Role::Executor, 1, 1);
+            fleet.start_worker(WATCHER, Role::Watcher, 8, 1);
+            fleet.submit_batch(
+                SUBMITTER,
+                &[10 * LARGE_BOND, SMALL_BOND, SMALL_BOND],
+                &[WATCHER],
+                1,
+            );
+            fleet
+        });
+    }
+}
+
+#[test]
+fn a_batch_of_a_later_machine_version_blocks_neither_pool() {
+    for (executor_version, watcher_version) in [(2, 1), (1, 1)] {
+        assert_stall_ends(2, |version| {
+            let mut fleet = Fleet::new(version, &[]);
+            fleet.start_worker(EXECUTOR, Role::Executor, 1, executor_version);
+            fleet.start_worker(WATCHER, Role::Watcher, 8, watcher_version);
+            fleet.submit_batch(SUBMITTER, &[SMALL_BOND], &[WATCHER], 2);
+            fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 2], &[WATCHER], 1);
+            fleet
+        });
+    }
+}
+
+/// The large jobs wait for the busy executor, or have no executor at all.
+#[test]
+fn more_waiting_jobs_than_one_block_passes_over_hide_no_later_job() {
+    for has_busy_executor in [false, true] {
+        let mut fleet = Fleet::new(5, &[500]);
+        fleet.chain.is_audited = false;
+        if has_busy_executor {
+            start_busy_executor(&mut fleet, WATCHER);
+        }
+        let bonds = [vec![LARGE_BOND; 5 * PASS_BUDGET], vec![SMALL_BOND; 2]].concat();
+        fleet.submit_batch(SUBMITTER, &bonds, &[], 1);
+        fleet.run_blocks(15);
+        fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
+        fleet.run_blocks(15);
+        let jobs = fleet.chain.list_rows::<Jobs>(&());
+        assert_eq!(jobs.iter().filter(|(_, job)| job.claim_count > 0).count(), 2);
+    }
+}
+
+#[test]
+fn jobs_that_wait_for_an_executors_returning_bonds_stay_exclusive() {
+    let mut fleet = Fleet::new(5, &[LARGE_BOND + 10]);
+    fleet.start_worker(ACCOUNTS[0], Role::Executor, 1, 1);
+    fleet.start_worker(WATCHER, Role::Watcher, 8, 1);
+    fleet.submit_batch(SUBMITTER, &[LARGE_BOND; 10], &[WATCHER], 1);
+    fleet.run_blocks(TIMEOUT_BLOCKS);
+    assert_eq!(fleet.count_settled_jobs(), 10);
+    assert_eq!(fleet.chain.list_rows::<ExecutionCounts>(&()), []);
+}
+
+#[test]
+fn a_verifier_without_one_batchs_bond_verifies_both_batches() {
+    assert_stall_ends(4, |version| {
+        let mut fleet = Fleet::new(version, &[700]);
+        fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
+        fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
+        for bond in [LARGE_BOND, SMALL_BOND] {
+            fleet.submit_batch(SUBMITTER, &[bond; 2], &ACCOUNTS[..1], 1);
+        }
+        fleet
+    });
+}
+
+#[test]
+fn two_verifiers_whose_bonds_are_on_different_jobs_verify_both() {
+    assert_stall_ends(2, |version| {
+        let mut fleet = Fleet::new(version, &[LARGE_BOND; 2]);
+        fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
+        fleet.submit_batch(SUBMITTER, &[LARGE_BOND; 2], &ACCOUNTS, 1);
+        fleet.run_blocks(8);
+        for (index, account) in ACCOUNTS.into_iter().enumerate() {
+            fleet.chain.apply_action(account, create_job_claim(get_job_id(index), RIGHT_PAYOUT));
+            fleet.start_worker(account, Role::Watcher, 8, 1);
+        }
+        fleet
+    });
+}
+
+#[test]
+fn accounts_that_execute_each_others_batches_verify_their_own() {
+    assert_stall_ends(8, |version| {
+        let mut fleet = Fleet::new(version, &[LARGE_BOND + 10; 2]);
+        for (owner, account) in [SUBMITTER, EXECUTOR].into_iter().zip(ACCOUNTS) {
+            fleet.start_worker(account, Role::Executor, 1, 1);
+            fleet.start_worker(account, Role::Watcher, 8, 1);
+            fleet.submit_batch(owner, &[LARGE_BOND; 4], &[account], 1);
+        }
+        fleet
+    });
+}
+
+/// Returns a fleet in which [`EXECUTOR`] has lied about [`JOB`], which `verifiers` check.
+fn create_false_claim(balances: &[u64], verifiers: &[AccountId]) -> Fleet {
+    let mut fleet = Fleet::new(5, balances);
+    fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    fleet.submit_batch(SUBMITTER, &[LARGE_BOND], verifiers, 1);
+    fleet.run_blocks(1);
+    fleet.chain.apply_action(EXECUTOR, create_job_claim(JOB, RIGHT_PAYOUT + 1));
+    fleet.chain.apply_action(EXECUTOR, create_registration(Role::Executor, 0, 0));
+    fleet
+}
+
+#[test]
+fn only_a_verifiers_confirmation_of_an_undisputed_trace_needs_no_bond() {
+    let mut fleet = create_false_claim(&[0; 3], &[ACCOUNTS[0], ACCOUNTS[1], WATCHER]);
+    let [challenge, confirmation] = [0, 1].map(|error| create_job_claim(JOB, RIGHT_PAYOUT + error));
+    let assert_unfunded = |chain: &mut TestChain, account, action: &Action| {
+        let result = chain.submit_action(account, action.clone());
+        assert!(matches!(result, Err(Refusal::InsufficientFunds { .. })), "{result:?}");
+    };
+    assert_unfunded(&mut fleet.chain, get_sybil(2), &confirmation);
+    assert_unfunded(&mut fleet.chain, ACCOUNTS[0], &challenge);
+    fleet.chain.apply_action(ACCOUNTS[0], confirmation.clone());
+    fleet.chain.apply_action(WATCHER, challenge);
+    assert_unfunded(&mut fleet.chain, ACCOUNTS[1], &confirmation);
+}
+
+#[test]
+fn a_false_confirmation_loses_as_much_of_its_bond_as_the_account_has() {
+    for (balance, credit, expected) in [(5000, 1, LARGE_BOND), (0, 5000, LARGE_BOND), (0, 1, 21)] {
+        let mut fleet = create_false_claim(&[balance], &[ACCOUNTS[0], WATCHER]);
+        fleet.chain.apply_action(ACCOUNTS[0], create_job_claim(JOB, RIGHT_PAYOUT + 1));
+        fleet.add_funds(ACCOUNTS[0], credit);
+        fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
+        fleet.run_blocks(TIMEOUT_BLOCKS);
+        assert_eq!(fleet.chain.get_job().settlement.unwrap().payout, Amount(RIGHT_PAYOUT));
+        let slashed = fleet.chain.get_account(ACCOUNTS[0]).slashed;
+        assert_eq!(slashed.0.div_ceil(100), expected);
+    }
+}
+
+/// The verifier's executor could lease another owner's jobs for far longer than the test runs.
+#[test]
+fn a_verifiers_leases_leave_it_the_bond_for_a_challenge() {
+    let mut fleet = create_false_claim(&[LARGE_BOND + 160], &ACCOUNTS[..1]);
+    fleet.start_worker(ACCOUNTS[0], Role::Executor, 16, 1);
+    fleet.submit_batch(EXECUTOR, &[SMALL_BOND; 200], &[], 1);
+    fleet.run_blocks(10);
+    fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
+    fleet.run_blocks(50);
+    assert_eq!(fleet.chain.get_job().claim_count, 2);
+}
+
+#[test]
+fn a_challenge_that_the_verifier_cannot_fund_holds_its_watcher_for_one_lease() {
+    let mut fleet = create_false_claim(&[700], &ACCOUNTS[..1]);
+    fleet.start_worker(WATCHER, Role::Executor, 1, 1);
+    fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
+    fleet.submit_batch(SUBMITTER, &[SMALL_BOND; 3], &ACCOUNTS[..1], 1);
+    fleet.run_blocks(100);
+    assert_eq!(fleet.count_settled_jobs(), 3);
+    fleet.add_funds(ACCOUNTS[0], 500);
+    fleet.run_blocks(TIMEOUT_BLOCKS);
+    assert_eq!(fleet.count_settled_jobs(), 4);
+}
+
+#[test]
+fn a_key_that_changes_its_role_or_account_gets_no_second_run_of_a_job() {
+    for (account, role) in [(EXECUTOR, Role::Executor), (ACCOUNTS[0], Role::Watcher)] {
+        let mut fleet = Fleet::new(5, &[10_000]);
+        let id = fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
+        fleet.submit_batch(SUBMITTER, &[SMALL_BOND], &[ACCOUNTS[0], WATCHER], 1);
+        fleet.run_blocks(3);
+        let departure = create_registration(Role::Watcher, 0, 0);
+        fleet.chain.submit_worker_action(WATCHER, id, departure).unwrap();
+        let registration = create_registration(role, 1, 1);
+        fleet.chain.add_worker(account, id, registration.clone());
+        fleet.chain.advance_blocks(1);
+        let runs = fleet.chain.get_job_state(JOB).runs;
+        assert_eq!(runs.iter().filter(|run| run.stage.get_worker() == Some(id)).count(), 1);
+
+        fleet.workers.insert(id, (account, registration));
+        fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
+        fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
+        fleet.run_blocks(TIMEOUT_BLOCKS);
+        assert_eq!(fleet.count_settled_jobs(), 1);
+    }
+}
