@@ -63,9 +63,18 @@ impl TestNetwork {
         tasks
     }
 
-    async fn assert_executor_keeps_fees(&self) {
+    async fn assert_executor_keeps_fees(&self) -> Client {
         let client = self.wait_until_stored().await;
         assert_eq!(self.list_fee_recipients(&client).await, [true, false]);
+        client
+    }
+
+    /// The executor also gets its fee for a result that the verifier has uploaded (R4), which it
+    /// does only once the result is overdue.
+    async fn assert_executor_uploads_in_time(&self) {
+        let client = self.assert_executor_keeps_fees().await;
+        let encodings = client.scan_rows::<Encodings>(&()).await.unwrap().value;
+        assert_eq!(encodings.iter().find(|row| row.1.is_overdue), None);
     }
 }
 
@@ -74,6 +83,8 @@ async fn an_executor_keeps_its_fee_while_validators_refuse_uploads() {
     let mut network = create_network(4).await;
     let honest_names = ["validator-1", "validator-2", "validator-3"];
     network.devnet.set_behavior("validator-0", &json!({ "discards_uploads": true })).unwrap();
+    // The results become overdue, and only the executor may upload them then.
+    network.devnet.set_behavior("watcher-0", &json!({ "result_policy": "withhold" })).unwrap();
     honest_names.iter().for_each(|name| network.set_min_free_disk(name, u32::MAX));
     network.devnet.start_network().await.unwrap();
     network.submit_results(&[2_000_000; 4]).await;
@@ -119,7 +130,7 @@ async fn an_executor_keeps_its_fee_when_holders_discard_its_shards() {
     }
     network.devnet.start_network().await.unwrap();
     network.submit_results(&[4 << 20; 24]).await;
-    network.assert_executor_keeps_fees().await;
+    network.assert_executor_uploads_in_time().await;
 }
 
 #[tokio::test]
@@ -253,7 +264,7 @@ async fn a_capped_link_blocks_neither_consensus_nor_other_holders() {
     start_proxy(&network, "validator-0", link.clone(), false).await;
     network.devnet.start_network().await.unwrap();
     network.submit_results(&[2_000_000; RESULT_COUNT]).await;
-    network.assert_executor_keeps_fees().await;
+    network.assert_executor_uploads_in_time().await;
     let held_status = format!("complete; {RESULT_COUNT} shards held");
     for name in ["validator-1", "validator-2", "validator-3"] {
         network.wait_for_component(name, "results", &held_status).await;
