@@ -46,6 +46,12 @@ pub struct ValidatorHealth {
 }
 
 impl Client {
+    /// Returns the protocol version of the next block.
+    pub async fn fetch_protocol_version(&self) -> Result<u32, ClientError> {
+        let activated_version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
+        Ok(activated_version.unwrap_or(self.get_genesis().protocol_version))
+    }
+
     /// Asks every validator of the current set, at its `rpc_url`, to prove this client's height.
     pub async fn probe_validators(&self) -> Vec<ValidatorHealth> {
         let validators = self.get_validators().0.into_iter();
@@ -80,8 +86,7 @@ impl Client {
             page = self.query_page(&[], WaitCondition::BlockAfter(old_height)).await?;
             has_quorum = page.height > old_height;
         }
-        let activated_version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
-        let protocol_version = activated_version.unwrap_or(self.get_genesis().protocol_version);
+        let protocol_version = self.fetch_protocol_version().await?;
         let lane_heights = self.get_row::<LaneHeights>(&()).await?;
         let validators = self.get_validators();
         let inclusion_heights = compute_inclusion_heights(

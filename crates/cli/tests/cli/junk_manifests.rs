@@ -1,6 +1,7 @@
 //! Manifests of data files whose bytes do not exist (R7).
 
 use crate::support::{TestNetwork, wait_until};
+use gerdt_client::files;
 use gerdt_testkit::devnet::{DevnetOptions, Signal};
 use gerdt_types::storage::{
     CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes,
@@ -41,6 +42,49 @@ async fn junk_manifests_do_not_hold_up_a_real_upload() {
     let data = SharedData::new(bytes.clone()).unwrap();
     client.upload_data(&signer, &data).await.unwrap();
     assert!(client.fetch_data(&data.get_commitment()).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn false_acknowledgements_do_not_hold_up_the_copy_of_a_real_file() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let (client, signer) = (
+        network.devnet.create_validator_client("validator-1").unwrap(),
+        network.devnet.load_submitter().unwrap(),
+    );
+    // Each search now lasts 15 s, so two at a time would outlast the test's timeout.
+    network.devnet.get_node("validator-0").unwrap().send_signal(Signal::STOP);
+    let manifests = Vec::from_iter((0..200).map(|index| {
+        let root = hash_value("junk", &index);
+        DataManifest {
+            commitment: DataCommitment { root, length_bytes: 1 },
+            chunk_hashes: vec![root],
+        }
+    }));
+    let actions = manifests.iter().cloned().map(Action::RegisterData).collect();
+    assert!(client.submit_actions(&signer, actions).await.iter().all(Result::is_ok));
+    let operator = files::read_key(&network.get_file_path("nodes/validator-0/node.key")).unwrap();
+    let actions = manifests
+        .iter()
+        .map(|manifest| Action::AcknowledgeData { manifest_id: manifest.compute_id() });
+    assert!(
+        client.submit_actions(&operator.into(), actions.collect()).await.iter().all(Result::is_ok)
+    );
+    for name in ["validator-2", "validator-3"] {
+        network.wait_for_component(name, "data files", "complete; 200 files").await;
+    }
+
+    // In a large set, most validators get a file only by copying it.
+    let data = SharedData::new(vec![7; 1000]).unwrap();
+    let manifest = DataManifest::new(&data);
+    client.submit_action(&signer, Action::RegisterData(manifest.clone())).await.unwrap();
+    let (min_height, id) = (client.get_height(), manifest.list_chunks()[0].0);
+    let upload = encode(&ChunkUpload { min_height, id, bytes: data.get_bytes().to_vec() });
+    client.create_storage_client().post_upload(0, CHUNK_UPLOAD_PATH, upload.into()).await.unwrap();
+    wait_until("the file is stored", async || {
+        client.fetch_data(&data.get_commitment()).await.is_ok()
+    })
+    .await;
 }
 
 /// Release 0.4.0 copied such chunks from a faulty validator.

@@ -24,12 +24,16 @@ pub fn create_options() -> DevnetOptions {
 impl TestNetwork {
     /// Submits the batch `night`, with one short job for each of `result_sizes`.
     pub async fn submit_results(&self, result_sizes: &[u64]) {
+        self.submit_results_with(result_sizes, "").await;
+    }
+
+    async fn submit_results_with(&self, result_sizes: &[u64], options: &str) {
         let rows = (result_sizes.iter().enumerate())
             .map(|(index, size)| format!("job-{index},policy,10.00,{STEP_COUNT},{size}\n"));
         let text =
             "job_id,beneficiary,limit,steps,result_bytes\n".to_owned() + &String::from_iter(rows);
         fs::write(self.get_file_path("night.csv"), text).unwrap();
-        self.run_command("batch submit night.csv --batch-id night").await;
+        self.run_command(&format!("batch submit night.csv --batch-id night{options}")).await;
     }
 
     pub fn set_min_free_disk(&self, name: &str, min_free_disk_mib: u32) {
@@ -310,6 +314,29 @@ async fn a_watcher_stores_a_withheld_result() {
 #[tokio::test]
 async fn a_watcher_stores_a_badly_encoded_result_again() {
     assert_watcher_stores_results("corrupt", 2, [true, false]).await;
+}
+
+#[tokio::test]
+async fn a_result_without_a_verifier_counts_as_stored_only_if_it_decodes() {
+    for (result_policy, is_decodable) in [("corrupt", false), ("honest", true)] {
+        let mut network = TestNetwork::create(create_options()).await;
+        network
+            .devnet
+            .set_behavior("executor-0", &json!({ "result_policy": result_policy }))
+            .unwrap();
+        network.devnet.start_network().await.unwrap();
+        network.submit_results_with(&[100_000, 4 << 20, 4 << 20], " --no-verifier").await;
+        network.run_command("batch wait night").await;
+        let client = network.devnet.create_client().unwrap();
+        wait_until("the ledger has stored the encodings", async || {
+            client.count_stored_results(0).await.is_ok_and(|counts| counts.stored_count == 3)
+        })
+        .await;
+        let output = network.create_command("batch wait night --results").output().await.unwrap();
+        assert_eq!(output.status.success(), is_decodable, "{output:?}");
+        let details = network.run_command("job show night job-0").await;
+        assert_eq!(details.contains("stored at height"), is_decodable, "{details}");
+    }
 }
 
 #[tokio::test]

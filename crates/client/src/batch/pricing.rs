@@ -8,7 +8,7 @@ use gerdt_types::{Amount, BatchNumber, Hash, JobSpec, JobTerms, Parameters, Prog
 use std::collections::BTreeMap;
 
 /// What decides the durations and prices of one batch's jobs.
-pub(super) struct Pricing {
+pub(crate) struct Pricing {
     pub parameters: Parameters,
     /// Earlier versions have no rates, prepaid claims or aborts.
     pub has_version_4: bool,
@@ -66,7 +66,7 @@ impl Client {
     }
 
     /// Returns the pricing of a batch that is on the ledger.
-    pub(super) async fn fetch_batch_pricing(
+    pub(crate) async fn fetch_batch_pricing(
         &self,
         batch: BatchNumber,
     ) -> Result<Pricing, ClientError> {

@@ -8,6 +8,7 @@ mod set_change;
 mod shard_queue;
 mod transfer;
 mod upload;
+mod verification;
 
 pub use coding::{
     compute_max_holder_bytes, compute_shard_commitment, decode_result, encode_result, verify_shard,

@@ -1,5 +1,6 @@
 //! The storage state of results, and when a reader stops expecting one (R9).
 
+use super::DownloadError;
 use crate::{Client, ClientError};
 use gerdt_types::tables::{Encodings, JobSpecs, KeyPart};
 use gerdt_types::{AccountId, Height, Job, JobId, JobStatus, TableRow};
@@ -27,6 +28,8 @@ pub enum ResultState {
     /// Every encoding of the result is stored, overdue ones aside, so it is retrievable if one
     /// uploader is honest.
     Stored { height: Height, encoding_count: usize },
+    /// The batch has no verifier, and the stored shards do not encode the final result.
+    BadlyEncoded,
 }
 
 /// The jobs of a batch by [`ResultState`]. An empty result counts as stored.
@@ -47,16 +50,19 @@ pub(super) struct ResultRecord {
     is_owed: bool,
     /// Whether it is owed or has a pending upload, and is not overdue.
     pub is_awaited: bool,
+    /// Whether a download has shown that none of its stored encodings yields the result.
+    pub is_undecodable: bool,
 }
 
 impl ResultRecord {
-    fn get_state(&self) -> ResultState {
+    pub fn get_state(&self) -> ResultState {
         let mut encodings = self.encodings.iter().map(|row| &row.1);
         let stored_height = encodings.clone().filter_map(|encoding| encoding.stored_height).max();
         let has_upload_in_progress =
             self.is_awaited && encodings.any(|encoding| encoding.awaits_first_uploader());
         match stored_height {
             _ if self.is_empty => ResultState::Empty,
+            _ if self.is_undecodable => ResultState::BadlyEncoded,
             Some(height) if !has_upload_in_progress => {
                 ResultState::Stored { height, encoding_count: self.encodings.len() }
             }
@@ -73,7 +79,7 @@ impl ResultCounts {
             match record.get_state() {
                 ResultState::Empty | ResultState::Stored { .. } => counts.stored_count += 1,
                 ResultState::Pending { .. } => counts.pending_count += 1,
-                ResultState::Absent => counts.missing_count += 1,
+                ResultState::Absent | ResultState::BadlyEncoded => counts.missing_count += 1,
             }
         }
         counts
@@ -85,6 +91,9 @@ impl fmt::Display for ResultState {
         match self {
             Self::Empty => write!(formatter, "nothing to store"),
             Self::Absent => write!(formatter, "not stored"),
+            Self::BadlyEncoded => {
+                write!(formatter, "not stored: the shards do not encode the result")
+            }
             Self::Pending { is_overdue: false } => write!(formatter, "upload pending"),
             Self::Pending { is_overdue: true } => write!(formatter, "upload pending, overdue"),
             Self::Stored { height, encoding_count: 1 } => {
@@ -108,7 +117,11 @@ impl Client {
         job: &Job,
     ) -> Result<ResultState, ClientError> {
         let verifiers = self.fetch_batch(id.batch).await?.spec.verifiers;
-        let records = self.fetch_result_records(&id, &[(id, job.clone())], &verifiers).await?;
+        let mut records = self.fetch_result_records(&id, &[(id, job.clone())], &verifiers).await?;
+        if verifiers.is_empty() && job.settlement.is_some() {
+            let verdict = self.verify_results(&records).await.remove(0);
+            records[0].is_undecodable = verdict == Err(DownloadError::BadEncoding);
+        }
         Ok(records[0].get_state())
     }
 
@@ -144,13 +157,14 @@ impl Client {
                 is_awaited: is_owed || encodings.iter().any(|row| row.1.awaits_first_uploader()),
                 encodings,
                 is_owed,
+                is_undecodable: false,
             }
         }));
         self.apply_deadlines(&mut records).await?;
         Ok(records)
     }
 
-    /// Clears `is_awaited` of the records that are past their deadline.
+    /// Clears `is_awaited` of the records, all of one batch, that are past their deadline.
     async fn apply_deadlines(&self, records: &mut [ResultRecord]) -> Result<(), ClientError> {
         let (genesis, height) = (self.get_genesis(), self.get_height());
         let is_late = |record: &ResultRecord, run_blocks| {
@@ -162,11 +176,13 @@ impl Client {
         // A run time only extends a deadline, so most jobs need no read of their specification.
         let mut candidates = Vec::from_iter(records);
         candidates.retain(|record| record.is_awaited && is_late(record, 0));
+        let Some(first) = candidates.first() else { return Ok(()) };
+        let pricing = self.fetch_batch_pricing(first.id.batch).await?;
         let ids = Vec::from_iter(candidates.iter().map(|record| record.id));
         let specs = self.get_rows::<JobSpecs>(&ids).await?.value;
         for (record, spec) in candidates.into_iter().zip(specs) {
-            let run_blocks = spec.map_or(0, |spec| genesis.compute_job_run_blocks(&spec));
-            record.is_awaited = !is_late(record, run_blocks);
+            let run_steps = spec.map_or(0, |spec| pricing.compute_terms(&spec).run_steps);
+            record.is_awaited = !is_late(record, pricing.parameters.compute_run_blocks(run_steps));
         }
         Ok(())
     }

@@ -38,16 +38,24 @@ impl Client {
 
     /// Waits until each result of the settled `batch` is stored, absent or overdue (R9), and returns
     /// their counts. The wait is bounded in blocks, so it lasts while the ledger is halted.
+    ///
+    /// If the batch has no verifier, a stored result counts as missing unless it can be downloaded.
     pub async fn wait_for_results(&self, batch: BatchNumber) -> Result<ResultCounts, ClientError> {
         let verifiers = self.fetch_batch(batch).await?.spec.verifiers;
         let jobs = self.scan_rows::<Jobs>(&batch).await?.value;
         loop {
-            let records = self.fetch_result_records(&batch, &jobs, &verifiers).await?;
+            let mut records = self.fetch_result_records(&batch, &jobs, &verifiers).await?;
             // A pass over a large batch is expensive, so only the likely last result is polled.
             let awaited_records = records.iter().enumerate().filter(|row| row.1.is_awaited);
             let Some((index, last)) =
                 awaited_records.max_by_key(|(_, record)| record.encodings.last().map(|row| row.0))
             else {
+                if verifiers.is_empty() {
+                    let verdicts = self.verify_results(&records).await;
+                    for (record, verdict) in records.iter_mut().zip(verdicts) {
+                        record.is_undecodable = verdict.is_err();
+                    }
+                }
                 return Ok(ResultCounts::new(&records));
             };
             let job = &jobs[index..=index];

@@ -2,15 +2,15 @@
 //!
 //! Anyone can register a manifest of bytes that do not exist, and a search for them asks every
 //! validator. So a validator searches only with evidence of the bytes, and each kind of evidence has
-//! its own permits.
+//! its own permits. An acknowledgement may be false, so each validator's justify one search at a time.
 
 use super::{Holders, Service};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use gerdt_types::storage::{DATA_CHUNK_BYTES, DataManifest};
 use gerdt_types::tables::{DataFiles, DataUploads};
-use gerdt_types::{Action, Hash, TableRead};
+use gerdt_types::{Action, Hash, PublicKey, TableRead};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -21,8 +21,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// How often a waiting task checks whether the uploader has completed its file.
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_CHUNK_COUNT: usize = 8;
-/// Pending files whose chunks are searched for at a time.
-const CONCURRENT_UPLOAD_COUNT: usize = 2;
+/// The files whose chunks are searched for at a time, by [`Availability`].
+const CONCURRENT_FILE_COUNTS: [usize; 3] = [2, 8, 1];
 
 /// Why a validator expects to find a file's chunks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +40,8 @@ struct Replication {
     service: Arc<Service>,
     /// By [`Availability`].
     permits: [Semaphore; 3],
+    /// One for each validator. A search on its acknowledgement takes it before one of `permits`.
+    acknowledger_permits: parking_lot::Mutex<BTreeMap<PublicKey, Arc<Semaphore>>>,
     /// Held while a whole file is in memory.
     verification_lock: Mutex<()>,
 }
@@ -48,7 +50,8 @@ struct Replication {
 pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<Infallible> {
     let replication = Arc::new(Replication {
         service: service.clone(),
-        permits: [CONCURRENT_UPLOAD_COUNT, CONCURRENT_UPLOAD_COUNT, 1].map(Semaphore::new),
+        permits: CONCURRENT_FILE_COUNTS.map(Semaphore::new),
+        acknowledger_permits: Default::default(),
         verification_lock: Mutex::new(()),
     });
     let (mut tasks, mut handles) =
@@ -153,6 +156,27 @@ impl Replication {
         }
     }
 
+    /// Waits for the permit of any validator that has acknowledged the pending file `id`.
+    async fn acquire_acknowledger_permit(&self, id: Hash) -> anyhow::Result<OwnedSemaphorePermit> {
+        loop {
+            let upload = self.service.node.get_executed_state().get_row::<DataUploads>(&id)?;
+            let acquire_permit = |key| {
+                let mut permits = self.acknowledger_permits.lock();
+                permits
+                    .entry(key)
+                    .or_insert_with(|| Semaphore::new(1).into())
+                    .clone()
+                    .acquire_owned()
+            };
+            let keys = upload.into_iter().flat_map(|upload| upload.acknowledgers);
+            let mut requests = FuturesUnordered::from_iter(keys.map(acquire_permit));
+            tokio::select! {
+                Some(permit) = requests.next() => return Ok(permit?),
+                () = sleep(UPLOAD_POLL_INTERVAL) => {}
+            }
+        }
+    }
+
     /// Copies missing chunks until one is nowhere to be found. Returns whether it copied any.
     async fn copy_chunks(
         &self,
@@ -161,7 +185,15 @@ impl Replication {
         availability: Availability,
     ) -> anyhow::Result<bool> {
         let (service, is_pending) = (&self.service, availability != Availability::Stored);
-        let mut permit = std::pin::pin!(self.permits[availability as usize].acquire());
+        let mut permit = std::pin::pin!(async {
+            let acknowledger_permit = match availability {
+                Availability::Acknowledged => {
+                    Some(self.acquire_acknowledger_permit(manifest.compute_id()).await?)
+                }
+                _ => None,
+            };
+            anyhow::Ok((acknowledger_permit, self.permits[availability as usize].acquire().await?))
+        });
         // The uploader can complete the file while this task waits behind junk.
         let _permit = loop {
             if service.data_files.list_missing_chunks(manifest).is_empty() {

@@ -102,7 +102,7 @@ async fn wait_for_storage(client: &Client, owner: AccountId, batch_id: &str) -> 
         pending_count + missing_count == 0,
         "batch {batch_id} is settled and its payouts are final, but only {stored_count} results are \
          stored: {pending_count} uploads are overdue, and {missing_count} results were never \
-         uploaded or have expired; `gerdt result get` recomputes them"
+         uploaded, have expired or cannot be decoded; `gerdt result get` recomputes them"
     );
     Ok(())
 }
