@@ -11,17 +11,21 @@ fi
 
 # Results equal those of a native x86-64 build, which has a signed char and does not contract to FMA.
 options=(-O2 -ffp-contract=off -fno-pie -ffunction-sections -I "$sdk_directory")
-[ "$compiler" = gfortran ] || options+=(-fsigned-char)
+if [ "$compiler" = gfortran ]; then options+=("-specs=$sdk_directory/fortran.specs"); else options+=(-fsigned-char); fi
+# These checks and assembler/rewrite.awk fail a job where x86-64 would stop, or compute another number.
+options+=(-B "$sdk_directory/assembler" "-fsanitize=integer-divide-by-zero,float-cast-overflow"
+    -fsanitize-undefined-trap-on-error)
 if [ "$compiler" = clang ]; then
     # Keep constants where the engine can fold them, and keep conditions as branches.
     options+=(-mllvm -disable-machine-licm -mllvm -disable-constant-hoisting -mllvm -jump-is-expensive=false)
+    options+=(-fno-integrated-as -ffixed-x31)
 else
     # The tuning model has fast unaligned accesses, like the engine. Scheduling before register
     # allocation and hoisting constants out of loops would use more registers than x86-64 has.
-    options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants)
+    options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants -ffixed-t6)
 fi
-sources=("$sdk_directory"/{memory,bits}.c)
-link_options=(-static -s -Xlinker --gc-sections)
+sources=("$sdk_directory"/{memory,bits,arithmetic}.c)
+link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{{,l,ll}div,{l,ll}{round,rint}{,f,l}})
 libraries=(-lm)
 
 case $machine_version/$compiler in
@@ -45,17 +49,25 @@ case $machine_version/$compiler in
     ;;
 esac
 if [ "$machine_version" = 1 ]; then
+    export GERDT_ASSEMBLER=riscv64-unknown-elf-as
     options+=(-march=rv64im -mabi=lp64 -mcmodel=medlow)
     sources+=("$sdk_directory"/v1/*.c)
     link_options+=(-T "$sdk_directory/v1/gerdt.ld"
         "-Wl,--wrap="{malloc,calloc,realloc,memalign,aligned_alloc,free,__adddf3,__subdf3,__muldf3,__divdf3,sqrt})
 else
-    sources+=("$sdk_directory/float_traps.c")
+    export GERDT_ASSEMBLER=riscv64-linux-gnu-as
+    sources+=("$sdk_directory"/{float_traps,signed_char}.c)
+    link_options+=("-Wl,--wrap=localeconv" "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
+        "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
+        "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})
 fi
 
 # The SDK's sources are compiled apart, so that the model's language and options do not apply to them.
 object_directory=$(mktemp -d)
 trap 'rm -r "$object_directory"' EXIT
-(cd "$object_directory" && "${command[@]}" "${options[@]}" -c -x c "${sources[@]}")
-for object in "$object_directory"/*.o; do link_options+=(-Xlinker "$object"); done
-"${command[@]}" "${options[@]}" "${link_options[@]}" "$@" "${libraries[@]}"
+# g++ would compile them as C++, even with -x c.
+(cd "$object_directory" && "${command[@]/%g++/gcc}" "${options[@]}" -c "${sources[@]}")
+# They precede --defsym, which refers to their symbols.
+for object in "$object_directory"/*.o; do link_options=(-Xlinker "$object" "${link_options[@]}"); done
+# Link-time optimization would hide from rewrite.awk the language of a function, and which object defines it.
+"${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto "${libraries[@]}"

@@ -21,13 +21,13 @@ static inline void gerdt_divert_standard_output(void) {
 void gerdt_divert_standard_output(void);
 #endif
 
-/* Returns the job's read-only input. The rest of its region is zero. */
+/* Returns the job's read-only input, which zeros follow to the end of a page. Reading an empty one fails the job. */
 static inline const void *gerdt_get_input(void) { return GERDT_INPUT->bytes; }
 
 /* Returns the input's length in bytes. */
 static inline size_t gerdt_get_input_length(void) { return GERDT_INPUT->input_length; }
 
-/* Returns the batch's read-only data file. */
+/* Returns the batch's read-only data file. A read past its last 4 KiB page fails the job. */
 static inline const void *gerdt_get_data(void) { return GERDT_DATA; }
 
 /* Returns the data file's length in bytes, or 0 if the batch has none. */

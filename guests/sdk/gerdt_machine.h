@@ -9,6 +9,7 @@
 #define GERDT_RESULT_ADDRESS 0x48000000
 #define GERDT_MAX_RESULT_BYTES (4u << 20)
 #else
+/* Version 3 runs the same programs. */
 #define GERDT_MACHINE_VERSION 2
 #define GERDT_RESULT_ADDRESS 0x7c000000
 #define GERDT_MAX_RESULT_BYTES (32u << 20)

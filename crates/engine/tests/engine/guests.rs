@@ -94,7 +94,8 @@ fn negative_losses_pay_nothing_and_invalid_ones_fail() {
         };
         for conversion in ["double", "float", "llround", "int64_t", "int", "uint64_t", "unsigned"] {
             assert_payout("4200", conversion, Some(4200));
-            assert_payout("-500000", conversion, Some(0));
+            // An unsigned type cannot hold the value, and x86-64 would wrap it around.
+            assert_payout("-500000", conversion, (!conversion.starts_with('u')).then_some(0));
             for loss in ["nan", "inf", "1e30"] {
                 assert_payout(loss, conversion, None);
             }

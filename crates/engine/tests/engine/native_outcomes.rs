@@ -1,0 +1,165 @@
+//! A model that the SDK builds gives the outcome of its x86-64 build, or fails.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use gerdt_engine::Engine;
+use gerdt_vm::{Status, Trap};
+
+use crate::guests::{GUESTS_DIRECTORY, compile_guest, run_guest};
+
+const FORTRAN_SOURCES: [&str; 3] = ["-Werror", "tests/arithmetic.f90", "tests/convert_to_char.c"];
+
+fn run_model(elf: &[u8], input: &str) -> Result<String, Status> {
+    let output = run_guest(elf, Engine::default(), input.as_bytes(), &[]);
+    match output.cpu.status {
+        Status::Halted => Ok(output.result.escape_ascii().to_string()),
+        status => Err(status),
+    }
+}
+
+/// Returns the standard output of a build for the host.
+fn run_native(compiler: &str, source: &str, inputs: &[&str]) -> Vec<String> {
+    let directory = tempfile::tempdir().unwrap();
+    let [binary, input_path] = ["model", "input"].map(|name| directory.path().join(name));
+    let mut compiler = Command::new(compiler);
+    compiler.args(["-O2", source, "-lm", "-o"]).arg(&binary).current_dir(GUESTS_DIRECTORY);
+    assert!(compiler.status().unwrap().success());
+    let run_input = |input: &&str| {
+        fs::write(&input_path, input).unwrap();
+        let output =
+            Command::new(&binary).stdin(File::open(&input_path).unwrap()).output().unwrap();
+        assert!(output.status.success(), "{input}: {output:?}");
+        output.stdout.escape_ascii().to_string()
+    };
+    inputs.iter().map(run_input).collect()
+}
+
+fn assert_failed_checks(elf: &[u8], inputs: &[&str]) {
+    for input in inputs {
+        assert_eq!(run_model(elf, input), Err(Status::Trapped(Trap::Breakpoint)), "{input}");
+    }
+}
+
+#[test]
+#[ignore = "needs clang and g++-riscv64-linux-gnu"]
+fn every_char_passes_through_the_libraries_as_on_x86_64() {
+    let expected = run_native("clang++", "tests/chars.cpp", &[""]).remove(0);
+    for option in ["-O0", "-O2", "-std=c++20"] {
+        let actual = run_model(&compile_guest("gerdt-c++", &[option, "tests/chars.cpp"]), "");
+        assert_eq!(actual.as_ref(), Ok(&expected), "{option}");
+    }
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn invalid_arithmetic_fails_a_c_model() {
+    let valid_inputs = [
+        "divide -7 2",
+        "divide 0 -1",
+        "divide -9223372036854775807 -1",
+        "divide -9223372036854775808 1",
+        "divide_int -2147483647 -1",
+        "remainder -7 -1",
+        "remainder_unsigned 2147483648 -1",
+        "divide_wide 9 2",
+        "ldiv -9 2",
+        "int 2147483647.9 0",
+        "int -2147483648.9 0",
+        "unsigned -0.9 0",
+        "long -1e18 0",
+        "lround -2.5 0",
+        "llrintf 2.5 0",
+        "fmax nan 3",
+    ];
+    let expected = run_native("cc", "tests/arithmetic.c", &valid_inputs);
+    for (compiler, option) in
+        [("gerdt-cc", "-O2"), ("gerdt-cc", "-fno-math-errno"), ("gerdt-clang", "-O2")]
+    {
+        let elf = compile_guest(compiler, &[option, "tests/arithmetic.c"]);
+        for (input, expected) in valid_inputs.iter().zip(&expected) {
+            assert_eq!(run_model(&elf, input).as_ref(), Ok(expected), "{compiler}: {input}");
+        }
+        let invalid_inputs = [
+            "divide 1 0",
+            "divide -9223372036854775808 -1",
+            "divide_int -2147483648 -1",
+            "divide_int 1 4294967296",
+            "remainder 1 0",
+            "remainder_unsigned 1 0",
+            "divide_wide 1 0",
+            "ldiv 1 0",
+            "int nan 0",
+            "int 2147483648 0",
+            "unsigned -1 0",
+            "long -inf 0",
+            "lround nan 0",
+            "llrintf 1e19 0",
+        ];
+        assert_failed_checks(&elf, &invalid_inputs);
+    }
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn invalid_arithmetic_fails_a_fortran_model() {
+    let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
+    for (input, expected) in [
+        ("divide -7 2", "-3"),
+        ("int 2147483647.9 0", "2147483647"),
+        ("int -2147483648.9 0", "-2147483648"),
+        ("floor -2.5 0", "-3"),
+        ("nint -2.5 0", "-3"),
+        ("max 2.5 1", "2.5"),
+        ("min inf 1", "1.0"),
+    ] {
+        assert_eq!(run_model(&elf, input), Ok(format!("{expected}\\n")), "{input}");
+    }
+    let invalid_inputs = [
+        "divide 1 0",
+        "remainder 1 0",
+        "int nan 0",
+        "int 2147483648 0",
+        "int -2147483649 0",
+        "long 1e19 0",
+        "floor nan 0",
+        "nint nan 0",
+        "max nan 0",
+        "min nan 0",
+    ];
+    assert_failed_checks(&elf, &invalid_inputs);
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn c_sources_of_a_fortran_model_have_a_signed_char() {
+    let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
+    assert_eq!(run_model(&elf, "char 0 200").unwrap(), "-56\\n");
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn no_frame_skips_the_gap_below_the_stack() {
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        let elf = compile_guest(compiler, &["tests/stack.c"]);
+        assert!(run_model(&elf, "16000000 1").is_ok());
+        // These frames end in the heap, and modulo 2^32 in the stack.
+        for input in ["2050000000 1", "4295000000 1"] {
+            assert_eq!(
+                run_model(&elf, input),
+                Err(Status::Trapped(Trap::StackOverflow)),
+                "{input}"
+            );
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue x86-divergences")]
+fn gcc_evaluates_arguments_in_the_order_of_x86_64() {
+    let actual =
+        run_model(&compile_guest("gerdt-cc", &["tests/arithmetic.c"]), "argument_order 0 0 1 3");
+    // gcc for x86-64 evaluates the last argument first.
+    assert_eq!(actual.unwrap(), "2\\n", "known issue x86-divergences");
+}

@@ -1,0 +1,114 @@
+# Rewrites a compiler's assembly where RISC-V would silently compute another result than x86-64, and no compiler option
+# prevents it. The inserted code uses t6, which compile.sh reserves. Handwritten and inline assembly stay unchanged.
+
+function emit_code(instructions) { print "\t" instructions }
+
+# Returns a new local label.
+function create_label() { return ".Lgerdt" (++label_count) }
+
+# x86-64 raises SIGFPE for a divisor of 0, and for the smallest integer divided by -1.
+function check_division(dividend, divisor,    suffix, label) {
+    suffix = opcode ~ /w$/ ? "w" : ""
+    label = create_label()
+    emit_code("addi" suffix " t6," divisor ",0; bnez t6," label "; ebreak; " label ":")
+    if (opcode !~ /u/) {
+        label = create_label()
+        emit_code("addi" suffix " t6," divisor ",1; bnez t6," label)
+        emit_code("slli t6," dividend "," (suffix ? 33 : 1) "; bnez t6," label)
+        emit_code("addi" suffix " t6," dividend ",0; beqz t6," label "; ebreak; " label ":")
+    }
+    print line
+}
+
+# An invalid conversion saturates. Access to fflags is slow, so only a result at a bound is converted again.
+function check_conversion(result,    suffix, bound_label, label) {
+    suffix = opcode ~ /\.w\./ ? "w" : ""
+    bound_label = create_label()
+    label = create_label()
+    print line
+    emit_code("addi" suffix " t6," result ",1; blt t6," result "," bound_label)
+    emit_code("addi" suffix " t6," result ",-1; blt t6," result "," label)
+    emit_code(bound_label ": fsflags t6,zero")
+    print line
+    emit_code("fsflags t6,t6; andi t6,t6,16; beqz t6," label "; ebreak; " label ":")
+}
+
+# Fortran's min and max of a NaN depend on the processor.
+function check_not_nan(register,    label) {
+    label = create_label()
+    emit_code("feq" substr(opcode, 5) " t6," register "," register "; bnez t6," label "; ebreak; " label ":")
+}
+
+# A frame of 16 MiB or more faults in the gap below the stack, and a smaller one is probed. So none skips the gap.
+function check_frame(    label) {
+    label = create_label()
+    emit_code("mv t6,sp")
+    print line
+    emit_code("sub t6,t6,sp; srai t6,t6,24; blez t6," label "; li sp,0x7a000000; " label ": sd zero,-8(sp)")
+}
+
+# Returns the register of the char parameter whose upper bits the libstdc++ function `symbol` depends on, if any.
+function find_char_register(symbol) {
+    if (symbol ~ /^_ZNK(Ss|St7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE)[0-9]+r?find[a-z_]*Ecm$/ ||
+        symbol ~ /^_ZN(So3put|Si7putback|St15basic_streambufIcSt11char_traitsIcEE[0-9]+sput[a-z]+)Ec$/ ||
+        symbol ~ /^_ZNK(St9basic_iosI[cw]St11char_traitsI[cw]EE|St5ctypeIcE)(5widenEc|6narrowEcc)$/ ||
+        symbol ~ /^_ZStlsIw?St11char_traitsI[cw]EERSt13basic_ostreamI[cT_0]+ES[56]_c$/)
+        return "a1"
+    if (symbol ~ /^_ZNSi3getERSt15basic_streambufIcSt11char_traitsIcEEc$/ ||
+        symbol ~ /^_ZSt7getlineIcSt11char_traitsIcESaIcEE.*T1_EE?S4_$/)
+        return "a2"
+    return symbol ~ /^_ZNSi(3get|7getline)EPclc$/ ? "a3" : ""
+}
+
+# The ABI extends a char to 64 bits by its type, which is signed in the model and unsigned in libstdc++.
+function convert_chars(symbol,    register) {
+    if (register = find_char_register(symbol))
+        emit_code("andi " register "," register ",255")
+    print line
+    if (symbol ~ /^_ZNK?(St9basic_iosI[cw]St11char_traitsI[cw]EE|St5ctypeIcE)6narrowE[cw]c$/ ||
+        symbol ~ /^_ZNK?St9basic_iosIcSt11char_traitsIcEE(5widenEc|4fillE[cv])$/)
+        emit_code("slli a0,a0,56; srai a0,a0,56")
+}
+
+function rewrite_line(    text, fields, symbol) {
+    text = line
+    sub(/^[ \t]+/, "", text)
+    split(text, fields, /[ \t,@]+/)
+    opcode = fields[1]
+    symbol = fields[2]
+    if (opcode ~ /^(div|rem)u?w?$/)
+        check_division(fields[3], fields[4])
+    # In C and C++, the compiler has checked the casts, which round toward zero.
+    else if (opcode ~ /^fcvt\.[wl]\.[sd]$/ && (is_fortran || fields[4] != "rtz"))
+        check_conversion(fields[2])
+    else if (opcode ~ /^f(min|max)\.[sd]$/ && is_fortran) {
+        check_not_nan(fields[3])
+        check_not_nan(fields[4])
+        print line
+    } else if (opcode ~ /^(add|sub|mv)$/ && fields[2] == "sp")
+        check_frame()
+    else if (opcode ~ /^(call|tail)$/ && !((symbol ":") in labels))
+        convert_chars(symbol)
+    # clang's trap.
+    else if (opcode == "unimp")
+        emit_code("ebreak")
+    else
+        print line
+}
+
+{ lines[NR] = $0 }
+$1 ~ /:$/ { labels[$1] }
+$1 == ".ident" { is_compiled = 1 }
+$1 == ".file" && $2 ~ /^"/ { is_fortran = tolower($0) ~ /\.f([0-9][0-9]|or|pp|tn)?"$/ }
+
+END {
+    for (line_number = 1; line_number <= NR; line_number++) {
+        line = lines[line_number]
+        if (line ~ /^[ \t]*#(NO_)?APP/)
+            is_inline_assembly = line !~ /NO_/
+        if (is_compiled && !is_inline_assembly)
+            rewrite_line()
+        else
+            print line
+    }
+}

@@ -1,0 +1,24 @@
+! Input: "OPERATION LEFT RIGHT". Prints the result.
+program arithmetic
+    implicit none
+    interface
+        integer function convert_to_char(code) bind(c)
+            integer, value :: code
+        end function
+    end interface
+    character(32) :: name
+    real(8) :: left
+    integer :: right
+    read (*, *) name, left, right
+    select case (name)
+    case ('divide'); print '(i0)', int(left)/right
+    case ('remainder'); print '(i0)', mod(int(left), right)
+    case ('int'); print '(i0)', int(left)
+    case ('long'); print '(i0)', int(real(left), 8)
+    case ('floor'); print '(i0)', floor(left)
+    case ('nint'); print '(i0)', nint(left)
+    case ('max'); print '(f0.1)', max(left, real(right, 8))
+    case ('min'); print '(f0.1)', min(real(right), real(left))
+    case ('char'); print '(i0)', convert_to_char(right)
+    end select
+end program
