@@ -1,11 +1,10 @@
-/* The machine starts at the first instruction, and an ecall of the program continues at the second. */
+/* An ecall of the program continues at the second instruction, and the machine starts at the third. */
     .section .text.entry, "ax"
     .globl _start
 _start:
-    j start
+    ebreak
     j system_call
 
-start:
     /* prepare_process() fills the top page of the stack, so its own frame lies below. */
     li sp, 0x7c000000 - 4096
     call prepare_process

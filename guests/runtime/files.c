@@ -2,6 +2,7 @@
  * different number than it does natively. */
 #include "runtime.h"
 
+#include <asm/ioctls.h>
 #include <asm/stat.h>
 #include <asm/unistd.h>
 #include <linux/fcntl.h>
@@ -19,12 +20,14 @@ enum file { STANDARD_INPUT, STANDARD_OUTPUT, STANDARD_ERROR, DATA, PAYOUT, NULL_
 
 /* Duplicated descriptors share one. */
 struct open_file {
-    enum file file;
+    size_t offset;
     int flags;
-    size_t offset, descriptor_count;
+    uint16_t descriptor_count;
+    enum file file : 8;
 };
 
 static struct open_file open_files[MAX_DESCRIPTOR_COUNT], *descriptors[MAX_DESCRIPTOR_COUNT];
+static bool closes_on_exec[MAX_DESCRIPTOR_COUNT];
 /* Zeros follow the text. */
 static char payout_text[MAX_PAYOUT_BYTES + 1];
 static uint64_t payout_length;
@@ -48,15 +51,36 @@ static void print_text(const char *text) {
         write_standard_error(text++, 1);
 }
 
-/* The working directory is the root. */
-static enum file resolve_path(const char *path) {
+static struct open_file *get_open_file(unsigned descriptor) {
+    return descriptor < MAX_DESCRIPTOR_COUNT ? descriptors[descriptor] : NULL;
+}
+
+/* Returns the file behind `descriptor`, to which paths such as /dev/stdin are links. */
+static enum file follow_descriptor(unsigned descriptor) {
+    struct open_file *open_file = get_open_file(descriptor);
+    return open_file ? open_file->file : ABSENT;
+}
+
+/* The working directory is the root, and no descriptor is a directory. */
+static enum file resolve_path(int directory, const char *path) {
+    if (!*path)
+        return ABSENT;
+    if (*path != '/' && directory != AT_FDCWD)
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_openat);
     static const char *const names[] = {"dev/stdin", "dev/stdout", "dev/stderr", "data", "payout_minor_units", "dev/null"};
     const char *name = path, *remainder;
     while ((remainder = strip_prefix(name, "/")) || (remainder = strip_prefix(name, "./")))
         name = remainder;
     for (enum file file = 0; file < ABSENT; file++)
         if ((remainder = strip_prefix(name, names[file])) && !*remainder)
-            return file;
+            return file <= STANDARD_ERROR ? follow_descriptor(file) : file;
+    /* freopen(NULL, ...) opens the first of these. */
+    if (((remainder = strip_prefix(name, "proc/self/fd/")) || (remainder = strip_prefix(name, "dev/fd/"))) && *remainder) {
+        unsigned descriptor = 0;
+        while (*remainder >= '0' && *remainder <= '9' && descriptor < MAX_DESCRIPTOR_COUNT)
+            descriptor = descriptor * 10 + *remainder++ - '0';
+        return *remainder ? ABSENT : follow_descriptor(descriptor);
+    }
     /* Language runtimes probe these, and have defaults. */
     if (strip_prefix(path, "/proc/") || strip_prefix(path, "/sys/") || strip_prefix(path, "/etc/localtime"))
         return ABSENT;
@@ -66,8 +90,10 @@ static enum file resolve_path(const char *path) {
     fail_job(UNKNOWN_FILE, 0);
 }
 
-static struct open_file *get_open_file(unsigned descriptor) {
-    return descriptor < MAX_DESCRIPTOR_COUNT ? descriptors[descriptor] : NULL;
+static bool is_immutable(enum file file) { return file == STANDARD_INPUT || file == DATA; }
+
+static _Noreturn void fail_read(enum file file, size_t offset) {
+    fail_job(file == DATA ? ABSENT_DATA : ABSENT_INPUT, offset > UINT32_MAX ? UINT32_MAX : offset);
 }
 
 static bool is_seekable(enum file file) { return file != STANDARD_ERROR && file != NULL_DEVICE; }
@@ -90,7 +116,7 @@ static struct content get_content(enum file file) {
 /* Bytes past a file's end are always zero. */
 static void resize_file(enum file file, size_t length) {
     struct content content = get_content(file);
-    if (file == STANDARD_INPUT || file == DATA)
+    if (is_immutable(file))
         fail_job(READ_ONLY_FILE, 0);
     if (length < content.length)
         zero_bytes(content.bytes + length, content.length - length);
@@ -104,12 +130,13 @@ static void resize_file(enum file file, size_t length) {
     }
 }
 
-static long allocate_descriptor(struct open_file *open_file, unsigned descriptor) {
+static long allocate_descriptor(struct open_file *open_file, unsigned descriptor, int flags) {
     while (get_open_file(descriptor))
         descriptor++;
     if (descriptor >= MAX_DESCRIPTOR_COUNT)
         fail_job(UNSUPPORTED_ARGUMENTS, __NR_openat);
     descriptors[descriptor] = open_file;
+    closes_on_exec[descriptor] = flags & O_CLOEXEC;
     open_file->descriptor_count++;
     return descriptor;
 }
@@ -119,9 +146,9 @@ static long create_open_file(enum file file, int flags) {
     while (open_file->descriptor_count && open_file < open_files + MAX_DESCRIPTOR_COUNT - 1)
         open_file++;
     open_file->file = file;
-    open_file->flags = flags;
+    open_file->flags = (flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC)) | O_LARGEFILE;
     open_file->offset = 0;
-    return allocate_descriptor(open_file, 0);
+    return allocate_descriptor(open_file, 0, flags);
 }
 
 void open_standard_streams(void) {
@@ -129,10 +156,10 @@ void open_standard_streams(void) {
         create_open_file(file, file == STANDARD_INPUT ? O_RDONLY : O_WRONLY);
 }
 
-long open_file(const char *path, int flags) {
-    enum file file = resolve_path(path);
-    if (file <= STANDARD_ERROR)
-        return duplicate_descriptor(file, 0);
+long open_file(int directory, const char *path, int flags) {
+    enum file file = resolve_path(directory, path);
+    if (flags & (O_DIRECTORY | O_PATH) || (flags & O_ACCMODE) == O_ACCMODE)
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_openat);
     if (file == ABSENT || (file == PAYOUT && !has_payout_file && !(flags & O_CREAT)))
         return -ENOENT;
     if (file == DATA && GERDT_INPUT->data_length == 0)
@@ -142,7 +169,7 @@ long open_file(const char *path, int flags) {
     has_payout_file |= file == PAYOUT;
     if (flags & O_TRUNC)
         resize_file(file, 0);
-    return create_open_file(file, flags & (O_ACCMODE | O_APPEND));
+    return create_open_file(file, flags);
 }
 
 long close_file(unsigned descriptor) {
@@ -156,15 +183,17 @@ long close_file(unsigned descriptor) {
 
 long duplicate_descriptor(unsigned descriptor, unsigned first_candidate) {
     struct open_file *open_file = get_open_file(descriptor);
-    return open_file ? allocate_descriptor(open_file, first_candidate) : -EBADF;
+    return open_file ? allocate_descriptor(open_file, first_candidate, 0) : -EBADF;
 }
 
-long replace_descriptor(unsigned descriptor, unsigned replaced_descriptor) {
-    if (descriptor == replaced_descriptor)
+long replace_descriptor(unsigned descriptor, unsigned replaced_descriptor, int flags) {
+    if (descriptor == replaced_descriptor || flags & ~O_CLOEXEC)
         return -EINVAL;
-    if (get_open_file(descriptor))
-        close_file(replaced_descriptor);
-    return duplicate_descriptor(descriptor, replaced_descriptor);
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file || (int)replaced_descriptor < 0)
+        return -EBADF;
+    close_file(replaced_descriptor);
+    return allocate_descriptor(open_file, replaced_descriptor, flags);
 }
 
 long control_file(unsigned descriptor, int command, long argument) {
@@ -172,14 +201,30 @@ long control_file(unsigned descriptor, int command, long argument) {
     if (!open_file)
         return -EBADF;
     switch (command) {
-    case F_DUPFD:
-    case F_DUPFD_CLOEXEC: return allocate_descriptor(open_file, argument);
-    case F_GETFD:
-    case F_SETFD: return 0;
+    case F_DUPFD: return allocate_descriptor(open_file, argument, 0);
+    case F_DUPFD_CLOEXEC: return allocate_descriptor(open_file, argument, O_CLOEXEC);
+    case F_GETFD: return closes_on_exec[descriptor];
+    case F_SETFD: closes_on_exec[descriptor] = argument & FD_CLOEXEC; return 0;
     case F_GETFL: return open_file->flags;
-    case F_SETFL: open_file->flags = (open_file->flags & O_ACCMODE) | (argument & O_APPEND); return 0;
+    case F_SETFL: open_file->flags ^= (open_file->flags ^ argument) & (O_APPEND | O_NONBLOCK); return 0;
     default: fail_job(UNSUPPORTED_ARGUMENTS, __NR_fcntl);
     }
+}
+
+/* No file is a terminal. */
+long control_device(unsigned descriptor, unsigned request, int *argument) {
+    struct open_file *open_file = get_open_file(descriptor);
+    if (!open_file)
+        return -EBADF;
+    if (request == FIONREAD && is_seekable(open_file->file)) {
+        if (open_file->file == STANDARD_INPUT && !GERDT_INPUT->input_length)
+            fail_read(STANDARD_INPUT, 0);
+        *argument = get_content(open_file->file).length - open_file->offset;
+        return 0;
+    }
+    if (request != FIONREAD && request != TCGETS && request != TIOCGWINSZ)
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_ioctl);
+    return -ENOTTY;
 }
 
 long seek_file(unsigned descriptor, long offset, int origin) {
@@ -195,11 +240,20 @@ long seek_file(unsigned descriptor, long offset, int origin) {
 }
 
 long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *offset) {
+    if (offset && (long)*offset < 0)
+        return -EINVAL;
     struct open_file *open_file = get_open_file(descriptor);
     if (!open_file || (open_file->flags & O_ACCMODE) == O_WRONLY)
         return -EBADF;
     struct content content = get_content(open_file->file);
     offset = offset ? offset : &open_file->offset;
+    if ((long)byte_count < 0)
+        return -EFAULT;
+    /* A loop that reads blocks until the end starts less than one block past it. A program that starts further out
+     * expects a longer file. */
+    bool is_far_past_end = *offset >= content.length + (byte_count > PAGE_BYTES ? byte_count : PAGE_BYTES);
+    if (is_immutable(open_file->file) && byte_count && (content.length == 0 || is_far_past_end))
+        fail_read(open_file->file, *offset);
     size_t remaining_bytes = *offset < content.length ? content.length - *offset : 0;
     byte_count = byte_count < remaining_bytes ? byte_count : remaining_bytes;
     copy_bytes(buffer, content.bytes + *offset, byte_count);
@@ -208,9 +262,13 @@ long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *off
 }
 
 long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size_t *offset) {
+    if (offset && (long)*offset < 0)
+        return -EINVAL;
     struct open_file *open_file = get_open_file(descriptor);
     if (!open_file || (open_file->flags & O_ACCMODE) == O_RDONLY)
         return -EBADF;
+    if ((long)byte_count < 0)
+        return -EFAULT;
     if (open_file->file == STANDARD_ERROR)
         write_standard_error(buffer, byte_count);
     if (!is_seekable(open_file->file) || byte_count == 0)
@@ -218,7 +276,7 @@ long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size
     struct content content = get_content(open_file->file);
     offset = offset ? offset : &open_file->offset;
     size_t start = open_file->flags & O_APPEND ? content.length : *offset;
-    if ((long)(start | byte_count) < 0)
+    if ((long)(start + byte_count) < 0)
         return -EINVAL;
     *offset = start + byte_count;
     resize_file(open_file->file, *offset > content.length ? *offset : content.length);
@@ -227,6 +285,8 @@ long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size
 }
 
 long truncate_file(unsigned descriptor, size_t length) {
+    if ((long)length < 0)
+        return -EINVAL;
     struct open_file *open_file = get_open_file(descriptor);
     if (!open_file)
         return -EBADF;
@@ -252,16 +312,25 @@ long describe_descriptor(unsigned descriptor, struct stat *status) {
     return open_file ? describe_file(open_file->file, status) : -EBADF;
 }
 
-long describe_path(const char *path, struct stat *status) {
-    enum file file = resolve_path(path);
+long describe_path(int directory, const char *path, struct stat *status) {
+    enum file file = resolve_path(directory, path);
     bool is_absent = file == ABSENT || (file == DATA && !GERDT_INPUT->data_length) || (file == PAYOUT && !has_payout_file);
     return is_absent ? -ENOENT : describe_file(file, status);
 }
 
-const uint8_t *get_immutable_bytes(unsigned descriptor) {
-    struct open_file *open_file = get_open_file(descriptor);
-    bool is_immutable = open_file && (open_file->file == STANDARD_INPUT || open_file->file == DATA);
-    return is_immutable ? get_content(open_file->file).bytes : NULL;
+/* On Linux, an access past the file's last page raises SIGBUS. The machine traps there too, but only in the file's own
+ * region. So a mapping that `is_copied`, or that leaves the region, must end within the last page. */
+const uint8_t *get_mapped_bytes(unsigned descriptor, size_t offset, size_t byte_count, bool is_copied) {
+    enum file file = follow_descriptor(descriptor);
+    size_t end;
+    if (!is_immutable(file) || (descriptors[descriptor]->flags & O_ACCMODE) == O_WRONLY
+        || __builtin_add_overflow(offset, byte_count, &end))
+        fail_job(UNSUPPORTED_ARGUMENTS, __NR_mmap);
+    struct content content = get_content(file);
+    size_t page_end = (content.length + PAGE_BYTES - 1) & -PAGE_BYTES;
+    if (end > page_end && (is_copied || file != DATA || end > GERDT_MAX_DATA_BYTES))
+        fail_read(file, page_end);
+    return content.bytes + offset;
 }
 
 void divert_standard_output(void) {

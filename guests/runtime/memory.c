@@ -6,6 +6,9 @@
 
 /* glibc maps blocks of at least 128 KiB, which leave at most 4,096 gaps in 1 GiB. */
 #define MAX_FREE_RANGE_COUNT 8192
+/* RAM ends at most 4 MiB of code and 1 GiB above 64 KiB. */
+#define MAX_PAGE_COUNT ((1029ul << 20) / PAGE_BYTES)
+#define STACK_BASE (GERDT_RESULT_ADDRESS - STACK_BYTES)
 
 typedef uint64_t __attribute__((may_alias)) word;
 
@@ -19,6 +22,9 @@ static size_t free_range_count;
 /* The pages that were never allocated, and so are zero. */
 static struct range unused_range;
 static uintptr_t heap_start, program_break;
+/* One bit per page: whether it is allocated and shared or a copy of a file, so that Linux would not zero it. */
+static uint8_t backed_pages[MAX_PAGE_COUNT / 8];
+static bool has_backed_pages;
 
 void copy_bytes(void *destination, const void *source, size_t byte_count) {
     uint8_t *output = destination, *end = output + byte_count;
@@ -52,6 +58,12 @@ static _Noreturn void fail_allocation(size_t byte_count) {
     fail_job(OUT_OF_MEMORY, mebibytes > UINT32_MAX ? UINT32_MAX : mebibytes);
 }
 
+static void mark_backed_pages(uintptr_t start, uintptr_t end, bool is_backed) {
+    has_backed_pages |= is_backed;
+    for (size_t page = start / PAGE_BYTES; has_backed_pages && page * PAGE_BYTES < end; page++)
+        backed_pages[page / 8] = (backed_pages[page / 8] & ~(1 << page % 8)) | is_backed << page % 8;
+}
+
 static void remove_free_range(size_t index) {
     for (free_range_count--; index < free_range_count; index++)
         free_ranges[index] = free_ranges[index + 1];
@@ -63,6 +75,7 @@ static void free_pages(uintptr_t start, uintptr_t end) {
     struct range range = {clamp_address(start, heap_start, ram_end), clamp_address(end, heap_start, ram_end)};
     if (range.start >= range.end)
         return;
+    mark_backed_pages(range.start, range.end, false);
     size_t index = 0;
     while (index < free_range_count && free_ranges[index].end < range.start)
         index++;
@@ -131,25 +144,59 @@ static void *map_zero_pages(size_t byte_count) {
 }
 
 long map_memory(size_t byte_count, int protection, int flags, int descriptor, size_t offset) {
-    if (byte_count == 0 || offset % PAGE_BYTES)
+    if (byte_count == 0 || offset % PAGE_BYTES || !(flags & MAP_TYPE))
         return -EINVAL;
-    if (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE))
+    bool is_file = !(flags & MAP_ANONYMOUS), is_shared = flags & MAP_SHARED, is_writable = protection & PROT_WRITE;
+    if (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE) || (flags & MAP_TYPE) > MAP_PRIVATE || (is_file && is_shared && is_writable))
         fail_job(UNSUPPORTED_ARGUMENTS, __NR_mmap);
-    if (flags & MAP_ANONYMOUS)
-        return (long)map_zero_pages(byte_count);
-    const uint8_t *bytes = get_immutable_bytes(descriptor);
-    if (!bytes || (protection & PROT_WRITE && flags & MAP_SHARED) || offset > GERDT_MAX_DATA_BYTES)
-        fail_job(UNSUPPORTED_ARGUMENTS, __NR_mmap);
-    if (!(protection & PROT_WRITE))
-        return (long)(bytes + offset);
-    void *copy = map_zero_pages(byte_count);
-    read_file(descriptor, copy, byte_count, &offset);
-    return (long)copy;
+    const uint8_t *bytes = is_file ? get_mapped_bytes(descriptor, offset, byte_count, is_writable) : NULL;
+    if (is_file && !is_writable)
+        return (long)bytes;
+    void *pages = map_zero_pages(byte_count);
+    if (is_file || is_shared)
+        mark_backed_pages((uintptr_t)pages, (uintptr_t)pages + byte_count, true);
+    if (is_file)
+        read_file(descriptor, pages, align_to_page(byte_count), &offset);
+    return (long)pages;
 }
 
 long unmap_memory(uintptr_t address, size_t byte_count) {
-    if (address % PAGE_BYTES || byte_count == 0)
+    if (address % PAGE_BYTES || byte_count == 0 || (address | byte_count) >> 47)
         return -EINVAL;
     free_pages(address, align_to_page(address + byte_count));
     return 0;
+}
+
+/* Whether every page of start..end is in the heap, allocated, private and anonymous. */
+static bool is_anonymous(uintptr_t start, uintptr_t end) {
+    if (start < heap_start || end > GERDT_INPUT->ram_end)
+        return false;
+    for (size_t index = 0; index < free_range_count; index++)
+        if (free_ranges[index].start < end && start < free_ranges[index].end)
+            return false;
+    for (size_t page = start / PAGE_BYTES; page < end / PAGE_BYTES; page++)
+        if (backed_pages[page / 8] >> page % 8 & 1)
+            return false;
+    return true;
+}
+
+long advise_memory(uintptr_t address, size_t byte_count, int advice) {
+    uintptr_t end = address + align_to_page(byte_count);
+    if (address % PAGE_BYTES || end < address || (byte_count && end == address))
+        return -EINVAL;
+    switch (advice) {
+    case MADV_DONTNEED:
+        /* A read-only mapping of a file keeps its bytes. */
+        if (byte_count == 0 || (address >= (uintptr_t)GERDT_INPUT && end <= STACK_BASE))
+            return 0;
+        if (!is_anonymous(address, end))
+            break;
+        zero_bytes((void *)address, end - address);
+        return 0;
+    case MADV_NORMAL ... MADV_WILLNEED:
+    case MADV_FREE:
+    case MADV_DONTFORK ... MADV_DODUMP:
+    case MADV_COLD ... MADV_POPULATE_WRITE: return 0;
+    }
+    fail_job(UNSUPPORTED_ARGUMENTS, __NR_madvise);
 }

@@ -3,6 +3,9 @@
 
 /* Larger exponents change nothing, because the text is shorter than this. */
 #define MAX_EXPONENT 10000
+/* See crates/vm/src/payout.rs. */
+#define EXACT_PAYOUT_TAG (0x47445433l << 32)
+#define INVALID_OPERATION_FLAG 0x10
 
 static bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
@@ -55,4 +58,13 @@ int64_t parse_payout(const char *text) {
     if (minor_units && integer_digit_count > digit_count)
         fail_job(PAYOUT_ROUNDED, 0);
     return minor_units;
+}
+
+/* The ledger fails these two payouts, because a NaN converts to them. That conversion raises a flag, so without the
+ * flag the payout is what the model has computed. */
+void tag_exact_payout(void) {
+    unsigned long flags;
+    __asm__ volatile("csrr %0, 1" : "=r"(flags));
+    if ((GERDT_OUTPUT->payout == INT32_MAX || GERDT_OUTPUT->payout == UINT32_MAX) && !(flags & INVALID_OPERATION_FLAG))
+        GERDT_OUTPUT->payout |= EXACT_PAYOUT_TAG;
 }

@@ -1,4 +1,4 @@
-/* The runtime of machine version 2: it starts a static Linux program and handles its system calls.
+/* The runtime of machine version 3: it starts a static Linux program and handles its system calls.
  *
  * It runs inside the guest, so one system call is many ordinary steps, each with a small witness. The loader copies it
  * into every program image, so any change to the compiled bytes is a new machine version. */
@@ -27,6 +27,8 @@ enum failure_reason {
     SIGNAL,
     PAYOUT_NOT_A_NUMBER,
     PAYOUT_ROUNDED,
+    ABSENT_INPUT,
+    ABSENT_DATA,
 };
 
 /* system_calls.c */
@@ -41,27 +43,30 @@ void initialize_heap(uintptr_t image_end);
 long set_break(uintptr_t address);
 long map_memory(size_t byte_count, int protection, int flags, int descriptor, size_t offset);
 long unmap_memory(uintptr_t address, size_t byte_count);
+long advise_memory(uintptr_t address, size_t byte_count, int advice);
 
 /* files.c */
 struct stat;
 void open_standard_streams(void);
-long open_file(const char *path, int flags);
+long open_file(int directory, const char *path, int flags);
 long close_file(unsigned descriptor);
 long duplicate_descriptor(unsigned descriptor, unsigned first_candidate);
-long replace_descriptor(unsigned descriptor, unsigned replaced_descriptor);
+long replace_descriptor(unsigned descriptor, unsigned replaced_descriptor, int flags);
 long control_file(unsigned descriptor, int command, long argument);
+long control_device(unsigned descriptor, unsigned request, int *argument);
 long seek_file(unsigned descriptor, long offset, int origin);
 /* These use and advance the file's own offset if `offset` is NULL. */
 long read_file(unsigned descriptor, void *buffer, size_t byte_count, size_t *offset);
 long write_file(unsigned descriptor, const void *buffer, size_t byte_count, size_t *offset);
 long truncate_file(unsigned descriptor, size_t length);
 long describe_descriptor(unsigned descriptor, struct stat *status);
-long describe_path(const char *path, struct stat *status);
-const uint8_t *get_immutable_bytes(unsigned descriptor);
+long describe_path(int directory, const char *path, struct stat *status);
+const uint8_t *get_mapped_bytes(unsigned descriptor, size_t offset, size_t byte_count, bool is_copied);
 void divert_standard_output(void);
 void apply_payout_file(void);
 
 /* payout.c */
 int64_t parse_payout(const char *text);
+void tag_exact_payout(void);
 
 #endif

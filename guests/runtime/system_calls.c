@@ -5,7 +5,6 @@
 #include <asm/unistd.h>
 #include <linux/fcntl.h>
 #include <linux/futex.h>
-#include <linux/mman.h>
 #include <linux/poll.h>
 #include <linux/resource.h>
 #include <linux/sysinfo.h>
@@ -20,6 +19,9 @@
 #define SIGNAL_SET_BYTES 8
 #define SIGNAL_STACK_BYTES 24
 #define TIME_BYTES 16
+/* The modes of access(). */
+#define EXECUTE_ACCESS 1
+#define ALL_ACCESS 7
 
 /* An ecall inside the runtime ends the job: as an exit for __NR_exit, otherwise as a failure. */
 static _Noreturn void call_machine(long number, long value) {
@@ -50,7 +52,14 @@ static long return_zeros(long output, size_t byte_count) {
 }
 
 static long transfer_vectors(bool is_write, unsigned descriptor, const struct iovec *vectors, size_t vector_count) {
-    long total_bytes = 0;
+    long total_bytes = is_write ? write_file(descriptor, NULL, 0, NULL) : read_file(descriptor, NULL, 0, NULL);
+    if (total_bytes < 0)
+        return total_bytes;
+    if (vector_count > UIO_MAXIOV)
+        return -EINVAL;
+    for (size_t index = 0; index < vector_count; index++)
+        if ((long)vectors[index].iov_len < 0)
+            return -EINVAL;
     for (; vector_count--; vectors++) {
         long byte_count = is_write ? write_file(descriptor, vectors->iov_base, vectors->iov_len, NULL)
                                    : read_file(descriptor, vectors->iov_base, vectors->iov_len, NULL);
@@ -65,8 +74,8 @@ static long transfer_vectors(bool is_write, unsigned descriptor, const struct io
 static long poll_files(struct pollfd *requests, size_t request_count) {
     long ready_count = 0;
     for (; request_count--; requests++) {
-        bool is_open = control_file(requests->fd, F_GETFD, 0) == 0;
-        requests->revents = requests->fd < 0 ? 0 : is_open ? requests->events & (POLLIN | POLLOUT) : POLLNVAL;
+        bool is_open = control_file(requests->fd, F_GETFD, 0) >= 0;
+        requests->revents = requests->fd < 0 ? 0 : is_open ? requests->events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : POLLNVAL;
         ready_count += requests->revents != 0;
     }
     return ready_count;
@@ -104,12 +113,13 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_exit_group:
         if ((int)first == 0)
             apply_payout_file();
+        tag_exact_payout();
         exit_machine((int)first);
 
-    case __NR_openat: return open_file((const char *)second, third);
+    case __NR_openat: return open_file(first, (const char *)second, third);
     case __NR_close: return close_file(first);
     case __NR_dup: return duplicate_descriptor(first, 0);
-    case __NR_dup3: return replace_descriptor(first, second);
+    case __NR_dup3: return replace_descriptor(first, second, third);
     case __NR_fcntl: return control_file(first, second, third);
     case __NR_lseek: return seek_file(first, second, third);
     case __NR_read: return read_file(first, (void *)second, third, NULL);
@@ -121,13 +131,20 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_ftruncate: return truncate_file(first, second);
     case __NR_fstat: return describe_descriptor(first, (struct stat *)second);
     case __NR_newfstatat:
-        return *(const char *)second ? describe_path((const char *)second, (struct stat *)third)
-                                     : describe_descriptor(first, (struct stat *)third);
-    case __NR_faccessat: return describe_path((const char *)second, &status);
-    case __NR_readlinkat: return describe_path((const char *)second, &status) ?: -EINVAL;
+        return !*(const char *)second && arguments[3] & AT_EMPTY_PATH
+                   ? describe_descriptor(first, (struct stat *)third)
+                   : describe_path(first, (const char *)second, (struct stat *)third);
+    case __NR_faccessat:
+        if ((int)third & ~ALL_ACCESS)
+            return -EINVAL;
+        return describe_path(first, (const char *)second, &status) ?: third & EXECUTE_ACCESS ? -EACCES : 0;
+    case __NR_readlinkat: return describe_path(first, (const char *)second, &status) ?: -EINVAL;
     case __NR_ppoll: return poll_files((struct pollfd *)first, second);
-    case __NR_getcwd: return second < 2 ? -ERANGE : (copy_bytes((void *)first, "/", 2), 2);
-    case __NR_ioctl: return -ENOTTY;
+    case __NR_getcwd: return (size_t)second < 2 ? -ERANGE : (copy_bytes((void *)first, "/", 2), 2);
+    case __NR_ioctl: return control_device(first, second, (int *)third);
+    case __NR_fsync:
+    case __NR_fdatasync:
+    case __NR_fadvise64: return describe_descriptor(first, &status);
     case GERDT_DIVERT_STANDARD_OUTPUT: divert_standard_output(); return 0;
 
     case __NR_brk: return set_break(first);
@@ -135,10 +152,8 @@ long handle_system_call(long number, const long *arguments) {
     case __NR_munmap: return unmap_memory(first, second);
     /* realloc() then allocates and copies. */
     case __NR_mremap: return -ENOMEM;
-    case __NR_madvise:
-        if (third == MADV_DONTNEED && (uintptr_t)first < GERDT_INPUT->ram_end)
-            zero_bytes((void *)first, (second + PAGE_BYTES - 1) & -PAGE_BYTES);
-        return 0;
+    case __NR_madvise: return advise_memory(first, second, third);
+    case __NR_mprotect: return first % PAGE_BYTES ? -EINVAL : 0;
 
     case __NR_clock_gettime:
     case __NR_clock_getres: return return_zeros(second, TIME_BYTES);
@@ -168,10 +183,6 @@ long handle_system_call(long number, const long *arguments) {
             fail_job(UNSUPPORTED_ARGUMENTS, number);
         return 0;
 
-    case __NR_mprotect:
-    case __NR_fsync:
-    case __NR_fdatasync:
-    case __NR_fadvise64:
     case __NR_nanosleep:
     case __NR_clock_nanosleep:
     case __NR_sched_yield:

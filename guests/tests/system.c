@@ -3,12 +3,14 @@
 #include <assert.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/stat.h>
@@ -17,6 +19,82 @@
 #include <unistd.h>
 
 #define PRINT(expression) printf("%s = %ld\n", #expression, (long)(expression))
+#define PRINT_ERROR(expression) (errno = 0, PRINT(expression), PRINT(errno))
+
+static char *map_data(size_t byte_count, int protection) {
+    return mmap(NULL, byte_count, protection, MAP_PRIVATE, open("data", O_RDONLY), 0);
+}
+
+static char *map_zeros(int sharing) { return mmap(NULL, 8192, PROT_READ | PROT_WRITE, sharing | MAP_ANONYMOUS, -1, 0); }
+
+static void check_reopening(void) {
+    char bytes[16] = "";
+    PRINT(read(open("/dev/stdin", O_RDONLY), bytes, 3) + read(open("/dev/fd/0", O_RDONLY), bytes + 3, 3));
+    puts(bytes);
+    PRINT(freopen(NULL, "rb", stdin) ? getchar() : -1);
+    PRINT(dup2(open("data", O_RDONLY), STDIN_FILENO) + pread(open("/dev/stdin", O_RDONLY), bytes, 9, 7) + bytes[0]);
+    PRINT_ERROR(close(STDIN_FILENO) + open("/dev/stdin", O_RDONLY));
+    PRINT_ERROR(open("/proc/self/fd/99", O_RDONLY));
+    fflush(stdout);
+    assert(write(open("/dev/stdout", O_WRONLY), "overwritten", 11) == 11);
+    assert(write(open("/dev/stdout", O_RDONLY), "refused", 7) < 0);
+    assert(freopen(NULL, "ab", stdout));
+    puts("appended");
+}
+
+static void check_truncation(void) {
+    puts("a line that is truncated");
+    assert(freopen(NULL, "wb", stdout));
+    puts("result");
+}
+
+static void check_edge_arguments(void) {
+    char bytes[16];
+    struct stat status;
+    int data = open("data", O_RDONLY | O_CLOEXEC | O_NONBLOCK), count = 0;
+    volatile long negative = -1;
+    PRINT(fcntl(data, F_GETFD) + 2 * fcntl(dup(data), F_GETFD) + 4 * fcntl(dup3(data, 9, O_CLOEXEC), F_GETFD));
+    PRINT(fcntl(data, F_GETFL) & (O_ACCMODE | O_NONBLOCK | O_APPEND));
+    PRINT(fcntl(data, F_SETFL, O_RDWR | O_APPEND) + (fcntl(data, F_GETFL) & (O_ACCMODE | O_NONBLOCK | O_APPEND)));
+    PRINT(read(data, bytes, 7) + ioctl(data, FIONREAD, &count));
+    PRINT(count);
+    PRINT_ERROR(ioctl(99, FIONREAD, &count));
+    PRINT_ERROR(dup3(data, 10, O_APPEND));
+    PRINT_ERROR(dup2(data, -1));
+    PRINT_ERROR(pread(data, bytes, 1, -1));
+    PRINT_ERROR(pwrite(STDOUT_FILENO, bytes, 1, -1));
+    PRINT_ERROR(read(data, bytes, negative));
+    PRINT_ERROR(readv(99, NULL, 0));
+    PRINT_ERROR(readv(data, &(struct iovec){bytes, 1}, negative));
+    PRINT_ERROR(readv(data, &(struct iovec){bytes, -1}, 1));
+    PRINT_ERROR(ftruncate(STDOUT_FILENO, -1));
+    PRINT_ERROR(ftruncate(data, 0));
+    PRINT_ERROR(fsync(99));
+    PRINT_ERROR(open("", O_RDONLY));
+    PRINT_ERROR(open("/dev/stdout", O_WRONLY | O_CREAT | O_EXCL, 0600));
+    PRINT_ERROR(stat("", &status));
+    PRINT_ERROR(fstatat(data, "", &status, 0));
+    PRINT_ERROR(access("data", X_OK));
+    PRINT_ERROR(access("data", 8));
+    PRINT_ERROR(readlink("data", bytes, sizeof bytes));
+    PRINT_ERROR(poll(&(struct pollfd){data, POLLRDNORM, 0}, 1, 0));
+    PRINT_ERROR(mmap(NULL, 4096, PROT_READ, 0, data, 0));
+    PRINT_ERROR(mmap(NULL, 4096, PROT_READ, MAP_PRIVATE, data, 1));
+    /* A mapping holds the whole of its last page. */
+    PRINT(map_data(1, PROT_READ | PROT_WRITE)[4095] + map_data(12288, PROT_READ | PROT_WRITE)[12287]);
+
+    /* The pages of a file are reused for anonymous memory. */
+    munmap(map_data(8192, PROT_READ | PROT_WRITE), 8192);
+    char *pages = memset(map_zeros(MAP_PRIVATE), 1, 8192), *mapped = map_data(1 << 20, PROT_READ);
+    PRINT_ERROR(munmap(pages, negative));
+    PRINT_ERROR(mprotect(pages + 1, 1, PROT_READ));
+    PRINT_ERROR(madvise(pages + 16, 16, MADV_DONTNEED));
+    PRINT_ERROR(madvise(pages, negative, MADV_DONTNEED));
+    PRINT(madvise(pages, 8192, MADV_WILLNEED) + pages[16]);
+    PRINT(madvise(pages, 1, MADV_DONTNEED));
+    PRINT(pages[4095] + 2 * pages[4096]);
+    PRINT(madvise(mapped, 8192, MADV_DONTNEED) + mapped[7]);
+}
 
 static void check_files(void) {
     char bytes[16] = "";
@@ -29,7 +107,8 @@ static void check_files(void) {
     PRINT(read(copy, bytes, sizeof bytes) + bytes[2]);
     PRINT(read(data, bytes, sizeof bytes));
     PRINT(pread(data, bytes, 5, 4097) + bytes[4]);
-    PRINT(lseek(data, 1 << 30, SEEK_CUR) + read(data, bytes, 1));
+    PRINT(lseek(data, 4095, SEEK_CUR) + read(data, bytes, 1));
+    PRINT(lseek(data, 1 << 30, SEEK_CUR) + read(data, bytes, 0));
     PRINT(lseek(data, -1, SEEK_SET) < 0 && errno == EINVAL);
     PRINT(write(data, bytes, 1) < 0 && errno == EBADF);
     PRINT(close(copy) == 0 && close(copy) < 0 && errno == EBADF);
@@ -109,6 +188,16 @@ int main(void) {
     if (!strcmp(name, #case_name))   \
         for (int is_done = 0; !is_done; is_done = 1) { __VA_ARGS__; }
     RUN_IF_NAMED(files, check_files())
+    RUN_IF_NAMED(reopening, check_reopening())
+    RUN_IF_NAMED(truncation, check_truncation())
+    RUN_IF_NAMED(edge_arguments, check_edge_arguments())
+    RUN_IF_NAMED(release_file_copy, madvise(map_data(1, PROT_READ | PROT_WRITE), 1, MADV_DONTNEED))
+    RUN_IF_NAMED(release_shared, madvise(map_zeros(MAP_SHARED), 1, MADV_DONTNEED))
+    RUN_IF_NAMED(release_static, madvise((void *)((uintptr_t)stdout & -4096), 1, MADV_DONTNEED))
+    RUN_IF_NAMED(load_past_data, return map_data(8192, PROT_READ)[4096])
+    RUN_IF_NAMED(copy_past_data, map_data(4097, PROT_READ | PROT_WRITE))
+    RUN_IF_NAMED(read_past_data, return pread(open("data", O_RDONLY), name, 1, 4097))
+    RUN_IF_NAMED(pay_invalid, volatile double zero = 0; fprintf(fopen("payout_minor_units", "w"), "%d", INT32_MAX + !(zero / zero != 0)))
     RUN_IF_NAMED(memory, check_memory())
     RUN_IF_NAMED(environment, print_environment())
     RUN_IF_NAMED(pay, FILE *file = fopen("payout_minor_units", "w"); for (int code; (code = getchar()) != EOF;) putc(code, file))

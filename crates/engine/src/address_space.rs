@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 
-use gerdt_vm::layout::{ADDRESS_SPACE_BYTES, DATA_BASE};
-use gerdt_vm::{DataCommitment, MachineVersion, SharedData};
+use gerdt_vm::layout::DATA_BASE;
+use gerdt_vm::{DataCommitment, SharedData};
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 
 use crate::mapping::{HUGE_PAGE_BYTES, Mapping};
@@ -35,25 +35,24 @@ impl DataFile {
 /// The addresses that the guest can load from are accessible, and the rest of the reservation faults.
 pub(crate) struct AddressSpace {
     pub mapping: Mapping,
-    code_start: u64,
+    /// Page-aligned.
+    readable_ranges: [Range<u64>; 5],
 }
 
 impl AddressSpace {
     /// Creates a space that is zero except for `data`. `dense_ranges` get huge pages if the host has them.
     pub fn new(
-        version: MachineVersion,
+        readable_ranges: [Range<u64>; 5],
         dense_ranges: &[Range<u64>],
         data: Option<&DataFile>,
     ) -> io::Result<Self> {
         let mut mapping = Mapping::new(RESERVED_BYTES)?;
-        let code_start = version.get_code_start();
         request_huge_pages(&mut mapping, dense_ranges)?;
         // SAFETY: Nothing refers to the new mapping, and each range lies inside it.
         unsafe {
-            mapping.protect_range(
-                code_start..ADDRESS_SPACE_BYTES,
-                MprotectFlags::READ | MprotectFlags::WRITE,
-            )?;
+            for range in readable_ranges.iter().filter(|range| !range.is_empty()) {
+                mapping.protect_range(range.clone(), MprotectFlags::READ | MprotectFlags::WRITE)?;
+            }
             if let Some(data) = data.filter(|data| data.commitment.length_bytes > 0) {
                 let (start, length) =
                     (mapping.get_pointer(DATA_BASE), data.commitment.length_bytes as usize);
@@ -67,17 +66,18 @@ impl AddressSpace {
                 )?;
             }
         }
-        Ok(Self { mapping, code_start })
+        Ok(Self { mapping, readable_ranges })
     }
 
-    pub fn get_readable_addresses(&self) -> Range<u64> {
-        self.code_start..ADDRESS_SPACE_BYTES
+    pub fn list_readable_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.readable_ranges.iter().filter(|range| !range.is_empty()).cloned()
     }
 
+    /// Whether one range holds the whole access. Only [`gerdt_vm::execute_step`] interprets one that straddles two.
     #[inline(always)]
     pub fn is_readable(&self, address: u64, byte_count: usize) -> bool {
-        self.get_readable_addresses().contains(&address)
-            && address + byte_count as u64 <= ADDRESS_SPACE_BYTES
+        (self.readable_ranges.iter())
+            .any(|range| range.contains(&address) && address + byte_count as u64 <= range.end)
     }
 
     /// Returns the `N` bytes at `address`, if all are readable.

@@ -6,6 +6,7 @@ use gerdt_vm::layout::PAGE_BYTES;
 use gerdt_vm::merkle::ZERO_PAGE;
 use gerdt_vm::{Cpu, Hash, InitialMemory, Status, TerminalState, Witness};
 
+use crate::float_mode::DefaultFloatMode;
 use crate::memory::GuestMemory;
 use crate::partial_snapshot::PartialSnapshot;
 use crate::snapshot::Snapshot;
@@ -76,6 +77,7 @@ impl Instance {
         cancellation: &Cancellation,
         recreate_instance: impl Fn() -> Result<Self, EngineError>,
     ) -> Result<(), EngineError> {
+        let _float_mode = DefaultFloatMode::enter();
         let start_step = self.cpu.step_count;
         let mut translated_end = start_step.saturating_add(step_count);
         while let RunEnd::MemoryFault { safe_step } =
@@ -131,6 +133,7 @@ impl Instance {
         steps: &[u64],
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
+        let _float_mode = DefaultFloatMode::enter();
         let mut running_count = 0;
         for &step in steps {
             if let LoadedProgram { translator: Some(translator), interpreter, .. } = &*self.program

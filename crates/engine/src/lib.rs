@@ -30,6 +30,8 @@ mod cancellation;
 mod dissection;
 mod error;
 mod execution;
+#[allow(unsafe_code)]
+mod float_mode;
 mod host_float;
 mod instance;
 mod interpreter;

@@ -40,7 +40,8 @@ impl GuestMemory {
         data: Option<&DataFile>,
     ) -> io::Result<Self> {
         let cpu = initial.get_cpu();
-        let mut space = AddressSpace::new(cpu.get_version(), &cpu.get_writable_ranges(), data)?;
+        let mut space =
+            AddressSpace::new(cpu.get_readable_ranges(), &cpu.get_writable_ranges(), data)?;
         let input_pages = (INPUT_BASE / PAGE_BYTES..=PARAMETERS_BASE / PAGE_BYTES)
             .map(|index| (index, initial.get_page(index)));
         for (index, page) in

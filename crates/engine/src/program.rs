@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use gerdt_vm::layout::{MAX_MEMORY_BYTES, PAGE_BYTES};
-use gerdt_vm::{Program, ProgramCommitment, SharedData};
+use gerdt_vm::{MachineVersion, Program, ProgramCommitment, SharedData};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -50,9 +50,18 @@ impl fmt::Debug for LoadedProgram {
 }
 
 impl LoadedProgram {
-    /// Validates the untrusted file `elf` and prepares it for `engine`, in time linear in its size.
+    /// Loads `elf` as a new batch would run it. A job on the ledger needs [`Self::load_for_version`].
     pub fn load(elf: &[u8], engine: Engine) -> Result<Arc<Self>, EngineError> {
-        let image = Arc::new(Program::from_elf(elf)?);
+        Self::load_for_version(elf, MachineVersion::LATEST, engine)
+    }
+
+    /// Validates the untrusted file `elf` and prepares it for `engine`, in time linear in its size.
+    pub fn load_for_version(
+        elf: &[u8],
+        max_version: MachineVersion,
+        engine: Engine,
+    ) -> Result<Arc<Self>, EngineError> {
+        let image = Arc::new(Program::load_for_version(elf, max_version)?);
         let listing = Arc::new(Listing::new(&image));
         let interpreter = Interpreter::new(listing.clone());
         let translator = (engine == Engine::Translator)

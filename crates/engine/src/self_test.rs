@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use gerdt_types::{Hash, hash_value};
+use gerdt_vm::MachineVersion;
 
 use crate::workloads::{Kernel, Workload};
 use crate::{
@@ -22,7 +23,8 @@ pub fn run_self_test(engine: Engine) -> Result<(), EngineError> {
     for kernel in Kernel::ALL {
         let config = Workload { kernel, steps: 160_000, seed: 1, result_bytes: 5_000 }
             .create_machine_config();
-        let program = LoadedProgram::load(kernel.get_elf(), engine)?;
+        let program =
+            LoadedProgram::load_for_version(kernel.get_elf(), MachineVersion::V2, engine)?;
         let job = JobDefinition { program, config, data: None, stride: 140_001 };
         traces.push(
             Execution::new(job, cache.clone())?.compute_trace(&Cancellation::default())?.trace,

@@ -1,14 +1,16 @@
 //! Executes a few jobs of a batch, to find absent inputs before they settle as payouts.
 //!
-//! The machine reads an absent input or data file as zeros, and every party computes the same
-//! wrong payout from them, so no dispute can correct it. See `journal/absent-inputs.md`.
+//! Before version 3, the machine reads an absent input or data file as zeros, and every party computes
+//! the same wrong payout from them, so no dispute can correct it. See `journal/absent-inputs.md`.
+//! The sample runs on version 3 whatever the batch will, because that also reports `read` and `mmap`.
 
 use crate::JobList;
 use crate::rates::{MAX_RUN_TIME, execute_prefix};
 use gerdt_engine::{Engine, EngineError, LoadedProgram};
 use gerdt_types::JobSpec;
 use gerdt_vm::{
-    Instruction, MAX_DATA_BYTES, Machine, Program, SharedData, Status, decode_instruction,
+    AbsentBytes, Instruction, MAX_DATA_BYTES, Machine, Program, SharedData, Status,
+    decode_instruction,
     layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, PARAMETERS_BASE, PROGRAM_BASE},
 };
 use rayon::prelude::*;
@@ -25,9 +27,11 @@ const OVERREAD_BYTES: u64 = 64;
 #[derive(Debug, thiserror::Error)]
 pub enum SampleError {
     #[error(
-        "job {0:?} has no input, but the program reads one; fill the input column, or write hex:00 for empty text"
+        "job {0:?} has no input, but the program reads one; fill the input column, or write hex:0a for an empty line"
     )]
     AbsentInput(String),
+    #[error("job {job_id:?} reads offset {offset} of its input, which has {length_bytes} bytes")]
+    ShortInput { job_id: String, offset: u32, length_bytes: usize },
     #[error(
         "the program uses a data file, but the batch has none or an empty one; pass --data FILE, or \
          --no-data if the program needs none (Python: data, no_data)"
@@ -63,6 +67,13 @@ struct Loads {
     failure: Option<Status>,
 }
 
+impl Loads {
+    fn get_absent_bytes(&self) -> Option<AbsentBytes> {
+        let Some(Status::Trapped(trap)) = self.failure else { return None };
+        AbsentBytes::from_trap(trap)
+    }
+}
+
 /// Checks a sample of `list`, whose jobs all run one program with `data`.
 ///
 /// Unless `allows_absent_data`, a program that refers to the data file needs one, or else must show
@@ -82,6 +93,23 @@ pub fn validate_sample(
     for (job, loads) in jobs.iter().zip(&loads) {
         if loads.has_input && job.input.is_empty() {
             return Err(SampleError::AbsentInput(job.name.clone()));
+        }
+        match loads.get_absent_bytes() {
+            Some(AbsentBytes::Input { .. }) if job.input.is_empty() => {
+                return Err(SampleError::AbsentInput(job.name.clone()));
+            }
+            Some(AbsentBytes::Input { offset }) => {
+                let (job_id, length_bytes) = (job.name.clone(), job.input.len());
+                return Err(SampleError::ShortInput { job_id, offset, length_bytes });
+            }
+            Some(AbsentBytes::Data { offset }) if length_bytes > 0 => {
+                let (job_id, offset) = (job.name.clone(), offset.into());
+                return Err(SampleError::ShortData { job_id, offset, length_bytes });
+            }
+            Some(AbsentBytes::Data { .. }) if !allows_absent_data => {
+                return Err(SampleError::AbsentData);
+            }
+            _ => {}
         }
         match loads.max_data_offset {
             Some(_) if length_bytes == 0 && !allows_absent_data => {

@@ -7,13 +7,14 @@ use crate::ledger::{
 use crate::schema::UnallocatedLimits;
 use gerdt_types::limits::{MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_VERIFIER_COUNT};
 use gerdt_types::tables::{
-    BatchNames, Batches, DataFiles, DeclaredRates, JobNames, JobSpecs, Jobs, Programs,
+    BatchNames, Batches, DataFiles, DeclaredRates, JobNames, JobSpecs, Jobs,
     SubmitterAuthorizations, Table,
 };
 use gerdt_types::{
-    AccountId, Amount, Batch, BatchNumber, BatchSpec, Hash, JobId, JobSpec, ProgramRecord, Refusal,
-    StateRead, StorageError, hash_name, hash_value, storage, validate_name, validate_range,
+    AccountId, Amount, Batch, BatchNumber, BatchSpec, Hash, JobId, JobSpec, Refusal, StateRead,
+    StorageError, hash_name, hash_value, storage, validate_name, validate_range,
 };
+use gerdt_vm::ProgramCommitment;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 fn create_job_refusal(spec: &JobSpec, reason: impl ToString) -> Refusal {
@@ -113,7 +114,8 @@ impl Ledger<'_> {
         let first_id = JobId { batch: number, index: first_index };
         self.validate_job_indexes(&batch, first_id, specs)?;
         let name_hashes = Vec::from_iter(specs.iter().map(|spec| hash_name(&spec.name)));
-        let unallocated_limit = self.validate_job_specs(number, specs, &name_hashes)?;
+        let unallocated_limit =
+            self.validate_job_specs(number, batch.spec.machine_version, specs, &name_hashes)?;
         let states = self.create_job_states(number, &batch, specs)?;
         let fees: Amount = states.iter().map(|state| state.terms.execution_fee).sum();
         let compute_claim_fee =
@@ -206,13 +208,14 @@ impl Ledger<'_> {
     fn validate_job_specs(
         &self,
         batch: BatchNumber,
+        machine_version: u32,
         specs: &[JobSpec],
         name_hashes: &[Hash],
     ) -> Result<Amount, PlanError> {
         let mut unallocated_limit = self.get_existing_row::<UnallocatedLimits>(&batch)?;
         let (mut names, mut programs) = (BTreeSet::new(), BTreeMap::new());
         for (spec, &name_hash) in specs.iter().zip(name_hashes) {
-            self.validate_job_spec(spec, &mut programs)?;
+            self.validate_job_spec(spec, machine_version, &mut programs)?;
             if !names.insert(&spec.name) || self.has_row::<JobNames>(&(batch, name_hash))? {
                 Err(create_job_refusal(spec, "another job of the batch has this name"))?;
             }
@@ -226,22 +229,23 @@ impl Ledger<'_> {
         Ok(unallocated_limit)
     }
 
-    /// `programs` holds the records that the transaction's earlier jobs have loaded.
+    /// `programs` holds the commitments that the transaction's earlier jobs have loaded.
     fn validate_job_spec(
         &self,
         spec: &JobSpec,
-        programs: &mut BTreeMap<Hash, ProgramRecord>,
+        machine_version: u32,
+        programs: &mut BTreeMap<Hash, ProgramCommitment>,
     ) -> Result<(), PlanError> {
         spec.validate()?;
         let program = match programs.entry(spec.program) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let program = self.get_row::<Programs>(&spec.program)?;
+                let program = self.find_commitment(&spec.program, machine_version)?;
                 entry.insert(program.ok_or(Refusal::UnknownProgram(spec.program))?)
             }
         };
         spec.to_machine_config()
-            .validate_limits(&program.commitment)
+            .validate_limits(program)
             .map_err(|error| create_job_refusal(spec, error))?;
         match spec.data {
             Some(data) if !self.has_row::<DataFiles>(&storage::hash_data_commitment(&data))? => {

@@ -218,7 +218,8 @@ impl Ledger<'_> {
             }
             Action::ReleaseSlots { ref jobs } => self.plan_slot_release(body.signer, jobs),
             Action::Claim { job, ref trace, shards } => {
-                self.plan_claim(account, body.signer, job, trace, shards)
+                let plan = self.plan_claim(account, body.signer, job, trace, shards)?;
+                self.validate_trace_version(job, trace).map(|()| plan)
             }
             Action::ExtendWindow { job, deadline_height } => {
                 self.plan_extension(account, job, deadline_height)

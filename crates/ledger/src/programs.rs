@@ -1,15 +1,18 @@
 //! Program upload. A program cannot be recomputed, so the ledger holds all of it (C1).
 
-use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
+use crate::ledger::{
+    Ledger, Plan, PlanError, PlanResult, Result, get_key_range, require_condition,
+};
 use crate::schema::{UploadTimers, Uploads};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
-use gerdt_types::tables::{ProgramChunks, Programs, Table};
+use gerdt_types::tables::{Batches, JobSpecs, Machine3Programs, ProgramChunks, Programs, Table};
 use gerdt_types::{
-    AccountId, Hash, Height, ProgramRecord, Refusal, StateRead, TableRead, TransactionBody,
-    compute_upload_work_bytes, hash_program, hash_value, validate_range,
+    AccountId, Hash, Height, JobId, ProgramRecord, Refusal, StateRead, TableRead, TraceReference,
+    TransactionBody, compute_max_program_bytes, compute_upload_work_bytes, hash_program,
+    hash_value, validate_range,
 };
-use gerdt_vm::MachineVersion;
+use gerdt_vm::{MachineVersion, ProgramCommitment};
 use std::collections::BTreeMap;
 
 /// Abandoned uploads, of up to 4 MiB each, that are deleted in one block.
@@ -27,7 +30,55 @@ pub struct Upload {
 impl Ledger<'_> {
     /// Returns the latest machine version that the chain admits.
     pub fn get_machine_version(&self) -> MachineVersion {
-        if self.protocol_version < 4 { MachineVersion::V1 } else { MachineVersion::V2 }
+        match self.protocol_version {
+            ..4 => MachineVersion::V1,
+            4 => MachineVersion::V2,
+            5.. => MachineVersion::V3,
+        }
+    }
+
+    /// Returns the commitment with which a batch of `machine_version` runs `program`, if it can.
+    pub fn find_commitment(
+        &self,
+        program: &Hash,
+        machine_version: u32,
+    ) -> Result<Option<ProgramCommitment>> {
+        let commitment = self.get_row::<Programs>(program)?.map(|record| record.commitment);
+        let program_version = commitment.map(|commitment| commitment.get_machine_version());
+        match (program_version, MachineVersion::for_batch(machine_version)) {
+            (Some(MachineVersion::V2), MachineVersion::V3) => {
+                self.get_row::<Machine3Programs>(program)
+            }
+            _ => Ok(commitment),
+        }
+    }
+
+    /// Returns the commitment from which the c_0 of job `id` follows (C3).
+    pub fn get_job_commitment(&self, id: JobId, program: &Hash) -> Result<ProgramCommitment> {
+        let machine_version = self.get_existing_row::<Batches>(&id.batch)?.spec.machine_version;
+        let commitment = self.find_commitment(program, machine_version)?;
+        Ok(commitment.expect("the program was validated when the job was added"))
+    }
+
+    /// An independent watcher of release 0.4.0 runs a job of machine version 3 on version 2. This
+    /// refuses its challenge, which would cost it the bond (C3).
+    pub fn validate_trace_version(
+        &self,
+        id: JobId,
+        trace: &TraceReference,
+    ) -> Result<(), PlanError> {
+        let is_untagged = matches!(trace, TraceReference::Full(trace) if !trace.terminal_state.has_version_3_tag());
+        if self.protocol_version < 5 || !is_untagged {
+            return Ok(());
+        }
+        let batch = self.get_row::<Batches>(&id.batch)?;
+        if batch.is_none_or(|batch| batch.spec.machine_version < MachineVersion::V3 as u32) {
+            return Ok(());
+        }
+        let Some(spec) = self.get_row::<JobSpecs>(&id)? else { return Ok(()) };
+        let version = self.get_job_commitment(id, &spec.program)?.get_machine_version();
+        let reason = "it is not of machine version 3, on which the job runs; upgrade gerdt".into();
+        Ok(require_condition(version < MachineVersion::V3, Refusal::InvalidTrace { reason })?)
     }
 
     pub fn validate_machine_version(&self, actual: u32) -> Result<(), Refusal> {
@@ -47,7 +98,9 @@ impl Ledger<'_> {
     ) -> PlanResult<'t> {
         validate_range("chunk_count", chunk_count.into(), 1..=MAX_PROGRAM_CHUNK_COUNT.into())?;
         validate_range("chunk_index", chunk_index.into(), 0..=u64::from(chunk_count) - 1)?;
-        require_condition(!self.has_row::<Programs>(&program)?, Refusal::Duplicate)?;
+        if let Some(record) = self.get_row::<Programs>(&program)? {
+            return self.plan_preparation(program, record, chunk_count, bytes.len());
+        }
         let uploader = body.get_account();
         let mut upload = self.get_row::<Uploads>(&(program, uploader))?.unwrap_or_default();
         upload.chunk_lengths.insert(chunk_index, bytes.len() as u64);
@@ -78,6 +131,37 @@ impl Ledger<'_> {
         Ok(Plan { work_bytes, conflict_key: Some(hash_value("chunk slot", &chunk_key)), ..plan })
     }
 
+    /// A repeated chunk prepares a stored program for machine version 3. The runtime is part of the
+    /// image, so that version has another commitment, for whose hashing the chunk pays (B3).
+    fn plan_preparation<'t>(
+        &self,
+        program: Hash,
+        record: ProgramRecord,
+        chunk_count: u32,
+        chunk_bytes: usize,
+    ) -> PlanResult<'t> {
+        let is_needed =
+            self.find_commitment(&program, self.get_machine_version() as u32)?.is_none();
+        let is_covered =
+            compute_max_program_bytes(chunk_count, chunk_bytes) >= record.length_bytes.into();
+        require_condition(is_needed && is_covered, Refusal::Duplicate)?;
+        let plan = Plan::new(move |ledger| {
+            let rows =
+                ledger.state.scan_rows::<ProgramChunks>(&(program, record.uploader), usize::MAX)?;
+            let elf = Vec::from_iter(rows.into_iter().map(|(_, bytes)| bytes)).concat();
+            let commitment = gerdt_vm::Program::compute_commitment(&elf, MachineVersion::V3)
+                .expect("versions 2 and 3 load the same files");
+            ledger.put_row::<Machine3Programs>(&program, &commitment);
+            Ok(())
+        });
+        let work_bytes = compute_upload_work_bytes(chunk_count, chunk_bytes);
+        Ok(Plan {
+            work_bytes,
+            conflict_key: Some(hash_value("preparation slot", &program)),
+            ..plan
+        })
+    }
+
     /// Deletes the chunks of programs that their uploader has abandoned (T7).
     pub fn expire_program_uploads(&mut self) -> Result<()> {
         let range = get_key_range::<UploadTimers>(&(), &self.height);
@@ -99,7 +183,8 @@ impl Ledger<'_> {
     ) -> Result<Result<(), String>> {
         let rows = self.state.scan_rows::<ProgramChunks>(&(program, uploader), usize::MAX)?;
         let (keys, chunks): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
-        let record = parse_program(program, uploader, &chunks.concat(), self.get_machine_version());
+        let max_version = self.get_machine_version().min(MachineVersion::V2);
+        let record = parse_program(program, uploader, &chunks.concat(), max_version);
         match &record {
             Ok(record) => self.put_row::<Programs>(&program, record),
             Err(_) => keys.iter().for_each(|key| self.delete_row::<ProgramChunks>(key)),

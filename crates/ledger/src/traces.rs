@@ -5,7 +5,7 @@ use crate::ledger::{Ledger, Result};
 use crate::schema::{RivalOrder, RivalTraces, TraceClaims};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
-use gerdt_types::tables::{Claims, JobSpecs, Programs, Traces};
+use gerdt_types::tables::{Claims, JobSpecs, Traces};
 use gerdt_types::{ClaimIndex, Hash, JobId, TableRead, Trace, validate_range};
 
 /// The trace that has stood longest without a break.
@@ -88,8 +88,8 @@ impl Ledger<'_> {
     /// Returns c_0. Only a dispute about the first segment needs it.
     fn compute_initial_hash(&self, id: JobId) -> Result<Hash> {
         let spec = self.get_existing_row::<JobSpecs>(&id)?;
-        let program = self.get_existing_row::<Programs>(&spec.program)?;
-        let hash = gerdt_vm::compute_initial_hash(&program.commitment, &spec.to_machine_config());
+        let program = self.get_job_commitment(id, &spec.program)?;
+        let hash = gerdt_vm::compute_initial_hash(&program, &spec.to_machine_config());
         Ok(hash.expect("the configuration was validated when the job was added"))
     }
 

@@ -12,6 +12,7 @@ pub fn settle_outcome(
     let payout = match protocol_version {
         // These versions read the payout as unsigned, and accept every value.
         ..=3 => (outcome.status == Status::Halted).then_some(outcome.payout),
+        4 if outcome.has_tagged_payout() => None,
         4.. => outcome.get_payout().ok(),
     };
     match payout {

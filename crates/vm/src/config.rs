@@ -10,7 +10,9 @@ use crate::layout::{
     PARAMETERS_BASE, PROGRAM_BASE, RAM_END_ADDRESS,
 };
 use crate::merkle::{NodeCache, Page, ZERO_PAGE, ZeroMemory, get_level, pad_to_pages};
-use crate::{Cpu, DataCommitment, Extension, Hash, MachineVersion, ProgramCommitment, Status};
+use crate::{
+    Cpu, DataCommitment, Extension, FileEnds, Hash, MachineVersion, ProgramCommitment, Status,
+};
 
 /// Steps between checkpoints, unless the step limit needs more.
 pub const DEFAULT_STRIDE: u64 = 1 << 28;
@@ -94,6 +96,15 @@ impl MachineConfig {
         }
     }
 
+    /// A zero follows the input unless it is empty or fills its region, so that text has a terminator.
+    fn compute_file_ends(&self) -> FileEnds {
+        let input_bytes = self.input.len() as u64 + u64::from(!self.input.is_empty());
+        FileEnds {
+            input_end: INPUT_BASE + input_bytes.min(MAX_INPUT_BYTES).next_multiple_of(PAGE_BYTES),
+            data_end: DATA_BASE + self.get_data_length().next_multiple_of(PAGE_BYTES),
+        }
+    }
+
     fn get_data_length(&self) -> u64 {
         self.data.map_or(0, |data| data.length_bytes)
     }
@@ -127,6 +138,10 @@ impl InitialState {
         match program.get_machine_version() {
             MachineVersion::V1 => cpu.registers[SP as usize] = ram_end,
             MachineVersion::V2 => cpu.extension = Some(Extension::default()),
+            MachineVersion::V3 => {
+                let file_ends = Some(config.compute_file_ends());
+                cpu.extension = Some(Extension { file_ends, ..Extension::default() });
+            }
         }
 
         let mut parameters = Box::new(ZERO_PAGE);

@@ -163,7 +163,7 @@ fn list_flag_extensions(header: &FileHeader<LittleEndian>) -> impl Iterator<Item
     extension_flags.into_iter().filter(|(flag, _)| header.e_flags & flag != 0).map(|(_, name)| name)
 }
 
-/// Returns the first version that has all `extensions`.
+/// Returns version 1 if it has all `extensions`, and otherwise `max_version`.
 fn select_version<'a>(
     mut extensions: impl Iterator<Item = &'a str>,
     max_version: MachineVersion,
@@ -173,7 +173,7 @@ fn select_version<'a>(
         if VERSION_1_EXTENSIONS.contains(&name) {
             Ok(version)
         } else if VERSION_2_EXTENSIONS.contains(&name) && max_version >= MachineVersion::V2 {
-            Ok(MachineVersion::V2)
+            Ok(max_version)
         } else {
             Err(ElfError::UnsupportedExtension(name.chars().take(MAX_NAME_LENGTH).collect()))
         }

@@ -8,7 +8,8 @@
 //! | [`v1`] or [`v2`] | result, payout, result length; in version 2 also the stack | read, write |
 //! | `INPUT_BASE..`, `PARAMETERS_BASE..`, `DATA_BASE..` | input, lengths, shared data | read |
 //!
-//! Every other address below [`ADDRESS_SPACE_BYTES`] reads as zero, so a load needs one compare.
+//! Before version 3, every other address below [`ADDRESS_SPACE_BYTES`] reads as zero. From then on
+//! it is unreadable, as are the pages that the input and the data file do not reach.
 //! Every boundary is page-aligned, and every fixed region is a subtree of the memory tree.
 
 /// Size of the address space. Every address fits a sign-extended 32-bit immediate.
@@ -58,7 +59,7 @@ pub mod v1 {
     pub const OUTPUT_END: u64 = PAYOUT_ADDRESS + super::PAGE_BYTES;
 }
 
-/// The addresses of machine version 2.
+/// The addresses of machine versions 2 and 3.
 pub mod v2 {
     /// Start of the runtime's code, and the initial pc.
     pub const RUNTIME_BASE: u64 = 0xc000;
@@ -79,6 +80,12 @@ pub mod v2 {
     pub const PAYOUT_ADDRESS: u64 = RESULT_BASE + MAX_RESULT_BYTES;
     /// End of the writable range that starts at [`STACK_BASE`].
     pub const OUTPUT_END: u64 = PAYOUT_ADDRESS + (256 << 10);
+}
+
+/// The addresses in which machine version 3 differs from version 2.
+pub mod v3 {
+    /// The initial pc.
+    pub const ENTRY: u64 = super::v2::RUNTIME_BASE + 8;
 }
 
 const _: () = assert!(PROGRAM_BASE + MAX_ELF_BYTES + MAX_MEMORY_BYTES < v1::RESULT_BASE);

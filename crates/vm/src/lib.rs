@@ -63,8 +63,11 @@ pub use output::{compute_result_root, compute_state_hash, create_terminal_state,
 pub use payout::{Failure, MAX_PAYOUT};
 pub use program::{Program, ProgramCommitment};
 pub use proof::LeafProof;
-pub use runtime::read_standard_error;
-pub use state::{Cpu, Extension, Outcome, OutcomeError, Status, TerminalState, Trap};
+pub use runtime::{AbsentBytes, read_standard_error};
+pub use state::{
+    Cpu, Extension, FileEnds, Outcome, OutcomeError, Status, TerminalState, Trap,
+    VERSION_3_HASH_TAG,
+};
 pub use step::{EXIT_SYSCALL, Memory, execute_step, split_access};
 pub use transfer::{
     ImportedState, StateError, compute_max_state_bytes, export_state, import_state,

@@ -6,7 +6,7 @@ use crate::merkle::{
     LeafTree, MemoryTree, NodeCache, ROOT_LEVEL, get_level, get_zero_hash, pad_to_pages,
 };
 use crate::proof::{LeafProof, PartialMemory};
-use crate::{Cpu, Hash, Memory, Status, TerminalState};
+use crate::{Cpu, Hash, MachineVersion, Memory, Status, TerminalState, VERSION_3_HASH_TAG};
 
 const RESULT_KEY: DomainKey = create_domain_key("gerdt machine 1 result");
 
@@ -81,13 +81,17 @@ impl<F: FnMut(u64) -> LeafProof> PartialMemory<F> {
                 )
             }
         };
+        let mut machine_hash = cpu.compute_hash(&self.root);
+        if version >= MachineVersion::V3 {
+            machine_hash.0[28..].copy_from_slice(&VERSION_3_HASH_TAG);
+        }
         Some(TerminalState {
             status: cpu.status,
             step_count: cpu.step_count,
             payout,
             result_root: hash_result(region_root, result_bytes),
             result_bytes,
-            machine_hash: cpu.compute_hash(&self.root),
+            machine_hash,
         })
     }
 

@@ -6,14 +6,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::elf::{ElfError, MAX_PROGRAM_HEADER_COUNT, PROGRAM_HEADER_BYTES, parse_executable};
-use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE, v2};
+use crate::layout::{MAX_ELF_BYTES, MAX_IMAGE_END, PAGE_BYTES, PROGRAM_BASE, v2, v3};
 use crate::merkle::{MemoryTree, NodeCache, Page, ZERO_PAGE, ZeroMemory};
 use crate::step::split_access;
 use crate::{Hash, MachineVersion};
 
-/// The code that starts a program of machine version 2 and handles its system calls.
-const RUNTIME: &[u8] = include_bytes!("runtime.bin");
-const _: () = assert!(v2::RUNTIME_BASE + RUNTIME.len() as u64 <= v2::PROGRAM_HEADERS_ADDRESS);
+/// The code that starts a program and handles its system calls. Release 0.4.0 has the source of version 2's.
+const VERSION_2_RUNTIME: &[u8] = include_bytes!("runtime_v2.bin");
+const VERSION_3_RUNTIME: &[u8] = include_bytes!("runtime.bin");
+const _: () =
+    assert!(v2::RUNTIME_BASE + VERSION_3_RUNTIME.len() as u64 <= v2::PROGRAM_HEADERS_ADDRESS);
 
 /// What the ledger needs of a program to derive c_0 (C3).
 #[derive(
@@ -41,9 +43,13 @@ pub struct ProgramCommitment {
 }
 
 impl ProgramCommitment {
-    /// Only a program of version 2 starts in the runtime, below [`PROGRAM_BASE`].
+    /// Versions 2 and 3 start at different addresses of their runtimes, below [`PROGRAM_BASE`].
     pub fn get_machine_version(&self) -> MachineVersion {
-        if self.entry < PROGRAM_BASE { MachineVersion::V2 } else { MachineVersion::V1 }
+        match self.entry {
+            v3::ENTRY => MachineVersion::V3,
+            PROGRAM_BASE.. => MachineVersion::V1,
+            _ => MachineVersion::V2,
+        }
     }
 }
 
@@ -57,9 +63,14 @@ pub struct Program {
 }
 
 impl Program {
-    /// Loads an untrusted static ELF executable for the first machine version that has its instructions.
+    /// Loads `elf` as a new batch would run it. A job on the ledger needs [`Self::load_for_version`].
     pub fn from_elf(elf: &[u8]) -> Result<Self, ElfError> {
-        let mut program = Self::load_image(elf, MachineVersion::V2)?;
+        Self::load_for_version(elf, MachineVersion::LATEST)
+    }
+
+    /// Loads an untrusted static ELF executable: for version 1 if it is RV64IM, otherwise for `max_version`.
+    pub fn load_for_version(elf: &[u8], max_version: MachineVersion) -> Result<Self, ElfError> {
+        let mut program = Self::load_image(elf, max_version)?;
         let code_start = program.commitment.get_machine_version().get_code_start();
         program.code = (code_start / PAGE_BYTES..program.commitment.code_end / PAGE_BYTES)
             .map(|index| *program.get_page(index))
@@ -99,13 +110,17 @@ impl Program {
         };
         executable.segments.iter().for_each(|segment| write_bytes(segment.address, segment.bytes));
         let mut entry = executable.entry;
-        if executable.version == MachineVersion::V2 {
+        if executable.version > MachineVersion::V1 {
+            let (runtime, runtime_entry) = match executable.version {
+                MachineVersion::V3 => (VERSION_3_RUNTIME, v3::ENTRY),
+                _ => (VERSION_2_RUNTIME, v2::RUNTIME_BASE),
+            };
             let header_count = executable.program_headers.len() as u64 / PROGRAM_HEADER_BYTES;
             let info = [entry, v2::PROGRAM_HEADERS_ADDRESS, header_count, executable.image_end];
-            write_bytes(v2::RUNTIME_BASE, RUNTIME);
+            write_bytes(v2::RUNTIME_BASE, runtime);
             write_bytes(v2::PROGRAM_HEADERS_ADDRESS, executable.program_headers);
             write_bytes(v2::PROGRAM_INFO_ADDRESS, info.map(u64::to_le_bytes).as_flattened());
-            entry = v2::RUNTIME_BASE;
+            entry = runtime_entry;
         }
         let mut nodes = NodeCache::default();
         nodes.update_pages(pages.iter().map(|(index, page)| (*index, &**page)), &ZeroMemory);

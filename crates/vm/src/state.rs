@@ -11,12 +11,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::MachineVersion;
 use crate::hash::{DomainKey, Hash, create_domain_key, hash_value};
-use crate::layout::{ADDRESS_SPACE_BYTES, MAX_RESULT_BYTES, v1, v2};
+use crate::layout::{
+    ADDRESS_SPACE_BYTES, DATA_BASE, INPUT_BASE, MAX_RESULT_BYTES, PAGE_BYTES, PARAMETERS_BASE, v1,
+    v2,
+};
 
 const MACHINE_KEY: DomainKey = create_domain_key("gerdt machine 1 state");
 const TERMINAL_KEY: DomainKey = create_domain_key("gerdt machine 1 terminal");
-/// Precedes the encoding of a [`Cpu`] with an [`Extension`]. No [`Status`] starts with this byte.
-const EXTENSION_MARKER: u8 = 0x82;
+/// These precede the encoding of a [`Cpu`] with an [`Extension`]. No [`Status`] starts with either.
+const VERSION_2_MARKER: u8 = 0x82;
+const VERSION_3_MARKER: u8 = 0x83;
+/// Ends the `machine_hash` of a terminal state of version 3.
+pub const VERSION_3_HASH_TAG: [u8; 4] = *b"GDT3";
 
 /// Why a guest failed. The pc stays at the instruction that trapped.
 #[derive(
@@ -43,7 +49,9 @@ pub enum Trap {
     LoadFault,
     #[error("store to an unwritable address")]
     StoreFault,
-    #[error("ebreak instruction")]
+    #[error(
+        "ebreak instruction: a check failed, such as for a division by zero or a NaN converted to an integer"
+    )]
     Breakpoint,
     #[error("ecall with a7 other than 93 (exit)")]
     UnsupportedSyscall,
@@ -57,7 +65,7 @@ pub enum Trap {
     ExitCode(i64),
     #[error("stack exceeds {} bytes", v2::RESULT_BASE - v2::STACK_BASE)]
     StackOverflow,
-    /// The runtime of machine version 2 has failed the job with this code.
+    /// The runtime has failed the job with this code, or the job has loaded absent bytes.
     #[error("{}", crate::runtime::describe_failure(*.0))]
     Runtime(u64),
 }
@@ -130,6 +138,29 @@ pub struct Extension {
     pub reservation: u64,
     /// Where `mret` continues.
     pub return_pc: u64,
+    /// Present exactly in machine version 3. [`Cpu`] encodes it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_ends: Option<FileEnds>,
+}
+
+/// The addresses at which the readable pages of the input and of the data file end.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
+)]
+pub struct FileEnds {
+    pub input_end: u64,
+    pub data_end: u64,
 }
 
 /// Everything that a step depends on, except memory. Any value of any field is a valid input to a step (C2).
@@ -146,12 +177,12 @@ pub struct Cpu {
     pub code_end: u64,
     /// End of RAM.
     pub ram_end: u64,
-    /// Present exactly in machine version 2.
+    /// Absent exactly in machine version 1.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub extension: Option<Extension>,
 }
 
-/// Version 1 encodes only its own fields. Version 2 puts a marker before them and the extension after them.
+/// Version 1 encodes only its own fields. Later ones put a marker before them and the extension after them.
 impl BorshSerialize for Cpu {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { status, step_count, pc, registers, step_limit, code_end, ram_end, extension } =
@@ -159,7 +190,12 @@ impl BorshSerialize for Cpu {
         let fields = (status, step_count, pc, registers, step_limit, code_end, ram_end);
         match extension {
             None => borsh::to_writer(writer, &fields),
-            Some(extension) => borsh::to_writer(writer, &(EXTENSION_MARKER, fields, extension)),
+            Some(extension @ Extension { file_ends: None, .. }) => {
+                borsh::to_writer(writer, &(VERSION_2_MARKER, fields, extension))
+            }
+            Some(extension @ Extension { file_ends: Some(file_ends), .. }) => {
+                borsh::to_writer(writer, &(VERSION_3_MARKER, fields, extension, file_ends))
+            }
         }
     }
 }
@@ -167,11 +203,15 @@ impl BorshSerialize for Cpu {
 impl BorshDeserialize for Cpu {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = [u8::deserialize_reader(reader)?];
-        let has_extension = first_byte == [EXTENSION_MARKER];
+        let has_extension = matches!(first_byte, [VERSION_2_MARKER | VERSION_3_MARKER]);
         let reader = &mut first_byte[usize::from(has_extension)..].chain(reader);
         let (status, step_count, pc, registers, step_limit, code_end, ram_end) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let extension = has_extension.then(|| Extension::deserialize_reader(reader)).transpose()?;
+        let mut extension =
+            has_extension.then(|| Extension::deserialize_reader(reader)).transpose()?;
+        if let (Some(extension), [VERSION_3_MARKER]) = (&mut extension, first_byte) {
+            extension.file_ends = Some(FileEnds::deserialize_reader(reader)?);
+        }
         Ok(Self { status, step_count, pc, registers, step_limit, code_end, ram_end, extension })
     }
 }
@@ -179,7 +219,16 @@ impl BorshDeserialize for Cpu {
 impl Cpu {
     #[inline(always)]
     pub fn get_version(&self) -> MachineVersion {
-        if self.extension.is_some() { MachineVersion::V2 } else { MachineVersion::V1 }
+        match &self.extension {
+            None => MachineVersion::V1,
+            Some(Extension { file_ends: None, .. }) => MachineVersion::V2,
+            Some(_) => MachineVersion::V3,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_file_ends(&self) -> Option<FileEnds> {
+        self.extension.as_ref()?.file_ends
     }
 
     /// Hashes the whole machine. While it runs, this is the state hash.
@@ -192,13 +241,39 @@ impl Cpu {
     pub fn can_fetch(&self, byte_count: u64) -> bool {
         let alignment = self.get_version().get_instruction_alignment();
         self.pc.is_multiple_of(alignment)
-            && self.can_load(self.pc, byte_count)
+            && self.is_addressable(self.pc, byte_count)
             && self.pc + byte_count.saturating_sub(alignment) < self.code_end
     }
 
     /// Whether the guest may read `byte_count` bytes at `address`.
     #[inline]
     pub fn can_load(&self, address: u64, byte_count: u64) -> bool {
+        // An access may straddle two adjacent ranges.
+        let is_readable =
+            |address| self.get_readable_ranges().iter().any(|range| range.contains(&address));
+        self.is_addressable(address, byte_count)
+            && is_readable(address)
+            && is_readable(address + byte_count - 1)
+    }
+
+    /// Returns what the guest may read, with the most frequently read first. A job's ranges are page-aligned.
+    #[inline]
+    pub fn get_readable_ranges(&self) -> [Range<u64>; 5] {
+        let version = self.get_version();
+        match self.get_file_ends() {
+            None => [version.get_code_start()..ADDRESS_SPACE_BYTES, 0..0, 0..0, 0..0, 0..0],
+            Some(FileEnds { input_end, data_end }) => [
+                version.get_code_start()..self.ram_end,
+                version.get_fixed_writable_range(),
+                DATA_BASE..data_end,
+                INPUT_BASE..input_end,
+                PARAMETERS_BASE..PARAMETERS_BASE + PAGE_BYTES,
+            ],
+        }
+    }
+
+    #[inline]
+    fn is_addressable(&self, address: u64, byte_count: u64) -> bool {
         contains_access(
             self.get_version().get_code_start()..ADDRESS_SPACE_BYTES,
             address,
@@ -210,7 +285,7 @@ impl Cpu {
     #[inline]
     pub fn can_store(&self, address: u64, byte_count: u64) -> bool {
         // A fabricated `ram_end` can lie outside the address space.
-        self.can_load(address, byte_count)
+        self.is_addressable(address, byte_count)
             && self
                 .get_writable_ranges()
                 .into_iter()
@@ -250,7 +325,7 @@ pub struct TerminalState {
     /// Root of the result, which is empty unless halted.
     pub result_root: Hash,
     pub result_bytes: u64,
-    /// [`Cpu::compute_hash`] of the final registers and memory.
+    /// [`Cpu::compute_hash`] of the final registers and memory. Version 3 replaces its last 4 bytes.
     pub machine_hash: Hash,
 }
 
@@ -293,6 +368,11 @@ impl TerminalState {
     /// Computes the state hash, which is a trace's last checkpoint.
     pub fn compute_hash(&self) -> Hash {
         hash_value(&TERMINAL_KEY, self)
+    }
+
+    /// Whether version 3 computed this state. An earlier release runs the same program on version 2.
+    pub fn has_version_3_tag(&self) -> bool {
+        self.machine_hash.0.ends_with(&VERSION_3_HASH_TAG)
     }
 
     /// Returns the first machine version whose jobs can have this status and result length.

@@ -11,7 +11,7 @@ use crate::instruction::{
     Operation, Register,
 };
 use crate::layout::{PROGRAM_BASE, v2};
-use crate::{Cpu, Extension, MachineVersion, Status, Trap};
+use crate::{AbsentBytes, Cpu, Extension, MachineVersion, Status, Trap};
 
 /// The value of `a7` with which `ecall` exits, as on Linux.
 pub const EXIT_SYSCALL: u64 = 93;
@@ -93,7 +93,7 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
         }
         Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
             let address = compute_data_address(cpu.get_register(rs1), offset);
-            trap_unless(cpu.can_load(address, byte_count.into()), Trap::LoadFault)?;
+            validate_load(cpu, address, byte_count)?;
             let value = memory.load(address, byte_count.into());
             let value = match byte_count {
                 4 if rd >= F0 => Format::Single.box_value(value),
@@ -137,7 +137,7 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
             cpu.set_register(instruction.rd, value);
         }
         Instruction::Fence => {}
-        Instruction::Ecall if cpu.get_version() == MachineVersion::V2 && pc >= PROGRAM_BASE => {
+        Instruction::Ecall if cpu.get_version() > MachineVersion::V1 && pc >= PROGRAM_BASE => {
             cpu.get_extension().return_pc = next_pc;
             return Ok(v2::SYSTEM_CALL_ENTRY);
         }
@@ -165,11 +165,22 @@ pub(crate) fn fetch_encoding(cpu: &Cpu, memory: &mut impl Memory) -> Result<(u32
 }
 
 #[inline(always)]
+fn validate_load(cpu: &Cpu, address: u64, byte_count: u8) -> Result<(), Status> {
+    if cpu.can_load(address, byte_count.into()) {
+        return Ok(());
+    }
+    // Before version 3, every address of the input and the data file is readable.
+    Err(Status::Trapped(
+        AbsentBytes::from_address(address).map_or(Trap::LoadFault, AbsentBytes::to_trap),
+    ))
+}
+
+#[inline(always)]
 fn validate_store(cpu: &Cpu, address: u64, byte_count: u8) -> Result<(), Status> {
     if cpu.can_store(address, byte_count.into()) {
         return Ok(());
     }
-    let is_overflow = cpu.get_version() == MachineVersion::V2
+    let is_overflow = cpu.get_version() > MachineVersion::V1
         && (cpu.ram_end..v2::STACK_BASE).contains(&cpu.get_register(SP));
     Err(Status::Trapped(if is_overflow { Trap::StackOverflow } else { Trap::StoreFault }))
 }
@@ -178,7 +189,7 @@ fn validate_exit(cpu: &Cpu, memory: &mut impl Memory) -> Result<(), Status> {
     let (version, code) = (cpu.get_version(), cpu.get_register(A0));
     let other_call_trap = match version {
         MachineVersion::V1 => Trap::UnsupportedSyscall,
-        MachineVersion::V2 => Trap::Runtime(code),
+        MachineVersion::V2 | MachineVersion::V3 => Trap::Runtime(code),
     };
     trap_unless(cpu.get_register(A7) == EXIT_SYSCALL, other_call_trap)?;
     trap_unless(code == 0, Trap::ExitCode(code as i64))?;
@@ -282,7 +293,7 @@ impl AtomicOperation {
     ) -> Result<u64, Status> {
         let address = compute_data_address(base, 0);
         match self {
-            Self::Lr => trap_unless(cpu.can_load(address, byte_count.into()), Trap::LoadFault)?,
+            Self::Lr => validate_load(cpu, address, byte_count)?,
             _ => validate_store(cpu, address, byte_count)?,
         }
         let old = extend_sign(memory.load(address, byte_count.into()), byte_count);

@@ -7,7 +7,7 @@ use borsh::BorshDeserialize;
 
 use crate::layout::{LEAF_BYTES, PAGE_BYTES};
 use crate::merkle::{Leaf, LeafTree, MemoryTree, PAGE_LEVEL, get_zero_hash};
-use crate::{Cpu, MachineVersion};
+use crate::{Cpu, FileEnds, MachineVersion};
 
 const ZERO_LEAF: Leaf = [0; _];
 
@@ -22,6 +22,8 @@ pub enum StateError {
     Malformed(String),
     #[error("state has [step_limit, code_end, ram_end] {actual:?}, but the job has {expected:?}")]
     WrongLimits { expected: [u64; 3], actual: [u64; 3] },
+    #[error("state has {actual:?}, but the job has {expected:?}")]
+    WrongFileEnds { expected: Option<FileEnds>, actual: Option<FileEnds> },
     #[error("leaf at {0:#x} is read-only, all zero, repeated or out of order")]
     InvalidLeaf(u64),
 }
@@ -40,6 +42,7 @@ pub const fn compute_max_state_bytes(version: MachineVersion, memory_bytes: u64)
     let max_cpu_bytes = match version {
         MachineVersion::V1 => 306,
         MachineVersion::V2 => 580,
+        MachineVersion::V3 => 596,
     };
     let fixed_range = version.get_fixed_writable_range();
     let leaf_count = memory_bytes / LEAF_BYTES + (fixed_range.end - fixed_range.start) / LEAF_BYTES;
@@ -84,6 +87,10 @@ pub fn import_state<'a>(
         [initial_cpu, &cpu].map(|cpu| [cpu.step_limit, cpu.code_end, cpu.ram_end]);
     if actual != expected {
         return Err(StateError::WrongLimits { expected, actual });
+    }
+    let [expected, actual] = [initial_cpu, &cpu].map(Cpu::get_file_ends);
+    if actual != expected {
+        return Err(StateError::WrongFileEnds { expected, actual });
     }
     let leaves = read_leaves(bytes, &cpu)?;
     Ok(ImportedState { cpu, leaves })

@@ -12,13 +12,13 @@ use crate::{
 };
 
 /// Maximum size of a valid witness in its borsh encoding.
-pub const MAX_WITNESS_BYTES: u64 = 4608;
+pub const MAX_WITNESS_BYTES: u64 = 4624;
 
 /// Returns the number of leaves of an instruction, plus the two of a straddling access or an exit.
 const fn get_max_proof_count(version: MachineVersion) -> usize {
     match version {
         MachineVersion::V1 => 3,
-        MachineVersion::V2 => 4,
+        MachineVersion::V2 | MachineVersion::V3 => 4,
     }
 }
 

@@ -125,7 +125,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 if let Some(Registration { height, machine_version }) = result? {
                     self.view.registration_height = Some(height);
                     if machine_version < self.hooks.get_machine_version() {
-                        let activation = wait_for_activation(&self.runtime.client);
+                        let activation = wait_for_activation(&self.runtime.client, machine_version);
                         self.push_future(activation.map(Event::Activated));
                     }
                 }

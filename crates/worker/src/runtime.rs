@@ -8,8 +8,8 @@ use gerdt_engine::{
     ComputePool, Engine, EngineError, Execution, JobDefinition, LoadedProgram, Priority,
     SnapshotCache,
 };
-use gerdt_types::{Hash, JobId, JobSpec};
-use gerdt_vm::{DataCommitment, SharedData};
+use gerdt_types::{BatchNumber, Hash, JobId, JobSpec};
+use gerdt_vm::{DataCommitment, MachineVersion, SharedData};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
@@ -28,6 +28,9 @@ const MAX_SUPPLIED_STATE_COUNT: usize = 2;
 /// An independent watcher's executions preempt every game, and so must what they wait for.
 const LOAD_PRIORITY: Priority = Priority::Immediate([0; 3]);
 
+/// Concurrent tasks share the loading of each value.
+type SharedCache<K, V> = Mutex<LruCache<K, Arc<OnceCell<V>>>>;
+
 /// The resources of one worker process.
 pub struct WorkerRuntime {
     pub client: Client,
@@ -38,8 +41,9 @@ pub struct WorkerRuntime {
     pub(crate) games: GameResources,
     engine: Engine,
     snapshots: Arc<SnapshotCache>,
-    programs: Mutex<LruCache<Hash, Arc<OnceCell<Arc<LoadedProgram>>>>>,
-    data_files: Mutex<LruCache<DataCommitment, Arc<OnceCell<Arc<SharedData>>>>>,
+    programs: SharedCache<(Hash, MachineVersion), Arc<LoadedProgram>>,
+    machine_versions: SharedCache<BatchNumber, MachineVersion>,
+    data_files: SharedCache<DataCommitment, Arc<SharedData>>,
     executions: Mutex<LruCache<JobId, Execution>>,
     pub(crate) results: ResultBuffer,
 }
@@ -72,6 +76,7 @@ impl WorkerRuntime {
             engine,
             snapshots: SnapshotCache::new(snapshot_cache_bytes).into(),
             programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),
+            machine_versions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             data_files: LruCache::new(MAX_CACHED_DATA_FILE_COUNT).into(),
         })
@@ -83,8 +88,9 @@ impl WorkerRuntime {
         job: JobId,
         spec: &JobSpec,
     ) -> Result<Execution, WorkerError> {
+        let version = self.fetch_machine_version(job.batch).await?;
         let definition = JobDefinition {
-            program: self.load_program(spec.program).await?,
+            program: self.load_program(spec.program, version).await?,
             config: spec.to_machine_config(),
             data: OptionFuture::from(spec.data.map(|data| self.load_data(data)))
                 .await
@@ -117,13 +123,32 @@ impl WorkerRuntime {
         cell.get_or_try_init(initialize_cell).await.cloned()
     }
 
+    /// Reads the version on which `batch` runs once, however many tasks wait for it.
+    async fn fetch_machine_version(
+        &self,
+        batch: BatchNumber,
+    ) -> Result<MachineVersion, WorkerError> {
+        let cell = self.machine_versions.lock().get_or_insert(batch, Arc::default).clone();
+        let initialize_cell = || async {
+            Ok(MachineVersion::for_batch(
+                self.client.fetch_batch(batch).await?.spec.machine_version,
+            ))
+        };
+        cell.get_or_try_init(initialize_cell).await.copied()
+    }
+
     /// Downloads and translates a program once, however many tasks wait for it.
-    async fn load_program(&self, program: Hash) -> Result<Arc<LoadedProgram>, WorkerError> {
-        let cell = self.programs.lock().get_or_insert(program, Arc::default).clone();
+    async fn load_program(
+        &self,
+        program: Hash,
+        version: MachineVersion,
+    ) -> Result<Arc<LoadedProgram>, WorkerError> {
+        let cell = self.programs.lock().get_or_insert((program, version), Arc::default).clone();
         let initialize_cell = || async {
             let (elf, engine) = (self.client.fetch_program(&program).await?, self.engine);
-            let load =
-                self.pool.run_work(LOAD_PRIORITY, move |_| LoadedProgram::load(&elf, engine));
+            let load = self.pool.run_work(LOAD_PRIORITY, move |_| {
+                LoadedProgram::load_for_version(&elf, version, engine)
+            });
             Ok(load.await?)
         };
         cell.get_or_try_init(initialize_cell).await.cloned()

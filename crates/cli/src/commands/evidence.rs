@@ -147,8 +147,9 @@ impl RerunArguments {
         let (spec, job) = &evidence.jobs[index];
         let settlement = job.settlement.as_ref().context("the job was aborted")?;
 
-        let program = LoadedProgram::load(
+        let program = LoadedProgram::load_for_version(
             &evidence.programs[&spec.program],
+            gerdt_vm::MachineVersion::for_batch(evidence.machine_version),
             self.engine.unwrap_or_default(),
         )?;
         let data = spec.data.map(|commitment| evidence.data_files[&commitment].clone());

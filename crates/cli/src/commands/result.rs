@@ -7,7 +7,7 @@ use gerdt_client::{Client, JobDetails, TransferError, files::AtomicFile};
 use gerdt_engine::{ComputePool, Engine, LoadedProgram, Priority};
 use gerdt_reference::compute_output;
 use gerdt_types::{Hash, Height, JobId, JobSpec};
-use gerdt_vm::{SharedData, compute_result_root};
+use gerdt_vm::{MachineVersion, SharedData, compute_result_root};
 use serde::Serialize;
 use std::{num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -60,7 +60,7 @@ impl Command {
                 // An upload may still be under way, and finish long before a 20-minute job does.
                 tokio::select! {
                     result = retry_download(&client, id) => (result, "shards"),
-                    result = recompute_result(&client, spec) => (result?, "recomputation"),
+                    result = recompute_result(&client, id, spec) => (result?, "recomputation"),
                 }
             }
             result => (result?, "shards"),
@@ -92,9 +92,11 @@ async fn retry_download(client: &Client, job: JobId) -> Vec<u8> {
 }
 
 /// Executes `spec`. Dropping the future cancels the execution.
-async fn recompute_result(client: &Client, spec: JobSpec) -> Result<Vec<u8>> {
-    let program =
-        LoadedProgram::load(&client.fetch_program(&spec.program).await?, Engine::default())?;
+async fn recompute_result(client: &Client, job: JobId, spec: JobSpec) -> Result<Vec<u8>> {
+    let version =
+        MachineVersion::for_batch(client.fetch_batch(job.batch).await?.spec.machine_version);
+    let elf = client.fetch_program(&spec.program).await?;
+    let program = LoadedProgram::load_for_version(&elf, version, Engine::default())?;
     let data = match &spec.data {
         Some(commitment) => Some(Arc::new(SharedData::new(client.fetch_data(commitment).await?)?)),
         None => None,

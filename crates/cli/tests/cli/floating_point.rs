@@ -1,4 +1,4 @@
-//! Programs of machine version 2 on a network: lies in floating-point steps, and the largest result.
+//! Programs of machine version 3 on a network: lies in floating-point steps, and the largest result.
 
 use crate::disputes::{UNREACHED_BLOCKS, create_network, list_eliminations};
 use crate::support::TestNetwork;
@@ -56,7 +56,7 @@ async fn settle_model(network: &mut TestNetwork, elf: &[u8], job_count: u32) {
     network.run_command("batch wait night").await;
     assert_eq!(
         network.devnet.create_client().unwrap().fetch_batch(0).await.unwrap().spec.machine_version,
-        2
+        3
     );
 }
 

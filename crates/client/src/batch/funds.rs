@@ -98,9 +98,12 @@ impl Client {
         let hashes = Vec::from_iter(programs.iter().map(|elf| hash_program(elf)));
         let (Account { balance: available, .. }, records) =
             tokio::try_join!(self.fetch_account(account), self.get_rows::<Programs>(&hashes))?;
-        for (elf, _) in programs.iter().zip(records.value).filter(|pair| pair.1.is_none()) {
+        for (elf, record) in programs.iter().zip(records.value) {
             let chunk_count = elf.len().div_ceil(CHUNK_BYTES) as u32;
-            for chunk in elf.chunks(CHUNK_BYTES) {
+            let repeated_chunks =
+                elf.chunks(CHUNK_BYTES).take(self.needs_preparation(elf).await?.into());
+            for chunk in elf.chunks(CHUNK_BYTES).filter(|_| record.is_none()).chain(repeated_chunks)
+            {
                 let work_bytes = compute_upload_work_bytes(chunk_count, chunk.len());
                 costs.add_fixed(pricing.parameters.compute_work_fee(work_bytes));
                 costs.transaction_sizes.push(chunk.len());

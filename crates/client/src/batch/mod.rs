@@ -6,6 +6,7 @@ mod capacity;
 mod funds;
 mod job;
 mod list;
+mod machine_version;
 mod order;
 mod outcomes;
 mod plan;

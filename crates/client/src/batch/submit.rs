@@ -181,8 +181,16 @@ impl Client {
         }
         try_join_all(request.programs.iter().map(|elf| self.upload_program(signer, elf))).await?;
         let fetch_pricing = async { Ok(self.fetch_pricing(BTreeMap::new()).await?) };
-        let (version, pricing) =
+        let (extended_programs, pricing) =
             tokio::try_join!(self.validate_jobs(&request.jobs), fetch_pricing)?;
+        let version = match extended_programs.is_empty() {
+            true => MachineVersion::V1,
+            false => self.choose_machine_version(&spec.verifiers).await?,
+        };
+        if version == MachineVersion::V3 {
+            try_join_all(extended_programs.iter().map(|&hash| self.prepare_program(signer, hash)))
+                .await?;
+        }
         let new_spec = BatchSpec { machine_version: version as u32, ..spec.clone() };
         let action = match pricing.has_version_4 && !request.rates.is_empty() {
             true => Action::CreateRatedBatch { spec: new_spec, rates: request.rates.clone() },
@@ -194,21 +202,23 @@ impl Client {
         number.map_err(|error| outcome.err().map_or(error, BatchError::Write))
     }
 
-    /// Returns the latest machine version among the programs of `jobs`.
-    async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<MachineVersion, BatchError> {
-        let mut version = MachineVersion::V1;
+    /// Returns the programs of `jobs` that machine version 1 cannot run.
+    async fn validate_jobs(&self, jobs: &[JobSpec]) -> Result<Vec<Hash>, BatchError> {
+        let mut extended_programs = Vec::new();
         let programs = Vec::from_iter(jobs.iter().map(|job| job.program).collect::<HashSet<_>>());
         let records = self.get_rows::<Programs>(&programs).await?.value;
         for (program, record) in programs.into_iter().zip(records) {
             let record = record.ok_or(BatchError::UnknownProgram(program))?;
-            version = version.max(record.commitment.get_machine_version());
+            if record.commitment.get_machine_version() > MachineVersion::V1 {
+                extended_programs.push(program);
+            }
             for job in jobs.iter().filter(|job| job.program == program) {
                 job.to_machine_config().validate_limits(&record.commitment).map_err(|error| {
                     BatchError::InvalidBatch(format!("job {:?}: {error}", job.name))
                 })?;
             }
         }
-        Ok(version)
+        Ok(extended_programs)
     }
 
     /// Returns, for each job index of `batch`, whether the ledger has that job.
@@ -251,7 +261,7 @@ impl Client {
 }
 
 fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError> {
-    // The machine version follows from the jobs.
+    // The first submission has chosen the machine version.
     if batch.spec == (BatchSpec { machine_version: batch.spec.machine_version, ..spec.clone() }) {
         return Ok(());
     }

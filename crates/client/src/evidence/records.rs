@@ -38,6 +38,8 @@ pub struct BatchEvidence {
     pub claims: Vec<TableRow<Claims>>,
     /// The dispute events that the ledger had not pruned at the export.
     pub events: Vec<TableRow<DisputeEvents>>,
+    /// That of the batch.
+    pub machine_version: u32,
     /// The ELF file of every job.
     pub programs: BTreeMap<Hash, Vec<u8>>,
     /// The data file of every job that has one.
@@ -178,6 +180,7 @@ pub(super) async fn read_records(
         runs,
         claims,
         events,
+        machine_version: batch.spec.machine_version,
         programs,
         data_files: HashMap::new(),
     })

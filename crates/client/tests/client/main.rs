@@ -7,6 +7,7 @@ mod evidence;
 mod funds;
 mod fuzzing;
 mod heights;
+mod machine_version;
 mod mock;
 mod payments;
 mod proofs;

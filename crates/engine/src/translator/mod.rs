@@ -59,7 +59,7 @@ use std::io;
 use std::sync::Arc;
 
 use gerdt_vm::instruction::register::RA;
-use gerdt_vm::{Cpu, Instruction, Program, Status, Trap};
+use gerdt_vm::{AbsentBytes, Cpu, Instruction, Program, Status, Trap};
 use parking_lot::Mutex;
 
 use self::equivalence::Rejection;
@@ -191,15 +191,16 @@ impl Translator {
             interpreter.run_steps(cpu, sandbox.memory, end_step - cpu.step_count);
             // Liveness assumes that memory accesses succeed and that the rounding mode is valid,
             // so such a trap can expose a dead register.
-            let is_unforeseen = matches!(
-                cpu.status,
+            let is_unforeseen = match cpu.status {
                 Status::Trapped(
                     Trap::LoadFault
-                        | Trap::StoreFault
-                        | Trap::StackOverflow
-                        | Trap::IllegalInstruction
-                )
-            );
+                    | Trap::StoreFault
+                    | Trap::StackOverflow
+                    | Trap::IllegalInstruction,
+                ) => true,
+                Status::Trapped(trap) => AbsentBytes::from_trap(trap).is_some(),
+                _ => false,
+            };
             Ok(match is_unforeseen && cpu.step_count - exit_step <= CONVERGENCE_STEPS {
                 true => RunEnd::MemoryFault { safe_step: cpu.step_count - 1 },
                 false => RunEnd::Completed,

@@ -26,6 +26,8 @@ const MIN_LONG_RUN_STEPS: u64 = 1 << 22;
 const MIN_REGION_BYTES: u64 = 128 << 10;
 /// Each region can become a kernel mapping, and a process may have only 65,530 by default.
 const MAX_SMALL_REGION_COUNT: u64 = 256;
+/// A written region without a written neighbour adds two mappings. This bounds them in the whole process.
+const MAX_ISOLATED_REGION_COUNT: usize = 8192;
 const REGION_COUNT: usize = OUTPUT_END.div_ceil(MIN_REGION_BYTES) as usize;
 const READ_WRITE: MprotectFlags = MprotectFlags::READ.union(MprotectFlags::WRITE);
 const ARCH_SET_GS: c_int = 0x1001;
@@ -33,6 +35,7 @@ const ARCH_SET_GS: c_int = 0x1001;
 const SIGNALS: [c_int; 2] = [libc::SIGSEGV, libc::SIGFPE];
 
 static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
+static ISOLATED_REGION_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static ACTIVE_STATE: Cell<*const HandlerState> = const { Cell::new(ptr::null()) };
@@ -44,6 +47,8 @@ struct HandlerState {
     writable_ranges: [Range<u64>; 2],
     region_bytes: u64,
     is_region_written: [AtomicBool; REGION_COUNT],
+    /// This thread's part of [`ISOLATED_REGION_COUNT`].
+    isolated_region_count: AtomicUsize,
     code_start: AtomicUsize,
     code_end: AtomicUsize,
     fault_exit_address: AtomicUsize,
@@ -68,6 +73,7 @@ pub fn run_sandboxed<T>(
         writable_ranges: memory.initial.get_cpu().get_writable_ranges(),
         region_bytes: choose_region_bytes(memory, step_count),
         is_region_written: [const { AtomicBool::new(false) }; _],
+        isolated_region_count: AtomicUsize::default(),
         code_start: AtomicUsize::default(),
         code_end: AtomicUsize::default(),
         fault_exit_address: AtomicUsize::default(),
@@ -78,10 +84,9 @@ pub fn run_sandboxed<T>(
         if libc::syscall(libc::SYS_arch_prctl, ARCH_SET_GS, state.base) != 0 {
             return Err(io::Error::last_os_error());
         }
-        memory
-            .space
-            .mapping
-            .protect_range(memory.space.get_readable_addresses(), MprotectFlags::READ)?;
+        for range in memory.space.list_readable_ranges() {
+            memory.space.mapping.protect_range(range, MprotectFlags::READ)?;
+        }
     }
     ACTIVE_STATE.set(&state);
     compiler_fence(SeqCst);
@@ -89,7 +94,7 @@ pub fn run_sandboxed<T>(
     for range in &state.writable_ranges {
         // SAFETY: This only adds rights.
         unsafe { memory.space.mapping.protect_range(range.clone(), READ_WRITE) }?;
-        let indices = range.start / state.region_bytes..range.end.div_ceil(state.region_bytes);
+        let indices = state.get_region_indices(range);
         for index in indices.filter(|&index| state.is_region_written[index as usize].load(Relaxed))
         {
             memory.mark_range_dirty(state.intersect_region(range, index));
@@ -130,7 +135,43 @@ fn choose_region_bytes(memory: &mut GuestMemory, step_count: u64) -> u64 {
     region_bytes.next_power_of_two().clamp(MIN_REGION_BYTES, HUGE_PAGE_BYTES)
 }
 
+impl Drop for HandlerState {
+    fn drop(&mut self) {
+        ISOLATED_REGION_COUNT.fetch_sub(*self.isolated_region_count.get_mut(), Relaxed);
+    }
+}
+
 impl HandlerState {
+    fn get_region_indices(&self, range: &Range<u64>) -> Range<u64> {
+        range.start / self.region_bytes..range.end.div_ceil(self.region_bytes)
+    }
+
+    /// Makes the region at `region_index` of `range` writable, and returns whether that succeeded.
+    /// If mappings are scarce, it does so for all of `range`, which merges its mappings.
+    fn unprotect_region(&self, range: &Range<u64>, region_index: u64) -> bool {
+        let unprotect_range = |addresses: Range<u64>| {
+            let start = self.base.wrapping_add(addresses.start as usize);
+            let length = (addresses.end - addresses.start) as usize;
+            // SAFETY: The addresses lie in the guest's reservation, and this only adds rights.
+            unsafe { mm::mprotect(start.cast(), length, READ_WRITE) }.is_ok()
+        };
+        let has_written_neighbour = [region_index.wrapping_sub(1), region_index + 1]
+            .into_iter()
+            .filter_map(|index| self.is_region_written.get(index as usize))
+            .any(|is_written| is_written.load(Relaxed));
+        let is_within_limit = has_written_neighbour || {
+            self.isolated_region_count.fetch_add(1, Relaxed);
+            ISOLATED_REGION_COUNT.fetch_add(1, Relaxed) < MAX_ISOLATED_REGION_COUNT
+        };
+        if is_within_limit && unprotect_range(self.intersect_region(range, region_index)) {
+            return true;
+        }
+        for index in self.get_region_indices(range) {
+            self.is_region_written[index as usize].store(true, Relaxed);
+        }
+        unprotect_range(range.clone())
+    }
+
     fn intersect_region(&self, range: &Range<u64>, region_index: u64) -> Range<u64> {
         let [start, end] = [region_index, region_index + 1]
             .map(|index| (index * self.region_bytes).clamp(range.start, range.end));
@@ -143,13 +184,7 @@ impl HandlerState {
         if let Some(range) = self.writable_ranges.iter().find(|range| range.contains(&address))
             && !self.is_region_written[(address / self.region_bytes) as usize].swap(true, Relaxed)
         {
-            let region = self.intersect_region(range, address / self.region_bytes);
-            let (start, length) = (
-                self.base.wrapping_add(region.start as usize),
-                (region.end - region.start) as usize,
-            );
-            // SAFETY: The region lies in the guest's reservation, and this only adds rights.
-            return unsafe { mm::mprotect(start.cast(), length, READ_WRITE) }.is_ok();
+            return self.unprotect_region(range, address / self.region_bytes);
         }
         let code_addresses = self.code_start.load(Relaxed)..self.code_end.load(Relaxed);
         let is_guest_trap =

@@ -3,11 +3,11 @@
 //! ```sh
 //! GERDT_SEEDS=0..10000 cargo test -p gerdt-engine corrupted   # flip more bits of machine code
 //! GERDT_PROGRAMS=/tmp/programs/tuning cargo test -p gerdt-engine compiled_programs
-//! cargo test -p gerdt-engine --test engine -- --ignored stock_programs guests
+//! cargo test -p gerdt-engine --test engine -- --ignored stock_programs guests native_outcomes
 //! ```
 //!
-//! `guests/third_party/build.sh` writes those programs, and `guests/build.sh` rebuilds the committed
-//! guests of machine version 2. The `agree` tests also fail on a rejected translation, which would
+//! `guests/third_party/build.sh` writes those programs.
+//! The `agree` tests also fail on a rejected translation, which would
 //! otherwise hide a miscompilation. About one generated program in 3,000 is rejected although its
 //! states agree.
 //!
@@ -18,12 +18,15 @@
 //! | The decoder and the reference | `every_opcode_matches_qemu` |
 //! | The rest | `agree` |
 
+mod absent_bytes;
 mod differential;
 mod execution;
 mod extensions;
 mod games;
 mod generator;
 mod guests;
+mod host_state;
+mod native_outcomes;
 mod stock_programs;
 mod support;
 mod translation;

@@ -57,7 +57,9 @@ fn files_and_memory_behave_as_on_linux() {
     let data = Vec::from_iter((0..10_000).map(|index| (index % 101) as u8));
     fs::write(get_path("data"), &data).unwrap();
     compile_native(&["tests/system.c"], &get_path("model"));
-    for (case, payout) in [("files", 4200), ("memory", 0)] {
+    for (case, payout) in
+        [("files", 4200), ("memory", 0), ("reopening", 0), ("truncation", 0), ("edge_arguments", 0)]
+    {
         fs::write(get_path("input"), case).unwrap();
         let mut model = Command::new(get_path("model"));
         model.stdin(File::open(get_path("input")).unwrap()).current_dir(&directory);
@@ -88,6 +90,14 @@ fn anything_unsupported_fails_the_job_by_name() {
         ("optional_file", "access to a file other than data"),
         ("data_prefix", "access to a file other than data"),
         ("write_data", "write to standard input or to the file data"),
+        ("release_file_copy", "unsupported arguments to system call madvise"),
+        ("release_shared", "unsupported arguments to system call madvise"),
+        ("release_static", "unsupported arguments to system call madvise"),
+        ("load_past_data", "read at offset 4096, past the end of the data file"),
+        ("copy_past_data", "read at offset 4096, past the end of the data file"),
+        ("read_past_data", "read at offset 4097, past the end of the data file"),
+        ("", "the program reads its input, which is empty"),
+        ("pay_invalid", "payout is NaN or infinite or has overflowed"),
         ("large_allocation", "out of memory for a further 100 MiB"),
         ("small_allocations", "out of memory for a further 1 MiB"),
         ("large_result", "result length exceeds"),
@@ -129,6 +139,8 @@ fn payout_file_holds_one_unrounded_number() {
         ("0e99999999999999999999", 0),
         ("-1", 0),
         ("-5e+06", 0),
+        ("2147483647", (1 << 31) - 1),
+        ("4294967295.0", (1 << 32) - 1),
         ("9007199254740992", 1 << 53),
     ] {
         assert_eq!(pay_text(text), Ok(expected), "{text}");

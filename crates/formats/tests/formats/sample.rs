@@ -4,8 +4,8 @@ use gerdt_formats::{ProgramOptions, SampleError, SampleOptions, read_jobs, valid
 use gerdt_vm::{
     SharedData,
     assembler::{
-        A0, A1, ZERO, addi, beq, bne, build_elf, exit_program, lbu, ld, load_immediate,
-        store_payout,
+        A0, A1, A2, A3, A4, A5, A7, ZERO, addi, beq, bne, build_elf, build_extended_elf, ecall,
+        exit_program, get_data_address, lbu, ld, load_immediate, store_payout,
     },
     layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE},
 };
@@ -99,4 +99,47 @@ fn a_large_batch_whose_whole_sample_fails_is_refused() {
     validate_jobs(FLOOD_ELF, &inputs[..8], Some(2), false).unwrap();
     inputs[0] = "3.2 250000 10";
     validate_jobs(FLOOD_ELF, &inputs, Some(2), false).unwrap();
+}
+
+/// Builds a Linux program that opens `data` as descriptor 3, and makes the system call `number`.
+fn build_system_call(number: u64, arguments: &[u64]) -> Vec<u8> {
+    let encode_call = |number, arguments: &[u64]| {
+        let registers = [A7, A0, A1, A2, A3, A4, A5].into_iter();
+        let values = registers.zip([&[number], arguments].concat());
+        Vec::from_iter(
+            values.flat_map(|(register, value)| load_immediate(register, value)).chain([ecall()]),
+        )
+    };
+    let open_data = encode_call(56, &[-100i64 as u64, get_data_address(1), 0]);
+    let code = [open_data, encode_call(number, arguments), exit_program(0)].concat();
+    build_extended_elf(&code, b"data\0")
+}
+
+#[test]
+fn absent_bytes_that_a_system_call_reads_are_refused() {
+    const READ: u64 = 63;
+    const PREAD: u64 = 67;
+    const MMAP: u64 = 222;
+    let buffer = get_data_address(1) + 8;
+    let read_input = build_system_call(READ, &[0, buffer, 8]);
+    let result = validate_jobs(&read_input, &["x", ""], Some(1), false);
+    assert!(matches!(&result, Err(SampleError::AbsentInput(id)) if id == "1"), "{result:?}");
+    validate_jobs(&read_input, &["x", "hex:0a"], Some(1), false).unwrap();
+
+    let map_writably = build_system_call(MMAP, &[0, 9000, 3, 2, 3, 0]);
+    for elf in [map_writably, build_system_call(PREAD, &[3, buffer, 8, 8992])] {
+        let result = validate_jobs(&elf, &["x"], Some(4000), false);
+        assert!(matches!(result, Err(SampleError::ShortData { .. })), "{result:?}");
+        validate_jobs(&elf, &["x"], Some(9000), false).unwrap();
+    }
+}
+
+/// The same calls are made by a program that reads a whole file into a buffer of the maximum size.
+#[test]
+#[should_panic(expected = "known issue sample-misses-stdio-reads")]
+fn a_short_read_whose_count_the_program_ignores_is_refused() {
+    let elf = build_system_call(63, &[3, get_data_address(1) + 8, 8000]);
+    validate_jobs(&elf, &["x"], Some(8000), false).unwrap();
+    let result = validate_jobs(&elf, &["x"], Some(4000), false);
+    assert!(result.is_err(), "known issue sample-misses-stdio-reads");
 }

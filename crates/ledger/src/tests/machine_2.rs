@@ -1,4 +1,4 @@
-//! Machine version 2 on the ledger: its admission, and disputes about its instructions.
+//! Machine versions 2 and 3 on the ledger: their admission, and disputes about their instructions.
 
 use super::games::assert_lie_loses;
 use super::support::*;
@@ -8,25 +8,53 @@ use gerdt_fuzz::riscv::{
 };
 use gerdt_types::*;
 use gerdt_vm::assembler::*;
-use gerdt_vm::layout::PROGRAM_BASE;
-use gerdt_vm::{Status, TerminalState, Trap};
+use gerdt_vm::layout::{DATA_BASE, INPUT_BASE, PROGRAM_BASE, v2::PAYOUT_ADDRESS};
+use gerdt_vm::{MachineVersion, Status, TerminalState, Trap};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-fn start_job(code: &[u32]) -> (TestChain, History) {
+fn create_job(code: &[u32]) -> (Vec<u8>, JobSpec) {
     let elf = build_extended_elf(code, &[0x80; 512]);
     let spec = JobSpec { memory_bytes: 4096, ..create_job_spec(0, hash_program(&elf), 20_000) };
-    TestChain::with_spec(create_genesis(0), &elf, spec, &[])
+    (elf, spec)
+}
+
+fn create_batch(spec: &JobSpec, machine_version: u32) -> Action {
+    let jobs = std::slice::from_ref(spec);
+    Action::CreateBatch(BatchSpec { machine_version, ..create_batch_spec("batch", jobs, &[]) })
+}
+
+fn create_executor(machine_version: u32) -> Action {
+    Action::RegisterWorker { role: Role::Executor, slot_count: 1, core_count: 1, machine_version }
+}
+
+fn start_job(code: &[u32], version: MachineVersion) -> (TestChain, History) {
+    let ((elf, spec), mut chain) = (create_job(code), TestChain::new(create_genesis(0)));
+    let history = History::execute_on_version(&elf, &spec, version);
+    for _ in 1..version as u32 {
+        chain.apply_action(SUBMITTER, create_upload(&elf));
+    }
+    chain.apply_action(EXECUTOR, create_executor(version as u32));
+    chain.apply_action(SUBMITTER, create_batch(&spec, version as u32));
+    chain.apply_action(SUBMITTER, Action::AddJobs { batch: 0, first_index: 0, jobs: vec![spec] });
+    chain.advance_blocks(1);
+    (chain, history)
 }
 
 /// Disputes each step of `body` after `setup`, as defender and as challenger.
 fn dispute_steps(setup: &[u32], body: &[u32]) {
-    let (chain, truth) = start_job(&[setup, body].concat());
+    for version in [MachineVersion::V2, MachineVersion::V3] {
+        dispute_steps_on_version(setup, body, version);
+    }
+}
+
+fn dispute_steps_on_version(setup: &[u32], body: &[u32], version: MachineVersion) {
+    let (chain, truth) = start_job(&[setup, body].concat(), version);
     let start_pc = PROGRAM_BASE + 4 * setup.len() as u64;
     let get_pc = |step| truth.get_witness(step).and_then(|witness| witness.get_pc());
     let steps = (0..truth.get_step_count()).filter(|&step| get_pc(step) >= Some(start_pc));
-    let steps = Vec::from_iter(steps.chain([truth.get_step_count() - 1]));
-    assert!(steps.len() > body.len());
+    let steps = Vec::from_iter(steps.chain([0, truth.get_step_count() - 1]));
+    assert!(steps.len() > body.len() + 1);
     for step in steps {
         assert_lie_loses(
             &chain,
@@ -66,6 +94,9 @@ fn compressed_instructions_system_calls_and_new_traps_are_disputed() {
     ];
     let words = Vec::from_iter(parcels.chunks(2).map(|pair| pair[0] | pair[1] << 16));
     dispute_steps(&load_immediate(A0, get_data_address(1)), &words);
+    for address in [INPUT_BASE, DATA_BASE, DATA_BASE - 8] {
+        dispute_steps(&load_immediate(A0, address), &[ld(A1, A0, 0)]);
+    }
     dispute_steps(&[], &exit_program(0));
     dispute_steps(&[addi(A7, ZERO, 2047)], &[ecall()]);
     dispute_steps(&load_immediate(SP, 1 << 30), &[sd(ZERO, SP, 0)]);
@@ -76,7 +107,7 @@ fn compressed_instructions_system_calls_and_new_traps_are_disputed() {
 fn protocol_version_3_admits_nothing_of_machine_version_2() {
     let genesis = Genesis { protocol_version: 3, ..create_genesis(0) };
     let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
-    let (_, extended_truth) = start_job(&[ebreak()]);
+    let (_, extended_truth) = start_job(&[ebreak()], MachineVersion::V2);
     let witness = Box::new(extended_truth.get_witness(0).unwrap().clone());
     let trace = chain.create_trace(&truth);
     let create_altered_claim =
@@ -96,4 +127,73 @@ fn protocol_version_3_admits_nothing_of_machine_version_2() {
     let spec = BatchSpec { machine_version: 2, ..create_batch_spec("other", &[], &[]) };
     let refusal = Refusal::WrongMachineVersion { expected: 1, actual: 2 };
     chain.assert_refused(SUBMITTER, Action::CreateBatch(spec), refusal);
+}
+
+#[test]
+fn a_program_of_protocol_version_4_runs_on_machine_version_3_once_it_is_prepared() {
+    let (elf, spec) = create_job(&[ebreak()]);
+    let mut chain = TestChain::new(Genesis { protocol_version: 4, ..create_genesis(0) });
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    let record = chain.get_row::<tables::Programs>(&spec.program);
+    chain.assert_refused(SUBMITTER, create_upload(&elf), Refusal::Duplicate);
+    for action in [create_batch(&spec, 3), create_executor(3)] {
+        chain.assert_refused(
+            SUBMITTER,
+            action,
+            Refusal::WrongMachineVersion { expected: 2, actual: 3 },
+        );
+    }
+    let history = History::execute_on_version(&elf, &spec, MachineVersion::V3);
+    let witness = Box::new(history.get_witness(0).unwrap().clone());
+    let game = Game { defender: 0, interval: Interval { start: 0, end: 1 } };
+    assert_eq!(Action::Prove { job: JOB, game, witness }.get_min_protocol_version(), 5);
+
+    chain.activate_protocol(5);
+    chain.apply_action(SUBMITTER, create_batch(&spec, 3));
+    let add_jobs = Action::AddJobs { batch: 0, first_index: 0, jobs: vec![spec.clone()] };
+    chain.assert_refused(SUBMITTER, add_jobs.clone(), Refusal::UnknownProgram(spec.program));
+    let create_chunk = |length| Action::UploadProgram {
+        program: spec.program,
+        chunk_index: 0,
+        chunk_count: 1,
+        bytes: vec![0; length],
+    };
+    // A chunk must pay for the whole program, and its bytes replace nothing.
+    chain.assert_refused(SUBMITTER, create_chunk(elf.len() - 1), Refusal::Duplicate);
+    chain.apply_action(SUBMITTER, create_chunk(elf.len()));
+    chain.assert_refused(SUBMITTER, create_upload(&elf), Refusal::Duplicate);
+    chain.apply_action(SUBMITTER, add_jobs);
+    assert_eq!(chain.get_row::<tables::Programs>(&spec.program), record);
+    assert_eq!(chain.get_row::<tables::ProgramChunks>(&(spec.program, record.uploader, 0)), elf);
+    let expected = gerdt_vm::Program::from_elf(&elf).unwrap().get_commitment();
+    assert_eq!(chain.get_row::<tables::Machine3Programs>(&spec.program), expected);
+}
+
+#[test]
+fn the_largest_32_bit_payout_settles_from_protocol_version_5() {
+    let code = [
+        load_immediate(A1, i32::MAX as u64),
+        load_immediate(A0, PAYOUT_ADDRESS),
+        vec![sd(A1, A0, 0)],
+        exit_program(0),
+    ];
+    let (chain, truth) = start_job(&code.concat(), MachineVersion::V3);
+    let outcome = chain.create_trace(&truth).terminal_state.get_outcome().unwrap();
+    let settle_under = |version| settle_outcome(&outcome, Amount(u64::MAX), version);
+    assert_eq!(settle_under(5), (JobStatus::Final, Amount(i32::MAX as u64)));
+    // A program of version 2 can store the same bits, which release 0.4.0 fails.
+    assert_eq!(settle_under(4), (JobStatus::Failed, Amount::ZERO));
+}
+
+#[test]
+fn a_watcher_that_runs_a_job_of_version_3_on_version_2_risks_no_bond() {
+    let (mut chain, truth) = start_job(&[ebreak()], MachineVersion::V3);
+    chain.apply_action(EXECUTOR, create_claim(JOB, &chain.create_trace(&truth)));
+    let outdated_trace = chain.create_trace(&start_job(&[ebreak()], MachineVersion::V2).1);
+    let reason = "it is not of machine version 3, on which the job runs; upgrade gerdt".into();
+    chain.assert_refused(
+        get_sybil(0),
+        create_claim(JOB, &outdated_trace),
+        Refusal::InvalidTrace { reason },
+    );
 }

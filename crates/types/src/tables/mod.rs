@@ -193,6 +193,8 @@ define_tables! {
     SuspensionCounts = 88: WorkerId => u64;
     /// The first height under protocol version 5, if a block activated it.
     Version5Heights = 89: () => Height;
+    /// The commitment for machine version 3 of each RV64GC program that is prepared for it (C1).
+    Machine3Programs = 120: Hash => gerdt_vm::ProgramCommitment;
 }
 
 #[cfg(test)]

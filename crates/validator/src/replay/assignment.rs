@@ -57,7 +57,8 @@ impl ReplayAssignment {
         let (start_height, rank) = compute_schedule(key, &replay, validators, index);
         let max_state_bytes = matches!(key.1, ReplayTarget::Segment { segment_index: 1.., .. })
             .then(|| {
-                gerdt_vm::compute_max_state_bytes(gerdt_vm::MachineVersion::V2, spec.memory_bytes)
+                let version = gerdt_vm::MachineVersion::for_batch(batch.spec.machine_version);
+                gerdt_vm::compute_max_state_bytes(version, spec.memory_bytes)
             });
         Ok(Some(Self {
             key,

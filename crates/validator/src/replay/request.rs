@@ -5,7 +5,7 @@ use super::runner::{Command, Operation, ReplayRequest};
 use crate::Node;
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use gerdt_types::tables::{JobSpecs, ProgramChunks, Programs};
+use gerdt_types::tables::{Batches, JobSpecs, ProgramChunks, Programs};
 use gerdt_types::{StorageError, TableRead};
 
 /// Blocking.
@@ -19,7 +19,9 @@ pub fn load_request(
     let state = node.get_executed_state();
     let spec = state.get_row::<JobSpecs>(&job)?;
     let spec = spec.with_context(|| format!("job {job} is no longer in the state"))?;
-    let program_hash = spec.program;
+    let batch = state.get_row::<Batches>(&job.batch)?;
+    let batch = batch.ok_or_else(|| StorageError(format!("batch {} is missing", job.batch)))?;
+    let (program_hash, machine_version) = (spec.program, batch.spec.machine_version);
     let command =
         Command { job, config: spec.to_machine_config(), stride: terms.stride, operation };
     let record = state.get_row::<Programs>(&program_hash)?;
@@ -28,5 +30,5 @@ pub fn load_request(
     let chunks = state.scan_rows::<ProgramChunks>(&(program_hash, record.uploader), usize::MAX)?;
     let elf = Vec::from_iter(chunks.into_iter().flat_map(|(_, bytes)| bytes));
     let data = command.config.data.map(|data| node.load_shared_data(&data)).transpose()?;
-    Ok(ReplayRequest { program_hash, elf, data, command, start_state, niceness })
+    Ok(ReplayRequest { program_hash, machine_version, elf, data, command, start_state, niceness })
 }

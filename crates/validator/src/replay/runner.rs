@@ -8,7 +8,7 @@ use gerdt_engine::{
     Cancellation, Engine, Execution, JobDefinition, LoadedProgram, SnapshotCache, replay_segment,
 };
 use gerdt_types::{Hash, JobId};
-use gerdt_vm::{MachineConfig, SharedData, TerminalState};
+use gerdt_vm::{MachineConfig, MachineVersion, SharedData, TerminalState};
 use std::sync::{Arc, atomic::AtomicU64};
 
 /// Lets the replay of a job's next segment resume where the previous one ended.
@@ -28,6 +28,8 @@ pub trait ReplayRunner: Send + Sync {
 /// Everything that one execution needs.
 pub struct ReplayRequest {
     pub(super) program_hash: Hash,
+    /// That of the job's batch.
+    pub(super) machine_version: u32,
     pub(super) elf: Vec<u8>,
     pub(super) data: Option<Arc<SharedData>>,
     pub(super) command: Command,
@@ -90,9 +92,18 @@ pub(super) struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(elf: &[u8], data: Option<Arc<SharedData>>, engine: Engine) -> Result<Self> {
+    pub fn new(
+        elf: &[u8],
+        machine_version: u32,
+        data: Option<Arc<SharedData>>,
+        engine: Engine,
+    ) -> Result<Self> {
         let snapshots = SnapshotCache::new(SNAPSHOT_CACHE_BYTES).into();
-        let program = LoadedProgram::load(elf, engine)?;
+        let program = LoadedProgram::load_for_version(
+            elf,
+            MachineVersion::for_batch(machine_version),
+            engine,
+        )?;
         Ok(Self { program, data, snapshots, latest_execution: None })
     }
 
@@ -151,8 +162,13 @@ impl ReplayRunner for InlineRunner {
         _cpu_time_ms: &'a AtomicU64,
     ) -> BoxFuture<'a, Result<ReplayOutput>> {
         let run = async {
-            Replayer::new(&request.elf, request.data.clone(), Engine::Interpreter)?
-                .run_command(&request.command, &request.start_state)
+            Replayer::new(
+                &request.elf,
+                request.machine_version,
+                request.data.clone(),
+                Engine::Interpreter,
+            )?
+            .run_command(&request.command, &request.start_state)
         };
         run.boxed()
     }

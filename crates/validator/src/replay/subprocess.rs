@@ -91,7 +91,7 @@ impl SubprocessRunner {
         engine: Engine,
         cpu_time_ms: &AtomicU64,
     ) -> Result<ReplayOutput> {
-        let &ReplayRequest { program_hash, niceness, ref command, .. } = request;
+        let &ReplayRequest { program_hash, machine_version, niceness, ref command, .. } = request;
         let (batch, data) = (command.job.batch, command.config.data);
         let key = ProcessKey { batch, program_hash, data, engine, niceness };
         let limits = compute_limits(request);
@@ -99,7 +99,8 @@ impl SubprocessRunner {
             Some(process) => process,
             None => {
                 let mut process = ChildProcess::spawn((self.create_command)(engine))?;
-                let setup = encode(&Setup::Program { niceness, has_data: data.is_some() });
+                let setup =
+                    encode(&Setup::Program { niceness, machine_version, has_data: data.is_some() });
                 let data_bytes = request.data.as_ref().map_or(&[][..], |data| data.get_bytes());
                 let frames = [&setup, &request.elf, data_bytes];
                 process.exchange_frames(&frames, limits, cpu_time_ms).await?;

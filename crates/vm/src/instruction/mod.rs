@@ -174,10 +174,10 @@ impl MachineVersion {
     pub fn decode_instruction(self, bits: u32) -> Instruction {
         let instruction = match self {
             Self::V1 => decode_legal_instruction(bits),
-            Self::V2 if self.get_instruction_length(bits) == 2 => {
+            Self::V2 | Self::V3 if self.get_instruction_length(bits) == 2 => {
                 compressed::decode_compressed(bits)
             }
-            Self::V2 => {
+            Self::V2 | Self::V3 => {
                 decode_legal_instruction(bits).or_else(|| extensions::decode_extension(bits))
             }
         };

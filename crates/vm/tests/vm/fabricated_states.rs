@@ -45,7 +45,9 @@ fn generate_cpu(rng: &mut ChaCha8Rng) -> Cpu {
     let [step_count, pc, step_limit, code_end, ram_end] = std::array::from_fn(|_| generate_value());
     let [registers, float_registers] = [(); 2].map(|()| std::array::from_fn(|_| generate_value()));
     let (reservation, return_pc) = (generate_value(), generate_value());
-    let extension = Extension { float_registers, fcsr: rng.random(), reservation, return_pc };
+    let file_ends = FileEnds { input_end: generate_value(), data_end: generate_value() };
+    let (fcsr, file_ends) = (rng.random(), rng.random_bool(0.5).then_some(file_ends));
+    let extension = Extension { float_registers, fcsr, reservation, return_pc, file_ends };
     let extension = rng.random_bool(0.5).then_some(extension);
     Cpu {
         status: Status::Running,

@@ -133,7 +133,9 @@ fn an_extension_selects_version_2_and_keeps_its_refusal_in_version_1() {
         (patch_elf(plain_elf.clone(), &[(FLAGS, 4, 4)]), "d"),
         (build_elf_with_isa("rv64i2p1_m2p0_a2p1_f2p2"), "a"),
     ] {
-        assert_eq!(get_version(elf), MachineVersion::V2);
+        assert_eq!(get_version(elf), MachineVersion::V3);
+        let commitment = Program::compute_commitment(elf, MachineVersion::V2).unwrap();
+        assert_eq!(commitment.get_machine_version(), MachineVersion::V2);
         let error = Program::compute_commitment(elf, MachineVersion::V1).unwrap_err();
         let expected = format!(
             "program uses the unsupported RISC-V extension {name:?}; compile it and its libraries with -march=rv64im -mabi=lp64 -static"

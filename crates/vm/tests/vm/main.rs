@@ -15,4 +15,5 @@ mod opcode_programs;
 mod toolchain;
 mod transfer;
 mod version_2;
+mod version_3;
 mod witness;

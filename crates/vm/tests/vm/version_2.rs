@@ -1,4 +1,4 @@
-//! What machine version 2 defines beyond its instructions: system calls, the stack, results and states.
+//! What machine versions 2 and 3 define beyond their instructions: system calls, the stack, results and states.
 
 use gerdt_fuzz::riscv::{encode_csr, list_float_words};
 use gerdt_vm::assembler::*;
@@ -128,10 +128,10 @@ fn an_exported_state_has_the_extension_and_fits_only_its_version() {
     let encode_state = |version: u32, cpu: &Cpu| borsh::to_vec(&(version, cpu, 0u32)).unwrap();
     let cpu = Cpu { status: Status::Trapped(Trap::Runtime(1)), ..machine.get_cpu().clone() };
     let leaf_bytes = (((16 + 32 + 1) << 20) + (256 << 10)) / 256 * 260;
-    let expected = encode_state(2, &cpu).len() as u64 + leaf_bytes;
-    assert_eq!(compute_max_state_bytes(MachineVersion::V2, MEMORY_BYTES), expected);
-    let result = receiver.import_state(&encode_state(2, &Cpu { extension: None, ..cpu }));
+    let expected = encode_state(3, &cpu).len() as u64 + leaf_bytes;
+    assert_eq!(compute_max_state_bytes(MachineVersion::V3, MEMORY_BYTES), expected);
+    let result = receiver.import_state(&encode_state(3, &Cpu { extension: None, ..cpu }));
     assert_eq!(result, Err(StateError::UnsupportedVersion(1)));
     let result = create_machine(&code).import_state(&encode_state(1, machine.get_cpu()));
-    assert_eq!(result, Err(StateError::UnsupportedVersion(2)));
+    assert_eq!(result, Err(StateError::UnsupportedVersion(3)));
 }

@@ -1,7 +1,7 @@
 //! Native code that repeats the statements of an address slice.
 //!
 //! It cannot change a guest's state: it writes only host registers and its own stack frame. It
-//! cannot fault either: its loads have constant, readable addresses, and a prefetch never faults.
+//! cannot fault either: it runs only where the constant addresses of its loads are readable, and a prefetch never faults.
 
 use std::io;
 
@@ -24,7 +24,11 @@ const RSI: HostRegister = HostRegister(6);
 const GUEST_ENCODINGS: [u8; 11] = [8, 9, 10, 11, 3, 5, 12, 13, 14, 15, RDI.0];
 const CALLEE_SAVED_ENCODINGS: [u8; 6] = [3, 5, 12, 13, 14, 15];
 
-pub struct Routine(Mapping);
+pub struct Routine {
+    code: Mapping,
+    /// The address and size of each load. A job with a shorter file or less RAM may lack one.
+    loads: Vec<(u64, usize)>,
+}
 
 struct RoutineEmitter {
     code: Assembler,
@@ -42,7 +46,14 @@ impl Routine {
             return Ok(None);
         }
         let code = RoutineEmitter { code: Assembler::default(), used_mask }.emit_loop(statements);
-        Ok(Some(Self(Mapping::from_code(code.len(), |memory| memory.copy_from_slice(&code))?)))
+        let code = Mapping::from_code(code.len(), |memory| memory.copy_from_slice(&code))?;
+        let loads = statements.iter().filter_map(|statement| match *statement {
+            Statement::Load { address, byte_count, .. } => {
+                Some((address.into(), byte_count.into()))
+            }
+            _ => None,
+        });
+        Ok(Some(Self { code, loads: loads.collect() }))
     }
 
     /// Runs `iteration_count > 0` iterations from `registers`. If the last statement is a prefetch,
@@ -53,11 +64,14 @@ impl Routine {
         space: &AddressSpace,
         iteration_count: u64,
     ) -> u32 {
+        if !self.loads.iter().all(|&(address, byte_count)| space.is_readable(address, byte_count)) {
+            return 0;
+        }
         // SAFETY: `emit_loop` produces this signature. The code reads `registers` and `space`, restores the
         // callee-saved registers and never divides by 0 or with an overflow.
         unsafe {
             let function: extern "sysv64" fn(&[u64; 32], *const u8, u64) -> u32 =
-                std::mem::transmute(self.0.get_pointer(0));
+                std::mem::transmute(self.code.get_pointer(0));
             function(registers, space.mapping.get_pointer(0), iteration_count)
         }
     }
@@ -98,7 +112,6 @@ impl RoutineEmitter {
     fn emit_statement(&mut self, statement: Statement) {
         match statement {
             Statement::Load { destination, address, byte_count, is_signed } => {
-                // The sampled load completed, so every job of the program can read there.
                 let source = Location::from_offset(RSI, address as i32);
                 self.code.emit_extension(
                     byte_count,
@@ -172,9 +185,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_load_that_another_job_cannot_read_is_skipped() {
+        let space = AddressSpace::new(Default::default(), &[], None).unwrap();
+        let load = Statement::Load {
+            destination: 1,
+            address: 0x6000_0000,
+            byte_count: 8,
+            is_signed: true,
+        };
+        let routine = Routine::compile(&[load, Statement::Prefetch { base: 1, offset: 8 }]);
+        assert_eq!(routine.unwrap().unwrap().prefetch_lines(&[0; 32], &space, 1), 0);
+    }
+
+    #[test]
     fn operations_never_fault_and_predict_positive_operands() {
         use Operation::*;
-        let space = AddressSpace::new(gerdt_vm::MachineVersion::V1, &[], None).unwrap();
+        let space = AddressSpace::new(Default::default(), &[], None).unwrap();
         let values = [0, 1, 7, 0x1234_5678, 1 << 31, 1 << 32, 1 << 63, u64::MAX];
         let operations = [
             Add, Sub, Sll, Slt, Sltu, Xor, Srl, Sra, Or, And, Mul, Mulh, Mulhsu, Mulhu, Div, Divu,

@@ -43,7 +43,15 @@ pub struct History {
 impl History {
     /// Executes the job on the reference machine.
     pub fn execute_job(elf: &[u8], spec: &JobSpec) -> Self {
-        let program = Program::from_elf(elf).unwrap().into();
+        Self::execute_on_version(elf, spec, gerdt_vm::MachineVersion::V2)
+    }
+
+    pub fn execute_on_version(
+        elf: &[u8],
+        spec: &JobSpec,
+        version: gerdt_vm::MachineVersion,
+    ) -> Self {
+        let program = Program::load_for_version(elf, version).unwrap().into();
         let mut machine = Machine::new(program, &spec.to_machine_config(), None).unwrap();
         let (mut hashes, mut witnesses) = (Vec::new(), BTreeMap::new());
         loop {

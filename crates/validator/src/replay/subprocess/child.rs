@@ -20,13 +20,14 @@ pub(super) enum Setup {
     /// Two frames follow: the ELF file and the data file.
     Program {
         niceness: i32,
+        machine_version: u32,
         has_data: bool,
     },
 }
 
 /// Confines this process, which must have one thread, and serves the validator that started it.
 pub fn serve_replay_requests(engine: Engine) -> Result<()> {
-    let Setup::Program { niceness, has_data } = decode(&read_frame()?)? else {
+    let Setup::Program { niceness, machine_version, has_data } = decode(&read_frame()?)? else {
         confine_process(0)?;
         run_self_test(engine)?;
         return Ok(write_frame(&[])?);
@@ -34,7 +35,7 @@ pub fn serve_replay_requests(engine: Engine) -> Result<()> {
     confine_process(niceness)?;
     let (elf, data_bytes) = (read_frame()?, read_frame()?);
     let data = has_data.then(|| SharedData::new(data_bytes).map(Arc::new)).transpose()?;
-    let mut replayer = Replayer::new(&elf, data, engine)?;
+    let mut replayer = Replayer::new(&elf, machine_version, data, engine)?;
     write_frame(&[])?;
     loop {
         let output = replayer.run_command(&decode(&read_frame()?)?, &read_frame()?)?;

@@ -1,0 +1,92 @@
+//! The state of the host process changes no result and stops no job.
+#![cfg(all(target_arch = "x86_64", target_os = "linux"))]
+#![allow(unsafe_code)]
+
+use std::arch::asm;
+use std::process::Command;
+
+use gerdt_engine::{Engine, JobDefinition};
+use gerdt_fuzz::riscv::{convert_to_float_access, encode_csr};
+use gerdt_vm::assembler::*;
+use gerdt_vm::layout::MAX_MEMORY_BYTES;
+use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
+
+use crate::differential::{compute_output, create_jobs};
+use crate::support::{create_reference, load_program};
+
+fn replace_mxcsr(mxcsr: u32) -> u32 {
+    let mut previous = 0;
+    // SAFETY: Both pointers are valid, and the test itself computes with no floating-point number.
+    unsafe { asm!("stmxcsr [{}]", "ldmxcsr [{}]", in(reg) &mut previous, in(reg) &mxcsr) };
+    previous
+}
+
+#[test]
+fn the_threads_floating_point_mode_changes_no_result_and_is_restored() {
+    /// Flush to zero, denormals are zero, and rounding up.
+    const ALTERED_MXCSR: u32 = 0xdfc0;
+    /// `fadd.d fa0, fa1, fa2` and `fdiv.d fa3, fa3, fa4`.
+    const OPERATIONS: [u32; 2] = [0x02c5_f553, 0x1ae6_f6d3];
+    let mut code = vec![encode_csr(5, ZERO, 1, 1)];
+    for (register, bits) in [(A1, 1), (A2, 2), (A3, 1f64.to_bits()), (A4, 1.001f64.to_bits())] {
+        code.extend(load_immediate(T0, bits));
+        code.extend([sd(T0, SP, -8), convert_to_float_access(ld(register, SP, -8))]);
+    }
+    let elf = build_extended_elf(&[&code[..], &OPERATIONS, &[jal(ZERO, -8)]].concat(), &[]);
+    for job in create_jobs(&elf, 400_000) {
+        let mut reference = create_reference(&elf, &job);
+        reference.run_until(u64::MAX);
+        let default_mxcsr = replace_mxcsr(ALTERED_MXCSR);
+        let output = compute_output(job);
+        let final_mxcsr = replace_mxcsr(default_mxcsr);
+        assert_eq!(output.cpu, *reference.get_cpu());
+        assert_eq!(final_mxcsr & !0x3f, ALTERED_MXCSR);
+    }
+}
+
+/// Creates mappings until the process may add only about `spare_count`.
+fn exhaust_mappings(spare_count: usize) {
+    const PAGE_BYTES: usize = 4096;
+    let max_count = std::fs::read_to_string("/proc/sys/vm/max_map_count").unwrap();
+    let page_count = max_count.trim().parse::<usize>().unwrap().min(1 << 21);
+    // SAFETY: Only this function uses the new mapping.
+    unsafe {
+        let (length, flags) = (page_count * PAGE_BYTES, MapFlags::PRIVATE | MapFlags::NORESERVE);
+        let start =
+            mm::mmap_anonymous(std::ptr::null_mut(), length, ProtFlags::empty(), flags).unwrap();
+        for index in (1..page_count).step_by(2) {
+            let page = start.byte_add(index * PAGE_BYTES);
+            if mm::mprotect(page, PAGE_BYTES, MprotectFlags::READ).is_err() {
+                break;
+            }
+        }
+        mm::munmap(start, spare_count * PAGE_BYTES).unwrap();
+    }
+}
+
+#[test]
+fn sparse_writes_complete_at_the_limit_on_mappings() {
+    const CHILD_VARIABLE: &str = "GERDT_TEST_MAPPING_LIMIT";
+    // The limit would affect the other tests of this process.
+    if std::env::var_os(CHILD_VARIABLE).is_none() {
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.arg("sparse_writes_complete_at_the_limit_on_mappings").env(CHILD_VARIABLE, "1");
+        let output = child.output().unwrap();
+        return assert!(output.status.success(), "{output:?}");
+    }
+    // Writes one word every 4 MiB, 100 times.
+    let code = [
+        load_immediate(A0, get_data_address(1)),
+        load_immediate(A1, 4 << 20),
+        vec![addi(A2, ZERO, 100), sd(A2, A0, 0), add(A0, A0, A1), addi(A2, A2, -1)],
+        vec![bne(A2, ZERO, -12), jal(ZERO, 0)],
+    ];
+    let elf = build_elf(&code.concat(), &[]);
+    let [mut job, _] = create_jobs(&elf, 400_000);
+    job.config.memory_bytes = MAX_MEMORY_BYTES / 2;
+    let mut reference = create_reference(&elf, &job);
+    reference.run_until(u64::MAX);
+    let job = JobDefinition { program: load_program(&elf, Engine::default()), ..job };
+    exhaust_mappings(100);
+    assert_eq!(Some(compute_output(job).trace.terminal_state), reference.get_terminal_state());
+}

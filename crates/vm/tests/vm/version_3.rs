@@ -1,0 +1,99 @@
+//! What machine version 3 changes: absent bytes, and the payouts that look like saturated conversions.
+
+use std::sync::Arc;
+
+use gerdt_fuzz::riscv::encode_csr;
+use gerdt_vm::assembler::*;
+use gerdt_vm::layout::v2::PAYOUT_ADDRESS;
+use gerdt_vm::layout::{DATA_BASE, INPUT_BASE, PARAMETERS_BASE};
+use gerdt_vm::{
+    AbsentBytes, Failure, Machine, MachineConfig, MachineVersion, Program, SharedData, StateError,
+    Status, Trap,
+};
+
+use crate::fixtures::{RAM_END, check_all_steps, create_config, store_constant};
+
+fn create_job(
+    version: MachineVersion,
+    code: &[u32],
+    input_bytes: usize,
+    data_bytes: usize,
+) -> Machine {
+    let elf = build_extended_elf(&[code, &exit_program(0)].concat(), &[]);
+    let data = Arc::new(SharedData::new(vec![1; data_bytes]).unwrap());
+    let (input, commitment) = (vec![1; input_bytes], Some(data.get_commitment()));
+    let config = MachineConfig { input, data: commitment, ..create_config() };
+    let program = Program::load_for_version(&elf, version).unwrap();
+    Machine::new(program.into(), &config, Some(data)).unwrap()
+}
+
+#[test]
+fn a_load_of_absent_bytes_traps_only_from_version_3() {
+    let absent_input = |offset| Some(AbsentBytes::Input { offset }.to_trap());
+    let absent_data = |offset| Some(AbsentBytes::Data { offset }.to_trap());
+    for (address, input_bytes, data_bytes, trap) in [
+        (INPUT_BASE, 0, 1, absent_input(0)),
+        (INPUT_BASE + 4088, 1, 0, None),
+        (INPUT_BASE + 4089, 4095, 0, absent_input(4089)),
+        (INPUT_BASE + 4096, 4096, 0, None),
+        (PARAMETERS_BASE - 4, 65_536, 0, None),
+        (DATA_BASE, 1, 0, absent_data(0)),
+        (DATA_BASE + 4088, 0, 1, None),
+        (DATA_BASE + 4089, 0, 4096, absent_data(4089)),
+        (DATA_BASE + 7200, 0, 4000, absent_data(7200)),
+        (DATA_BASE - 8, 0, 4000, Some(Trap::LoadFault)),
+        (RAM_END - 7, 0, 0, Some(Trap::LoadFault)),
+    ] {
+        let code = [load_immediate(A0, address), vec![ld(A1, A0, 0)]].concat();
+        let actual = [MachineVersion::V2, MachineVersion::V3].map(|version| {
+            check_all_steps(&mut create_job(version, &code, input_bytes, data_bytes)).status
+        });
+        let expected = [Status::Halted, trap.map_or(Status::Halted, Status::Trapped)];
+        assert_eq!(actual, expected, "{address:#x}");
+    }
+}
+
+#[test]
+fn the_largest_32_bit_payouts_are_paid_unless_an_operation_was_invalid() {
+    const INVALID_OPERATION_FLAG: u8 = 0x10;
+    for payout in [(1 << 31) - 1, (1 << 32) - 1] {
+        for (version, flags, expected) in [
+            (MachineVersion::V3, 0, Ok(payout)),
+            (MachineVersion::V3, INVALID_OPERATION_FLAG, Err(Failure::InvalidPayout(payout))),
+            (MachineVersion::V2, 0, Err(Failure::InvalidPayout(payout))),
+        ] {
+            let code =
+                [store_constant(PAYOUT_ADDRESS, payout), vec![encode_csr(5, ZERO, 1, flags)]];
+            let outcome = check_all_steps(&mut create_job(version, &code.concat(), 0, 0));
+            assert_eq!(outcome.get_payout(), expected);
+        }
+    }
+}
+
+#[test]
+fn an_exported_state_fits_only_a_job_with_its_version_and_file_ends() {
+    let state = create_job(MachineVersion::V3, &[], 1, 1).export_state();
+    let import_state =
+        |version, data_bytes| create_job(version, &[], 1, data_bytes).import_state(&state);
+    assert_eq!(import_state(MachineVersion::V3, 1), Ok(()));
+    assert_eq!(import_state(MachineVersion::V2, 1), Err(StateError::UnsupportedVersion(3)));
+    assert!(matches!(
+        import_state(MachineVersion::V3, 5000),
+        Err(StateError::WrongFileEnds { .. })
+    ));
+}
+
+/// The digest is that of `gerdt vm run guests/elf/inundation.elf --input x --step-limit 5000` in release 0.4.0.
+#[test]
+fn version_2_keeps_its_hashes() {
+    let elf = include_bytes!("../../../../guests/elf/inundation.elf");
+    let program = Program::load_for_version(elf, MachineVersion::V2).unwrap();
+    let memory_bytes = program.get_commitment().static_bytes.next_multiple_of(4096) + (64 << 20);
+    let config = MachineConfig { step_limit: 5000, memory_bytes, input: b"x".into(), data: None };
+    let mut machine = Machine::new(program.into(), &config, None).unwrap();
+    machine.run_until(u64::MAX);
+    assert_eq!(
+        machine.compute_hash().to_string(),
+        "06a14b525a0fe6259ba2d6ddea8b606ba474c1bae2c40510d61f6168083a075e"
+    );
+}
