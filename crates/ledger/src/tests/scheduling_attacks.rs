@@ -426,3 +426,54 @@ fn hoarders_that_hold_the_claim_lane_delay_the_verifier_by_under_40_minutes() {
         [Amount::ZERO; 2]
     );
 }
+
+/// The job takes 20 minutes, but its measured rate declares it as two.
+#[test]
+#[should_panic(expected = "known issue slow-phase-fines-executor")]
+fn a_running_executor_pays_no_penalty_for_the_owners_estimate() {
+    let (mut chain, program) = create_chain(1, 64);
+    let rate = JOB_RATE.map(|rate| 10 * rate);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], rate);
+    run_executors(&mut chain, 0, 4 * JOB_BLOCKS);
+    assert_eq!(chain.get_job().status, JobStatus::Final);
+    let penalties = chain.get_account(get_sybil(1)).penalties;
+    assert_eq!(penalties, Amount::ZERO, "known issue slow-phase-fines-executor");
+}
+
+#[test]
+#[should_panic(expected = "known issue endless-jobs-fine-executors")]
+fn an_endless_job_costs_running_executors_no_more_than_its_owner() {
+    let (mut chain, program) = create_chain(4, 64);
+    let balance = chain.get_account(OUTSIDER).balance;
+    chain.submit_rated_batch(OUTSIDER, &create_endless_jobs(program, 1), &[], Some(1 << 46));
+    run_executors(&mut chain, 1, HOUR_BLOCKS);
+    assert!(chain.get_job().lease.is_some());
+    let price = balance - chain.get_account(OUTSIDER).balance;
+    let penalties: Amount =
+        (1..=4).map(|index| chain.get_account(get_sybil(index)).penalties).sum();
+    assert!(penalties <= price, "known issue endless-jobs-fine-executors: {penalties} for {price}");
+}
+
+/// The verifier has executed the job after 20 minutes. The hoarders decline once it has claimed.
+#[test]
+#[should_panic(expected = "known issue hoarding-delays-job-for-free")]
+fn two_hoarders_delay_a_job_by_under_10_minutes_or_pay_a_penalty() {
+    let (mut chain, program) = create_chain(2, 64);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[WATCHER], JOB_RATE);
+    chain.advance_blocks(JOB_BLOCKS);
+    while chain.submit_action(WATCHER, create_claim(JOB, &create_night_trace(5))).is_err() {
+        assert!(chain.height < 10 * JOB_BLOCKS, "the job is never open to the verifier");
+        chain.advance_blocks(50);
+    }
+    let (delay_blocks, hoarders) = (chain.height - JOB_BLOCKS, [1, 2].map(get_sybil));
+    for hoarder in hoarders {
+        _ = chain.submit_action(hoarder, Action::ReleaseSlots { jobs: vec![JOB] });
+    }
+    chain.advance_blocks(5 * JOB_BLOCKS);
+    assert!(chain.get_job().settlement.unwrap().is_verified);
+    let has_paid = hoarders.iter().any(|&id| chain.get_account(id).penalties > Amount::ZERO);
+    assert!(
+        delay_blocks < HOUR_BLOCKS / 6 || has_paid,
+        "known issue hoarding-delays-job-for-free: {delay_blocks} blocks"
+    );
+}

@@ -32,6 +32,8 @@ struct Night {
     /// The cores of all workers, in machines of `machine_core_count`.
     core_count: usize,
     machine_core_count: usize,
+    /// The chain's `watch_cores`, if its validators have not set it to `core_count`.
+    watch_core_count: Option<usize>,
     /// Step counts are log-uniform in this range.
     step_counts: (u64, u64),
     /// The program's steps per second on an average machine.
@@ -93,7 +95,8 @@ impl Simulation {
             [night.job_count, night.executor_count, night.watcher_count, night.core_count]
                 .map(|count| count * scale);
         night.challenged_job_count *= scale;
-        night.parameters.watch_cores = core_count as u64;
+        night.parameters.watch_cores =
+            night.watch_core_count.map_or(core_count, |count| count * scale) as u64;
         let (mut random, elf) = (ChaCha8Rng::seed_from_u64(seed), create_program(10));
         let (min_steps, max_steps) = night.step_counts;
         let jobs = Vec::from_iter((0..job_count).map(|index| {
@@ -343,6 +346,7 @@ fn create_real_length_night(rate: u64) -> Night {
         watcher_count: 100,
         core_count: 200,
         machine_core_count: 1,
+        watch_core_count: None,
         step_counts: (18 * 60 * rate, 22 * 60 * rate),
         rate,
         speed_spread_percent: 10,
@@ -385,10 +389,19 @@ fn real_length_night_whose_last_windows_are_extended_ends_by_the_morning() {
     Night { has_extensions: true, ..night }.assert_settles_within("extended", max_floor_ratio);
 }
 
-/// 40,000 jobs of 10^8 to 10^10 steps on 2,000 executors and 384 watchers that share 384 cores.
+/// No number of workers shortens a night below its work over `watch_cores` (C6). The default of 64
+/// is about 3 at this scale, and a tenth of the night's jobs show the ratio.
 #[test]
-fn night_on_shared_cores_meets_its_targets() {
-    let night = Night {
+fn real_length_night_under_the_default_watch_cores_takes_over_30_times_its_floor() {
+    let watch_core_count = Some(Parameters::default().watch_cores as usize / 20);
+    let night =
+        Night { job_count: 200, watch_core_count, ..create_real_length_night(3_000_000_000) };
+    assert!(night.assert_settles_within("default watch_cores", 40.0).floor_ratio > 30.0);
+}
+
+/// 40,000 jobs of 10^8 to 10^10 steps on 2,000 executors and 384 watchers that share 384 cores.
+fn create_shared_core_night() -> Night {
+    Night {
         parameters: Parameters::for_devnet(),
         watcher_count: 20,
         core_count: 20,
@@ -396,20 +409,40 @@ fn night_on_shared_cores_meets_its_targets() {
         step_counts: (100_000_000, 10_000_000_000),
         speed_spread_percent: 20,
         ..create_real_length_night(8_500_000_000)
-    };
+    }
+}
+
+fn run_night_on_half_the_cores() -> Figures {
+    let night = create_shared_core_night();
+    Night { core_count: 10, watcher_count: 10, machine_core_count: 5, ..night }
+        .assert_settles_within("half the cores", 1.3)
+}
+
+#[test]
+fn night_on_half_the_cores_meets_its_targets() {
+    let figures = run_night_on_half_the_cores();
+    assert!(figures.two_party_percent >= 99.0, "{figures:?}");
+}
+
+/// With eleven workers per core the first leases are late, before any prefetch window has shrunk.
+#[test]
+#[should_panic(expected = "known issue shared-cores-suspend-honest-workers")]
+fn night_on_half_the_cores_suspends_no_honest_worker() {
+    let suspension_count = run_night_on_half_the_cores().suspension_count;
+    assert_eq!(suspension_count, 0, "known issue shared-cores-suspend-honest-workers");
+}
+
+#[test]
+fn night_on_shared_cores_meets_its_targets() {
+    let night = create_shared_core_night();
     for (name, night) in [
         ("shared cores", night),
-        (
-            "half the cores",
-            Night { core_count: 10, watcher_count: 10, machine_core_count: 5, ..night },
-        ),
         ("four times the jobs", Night { job_count: 8000, ..night }),
         ("one worker per core", Night { executor_count: 10, watcher_count: 10, ..night }),
     ] {
         let figures = night.assert_settles_within(name, 1.3);
         assert!(figures.two_party_percent >= 99.0, "{name}: {figures:?}");
-        // With eleven workers per core the first leases are late, before any window has shrunk.
-        assert!(figures.suspension_count == 0 || night.core_count == 10, "{name}: {figures:?}");
+        assert_eq!(figures.suspension_count, 0, "{name}: {figures:?}");
     }
     let adversaries = &[(Behavior::Hoard, 5), (Behavior::Delay, 5)];
     Night { adversaries, ..night }.assert_settles_within("shared cores, attacked", 1.5);
