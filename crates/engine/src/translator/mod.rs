@@ -45,6 +45,8 @@ mod profile;
 #[allow(unsafe_code)]
 mod sandbox;
 mod selection;
+#[allow(unsafe_code)]
+mod signals;
 mod signatures;
 mod simplifier;
 mod sinking;

@@ -8,15 +8,15 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
-use std::{io, mem, ptr};
+use std::{io, ptr};
 
 use gerdt_vm::layout::v2::OUTPUT_END;
 use rustix::mm::{self, MprotectFlags};
 
 use super::float::environment::resolve_exception;
+use super::signals::{SignalGuard, delegate_signal};
 use crate::address_space::RESERVED_BYTES;
 use crate::mapping::HUGE_PAGE_BYTES;
 use crate::memory::{GuestMemory, WriteDensity};
@@ -32,9 +32,6 @@ const REGION_COUNT: usize = OUTPUT_END.div_ceil(MIN_REGION_BYTES) as usize;
 const READ_WRITE: MprotectFlags = MprotectFlags::READ.union(MprotectFlags::WRITE);
 const ARCH_SET_GS: c_int = 0x1001;
 
-const SIGNALS: [c_int; 2] = [libc::SIGSEGV, libc::SIGFPE];
-
-static PREVIOUS_ACTIONS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
 static ISOLATED_REGION_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
@@ -67,7 +64,7 @@ pub fn run_sandboxed<T>(
     step_count: u64,
     run_guest: impl FnOnce(&mut Sandbox) -> T,
 ) -> io::Result<T> {
-    PREVIOUS_ACTIONS.get_or_init(|| SIGNALS.map(install_handler));
+    let _signals = SignalGuard::new(handle_fault);
     let state = HandlerState {
         base: memory.space.mapping.get_pointer(0),
         writable_ranges: memory.initial.get_cpu().get_writable_ranges(),
@@ -196,22 +193,6 @@ impl HandlerState {
     }
 }
 
-/// Returns the previous action.
-fn install_handler(signal: c_int) -> libc::sigaction {
-    // SAFETY: All-zero bytes are a valid `sigaction`, and `handle_fault` is async-signal-safe.
-    unsafe {
-        let (mut action, mut previous): (libc::sigaction, libc::sigaction) = mem::zeroed();
-        action.sa_sigaction = handle_fault as *const () as usize;
-        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-        assert_eq!(
-            libc::sigaction(signal, &action, &mut previous),
-            0,
-            "signal {signal} can be caught"
-        );
-        previous
-    }
-}
-
 unsafe extern "C" fn handle_fault(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: The kernel passes valid pointers, and a non-null state outlives its sandbox.
     unsafe {
@@ -228,9 +209,8 @@ unsafe extern "C" fn handle_fault(signal: c_int, info: *mut libc::siginfo_t, con
                 &mut context.gregs[libc::REG_RIP as usize],
             ),
         });
-        if !is_resolved && let Some(actions) = PREVIOUS_ACTIONS.get() {
-            // The host has crashed. The instruction faults again, and the previous action reports it.
-            libc::sigaction(signal, &actions[usize::from(signal == SIGNALS[1])], ptr::null_mut());
+        if !is_resolved {
+            delegate_signal(signal);
         }
     }
 }

@@ -44,6 +44,42 @@ fn the_threads_floating_point_mode_changes_no_result_and_is_restored() {
     }
 }
 
+/// Returns true in a process of its own. Otherwise it runs the test `test_name` in one, and returns false.
+fn enter_child_process(test_name: &str) -> bool {
+    const CHILD_VARIABLE: &str = "GERDT_TEST_IS_CHILD";
+    let is_child = std::env::var_os(CHILD_VARIABLE).is_some();
+    if !is_child {
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let output = child.arg(test_name).env(CHILD_VARIABLE, "1").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
+    is_child
+}
+
+#[test]
+fn a_later_signal_handler_or_a_blocked_signal_stops_no_job() {
+    if !enter_child_process("a_later_signal_handler_or_a_blocked_signal_stops_no_job") {
+        return;
+    }
+    let code = [load_immediate(A0, get_data_address(1)), vec![sd(A0, A0, 0), jal(ZERO, -4)]];
+    let [job, _] = create_jobs(&build_elf(&code.concat(), &[]), 400_000);
+    let expected = compute_output(job.clone()).trace;
+    // SAFETY: `abort` is a valid handler, and all-zero bytes are a valid set of signals.
+    unsafe {
+        let handler = libc::abort as *const () as usize;
+        libc::signal(libc::SIGSEGV, handler);
+        assert_eq!(compute_output(job.clone()).trace, expected);
+        assert_eq!(libc::signal(libc::SIGSEGV, libc::SIG_DFL), handler);
+
+        let mut signals = std::mem::zeroed();
+        libc::sigaddset(&mut signals, libc::SIGSEGV);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut());
+        assert_eq!(compute_output(job).trace, expected);
+        libc::pthread_sigmask(libc::SIG_BLOCK, std::ptr::null(), &mut signals);
+        assert_eq!(libc::sigismember(&signals, libc::SIGSEGV), 1);
+    }
+}
+
 /// Creates mappings until the process may add only about `spare_count`.
 fn exhaust_mappings(spare_count: usize) {
     const PAGE_BYTES: usize = 4096;
@@ -66,13 +102,8 @@ fn exhaust_mappings(spare_count: usize) {
 
 #[test]
 fn sparse_writes_complete_at_the_limit_on_mappings() {
-    const CHILD_VARIABLE: &str = "GERDT_TEST_MAPPING_LIMIT";
-    // The limit would affect the other tests of this process.
-    if std::env::var_os(CHILD_VARIABLE).is_none() {
-        let mut child = Command::new(std::env::current_exe().unwrap());
-        child.arg("sparse_writes_complete_at_the_limit_on_mappings").env(CHILD_VARIABLE, "1");
-        let output = child.output().unwrap();
-        return assert!(output.status.success(), "{output:?}");
+    if !enter_child_process("sparse_writes_complete_at_the_limit_on_mappings") {
+        return;
     }
     // Writes one word every 4 MiB, 100 times.
     let code = [
