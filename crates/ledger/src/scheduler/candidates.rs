@@ -229,7 +229,7 @@ impl Candidates {
             && let Some(((_, id), range_index)) = self.peek_new_worker(matching.ledger)?
         {
             let worker = matching.ledger.load_candidate(id, run)?;
-            let entry = (worker, matching.ledger.get_bond_funds(&worker.account)?);
+            let entry = (worker, matching.ledger.get_lease_funds(&worker.account)?);
             if run.accepts_later(matching.ledger, &entry)? {
                 return Ok(Availability::Later);
             }
@@ -260,7 +260,7 @@ impl Candidates {
             if run.accepts_now(&worker, start) {
                 return Ok(Some(worker));
             }
-            let entry = (worker, matching.ledger.get_bond_funds(&worker.account)?);
+            let entry = (worker, matching.ledger.get_lease_funds(&worker.account)?);
             if !self.pass_worker(matching, run, entry, range_index)? {
                 break;
             }

@@ -3,7 +3,12 @@
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
 use crate::schema::{AccountDeposits, VerifierReserves};
-use gerdt_types::{AccountId, Amount, Height, tables::Accounts};
+use gerdt_types::tables::{AccountWorkers, Accounts};
+use gerdt_types::{AccountId, Amount, Height, Role};
+
+/// The transactions of a watcher for which its account's bonds leave the minimum fee. Otherwise a
+/// suspended one could not register, and make the claims that those bonds wait for.
+const WATCHER_FEE_MARGIN_BYTES: u64 = 1 << 20;
 
 impl Ledger<'_> {
     /// Changes the deposit of one worker from `old` to `new` in the sum of `account`.
@@ -16,7 +21,7 @@ impl Ledger<'_> {
     }
 
     /// Returns the balance of `account` once all its bonds have returned. Deposits do not return.
-    pub fn get_bond_funds(&self, account: &AccountId) -> Result<Amount> {
+    fn get_bond_funds(&self, account: &AccountId) -> Result<Amount> {
         let record = self.get_row::<Accounts>(account)?.unwrap_or_default();
         let deposits = self.get_row::<AccountDeposits>(account)?.unwrap_or_default();
         Ok(record.balance + record.bonded - deposits)
@@ -25,7 +30,21 @@ impl Ledger<'_> {
     /// Returns what the leases and confirmations of `account` may lock.
     pub fn get_unreserved_balance(&self, account: &AccountId) -> Result<Amount> {
         let balance = self.get_row::<Accounts>(account)?.unwrap_or_default().balance;
-        Ok(balance.checked_sub(self.get_reserve(account)?.0).unwrap_or_default())
+        let reserve = self.get_reserve(account)?.0 + self.get_fee_margin(account)?;
+        Ok(balance.checked_sub(reserve).unwrap_or_default())
+    }
+
+    /// Returns what the leases of `account` may lock once its bonds have returned.
+    pub fn get_lease_funds(&self, account: &AccountId) -> Result<Amount> {
+        Ok(self
+            .get_bond_funds(account)?
+            .checked_sub(self.get_fee_margin(account)?)
+            .unwrap_or_default())
+    }
+
+    fn get_fee_margin(&self, account: &AccountId) -> Result<Amount> {
+        let watcher = self.get_first_row::<AccountWorkers>(&(*account, Role::Watcher))?;
+        Ok(watcher.map_or(Amount::ZERO, |_| self.rules.compute_work_fee(WATCHER_FEE_MARGIN_BYTES)))
     }
 
     fn get_reserve(&self, verifier: &AccountId) -> Result<(Amount, Height)> {

@@ -271,3 +271,35 @@ fn a_key_that_changes_its_role_or_account_gets_no_second_run_of_a_job() {
         assert_eq!(fleet.count_settled_jobs(), 1);
     }
 }
+
+/// Each account has exactly two bonds when its watcher pauses, which suspends it.
+#[test]
+fn leases_and_confirmations_leave_a_watcher_the_fee_of_its_registration() {
+    for is_executor in [false, true] {
+        let mut fleet = Fleet::new(5, &[2 * LARGE_BOND; 2]);
+        for (account, owner) in ACCOUNTS.into_iter().zip([SUBMITTER, WATCHER]) {
+            fleet.start_worker(account, Role::Watcher, 8, 1);
+            fleet.start_worker(if is_executor { account } else { EXECUTOR }, Role::Executor, 1, 1);
+            let verifiers = if is_executor { &[account][..] } else { &ACCOUNTS };
+            fleet.submit_batch(owner, &[LARGE_BOND; 2], verifiers, 1);
+        }
+        let running_workers = fleet.workers.clone();
+        fleet.workers.retain(|id, _| fleet.chain.get_row::<Workers>(id).role == Role::Executor);
+        for account in ACCOUNTS {
+            let excess =
+                fleet.chain.get_account(account).balance - Amount::from_units(2 * LARGE_BOND);
+            let amount = excess - Amount(1);
+            fleet.chain.apply_action(account, Action::Transfer { recipient: SUBMITTER, amount });
+        }
+        fleet.run_blocks(8);
+        for (batch, account) in (0..).zip(ACCOUNTS).filter(|_| !is_executor) {
+            for job in [0, 1].map(|index| JobId { batch, index }) {
+                fleet.chain.apply_action(account, create_job_claim(job, RIGHT_PAYOUT));
+            }
+        }
+        fleet.run_blocks(100);
+        fleet.workers = running_workers;
+        fleet.run_blocks(TIMEOUT_BLOCKS);
+        assert_eq!(fleet.count_settled_jobs(), 4, "is_executor is {is_executor}");
+    }
+}

@@ -15,6 +15,8 @@ const ACCOUNT_COUNT: usize = 5;
 const VERIFIER_COUNT: usize = 3;
 const MAX_EXECUTOR_COUNT: usize = 6;
 const EXECUTOR_SLOT_COUNT: u32 = 2;
+/// What the leases of an account with a watcher leave for its fees (S8).
+const FEE_MARGIN: Amount = Amount(1024);
 const BONDS: [u64; 4] = [SMALL_BOND, SMALL_BOND, 400, LARGE_BOND];
 /// From this height on nothing is submitted or credited, and every verifier has a current watcher.
 const HEALING_HEIGHT: Height = 150;
@@ -99,9 +101,11 @@ impl Simulation {
         }
         let reserve = chain.find_row::<VerifierReserves>(&account);
         let reserve = reserve.filter(|(_, height)| *height + 1 >= chain.height).unwrap_or_default();
+        let has_watcher = !chain.list_rows::<AccountWorkers>(&(account, Role::Watcher)).is_empty();
+        let reserve = reserve.0 + if has_watcher { FEE_MARGIN } else { Amount::ZERO };
         !batch.verifiers.contains(&account)
             && chain.list_rows::<Claims>(&job).iter().all(|(_, claim)| claim.account != account)
-            && chain.get_account(account).balance >= chain.get_job_state(job).terms.bond + reserve.0
+            && chain.get_account(account).balance >= chain.get_job_state(job).terms.bond + reserve
     }
 
     /// Returns the longest time for which a queued run has had a worker that could take it.
