@@ -41,10 +41,8 @@ impl JobState {
 }
 
 impl Ledger<'_> {
-    /// Returns the height from which no verifier is asked for the result of `record`. No stored
-    /// encoding expires earlier (R5), so an expiry starts no run.
     pub fn compute_result_end_height(&self, record: &Job) -> Height {
-        record.first_claim_height.unwrap_or(0) + self.rules.result_retention_blocks
+        self.rules.compute_result_end_height(record, self.protocol_version)
     }
 
     /// Ends the runs of a job that has just settled. A verifier that is not in `uploaders` gets a

@@ -1,6 +1,8 @@
-//! The life of a result's encodings, and the execution fee that waits for one (R1, R3-R5, B4).
+//! The life of a result's encodings, and the execution fee that waits for one (R1, R3, R4, B4).
 //!
 //! Nothing here changes a job's record, so finality never waits for a result's bytes (C8).
+
+mod retention;
 
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
@@ -19,8 +21,6 @@ use std::ops::RangeInclusive;
 /// The uploaders of one job from which a further lease holder's commitment is ignored. Verifiers
 /// are exempt, so a series of lying lease holders cannot exclude them.
 const MAX_LEASE_UPLOADER_COUNT: usize = 2 * MAX_VERIFIER_COUNT;
-/// Encodings that expire in one block.
-const EXPIRY_BUDGET: usize = 1024;
 
 /// The execution fee of a final job.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -214,20 +214,6 @@ impl Ledger<'_> {
         }
         self.set_pending_bit(number, false)?;
         self.review_unpaid_fee(encoding.job)
-    }
-
-    /// Deletes the encodings that are past their retention (R5). They are numbered in order of
-    /// creation, so they need no timers.
-    pub fn expire_encodings(&mut self) -> Result<()> {
-        let end_height = self.height.saturating_sub(self.rules.result_retention_blocks);
-        let is_expired = |row: &TableRow<Encodings>| row.1.created_height < end_height;
-        if self.get_first_row::<Encodings>(&())?.as_ref().is_some_and(is_expired) {
-            let rows = self.state.scan_rows::<Encodings>(&(), EXPIRY_BUDGET)?;
-            for (number, encoding) in rows.into_iter().take_while(is_expired) {
-                self.delete_encoding(number, &encoding)?;
-            }
-        }
-        Ok(())
     }
 
     pub fn start_upload(&mut self, worker: WorkerId, job: JobId, number: EncodingNumber) {

@@ -84,6 +84,10 @@ define_tables! {
     ResultSweepCursor = 174: () => JobId;
     /// The next deadline of each final job whose result may not be stored yet (R8).
     ResultDeadlines = 175: ((Height, BatchNumber), PageIndex) => JobBitmap;
+    /// Since version 5, the first encoding whose retention has not been reviewed (R5).
+    RetentionCursor = 176: () => storage::EncodingNumber;
+    /// The height of the next review of each earlier encoding.
+    RetentionTimers = 177: (Height, storage::EncodingNumber) => ();
 }
 
 define_tables! {

@@ -4,7 +4,7 @@
 //! checked against it, so the storage endpoints need no signature and accept any sender.
 
 use crate::{AccountId, Amount, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
-use crate::{Batch, Genesis, JobSpec, Parameters};
+use crate::{Batch, Genesis, Job, JobSpec, Parameters};
 use gerdt_vm::{DataCommitment, SharedData};
 
 /// `POST` [`ResultOffer`], returns an [`OfferReply`].
@@ -262,6 +262,14 @@ impl Parameters {
             .min(MAX_HOLD_LEASE_COUNT * self.base_lease_blocks)
             .min(self.result_retention_blocks / 4);
         batch.created_height + hold_blocks
+    }
+
+    /// Returns the height from which no verifier is asked for the result of `job`. No encoding
+    /// expires earlier (R5), so an expiry starts no run.
+    pub fn compute_result_end_height(&self, job: &Job, protocol_version: u32) -> Height {
+        let final_height =
+            job.settlement.as_ref().filter(|_| protocol_version >= 5).map(|last| last.height);
+        final_height.or(job.first_claim_height).unwrap_or(0) + self.result_retention_blocks
     }
 
     /// Returns the fee for registering a data file of `length_bytes` (R7).

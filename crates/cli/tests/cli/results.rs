@@ -424,7 +424,7 @@ async fn shards_are_deleted_after_the_retention_period() {
     network.run_command("batch wait night").await;
     let job: Value = network.run_json("job show night job-0").await;
     assert!(
-        deletion_height >= job["first_claim_height"].as_u64().unwrap() + result_retention_blocks
+        deletion_height >= job["settlement"]["height"].as_u64().unwrap() + result_retention_blocks
     );
     // A validator deletes on its executed state, which is ahead of the state that clients read.
     wait_until("the expiry is certified", async || {

@@ -7,7 +7,9 @@ use super::support::{
 };
 use crate::schema::{EncodingTimers, ReassignmentTimers, ResultDeadlines, ResultSweepCursor};
 use gerdt_types::tables::{Batches, Encodings, MissingShardReports, ResultRuns, Table};
-use gerdt_types::{Action, Amount, Hash, Height, PROTOCOL_VERSION, Refusal, ReplayTarget, Task};
+use gerdt_types::{
+    Action, Amount, Hash, Height, Lane, PROTOCOL_VERSION, Refusal, ReplayTarget, Task,
+};
 
 /// Three times `base_lease_blocks`.
 const PERIOD_BLOCKS: u64 = 60;
@@ -42,11 +44,40 @@ fn a_result_that_is_stored_before_finality_needs_no_deadline_and_expires() {
     chain.wait_for_settlement();
     assert_eq!(chain.list_earnings(), [fee, Amount::ZERO]);
     assert!(chain.list_rows::<ResultDeadlines>(&()).is_empty());
-    let created_height = chain.get_row::<Encodings>(&0).created_height;
-    chain.advance_to_height(created_height + RESULT_RETENTION_BLOCKS + 1);
-    assert!(chain.is_stored(0));
-    chain.advance_blocks(1);
-    chain.assert_no_storage_rows();
+    let final_height = chain.wait_for_settlement().height;
+    chain.assert_expires_after(final_height);
+}
+
+impl TestChain {
+    fn assert_expires_after(&mut self, start_height: Height) {
+        self.advance_to_height(start_height + RESULT_RETENTION_BLOCKS + 1);
+        assert!(self.is_stored(0));
+        self.advance_blocks(1);
+        self.assert_no_storage_rows();
+    }
+}
+
+#[test]
+fn the_retention_counts_from_the_claim_in_version_4() {
+    let mut chain = start_claimed_job(4, GOOD_ROOT).chain;
+    chain.acknowledge_shards(&[0, 1, 2], 1);
+    chain.assert_expires_after(chain.get_row::<Encodings>(&0).created_height);
+}
+
+#[test]
+fn a_result_outlasts_a_wait_for_finality_that_exceeds_the_retention() {
+    for genesis_version in [4, 5] {
+        let mut chain = start_claimed_job(genesis_version, GOOD_ROOT).chain;
+        chain.acknowledge_shards(&[0, 1, 2], 1);
+        if genesis_version == 4 {
+            chain.activate_protocol(5);
+        }
+        chain.advance_congested_blocks(2 * RESULT_RETENTION_BLOCKS + 10, &Lane::ALL);
+        assert_eq!(chain.get_job().settlement, None);
+        let final_height = chain.wait_for_settlement().height;
+        assert_eq!(chain.list_earnings(), [chain.get_terms().execution_fee, Amount::ZERO]);
+        chain.assert_expires_after(final_height);
+    }
 }
 
 #[test]

@@ -271,10 +271,15 @@ fn a_settled_job_is_leased_after_unsettled_ones_and_again_when_its_lease_expires
 
 #[test]
 fn the_run_of_a_verifier_without_watchers_ends_with_the_retention() {
-    for protocol_version in [3, PROTOCOL_VERSION] {
+    for protocol_version in 3..=PROTOCOL_VERSION {
         let mut scenario = Scenario::new(protocol_version);
         scenario.claim_as_executor(GOOD_ROOT);
-        scenario.chain.advance_blocks(RESULT_RETENTION_BLOCKS);
+        if protocol_version >= 5 {
+            let final_height = scenario.chain.wait_for_settlement().height;
+            scenario.chain.advance_to_height(final_height + RESULT_RETENTION_BLOCKS);
+        } else {
+            scenario.chain.advance_blocks(RESULT_RETENTION_BLOCKS);
+        }
         assert_eq!(scenario.chain.find_row::<ResultRuns>(&JOB), Some(()));
         scenario.chain.advance_blocks(2);
         if protocol_version >= 4 {

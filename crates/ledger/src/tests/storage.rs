@@ -1,7 +1,9 @@
 //! Encodings, acknowledgements, the execution fee and data files (R1-R7, B4, C1, C8).
 
 use super::support::*;
-use crate::schema::{EncodingTimers, ReassignmentTimers, ResultDeadlines, UnpaidFees};
+use crate::schema::{
+    EncodingTimers, ReassignmentTimers, ResultDeadlines, RetentionTimers, UnpaidFees,
+};
 use gerdt_types::storage::*;
 use gerdt_vm::SharedData;
 
@@ -62,6 +64,7 @@ impl TestChain {
             ResultRuns::ID,
             ReassignmentTimers::ID,
             ResultDeadlines::ID,
+            RetentionTimers::ID,
             Tasks::ID,
         ];
         assert_eq!(self.state.keys().find(|key| table_ids.contains(&key[0])), None);

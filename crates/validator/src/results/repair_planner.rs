@@ -2,19 +2,22 @@
 
 use super::{HolderPosition, ShardStore};
 use gerdt_store::Snapshot;
-use gerdt_types::TableRead;
 use gerdt_types::storage::{EncodingNumber, GROUP_SIZE, ShardCommitment, get_group_bit};
-use gerdt_types::tables::{AcknowledgementGroups, EncodingCounts, Encodings};
+use gerdt_types::tables::{AcknowledgementGroups, EncodingCounts, Encodings, Table};
+use gerdt_types::{Height, KeyRange, StateRead, TableRead};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A shard may still be in its uploader's queue for this long after the result is stored.
 const GRACE_BLOCKS: u64 = 16;
+/// How often every segment is checked for encodings that still exist.
+const SWEEP_INTERVAL_BLOCKS: u64 = 1024;
 
 /// Follows the encodings of which one holder may lack a shard.
 pub struct RepairPlanner {
     position: HolderPosition,
     /// The first encoding that no pass has seen.
     next_number: EncodingNumber,
+    next_sweep_height: Height,
     /// The encodings that the next pass checks. A caller removes those that it gives up on.
     pub(super) incomplete_numbers: BTreeSet<EncodingNumber>,
 }
@@ -28,9 +31,28 @@ pub struct RepairPlan {
     pub due_numbers: Vec<EncodingNumber>,
 }
 
+/// Deletes the segments whose encodings are all below `end_number` and deleted in `state`. An older
+/// encoding may outlast them, because it is kept until its job has been final for the retention.
+fn prune_unused_segments(
+    shards: &ShardStore,
+    state: &impl StateRead,
+    end_number: EncodingNumber,
+) -> anyhow::Result<()> {
+    for range in shards.log.list_segment_ranges() {
+        let keys = KeyRange {
+            start: Encodings::encode_key(&range.start),
+            end: Some(Encodings::encode_key(&range.end)),
+        };
+        if range.end <= end_number && state.scan_bytes(&keys, 1)?.is_empty() {
+            shards.log.prune_range(range)?;
+        }
+    }
+    Ok(())
+}
+
 impl RepairPlanner {
     pub fn new(position: HolderPosition) -> Self {
-        Self { position, next_number: 0, incomplete_numbers: BTreeSet::new() }
+        Self { position, next_number: 0, next_sweep_height: 0, incomplete_numbers: BTreeSet::new() }
     }
 
     /// Deletes the shards that have expired in `state`, and lists the missing ones. Blocking.
@@ -43,6 +65,10 @@ impl RepairPlanner {
         let first_number =
             state.scan_rows::<Encodings>(&(), 1)?.pop().map_or(end_number, |row| row.0);
         shards.log.prune_shards(first_number)?;
+        if state.get_height() >= self.next_sweep_height {
+            self.next_sweep_height = state.get_height() + SWEEP_INTERVAL_BLOCKS;
+            prune_unused_segments(shards, state, end_number)?;
+        }
         self.incomplete_numbers.extend(self.next_number.max(first_number)..end_number);
         self.incomplete_numbers.append(&mut shards.log.take_damaged_numbers());
         self.next_number = end_number;

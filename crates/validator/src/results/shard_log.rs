@@ -12,7 +12,7 @@ use gerdt_store::{Disk, DiskFile};
 use gerdt_types::{decode, encode, storage::EncodingNumber};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 /// Starts every file name. Files of another version are ignored, and their shards are repaired.
 const FILE_PREFIX: &str = "v1-";
@@ -41,12 +41,19 @@ impl Location {
 
 #[derive(Default)]
 struct Segment {
-    /// Its highest encoding.
-    last_number: EncodingNumber,
+    /// From its lowest encoding to past its highest.
+    numbers: Range<EncodingNumber>,
     /// The expected length of its payload file.
     length_bytes: u64,
     /// That length at the latest check of the file.
     checked_bytes: u64,
+}
+
+impl Segment {
+    fn include_number(&mut self, number: EncodingNumber) {
+        let Range { start, end } = self.numbers;
+        self.numbers = if start == end { number } else { start.min(number) }..end.max(number + 1);
+    }
 }
 
 /// The segment that receives appends.
@@ -150,12 +157,12 @@ impl ShardLog {
         let mut state = LogState::default();
         for segment_number in BTreeSet::from_iter(names.iter().filter_map(parse_name)) {
             let length_bytes = disk.open_file(&get_payload_name(segment_number))?.get_length()?;
-            let mut segment = Segment { last_number: 0, length_bytes, checked_bytes: length_bytes };
+            let mut segment = Segment { numbers: 0..0, length_bytes, checked_bytes: length_bytes };
             disk.open_file(&get_index_name(segment_number))?.sync_and_evict()?;
             let index = read_file(&*disk, &get_index_name(segment_number))?;
             for (key, location) in index.chunks_exact(ENTRY_BYTES).filter_map(decode_entry) {
                 if location.get_end_offset() <= length_bytes {
-                    segment.last_number = key.0.max(segment.last_number);
+                    segment.include_number(key.0);
                     state.durable.insert(key, location);
                 }
             }
@@ -203,7 +210,7 @@ impl ShardLog {
         };
         let (segment_number, length_bytes) = (open_segment.number, payload.len() as u32);
         let segment = state.segments.entry(segment_number).or_default();
-        segment.last_number = key.0.max(segment.last_number);
+        segment.include_number(key.0);
         open_segment.payload_file.append(payload)?;
         let location = Location { segment_number, offset: segment.length_bytes, length_bytes };
         segment.length_bytes = location.get_end_offset();
@@ -309,13 +316,25 @@ impl ShardLog {
 
     /// Forgets the encodings below `first_number`, and deletes the segments that hold no other.
     pub fn prune_shards(&self, first_number: EncodingNumber) -> io::Result<()> {
+        self.prune_range(0..first_number)
+    }
+
+    /// Returns the range of the encodings in each segment, oldest first.
+    pub fn list_segment_ranges(&self) -> Vec<Range<EncodingNumber>> {
+        self.state.lock().segments.values().map(|segment| segment.numbers.clone()).collect()
+    }
+
+    /// Forgets the encodings in `range`, and deletes the segments that hold no other.
+    pub fn prune_range(&self, Range { start, end }: Range<EncodingNumber>) -> io::Result<()> {
         let _guard = self.maintenance_lock.lock();
         let expired_segments = {
             let LogState { durable, segments, unsynced_files, open_segment, .. } =
                 &mut *self.state.lock();
-            *durable = durable.split_off(&(first_number, 0));
+            durable.extract_if((start, 0)..(end, 0), |_, _| true).for_each(drop);
             let is_expired = |number: &u32, segment: &mut Segment| {
-                segment.last_number < first_number && !unsynced_files.contains_key(number)
+                start <= segment.numbers.start
+                    && segment.numbers.end <= end
+                    && !unsynced_files.contains_key(number)
             };
             let expired_segments = Vec::from_iter(segments.extract_if(.., is_expired));
             open_segment.take_if(|segment| !segments.contains_key(&segment.number));

@@ -45,8 +45,9 @@ impl TestChain {
     /// scheduled. Under version 3 it has any encoding, or a run that will create one.
     fn assert_verifiers_cover_result(&self, id: JobId, job: &Job) {
         let Some(settlement) = &job.settlement else { return };
+        // A result may have expired before version 5 was activated.
         let end_height =
-            job.first_claim_height.unwrap() + self.genesis.parameters.result_retention_blocks;
+            self.genesis.parameters.compute_result_end_height(job, self.genesis.protocol_version);
         if settlement.outcome.result_bytes == 0 {
             return assert_eq!(self.find_row::<ResultRuns>(&id), None);
         }

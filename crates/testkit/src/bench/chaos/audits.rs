@@ -39,7 +39,16 @@ impl RecordingClient {
 
     async fn read_oldest_encoding(&self) -> Result<Observation> {
         let Verified { height, value } = self.client.scan_rows::<Encodings>(&()).await?;
-        let ages = value.iter().map(|(_, encoding)| height.saturating_sub(encoding.created_height));
+        let ids = Vec::from_iter(value.iter().map(|(_, encoding)| encoding.job));
+        let jobs = self.client.get_rows::<Jobs>(&ids).await?.value;
+        // Since version 5 the retention starts at finality.
+        let waits_for_finality = self.client.fetch_protocol_version().await? >= 5;
+        let ages = value.iter().zip(jobs).map(|((_, encoding), job)| {
+            let final_height =
+                job.and_then(|job| job.settlement).map_or(height, |last| last.height);
+            let min_height = if waits_for_finality { final_height } else { 0 };
+            height.saturating_sub(encoding.created_height.max(min_height))
+        });
         Ok(Observation::OldestEncoding { age_blocks: ages.max().unwrap_or(0) })
     }
 

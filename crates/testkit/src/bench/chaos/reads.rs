@@ -150,8 +150,9 @@ impl RecordingClient {
 
     async fn has_result_expired(&self, job: JobId) -> Result<bool> {
         let Verified { height, value } = self.client.get_row::<Jobs>(&job).await?;
-        let age_blocks = value.and_then(|job| Some(height - job.first_claim_height?));
-        Ok(age_blocks >= Some(self.load.genesis.parameters.result_retention_blocks))
+        let (rules, version) = (&self.load.genesis.parameters, self.load.genesis.protocol_version);
+        let job = value.filter(|job| job.first_claim_height.is_some());
+        Ok(job.is_some_and(|job| height >= rules.compute_result_end_height(&job, version)))
     }
 }
 

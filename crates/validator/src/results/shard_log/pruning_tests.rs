@@ -55,3 +55,15 @@ fn crash_at_every_write_of_pruning_keeps_the_retained_shards() {
         }
     }
 }
+
+#[test]
+fn a_segment_between_two_retained_ones_can_be_deleted() {
+    let disk = MemoryDisk::default();
+    [0, 10, 20].into_iter().for_each(|first_number| write_segment(&disk, first_number));
+    let log = open_log(&disk);
+    assert_eq!(log.list_segment_ranges(), [0..10, 10..20, 20..30]);
+    log.prune_range(10..20).unwrap();
+    for log in [log, open_log(&disk)] {
+        assert_eq!(log.list_numbers(), Vec::from_iter((0..10).chain(20..30)));
+    }
+}
