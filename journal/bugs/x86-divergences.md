@@ -15,7 +15,8 @@ sets it; `-fstrong-eval-order` does not cover a call's arguments. The assembly n
 single native outcome: clang evaluates left to right on x86-64, as both compilers do here. Refusing every call with two calls among its
 arguments would refuse `hypot(sin(x), cos(x))`. docs/own-model.md lists the difference.
 
-**Cost.** Up to 4 instructions per division, conversion, or Fortran `min` or `max`, on the usual path. A cast of a negative number to an
+**Cost.** Up to 4 instructions per division, conversion, or Fortran `min` or `max`, on the usual path: 0 to 9% more steps in seven
+of the floating-point benchmarks. A cast of a negative number to an
 unsigned type now fails the job; it gave 0, where x86-64 wraps around.
 
 **Tests.** `invalid_arithmetic_fails_a_c_model`, `invalid_arithmetic_fails_a_fortran_model`, and, expected to fail,
