@@ -63,6 +63,9 @@ impl From<BatchError> for Error {
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
             | NoWatcher(_)
+            | OutdatedWatchers { .. }
+            | SuspendedWatchers(_)
+            | UnauthorizedSubmitter { .. }
             | UnfundedVerifier { .. }
             | InsufficientFunds { .. }
             | FundsExhausted { .. }

@@ -1,45 +1,115 @@
 //! The workers and funds that are available to a batch.
 
+use super::{BatchError, BatchRequest};
 use crate::{Client, ClientError};
 use futures::future::try_join_all;
-use gerdt_types::tables::{AccountWorkers, DefaultOwners, Workers};
-use gerdt_types::{AccountId, Amount, Role, Worker};
+use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, Workers};
+use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId, WorkerStates, hash_program};
+use gerdt_vm::{MachineVersion, Program};
+use std::collections::BTreeSet;
 
 /// What a verifier has to check jobs with.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct VerifierCapacity {
+    /// Of the watchers that get leases of the batch.
     pub core_count: u64,
+    /// The latest among its registered watchers, suspended ones included.
+    pub max_machine_version: Option<u32>,
     /// Its balance, and its bonds, which return.
     pub funds: Amount,
 }
 
 /// The executors that may run an owner's jobs.
 pub(super) struct ExecutorCapacity {
-    /// The ledger does not publish which owners an executor lists, so this is an upper bound.
+    /// It includes executors that list only other owners, so it is an upper bound.
     pub core_count: u64,
     /// Whether the executors that list no owners serve it (S6).
     pub is_default_owner: bool,
 }
 
-fn count_cores<'a>(workers: impl Iterator<Item = &'a Worker>, role: Role) -> u64 {
-    let active = workers.filter(|worker| worker.role == role && worker.slot_count > 0);
-    active.map(|worker| u64::from(worker.core_count)).sum()
+/// Counts the cores of the `workers` that get leases of `machine_version` in `role` (S1, S4).
+pub(super) fn count_cores<'a>(
+    workers: impl IntoIterator<Item = &'a (Worker, u32)>,
+    role: Role,
+    machine_version: u32,
+) -> u64 {
+    let active = workers.into_iter().filter(|(worker, version)| {
+        worker.role == role
+            && worker.slot_count > 0
+            && !worker.is_suspended
+            && *version >= machine_version
+    });
+    active.map(|(worker, _)| u64::from(worker.core_count)).sum()
+}
+
+impl VerifierCapacity {
+    /// Refuses a `verifier` none of whose watchers can execute a job of `machine_version`.
+    pub fn validate_watchers(
+        &self,
+        verifier: AccountId,
+        machine_version: u32,
+    ) -> Result<(), BatchError> {
+        match self.max_machine_version {
+            None => Err(BatchError::NoWatcher(verifier)),
+            Some(actual) if actual < machine_version => {
+                Err(BatchError::OutdatedWatchers { verifier, actual, required: machine_version })
+            }
+            _ if self.core_count == 0 => Err(BatchError::SuspendedWatchers(verifier)),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Client {
+    /// Returns the first machine version that runs all programs of `request`. It skips a missing or
+    /// invalid program, which the submission refuses later.
+    pub(super) async fn fetch_min_machine_version(
+        &self,
+        request: &BatchRequest,
+    ) -> Result<u32, ClientError> {
+        let hashes = BTreeSet::from_iter(request.jobs.iter().map(|job| job.program));
+        let records = self.get_rows::<Programs>(&Vec::from_iter(hashes.iter().copied())).await?;
+        let commitments = hashes.into_iter().zip(records.value).filter_map(|(hash, record)| {
+            record.map(|record| record.commitment).or_else(|| {
+                let elf = request.programs.iter().find(|elf| hash_program(elf) == hash)?;
+                Program::compute_commitment(elf, MachineVersion::V2).ok()
+            })
+        });
+        let versions = commitments.map(|commitment| commitment.get_machine_version());
+        Ok(versions.max().unwrap_or(MachineVersion::V1) as u32)
+    }
+
+    /// Pairs each of `workers` with its machine version, which protocol version 3 does not store.
+    pub(super) async fn fetch_worker_versions(
+        &self,
+        workers: impl Iterator<Item = (WorkerId, Worker)>,
+    ) -> Result<Vec<(Worker, u32)>, ClientError> {
+        let (ids, workers): (Vec<_>, Vec<_>) = workers.unzip();
+        let states = self.get_rows::<WorkerStates>(&ids).await?.value.into_iter();
+        let versions = states.map(|state| state.map_or(1, |state| state.machine_version));
+        Ok(workers.into_iter().zip(versions).collect())
+    }
+
     pub(super) async fn fetch_verifier_capacity(
         &self,
         verifier: AccountId,
+        machine_version: u32,
     ) -> Result<VerifierCapacity, ClientError> {
         let (rows, account) = tokio::try_join!(
             self.scan_rows::<AccountWorkers>(&verifier),
             self.fetch_account(verifier)
         )?;
         let ids = Vec::from_iter(rows.value.into_iter().map(|((_, _, worker), ())| worker));
-        let workers = self.get_rows::<Workers>(&ids).await?.value;
-        let deposits: Amount = workers.iter().flatten().map(|worker| worker.deposit).sum();
+        let records = self.get_rows::<Workers>(&ids).await?.value;
+        let workers = ids.into_iter().zip(records).filter_map(|(id, record)| Some((id, record?)));
+        let workers = self.fetch_worker_versions(workers).await?;
+        let deposits: Amount = workers.iter().map(|(worker, _)| worker.deposit).sum();
+        let watchers = workers
+            .iter()
+            .filter(|(worker, _)| worker.role == Role::Watcher && worker.slot_count > 0);
         Ok(VerifierCapacity {
-            core_count: count_cores(workers.iter().flatten(), Role::Watcher),
+            core_count: count_cores(&workers, Role::Watcher, machine_version),
+            max_machine_version: watchers.map(|(_, version)| *version).max(),
             funds: account.balance + account.bonded.checked_sub(deposits).unwrap_or_default(),
         })
     }
@@ -47,8 +117,10 @@ impl Client {
     pub(super) async fn fetch_verifier_capacities(
         &self,
         verifiers: &[AccountId],
+        machine_version: u32,
     ) -> Result<Vec<VerifierCapacity>, ClientError> {
-        try_join_all(verifiers.iter().map(|&id| self.fetch_verifier_capacity(id))).await
+        let fetch_capacity = |&id| self.fetch_verifier_capacity(id, machine_version);
+        try_join_all(verifiers.iter().map(fetch_capacity)).await
     }
 
     /// A verifier's own executors do not count (S1).
@@ -56,15 +128,18 @@ impl Client {
         &self,
         owner: AccountId,
         verifiers: &[AccountId],
+        machine_version: u32,
     ) -> Result<ExecutorCapacity, ClientError> {
         let (workers, row) = tokio::try_join!(
             self.scan_rows::<Workers>(&()),
             self.get_row::<DefaultOwners>(&owner)
         )?;
-        let workers = workers.value.iter().map(|row| &row.1);
-        let independent = workers.filter(|worker| !verifiers.contains(&worker.account));
+        let independent = workers.value.into_iter().filter(|(_, worker)| {
+            worker.role == Role::Executor && !verifiers.contains(&worker.account)
+        });
+        let workers = self.fetch_worker_versions(independent).await?;
         Ok(ExecutorCapacity {
-            core_count: count_cores(independent, Role::Executor),
+            core_count: count_cores(&workers, Role::Executor, machine_version),
             is_default_owner: self.get_genesis().is_default_owner(&owner, row.value),
         })
     }

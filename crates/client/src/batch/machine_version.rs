@@ -1,8 +1,9 @@
 //! The choice between machine versions 2 and 3 for a batch of RV64GC programs.
 
+use super::capacity::count_cores;
 use crate::{Client, ClientError};
 use gerdt_types::tables::{Machine3Programs, Version5Heights, Workers};
-use gerdt_types::{AccountId, Role, Worker, WorkerStates, hash_program};
+use gerdt_types::{AccountId, Role, hash_program};
 use gerdt_vm::{MachineVersion, Program};
 
 impl Client {
@@ -20,25 +21,16 @@ impl Client {
         if !self.has_machine_version_3().await? {
             return Ok(MachineVersion::V2);
         }
-        let mut workers = self.scan_rows::<Workers>(&()).await?.value;
-        workers.retain(|(_, worker)| worker.slot_count > 0 && !worker.is_suspended);
-        let ids = Vec::from_iter(workers.iter().map(|(id, _)| *id));
-        let states = self.get_rows::<WorkerStates>(&ids).await?.value.into_iter();
-        let versions = states.map(|state| state.map_or(1, |state| state.machine_version));
-        let workers = Vec::from_iter(workers.iter().map(|(_, worker)| worker).zip(versions));
-        let has_capacity = |is_member: &dyn Fn(&Worker) -> bool| {
-            let count_cores = |min_version: MachineVersion| -> u64 {
-                let members =
-                    workers.iter().filter(|row| is_member(row.0) && row.1 >= min_version as u32);
-                members.map(|(worker, _)| u64::from(worker.core_count)).sum()
-            };
-            2 * count_cores(MachineVersion::V3) >= count_cores(MachineVersion::V2)
+        let workers = self.scan_rows::<Workers>(&()).await?.value;
+        let workers = self.fetch_worker_versions(workers.into_iter()).await?;
+        let has_capacity = |role, is_member: &dyn Fn(&AccountId) -> bool| {
+            let members = workers.iter().filter(|(worker, _)| is_member(&worker.account));
+            let [old_count, new_count] = [MachineVersion::V2, MachineVersion::V3]
+                .map(|version| count_cores(members.clone(), role, version as u32));
+            2 * new_count >= old_count
         };
-        let is_served = has_capacity(&|worker| {
-            worker.role == Role::Executor && !verifiers.contains(&worker.account)
-        }) && verifiers.iter().all(|&verifier| {
-            has_capacity(&|worker| worker.role == Role::Watcher && worker.account == verifier)
-        });
+        let is_served = has_capacity(Role::Executor, &|account| !verifiers.contains(account))
+            && verifiers.iter().all(|id| has_capacity(Role::Watcher, &|account| account == id));
         Ok(if is_served { MachineVersion::V3 } else { MachineVersion::V2 })
     }
 

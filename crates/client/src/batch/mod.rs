@@ -63,6 +63,21 @@ pub enum BatchError {
     #[error("verifier {0} has no registered watcher, so nobody would check the results")]
     NoWatcher(AccountId),
     #[error(
+        "the watchers of verifier {verifier} run machine version {actual}, but the batch needs \
+         version {required}; upgrade them"
+    )]
+    OutdatedWatchers { verifier: AccountId, actual: u32, required: u32 },
+    #[error(
+        "every watcher of verifier {0} that could check the batch is suspended, and has not \
+         registered again; restart them"
+    )]
+    SuspendedWatchers(AccountId),
+    #[error(
+        "verifier {verifier} has not authorized this submitter; it must run `gerdt account \
+         authorize-submitter {submitter}`"
+    )]
+    UnauthorizedSubmitter { verifier: AccountId, submitter: AccountId },
+    #[error(
         "verifier {verifier} has {funds} for bonds, but needs {required} to check the batch before \
          its verification deadline; add funds to that account"
     )]

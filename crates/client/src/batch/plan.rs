@@ -10,7 +10,8 @@ use serde::Serialize;
 
 /// The blocks from submission to the first lease, and from a window's close to its proof.
 const LATENCY_BLOCKS: u64 = 10;
-/// A verifier that waits for funds claims after the window, so its bond returns this soon.
+/// Before version 5 a verifier waits for funds. It then claims after the window, so its bond returns
+/// this soon.
 const BOND_TURNOVER_BLOCKS: u64 = 4;
 
 /// The projection of a batch that has not been submitted.
@@ -80,12 +81,13 @@ impl Client {
         data: Option<&SharedData>,
     ) -> Result<Option<BatchPlan>, BatchError> {
         let fetch_capacities = async {
+            let machine_version = self.fetch_min_machine_version(request).await?;
             Ok(tokio::try_join!(
                 self.fetch_pricing(request.rates.clone()),
                 self.get_row::<ActiveProtocolVersion>(&()),
                 self.get_row::<OutstandingWork>(&account),
-                self.fetch_executor_capacity(account, &request.verifiers),
-                self.fetch_verifier_capacities(&request.verifiers),
+                self.fetch_executor_capacity(account, &request.verifiers, machine_version),
+                self.fetch_verifier_capacities(&request.verifiers, machine_version),
             )?)
         };
         let (funds, (pricing, version, outstanding, executors, verifiers)) =
@@ -120,10 +122,8 @@ impl Client {
             core_counts.push((verifier.core_count, Bottleneck::VerifierCores));
             let bond_funds = verifier.compute_bond_funds(&funds, id == account);
             let turnover_count = funds.total_bond.0 / bond_funds.0.max(1);
-            bounds.push((
-                turnover_count.saturating_mul(BOND_TURNOVER_BLOCKS),
-                Bottleneck::VerifierFunds,
-            ));
+            let blocks = turnover_count.saturating_mul(BOND_TURNOVER_BLOCKS);
+            bounds.extend((version < 5).then_some((blocks, Bottleneck::VerifierFunds)));
         }
         core_counts.retain(|&(count, _)| count > 0);
         bounds.extend(core_counts.into_iter().map(|(count, name)| (compute_blocks(count), name)));

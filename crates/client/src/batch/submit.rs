@@ -6,9 +6,9 @@ use crate::{Client, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
     AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_value,
-    limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT},
+    limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     storage::DataManifest,
-    tables::{JobNames, Programs},
+    tables::{ActiveProtocolVersion, JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,
 };
 use gerdt_vm::{MachineVersion, SharedData};
@@ -16,7 +16,12 @@ use serde::Serialize;
 use std::{
     collections::{BTreeMap, HashSet},
     sync::OnceLock,
+    time::Duration,
 };
+
+/// A running watcher that is suspended registers again within this many polls (S4).
+const SUSPENSION_POLL_COUNT: usize = 8;
+const SUSPENSION_POLL_BLOCKS: u64 = 4;
 
 /// A batch to submit.
 #[derive(Clone, Debug, Default)]
@@ -71,6 +76,8 @@ impl BatchRequest {
         let mut verifiers = self.verifiers.clone();
         verifiers.sort();
         verifiers.dedup();
+        validate_range("the verifier count", verifiers.len() as u64, 0..=MAX_VERIFIER_COUNT as u64)
+            .map_err(|error| error.to_string())?;
         Ok(BatchSpec {
             name: self.name.clone(),
             // `create_batch` raises it to the version of the programs.
@@ -132,25 +139,35 @@ impl Client {
     ) -> Result<Option<FundsEstimate>, BatchError> {
         (self.get_genesis().validate_minor_unit())
             .map_err(|error| BatchError::InvalidBatch(error.to_string()))?;
-        let accepted_estimate = OnceLock::new();
+        let (genesis, accepted_estimate) = (self.get_genesis(), OnceLock::new());
+        let machine_version = self.fetch_min_machine_version(request).await?;
         let validate_state = || async {
             self.validate_machine_versions(&request.programs).await?;
-            let (capacities, estimate) = tokio::try_join!(
-                self.fetch_verifier_capacities(&spec.verifiers),
+            let consents = Vec::from_iter(spec.verifiers.iter().map(|&id| (id, account)));
+            let (capacities, consents, version, estimate) = tokio::try_join!(
+                self.fetch_verifier_capacities(&spec.verifiers, machine_version),
+                self.get_rows::<SubmitterAuthorizations>(&consents),
+                self.get_row::<ActiveProtocolVersion>(&()),
                 self.estimate_funds(account, request, spec, manifest)
             )?;
             let verifiers = spec.verifiers.iter().copied().zip(capacities.iter());
-            if let Some((verifier, _)) = verifiers.clone().find(|row| row.1.core_count == 0) {
-                return Err(BatchError::NoWatcher(verifier));
+            for ((verifier, capacity), consent) in verifiers.clone().zip(consents.value) {
+                capacity.validate_watchers(verifier, machine_version)?;
+                if verifier != account && consent.is_none() {
+                    return Err(BatchError::UnauthorizedSubmitter { verifier, submitter: account });
+                }
             }
             let FundsEstimate { min_required: required, available, .. } = estimate;
             if available < required {
                 return Err(BatchError::InsufficientFunds { required, available });
             }
-            let deadline_blocks = self.get_genesis().parameters.verification_blocks;
+            let required = match version.value.unwrap_or(genesis.protocol_version) {
+                ..5 => estimate.compute_min_bond_funds(genesis.parameters.verification_blocks),
+                // Only a challenge or a first claim waits for funds (S8).
+                _ => estimate.max_bond,
+            };
             for (verifier, capacity) in verifiers {
                 let funds = capacity.compute_bond_funds(&estimate, verifier == account);
-                let required = estimate.compute_min_bond_funds(deadline_blocks);
                 if funds < required {
                     return Err(BatchError::UnfundedVerifier { verifier, funds, required });
                 }
@@ -158,7 +175,14 @@ impl Client {
             accepted_estimate.get_or_init(|| estimate);
             Ok(())
         };
-        let verdict = self.validate_with_refresh(validate_state).await;
+        let mut verdict = self.validate_with_refresh(validate_state).await;
+        for _ in 0..SUSPENSION_POLL_COUNT {
+            if matches!(verdict, Err(BatchError::SuspendedWatchers(_))) {
+                let delay_ms = SUSPENSION_POLL_BLOCKS * genesis.parameters.block_interval_ms;
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                verdict = self.validate_with_refresh(validate_state).await;
+            }
+        }
         // An interrupted or concurrent submission may have escrowed the limits just now.
         match self.find_batch(account, &spec.name).await {
             Err(BatchError::UnknownBatch { .. }) => {

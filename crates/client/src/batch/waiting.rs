@@ -10,7 +10,7 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum WaitReason {
-    /// No executor is registered, except those of its verifiers (S1).
+    /// No active executor runs its machine version, except those of its verifiers (S1).
     NoExecutor,
     /// Only executors that list its owner may lease it (S6).
     UnlistedOwner,
@@ -23,6 +23,12 @@ pub enum WaitReason {
     },
     NoWatcher {
         verifier: AccountId,
+    },
+    /// The latest machine version of its watchers is below the batch's.
+    WatcherVersion {
+        verifier: AccountId,
+        actual: u32,
+        required: u32,
     },
     VerifierFunds {
         verifier: AccountId,
@@ -46,13 +52,18 @@ pub enum WaitReason {
 impl fmt::Display for WaitReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let text = match self {
-            Self::NoExecutor => "an executor: none is registered, except the verifiers' own".into(),
+            Self::NoExecutor => {
+                "an executor: none that can run it is active, except the verifiers' own".into()
+            }
             Self::UnlistedOwner => "an executor that lists the batch's owner in `owners`".into(),
             Self::Lease { bond } => format!("an executor with a free core and a bond of {bond}"),
             Self::Execution { account, expiry_height } => format!(
                 "the claim of executor account {account}, whose lease expires at height {expiry_height}"
             ),
             Self::NoWatcher { verifier } => format!("a watcher: verifier {verifier} has none"),
+            Self::WatcherVersion { verifier, actual, required } => format!(
+                "a watcher of machine version {required}: those of verifier {verifier} run version {actual}"
+            ),
             Self::VerifierFunds { verifier, funds, bond } => {
                 format!("funds: verifier {verifier} has {funds}, but its bond is {bond}")
             }
@@ -91,7 +102,9 @@ impl Client {
                 expiry_height: lease.deadline_height,
             }),
             (JobStatus::Queued | JobStatus::Leased, _) => {
-                let executors = self.fetch_executor_capacity(owner, &batch.verifiers).await?;
+                let executors = self
+                    .fetch_executor_capacity(owner, &batch.verifiers, batch.machine_version)
+                    .await?;
                 reasons.push(match executors.core_count {
                     0 => WaitReason::NoExecutor,
                     _ if pricing.has_version_4 && !executors.is_default_owner => {
@@ -115,11 +128,15 @@ impl Client {
                 continue;
             }
             let (capacity, account) = tokio::try_join!(
-                self.fetch_verifier_capacity(verifier),
+                self.fetch_verifier_capacity(verifier, batch.machine_version),
                 self.fetch_account(verifier)
             )?;
-            reasons.extend(match capacity.core_count {
-                0 => Some(WaitReason::NoWatcher { verifier }),
+            reasons.extend(match capacity.max_machine_version {
+                None => Some(WaitReason::NoWatcher { verifier }),
+                Some(actual) if actual < batch.machine_version => {
+                    let required = batch.machine_version;
+                    Some(WaitReason::WatcherVersion { verifier, actual, required })
+                }
                 _ if account.balance < bond => {
                     Some(WaitReason::VerifierFunds { verifier, funds: account.balance, bond })
                 }

@@ -13,4 +13,5 @@ mod payments;
 mod proofs;
 mod uploads;
 mod validator_changes;
+mod verifiers;
 mod writes;

@@ -87,31 +87,35 @@ impl Fleet {
         self.chain.apply_action(SUBMITTER, Action::Transfer { recipient, amount });
     }
 
-    /// Ends blocks in which each worker registers if it must, and answers its executed jobs.
     pub fn run_blocks(&mut self, block_count: u64) {
         for _ in 0..block_count {
             self.chain.advance_blocks(1);
-            for (&id, (account, registration)) in &self.workers {
-                let mut actions = Vec::new();
-                if self.chain.find_row::<Workers>(&id).is_none_or(|worker| worker.is_suspended) {
-                    actions.push(registration.clone());
-                }
-                for ((_, job, _), task) in self.chain.list_rows::<Tasks>(&id) {
-                    if let Task::Execute { assigned_height, is_claimable, .. } = task
-                        && self.chain.height >= assigned_height + RUN_BLOCKS
-                    {
-                        actions.push(match is_claimable {
-                            true => create_job_claim(job, RIGHT_PAYOUT),
-                            false => Action::ReleaseSlots { jobs: vec![job] },
-                        });
-                    }
-                }
-                for action in actions {
-                    _ = self.chain.submit_worker_action(*account, id, action);
+            self.answer_tasks();
+        }
+    }
+
+    /// Each worker registers if it must and answers its executed jobs, and validators attest replays.
+    pub fn answer_tasks(&mut self) {
+        for (&id, (account, registration)) in &self.workers {
+            let mut actions = Vec::new();
+            if self.chain.find_row::<Workers>(&id).is_none_or(|worker| worker.is_suspended) {
+                actions.push(registration.clone());
+            }
+            for ((_, job, _), task) in self.chain.list_rows::<Tasks>(&id) {
+                if let Task::Execute { assigned_height, is_claimable, .. } = task
+                    && self.chain.height >= assigned_height + RUN_BLOCKS
+                {
+                    actions.push(match is_claimable {
+                        true => create_job_claim(job, RIGHT_PAYOUT),
+                        false => Action::ReleaseSlots { jobs: vec![job] },
+                    });
                 }
             }
-            self.replay_disputed_jobs();
+            for action in actions {
+                _ = self.chain.submit_worker_action(*account, id, action);
+            }
         }
+        self.replay_disputed_jobs();
     }
 
     fn replay_disputed_jobs(&mut self) {

@@ -137,11 +137,11 @@ impl Simulation {
                     self.fleet.start_worker(account, Role::Watcher, 2, 2);
                 }
             }
-            self.fleet.run_blocks(1);
-            // The workers have just acted, which the next block sees.
-            if self.update_wait_blocks() > RETRY_BLOCKS + 1 {
+            self.fleet.chain.advance_blocks(1);
+            if self.update_wait_blocks() >= RETRY_BLOCKS {
                 return Some(Violation::IdleWorker);
             }
+            self.fleet.answer_tasks();
             if height.is_multiple_of(10) {
                 self.fleet.chain.assert_invariants();
                 if height > HEALING_HEIGHT + 20 && self.are_all_jobs_verified() {
