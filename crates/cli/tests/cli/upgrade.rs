@@ -26,6 +26,12 @@ async fn chain_that_release_0_3_0_left_in_a_dispute_continues() {
 }
 
 #[tokio::test]
+async fn chain_that_release_0_4_0_left_in_a_dispute_continues() {
+    let archive = include_bytes!("../fixtures/devnet-0.4.0.tar.zst");
+    assert_chain_continues(archive, "127.71.0.4", 4).await;
+}
+
+#[tokio::test]
 async fn validator_of_a_version_2_chain_names_release_0_3_0_and_changes_no_file() {
     let _lock = lock_addresses("127.71.0.2").await;
     let network = TestNetwork::unpack(include_bytes!("../fixtures/devnet-0.2.0.tar.zst")).await;
@@ -125,18 +131,21 @@ async fn assert_settled_batch_is_unchanged(network: &TestNetwork) {
         assert_eq!(actual.lines().count(), report.lines().count());
         // Later releases append columns.
         for (line, stored_line) in actual.lines().zip(report.lines()) {
-            assert!(line.starts_with(&format!("{stored_line},")), "{line}");
+            assert!(format!("{line},").starts_with(&format!("{stored_line},")), "{line}");
         }
     }
     for arguments in ["verify evidence.bin --payments payments.csv", "rerun evidence.bin job-0"] {
         network.run_command(&format!("evidence {arguments} --genesis genesis.json")).await;
     }
     network.run_command("payment export settled --run-id morning --output repeated.csv").await;
-    // Earlier releases did not mark a test network's file.
-    let repeated = String::from_utf8(read_file("repeated.csv")).unwrap();
-    let unmarked =
-        repeated.replace(",notice\n", "\n").replace(",TEST NETWORK - DO NOT PAY\n", "\n");
-    assert_eq!(unmarked.as_bytes(), read_file("payments.csv"));
+    let [mut repeated, stored] =
+        ["repeated.csv", "payments.csv"].map(|name| String::from_utf8(read_file(name)).unwrap());
+    // Releases before 0.4.0 did not mark a test network's file.
+    if !stored.contains(",notice\n") {
+        repeated =
+            repeated.replace(",notice\n", "\n").replace(",TEST NETWORK - DO NOT PAY\n", "\n");
+    }
+    assert_eq!(repeated, stored);
     for index in 0..4 {
         let arguments = format!("result get settled job-{index} --no-recompute --output result");
         network.run_command(&arguments).await;
