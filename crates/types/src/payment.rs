@@ -5,7 +5,7 @@
 //! job's [`PaymentControl`] once a run covers it, so every payment belongs to exactly one run.
 //! Before it publishes a run, the ledger excludes the jobs that another batch of the owner has paid.
 
-use crate::{Amount, Height, Job, JobSpec, JobStatus, Settlement, hash_value};
+use crate::{Amount, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, Settlement, hash_value};
 
 /// Equal for the copies of one job in an owner's batches. See [`JobSpec::compute_fingerprint`].
 pub type JobFingerprint = [u8; 16];
@@ -19,9 +19,9 @@ wire_types! {
         pub name: String,
         /// The `end_height` of the batch's previous run, or 0.
         pub start_height: Height,
-        /// The block that recorded the run. It is outside the covered range.
+        /// The first height after the covered range, at most that of the block that recorded the run.
         pub end_height: Height,
-        /// The exporter's Unix time, stored so that a repeated export writes the same bytes.
+        /// The Unix time of the exporter's latest header, stored so that a repeated export writes the same bytes.
         pub timestamp_s: u64,
     }
 
@@ -47,9 +47,63 @@ wire_types! {
         pub height: Height,
     }
 
+    /// The owner's statement of what a batch is, for jobs whose id and beneficiary it has paid before.
+    #[serde(rename_all = "snake_case")]
+    pub enum BatchEvent {
+        /// Each job is paid once among the batches that name this event.
+        Named(String),
+        /// No job is paid that this batch, or a later one, has paid.
+        RetryOf(BatchNumber),
+    }
+
     /// Why no run can cover a job at present.
     #[derive(Copy, PartialOrd, Ord)]
     pub enum PaymentExclusion { Unsettled, NoPayout, Held, Unverified, Failed }
+}
+
+/// The fingerprints under which `PaidJobs` holds a job since protocol version 5.
+#[derive(Clone, Copy)]
+pub struct PaymentKeys {
+    /// [`JobSpec::compute_fingerprint`], by which the runs of version 4 and its clients decide.
+    pub version_4: JobFingerprint,
+    /// Equal for exact copies: also the program and the payout are equal.
+    pub copy: JobFingerprint,
+    /// [`JobSpec::compute_name_key`]. Its row has the paid job of the newest batch.
+    pub name: JobFingerprint,
+    /// Equal for the same id, beneficiary and named event. Without one it is `name`.
+    pub event: JobFingerprint,
+}
+
+/// The paid job because of which a run withholds another one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PaidMatch {
+    pub paid_job: JobId,
+    /// Only the owner knows whether the job is a retry or a new event.
+    pub is_ambiguous: bool,
+}
+
+impl PaidMatch {
+    /// Judges a job of a batch with `event`, from the rows at its [`PaymentKeys::copy`] and
+    /// [`PaymentKeys::event`].
+    pub fn classify_job(
+        event: Option<&BatchEvent>,
+        copy_row: Option<JobId>,
+        event_row: Option<JobId>,
+    ) -> Option<Self> {
+        let paid_job = copy_row.or(event_row)?;
+        let is_ambiguous = copy_row.is_none()
+            && match event {
+                Some(BatchEvent::Named(_)) => false,
+                Some(BatchEvent::RetryOf(batch)) => paid_job.batch < *batch,
+                None => true,
+            };
+        Some(Self { paid_job, is_ambiguous })
+    }
+}
+
+fn create_fingerprint(purpose: &str, value: &impl borsh::BorshSerialize) -> JobFingerprint {
+    let hash = hash_value(purpose, value);
+    std::array::from_fn(|index| hash.0[index])
 }
 
 impl PaymentDecision {
@@ -77,8 +131,23 @@ impl JobSpec {
     /// may change to retry a night: the limits, the estimates and the build of the program.
     pub fn compute_fingerprint(&self) -> JobFingerprint {
         let identity = (&self.name, &self.beneficiary, &self.input, &self.data);
-        let hash = hash_value("job fingerprint", &identity);
-        std::array::from_fn(|index| hash.0[index])
+        create_fingerprint("job fingerprint", &identity)
+    }
+
+    /// Identifies the job by its name and beneficiary alone.
+    pub fn compute_name_key(&self) -> JobFingerprint {
+        create_fingerprint("paid job name", &(&self.name, &self.beneficiary))
+    }
+
+    /// Returns the keys of the job, which has settled with `payout` in a batch with `event`.
+    pub fn compute_payment_keys(&self, payout: Amount, event: Option<&BatchEvent>) -> PaymentKeys {
+        let (version_4, name) = (self.compute_fingerprint(), self.compute_name_key());
+        let copy = create_fingerprint("paid job copy", &(version_4, self.program, payout));
+        let event = match event {
+            Some(BatchEvent::Named(event)) => create_fingerprint("paid job event", &(name, event)),
+            _ => name,
+        };
+        PaymentKeys { version_4, copy, name, event }
     }
 }
 
@@ -90,6 +159,11 @@ impl PaymentRun {
 }
 
 impl Job {
+    /// Returns the settled payout, which is zero while the job is unsettled.
+    pub fn get_payout(&self) -> Amount {
+        self.settlement.as_ref().map_or(Amount::ZERO, |settlement| settlement.payout)
+    }
+
     /// Returns the height at which the job's payout became ready for export.
     pub fn get_payable_height(
         &self,

@@ -115,12 +115,14 @@ define_tables! {
     PaymentRuns = 43: (BatchNumber, Hash) => PaymentRun;
     /// The recorded runs whose check has not ended.
     PendingPaymentRuns = 44: (BatchNumber, Hash) => ();
-    /// By owner and fingerprint, the first job that a run has paid.
+    /// By owner and fingerprint, a job that a run has paid. See [`crate::PaymentKeys`].
     PaidJobs = 45: (AccountId, JobFingerprint) => JobId;
     /// By job and payable height, what a run has excluded, with the name of the batch that paid it.
     DuplicatePayments = 46: (JobId, Height) => String;
     /// The `timestamp_ms` of each block that created a batch or settled a job, since version 4.
     BlockTimes = 47: Height => u64;
+    /// The event that the owner of a batch has declared, since version 5.
+    BatchEvents = 48: BatchNumber => crate::BatchEvent;
 }
 
 define_tables! {
