@@ -25,7 +25,11 @@ has passed stay in memory for the next, so the index is read once per owner and 
 that alternated between earlier jobs looked idle. It now samples at the end of the block, with a tighter bound.
 
 **Cost.** Four new tables. While an idle executor lacks funds, a block loads up to 256 queued jobs of each owner. A lease makes two
-more reads. Smaller bonds overtake a larger one until funds suffice for it.
+more reads. Smaller bonds overtake a larger one until funds suffice for it. With 2,000 idle executors without funds, the tests' cost model
+gives such a block 16 ms for any length of the queue. The ledger's `throughput` night at scale 5 executes in 1.06 and 1.09 s under
+version 5 with all its rules, and in 0.95 and 1.01 s under version 4 (two runs each, development profile, busy machine).
+
+**Version 4.** Its matching now shares the cursors. 300 seeds of the random test gave the same states under it as on release 0.4.0's code.
 
 **Tests.** `waiting_jobs::the_deposits_of_an_accounts_other_executors_do_not_count_as_funds`,
 `more_waiting_jobs_than_one_block_passes_over_hide_no_later_job`, and the random

@@ -303,3 +303,25 @@ fn leases_and_confirmations_leave_a_watcher_the_fee_of_its_registration() {
         assert_eq!(fleet.count_settled_jobs(), 4, "is_executor is {is_executor}");
     }
 }
+
+/// 2,000 executors are idle and unfunded, and each job has a smaller bond than the one before.
+#[test]
+fn the_time_of_a_block_does_not_grow_with_the_jobs_that_wait_for_funds() {
+    let [few_us, many_us] = [2, 16].map(|batch_count| {
+        let mut fleet = Fleet::new(5, &[0; 2000]);
+        fleet.chain.is_audited = false;
+        start_busy_executor(&mut fleet, WATCHER);
+        (0..2000).for_each(|index| _ = fleet.start_worker(get_sybil(index), Role::Executor, 1, 1));
+        let bonds = Vec::from_iter((0..PASS_BUDGET as u64).map(|index| LARGE_BOND - index));
+        (0..batch_count).for_each(|_| _ = fleet.submit_batch(SUBMITTER, &bonds, &[], 1));
+        let chain = &mut fleet.chain;
+        let block = chain.create_block(chain.get_proposer(), ALL_DRAINED, Vec::new());
+        let state = MeteredState::new(&chain.state);
+        let changes = crate::apply_block(&chain.genesis, &state, &block).unwrap();
+        let time_us = state.compute_time_us(&changes);
+        chain.commit_block(changes);
+        assert!(chain.list_rows::<Workers>(&()).iter().all(|(_, worker)| !worker.is_suspended));
+        time_us
+    });
+    assert!(many_us < few_us + few_us / 10, "a block takes {few_us} µs and {many_us} µs");
+}
