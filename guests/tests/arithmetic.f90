@@ -5,8 +5,12 @@ program arithmetic
         integer function convert_to_char(code) bind(c)
             integer, value :: code
         end function
+        integer function widen_char(byte) bind(c)
+            character, value :: byte
+        end function
     end interface
     character(32) :: name
+    character :: byte
     real(8) :: left
     integer :: right
     read (*, *) name, left, right
@@ -20,5 +24,6 @@ program arithmetic
     case ('max'); print '(f0.1)', max(left, real(right, 8))
     case ('min'); print '(f0.1)', min(real(right), real(left))
     case ('char'); print '(i0)', convert_to_char(right)
+    case ('character'); byte = char(right); print '(i0)', widen_char(byte)
     end select
 end program

@@ -7,7 +7,6 @@
 **Fix.** `guests/sdk/fortran.specs` adds the option for every language but Fortran. Passing it always failed: Fortran warns about
 it, which is an error under `-Werror`.
 
-**Not covered.** gfortran passes a `character, value` argument without a sign, and a C callee on RISC-V does not extend it again. Nothing
-in the assembly shows the callee's types. docs/own-model.md lists it.
+**Not covered.** [fortran-character-value](fortran-character-value.md).
 
 **Cost.** None. **Test.** `c_sources_of_a_fortran_model_have_a_signed_char`.

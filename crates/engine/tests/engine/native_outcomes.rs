@@ -163,3 +163,11 @@ fn gcc_evaluates_arguments_in_the_order_of_x86_64() {
     // gcc for x86-64 evaluates the last argument first.
     assert_eq!(actual.unwrap(), "2\\n", "known issue x86-divergences");
 }
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue fortran-character-value")]
+fn a_fortran_character_by_value_reaches_c_as_a_signed_char() {
+    let actual = run_model(&compile_guest("gerdt-fortran", &FORTRAN_SOURCES), "character 0 200");
+    assert_eq!(actual.unwrap(), "-56\\n", "known issue fortran-character-value");
+}
