@@ -97,3 +97,11 @@ fn version_2_keeps_its_hashes() {
         "06a14b525a0fe6259ba2d6ddea8b606ba474c1bae2c40510d61f6168083a075e"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue zeros-outside-sample")]
+fn a_load_of_absent_bytes_in_the_last_page_of_the_data_file_traps() {
+    let code = [load_immediate(A0, DATA_BASE + 2000), vec![ld(A1, A0, 0)]].concat();
+    let status = check_all_steps(&mut create_job(MachineVersion::V3, &code, 1, 1000)).status;
+    assert_ne!(status, Status::Halted, "known issue zeros-outside-sample");
+}
