@@ -3,10 +3,12 @@
 use crate::ledger::{Ledger, Plan, PlanResult, Result};
 use crate::scheduler::index::WorkerGroup;
 use gerdt_types::limits::{MAX_SERVED_OWNER_COUNT, MAX_SLOT_COUNT};
-use gerdt_types::tables::{AccountWorkers, Authorizations, SuspensionCounts, Workers};
+use gerdt_types::tables::{
+    AccountWorkers, Authorizations, SuspensionCounts, WorkerStates, Workers,
+};
 use gerdt_types::{
     AccountId, Amount, JobId, Refusal, Role, TransactionBody, Worker, WorkerId, WorkerState,
-    WorkerStates, validate_range,
+    validate_range,
 };
 use std::collections::BTreeSet;
 

@@ -1,6 +1,6 @@
 //! Accounts, their workers, and the tasks that the ledger assigns to workers.
 
-use crate::{AccountId, Amount, ClaimIndex, Game, Hash, Height, WorkerId};
+use crate::{AccountId, Amount, ClaimIndex, Game, Hash, Height};
 use std::collections::BTreeSet;
 
 wire_types! {
@@ -101,9 +101,4 @@ wire_types! {
         /// Play this game through relays (D2). It is a row of [`crate::tables::GameTasks`].
         Play(crate::game::Pairing),
     }
-}
-
-crate::define_tables! {
-    /// It has rows from protocol version 4 on. Its identifier dates from when no client read it.
-    WorkerStates = 144: WorkerId => WorkerState;
 }

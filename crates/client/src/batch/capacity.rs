@@ -3,8 +3,8 @@
 use super::{BatchError, BatchRequest};
 use crate::{Client, ClientError};
 use futures::future::try_join_all;
-use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, Workers};
-use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId, WorkerStates, hash_program};
+use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, WorkerStates, Workers};
+use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId, hash_program};
 use gerdt_vm::{MachineVersion, Program};
 use std::collections::BTreeSet;
 

@@ -8,8 +8,8 @@ use super::index::{BUSY_RANK, ShareId};
 use super::matching::{MAX_CANDIDATE_COUNT, Matching};
 use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Result, is_planted};
-use gerdt_types::tables::Workers;
-use gerdt_types::{AccountId, Amount, BatchNumber, Height, WorkerId, WorkerStates};
+use gerdt_types::tables::{WorkerStates, Workers};
+use gerdt_types::{AccountId, Amount, BatchNumber, Height, WorkerId};
 use std::collections::BTreeSet;
 
 /// A worker as it was last read. Within a block its position only grows and its balance only falls.

@@ -8,10 +8,10 @@ use crate::ledger::{
 };
 use crate::schema::RankedWorkers;
 use gerdt_types::limits::MAX_SLOT_COUNT;
-use gerdt_types::tables::{Table, Tasks, Workers};
+use gerdt_types::tables::{Table, Tasks, WorkerStates, Workers};
 use gerdt_types::{
     AccountId, Amount, Height, JobId, Lane, Lease, Refusal, Role, StateRead, StorageError, Task,
-    TaskKey, WorkerId, WorkerStates, hash_value, validate_range,
+    TaskKey, WorkerId, hash_value, validate_range,
 };
 use std::collections::BTreeSet;
 

@@ -5,10 +5,8 @@ use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
 use crate::scheduler::RunStage;
 use crate::schema::JobStates;
-use gerdt_types::tables::{ActiveParameters, Batches, DefaultOwners, Table, Workers};
-use gerdt_types::{
-    JobId, Parameters, Role, StateRead, TableRead, Worker, WorkerState, WorkerStates,
-};
+use gerdt_types::tables::{ActiveParameters, Batches, DefaultOwners, Table, WorkerStates, Workers};
+use gerdt_types::{JobId, Parameters, Role, StateRead, TableRead, Worker, WorkerState};
 
 /// The job states that are held in memory at a time.
 const PAGE_ROW_COUNT: usize = 4096;

@@ -6,8 +6,8 @@ use crate::scheduler::Pool;
 use crate::scheduler::cursors::{QueueCursor, RankCursor};
 use crate::scheduler::index::ShareId;
 use crate::scheduler::matching::{MAX_CANDIDATE_COUNT, Matching, RETRY_BLOCKS, ShareVisit};
-use gerdt_types::tables::{Accounts, Workers};
-use gerdt_types::{AccountId, Amount, Worker, WorkerId, WorkerStates};
+use gerdt_types::tables::{Accounts, WorkerStates, Workers};
+use gerdt_types::{AccountId, Amount, Worker, WorkerId};
 
 /// A position in a share's queue and in the ranks of its workers.
 pub struct ShareCursor {

@@ -9,7 +9,7 @@ use crate::{
     DecodeError, DisputeEvent, Hash, Height, HeightsByLane, Issuance, Job, JobFingerprint, JobId,
     JobSpec, KeyRange, Parameters, PaymentControl, PaymentRun, Penalty, ProgramRecord, PublicKey,
     Receipt, Replay, ReplayTarget, Role, Row, TableRow, Task, TaskKey, Trace, TransferRecord,
-    ValidatorSet, Worker, WorkerId, decode, storage,
+    ValidatorSet, Worker, WorkerId, WorkerState, decode, storage,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -172,6 +172,8 @@ define_tables! {
 define_tables! {
     /// The end heights of each validator's watermarks (T4). Its identifier dates from when no client read it.
     LaneHeights = 129: () => HeightsByLane;
+    /// It has rows from protocol version 4 on. Its identifier also dates from when no client read it.
+    WorkerStates = 144: WorkerId => WorkerState;
 }
 
 define_tables! {
