@@ -1,6 +1,6 @@
 //! The part of a validator's status that programs act on.
 
-use crate::api::NodeStatus;
+use crate::{Height, api::NodeStatus};
 use std::collections::BTreeMap;
 
 wire_types! {
@@ -12,6 +12,10 @@ wire_types! {
         /// It holds its shard of every stored result, and has capacity for more.
         pub has_all_shards: bool,
         pub has_all_data_files: bool,
+        /// The height of the state to which `has_all_shards` refers. Absent before release 0.5.0.
+        pub shards_height: Option<Height>,
+        /// The same for `has_all_data_files`.
+        pub data_files_height: Option<Height>,
         /// The consensus key that it has loaded for a rotation, in hexadecimal.
         pub next_consensus_key: Option<String>,
         pub replay_counters: BTreeMap<String, u64>,
@@ -29,15 +33,19 @@ impl NodeStatus {
                 has_all_data_files: get_text("data files").starts_with("complete"),
                 next_consensus_key: Some(get_text("next_key").to_owned())
                     .filter(|text| !text.is_empty() && hex::decode(text).is_ok()),
-                replay_counters: BTreeMap::new(),
+                ..ComponentStates::default()
             }
         })
     }
-}
 
-impl ComponentStates {
-    pub fn is_repair_complete(&self) -> bool {
-        self.has_all_shards && self.has_all_data_files
+    /// Returns whether the validator reports its part of everything that was stored up to
+    /// `min_height`. One that is cut off from its peers reports on an old state.
+    pub fn is_repair_complete(&self, min_height: Height) -> bool {
+        let states = self.get_states();
+        let is_recent =
+            |height: Option<Height>| height.unwrap_or(self.executed_height) >= min_height;
+        (states.has_all_shards && is_recent(states.shards_height))
+            && (states.has_all_data_files && is_recent(states.data_files_height))
     }
 }
 
@@ -53,10 +61,11 @@ mod tests {
         {
             let texts = [("results", results), ("data files", "complete"), ("next_key", "none")];
             status.components = texts.map(|(name, text)| (name.into(), text.into())).into();
-            assert_eq!(status.get_states().is_repair_complete(), expected);
+            assert_eq!(status.is_repair_complete(0), expected);
+            assert!(!status.is_repair_complete(1));
             assert_eq!(status.get_states().next_consensus_key, None);
         }
         status.states = Some(ComponentStates::default());
-        assert!(!status.get_states().is_repair_complete());
+        assert!(!status.is_repair_complete(0));
     }
 }

@@ -4,8 +4,9 @@
 //! checked against it, so the storage endpoints need no signature and accept any sender.
 
 use crate::{AccountId, Amount, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
-use crate::{Batch, Genesis, Job, JobSpec, Parameters};
+use crate::{Batch, Genesis, Job, JobSpec, Parameters, ValidatorIndex};
 use gerdt_vm::{DataCommitment, SharedData};
+use std::{cmp::Reverse, collections::BTreeSet};
 
 /// `POST` [`ResultOffer`], returns an [`OfferReply`].
 pub const RESULT_OFFER_PATH: &str = "/v1/results/offer";
@@ -47,6 +48,9 @@ const UPLOAD_LEASE_COUNT: u64 = 3;
 const JOBS_PER_HOLD_BLOCK: u64 = 32;
 /// The longest hold period, in `base_lease_blocks`.
 const MAX_HOLD_LEASE_COUNT: u64 = 10;
+
+/// The longest closing period of an epoch (R11).
+const MAX_CLOSING_BLOCKS: u64 = 256;
 
 /// Encodings are numbered in order of creation.
 pub type EncodingNumber = u64;
@@ -95,6 +99,22 @@ wire_types! {
     pub struct ShardHolder {
         pub operator_key: PublicKey,
         pub rpc_url: String,
+    }
+
+    /// The evidence that stored results and data files survive an approved validator change (R11).
+    pub struct Handover {
+        /// The digest of the successor.
+        pub digest: Hash,
+        /// The f of the successor.
+        pub faulty_count: u16,
+        /// The holders that stay on their machines.
+        pub kept_indexes: BTreeSet<ValidatorIndex>,
+        /// Everything that was stored above this height has enough acknowledgements of those.
+        pub height: Height,
+        /// Those that hold their part of everything that was stored up to `height`.
+        pub confirmed_indexes: BTreeSet<ValidatorIndex>,
+        /// Whether the change takes effect at the next epoch boundary.
+        pub is_complete: bool,
     }
 
     /// A shard with its Merkle path to [`ShardCommitment::root`].
@@ -195,6 +215,42 @@ impl ShardCommitment {
     }
 }
 
+/// Returns whether the holders at `holder_indexes`, of `holder_count`, can reconstruct an encoding
+/// of `shard_count` shards after any `faulty_count` of them have failed (R6).
+pub fn can_survive_faults(
+    holder_indexes: impl IntoIterator<Item = ValidatorIndex>,
+    holder_count: usize,
+    shard_count: u16,
+    mut faulty_count: usize,
+) -> bool {
+    // The holders of one residue have the same shards: their number, and the number of holders.
+    let modulus = holder_count.min(shard_count.into());
+    let count_shards = |residue: usize| (usize::from(shard_count) - residue).div_ceil(modulus);
+    let mut residues = Vec::from_iter((0..modulus).map(|residue| (count_shards(residue), 0)));
+    holder_indexes.into_iter().for_each(|index| residues[usize::from(index) % modulus].1 += 1);
+    // The worst failures hit the holders with the most shards and the fewest replicas.
+    residues.sort_unstable_by_key(|&(shard_count, replica_count)| {
+        (Reverse(shard_count), replica_count)
+    });
+    let mut surviving_count = 0;
+    for (shard_count, replica_count) in residues {
+        match faulty_count.checked_sub(replica_count) {
+            Some(remaining_count) => faulty_count = remaining_count,
+            None => surviving_count += shard_count,
+        }
+    }
+    surviving_count >= ShardCommitment::compute_required_count(shard_count)
+}
+
+impl Handover {
+    /// Returns whether the holder at `index` has yet to confirm `height`.
+    pub fn awaits_holder(&self, index: ValidatorIndex) -> bool {
+        !self.is_complete
+            && self.kept_indexes.contains(&index)
+            && !self.confirmed_indexes.contains(&index)
+    }
+}
+
 impl ResultEncoding {
     pub fn has_uploader(&self, account: &AccountId) -> bool {
         self.uploaders.iter().any(|uploader| uploader.account == *account)
@@ -215,6 +271,12 @@ impl AcknowledgementGroup {
     /// Returns how many holders have acknowledged encoding `number` of this group.
     pub fn count_acknowledgements(&self, number: EncodingNumber) -> usize {
         self.holder_bits.iter().filter(|&bits| bits & get_group_bit(number) != 0).count()
+    }
+
+    /// Returns the indexes of the holders that have acknowledged encoding `number` of this group.
+    pub fn list_acknowledgers(&self, number: EncodingNumber) -> Vec<ValidatorIndex> {
+        let rows = (0..).zip(&self.holder_bits);
+        rows.filter(|(_, bits)| *bits & get_group_bit(number) != 0).map(|row| row.0).collect()
     }
 
     /// Returns the pending encodings that the holder at `holder_index` has not acknowledged.
@@ -272,6 +334,12 @@ impl Parameters {
         final_height.or(job.first_claim_height).unwrap_or(0) + self.result_retention_blocks
     }
 
+    /// Returns whether `height` is in the closing period of its epoch (R11).
+    pub fn is_closing_height(&self, height: Height) -> bool {
+        let length = self.epoch_length_blocks;
+        height % length >= length - MAX_CLOSING_BLOCKS.min(length / 2)
+    }
+
     /// Returns the fee for registering a data file of `length_bytes` (R7).
     pub fn compute_data_fee(&self, length_bytes: u64) -> Amount {
         let chunk_count = length_bytes.div_ceil(DATA_CHUNK_BYTES as u64).max(1);
@@ -313,6 +381,31 @@ mod tests {
     use crate::MAX_VALIDATOR_COUNT;
 
     #[test]
+    fn can_survive_faults_agrees_with_every_choice_of_failures() {
+        let list_indexes = |bits: u32| (0..8).filter(move |index: &u16| bits >> index & 1 == 1);
+        for (holder_count, shard_count) in (1..=7).flat_map(|n| (1..=14).map(move |m| (n, m))) {
+            let shards = ShardCommitment { shard_count, root: Hash([0; 32]) };
+            let can_reconstruct = |bits| {
+                let list_shards =
+                    |index: u16| shards.list_assigned_indexes(index.into(), holder_count);
+                BTreeSet::from_iter(list_indexes(bits).flat_map(list_shards)).len()
+                    >= shards.get_required_count()
+            };
+            for (bits, faulty_count) in
+                (0..1 << holder_count).flat_map(|bits| (0..3).map(move |f| (bits, f)))
+            {
+                let mut failures = (0..1u32 << holder_count)
+                    .filter(|failed| failed.count_ones() as usize <= faulty_count);
+                assert_eq!(
+                    can_survive_faults(list_indexes(bits), holder_count, shard_count, faulty_count),
+                    failures.all(|failed| can_reconstruct(bits & !failed)),
+                    "holders {bits:b} of {holder_count}, {shard_count} shards, f = {faulty_count}"
+                );
+            }
+        }
+    }
+
+    #[test]
     fn any_f_holders_may_fail_after_any_change_of_the_validator_count() {
         for shard_count in 1..=MAX_VALIDATOR_COUNT {
             let shards = ShardCommitment { shard_count: shard_count as u16, root: Hash([0; 32]) };
@@ -325,10 +418,10 @@ mod tests {
                 ranked.sort_by_cached_key(|indexes| {
                     let replica_count =
                         assignments.iter().filter(|other| *other == indexes).count();
-                    (std::cmp::Reverse(indexes.len()), replica_count, indexes[0])
+                    (Reverse(indexes.len()), replica_count, indexes[0])
                 });
                 let surviving = ranked[(holder_count - 1) / 3..].iter().flatten();
-                let distinct_count = std::collections::BTreeSet::from_iter(surviving).len();
+                let distinct_count = BTreeSet::from_iter(surviving).len();
                 assert!(
                     distinct_count >= shards.get_required_count(),
                     "{shard_count} shards, {holder_count} holders"

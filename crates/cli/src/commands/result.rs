@@ -3,9 +3,10 @@
 use super::batch::BatchArgument;
 use crate::{context::Context, output::print_message};
 use anyhow::{Context as _, Result, ensure};
-use gerdt_client::{Client, JobDetails, TransferError, files::AtomicFile};
+use gerdt_client::{BatchError, Client, TransferError, files::AtomicFile};
 use gerdt_engine::{ComputePool, Engine, LoadedProgram, Priority};
 use gerdt_reference::compute_output;
+use gerdt_types::tables::{JobSpecs, Jobs};
 use gerdt_types::{Hash, Height, JobId, JobSpec};
 use gerdt_vm::{MachineVersion, SharedData, compute_result_root};
 use serde::Serialize;
@@ -46,8 +47,12 @@ impl Command {
         let Self::Get { batch, job_id, output, no_recompute } = self;
         let file = AtomicFile::create(&output)?;
         let (client, number) = batch.open_batch(context).await?;
-        let JobDetails { id, spec, job, height, .. } =
-            client.fetch_job_details(client.find_job(number, &job_id).await?).await?;
+        let id = client.find_job(number, &job_id).await?;
+        let (spec, job) =
+            tokio::try_join!(client.get_row::<JobSpecs>(&id), client.get_row::<Jobs>(&id))?;
+        let height = job.height;
+        let (spec, job) =
+            spec.value.zip(job.value).ok_or_else(|| BatchError::UnknownJob(job_id.clone()))?;
         let status = job.status;
         let settlement = job
             .settlement

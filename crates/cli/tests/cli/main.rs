@@ -14,6 +14,7 @@ mod devnet;
 mod disputes;
 mod evidence;
 mod floating_point;
+mod handover;
 mod https;
 mod junk_manifests;
 mod limits;

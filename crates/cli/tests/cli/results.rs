@@ -372,6 +372,7 @@ async fn validators_accept_only_committed_bytes_and_readers_recompute_the_rest()
         (SHARD_UPLOAD_PATH, encode_shard(Shard { index: 0, ..shards[1].clone() }), 400),
         (SHARD_OFFER_PATH, encode(&ShardOffer { min_height, numbers: vec![0; 257] }), 400),
         (SHARD_DOWNLOAD_PATH, encode(&vec![0u64; MAX_DOWNLOAD_COUNT + 1]), 400),
+        (SHARD_DOWNLOAD_PATH, encode(&vec![u64::MAX]), 503),
         (CHUNK_UPLOAD_PATH, encode(&ChunkUpload { min_height, id, bytes: vec![1] }), 400),
     ] {
         let error = storage.post_upload(0, path, body.into()).await.unwrap_err();

@@ -50,8 +50,13 @@ pub enum TransferError {
     )]
     TooFewHolders { kept_count: usize, required_count: usize },
     #[error(
-        "stored results and data files need {required_count} of the {kept_count} remaining \
-         validators, but {names:?} are unreachable or still repairing; try again later"
+        "the {kept_count} remaining validators hold too few distinct shards of the results that were \
+         stored on {shard_count} validators; split the change into smaller ones"
+    )]
+    TooFewDistinctShards { kept_count: usize, shard_count: u16 },
+    #[error(
+        "stored results and data files need at least {required_count} of the {kept_count} remaining \
+         validators, but {names:?} are unreachable or still repairing or catching up; try again later"
     )]
     RepairIncomplete { kept_count: usize, required_count: usize, names: Vec<String> },
 }

@@ -7,8 +7,9 @@
 use super::{Holders, Service};
 use futures::{StreamExt, stream, stream::FuturesUnordered};
 use gerdt_types::storage::{DATA_CHUNK_BYTES, DataManifest};
-use gerdt_types::tables::{DataFiles, DataUploads};
-use gerdt_types::{Action, Hash, PublicKey, TableRead};
+use gerdt_types::tables::{DataFiles, DataUploads, Table};
+use gerdt_types::{Action, Hash, PublicKey, StateRead, TableRead};
+use gerdt_vm::SharedData;
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{AbortHandle, JoinSet};
@@ -20,6 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// How often a waiting task checks whether the uploader has completed its file.
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const PAGE_ROW_COUNT: usize = 128;
 const CONCURRENT_CHUNK_COUNT: usize = 8;
 /// The files whose chunks are searched for at a time, by [`Availability`].
 const CONCURRENT_FILE_COUNTS: [usize; 3] = [2, 8, 1];
@@ -66,6 +68,7 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
                 .set_component_status(STATUS_COMPONENT, "waiting for a current state".into());
             continue;
         }
+        let min_height = service.node.get_executed_state().get_height();
         let files = service.run_blocking(review_files).await?;
         let (mut old_handles, mut missing_count) = (std::mem::take(&mut handles), 0);
         for (&id, &(ref manifest, availability)) in &files {
@@ -86,9 +89,10 @@ pub(super) async fn run_replication(service: &Arc<Service>) -> anyhow::Result<In
         let summary = if missing_count == 0 { "complete" } else { "repairing" };
         let description =
             format!("{summary}; {} files, {missing_count} chunks missing", files.len());
-        service
-            .node
-            .update_component_states(|states| states.has_all_data_files = missing_count == 0);
+        service.node.update_component_states(|states| {
+            (states.has_all_data_files, states.data_files_height) =
+                (missing_count == 0, Some(min_height));
+        });
         service.node.set_component_status(STATUS_COMPONENT, description);
     }
 }
@@ -98,19 +102,24 @@ fn review_files(service: &Service) -> anyhow::Result<BTreeMap<Hash, (DataManifes
     // Listed before the state is read, so that a newly registered file is not among them.
     let local_ids = service.data_files.list_manifest_ids();
     let state = service.node.get_executed_state();
-    let uploads = state.scan_rows::<DataUploads>(&(), usize::MAX)?.into_iter();
     let stored_files = state.scan_rows::<DataFiles>(&(), usize::MAX)?.into_iter();
-    let uploads = uploads.filter_map(|(id, upload)| match upload.acknowledgers[..] {
-        [] => (local_ids.contains(&id) || upload.manifest.chunk_hashes.is_empty())
-            .then_some((id, (upload.manifest, Availability::Partial))),
-        _ => Some((id, (upload.manifest, Availability::Acknowledged))),
-    });
-    let files: BTreeMap<_, _> = uploads
-        .chain(
-            stored_files
-                .map(|(_, manifest)| (manifest.compute_id(), (manifest, Availability::Stored))),
-        )
-        .collect();
+    let mut files = BTreeMap::from_iter(
+        stored_files.map(|(_, manifest)| (manifest.compute_id(), (manifest, Availability::Stored))),
+    );
+    let empty_id = DataManifest::new(&SharedData::new(Vec::new())?).compute_id();
+    // Only its fee limits the number of manifests without bytes, so they are never all in memory.
+    let mut range = DataUploads::get_prefix_range(&());
+    while let rows @ [.., (last_key, _)] = &state.scan_bytes(&range, PAGE_ROW_COUNT)?[..] {
+        for row in rows {
+            let (id, upload) = DataUploads::decode_row(row)?;
+            if !upload.acknowledgers.is_empty() {
+                files.insert(id, (upload.manifest, Availability::Acknowledged));
+            } else if local_ids.contains(&id) || id == empty_id {
+                files.insert(id, (upload.manifest, Availability::Partial));
+            }
+        }
+        range.start = [last_key, &[0][..]].concat();
+    }
     let is_abandoned = |id: Hash| local_ids.contains(&id) && !files.contains_key(&id);
     service.data_files.delete_chunks(|chunk| is_abandoned(chunk.manifest_id))?;
     service.data_files.evict_unused_data();

@@ -4,7 +4,7 @@ use super::{Holders, RepairPlan, RepairPlanner, Service, rebuild::rebuild_shards
 use futures::TryStreamExt;
 use gerdt_client::DownloadError;
 use gerdt_store::Snapshot;
-use gerdt_types::storage::EncodingNumber;
+use gerdt_types::{Height, storage::EncodingNumber};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering};
@@ -29,6 +29,8 @@ struct Repair<'a> {
     /// The encodings of which all validators together served too few shards, and when. A bad
     /// encoding ends so, because nobody can rebuild its shards.
     loss_times: BTreeMap<EncodingNumber, Instant>,
+    /// The height of the state that the latest pass has read.
+    state_height: Height,
     deferred_pass_count: u32,
     repaired_count: u64,
     /// Encodings whose uploader committed to shards of something other than the result.
@@ -64,6 +66,7 @@ impl<'a> Repair<'a> {
             holders,
             planner,
             loss_times: BTreeMap::new(),
+            state_height: 0,
             deferred_pass_count: 0,
             repaired_count: 0,
             bad_encoding_count: 0,
@@ -75,6 +78,7 @@ impl<'a> Repair<'a> {
         let losses = self.loss_times.extract_if(.., |_, time| time.elapsed() > LOST_RETRY_INTERVAL);
         self.planner.lock().incomplete_numbers.extend(losses.map(|(number, _)| number));
         let planner = self.planner.clone();
+        self.state_height = state.get_height();
         let plan_pass = move |service: &Service| planner.lock().plan_pass(&service.shards, &state);
         let RepairPlan { mut missing_count, due_numbers } =
             self.service.run_blocking(plan_pass).await?;
@@ -114,7 +118,9 @@ impl<'a> Repair<'a> {
         let summary = if missing_count == 0 { "complete" } else { "repairing" };
         let shortage = self.service.find_disk_shortage()?;
         let is_complete = missing_count == 0 && shortage.is_none();
-        self.service.node.update_component_states(|states| states.has_all_shards = is_complete);
+        self.service.node.update_component_states(|states| {
+            (states.has_all_shards, states.shards_height) = (is_complete, Some(self.state_height));
+        });
         let description = format!(
             "{}; {} shards held, {missing_count} missing, {} repaired, {} badly encoded, {} lost, {} results dispersed",
             shortage.as_deref().unwrap_or(summary),

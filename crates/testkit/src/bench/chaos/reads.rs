@@ -198,7 +198,7 @@ impl Load {
             if let Ok(status) = self.fetch_status(validator).await
                 && status.is_voting
                 && status.executed_height >= min_height
-                && status.get_states().is_repair_complete()
+                && status.is_repair_complete(0)
             {
                 return status.finalized_height;
             }
