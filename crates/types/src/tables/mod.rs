@@ -144,6 +144,12 @@ define_tables! {
     MissingShardReports = 57: u64 => Vec<u64>;
     /// The settled jobs that a verifier still has to run, in order to store their result (R8).
     ResultRuns = 58: JobId => ();
+    /// The handover to the set in [`HandoverValidators`] (R11).
+    Handovers = 59: () => storage::Handover;
+    /// The successor that has a quorum of standing approvals, until it takes effect.
+    HandoverValidators = 60: () => ApprovedValidators;
+    /// By operator key, the digest of the successor that it approves without a handover.
+    HandoverWaivers = 61: PublicKey => Hash;
 }
 
 define_tables! {
