@@ -75,6 +75,7 @@ impl Ledger<'_> {
         require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
         let (trace_digest, trace) = match reference {
             TraceReference::Full(trace) => {
+                self.validate_v3_result_length(&trace.terminal_state)?;
                 validate_trace(trace, &job.state)
                     .map_err(|reason| Refusal::InvalidTrace { reason })?;
                 (trace.compute_digest(), Cow::Borrowed(&**trace))

@@ -45,8 +45,11 @@ impl Ledger<'_> {
         (record, state): (&Job, &JobState),
     ) -> Result<()> {
         let old_rows = old.map(|(record, state)| self.derive_job_rows(id, record, state));
-        let (old_rows, rows) =
+        let (mut old_rows, mut rows) =
             (old_rows.unwrap_or_default(), self.derive_job_rows(id, record, state));
+        if self.protocol_version < 4 {
+            self.replace_v3_tasks(id, &mut old_rows, &mut rows);
+        }
         // Deletions come first, because a changed task keeps its key.
         for row in old_rows.iter().filter(|row| !rows.contains(row)) {
             self.set_derived_row(id, row, false)?;

@@ -239,6 +239,7 @@ impl Ledger<'_> {
         let is_repeated = replay.attestations.iter().any(|(attester, _)| *attester == signer);
         require_condition(!is_repeated, Refusal::Duplicate)?;
         if let ReplayStatement::Job { terminal_state, .. } = statement {
+            self.validate_v3_result_length(terminal_state)?;
             let outcome = terminal_state.get_outcome();
             outcome.map_err(|error| Refusal::InvalidTrace { reason: error.to_string() })?;
         }

@@ -92,6 +92,7 @@ impl Ledger<'_> {
             run_index.zip(job.record.settlement.clone()).ok_or(Refusal::JobSettled(id))?;
         let trace_digest = match reference {
             TraceReference::Full(trace) => {
+                self.validate_v3_result_length(&trace.terminal_state)?;
                 validate_trace(trace, &job.state)
                     .map_err(|reason| Refusal::InvalidTrace { reason })?;
                 trace.compute_digest()

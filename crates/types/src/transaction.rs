@@ -164,14 +164,14 @@ impl Action {
         }
     }
 
-    /// Returns the first machine version that has the machine states in this action.
+    /// Returns the first machine version that has the encodings of the machine states in this action.
     fn get_min_machine_version(&self) -> MachineVersion {
         match self {
             Self::Claim { trace: TraceReference::Full(trace), .. } => {
-                trace.terminal_state.get_min_version()
+                trace.terminal_state.status.get_min_version()
             }
             Self::Attest(ReplayStatement::Job { terminal_state, .. }) => {
-                terminal_state.get_min_version()
+                terminal_state.status.get_min_version()
             }
             Self::Prove { witness, .. } => witness.get_min_version(),
             _ => MachineVersion::V1,

@@ -375,14 +375,6 @@ impl TerminalState {
         self.machine_hash.0.ends_with(&VERSION_3_HASH_TAG)
     }
 
-    /// Returns the first machine version whose jobs can have this status and result length.
-    pub fn get_min_version(&self) -> MachineVersion {
-        match self.result_bytes {
-            ..=v1::MAX_RESULT_BYTES => self.status.get_min_version(),
-            _ => MachineVersion::V2,
-        }
-    }
-
     /// Validates the fields and returns those that the ledger settles.
     pub fn get_outcome(&self) -> Result<Outcome, OutcomeError> {
         let Self { status, step_count, payout, result_root, result_bytes, .. } = *self;

@@ -51,7 +51,7 @@ fn collect_pointers(value: &Value, pointer: String, pointers: &mut Vec<String>) 
     pointers.push(pointer);
 }
 
-fn list_mutations(transaction: &Transaction) -> Vec<Transaction> {
+pub fn list_mutations(transaction: &Transaction) -> Vec<Transaction> {
     let (original, mut pointers, mut mutations) = (json!(transaction), Vec::new(), Vec::new());
     collect_pointers(&original["body"], "/body".into(), &mut pointers);
     for pointer in pointers {

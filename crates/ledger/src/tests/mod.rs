@@ -20,6 +20,8 @@ mod model;
 mod night;
 mod overlay;
 mod payments;
+mod random_blocks;
+mod released_ledgers;
 mod replays;
 mod result_deadlines;
 mod result_runs;
