@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import warnings
 from collections.abc import Sequence
 from datetime import date
 from decimal import Decimal
@@ -10,7 +11,7 @@ from pathlib import Path
 from typing import Any, Literal, Unpack
 
 from gerdt import _native
-from gerdt._jobs import FilePath, Jobs, SubmitOptions, create_table
+from gerdt._jobs import FilePath, Jobs, SubmitOptions, create_table, validate_event
 from gerdt._records import (
     AbortedBatch,
     BatchPlan,
@@ -109,6 +110,8 @@ class Client:
             allow_failures: Submit even if every sampled job fails.
             allow_zeroed_ids: Accept long numeric ids that end in zeros, as if they were rounded.
             rate: Declare this speed in steps per second instead of measuring it.
+            event: As in `declare_event`.
+            retry_of: As in `declare_event`.
         """
         reply = self._native.submit_batch(batch_id, create_table(jobs, options))
         return create_record(SubmittedBatch, decode_json(reply))
@@ -166,6 +169,7 @@ class Client:
         bank_details_path: FilePath | None = None,
         debtor: str | None = None,
         execution_date: date | None = None,
+        payout_unit: Literal["hundredths", "minor"] | None = None,
         dry_run: bool = False,
     ) -> ExportSummary:
         """Record a payment run on the ledger and write its file.
@@ -182,6 +186,8 @@ class Client:
             bank_details_path: A CSV file of `beneficiary,name,iban` and optionally `bic`.
             debtor: The row of the bank details that holds the paying account, for `pain001`.
             execution_date: For `pain001`. The default is the UTC date of the run.
+            payout_unit: What the program's payout counts, on a chain of release 0.3.0 in a
+                currency without two decimals.
             dry_run: Make every check and write a preview, but record no run.
         """
         request = {
@@ -192,10 +198,29 @@ class Client:
             "bank_details_path": bank_details_path,
             "debtor": debtor,
             "execution_date": execution_date and execution_date.isoformat(),
+            "payout_unit": payout_unit,
             "is_dry_run": dry_run,
         }
         reply = self._native.export_payments(json.dumps(request, default=os.fspath))
-        return create_record(ExportSummary, decode_json(reply))
+        summary = decode_json(reply)
+        if summary["ambiguity"] is not None:
+            warnings.warn(summary["ambiguity"], stacklevel=2)
+        return create_record(ExportSummary, summary)
+
+    def declare_event(
+        self, batch_id: str, *, event: str | None = None, retry_of: str | None = None
+    ) -> int:
+        """State what a batch that reuses paid job ids is, and return the height that shows it.
+
+        Args:
+            batch_id: The batch, as named at submission.
+            event: The event that the batch pays for. A job id and beneficiary are paid once per
+                event.
+            retry_of: The batch that this one repeats. What that one or a later one has paid is
+                not paid again.
+        """
+        validate_event(event, retry_of)
+        return self._native.declare_event(batch_id, event, retry_of)
 
     def hold_payments(self, batch_id: str, job_ids: Sequence[str]) -> DecisionSummary:
         """Keep payments out of future runs. The jobs need not be final yet."""

@@ -55,6 +55,8 @@ class SubmitOptions(TypedDict, total=False):
     allow_failures: bool
     allow_zeroed_ids: bool
     rate: int | None
+    event: str | None
+    retry_of: str | None
 
 
 @dataclass(frozen=True)
@@ -70,10 +72,18 @@ class JobTable:
     allow_failures: bool = False
     allow_zeroed_ids: bool = False
     rate: int | None = None
+    event: str | None = None
+    retry_of: str | None = None
+
+
+def validate_event(event: str | None, retry_of: str | None) -> None:
+    if event is not None and retry_of is not None:
+        raise InvalidInputError("retry_of excludes event")
 
 
 def create_table(jobs: Jobs, options: SubmitOptions) -> JobTable:
     program, data = options.get("program"), options.get("data")
+    validate_event(options.get("event"), options.get("retry_of"))
     if data is not None and program is None:
         raise InvalidInputError("data requires program")
     if data is not None and options.get("no_data"):

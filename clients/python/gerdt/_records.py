@@ -8,6 +8,7 @@ JobStatus = Literal["queued", "leased", "claimed", "disputed", "final", "failed"
 PaymentState = Literal[
     "unsettled",
     "no_payout",
+    "ambiguous",
     "held",
     "unverified",
     "payable",
@@ -156,7 +157,7 @@ class CancelledBatch:
 class Payment:
     """The payment of one job. `payout` is 0 while the job is unsettled.
 
-    `paid_in_batch` names the batch that has paid a `duplicate`.
+    `paid_in_batch` names the batch that has paid a `duplicate` or `ambiguous` job.
     """
 
     job_id: str
@@ -207,6 +208,8 @@ class ExportSummary:
     other_run_ids: list[str]
     failed_count: int
     duplicate_count: int
+    ambiguous_count: int
+    submission_state: Literal["complete", "partial", "cancelled", "aborted"]
     aborted_count: int
 
 
@@ -242,6 +245,7 @@ class Evidence:
     owner: str
     batch_id: str
     height: int
+    submission_state: Literal["complete", "cancelled", "aborted"]
     job_count: int
     failed_count: int
     unverified_count: int

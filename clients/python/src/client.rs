@@ -2,7 +2,7 @@
 
 use crate::error::{Error, InvalidInputError, WaitTimeoutError};
 use crate::runtime::{Runtime, load_amount_format};
-use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, Signer};
+use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer};
 use gerdt_formats::{
     JobList, ProgramOptions, SampleOptions, TableError, choose_rates, export_payments,
     read_chain_jobs, validate_sample,
@@ -47,11 +47,12 @@ impl Context {
         let verifiers =
             if table.no_verifier { Vec::new() } else { self.config.resolve_verifiers(&signer) };
         let rate = table.rate;
+        let event = EventDeclaration::from_options(table.event.clone(), table.retry_of.clone());
         let (list, data) = table.parse_jobs(genesis).map_err(Error::new::<InvalidInputError>)?;
         let rates = choose_rates(&list, data.as_ref(), &genesis.parameters, rate);
         let rates = rates.map_err(Error::new::<InvalidInputError>)?;
         let JobList { jobs, programs } = list;
-        Ok((signer, BatchRequest { name, jobs, programs, verifiers, rates }, data))
+        Ok((signer, BatchRequest { name, jobs, programs, verifiers, rates, event }, data))
     }
 
     async fn prepare_write(&self, batch_id: &str) -> Result<(Signer, BatchNumber), Error> {
@@ -71,6 +72,8 @@ struct JobTable {
     allow_failures: bool,
     allow_zeroed_ids: bool,
     rate: Option<u64>,
+    event: Option<String>,
+    retry_of: Option<String>,
 }
 
 impl JobTable {
@@ -244,6 +247,22 @@ impl NativeClient {
             let (signer, number) = context.prepare_write(&batch_id).await?;
             let summary = context.client.decide_payments(&signer, number, &job_ids, decision);
             Ok(encode_json(&summary.await?))
+        })
+    }
+
+    fn declare_event(
+        &self,
+        py: Python<'_>,
+        batch_id: String,
+        event: Option<String>,
+        retry_of: Option<String>,
+    ) -> PyResult<u64> {
+        let context = self.context.clone();
+        let declaration = EventDeclaration::from_options(event, retry_of)
+            .ok_or_else(|| Error::new::<InvalidInputError>("expected event or retry_of"))?;
+        self.runtime.run_future(py, async move {
+            let (signer, number) = context.prepare_write(&batch_id).await?;
+            Ok(context.client.declare_event(&signer, number, &declaration).await?)
         })
     }
 

@@ -62,6 +62,8 @@ impl From<BatchError> for Error {
             ProgramHashMismatch { .. } => Self::new::<VerificationError>(error),
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
+            | Withdrawn { .. }
+            | AmbiguousJobs { .. }
             | NoWatcher(_)
             | OutdatedWatchers { .. }
             | SuspendedWatchers(_)
@@ -104,10 +106,16 @@ impl From<ExportError> for Error {
             return error.into();
         }
         match if let Unrecorded(cause) = &error { cause } else { &error } {
-            InvalidRunId(_) | InvalidRequest(_) | File(_) | MissingDebtor(_) | InvalidDebtor(_)
-            | RejectedPayments(_) => Self::new::<InvalidInputError>(error),
+            InvalidRunId(_)
+            | InvalidRequest(_)
+            | File(_)
+            | MissingDebtor(_)
+            | InvalidDebtor(_)
+            | RejectedPayments(_)
+            | Unit(_)
+            | PastDate { .. } => Self::new::<InvalidInputError>(error),
             NoPayableJob => Self::new::<NotReadyError>(error),
-            Currency(_) | EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
+            EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
                 Self::new::<RefusedError>(error)
             }
             Batch(_) | Unrecorded(_) | Unconfirmed(_) | Unwritten(_) => {

@@ -112,6 +112,24 @@ def test_job_that_another_batch_has_paid_needs_an_explicit_release(client, tmp_p
     assert list_job_ids(client, "second", "payable") == job_ids[1:]
 
 
+def test_changed_job_needs_an_event(client, tmp_path):
+    def create_jobs(seed):
+        return [create_job(job_id="reused", seed=seed)]
+
+    for batch_id, seed in [("january", 1), ("february", 2)]:
+        client.submit_batch(batch_id, create_jobs(seed))
+        assert client.wait_for_batch(batch_id, timeout_s=TIMEOUT_S).total_payout > 0
+    client.export_payments("january", "a", tmp_path / "january")
+    with pytest.raises(errors.RefusedError, match='batch "january" has paid'):
+        client.submit_batch("march", create_jobs(3))
+    client.submit_batch("march", create_jobs(3), event="march")
+    with pytest.raises(errors.RefusedError, match='batch "january" has paid'):
+        client.export_payments("february", "a", tmp_path / "february")
+    assert list_job_ids(client, "february", "ambiguous") == ["reused"]
+    client.declare_event("february", retry_of="january")
+    assert client.export_payments("february", "a", tmp_path / "february").duplicate_count == 1
+
+
 def test_complete_batch_has_no_job_to_cancel(client):
     client.submit_batch("complete", [create_job()])
     batch = client.cancel_batch("complete")

@@ -36,7 +36,8 @@ pub use evidence::{
     read_bundle, verify_evidence,
 };
 pub use payment::{
-    DecisionSummary, Payment, PaymentExport, PaymentRecords, PaymentState, RecordedRun,
+    DecisionSummary, EventDeclaration, Payment, PaymentExport, PaymentRecords, PaymentState,
+    RecordedRun, Withholding, validate_unambiguous,
 };
 pub use read::{RangeWatch, Verified, Watch, decode_rows};
 pub use send::{Delivery, split_by_size};

@@ -1,19 +1,24 @@
 //! Payment runs, holds and releases. `docs/payments.md` explains why each payment is in one run.
 
 mod decisions;
+mod events;
+mod lookup;
 mod states;
 mod v3;
 
 pub use decisions::DecisionSummary;
+pub use events::{EventDeclaration, validate_unambiguous};
+pub use lookup::{PaidJobLookup, Withholding};
 pub use states::{Payment, PaymentRecords, PaymentState};
 
 use crate::{BatchError, Client, ClientError, Signer, decode_rows, poller::BlockPoller};
+use crate::{batch::validate_complete, query::WaitCondition};
 use gerdt_types::{
-    Action, Amount, BatchNumber, ChainId, Job, JobSpec, PaymentRun, hash_name, hash_value,
+    Action, Amount, BatchNumber, ChainId, Height, Job, JobSpec, PaymentRun, hash_name, hash_value,
     tables::{PaymentRuns, PendingPaymentRuns, Table, Version3PaymentRuns},
 };
 use serde::Serialize;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 /// ISO 20022 identifiers have at most 35 characters, so they hold this much of a hash.
 const IDENTIFIER_BYTES: usize = 16;
@@ -92,9 +97,25 @@ impl Client {
         batch: BatchNumber,
         run_id: &str,
     ) -> Result<RecordedRun, BatchError> {
+        self.record_observed_run(signer, batch, run_id, Height::MAX).await
+    }
+
+    /// Like [`Client::record_payment_run`]. Since protocol version 5, the run omits the jobs that
+    /// became payable after `observed_height`, which the caller has not checked.
+    pub async fn record_observed_run(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        run_id: &str,
+        observed_height: Height,
+    ) -> Result<RecordedRun, BatchError> {
+        validate_complete(&self.fetch_batch(batch).await?)?;
         self.hold_version_3_failures(signer, batch).await?;
-        let timestamp_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let action = Action::RecordPaymentRun { batch, name: run_id.to_owned(), timestamp_s };
+        let (name, timestamp_s) = (run_id.to_owned(), self.fetch_timestamp_s().await?);
+        let action = match self.is_version_5_active().await? {
+            true => Action::RecordObservedRun { batch, name, timestamp_s, observed_height },
+            false => Action::RecordPaymentRun { batch, name, timestamp_s },
+        };
         match self.submit_action(signer, action).await {
             Ok(_) => {
                 let run = self.fetch_payment_run(batch, run_id).await?.ok_or_else(|| {
@@ -109,15 +130,25 @@ impl Client {
         }
     }
 
+    /// Returns the Unix time of the latest certified header, which no single clock decides.
+    pub async fn fetch_timestamp_s(&self) -> Result<u64, ClientError> {
+        let headers = self.query_page(&[], WaitCondition::None).await?.reply.finality.headers;
+        Ok(headers.last().expect("a verified proof has a header").timestamp_ms / 1000)
+    }
+
+    async fn is_version_5_active(&self) -> Result<bool, ClientError> {
+        Ok(self.fetch_protocol_version().await? >= 5)
+    }
+
     /// Returns the payments of `run`, which this client has fetched or recorded. `jobs` is as in
     /// [`Client::fetch_payments_with_jobs`].
     pub async fn fetch_payment_export(
         &self,
         batch: BatchNumber,
         run: PaymentRun,
-        mut jobs: Vec<(JobSpec, Job)>,
+        jobs: &mut Vec<(JobSpec, Job)>,
     ) -> Result<PaymentExport, BatchError> {
-        let payments = self.fetch_payments_with_jobs(batch, &mut jobs).await?;
+        let payments = self.fetch_payments_with_jobs(batch, jobs).await?;
         let currency = &self.get_genesis().currency;
         Ok(PaymentExport::new(self.get_chain_id(), currency, batch, run, payments))
     }

@@ -2,18 +2,17 @@
 //! Python package both call it.
 
 use crate::{
-    BankAccount, BankDetails, MissingAccount, Notice, PaymentFile, RejectedPayments,
-    SchemeViolation, output::PaymentOutput, scheme::validate_party,
+    BankAccount, BankDetails, MissingAccount, Notice, PaymentFile, PayoutUnit, RejectedPayments,
+    SchemeViolation, UnitConversion, UnitError, output::PaymentOutput, scheme::validate_party,
 };
-use futures::future::try_join;
 use gerdt_client::{
-    BatchError, Client, ClientConfig, ClientError, Payment, PaymentExport, PaymentState,
-    RecordedRun, files::FileError,
+    BatchError, Client, ClientConfig, ClientError, PaymentExport, PaymentState, RecordedRun,
+    SubmissionState, files::FileError, validate_complete, validate_unambiguous,
 };
-use gerdt_types::{Amount, CurrencyError, Height, PaymentRun, Refusal, validate_name};
-use jiff::civil::Date;
+use gerdt_types::{BatchNumber, Height, Job, JobSpec, PaymentRun, Refusal, validate_name};
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, path::PathBuf, time::SystemTime};
+use std::{collections::BTreeSet, path::PathBuf};
 
 /// The format of a payment file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, clap::ValueEnum)]
@@ -35,6 +34,8 @@ pub struct ExportRequest {
     /// The row of the bank details that holds the paying account.
     pub debtor: Option<String>,
     pub execution_date: Option<Date>,
+    /// Only for a chain whose amounts are not in the minor unit of its currency.
+    pub payout_unit: Option<PayoutUnit>,
     /// Write a preview and record nothing.
     pub is_dry_run: bool,
 }
@@ -50,7 +51,8 @@ pub struct ExportSummary {
     /// The export recorded nothing, and its file must not be paid.
     pub is_preview: bool,
     pub payment_count: usize,
-    pub total: Amount,
+    /// The sum of the file's amounts, with their decimals.
+    pub total: String,
     pub currency: String,
     pub unsettled_count: usize,
     pub unverified_count: usize,
@@ -60,6 +62,12 @@ pub struct ExportSummary {
     /// Jobs that another batch has paid.
     pub duplicate_count: usize,
     pub aborted_count: usize,
+    /// Jobs that await the declaration of the batch's event. A new run leaves some only if a
+    /// concurrent one has paid their earlier versions, or they settled during the export.
+    pub ambiguous_count: usize,
+    /// What to do about them.
+    pub ambiguity: Option<String>,
+    pub submission_state: SubmissionState,
     /// The batch's other runs that have a payment.
     pub other_run_ids: BTreeSet<String>,
 }
@@ -75,7 +83,9 @@ pub enum ExportError {
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
-    Currency(#[from] CurrencyError),
+    Unit(#[from] UnitError),
+    #[error("the execution date {date} is before the ledger's UTC date, {today}")]
+    PastDate { date: Date, today: Date },
     #[error("debtor: {0}")]
     MissingDebtor(MissingAccount),
     #[error("debtor: {0}")]
@@ -129,49 +139,41 @@ pub async fn export_payments(
 
     let batch = client.find_batch(config.resolve_batch_owner()?, batch_id).await?;
     let mut jobs = Vec::new();
-    let RecordedRun { run, is_repeat } = match client.fetch_payment_run(batch, run_id).await? {
-        Some(run) => RecordedRun { run, is_repeat: true },
-        None => {
-            client.get_genesis().validate_minor_unit().map_err(ExportError::from_unrecorded)?;
-            // Without bank details, no row can make a CSV file invalid.
-            if request.is_dry_run || *format == PaymentFormat::Pain001 || bank_details.is_some() {
-                let preview = exporter
-                    .create_preview(client.fetch_payments_with_jobs(batch, &mut jobs).await?);
-                let content = exporter.render_file(&preview, false);
-                let content = content.map_err(ExportError::from_unrecorded)?;
-                output.validate_vacant().map_err(ExportError::from_unrecorded)?;
-                // No bank can execute pain.001 without accounts, so its payments stay payable.
-                if request.is_dry_run
-                    || (*format == PaymentFormat::Pain001 && bank_details.is_none())
-                {
-                    output.commit(&content)?;
-                    return Ok(ExportSummary::new(preview, false, true));
-                }
-            }
+    let mut run = client.fetch_payment_run(batch, run_id).await?;
+    let mut is_repeat = true;
+    if run.is_none() {
+        let observed_height = client.get_height();
+        let preview = exporter.fetch_preview(batch, &mut jobs).await?;
+        // A concurrent export may have recorded the run, and so emptied the preview.
+        run = client.fetch_payment_run(batch, run_id).await?;
+        if run.is_none() {
+            validate_unambiguous(&preview.other_payments)?;
+            let content =
+                exporter.render_preview(&preview).map_err(ExportError::from_unrecorded)?;
             output.validate_vacant().map_err(ExportError::from_unrecorded)?;
+            if request.is_preview() {
+                output.commit(&content)?;
+                return exporter.create_summary(batch, preview, &jobs, false).await;
+            }
             let signer = config.load_signer()?;
-            // The ledger takes seconds to record and check a run. A failed download is repeated.
-            let download = async {
-                if jobs.is_empty() {
-                    jobs =
-                        client.fetch_jobs(batch).await.map(|jobs| jobs.value).unwrap_or_default();
-                }
-                Ok(())
-            };
-            let result =
-                try_join(client.record_payment_run(&signer, batch, run_id), download).await;
-            result.map_err(ExportError::Unconfirmed)?.0
+            let result = client.record_observed_run(&signer, batch, run_id, observed_height).await;
+            let recorded: RecordedRun = result.map_err(ExportError::Unconfirmed)?;
+            (run, is_repeat) = (Some(recorded.run), recorded.is_repeat);
         }
-    };
-    let export = client.fetch_payment_export(batch, run, jobs).await;
-    let export = export.map_err(ExportError::from_unwritten)?;
+    }
+    let run = run.expect("the run was found or recorded");
+    let export = client.fetch_payment_export(batch, run, &mut jobs).await;
+    let mut export = export.map_err(ExportError::from_unwritten)?;
+    exporter.conversion.convert_payments(&mut export.payments, &jobs);
     // A concurrent run can take every payment. Repeating the export would never help then.
     if *format == PaymentFormat::Pain001 && export.payments.is_empty() {
         return Err(ExportError::EmptyRun(run_id.clone()));
     }
     let content = exporter.render_file(&export, true).map_err(ExportError::from_unwritten)?;
+    let summary = exporter.create_summary(batch, export, &jobs, is_repeat).await;
+    let summary = summary.map_err(ExportError::from_unwritten)?;
     output.commit(&content).map_err(ExportError::from_unwritten)?;
-    Ok(ExportSummary::new(export, is_repeat, request.is_dry_run))
+    Ok(summary)
 }
 
 /// Turns the payments of a run into the requested file.
@@ -180,6 +182,7 @@ struct Exporter<'a> {
     request: &'a ExportRequest,
     bank_details: Option<&'a BankDetails>,
     debtor: Option<&'a BankAccount>,
+    conversion: UnitConversion,
 }
 
 impl<'a> Exporter<'a> {
@@ -194,21 +197,39 @@ impl<'a> Exporter<'a> {
         if request.format == PaymentFormat::Pain001 {
             debtor.map_or(Ok(()), validate_party).map_err(ExportError::InvalidDebtor)?;
         }
-        Ok(Self { client, request, bank_details, debtor })
+        let conversion = UnitConversion::new(client.get_genesis(), request.payout_unit)?;
+        Ok(Self { client, request, bank_details, debtor, conversion })
     }
 
-    /// Returns the run that recording it now would give.
-    fn create_preview(&self, payments: Vec<Payment>) -> PaymentExport {
-        let (payments, other_payments) =
+    /// Returns the run that recording it now would give, and fills `jobs`.
+    async fn fetch_preview(
+        &self,
+        batch: BatchNumber,
+        jobs: &mut Vec<(JobSpec, Job)>,
+    ) -> Result<PaymentExport, BatchError> {
+        validate_complete(&self.client.fetch_batch(batch).await?)?;
+        let payments = self.client.fetch_payments_with_jobs(batch, jobs).await?;
+        let (mut payments, other_payments) =
             payments.into_iter().partition(|payment| payment.state == PaymentState::Payable);
+        self.conversion.convert_payments(&mut payments, jobs);
         let run = PaymentRun {
             name: self.request.run_id.clone(),
             start_height: 0,
             end_height: self.client.get_height(),
-            timestamp_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            timestamp_s: self.client.fetch_timestamp_s().await?,
         };
         let currency = self.client.get_genesis().currency.clone();
-        PaymentExport { run, message_id: "PREVIEW".into(), currency, payments, other_payments }
+        Ok(PaymentExport { run, message_id: "PREVIEW".into(), currency, payments, other_payments })
+    }
+
+    /// Makes the checks that apply only to a run that is not recorded yet.
+    fn render_preview(&self, preview: &PaymentExport) -> Result<Vec<u8>, ExportError> {
+        let now = Timestamp::from_second(preview.run.timestamp_s as i64).unwrap_or(Timestamp::MAX);
+        let today = TimeZone::UTC.to_datetime(now).date();
+        match self.request.execution_date {
+            Some(date) if date < today => Err(ExportError::PastDate { date, today }),
+            _ => self.render_file(preview, false),
+        }
     }
 
     fn render_file(
@@ -216,23 +237,66 @@ impl<'a> Exporter<'a> {
         export: &PaymentExport,
         is_recorded: bool,
     ) -> Result<Vec<u8>, ExportError> {
-        let Self { client, request, bank_details, debtor } = *self;
+        let Self { client, request, bank_details, debtor, conversion } = *self;
         if request.format == PaymentFormat::Pain001 && export.payments.is_empty() {
             return Err(ExportError::NoPayableJob);
         }
-        let notice = match is_recorded && !request.is_dry_run {
+        let notice = match is_recorded && !request.is_preview() {
             true => client.get_genesis().is_test_network.then_some(Notice::TestNetwork),
             false => Some(Notice::Preview),
         };
         let execution_date = request.execution_date;
         let file = PaymentFile { export, bank_details, debtor, execution_date, notice };
-        file.validate_payments(request.format, is_recorded)?;
-        let content = file.render_bytes(request.format);
-        Ok(content.map_err(|error| FileError::new(&request.output_path, error))?)
+        conversion.format.run_scoped(|| {
+            file.validate_payments(request.format, is_recorded)?;
+            let content = file.render_bytes(request.format);
+            Ok(content.map_err(|error| FileError::new(&request.output_path, error))?)
+        })
+    }
+
+    async fn create_summary(
+        &self,
+        batch: BatchNumber,
+        export: PaymentExport,
+        jobs: &[(JobSpec, Job)],
+        is_repeat: bool,
+    ) -> Result<ExportSummary, ExportError> {
+        let mut batch = self.client.fetch_batch(batch).await?;
+        batch.added_count = jobs.len() as u32;
+        let jobs = jobs.iter().map(|(spec, job)| (spec, job));
+        let others = &export.other_payments;
+        let count_jobs = |state| others.iter().filter(|payment| payment.state == state).count();
+        Ok(ExportSummary {
+            height: export.run.end_height,
+            is_repeat,
+            is_preview: self.request.is_preview(),
+            payment_count: export.payments.len(),
+            total: self.conversion.format.run_scoped(|| export.compute_total().to_string()),
+            unsettled_count: count_jobs(PaymentState::Unsettled),
+            unverified_count: count_jobs(PaymentState::Unverified),
+            held_count: count_jobs(PaymentState::Held),
+            payable_count: count_jobs(PaymentState::Payable),
+            failed_count: count_jobs(PaymentState::Failed),
+            aborted_count: count_jobs(PaymentState::Aborted),
+            duplicate_count: count_jobs(PaymentState::Duplicate),
+            ambiguous_count: count_jobs(PaymentState::Ambiguous),
+            ambiguity: validate_unambiguous(others).err().map(|error| error.to_string()),
+            submission_state: SubmissionState::classify_batch(&batch, jobs),
+            other_run_ids: others.iter().filter_map(|payment| payment.run_id.clone()).collect(),
+            run_id: export.run.name,
+            message_id: export.message_id,
+            currency: export.currency,
+        })
     }
 }
 
 impl ExportRequest {
+    /// No bank can execute pain.001 without accounts, so that is a preview too.
+    fn is_preview(&self) -> bool {
+        self.is_dry_run
+            || (self.format == PaymentFormat::Pain001 && self.bank_details_path.is_none())
+    }
+
     fn validate_arguments(&self) -> Result<(), ExportError> {
         validate_name("the run id", &self.run_id).map_err(ExportError::InvalidRunId)?;
         let is_output = |path: &PathBuf| {
@@ -248,30 +312,5 @@ impl ExportRequest {
             _ => return Ok(()),
         };
         Err(ExportError::InvalidRequest(reason))
-    }
-}
-
-impl ExportSummary {
-    fn new(export: PaymentExport, is_repeat: bool, is_preview: bool) -> Self {
-        let others = &export.other_payments;
-        let count_jobs = |state| others.iter().filter(|payment| payment.state == state).count();
-        Self {
-            height: export.run.end_height,
-            is_repeat,
-            is_preview,
-            payment_count: export.payments.len(),
-            total: export.compute_total(),
-            unsettled_count: count_jobs(PaymentState::Unsettled),
-            unverified_count: count_jobs(PaymentState::Unverified),
-            held_count: count_jobs(PaymentState::Held),
-            payable_count: count_jobs(PaymentState::Payable),
-            failed_count: count_jobs(PaymentState::Failed),
-            aborted_count: count_jobs(PaymentState::Aborted),
-            duplicate_count: count_jobs(PaymentState::Duplicate),
-            other_run_ids: others.iter().filter_map(|payment| payment.run_id.clone()).collect(),
-            run_id: export.run.name,
-            message_id: export.message_id,
-            currency: export.currency,
-        }
     }
 }

@@ -17,6 +17,7 @@ mod reconciliation;
 mod sample;
 mod scheme;
 mod table;
+mod unit;
 mod validation;
 
 pub use bank::{Address, BankAccount, BankDetails, MissingAccount};
@@ -29,4 +30,5 @@ pub use reconciliation::{Reconciliation, reconcile_payments};
 pub use sample::{SampleError, SampleOptions, validate_sample};
 pub use scheme::SchemeViolation;
 pub use table::{TableError, write_csv};
+pub use unit::{PayoutUnit, UnitConversion, UnitError};
 pub use validation::RejectedPayments;

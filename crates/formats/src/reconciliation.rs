@@ -1,11 +1,11 @@
 //! Compares payment files with the payments that an evidence bundle proves.
 //!
-//! A bank's parser must not see a payment that this one overlooks. So a CSV file must start with
-//! the exporter's header, and a pain.001 file is written again from the evidence, with only its
-//! accounts and execution date taken from the file, and must then be equal line by line.
+//! A bank's parser must not see a payment that this one overlooks. So each file is written again
+//! from the evidence, with only its accounts and execution date taken from the file, and must then
+//! be equal line by line.
 
 use crate::{
-    Address, BankAccount, BankDetails, IbanError, Notice, PaymentFile, TableError,
+    Address, BankAccount, BankDetails, IbanError, Notice, PaymentFile, PaymentFormat, TableError,
     bank::parse_account,
     pain001::{Document, Profile},
     payments::{CSV_COLUMNS, NOTICE_COLUMN},
@@ -89,10 +89,16 @@ pub fn reconcile_payments(
         let run_id = match header {
             _ if Notice::find_in_file(text) == Some(Notice::Preview) => Err(Mismatch::Preview)?,
             Some(line) if line.starts_with("<?xml") => reconcile_pain001(text, matcher)?,
-            Some(line) if line.split(',').eq(CSV_COLUMNS) => match reconcile_csv(text, matcher) {
-                Err(Mismatch::Empty) => empty_runs.next().ok_or(Mismatch::Empty)?.run_id.clone(),
-                result => result?,
-            },
+            Some(line) if line.split(',').eq(CSV_COLUMNS) => {
+                let run_id = match match_csv_rows(text, matcher) {
+                    Err(Mismatch::Empty) => {
+                        empty_runs.next().ok_or(Mismatch::Empty)?.run_id.clone()
+                    }
+                    result => result?,
+                };
+                compare_csv(text, matcher, &run_id)?;
+                run_id
+            }
             _ => return Err(Mismatch::UnknownFormat),
         };
         match bank_details.is_none() && matcher.has_account {
@@ -172,6 +178,23 @@ impl<'a> RunMatcher<'a> {
         self.bank_details.is_none_or(is_known).then_some(()).ok_or(Mismatch::UnknownDebtor)
     }
 
+    /// Returns the accounts of the matched payments.
+    fn take_accounts(&mut self) -> BankDetails {
+        let accounts = (self.accounts.drain())
+            .filter_map(|(beneficiary, account)| Some((beneficiary.to_owned(), account?)));
+        BankDetails(accounts.collect())
+    }
+
+    /// Returns the notice that the file `text` of a run must have. Release 0.3.0 wrote none.
+    fn get_expected_notice(&self, text: &str, run_id: &str) -> Option<Notice> {
+        let BatchEvidence { runs, version_3_run_count, is_test_network, .. } = self.evidence;
+        let is_version_3_run =
+            runs[..*version_3_run_count].iter().any(|(_, run)| run.name == run_id);
+        let has_notice = Notice::find_in_file(text).is_some()
+            || text.lines().next().is_some_and(|line| line.ends_with(NOTICE_COLUMN));
+        (*is_test_network && (has_notice || !is_version_3_run)).then_some(Notice::TestNetwork)
+    }
+
     /// Returns the run's id if all of its payments are matched.
     fn validate_complete(&self) -> Result<String, Mismatch> {
         let run_id = self.run_id.ok_or(Mismatch::Empty)?.clone();
@@ -184,7 +207,7 @@ impl<'a> RunMatcher<'a> {
     }
 }
 
-fn reconcile_csv(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatch> {
+fn match_csv_rows(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatch> {
     let currency = &matcher.evidence.summary.currency;
     let schema = Schema { required: &CSV_COLUMNS, optional: &[], supplementary: &[NOTICE_COLUMN] };
     read_table(text.as_bytes(), &schema, |row| {
@@ -209,6 +232,14 @@ fn reconcile_csv(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatc
     matcher.validate_complete()
 }
 
+fn compare_csv(text: &str, matcher: &mut RunMatcher, run_id: &str) -> Result<(), Mismatch> {
+    let export = &matcher.evidence.create_export(run_id).expect("the evidence has this run");
+    let (accounts, notice) = (matcher.take_accounts(), matcher.get_expected_notice(text, run_id));
+    let bank_details = matcher.has_account.then_some(&accounts);
+    let file = PaymentFile { export, bank_details, debtor: None, execution_date: None, notice };
+    compare_lines(text, &String::from_utf8_lossy(&file.render_bytes(PaymentFormat::Csv)?))
+}
+
 fn reconcile_pain001(text: &str, matcher: &mut RunMatcher) -> Result<String, Mismatch> {
     let LocalFields { execution_date, debtor, creditors } = parse_local_fields(text)?;
     if text.contains("<ChrgBr>") {
@@ -219,13 +250,11 @@ fn reconcile_pain001(text: &str, matcher: &mut RunMatcher) -> Result<String, Mis
     }
     let run_id = matcher.validate_complete()?;
     let export = matcher.evidence.create_export(&run_id).expect("a payment names this run");
-    let accounts = (matcher.accounts.drain())
-        .filter_map(|(beneficiary, account)| Some((beneficiary.to_owned(), account?)));
-    let (bank_details, debtor) = (BankDetails(accounts.collect()), debtor.into_account()?);
+    let (bank_details, debtor) = (matcher.take_accounts(), debtor.into_account()?);
     debtor.iter().try_for_each(|account| matcher.match_debtor(account))?;
     let (bank_details, debtor) = (debtor.is_some().then_some(&bank_details), debtor.as_ref());
     let mut expected = Vec::new();
-    let notice = Notice::find_in_file(text);
+    let notice = matcher.get_expected_notice(text, &run_id);
     let file = PaymentFile { export: &export, bank_details, debtor, execution_date, notice };
     Document { file: &file, profile: matcher.profile }.write_xml(&mut expected)?;
     compare_lines(text, &String::from_utf8_lossy(&expected))?;

@@ -34,6 +34,8 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::Transfer { .. } | Action::ActivateProtocol { .. } => 10,
         Action::NamedTransfer { .. }
         | Action::AuthorizeSubmitter { .. }
+        | Action::DeclareEvent { .. }
+        | Action::RecordObservedRun { .. }
         | Action::RecordPaymentRun { .. } => 20,
         Action::AuthorizeWorker { .. }
         | Action::RegisterWorker { .. }

@@ -211,7 +211,13 @@ impl Ledger<'_> {
                 self.plan_jobs(account, batch, first_index, jobs)
             }
             Action::RecordPaymentRun { batch, ref name, timestamp_s } => {
-                self.plan_payment_run(account, batch, name, timestamp_s)
+                self.plan_payment_run(account, batch, name, timestamp_s, None)
+            }
+            Action::RecordObservedRun { batch, ref name, timestamp_s, observed_height } => {
+                self.plan_payment_run(account, batch, name, timestamp_s, Some(observed_height))
+            }
+            Action::DeclareEvent { batch, ref event, ref previous } => {
+                self.plan_event_declaration(account, batch, event, previous.as_ref())
             }
             Action::ControlPayments { batch, ref job_indexes, decision, observed_height } => {
                 self.plan_payment_control(account, batch, job_indexes, decision, observed_height)

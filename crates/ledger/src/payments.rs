@@ -4,45 +4,57 @@ use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::run_checks::{CheckedRuns, TURN_JOB_COUNT};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
-    DuplicatePayments, Jobs, PaymentControls, PaymentCutoffs, PaymentRuns, PendingPaymentRuns,
-    Version3PaymentRuns,
+    BatchEvents, DuplicatePayments, Jobs, PaymentControls, PaymentCutoffs, PaymentRuns,
+    PendingPaymentRuns, Version3PaymentRuns,
 };
 use gerdt_types::{
-    AccountId, BatchNumber, Height, JobId, MAX_RUN_TIMESTAMP_S, PaymentControl, PaymentDecision,
-    PaymentRun, Refusal, hash_name, hash_value, validate_name, validate_range,
+    AccountId, BatchEvent, BatchNumber, Height, JobId, MAX_RUN_TIMESTAMP_S, PaymentControl,
+    PaymentDecision, PaymentRun, Refusal, hash_name, hash_value, validate_name, validate_range,
 };
 
 /// A run's check reads every job of the batch, and each counts as this many bytes (B3).
 /// It pays for whole turns, because a short turn delays other owners as much as a full one.
 const JOB_WORK_BYTES: u64 = 32;
 
+fn compute_check_bytes(job_count: u32) -> u64 {
+    JOB_WORK_BYTES * u64::from(job_count).max(1).next_multiple_of(TURN_JOB_COUNT as u64)
+}
+
 impl Ledger<'_> {
+    /// `observed_height` is absent for the action of versions 3 and 4.
     pub fn plan_payment_run<'t>(
         &self,
         owner: AccountId,
         batch: BatchNumber,
         name: &'t str,
         timestamp_s: u64,
+        observed_height: Option<Height>,
     ) -> PlanResult<'t> {
         validate_name("run id", name)?;
         validate_range("timestamp_s", timestamp_s, 0..=MAX_RUN_TIMESTAMP_S)?;
-        let job_count = u64::from(self.get_owned_batch(owner, batch)?.added_count);
+        let job_count = self.get_owned_batch(owner, batch)?.added_count;
         let key = (batch, hash_name(name));
         let is_taken = self.has_row::<Version3PaymentRuns>(&key)?
             || self.has_row::<PendingPaymentRuns>(&key)?
             || self.has_row::<PaymentRuns>(&key)?;
         require_condition(!is_taken, Refusal::Duplicate)?;
-        let (start_height, end_height) = (self.get_payment_cutoff(batch)?, self.height);
+        let start_height = self.get_payment_cutoff(batch)?;
+        let end_height = observed_height.map_or(self.height, |height| {
+            height.saturating_add(1).min(self.height).max(start_height)
+        });
         let run = PaymentRun { name: name.to_owned(), start_height, end_height, timestamp_s };
         let plan = if self.protocol_version >= 4 {
-            let job_count = job_count.max(1).next_multiple_of(TURN_JOB_COUNT as u64);
+            let runs = match observed_height {
+                Some(_) => CheckedRuns::Observed(run),
+                None => CheckedRuns::New(run),
+            };
             let plan = Plan::new(move |ledger| {
                 ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
                 ledger.put_row::<PendingPaymentRuns>(&key, &());
                 ledger.exclude_version_3_readers(batch);
-                ledger.queue_run_check(owner, batch, CheckedRuns::New(run))
+                ledger.queue_run_check(owner, batch, runs)
             });
-            Plan { work_bytes: JOB_WORK_BYTES * job_count, ..plan }
+            Plan { work_bytes: compute_check_bytes(job_count), ..plan }
         } else {
             Plan::new(move |ledger| {
                 ledger.put_row::<PaymentCutoffs>(&batch, &end_height);
@@ -74,11 +86,15 @@ impl Ledger<'_> {
                     height >= cutoff || self.has_row::<DuplicatePayments>(&(id, height))?;
                 require_condition(is_open, Refusal::PaymentExported(id))?;
             }
-            let has_newer_hold = control.is_some_and(|control| {
-                control.decision == PaymentDecision::Hold && control.height > observed_height
+            let has_newer_decision = control.is_some_and(|control| {
+                let is_protected = match self.protocol_version {
+                    ..5 => control.decision == PaymentDecision::Hold,
+                    _ => control.decision != decision,
+                };
+                is_protected && control.height > observed_height
             });
             require_condition(
-                decision == PaymentDecision::Hold || !has_newer_hold,
+                decision == PaymentDecision::Hold || !has_newer_decision,
                 Refusal::NewerHold(id),
             )?;
         }
@@ -87,6 +103,34 @@ impl Ledger<'_> {
             ids.for_each(|id| ledger.put_row::<PaymentControls>(&id, &control));
             Ok(())
         }))
+    }
+
+    /// `previous` keeps a declaration that arrives late from replacing a newer one.
+    pub fn plan_event_declaration<'t>(
+        &self,
+        owner: AccountId,
+        batch: BatchNumber,
+        event: &'t BatchEvent,
+        previous: Option<&BatchEvent>,
+    ) -> PlanResult<'t> {
+        let record = self.get_owned_batch(owner, batch)?;
+        match event {
+            BatchEvent::Named(name) => validate_name("event", name)?,
+            BatchEvent::RetryOf(original) => drop(self.get_owned_batch(owner, *original)?),
+        }
+        let current = self.get_row::<BatchEvents>(&batch)?;
+        require_condition(current.as_ref() != Some(event), Refusal::Duplicate)?;
+        require_condition(current.as_ref() == previous, Refusal::BatchConflict(record.spec.name))?;
+        // What the batch has paid so far belongs to the event too.
+        let cutoff = self.get_row::<PaymentCutoffs>(&batch)?;
+        let plan = Plan::new(move |ledger| {
+            ledger.put_row::<BatchEvents>(&batch, event);
+            cutoff.map_or(Ok(()), |end_height| {
+                ledger.queue_run_check(owner, batch, CheckedRuns::Published { end_height })
+            })
+        });
+        let work_bytes = cutoff.map_or(0, |_| compute_check_bytes(record.added_count));
+        Ok(Plan { work_bytes, conflict_key: Some(hash_value("event slot", &batch)), ..plan })
     }
 
     /// Returns the `end_height` of the latest run of `batch`.

@@ -8,28 +8,33 @@ use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::{RunCheckQueues, RunChecks};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
-    Batches, DuplicatePayments, JobSpecs, Jobs, PaidJobs, PaymentControls, PaymentRuns,
-    PendingPaymentRuns, Table,
+    BatchEvents, Batches, DuplicatePayments, JobSpecs, Jobs, PaidJobs, PaymentControls,
+    PaymentCutoffs, PaymentRuns, PendingPaymentRuns, Table,
 };
 use gerdt_types::{
-    AccountId, BatchNumber, Height, Job, JobId, KeyRange, PaymentRun, StateRead, TableRow,
-    hash_name,
+    AccountId, BatchEvent, BatchNumber, Height, Job, JobId, KeyRange, PaidMatch, PaymentKeys,
+    PaymentRun, StateRead, TableRead, TableRow, hash_name,
 };
 
 /// The jobs that one owner's turn visits.
 pub const TURN_JOB_COUNT: usize = 1024;
 /// The turns of one block.
-pub const BLOCK_TURN_COUNT: usize = 24;
+pub const BLOCK_TURN_COUNT: usize = 8;
+/// Version 4 writes one row for a paid job, instead of three or four.
+pub const VERSION_4_BLOCK_TURN_COUNT: usize = 24;
 /// A turn ends early once it has hashed this much job input.
 const TURN_INPUT_BYTES: usize = 1 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum CheckedRuns {
+    /// A run of `RecordPaymentRun`. It excludes the jobs whose version 4 fingerprint is paid.
     New(PaymentRun),
     /// All of a batch's runs from before protocol version 4. The check only indexes their jobs.
-    Version3 {
-        end_height: Height,
-    },
+    Version3 { end_height: Height },
+    /// A run of `RecordObservedRun`. It excludes the jobs that have a [`PaidMatch`].
+    Observed(PaymentRun),
+    /// All of a batch's earlier runs. The check only indexes their jobs by [`PaymentKeys`].
+    Published { end_height: Height },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -61,8 +66,21 @@ impl Ledger<'_> {
         Ok(())
     }
 
+    /// Queues a check of every batch that has a run, with the `end_height` of its latest one.
+    pub fn queue_earlier_runs(&mut self, create_runs: fn(Height) -> CheckedRuns) -> Result<()> {
+        for (batch, end_height) in self.state.scan_rows::<PaymentCutoffs>(&(), usize::MAX)? {
+            let owner = self.get_existing_row::<Batches>(&batch)?.owner;
+            self.queue_run_check(owner, batch, create_runs(end_height))?;
+        }
+        Ok(())
+    }
+
     pub fn continue_run_checks(&mut self) -> Result<()> {
-        for _ in 0..BLOCK_TURN_COUNT {
+        let turn_count = match self.protocol_version {
+            ..5 => VERSION_4_BLOCK_TURN_COUNT,
+            _ => BLOCK_TURN_COUNT,
+        };
+        for _ in 0..turn_count {
             let Some(first_check) = self.get_first_row::<RunChecks>(&())? else { break };
             let mut queue = self.get_existing_row::<RunCheckQueues>(&())?;
             let next_check = queue.last_owner.map(|owner| self.find_check_after(owner));
@@ -74,7 +92,7 @@ impl Ledger<'_> {
                 continue;
             }
             self.delete_row::<RunChecks>(&key);
-            if let CheckedRuns::New(run) = &check.runs {
+            if let CheckedRuns::New(run) | CheckedRuns::Observed(run) = &check.runs {
                 let run_key = (check.next_job.batch, hash_name(&run.name));
                 self.delete_row::<PendingPaymentRuns>(&run_key);
                 self.put_row::<PaymentRuns>(&run_key, run);
@@ -94,6 +112,7 @@ impl Ledger<'_> {
     /// Makes one turn of `check`, and returns whether it has visited the batch's last job.
     fn check_next_jobs(&mut self, owner: AccountId, check: &mut RunCheck) -> Result<bool> {
         let range = get_key_range::<Jobs>(&check.next_job, &(check.next_job.batch + 1));
+        let event = self.get_row::<BatchEvents>(&check.next_job.batch)?;
         let mut input_bytes = 0;
         for (position, row) in self.state.scan_bytes(&range, TURN_JOB_COUNT + 1)?.iter().enumerate()
         {
@@ -102,7 +121,7 @@ impl Ledger<'_> {
                 check.next_job = id;
                 return Ok(false);
             }
-            input_bytes += self.check_job(owner, &check.runs, id, &job)?;
+            input_bytes += self.check_job(owner, &check.runs, event.as_ref(), id, &job)?;
         }
         Ok(true)
     }
@@ -112,28 +131,61 @@ impl Ledger<'_> {
         &mut self,
         owner: AccountId,
         runs: &CheckedRuns,
+        event: Option<&BatchEvent>,
         id: JobId,
         job: &Job,
     ) -> Result<usize> {
         let control = self.get_row::<PaymentControls>(&id)?;
         let Ok(height) = job.get_payable_height(control) else { return Ok(0) };
         let allows_duplicate = match runs {
-            CheckedRuns::New(run) if run.covers_height(height) && !job.has_failed() => {
+            CheckedRuns::New(run) | CheckedRuns::Observed(run)
+                if run.covers_height(height) && !job.has_failed() =>
+            {
                 control.is_some_and(|control| control.decision.allows_duplicate())
             }
             CheckedRuns::Version3 { end_height } if height < *end_height => true,
+            CheckedRuns::Published { end_height }
+                if height < *end_height && !self.has_row::<DuplicatePayments>(&(id, height))? =>
+            {
+                true
+            }
             _ => return Ok(0),
         };
         let spec = self.get_existing_row::<JobSpecs>(&id)?;
-        let key = (owner, spec.compute_fingerprint());
-        match self.get_row::<PaidJobs>(&key)? {
-            None => self.put_row::<PaidJobs>(&key, &id),
-            Some(_) if allows_duplicate => {}
+        let keys = spec.compute_payment_keys(job.get_payout(), event);
+        let get_paid_job = |key| self.get_row::<PaidJobs>(&(owner, key));
+        let paid_job = match runs {
+            // Of the failed jobs, only those of a version 3 run were paid.
+            CheckedRuns::Published { .. }
+                if job.has_failed() && get_paid_job(keys.version_4)? != Some(id) =>
+            {
+                return Ok(spec.input.len());
+            }
+            _ if allows_duplicate => None,
+            CheckedRuns::Observed(_) => {
+                PaidMatch::classify_job(event, get_paid_job(keys.copy)?, get_paid_job(keys.event)?)
+                    .map(|found| found.paid_job)
+            }
+            _ => get_paid_job(keys.version_4)?,
+        };
+        match paid_job {
             Some(paid_job) => {
                 let batch_name = self.get_existing_row::<Batches>(&paid_job.batch)?.spec.name;
                 self.put_row::<DuplicatePayments>(&(id, height), &batch_name);
             }
+            None => self.index_paid_job(owner, id, keys)?,
         }
         Ok(spec.input.len())
+    }
+
+    fn index_paid_job(&mut self, owner: AccountId, id: JobId, keys: PaymentKeys) -> Result<()> {
+        let all_keys = [keys.version_4, keys.copy, keys.name, keys.event];
+        for &key in &all_keys[..if self.protocol_version >= 5 { all_keys.len() } else { 1 }] {
+            let paid_job = self.get_row::<PaidJobs>(&(owner, key))?;
+            if paid_job.is_none_or(|paid_job| key == keys.name && paid_job.batch < id.batch) {
+                self.put_row::<PaidJobs>(&(owner, key), &id);
+            }
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Activation of a protocol version (U2, U4).
 
 use crate::ledger::{Ledger, Result};
+use crate::run_checks::CheckedRuns;
 use gerdt_types::tables::{ActiveProtocolVersion, Version4Heights, Version5Heights};
 use gerdt_types::validate_protocol_version;
 
@@ -42,6 +43,7 @@ impl Ledger<'_> {
         self.protocol_version = 5;
         self.put_row::<Version5Heights>(&(), &(self.height + 1));
         self.migrate_version_4_scheduler()?;
+        self.queue_earlier_runs(|end_height| CheckedRuns::Published { end_height })?;
         Ok(())
     }
 }

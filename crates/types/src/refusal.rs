@@ -78,7 +78,7 @@ wire_types! {
         UnknownReplay,
         #[error("a payment run already covers job {0}")]
         PaymentExported(JobId),
-        #[error("job {0} was held after this release was signed")]
+        #[error("job {0} was released or held after this release was signed")]
         NewerHold(JobId),
         #[error("the transaction was refused at height {height}; see its receipt")]
         AlreadyRefused { height: Height },

@@ -6,9 +6,9 @@
 
 use crate::storage::{DataManifest, ShardCommitment};
 use crate::{
-    AccountId, Amount, BatchNumber, BatchSpec, ChainId, Game, Hash, Height, JobId, JobSpec,
-    PaymentDecision, PublicKey, Refusal, ReplayStatement, Role, RuleChange, SecretKey, Signature,
-    Trace, ValidatorSet, Watermark, WorkerId, compute_signing_digest, game,
+    AccountId, Amount, BatchEvent, BatchNumber, BatchSpec, ChainId, Game, Hash, Height, JobId,
+    JobSpec, PaymentDecision, PublicKey, Refusal, ReplayStatement, Role, RuleChange, SecretKey,
+    Signature, Trace, ValidatorSet, Watermark, WorkerId, compute_signing_digest, game,
 };
 use gerdt_vm::{MachineVersion, Witness};
 use std::collections::{BTreeMap, BTreeSet};
@@ -110,6 +110,16 @@ wire_types! {
         /// Pays to move the deadline of a claimed job's window, while that is still
         /// `deadline_height` (C10). Since protocol version 5.
         ExtendWindow { job: JobId, deadline_height: Height },
+        /// `RecordPaymentRun` over the jobs that were payable at `observed_height`. It also
+        /// excludes a job whose id and beneficiary the account has paid for the same event.
+        RecordObservedRun {
+            batch: BatchNumber,
+            name: String,
+            timestamp_s: u64,
+            observed_height: Height,
+        },
+        /// Sets the event of the account's batch, while that is still `previous`.
+        DeclareEvent { batch: BatchNumber, event: BatchEvent, previous: Option<BatchEvent> },
     }
 
     /// The signed part of a transaction.

@@ -71,6 +71,7 @@ async fn settle_batch(client: &Client, submitter: &Signer) -> Result<BatchNumber
     let list = options.load_jobs(JOB_SEED)?;
     let request = BatchRequest {
         rates: Default::default(),
+        event: None,
         name: "demo".into(),
         jobs: list.jobs,
         programs: list.programs,

@@ -5,14 +5,16 @@ use super::vm::load_data_file;
 use crate::context::{Context, block_on};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{
-    BatchError, BatchEvidence, EvidenceSummary, ModelSummary, Payment, RunSummary,
+    BatchError, BatchEvidence, EvidenceSummary, ModelSummary, Payment, RunSummary, SubmissionState,
     files::{AtomicFile, load_genesis, read_file},
     read_bundle, verify_evidence,
 };
 use gerdt_engine::{Cancellation, Engine, LoadedProgram};
-use gerdt_formats::{BankDetails, Reconciliation, reconcile_payments, write_csv};
+use gerdt_formats::{
+    BankDetails, PayoutUnit, Reconciliation, UnitConversion, reconcile_payments, write_csv,
+};
 use gerdt_reference::compute_output;
-use gerdt_types::{JobId, hash_program};
+use gerdt_types::{AmountFormat, JobId, hash_program};
 use gerdt_vm::MAX_ELF_BYTES;
 use serde::Serialize;
 use std::{
@@ -40,6 +42,9 @@ pub enum Command {
         /// Require the accounts of --payments to be those in this CSV file
         #[arg(long, value_name = "FILE", requires = "payments")]
         bank_details: Option<PathBuf>,
+        /// The --payout-unit with which --payments were exported
+        #[arg(long, value_name = "UNIT", requires = "payments")]
+        payout_unit: Option<PayoutUnit>,
         /// Require every job to have run this program
         #[arg(long, value_name = "ELF")]
         program: Option<PathBuf>,
@@ -102,17 +107,22 @@ impl Command {
             Self::Export { batch, output } => {
                 block_on(export_bundle(context, &batch.batch_id, &output))
             }
-            Self::Verify { bundle, payments, bank_details, program, data } => {
+            Self::Verify { bundle, payments, bank_details, payout_unit, program, data } => {
                 let bank_details = bank_details.as_deref().map(BankDetails::load).transpose()?;
-                let evidence = bundle.load_evidence()?;
+                let mut evidence = bundle.load_evidence()?;
+                let mut format = AmountFormat::get_current();
+                if payout_unit.is_some() {
+                    let conversion =
+                        UnitConversion::new(&load_genesis(&bundle.genesis)?, payout_unit)?;
+                    conversion.convert_evidence(&mut evidence);
+                    format = conversion.format;
+                }
                 let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
                 let data = data.as_deref().map(load_data_file).transpose()?;
                 let checks = Checks {
-                    reconciliation: reconcile_payments(
-                        &payments,
-                        &evidence,
-                        bank_details.as_ref(),
-                    )?,
+                    reconciliation: format.run_scoped(|| {
+                        reconcile_payments(&payments, &evidence, bank_details.as_ref())
+                    })?,
                     is_program_checked: elf.is_some(),
                     is_data_checked: data.is_some(),
                 };
@@ -222,6 +232,9 @@ impl SummaryView {
         )?;
         if summary.aborted_count > 0 {
             writeln!(output, "aborted    {} of those jobs", summary.aborted_count)?;
+        }
+        if summary.submission_state == SubmissionState::Cancelled {
+            writeln!(output, "cancelled  the batch lacks jobs of its file")?;
         }
         writeln!(output, "pruned     {} claim(s)", summary.pruned_claim_count)?;
         writeln!(output, "payouts    {} {currency}", summary.total_payout)?;

@@ -40,7 +40,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     for options in [
         "accounts.csv --bank-details bank.csv",
         "accounts.xml --bank-details bank.csv --debtor us --format pain001",
-        "paid.xml --format pain001 --execution-date 2030-01-02",
+        "paid.xml --bank-details bank.csv --debtor us --format pain001 --execution-date 2030-01-02",
     ] {
         network
             .run_command(&format!("payment export own --run-id morning --output {options}"))

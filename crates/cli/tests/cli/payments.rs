@@ -241,6 +241,10 @@ async fn resubmitted_night_pays_each_job_once_unless_released_as_a_duplicate() {
     let summary: Value = network.run_json(&format!("payment release night {held_id}")).await;
     assert_eq!(summary["duplicate_count"], 1);
     assert_eq!(export_batch("night", "b").await.0, expected[..0]);
+    let command = "payment export other-inputs --run-id a --output refused.csv";
+    let error = network.run_failing_command(command).await;
+    assert!(error.contains("--event") && error.contains("has paid"), "{error}");
+    network.run_command("payment declare other-inputs --event march").await;
     assert_eq!(export_batch("other-inputs", "a").await, (list_expected_payments(&other_rows), 0));
 
     network.run_command("batch wait third").await;

@@ -3,8 +3,7 @@
 use super::{BatchError, validate_complete};
 use crate::{Client, Signer, WriteError};
 use gerdt_types::{
-    Action, BatchNumber, Height, Job, JobStatus, Refusal, limits::MAX_ABORTED_JOB_COUNT,
-    tables::Jobs,
+    Action, BatchNumber, Height, JobStatus, Refusal, limits::MAX_ABORTED_JOB_COUNT, tables::Jobs,
 };
 
 /// The result of [`Client::abort_batch`].
@@ -29,26 +28,36 @@ impl Client {
             return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 4 }).into());
         }
         if validate_complete(&self.fetch_batch(batch).await?).is_err() {
+            // The cancellation can take as long as a running submission.
+            self.abort_saved_jobs(signer, batch).await?;
             self.cancel_batch(signer, batch).await?;
         }
-        let is_abortable = |job: &Job| job.claim_count == 0 && !job.has_ended();
-        let rows = self.scan_rows::<Jobs>(&batch).await?.value;
-        let chunks = rows.chunks(MAX_ABORTED_JOB_COUNT as usize);
-        let actions =
-            (chunks.filter(|chunk| chunk.iter().any(|(_, job)| is_abortable(job)))).map(|chunk| {
-                Action::AbortJobs {
-                    batch,
-                    first_index: chunk[0].0.index,
-                    job_count: chunk.len() as u32,
-                }
-            });
-        for outcome in self.submit_actions(signer, actions.collect()).await {
-            outcome?;
-        }
+        self.abort_saved_jobs(signer, batch).await?;
         let jobs = self.scan_rows::<Jobs>(&batch).await?;
         let aborted_count =
             jobs.value.iter().filter(|row| row.1.status == JobStatus::Aborted).count();
         let claimed_count = jobs.value.len() - aborted_count;
         Ok(AbortedBatch { aborted_count, claimed_count, height: jobs.height })
+    }
+
+    async fn abort_saved_jobs(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+    ) -> Result<(), BatchError> {
+        let rows = self.scan_rows::<Jobs>(&batch).await?.value.into_iter();
+        let rows = rows.filter(|(_, job)| job.claim_count == 0 && !job.has_ended());
+        let indexes = Vec::from_iter(rows.map(|(id, _)| id.index));
+        let chunks = indexes
+            .chunk_by(|left, right| left / MAX_ABORTED_JOB_COUNT == right / MAX_ABORTED_JOB_COUNT);
+        let actions = chunks.map(|chunk| Action::AbortJobs {
+            batch,
+            first_index: chunk[0],
+            job_count: chunk[chunk.len() - 1] + 1 - chunk[0],
+        });
+        for outcome in self.submit_actions(signer, actions.collect()).await {
+            outcome?;
+        }
+        Ok(())
     }
 }

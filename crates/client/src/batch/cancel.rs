@@ -4,8 +4,10 @@ use super::BatchError;
 use crate::{Client, Signer, WriteError, program::CHUNK_BYTES, split_by_size};
 use gerdt_types::{Action, Amount, BatchNumber, JobSpec, Refusal, TableRow, tables::JobSpecs};
 
-/// Each attempt lasts at least a block, so these outlast the chunks of an interrupted submission.
+/// The attempts in which the batch gains no job. Each lasts at least a block.
 const MAX_ATTEMPT_COUNT: u32 = 32;
+const PLACEHOLDER_PREFIX: &str = "cancelled-";
+const PLACEHOLDER_BENEFICIARY: &str = "none";
 
 /// The result of [`Client::cancel_batch`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -26,12 +28,15 @@ impl Client {
     ) -> Result<CancelledBatch, BatchError> {
         let spec = self.fetch_batch(number).await?.spec;
         // No job can have the digest of all jobs in its name, so these names are free.
-        let name_prefix = format!("cancelled-{}-", hex::encode(&spec.jobs_digest.0[..8]));
-        for attempt in 1..=MAX_ATTEMPT_COUNT {
-            match self.attempt_cancellation(signer, number, &name_prefix).await {
-                Ok(()) => break,
-                Err(error) if attempt < MAX_ATTEMPT_COUNT && is_caused_by_late_chunk(&error) => {}
-                Err(error) => return Err(error.into()),
+        let name_prefix = format!("{PLACEHOLDER_PREFIX}{}-", hex::encode(&spec.jobs_digest.0[..8]));
+        // A running submission makes attempts fail until one of the two has completed the batch.
+        let (mut attempt_count, mut added_count) = (0, 0);
+        while let Err(error) = self.attempt_cancellation(signer, number, &name_prefix).await {
+            let new_count = self.fetch_batch(number).await?.added_count;
+            attempt_count = if new_count > added_count { 0 } else { attempt_count + 1 };
+            added_count = new_count;
+            if attempt_count == MAX_ATTEMPT_COUNT || !is_caused_by_late_chunk(&error) {
+                return Err(error.into());
             }
         }
         let rows = self.scan_rows::<JobSpecs>(&number).await?.value;
@@ -60,6 +65,12 @@ impl Client {
     }
 }
 
+/// Returns whether a cancellation has added `spec` to fill a gap.
+pub(crate) fn is_placeholder(spec: &JobSpec) -> bool {
+    (spec.limit, spec.step_limit, &*spec.beneficiary) == (Amount::ZERO, 1, PLACEHOLDER_BENEFICIARY)
+        && spec.name.starts_with(PLACEHOLDER_PREFIX)
+}
+
 fn is_caused_by_late_chunk(error: &WriteError) -> bool {
     matches!(
         error.get_refusal(),
@@ -73,7 +84,7 @@ fn create_placeholder_actions(rows: Vec<TableRow<JobSpecs>>, name_prefix: &str) 
     for (id, spec) in rows {
         let placeholders = Vec::from_iter((first_index..id.index).map(|index| JobSpec {
             name: format!("{name_prefix}{index}"),
-            beneficiary: "none".into(),
+            beneficiary: PLACEHOLDER_BENEFICIARY.into(),
             limit: Amount::ZERO,
             expected_steps: 1,
             step_limit: 1,

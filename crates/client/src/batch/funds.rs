@@ -155,12 +155,13 @@ impl Client {
                 },
                 result => return result,
             };
-            let is_added = self.fetch_added_flags(batch, jobs.len()).await?;
+            let is_added = self.fetch_added_flags(batch, jobs).await?;
             let Account { balance, bonded, .. } = self.fetch_account(signer.get_account()).await?;
             let added_count = is_added.iter().filter(|&&is_added| is_added).count() as u32;
             // A chunk that was included between the two reads would be charged twice.
             let record = self.fetch_batch(batch).await?;
             if record.added_count != added_count {
+                self.validate_not_withdrawn(batch).await?;
                 continue;
             }
             let pricing = self.fetch_batch_pricing(batch).await?;

@@ -12,6 +12,7 @@ mod outcomes;
 mod plan;
 mod pricing;
 mod report;
+mod state;
 mod submit;
 mod timeline;
 mod v3;
@@ -19,6 +20,7 @@ mod waiting;
 
 pub use abort::AbortedBatch;
 pub use cancel::CancelledBatch;
+pub(crate) use cancel::is_placeholder;
 pub use funds::FundsEstimate;
 pub use job::JobDetails;
 pub use list::{BatchRow, BatchState};
@@ -26,6 +28,7 @@ pub use outcomes::OutcomeCounts;
 pub use plan::{BatchPlan, Bottleneck, PlannedRate};
 pub(crate) use report::ExecutionRecords;
 pub use report::ReportRow;
+pub use state::SubmissionState;
 pub use submit::{BatchRequest, SubmittedBatch};
 pub use timeline::TimelineEntry;
 pub use waiting::WaitReason;
@@ -60,6 +63,18 @@ pub enum BatchError {
     UnknownJob(String),
     #[error("batch {name:?} already exists with different {field}; choose another batch id")]
     Conflict { name: String, field: &'static str },
+    #[error(
+        "batch {name:?} was {cause}, so some of its jobs will never run; choose another batch id"
+    )]
+    Withdrawn { name: String, cause: &'static str },
+    #[error(
+        "{job_count} job(s) have the id and beneficiary of a paid job, but another input, data file, \
+         program or payout; batch {paid_in_batch:?} has paid {job_id:?}. To pay them again, name the \
+         new event with --event NAME. To leave them unpaid, pass --retry-of with that batch. Give the \
+         option to `batch submit`, or to `payment declare` if this batch is submitted (Python: event, \
+         retry_of)"
+    )]
+    AmbiguousJobs { job_count: usize, job_id: String, paid_in_batch: String },
     #[error("verifier {0} has no registered watcher, so nobody would check the results")]
     NoWatcher(AccountId),
     #[error(
@@ -91,7 +106,9 @@ pub enum BatchError {
     FundsExhausted { added_count: u32, job_count: u32, required: Amount, available: Amount },
     #[error("a payment run already covers job {0:?}, so it cannot be held or released")]
     PaymentExported(String),
-    #[error("only {added_count} of {job_count} jobs are submitted; submit the batch again")]
+    #[error(
+        "only {added_count} of {job_count} jobs are submitted; submit the batch again or cancel it"
+    )]
     Incomplete { added_count: u32, job_count: u32 },
 }
 
@@ -157,7 +174,8 @@ impl Client {
     }
 }
 
-fn validate_complete(batch: &Batch) -> Result<(), BatchError> {
+/// Fails if the submission of `batch` has not added all of its jobs.
+pub fn validate_complete(batch: &Batch) -> Result<(), BatchError> {
     let (added_count, job_count) = (batch.added_count, batch.spec.job_count);
     if added_count < job_count {
         return Err(BatchError::Incomplete { added_count, job_count });

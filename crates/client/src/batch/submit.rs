@@ -2,10 +2,11 @@
 
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, FundsEstimate, validate_complete};
-use crate::{Client, Signer};
+use crate::{Client, EventDeclaration, Signer};
 use futures::future::try_join_all;
 use gerdt_types::{
-    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_value,
+    AccountId, Action, Amount, Batch, BatchNumber, BatchSpec, Hash, Height, JobSpec, hash_name,
+    hash_value,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     storage::DataManifest,
     tables::{ActiveProtocolVersion, JobNames, Programs, SubmitterAuthorizations},
@@ -34,6 +35,8 @@ pub struct BatchRequest {
     pub verifiers: Vec<AccountId>,
     /// By program, in steps per second (C9). A program without one has the chain's default rate.
     pub rates: BTreeMap<Hash, u64>,
+    /// Needed if the account has paid jobs with the same id and beneficiary, but other content.
+    pub event: Option<EventDeclaration>,
 }
 
 /// A batch whose jobs are all in final blocks.
@@ -61,6 +64,9 @@ impl BatchRequest {
         validate_name("batch id", &self.name)
             .and(validate_csv_name(&self.name))
             .map_err(|error| error.to_string())?;
+        if let Some(EventDeclaration::Event(name)) = &self.event {
+            validate_name("event", name).map_err(|error| error.to_string())?;
+        }
         for job in &self.jobs {
             job.validate()
                 .and(job.validate_csv_names())
@@ -109,9 +115,23 @@ impl Client {
             result => result?,
         };
         let batch = self.fetch_batch(number).await?;
-        validate_same_spec(&batch, &spec)?;
+        self.validate_existing_batch(number, &batch, &spec).await?;
+        if let Some(declaration) = &request.event {
+            self.declare_submitted_event(signer, number, declaration).await?;
+        }
         if validate_complete(&batch).is_err() {
-            self.add_jobs_as_funds_allow(signer, number, &request.jobs, &mut on_progress).await?;
+            let jobs = &request.jobs;
+            let result = self.add_jobs_as_funds_allow(signer, number, jobs, &mut on_progress).await;
+            // A concurrent cancellation fails the above, and an aborted job counts as settled.
+            if result.is_ok() && self.fetch_batch(number).await?.settled_count > 0 {
+                self.validate_not_withdrawn(number).await?;
+            } else if result.as_ref().is_err_and(is_refused)
+                && let Err(error @ BatchError::Withdrawn { .. }) =
+                    self.validate_not_withdrawn(number).await
+            {
+                return Err(error);
+            }
+            result?;
         }
         let BatchSpec { name: batch_id, job_count, total_limit, .. } = spec;
         on_progress(job_count);
@@ -186,10 +206,30 @@ impl Client {
         // An interrupted or concurrent submission may have escrowed the limits just now.
         match self.find_batch(account, &spec.name).await {
             Err(BatchError::UnknownBatch { .. }) => {
-                verdict.map(|()| accepted_estimate.into_inner())
+                verdict?;
+                self.validate_submitted_event(account, request).await?;
+                Ok(accepted_estimate.into_inner())
             }
-            number => validate_same_spec(&self.fetch_batch(number?).await?, spec).map(|()| None),
+            number => {
+                let number = number?;
+                self.validate_existing_batch(number, &self.fetch_batch(number).await?, spec)
+                    .await?;
+                Ok(None)
+            }
         }
+    }
+
+    /// Checks that `batch` is that of `spec`, and that all of its jobs can still run.
+    async fn validate_existing_batch(
+        &self,
+        number: BatchNumber,
+        batch: &Batch,
+        spec: &BatchSpec,
+    ) -> Result<(), BatchError> {
+        if batch.added_count > 0 {
+            self.validate_not_withdrawn(number).await?;
+        }
+        validate_same_spec(batch, spec)
     }
 
     /// Makes every check before `CreateBatch`, because a batch that cannot be completed would
@@ -249,12 +289,13 @@ impl Client {
     pub(super) async fn fetch_added_flags(
         &self,
         batch: BatchNumber,
-        job_count: usize,
+        jobs: &[JobSpec],
     ) -> Result<Vec<bool>, BatchError> {
-        let mut is_added = vec![false; job_count];
+        let mut is_added = vec![false; jobs.len()];
         // The smallest rows that list a batch's indexes.
-        for (_, index) in self.scan_rows::<JobNames>(&batch).await?.value {
-            is_added[index as usize] = true;
+        for ((_, name_hash), index) in self.scan_rows::<JobNames>(&batch).await?.value {
+            // A placeholder has another name, so the ledger will refuse the job that it replaces.
+            is_added[index as usize] = name_hash == hash_name(&jobs[index as usize].name);
         }
         Ok(is_added)
     }
@@ -266,7 +307,7 @@ impl Client {
         jobs: &[JobSpec],
         on_progress: &mut impl FnMut(u32),
     ) -> Result<(), BatchError> {
-        let is_added = self.fetch_added_flags(batch, jobs.len()).await?;
+        let is_added = self.fetch_added_flags(batch, jobs).await?;
         let (actions, job_counts): (Vec<_>, Vec<_>) = (plan_index_ranges(jobs).into_iter())
             .flat_map(|range| list_missing_ranges(range, &is_added))
             .map(|range| {
@@ -282,6 +323,10 @@ impl Client {
         self.submit_chunks(signer, actions, record_chunk).await?;
         validate_complete(&self.fetch_batch(batch).await?)
     }
+}
+
+fn is_refused(error: &BatchError) -> bool {
+    matches!(error, BatchError::Write(error) if error.get_refusal().is_some())
 }
 
 fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError> {

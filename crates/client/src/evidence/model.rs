@@ -1,5 +1,6 @@
 //! The programs and data files that a batch ran.
 
+use crate::batch::is_placeholder;
 use gerdt_types::{Hash, JobSpec};
 use gerdt_vm::DataCommitment;
 use serde::Serialize;
@@ -45,13 +46,14 @@ impl fmt::Display for ModelSummary {
 }
 
 impl super::BatchEvidence {
-    /// Checks that every job ran `program` and had `data`, as far as they are given.
+    /// Checks that every job ran `program` and had `data`, as far as they are given. The
+    /// placeholders of a cancellation have no data file, and cannot pay.
     pub fn validate_model(
         &self,
         program: Option<Hash>,
         data: Option<DataCommitment>,
     ) -> Result<(), ModelMismatch> {
-        for (job, _) in &self.jobs {
+        for (job, _) in self.jobs.iter().filter(|(job, _)| !is_placeholder(job)) {
             let (actual, expected) = match program {
                 Some(hash) if hash != job.program => {
                     (format!("program {}", job.program), format!("program {hash}"))

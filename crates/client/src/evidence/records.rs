@@ -1,10 +1,13 @@
 //! The records in a bundle, the order in which they are read, and the checks between them.
 
 use super::{EvidenceError, ModelSummary, transcript::PageSource, validate_equal};
-use crate::{BatchError, Payment, PaymentExport, Verified, payment::PaymentRecords};
-use crate::{ReportRow, batch::ExecutionRecords};
+use crate::{
+    BatchError, Payment, PaymentExport, Verified,
+    payment::{PaidJobLookup, PaymentRecords},
+};
+use crate::{ReportRow, SubmissionState, batch::ExecutionRecords};
 use gerdt_types::{
-    AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobSpec,
+    AccountId, Amount, Batch, BatchNumber, ChainId, Genesis, Hash, Height, Job, JobId, JobSpec,
     PROTOCOL_VERSION, TableRow, hash_name, hash_program, settle_outcome,
     tables::{
         BatchNames, Batches, Claims, DisputeEvents, DuplicatePayments, JobSpecs, Jobs,
@@ -14,7 +17,7 @@ use gerdt_types::{
 };
 use gerdt_types::{
     JobStatus,
-    tables::{ExecutionCounts, Version4Heights},
+    tables::{ActiveProtocolVersion, BatchEvents, ExecutionCounts, PaidJobs, Version4Heights},
 };
 use gerdt_vm::{DataCommitment, SharedData};
 use serde::Serialize;
@@ -34,6 +37,9 @@ pub struct BatchEvidence {
     pub payments: Vec<Payment>,
     /// Oldest first.
     pub runs: Vec<TableRow<PaymentRuns>>,
+    /// The first this many of `runs` are from before protocol version 4.
+    pub version_3_run_count: usize,
+    pub is_test_network: bool,
     /// The claims that the ledger had not pruned at the export.
     pub claims: Vec<TableRow<Claims>>,
     /// The dispute events that the ledger had not pruned at the export.
@@ -54,6 +60,7 @@ pub struct EvidenceSummary {
     pub batch_id: String,
     /// `runs` is complete up to this height.
     pub height: Height,
+    pub submission_state: SubmissionState,
     pub job_count: usize,
     pub failed_count: usize,
     pub aborted_count: usize,
@@ -149,8 +156,27 @@ pub(super) async fn read_records(
     let claim_count: usize = jobs.iter().map(|(_, job)| job.claim_count as usize).sum();
 
     let chain_id = genesis.compute_chain_id();
-    let records = PaymentRecords::new(version_3_runs, checked_runs, duplicates, controls);
-    let payments = records.derive_payments(chain_id, number, &jobs);
+    let version_3_run_count = version_3_runs.len();
+    let mut records = PaymentRecords::new(version_3_runs, checked_runs, duplicates, controls);
+    let rows =
+        (0..).zip(&jobs).map(|(index, (spec, job))| (JobId { batch: number, index }, spec, job));
+    let mut withheld = HashMap::new();
+    if format_version >= 3 {
+        let version = source.get_rows::<ActiveProtocolVersion>(&[()]).await?.remove(0);
+        records.has_version_5 = version.unwrap_or(genesis.protocol_version) >= 5;
+        records.event = source.get_rows::<BatchEvents>(&[number]).await?.remove(0);
+        let lookup = records.create_lookup(owner, rows.clone());
+        let paid_jobs = source.get_rows::<PaidJobs>(&lookup.keys).await?;
+        let numbers = PaidJobLookup::list_batches(&paid_jobs);
+        let batches = source.get_rows::<Batches>(&numbers).await?.into_iter().flatten();
+        let names =
+            BTreeMap::from_iter(numbers.iter().copied().zip(batches.map(|row| row.spec.name)));
+        validate_equal("the number of paying batches", names.len(), numbers.len())?;
+        withheld = lookup.resolve_rows(&paid_jobs, &names);
+    }
+    let payments = records.derive_payments(chain_id, rows, &withheld);
+    let submission_state =
+        SubmissionState::classify_batch(&batch, jobs.iter().map(|(spec, job)| (spec, job)));
     let count_jobs =
         |predicate: fn(&Job) -> bool| jobs.iter().filter(|row| predicate(&row.1)).count();
     let unexported = payments.iter().filter(|payment| payment.run_id.is_none());
@@ -159,6 +185,7 @@ pub(super) async fn read_records(
         owner,
         batch_id: batch.spec.name,
         height,
+        submission_state,
         job_count: jobs.len(),
         aborted_count: count_jobs(|job| job.status == JobStatus::Aborted),
         failed_count: count_jobs(Job::has_failed),
@@ -178,6 +205,8 @@ pub(super) async fn read_records(
         report,
         payments,
         runs,
+        version_3_run_count,
+        is_test_network: genesis.is_test_network,
         claims,
         events,
         machine_version: batch.spec.machine_version,

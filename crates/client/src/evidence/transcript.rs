@@ -7,19 +7,40 @@ use gerdt_types::{
     api::QueryReply,
     certificate::FinalityVerifier,
     get_encoded_length,
+    limits::MAX_QUERY_RANGE_COUNT,
     proof::VerifiedRange,
     tables::{KeyPart, Table},
 };
+use std::slice;
 
 /// Each retry asks a random validator, which is Byzantine with a probability below 1/3.
 const MAX_RETRY_COUNT: usize = 20;
 
 /// A source of verified rows whose heights never decrease.
 pub(super) trait PageSource {
+    /// Returns the rows of at least the first of `ranges`.
     async fn read_page(
         &mut self,
-        range: &KeyRange,
-    ) -> Result<Verified<VerifiedRange>, EvidenceError>;
+        ranges: &[KeyRange],
+    ) -> Result<Verified<Vec<VerifiedRange>>, EvidenceError>;
+
+    /// Returns the value at each of `keys`, in order.
+    async fn get_rows<T: Table>(
+        &mut self,
+        keys: &[T::Key],
+    ) -> Result<Vec<Option<T::Value>>, EvidenceError> {
+        let mut values = Vec::with_capacity(keys.len());
+        while values.len() < keys.len() {
+            let keys = keys[values.len()..].iter().take(MAX_QUERY_RANGE_COUNT);
+            let ranges = Vec::from_iter(keys.map(|key| KeyRange::from_key(T::encode_key(key))));
+            let pages = self.read_page(&ranges).await?.value.into_iter();
+            for page in pages.take_while(|page| page.resume_key.is_none() || !page.rows.is_empty())
+            {
+                values.push(decode_rows::<T>(&page.rows)?.pop().map(|row| row.1));
+            }
+        }
+        Ok(values)
+    }
 
     /// Returns every row whose key starts with `prefix`.
     async fn scan_rows<T: Table>(
@@ -27,11 +48,12 @@ pub(super) trait PageSource {
         prefix: &impl KeyPart,
     ) -> Result<Verified<Vec<TableRow<T>>>, EvidenceError> {
         let mut range = T::get_prefix_range(prefix);
-        let Verified { height, value: mut page } = self.read_page(&range).await?;
+        let Verified { height, mut value } = self.read_page(slice::from_ref(&range)).await?;
+        let mut page = value.remove(0);
         let mut rows = decode_rows::<T>(&page.rows)?;
         while let Some(resume_key) = page.resume_key {
             range.start = resume_key;
-            page = self.read_page(&range).await?.value;
+            page = self.read_page(slice::from_ref(&range)).await?.value.remove(0);
             rows.extend(decode_rows::<T>(&page.rows)?);
         }
         Ok(Verified { height, value: rows })
@@ -54,11 +76,11 @@ pub(super) struct Replayer {
 impl PageSource for Recorder<'_> {
     async fn read_page(
         &mut self,
-        range: &KeyRange,
-    ) -> Result<Verified<VerifiedRange>, EvidenceError> {
-        let (shared, ranges) = (&self.client.shared, std::slice::from_ref(range));
+        ranges: &[KeyRange],
+    ) -> Result<Verified<Vec<VerifiedRange>>, EvidenceError> {
+        let shared = &self.client.shared;
         let mut retry_count = 0;
-        let mut page = loop {
+        let page = loop {
             let page = self.client.query_page(ranges, WaitCondition::None).await?;
             // The client skips the certificate of a cached header, but an auditor will check it.
             let result = shared.certificates.lock().verifier.verify(&page.reply.finality).map(drop);
@@ -69,9 +91,10 @@ impl PageSource for Recorder<'_> {
             }
             retry_count += 1;
         };
-        let value = page.ranges.remove(0);
-        if value.resume_key.is_some() && get_encoded_length(&page.reply) < MIN_TRUNCATED_PAGE_BYTES
-        {
+        let value = page.ranges;
+        let is_truncated =
+            value.len() < ranges.len() || value.iter().any(|row| row.resume_key.is_some());
+        if is_truncated && get_encoded_length(&page.reply) < MIN_TRUNCATED_PAGE_BYTES {
             shared.transport.rotate_primary_validator();
         }
         self.replies.push(page.reply);
@@ -82,10 +105,10 @@ impl PageSource for Recorder<'_> {
 impl PageSource for Replayer {
     async fn read_page(
         &mut self,
-        range: &KeyRange,
-    ) -> Result<Verified<VerifiedRange>, EvidenceError> {
+        ranges: &[KeyRange],
+    ) -> Result<Verified<Vec<VerifiedRange>>, EvidenceError> {
         let QueryReply { finality, proofs } = self.replies.next().ok_or_else(|| {
-            let start = hex::encode(&range.start);
+            let start = hex::encode(&ranges[0].start);
             EvidenceError::Inconsistent(format!("the rows from key {start} are missing"))
         })?;
         let state = self.verifier.verify(&finality)?.state;
@@ -96,7 +119,10 @@ impl PageSource for Replayer {
             return Err(EvidenceError::Inconsistent(reason));
         }
         self.min_height = height;
-        validate_equal("the number of proofs in a reply", proofs.len(), 1)?;
-        Ok(Verified { height, value: proofs[0].verify(&state.root, range)? })
+        let expected_count = proofs.len().clamp(1, ranges.len());
+        validate_equal("the number of proofs in a reply", proofs.len(), expected_count)?;
+        let pages =
+            proofs.iter().zip(ranges).map(|(proof, range)| proof.verify(&state.root, range));
+        Ok(Verified { height, value: pages.collect::<Result<_, _>>()? })
     }
 }

@@ -1,6 +1,6 @@
 //! Holds and releases.
 
-use super::PaymentState;
+use super::{Payment, PaymentState};
 use crate::{BatchError, Client, Signer};
 use gerdt_types::{
     Action, BatchNumber, Height, PaymentDecision, Refusal,
@@ -38,16 +38,16 @@ impl Client {
         let indexes = Vec::from_iter(ids.iter().map(|id| id.index));
         let mut summary =
             self.control_payments(signer, batch, &indexes, decision, observed_height).await?;
-        if decision != PaymentDecision::Hold && !decision.allows_unverified() {
-            let jobs = self.read_job_rows::<Jobs>(&ids).await?.into_iter();
-            let settlements = jobs.filter_map(|(_, job)| job.settlement);
-            summary.unverified_count = settlements.filter(|row| !row.is_verified).count();
-        }
-        if decision != PaymentDecision::Hold && !decision.allows_duplicate() {
+        if decision != PaymentDecision::Hold {
+            let records = self.fetch_payment_records(batch).await?;
             let specs = self.read_job_rows::<JobSpecs>(&ids).await?;
-            let jobs = specs.iter().map(|(id, spec)| (*id, spec));
-            summary.duplicate_count =
-                self.find_paying_batches(signer.get_account(), jobs.collect()).await?.len();
+            let jobs = self.read_job_rows::<Jobs>(&ids).await?;
+            let states = jobs.iter().map(|(id, job)| records.derive_state(*id, job).0);
+            summary.unverified_count =
+                states.filter(|&state| state == PaymentState::Unverified).count();
+            let jobs = specs.iter().zip(&jobs).map(|((id, spec), (_, job))| (*id, spec, job));
+            let lookup = records.create_lookup(signer.get_account(), jobs);
+            summary.duplicate_count = self.find_withheld_payments(lookup).await?.len();
         }
         Ok(summary)
     }
@@ -59,7 +59,8 @@ impl Client {
         batch: BatchNumber,
     ) -> Result<DecisionSummary, BatchError> {
         let decision = PaymentDecision::ReleaseUnverified;
-        self.decide_by_state(signer, batch, PaymentState::Unverified, decision).await
+        self.decide_selected(signer, batch, |row| row.state == PaymentState::Unverified, decision)
+            .await
     }
 
     /// Lets the next run pay every duplicate that is not held.
@@ -70,20 +71,21 @@ impl Client {
     ) -> Result<DecisionSummary, BatchError> {
         // A job in this state is verified, or the owner has already accepted it unverified.
         let decision = PaymentDecision::ReleaseUnverifiedDuplicate;
-        self.decide_by_state(signer, batch, PaymentState::Duplicate, decision).await
+        self.decide_selected(signer, batch, |row| row.state == PaymentState::Duplicate, decision)
+            .await
     }
 
-    pub(super) async fn decide_by_state(
+    pub(super) async fn decide_selected(
         &self,
         signer: &Signer,
         batch: BatchNumber,
-        state: PaymentState,
+        is_selected: fn(&Payment) -> bool,
         decision: PaymentDecision,
     ) -> Result<DecisionSummary, BatchError> {
         let observed_height = self.fetch_height().await?;
-        let payments = (0..).zip(self.fetch_payments(batch).await?);
-        let selected = payments.filter(|(_, payment)| payment.state == state);
-        let indexes = Vec::from_iter(selected.map(|(index, _)| index));
+        let payments = self.fetch_indexed_payments(batch, &mut Vec::new()).await?.into_iter();
+        let selected = payments.filter(|(_, payment)| is_selected(payment));
+        let indexes = Vec::from_iter(selected.map(|(id, _)| id.index));
         self.control_payments(signer, batch, &indexes, decision, observed_height).await
     }
 

@@ -1,18 +1,16 @@
 //! The state of each job's payment, derived from the ledger's rows.
 
-use super::derive_identifier;
-use crate::{BatchError, Client, ClientError, decode_rows, query::WaitCondition};
+use super::{Withholding, derive_identifier};
+use crate::{BatchError, Client, ClientError, batch::validate_complete, decode_rows};
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, ChainId, Height, Job, JobFingerprint, JobId, JobSpec,
-    PaymentControl, PaymentExclusion, PaymentRun, TableRow,
-    limits::MAX_QUERY_RANGE_COUNT,
+    Amount, BatchEvent, BatchNumber, ChainId, Height, Job, JobId, JobSpec, PaymentControl,
+    PaymentExclusion, PaymentRun, TableRow,
     tables::{
-        Batches, DuplicatePayments, PaidJobs, PaymentControls, PaymentRuns, Table,
-        Version3PaymentRuns,
+        BatchEvents, DuplicatePayments, PaymentControls, PaymentRuns, Table, Version3PaymentRuns,
     },
 };
 use serde::Serialize;
-use std::collections::{BTreeMap, HashMap, btree_map::Entry};
+use std::collections::HashMap;
 
 /// Where a job's payment stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, serde::Deserialize)]
@@ -31,6 +29,9 @@ pub enum PaymentState {
     Duplicate,
     /// Its owner aborted the job, which has no outcome.
     Aborted,
+    /// Another batch has paid a job with its id and beneficiary, but with other content. No new
+    /// run is recorded until the owner declares whether its batch is a retry or a new event.
+    Ambiguous,
 }
 
 /// The payment of one job.
@@ -44,7 +45,7 @@ pub struct Payment {
     pub run_id: Option<String>,
     /// Depends only on the chain and the job, so that a bank can detect a duplicate.
     pub payment_id: String,
-    /// The batch that has paid a [`PaymentState::Duplicate`].
+    /// The batch that has paid a [`PaymentState::Duplicate`] or [`PaymentState::Ambiguous`] job.
     pub paid_in_batch: Option<String>,
 }
 
@@ -59,7 +60,9 @@ pub struct PaymentRecords {
     version_3_runs: Vec<PaymentRun>,
     checked_runs: Vec<PaymentRun>,
     duplicates: HashMap<(JobId, Height), String>,
-    controls: HashMap<JobId, PaymentControl>,
+    pub(super) controls: HashMap<JobId, PaymentControl>,
+    pub(crate) has_version_5: bool,
+    pub(crate) event: Option<BatchEvent>,
 }
 
 impl PaymentRecords {
@@ -73,40 +76,44 @@ impl PaymentRecords {
         let [version_3_runs, checked_runs] =
             [version_3_runs, checked_runs].map(|rows| rows.into_iter().map(|row| row.1).collect());
         let (duplicates, controls) = (HashMap::from_iter(duplicates), HashMap::from_iter(controls));
-        Self { version_3_runs, checked_runs, duplicates, controls }
+        Self {
+            version_3_runs,
+            checked_runs,
+            duplicates,
+            controls,
+            has_version_5: false,
+            event: None,
+        }
     }
 
-    /// Returns the payment of each of `jobs`. A duplicate that no run has examined is `Payable`.
-    pub(crate) fn derive_payments(
+    /// Returns the payment of each of `jobs`. `withheld` is the result of their lookup.
+    pub(crate) fn derive_payments<'a>(
         &self,
         chain_id: ChainId,
-        batch: BatchNumber,
-        jobs: &[(JobSpec, Job)],
+        jobs: impl Iterator<Item = (JobId, &'a JobSpec, &'a Job)>,
+        withheld: &HashMap<JobId, Withholding>,
     ) -> Vec<Payment> {
-        let payments = (0..).zip(jobs).map(|(index, (spec, job))| {
-            let id = JobId { batch, index };
-            let (state, name) = self.derive_state(id, job);
-            let get_name = |named_state| name.filter(|_| state == named_state).cloned();
+        let payments = jobs.map(|(id, spec, job)| {
+            let (state, name) = match withheld.get(&id) {
+                Some(Withholding { state, paid_in_batch }) => (*state, Some(paid_in_batch)),
+                None => self.derive_state(id, job),
+            };
+            let is_exported = state == PaymentState::Exported;
             Payment {
                 job_id: spec.name.clone(),
                 beneficiary: spec.beneficiary.clone(),
-                payout: job.settlement.as_ref().map_or(Amount::ZERO, |row| row.payout),
+                payout: job.get_payout(),
                 state,
-                run_id: get_name(PaymentState::Exported),
+                run_id: name.filter(|_| is_exported).cloned(),
                 payment_id: derive_identifier(chain_id, "payment", id),
-                paid_in_batch: get_name(PaymentState::Duplicate),
+                paid_in_batch: name.filter(|_| !is_exported).cloned(),
             }
         });
         payments.collect()
     }
 
-    /// Returns whether `job` is payable unless [`Client::find_paying_batches`] finds it.
-    pub fn needs_lookup(&self, id: JobId, job: &Job) -> bool {
-        self.derive_state(id, job).0 == PaymentState::Payable
-            && !self.controls.get(&id).is_some_and(|row| row.decision.allows_duplicate())
-    }
-
-    /// Also returns the name of an exported job's run, or of the batch that has paid a duplicate.
+    /// Returns the state of `job` before its lookup, with the name of an exported job's run, or of
+    /// the batch that has paid a duplicate.
     pub fn derive_state(&self, id: JobId, job: &Job) -> (PaymentState, Option<&String>) {
         let height = match job.get_payable_height(self.controls.get(&id).copied()) {
             Ok(height) => height,
@@ -115,7 +122,12 @@ impl PaymentRecords {
             }
             Err(PaymentExclusion::Unsettled) => return (PaymentState::Unsettled, None),
             Err(PaymentExclusion::NoPayout) => return (PaymentState::NoPayout, None),
-            Err(PaymentExclusion::Held) if job.has_failed() => return (PaymentState::Failed, None),
+            // Under protocol version 3, an export holds the failures that have a payout.
+            Err(PaymentExclusion::Held)
+                if job.has_failed() && job.settlement.iter().all(|row| row.is_verified) =>
+            {
+                return (PaymentState::Failed, None);
+            }
             Err(PaymentExclusion::Held) => return (PaymentState::Held, None),
             Err(PaymentExclusion::Unverified) => return (PaymentState::Unverified, None),
             Err(PaymentExclusion::Failed) => return (PaymentState::Failed, None),
@@ -136,7 +148,8 @@ impl PaymentRecords {
 }
 
 impl Client {
-    /// Returns the payment of every job of a batch, by job index.
+    /// Returns the payment of every job of a batch, in order. A partial batch is an error, unless
+    /// it has a run, which release 0.4.0 could record.
     pub async fn fetch_payments(&self, batch: BatchNumber) -> Result<Vec<Payment>, BatchError> {
         self.fetch_payments_with_jobs(batch, &mut Vec::new()).await
     }
@@ -148,24 +161,30 @@ impl Client {
         batch: BatchNumber,
         jobs: &mut Vec<(JobSpec, Job)>,
     ) -> Result<Vec<Payment>, BatchError> {
-        let records = self.fetch_payment_records(batch).await?;
-        if jobs.is_empty() || !jobs.iter().all(|(_, job)| job.has_ended()) {
-            *jobs = self.fetch_jobs(batch).await?.value;
+        let payments = self.fetch_indexed_payments(batch, jobs).await?;
+        Ok(payments.into_iter().map(|(_, payment)| payment).collect())
+    }
+
+    pub(super) async fn fetch_indexed_payments(
+        &self,
+        number: BatchNumber,
+        jobs: &mut Vec<(JobSpec, Job)>,
+    ) -> Result<Vec<(JobId, Payment)>, BatchError> {
+        let records = self.fetch_payment_records(number).await?;
+        let batch = self.fetch_batch(number).await?;
+        if records.version_3_runs.is_empty() && records.checked_runs.is_empty() {
+            validate_complete(&batch)?;
         }
-        let mut payments = records.derive_payments(self.get_chain_id(), batch, jobs);
-        let candidates = Vec::from_iter((0..).zip(&*jobs).filter_map(|(index, (spec, job))| {
-            let id = JobId { batch, index };
-            records.needs_lookup(id, job).then_some((id, spec))
-        }));
-        if candidates.is_empty() {
-            return Ok(payments);
+        let indexes = 0..batch.spec.job_count;
+        let mut ids = Vec::from_iter(indexes.map(|index| JobId { batch: number, index }));
+        if jobs.len() != ids.len() || !jobs.iter().all(|(_, job)| job.has_ended()) {
+            (ids, *jobs) = self.fetch_saved_jobs(number, &batch).await?.into_iter().unzip();
         }
-        let owner = self.fetch_batch(batch).await?.owner;
-        for (id, batch_name) in self.find_paying_batches(owner, candidates).await? {
-            let payment = &mut payments[id.index as usize];
-            (payment.state, payment.paid_in_batch) = (PaymentState::Duplicate, Some(batch_name));
-        }
-        Ok(payments)
+        let rows = Vec::from_iter(ids.iter().zip(&*jobs).map(|(id, (spec, job))| (*id, spec, job)));
+        let lookup = records.create_lookup(batch.owner, rows.iter().copied());
+        let withheld = self.find_withheld_payments(lookup).await?;
+        let payments = records.derive_payments(self.get_chain_id(), rows.into_iter(), &withheld);
+        Ok(ids.into_iter().zip(payments).collect())
     }
 
     /// Returns the runs and decisions of a batch. Read its jobs afterwards.
@@ -178,55 +197,19 @@ impl Client {
             PaymentRuns::get_prefix_range(&batch),
         ];
         let runs = self.read_ranges(run_ranges).await?.value;
-        let (duplicates, controls) = tokio::try_join!(
+        let (duplicates, controls, event, has_version_5) = tokio::try_join!(
             self.scan_rows::<DuplicatePayments>(&batch),
-            self.scan_rows::<PaymentControls>(&batch)
+            self.scan_rows::<PaymentControls>(&batch),
+            self.get_row::<BatchEvents>(&batch),
+            self.is_version_5_active()
         )?;
-        Ok(PaymentRecords::new(
+        let records = PaymentRecords::new(
             decode_rows::<Version3PaymentRuns>(&runs[0])?,
             decode_rows::<PaymentRuns>(&runs[1])?,
             duplicates.value,
             controls.value,
-        ))
-    }
-
-    /// Returns those of `jobs` that another batch of `owner` has paid, with the name of that batch.
-    pub async fn find_paying_batches(
-        &self,
-        owner: AccountId,
-        jobs: Vec<(JobId, &JobSpec)>,
-    ) -> Result<Vec<(JobId, String)>, ClientError> {
-        let keys = Vec::from_iter(jobs.iter().map(|(_, spec)| (owner, spec.compute_fingerprint())));
-        let (mut duplicates, mut names) = (Vec::new(), BTreeMap::new());
-        for ((id, _), paid_job) in jobs.into_iter().zip(self.fetch_paid_jobs(owner, keys).await?) {
-            let Some(JobId { batch, .. }) = paid_job.filter(|job| *job != id) else { continue };
-            if let Entry::Vacant(entry) = names.entry(batch) {
-                entry.insert(self.get_required_row::<Batches>(&batch).await?.spec.name);
-            }
-            duplicates.push((id, names[&batch].clone()));
-        }
-        Ok(duplicates)
-    }
-
-    /// Returns the [`PaidJobs`] value of each of `keys`, which belong to `owner`.
-    async fn fetch_paid_jobs(
-        &self,
-        owner: AccountId,
-        keys: Vec<(AccountId, JobFingerprint)>,
-    ) -> Result<Vec<Option<JobId>>, ClientError> {
-        if keys.is_empty() {
-            return Ok(Vec::new());
-        }
-        if keys.len() > MAX_QUERY_RANGE_COUNT {
-            // A history that fits one page is cheaper to read than a proof for each key.
-            let range = PaidJobs::get_prefix_range(&owner);
-            let page = self.query_page(&[range], WaitCondition::None).await?.ranges.remove(0);
-            if page.resume_key.is_none() {
-                let rows = BTreeMap::from_iter(decode_rows::<PaidJobs>(&page.rows)?);
-                return Ok(keys.iter().map(|key| rows.get(key).copied()).collect());
-            }
-        }
-        Ok(self.get_rows::<PaidJobs>(&keys).await?.value)
+        );
+        Ok(PaymentRecords { has_version_5, event: event.value, ..records })
     }
 }
 
@@ -234,6 +217,21 @@ impl Client {
 mod tests {
     use super::*;
     use gerdt_types::{Hash, JobStatus, PaymentDecision, Settlement};
+
+    #[test]
+    fn a_hold_does_not_close_an_unverified_failure() {
+        let mut job: Job = borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
+        let settlement: Settlement =
+            borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
+        let id = JobId { batch: 0, index: 0 };
+        let control = PaymentControl { decision: PaymentDecision::Hold, height: 2 };
+        let records = PaymentRecords::new(vec![], vec![], vec![], vec![(id, control)]);
+        for (is_verified, expected) in [(false, PaymentState::Held), (true, PaymentState::Failed)] {
+            job.status = JobStatus::Failed;
+            job.settlement = Some(Settlement { is_verified, ..settlement.clone() });
+            assert_eq!(records.derive_state(id, &job).0, expected);
+        }
+    }
 
     #[test]
     fn negative_payout_is_exported_only_by_a_version_3_run() {

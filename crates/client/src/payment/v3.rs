@@ -1,8 +1,8 @@
 //! Payments on a chain that has not activated protocol version 4.
 
-use super::PaymentState;
+use super::{Payment, PaymentState};
 use crate::{BatchError, Client, Signer};
-use gerdt_types::{BatchNumber, PaymentDecision, tables::ActiveProtocolVersion};
+use gerdt_types::{Amount, BatchNumber, PaymentDecision, tables::ActiveProtocolVersion};
 
 impl Client {
     /// Holds the negative payouts of `batch` that a run under protocol version 3 would pay.
@@ -16,7 +16,10 @@ impl Client {
         {
             return Ok(());
         }
-        self.decide_by_state(signer, batch, PaymentState::Failed, PaymentDecision::Hold).await?;
+        let is_overpaid = |payment: &Payment| {
+            payment.state == PaymentState::Failed && payment.payout > Amount::ZERO
+        };
+        self.decide_selected(signer, batch, is_overpaid, PaymentDecision::Hold).await?;
         Ok(())
     }
 }

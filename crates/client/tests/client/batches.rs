@@ -23,6 +23,7 @@ pub fn create_request(job_count: u32) -> BatchRequest {
     });
     BatchRequest {
         rates: Default::default(),
+        event: None,
         name: "night".into(),
         jobs: jobs.collect(),
         programs: vec![elf],

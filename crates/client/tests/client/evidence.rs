@@ -98,7 +98,7 @@ async fn altered_missing_repeated_and_stale_records_are_rejected() {
 /// Format 1 reads no run of protocol version 4, so it would show exported payments as payable.
 #[tokio::test]
 async fn a_bundle_cannot_hide_a_run_by_naming_format_1() {
-    const FORMAT_2_REPLY_INDEXES: [usize; 5] = [10, 9, 5, 4, 2];
+    const LATER_FORMAT_REPLY_INDEXES: [usize; 7] = [14, 13, 10, 9, 5, 4, 2];
     let network = Network::start().await;
     let (client, owner) = (network.create_client(), create_signer(0));
     settle_batch(&client).await;
@@ -107,12 +107,12 @@ async fn a_bundle_cannot_hide_a_run_by_naming_format_1() {
     client.record_payment_run(&owner, 0, "morning").await.unwrap();
     let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
     bundle.0.1 = 1;
-    FORMAT_2_REPLY_INDEXES.into_iter().for_each(|index| drop(bundle.2.remove(index)));
+    LATER_FORMAT_REPLY_INDEXES.into_iter().for_each(|index| drop(bundle.2.remove(index)));
     let payments = verify_evidence(&encode(&bundle), client.get_genesis()).map(|row| row.payments);
-    assert!(payments.is_err(), "{payments:?}");
+    assert!(payments.unwrap_err().to_string().contains("format version 1 cannot hold"));
 }
 
-/// The ledger publishes 24 runs a block, and a run covers payments from the block that records it.
+/// The ledger publishes 8 runs a block, and a run covers payments from the block that records it.
 #[tokio::test]
 async fn a_bundle_has_every_run_that_was_recorded_by_its_height() {
     let network = Network::start().await;

@@ -18,12 +18,21 @@ async fn add_funds(client: &Client, signer: &Signer, amount: Amount) {
     client.submit_action(&create_signer(1), transfer).await.unwrap();
 }
 
+/// Returns the latest machine version of the genesis's protocol version.
+pub fn get_machine_version(client: &Client) -> u32 {
+    match client.get_genesis().protocol_version {
+        3 => 1,
+        4 => 2,
+        _ => MACHINE_VERSION,
+    }
+}
+
 /// Uploads the program of `request`, and creates its batch without any job.
 pub async fn create_empty_batch(client: &Client, signer: &Signer, request: &BatchRequest) {
     client.upload_program(signer, &request.programs[0]).await.unwrap();
     let spec = BatchSpec {
         name: request.name.clone(),
-        machine_version: MACHINE_VERSION,
+        machine_version: get_machine_version(client),
         job_count: request.jobs.len() as u32,
         total_limit: request.jobs.iter().map(|job| job.limit).sum(),
         jobs_digest: hash_value("jobs", &request.jobs),

@@ -55,8 +55,9 @@ async fn check_random_history(seed: u64) {
         network.chain.lock().produce_block();
         for name in names {
             if let Some(run) = client.fetch_payment_run(0, &name).await.unwrap() {
-                exports
-                    .push(client.fetch_payment_export(0, run, earlier_jobs.clone()).await.unwrap());
+                exports.push(
+                    client.fetch_payment_export(0, run, &mut earlier_jobs.clone()).await.unwrap(),
+                );
             }
         }
     }
@@ -69,10 +70,10 @@ async fn check_random_history(seed: u64) {
         .collect();
     client.control_payments(&owner, 0, &remaining, ReleaseUnverified, u64::MAX).await.unwrap();
     let run = client.record_payment_run(&owner, 0, "last").await.unwrap().run;
-    exports.push(client.fetch_payment_export(0, run, Vec::new()).await.unwrap());
+    exports.push(client.fetch_payment_export(0, run, &mut Vec::new()).await.unwrap());
     let mut payment_ids = BTreeSet::new();
     for export in exports {
-        let repeated = client.fetch_payment_export(0, export.run, Vec::new()).await.unwrap();
+        let repeated = client.fetch_payment_export(0, export.run, &mut Vec::new()).await.unwrap();
         assert_eq!(repeated.payments, export.payments, "seed {seed}");
         for payment in export.payments {
             assert!(payment_ids.insert(payment.payment_id), "seed {seed}");

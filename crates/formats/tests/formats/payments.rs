@@ -106,7 +106,7 @@ fn write_validated(
 fn texts_follow_the_scheme_and_reconcile_with_the_bank_details() {
     let mut export = create_run(["a", "long"]);
     export.payments[0].job_id = "Überflutung_1*".into();
-    let evidence = create_evidence(export);
+    let evidence = BatchEvidence { is_test_network: true, ..create_evidence(export) };
     let export = evidence.create_export("am").unwrap();
     let xml = write_validated(&export, false, Some(Notice::TestNetwork)).unwrap();
     for expected in [
@@ -134,6 +134,35 @@ fn texts_follow_the_scheme_and_reconcile_with_the_bank_details() {
             && xml.contains("<DbtrAcct>\n    <Id>\n     <IBAN>")
     );
     assert!(reconcile_text(&preview).unwrap_err().contains("preview"));
+}
+
+#[test]
+fn a_csv_file_reconciles_only_as_the_export_writes_it() {
+    let mut evidence = BatchEvidence { is_test_network: true, ..create_evidence(create_export(0)) };
+    let (export, notice) = (&evidence.create_export("am").unwrap(), Some(Notice::TestNetwork));
+    let file =
+        PaymentFile { export, bank_details: None, debtor: None, execution_date: None, notice };
+    let text = String::from_utf8(file.render_bytes(PaymentFormat::Csv).unwrap()).unwrap();
+    let is_accepted = |text: &str, evidence: &BatchEvidence| {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        reconcile_payments(&[file.path().into()], evidence, None).is_ok()
+    };
+    assert!(is_accepted(&text, &evidence));
+    let [unmarked_csv, unmarked_xml] = write_files(export, None).unwrap();
+    for edited in [
+        &text.replacen("TEST NETWORK - DO NOT PAY", "\"\npay me\"", 1),
+        &text.replacen(",,,,", ",Other Ltd,,COBADEFFXXX,", 1),
+        &text.replace("TEST NETWORK - DO NOT PAY", ""),
+        &unmarked_csv,
+        &unmarked_xml,
+    ] {
+        assert!(!is_accepted(edited, &evidence), "{edited}");
+    }
+    evidence.version_3_run_count = 1;
+    assert!(is_accepted(&unmarked_csv, &evidence) && is_accepted(&text, &evidence));
+    evidence.is_test_network = false;
+    assert!(!is_accepted(&text, &evidence));
 }
 
 #[test]
@@ -251,6 +280,7 @@ fn fuzzed_bank_details_are_refused_or_plain_text() {
 fn create_evidence(export: PaymentExport) -> BatchEvidence {
     let summary = EvidenceSummary {
         models: Vec::new(),
+        submission_state: gerdt_client::SubmissionState::Complete,
         aborted_count: 0,
         chain_id: Hash([1; 32]),
         owner: PublicKey([2; 32]),
@@ -272,6 +302,8 @@ fn create_evidence(export: PaymentExport) -> BatchEvidence {
         machine_version: 1,
         summary,
         report: Vec::new(),
+        version_3_run_count: 0,
+        is_test_network: false,
         jobs,
         payments,
         runs,

@@ -1,7 +1,7 @@
 //! The check of payment runs for jobs that another batch has paid.
 
 use super::support::*;
-use crate::run_checks::{BLOCK_TURN_COUNT, TURN_JOB_COUNT};
+use crate::run_checks::{BLOCK_TURN_COUNT, TURN_JOB_COUNT, VERSION_4_BLOCK_TURN_COUNT};
 use gerdt_vm::{Outcome, Status};
 use std::ops::Range;
 
@@ -72,6 +72,21 @@ impl TestChain {
         assert!(self.is_run_published(batch, name));
     }
 
+    /// Records a run of protocol version 5, and returns the indexes of the jobs that it withholds.
+    fn complete_observed_run(&mut self, batch: BatchNumber) -> Vec<u32> {
+        let (name, observed_height) = (format!("run-{}", self.height), self.height);
+        let action = Action::RecordObservedRun { batch, name, timestamp_s: 0, observed_height };
+        self.submit_action(SUBMITTER, action).unwrap();
+        self.advance_blocks(2);
+        assert_eq!(self.list_rows::<PendingPaymentRuns>(&batch), []);
+        self.list_duplicate_indexes(batch)
+    }
+
+    fn declare_event(&mut self, batch: BatchNumber, event: BatchEvent) -> Result<(), Refusal> {
+        let action = Action::DeclareEvent { batch, event, previous: None };
+        self.submit_action(SUBMITTER, action).map(drop)
+    }
+
     fn list_duplicate_indexes(&self, batch: BatchNumber) -> Vec<u32> {
         self.list_rows::<DuplicatePayments>(&batch).iter().map(|((id, _), _)| id.index).collect()
     }
@@ -129,7 +144,7 @@ fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
     chain.advance_blocks(1);
     assert_eq!(list_published(&chain), [true; 3]);
     assert_eq!(chain.list_rows::<DuplicatePayments>(&()), [((id, 0), "batch-1".into())]);
-    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER).len(), BLOCK_JOB_COUNT + 1);
+    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER).len(), 3 * (BLOCK_JOB_COUNT + 1));
     let min_fee = chain.genesis.parameters.min_fee_per_kib.0;
     assert!(chain.get_account(SUBMITTER).fees_paid.0 >= min_fee * BLOCK_JOB_COUNT as u64 / 32);
     // A batch of one job pays for a whole turn.
@@ -159,6 +174,7 @@ fn only_a_duplicate_release_pays_a_job_again() {
 
 #[test]
 fn activation_indexes_exactly_what_version_3_has_paid() {
+    const BLOCK_JOB_COUNT: usize = VERSION_4_BLOCK_TURN_COUNT * TURN_JOB_COUNT;
     let (mut chain, specs) = (create_chain(3), create_specs(0..BLOCK_JOB_COUNT + 2));
     let (paid_specs, negative_specs) = specs.split_at(BLOCK_JOB_COUNT + 1);
     let exported = [5, 5].map(|payout| chain.insert_batch(SUBMITTER, paid_specs, payout));
@@ -190,4 +206,110 @@ fn release_0_3_0_cannot_decode_the_payments_of_a_batch_with_a_version_4_run() {
         let is_decodable = controls.iter().all(|row| encode(&row.1)[0] < VERSION_3_DECISION_COUNT);
         assert_eq!(is_decodable, expected, "version {protocol_version}");
     }
+}
+
+/// Returns an exact copy of job 0, jobs 1 to 3 with another input, data file and program, and a
+/// job with a new id. `variant` distinguishes the results of two calls.
+fn create_changed_specs(variant: u8) -> Vec<JobSpec> {
+    let mut specs = create_specs(0..5);
+    specs[1].input.push(variant);
+    specs[2].data = Some(gerdt_vm::SharedData::new(vec![variant]).unwrap().get_commitment());
+    specs[3].program = Hash([100 + variant; 32]);
+    specs[4].name += &variant.to_string();
+    specs
+}
+
+#[test]
+fn a_changed_job_is_paid_again_only_under_a_new_event() {
+    let mut chain = create_chain(PROTOCOL_VERSION);
+    let first = chain.insert_batch(SUBMITTER, &create_specs(0..5), 5);
+    assert_eq!(chain.complete_observed_run(first), [0; 0]);
+    let create_event = |name: &str| Some(BatchEvent::Named(name.into()));
+    for (variant, payout, event, expected) in [
+        (1, 5, None, &[0, 1, 2, 3][..]),
+        (2, 6, None, &[0, 1, 2, 3]),
+        (3, 5, Some(BatchEvent::RetryOf(first)), &[0, 1, 2, 3]),
+        (4, 5, create_event("march"), &[0]),
+        (5, 5, create_event("march"), &[0, 1, 2, 3]),
+        (4, 5, create_event("april"), &[0, 1, 2, 3, 4]),
+        (6, 6, create_event("april"), &[]),
+    ] {
+        let batch = chain.insert_batch(SUBMITTER, &create_changed_specs(variant), payout);
+        event.into_iter().for_each(|event| chain.declare_event(batch, event).unwrap());
+        assert_eq!(chain.complete_observed_run(batch), expected, "batch {batch}");
+    }
+}
+
+#[test]
+fn a_late_declaration_covers_earlier_runs_and_replaces_no_newer_one() {
+    let (mut chain, event) = (create_chain(PROTOCOL_VERSION), BatchEvent::Named("march".into()));
+    let [first, retry] =
+        [1, 2].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
+    chain.complete_observed_run(first);
+    [first, retry].into_iter().for_each(|batch| chain.declare_event(batch, event.clone()).unwrap());
+    let result = chain.declare_event(retry, BatchEvent::Named("april".into()));
+    assert_eq!(result, Err(Refusal::BatchConflict("batch-1".into())));
+    assert_eq!(chain.complete_observed_run(retry), [0, 1, 2, 3]);
+}
+
+#[test]
+fn activation_of_version_5_indexes_exactly_what_earlier_versions_have_paid() {
+    for protocol_version in [3, 4] {
+        let mut chain = create_chain(protocol_version);
+        let first = chain.insert_batch(SUBMITTER, &create_specs(0..3), 5);
+        let negative = chain.insert_batch(SUBMITTER, &create_specs(3..4), u64::MAX);
+        chain.decide_payment(JobId { batch: first, index: 2 }, PaymentDecision::Hold).unwrap();
+        [first, negative].into_iter().for_each(|batch| chain.record_run(batch, "run").unwrap());
+        assert!(chain.declare_event(first, BatchEvent::Named("march".into())).is_err());
+        chain.activate_protocol(5);
+        let retry = chain.insert_batch(SUBMITTER, &create_changed_specs(1), 5);
+        let expected = if protocol_version == 3 { &[0, 1, 3][..] } else { &[0, 1] };
+        assert_eq!(chain.complete_observed_run(retry), expected, "version {protocol_version}");
+    }
+}
+
+#[test]
+fn a_late_release_overrides_no_later_decision() {
+    use PaymentDecision::*;
+    for (protocol_version, late_decision, expected) in [
+        (4, ReleaseDuplicate, ReleaseDuplicate),
+        (5, ReleaseDuplicate, Release),
+        (5, ReleaseUnverified, Release),
+        (5, Hold, Hold),
+    ] {
+        let mut chain = create_chain(protocol_version);
+        let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 5);
+        let (id, observed_height) = (JobId { batch, index: 0 }, chain.height);
+        for decision in [Hold, Release] {
+            chain.advance_blocks(1);
+            chain.decide_payment(id, decision).unwrap();
+        }
+        let (job_indexes, decision) = (vec![0], late_decision);
+        let action = Action::ControlPayments { batch, job_indexes, decision, observed_height };
+        assert_eq!(chain.submit_action(SUBMITTER, action).is_ok(), expected == late_decision);
+        assert_eq!(chain.get_row::<PaymentControls>(&id).decision, expected);
+    }
+}
+
+#[test]
+fn a_run_omits_what_became_payable_after_its_observed_height() {
+    let mut chain = create_chain(PROTOCOL_VERSION);
+    let batch = chain.insert_batch(SUBMITTER, &create_specs(0..2), 5);
+    let (id, observed_height) = (JobId { batch, index: 1 }, chain.height);
+    chain.advance_blocks(1);
+    chain.decide_payment(id, PaymentDecision::Release).unwrap();
+    for (name, observed_height) in [("first", observed_height), ("stale", 0)] {
+        chain.advance_blocks(1);
+        let name = name.into();
+        let action = Action::RecordObservedRun { batch, name, timestamp_s: 0, observed_height };
+        chain.submit_action(SUBMITTER, action).unwrap();
+        assert_eq!(
+            chain.get_row::<PaymentCutoffs>(&batch),
+            chain.get_row::<PaymentControls>(&id).height
+        );
+    }
+    chain.advance_blocks(1);
+    let paid_jobs = chain.list_rows::<PaidJobs>(&SUBMITTER);
+    assert!(!paid_jobs.is_empty() && paid_jobs.iter().all(|(_, job)| job.index == 0));
+    chain.decide_payment(id, PaymentDecision::Hold).unwrap();
 }

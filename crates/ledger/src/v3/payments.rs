@@ -2,17 +2,13 @@
 
 use crate::ledger::{Ledger, Result};
 use crate::run_checks::CheckedRuns;
-use gerdt_types::tables::{Batches, PaymentControls, PaymentCutoffs};
-use gerdt_types::{BatchNumber, JobId, PaymentControl, PaymentDecision, TableRead};
+use gerdt_types::tables::PaymentControls;
+use gerdt_types::{BatchNumber, JobId, PaymentControl, PaymentDecision};
 
 impl Ledger<'_> {
     /// Queues the payments of every earlier run for `PaidJobs`, when version 4 activates.
     pub fn queue_version_3_runs(&mut self) -> Result<()> {
-        for (batch, end_height) in self.state.scan_rows::<PaymentCutoffs>(&(), usize::MAX)? {
-            let owner = self.get_existing_row::<Batches>(&batch)?.owner;
-            self.queue_run_check(owner, batch, CheckedRuns::Version3 { end_height })?;
-        }
-        Ok(())
+        self.queue_earlier_runs(|end_height| CheckedRuns::Version3 { end_height })
     }
 
     /// Makes release 0.3.0 refuse the payments of `batch`, with a decision that it cannot decode, on

@@ -93,9 +93,12 @@ impl BenchNetwork {
     /// Submits `list` as a new batch that the submitter's watchers verify.
     pub async fn submit_jobs(&self, list: JobList) -> Result<BatchNumber> {
         let parameters = &self.client.get_genesis().parameters;
+        let name = format!("bench-{:016x}", rand::random::<u64>());
         let request = BatchRequest {
             rates: gerdt_formats::choose_rates(&list, None, parameters, None)?,
-            name: format!("bench-{:016x}", rand::random::<u64>()),
+            // Every batch has the same job ids.
+            event: Some(gerdt_client::EventDeclaration::Event(name.clone())),
+            name,
             jobs: list.jobs,
             programs: list.programs,
             verifiers: vec![self.submitter.get_account()],
@@ -139,6 +142,7 @@ impl BenchNetwork {
             bank_details_path: None,
             debtor: None,
             execution_date: None,
+            payout_unit: None,
             is_dry_run: false,
         };
         let config = ClientConfig::load(&self.devnet.get_client_config_path())?;

@@ -1,7 +1,9 @@
 //! `gerdt batch submit`
 
 use super::{JobsFileArguments, parse_rate, plan::write_plan};
-use crate::{context::Context, output::print_message, progress::Progress};
+use crate::{
+    commands::payment::EventArguments, context::Context, output::print_message, progress::Progress,
+};
 use anyhow::{Result, bail};
 use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
 use gerdt_formats::{JobList, choose_rates};
@@ -14,6 +16,8 @@ pub struct Arguments {
     /// The batch's name, unique for this account
     #[arg(long, value_name = "ID")]
     batch_id: String,
+    #[command(flatten)]
+    event: EventArguments,
     /// Name no verifier: a wrong result then becomes final unless some watcher challenges it
     #[arg(long)]
     no_verifier: bool,
@@ -38,7 +42,8 @@ impl Arguments {
         let verifiers =
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
         let JobList { jobs, programs } = list;
-        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates };
+        let event = self.event.into_declaration();
+        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates, event };
         let account = signer.get_account();
         let plan = match client.plan_batch(account, &request, data.as_deref()).await {
             Err(error @ BatchError::NoWatcher(_)) => {

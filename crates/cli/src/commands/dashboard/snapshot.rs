@@ -2,7 +2,9 @@
 
 use super::routes::ApiError;
 use axum::http::StatusCode;
-use gerdt_client::{Client, ClientError, PaymentRecords, PaymentState, Verified, decode_rows};
+use gerdt_client::{
+    Client, ClientError, PaymentRecords, PaymentState, Verified, Withholding, decode_rows,
+};
 use gerdt_types::{
     Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, TableRow, Worker,
     tables::{Batches, BlockTimes, JobSpecs, Jobs, Table, Workers},
@@ -51,7 +53,7 @@ pub struct BatchSnapshot {
     jobs: Arc<Vec<TableRow<Jobs>>>,
     records: PaymentRecords,
     /// For each payable job, the other batch that has paid it.
-    paying_batches: HashMap<JobId, Option<String>>,
+    paying_batches: HashMap<JobId, Option<Withholding>>,
     lookup_time: Instant,
 }
 
@@ -83,7 +85,7 @@ impl BatchSnapshot {
     pub fn iter_jobs(&self) -> impl Iterator<Item = JobView<'_>> {
         self.jobs.iter().filter_map(|(id, job)| {
             let (payment, payment_source) = match self.paying_batches.get(id) {
-                Some(Some(batch_name)) => (PaymentState::Duplicate, Some(batch_name)),
+                Some(Some(withheld)) => (withheld.state, Some(&withheld.paid_in_batch)),
                 _ => self.records.derive_state(*id, job),
             };
             Some(JobView {
@@ -172,13 +174,16 @@ impl BatchSnapshot {
         let previous = previous.filter(|snapshot| snapshot.lookup_time.elapsed() < MAX_LOOKUP_AGE);
         self.lookup_time = previous.map_or(self.fetch_time, |snapshot| snapshot.lookup_time);
         let mut new_jobs = Vec::new();
-        for (id, _) in self.jobs.iter().filter(|(id, job)| self.records.needs_lookup(*id, job)) {
+        for (id, job) in self.jobs.iter().filter(|(id, job)| self.records.needs_lookup(*id, job)) {
             let known = previous.and_then(|snapshot| snapshot.paying_batches.get(id));
-            new_jobs.extend(self.specs.get(id).filter(|_| known.is_none()).map(|spec| (*id, spec)));
+            new_jobs.extend(
+                self.specs.get(id).filter(|_| known.is_none()).map(|spec| (*id, spec, job)),
+            );
             self.paying_batches.insert(*id, known.cloned().flatten());
         }
-        let duplicates = client.find_paying_batches(self.batch.owner, new_jobs).await?;
-        self.paying_batches.extend(duplicates.into_iter().map(|(id, name)| (id, Some(name))));
+        let lookup = self.records.create_lookup(self.batch.owner, new_jobs.into_iter());
+        let withheld = client.find_withheld_payments(lookup).await?;
+        self.paying_batches.extend(withheld.into_iter().map(|(id, reason)| (id, Some(reason))));
         Ok(())
     }
 }

@@ -1,8 +1,9 @@
 //! `gerdt payment export`
 
 use crate::{commands::batch::BatchArgument, context::Context, output::print_message};
-use anyhow::Result;
-use gerdt_formats::{ExportRequest, ExportSummary, PaymentFormat, export_payments};
+use anyhow::{Result, bail};
+use gerdt_client::SubmissionState;
+use gerdt_formats::{ExportRequest, ExportSummary, PaymentFormat, PayoutUnit, export_payments};
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
@@ -30,6 +31,9 @@ pub struct Arguments {
     /// The requested execution date, for pain001 [default: the UTC date of the run]
     #[arg(long, value_name = "YYYY-MM-DD")]
     execution_date: Option<jiff::civil::Date>,
+    /// What the program's payout counts, on a chain of release 0.3.0 in a currency without two decimals
+    #[arg(long, value_name = "UNIT")]
+    payout_unit: Option<PayoutUnit>,
     /// Make every check and write a preview that cannot be paid, but record no run
     #[arg(long)]
     dry_run: bool,
@@ -50,6 +54,7 @@ impl Arguments {
             bank_details_path: self.bank_details,
             debtor: self.debtor,
             execution_date: self.execution_date,
+            payout_unit: self.payout_unit,
             is_dry_run: self.dry_run,
         };
         let config = context.load_client_config()?;
@@ -58,7 +63,16 @@ impl Arguments {
         if client.get_genesis().is_test_network {
             print_message("warning: this is a test network, so the file must not be paid");
         }
-        context.print_data(&summary, |stdout| write_summary(stdout, &summary, &request.output_path))
+        context
+            .print_data(&summary, |stdout| write_summary(stdout, &summary, &request.output_path))?;
+        match summary.ambiguity {
+            Some(reason) if summary.is_repeat => print_message(format_args!("warning: {reason}")),
+            Some(reason) => {
+                bail!("the file is written and can be paid, but it omits jobs: {reason}")
+            }
+            None => {}
+        }
+        Ok(())
     }
 }
 
@@ -70,6 +84,13 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
         writeln!(output, "this is a preview: nothing was recorded, and its file must not be paid")?;
     } else if summary.is_repeat {
         writeln!(output, "this run was recorded earlier: send its file to the bank only once")?;
+    }
+    match summary.submission_state {
+        SubmissionState::Partial => writeln!(output, "the batch is only partly submitted")?,
+        SubmissionState::Cancelled => {
+            writeln!(output, "the batch was cancelled, so it lacks jobs")?
+        }
+        SubmissionState::Complete | SubmissionState::Aborted => {}
     }
     if !summary.other_run_ids.is_empty() {
         let run_ids = Vec::from_iter(summary.other_run_ids.iter().map(String::as_str));
@@ -85,8 +106,12 @@ fn write_summary(output: &mut dyn Write, summary: &ExportSummary, path: &Path) -
         summary.failed_count,
         summary.duplicate_count
     )?;
-    match summary.aborted_count {
-        0 => writeln!(output),
-        count => writeln!(output, ", {count} aborted"),
+    for (count, state) in
+        [(summary.aborted_count, "aborted"), (summary.ambiguous_count, "ambiguous")]
+    {
+        if count > 0 {
+            write!(output, ", {count} {state}")?;
+        }
     }
+    writeln!(output)
 }

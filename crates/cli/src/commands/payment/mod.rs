@@ -1,12 +1,18 @@
 //! `gerdt payment`
 
 mod control;
+mod declare;
 mod export;
 
+pub use declare::EventArguments;
+
 use super::batch::BatchArgument;
-use crate::{context::Context, output::warn_without_quorum};
+use crate::{
+    context::Context,
+    output::{print_message, warn_without_quorum},
+};
 use anyhow::Result;
-use gerdt_client::Payment;
+use gerdt_client::{Payment, validate_complete};
 use gerdt_formats::write_csv;
 
 #[derive(clap::Subcommand)]
@@ -19,6 +25,8 @@ pub enum Command {
     Hold(control::HoldArguments),
     /// Let the next run cover held, unverified or duplicate payments
     Release(control::ReleaseArguments),
+    /// State whether a batch that reuses paid job ids is a new event or a retry
+    Declare(declare::DeclareArguments),
 }
 
 impl Command {
@@ -26,6 +34,7 @@ impl Command {
         match self {
             Self::Export(arguments) => arguments.run(context).await,
             Self::List(batch) => list_payments(&batch, context).await,
+            Self::Declare(arguments) => arguments.run(context).await,
             Self::Hold(arguments) => arguments.run(context).await,
             Self::Release(arguments) => arguments.run(context).await,
         }
@@ -36,7 +45,11 @@ async fn list_payments(batch: &BatchArgument, context: &Context) -> Result<()> {
     let (client, number) = batch.open_batch(context).await?;
     // Every later read is at this height or above.
     let height = client.get_height();
+    let completeness = validate_complete(&client.fetch_batch(number).await?);
     let payments = client.fetch_payments(number).await?;
+    if let Err(error) = completeness {
+        print_message(format_args!("warning: {error}"));
+    }
     context.print_data(&payments, |stdout| write_csv(stdout, &Payment::COLUMNS, &payments))?;
     context.print_height(height);
     warn_without_quorum(&client).await;

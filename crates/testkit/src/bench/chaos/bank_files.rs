@@ -30,6 +30,7 @@ impl RecordingClient {
             bank_details_path: Some(bank_details_path),
             debtor: Some(DEBTOR.into()),
             execution_date: None,
+            payout_unit: None,
             is_dry_run: false,
         };
         let config = ClientConfig { batch_owner: Some(owner.get_account()), ..Default::default() };

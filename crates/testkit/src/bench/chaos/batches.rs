@@ -128,6 +128,7 @@ impl RecordingClient {
             let rows = block_in_place(execute_jobs)?.rows;
             let request = BatchRequest {
                 rates: Default::default(),
+                event: None,
                 name: load.format_name(index),
                 jobs: list.jobs,
                 programs: list.programs,
@@ -161,6 +162,9 @@ impl RecordingClient {
     ) -> usize {
         let Self { client, signer, .. } = self;
         let index = OnceLock::new();
+        // The batches reuse job ids.
+        let event = Some(gerdt_client::EventDeclaration::Event(request.name.clone()));
+        let request = &BatchRequest { event, ..request.clone() };
         self.retry_call(&format!("submit batch {}", request.name), || async {
             if let Some(data) = data {
                 client.upload_data(signer, data).await?;

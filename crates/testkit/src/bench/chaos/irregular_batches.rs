@@ -44,6 +44,7 @@ impl RecordingClient {
             let traces = block_in_place(|| compute_traces(&load.genesis, &list))?;
             let request = BatchRequest {
                 rates: Default::default(),
+                event: None,
                 name: load.format_name(round) + "-unverified",
                 jobs: list.jobs,
                 programs: list.programs,

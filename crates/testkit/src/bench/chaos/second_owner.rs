@@ -115,7 +115,8 @@ impl RecordingClient {
         rng: &mut ChaCha8Rng,
     ) {
         let Self { client, signer, .. } = self;
-        let request = BatchRequest { jobs: list.jobs, programs: list.programs, ..request };
+        let event = Some(gerdt_client::EventDeclaration::Event(request.name.clone()));
+        let request = BatchRequest { event, jobs: list.jobs, programs: list.programs, ..request };
         let number = loop {
             match client.submit_batch(signer, &request, drop).await {
                 Ok(batch) => break batch.number,

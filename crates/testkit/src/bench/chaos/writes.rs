@@ -3,7 +3,7 @@
 use super::history::Observation;
 use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient};
 use anyhow::Result;
-use gerdt_client::{RecordedRun, Signer, WriteError, WriteOutcome};
+use gerdt_client::{EventDeclaration, RecordedRun, Signer, WriteError, WriteOutcome};
 use gerdt_types::tables::{Claims, Jobs};
 use gerdt_types::{Action, Amount, Expiry, Height, PaymentDecision, Refusal, Transaction};
 use std::{sync::OnceLock, sync::atomic::Ordering, time::Duration};
@@ -177,12 +177,17 @@ impl RecordingClient {
     }
 
     async fn export_run(&self, batch: usize, run_id: &str) {
-        let ConfirmedBatch { number, owner, .. } = self.load.get_batch(batch);
+        let ConfirmedBatch { name, number, owner, .. } = self.load.get_batch(batch);
         let has_payment = OnceLock::new();
         self.retry_call(&format!("export {run_id} of batch {batch}"), || async {
+            // The batches reuse job ids, and each is an event of its own.
+            if self.client.fetch_protocol_version().await? >= 5 {
+                let event = EventDeclaration::Event(name.clone());
+                self.client.declare_event(&owner, number, &event).await?;
+            }
             let RecordedRun { run, is_repeat } =
                 self.client.record_payment_run(&owner, number, run_id).await?;
-            let export = self.client.fetch_payment_export(number, run, Vec::new()).await?;
+            let export = self.client.fetch_payment_export(number, run, &mut Vec::new()).await?;
             has_payment.get_or_init(|| !export.payments.is_empty());
             let payouts = export
                 .payments

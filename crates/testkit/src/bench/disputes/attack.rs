@@ -170,6 +170,7 @@ async fn submit_batch(
     submit_actions(network, verifier, actions).await?;
     let request = BatchRequest {
         rates: Default::default(),
+        event: None,
         name: format!("attack-{}", verifier.get_account()),
         jobs: list.jobs,
         programs: list.programs,

@@ -103,6 +103,7 @@ impl Load {
     async fn run_batch(&self) -> Result<()> {
         let request = BatchRequest {
             rates: Default::default(),
+            event: None,
             name: format!("load-{:016x}", rand::random::<u64>()),
             jobs: self.list.jobs.clone(),
             programs: self.list.programs.clone(),

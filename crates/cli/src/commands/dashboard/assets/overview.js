@@ -28,6 +28,7 @@ const PAYMENT_STATES = [
   "held",
   "unverified",
   "duplicate",
+  "ambiguous",
   "failed",
   "no_payout",
   "aborted",

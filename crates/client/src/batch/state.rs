@@ -1,0 +1,78 @@
+//! How much of a submitted file a batch will run. The ledger records only the batch's rows.
+
+use super::{BatchError, cancel::is_placeholder};
+use crate::{Client, ClientError};
+use gerdt_types::{
+    Batch, BatchNumber, Job, JobId, JobSpec, JobStatus, hash_value,
+    tables::{JobSpecs, Jobs},
+};
+use serde::Serialize;
+use std::collections::HashMap;
+
+/// What has become of the jobs that a batch was created for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SubmissionState {
+    /// Each is on the ledger, and runs or has run.
+    Complete,
+    /// Some are missing, and a repeated submission adds them.
+    Partial,
+    /// Some will never be added.
+    Cancelled,
+    /// Some were withdrawn.
+    Aborted,
+}
+
+impl SubmissionState {
+    /// `jobs` are the rows of `batch` in order, read after it.
+    pub fn classify_batch<'a>(
+        batch: &Batch,
+        jobs: impl IntoIterator<Item = (&'a JobSpec, &'a Job)>,
+    ) -> Self {
+        let (specs, jobs): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
+        if jobs.iter().any(|job| job.status == JobStatus::Aborted) {
+            Self::Aborted
+        } else if specs.iter().any(|spec| is_placeholder(spec)) {
+            Self::Cancelled
+        } else if batch.added_count < batch.spec.job_count {
+            Self::Partial
+        } else if hash_value("jobs", &specs) != batch.spec.jobs_digest {
+            Self::Cancelled
+        } else {
+            Self::Complete
+        }
+    }
+}
+
+impl Client {
+    /// Returns the jobs that batch `number` has, in order. Those of a partial batch may have gaps.
+    pub(crate) async fn fetch_saved_jobs(
+        &self,
+        number: BatchNumber,
+        batch: &Batch,
+    ) -> Result<Vec<(JobId, (JobSpec, Job))>, ClientError> {
+        let (specs, jobs) = tokio::try_join!(
+            self.scan_job_rows::<JobSpecs>(number, batch.spec.job_count),
+            self.scan_job_rows::<Jobs>(number, batch.spec.job_count)
+        )?;
+        let mut specs = HashMap::<_, _>::from_iter(specs.value);
+        let rows = jobs.value.into_iter();
+        Ok(rows.filter_map(|(id, job)| Some((id, (specs.remove(&id)?, job)))).collect())
+    }
+
+    /// Refuses a batch of which some jobs will never run.
+    pub(super) async fn validate_not_withdrawn(
+        &self,
+        number: BatchNumber,
+    ) -> Result<(), BatchError> {
+        let batch = self.fetch_batch(number).await?;
+        let rows = self.fetch_saved_jobs(number, &batch).await?;
+        let jobs = rows.iter().map(|(_, (spec, job))| (spec, job));
+        let cause = match SubmissionState::classify_batch(&batch, jobs) {
+            SubmissionState::Complete | SubmissionState::Partial => return Ok(()),
+            SubmissionState::Cancelled => "cancelled",
+            SubmissionState::Aborted => "aborted",
+        };
+        Err(BatchError::Withdrawn { name: batch.spec.name, cause })
+    }
+}

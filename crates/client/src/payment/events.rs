@@ -1,0 +1,154 @@
+//! The owner's answer to whether a batch that reuses paid job ids is a retry or a new event.
+
+use super::{Payment, PaymentState};
+use crate::{BatchError, BatchRequest, Client, Signer, WriteError};
+use gerdt_types::{
+    AccountId, Action, BatchEvent, BatchNumber, Height, JobSpec, PaidMatch, PaymentDecision,
+    Refusal,
+    tables::{BatchEvents, JobSpecs},
+};
+use std::collections::{BTreeSet, HashMap};
+
+/// What a batch is, for its jobs whose id and beneficiary the owner has paid before.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EventDeclaration {
+    /// Each job is paid once among the batches that name this event.
+    Event(String),
+    /// The batch repeats the one with this id.
+    RetryOf(String),
+}
+
+impl EventDeclaration {
+    /// Combines two options, of which at most one may be present.
+    pub fn from_options(event: Option<String>, retry_of: Option<String>) -> Option<Self> {
+        event.map(Self::Event).or(retry_of.map(Self::RetryOf))
+    }
+}
+
+/// Fails if one of `payments` is [`PaymentState::Ambiguous`].
+pub fn validate_unambiguous(payments: &[Payment]) -> Result<(), BatchError> {
+    let mut ambiguous = payments.iter().filter(|payment| payment.state == PaymentState::Ambiguous);
+    let Some(Payment { job_id, paid_in_batch, .. }) = ambiguous.next().cloned() else {
+        return Ok(());
+    };
+    let (job_count, paid_in_batch) = (1 + ambiguous.count(), paid_in_batch.unwrap_or_default());
+    Err(BatchError::AmbiguousJobs { job_count, job_id, paid_in_batch })
+}
+
+impl Client {
+    /// Declares the event of `batch`, in place of an earlier declaration, and returns a height that
+    /// shows it. It fails if jobs stay ambiguous, because an older batch has paid them.
+    pub async fn declare_event(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        declaration: &EventDeclaration,
+    ) -> Result<Height, BatchError> {
+        if !self.is_version_5_active().await? {
+            return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 5 }).into());
+        }
+        let event = self.resolve_event(signer.get_account(), declaration).await?;
+        let previous = self.get_row::<BatchEvents>(&batch).await?.value;
+        if previous.as_ref() != Some(&event) {
+            self.write_event(signer, batch, event, previous).await?;
+        }
+        // A run has excluded the jobs that are still ambiguous. They were payable before that, so
+        // each is verified or already accepted unverified.
+        let is_ambiguous = |payment: &Payment| payment.state == PaymentState::Ambiguous;
+        let decision = PaymentDecision::ReleaseUnverified;
+        if self.decide_selected(signer, batch, is_ambiguous, decision).await?.payment_count > 0 {
+            validate_unambiguous(&self.fetch_payments(batch).await?)?;
+        }
+        Ok(self.get_height())
+    }
+
+    /// Declares the event of a batch that is being submitted, unless it has one.
+    pub(crate) async fn declare_submitted_event(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        declaration: &EventDeclaration,
+    ) -> Result<(), BatchError> {
+        if !self.is_version_5_active().await? {
+            tracing::warn!(
+                "the chain has not activated protocol version 5, so it cannot record the batch's event"
+            );
+            return Ok(());
+        }
+        let event = self.resolve_event(signer.get_account(), declaration).await?;
+        match self.get_row::<BatchEvents>(&batch).await?.value {
+            None => self.write_event(signer, batch, event, None).await,
+            Some(current) if current == event => Ok(()),
+            Some(_) => {
+                let name = self.fetch_batch(batch).await?.spec.name;
+                Err(BatchError::Conflict { name, field: "event" })
+            }
+        }
+    }
+
+    /// Refuses a new batch whose jobs will be ambiguous whatever their payouts.
+    pub(crate) async fn validate_submitted_event(
+        &self,
+        owner: AccountId,
+        request: &BatchRequest,
+    ) -> Result<(), BatchError> {
+        let event = match &request.event {
+            Some(declaration) => Some(self.resolve_event(owner, declaration).await?),
+            None => None,
+        };
+        if matches!(event, Some(BatchEvent::Named(_))) || !self.is_version_5_active().await? {
+            return Ok(());
+        }
+        let keys = Vec::from_iter(request.jobs.iter().map(|job| (owner, job.compute_name_key())));
+        let rows = self.fetch_paid_jobs(&keys).await?.into_iter().zip(&request.jobs);
+        let candidates = Vec::from_iter(rows.filter_map(|(row, job)| {
+            let found = PaidMatch::classify_job(event.as_ref(), None, row)?;
+            found.is_ambiguous.then_some((found.paid_job, job))
+        }));
+        let ids = Vec::from_iter(BTreeSet::from_iter(candidates.iter().map(|(id, _)| *id)));
+        let specs = HashMap::<_, _>::from_iter(self.read_job_rows::<JobSpecs>(&ids).await?);
+        let get_content = |spec: &JobSpec| (spec.compute_fingerprint(), spec.program);
+        let changed = Vec::from_iter(
+            candidates
+                .iter()
+                .filter(|(id, job)| specs.get(id).map(get_content) != Some(get_content(job))),
+        );
+        // The oldest batch is the answer that covers the others.
+        let Some((id, job)) = changed.iter().min_by_key(|(id, _)| *id) else { return Ok(()) };
+        let (job_count, job_id) = (changed.len(), job.name.clone());
+        let paid_in_batch = self.fetch_batch(id.batch).await?.spec.name;
+        Err(BatchError::AmbiguousJobs { job_count, job_id, paid_in_batch })
+    }
+
+    /// A retry has the event of the batch that it repeats.
+    async fn resolve_event(
+        &self,
+        owner: AccountId,
+        declaration: &EventDeclaration,
+    ) -> Result<BatchEvent, BatchError> {
+        let original = match declaration {
+            EventDeclaration::Event(name) => return Ok(BatchEvent::Named(name.clone())),
+            EventDeclaration::RetryOf(batch_id) => self.find_batch(owner, batch_id).await?,
+        };
+        let event = self.get_row::<BatchEvents>(&original).await?.value;
+        Ok(event.unwrap_or(BatchEvent::RetryOf(original)))
+    }
+
+    async fn write_event(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        event: BatchEvent,
+        previous: Option<BatchEvent>,
+    ) -> Result<(), BatchError> {
+        let action = Action::DeclareEvent { batch, event: event.clone(), previous };
+        let outcome = self.submit_action(signer, action).await;
+        // An earlier or concurrent call may have declared the same event.
+        match outcome {
+            Err(error) if self.get_row::<BatchEvents>(&batch).await?.value != Some(event) => {
+                Err(error.into())
+            }
+            _ => Ok(()),
+        }
+    }
+}

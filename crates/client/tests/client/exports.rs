@@ -1,0 +1,294 @@
+//! Exports to files: a recorded run has a file, and no job is paid twice or withheld silently.
+
+use crate::{batches::*, funds::get_machine_version, mock::*, withdrawals::create_partial_batch};
+use gerdt_client::{
+    BatchError, BatchRequest, Client, ClientConfig, EventDeclaration, PaymentState,
+    SubmissionState, files::write_key, verify_evidence,
+};
+use gerdt_formats::{
+    ExportError, ExportRequest, ExportSummary, PaymentFormat, PayoutUnit, export_payments,
+};
+use gerdt_types::{tables::*, *};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+const DAY_MS: u64 = 86_400_000;
+
+/// The owner's machine, and an executor that claims on request.
+struct Exchange {
+    network: Network,
+    client: Client,
+    directory: tempfile::TempDir,
+}
+
+impl Exchange {
+    async fn start(genesis: Genesis) -> Self {
+        let network = Network::start_with_genesis(genesis).await;
+        let (client, directory) = (network.create_client(), tempfile::tempdir().unwrap());
+        write_key(&directory.path().join("owner.key"), &create_signer(0).key).unwrap();
+        let accounts = "beneficiary,name,iban\nus,Exchange,DE89370400440532013000\n\
+                        payee,Polder BV,NL91ABNA0417164300\n";
+        fs::write(directory.path().join("bank.csv"), accounts).unwrap();
+        let (role, machine_version) = (Role::Executor, get_machine_version(&client));
+        let action =
+            Action::RegisterWorker { role, slot_count: 16, core_count: 16, machine_version };
+        client.submit_action(&create_signer(1), action).await.unwrap();
+        Self { network, client, directory }
+    }
+
+    /// Makes the jobs of `batch` at `indexes` payable.
+    async fn settle_jobs(&self, batch: BatchNumber, request: &BatchRequest, indexes: &[u32]) {
+        let client = &self.client;
+        for &index in indexes {
+            let jobs = vec![request.jobs[index as usize].clone()];
+            let trace = compute_trace(&BatchRequest { jobs, ..request.clone() });
+            let (job, trace) = (JobId { batch, index }, TraceReference::Full(trace.into()));
+            let mut tasks = client.watch_rows::<Jobs>(&job);
+            while tasks.wait_for_update().await.unwrap().value[0].1.lease.is_none() {}
+            let claim = Action::Claim { job, trace, shards: None };
+            client.submit_action(&create_signer(1), claim).await.unwrap();
+        }
+        let mut rows = client.watch_rows::<Batches>(&batch);
+        while rows.wait_for_update().await.unwrap().value[0].1.settled_count < indexes.len() as u32
+        {
+        }
+        let (owner, decision) = (create_signer(0), PaymentDecision::ReleaseUnverified);
+        client.control_payments(&owner, batch, indexes, decision, Height::MAX).await.unwrap();
+    }
+
+    async fn settle_batch(&self, request: &BatchRequest) -> Result<BatchNumber, BatchError> {
+        let number = self.client.submit_batch(&create_signer(0), request, drop).await?.number;
+        run_with_timeout(self.settle_jobs(number, request, &[0, 1])).await;
+        Ok(number)
+    }
+
+    fn create_export(&self, batch_id: &str, run_id: &str) -> ExportRequest {
+        ExportRequest {
+            batch_id: batch_id.into(),
+            run_id: run_id.into(),
+            format: PaymentFormat::Csv,
+            output_path: self.directory.path().join(format!("{batch_id}-{run_id}")),
+            bank_details_path: None,
+            debtor: None,
+            execution_date: None,
+            payout_unit: None,
+            is_dry_run: false,
+        }
+    }
+
+    fn create_bank_export(&self) -> ExportRequest {
+        ExportRequest {
+            format: PaymentFormat::Pain001,
+            bank_details_path: Some(self.directory.path().join("bank.csv")),
+            debtor: Some("us".into()),
+            ..self.create_export("night", "run")
+        }
+    }
+
+    async fn export_run(&self, request: &ExportRequest) -> Result<ExportSummary, ExportError> {
+        let key_file = Some(self.directory.path().join("owner.key"));
+        let config = ClientConfig { key_file, ..Default::default() };
+        run_with_timeout(export_payments(&self.network.create_client(), &config, request)).await
+    }
+
+    /// Returns the numbers of payments and duplicates.
+    async fn export_counts(&self, batch_id: &str, run_id: &str) -> (usize, usize) {
+        let summary = self.export_run(&self.create_export(batch_id, run_id)).await.unwrap();
+        (summary.payment_count, summary.duplicate_count)
+    }
+
+    /// Returns the states of `payment list`, which the evidence must confirm.
+    async fn fetch_states(&self, batch: BatchNumber) -> Vec<PaymentState> {
+        let client = self.network.create_client();
+        let Batch { owner, spec, .. } = client.fetch_batch(batch).await.unwrap();
+        let bundle = client.export_evidence(owner, &spec.name).await.unwrap();
+        let payments = client.fetch_payments(batch).await.unwrap();
+        assert_eq!(verify_evidence(&bundle, client.get_genesis()).unwrap().payments, payments);
+        payments.iter().map(|payment| payment.state).collect()
+    }
+}
+
+/// Returns two jobs, of which the first has `input`.
+fn create_night(name: &str, input: u8, event: Option<EventDeclaration>) -> BatchRequest {
+    let mut request = BatchRequest { name: name.into(), event, ..create_request(2) };
+    request.jobs[0].input = vec![input];
+    request
+}
+
+fn create_ambiguity(job_count: usize) -> BatchError {
+    BatchError::AmbiguousJobs { job_count, job_id: "job-0".into(), paid_in_batch: "night".into() }
+}
+
+#[tokio::test]
+async fn a_submission_that_changes_a_paid_job_needs_its_event() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_night("night", 0, None)).await.unwrap();
+    assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
+    let result = exchange.settle_batch(&create_night("changed", 1, None)).await;
+    assert_eq!(result, Err(create_ambiguity(1)));
+    let mut rebuilt = create_night("rebuilt", 0, None);
+    rebuilt.programs[0].push(0);
+    let program = hash_program(&rebuilt.programs[0]);
+    rebuilt.jobs.iter_mut().for_each(|job| job.program = program);
+    assert_eq!(exchange.settle_batch(&rebuilt).await, Err(create_ambiguity(2)));
+    rebuilt.event = Some(EventDeclaration::Event("march".into()));
+
+    let create_retry = |batch_id: &str| Some(EventDeclaration::RetryOf(batch_id.into()));
+    for (request, expected) in [
+        (create_night("copy", 0, None), (0, 2)),
+        (create_night("retry", 1, create_retry("night")), (0, 2)),
+        (rebuilt, (2, 0)),
+        (create_night("second-retry", 2, create_retry("rebuilt")), (0, 2)),
+    ] {
+        exchange.settle_batch(&request).await.unwrap();
+        assert_eq!(
+            exchange.export_counts(&request.name, "run").await,
+            expected,
+            "{}",
+            request.name
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_export_stops_at_a_changed_job_until_its_event_is_declared() {
+    let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+    let (client, mut capped) = (&exchange.client, create_night("capped", 0, None));
+    capped.jobs[0].limit = Amount(7);
+    for request in [create_night("night", 0, None), capped, create_night("racing", 2, None)] {
+        exchange.settle_batch(&request).await.unwrap();
+    }
+    assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
+    let error = exchange.export_run(&exchange.create_export("capped", "run")).await.unwrap_err();
+    assert_eq!(error.to_string(), create_ambiguity(1).to_string());
+    assert_eq!(client.fetch_payment_run(1, "run").await, Ok(None));
+    client.declare_event(&owner, 1, &EventDeclaration::RetryOf("night".into())).await.unwrap();
+    assert_eq!(exchange.export_counts("capped", "run").await, (0, 2));
+
+    // This export has made its checks before the first one recorded its run.
+    client.record_payment_run(&owner, 2, "run").await.unwrap();
+    let summary = exchange.export_run(&exchange.create_export("racing", "run")).await.unwrap();
+    assert_eq!((summary.payment_count, summary.ambiguous_count), (0, 1));
+    assert_eq!(exchange.fetch_states(2).await, [PaymentState::Ambiguous, PaymentState::Duplicate]);
+    client.declare_event(&owner, 2, &EventDeclaration::Event("march".into())).await.unwrap();
+    assert_eq!(exchange.export_counts("racing", "later").await, (1, 1));
+    assert_eq!(exchange.export_counts("racing", "run").await, (0, 1));
+}
+
+#[tokio::test]
+async fn the_evidence_shows_a_duplicate_that_no_run_has_examined() {
+    for protocol_version in [4, 5] {
+        let exchange = Exchange::start(Genesis { protocol_version, ..create_genesis() }).await;
+        for name in ["night", "copy"] {
+            exchange.settle_batch(&create_night(name, 0, None)).await.unwrap();
+        }
+        assert_eq!(exchange.fetch_states(1).await, [PaymentState::Payable; 2]);
+        exchange.export_counts("night", "run").await;
+        assert_eq!(exchange.fetch_states(1).await, [PaymentState::Duplicate; 2]);
+    }
+}
+
+#[tokio::test]
+async fn a_partial_batch_takes_no_new_run_and_its_recorded_run_has_a_file() {
+    let (exchange, request) = (Exchange::start(create_genesis()).await, create_request(4));
+    let client = &exchange.client;
+    create_partial_batch(client, &request, &[0, 2]).await;
+    run_with_timeout(exchange.settle_jobs(0, &request, &[0, 2])).await;
+    let export = exchange.create_export("night", "run");
+    let error = exchange.export_run(&export).await.unwrap_err();
+    assert!(matches!(error, ExportError::Batch(BatchError::Incomplete { .. })), "{error}");
+    assert_eq!(client.fetch_payment_run(0, "run").await, Ok(None));
+
+    // As release 0.4.0 does.
+    let action = Action::RecordPaymentRun { batch: 0, name: "run".into(), timestamp_s: 0 };
+    client.submit_action(&create_signer(0), action).await.unwrap();
+    let summary = exchange.export_run(&export).await.unwrap();
+    assert_eq!((summary.payment_count, summary.submission_state), (2, SubmissionState::Partial));
+    // The repeat fails unless it has the same bytes, payment ids included.
+    client.cancel_batch(&create_signer(0), 0).await.unwrap();
+    let summary = exchange.export_run(&export).await.unwrap();
+    assert_eq!(summary.submission_state, SubmissionState::Cancelled);
+}
+
+#[tokio::test]
+async fn an_export_finds_a_run_that_is_recorded_during_its_checks() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_request(2)).await.unwrap();
+    let (old_height, export) = (exchange.client.get_height(), exchange.create_bank_export());
+    exchange.export_run(&export).await.unwrap();
+    fs::remove_file(&export.output_path).unwrap();
+    exchange.network.chain.lock().states[old_height as usize].0.timestamp_ms += DAY_MS;
+    let is_current = AtomicBool::new(false);
+    exchange.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        if query.ranges.contains(&Batches::get_prefix_range(&0u32))
+            || query.ranges.contains(&KeyRange::from_key(Batches::encode_key(&0)))
+        {
+            is_current.store(true, Ordering::Relaxed);
+        }
+        let height =
+            if is_current.load(Ordering::Relaxed) { chain.get_height() } else { old_height };
+        encode(&chain.create_reply(height, query))
+    })));
+    let summary = exchange.export_run(&export).await.unwrap();
+    assert_eq!((summary.payment_count, summary.is_repeat), (2, true));
+}
+
+#[tokio::test]
+async fn pain001_of_a_recorded_run_is_a_preview_without_accounts() {
+    let exchange = Exchange::start(Genesis { is_test_network: false, ..create_genesis() }).await;
+    exchange.settle_batch(&create_request(2)).await.unwrap();
+    exchange.client.record_payment_run(&create_signer(0), 0, "run").await.unwrap();
+    let export = exchange.create_bank_export();
+    let without_accounts =
+        ExportRequest { bank_details_path: None, debtor: None, ..export.clone() };
+    for (request, is_preview) in [(without_accounts, true), (export, false)] {
+        assert_eq!(exchange.export_run(&request).await.unwrap().is_preview, is_preview);
+        let text = fs::read_to_string(&request.output_path).unwrap();
+        assert_eq!(text.contains("DO NOT PAY"), is_preview);
+    }
+}
+
+#[tokio::test]
+async fn dates_follow_the_ledger_and_a_new_run_has_no_past_date() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.network.chain.lock().clock_offset_ms = 30 * DAY_MS;
+    exchange.settle_batch(&create_request(2)).await.unwrap();
+    let export = exchange.create_bank_export();
+    let execution_date = Some("2020-01-01".parse().unwrap());
+    let backdated = ExportRequest { execution_date, ..export.clone() };
+    let error = exchange.export_run(&backdated).await.unwrap_err().to_string();
+    assert!(error.starts_with("no run was recorded: the execution date"), "{error}");
+    exchange.export_run(&export).await.unwrap();
+    let run = exchange.client.fetch_payment_run(0, "run").await.unwrap().unwrap();
+    let local_s = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    assert!(run.timestamp_s > local_s + 29 * DAY_MS / 1000, "{run:?}");
+    fs::remove_file(&export.output_path).unwrap();
+    exchange.export_run(&backdated).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_yen_chain_of_version_3_exports_only_with_the_unit() {
+    let genesis = Genesis { protocol_version: 3, currency: "JPY".into(), ..create_genesis() };
+    let (exchange, mut request) = (Exchange::start(genesis).await, create_request(2));
+    request.jobs[0].limit = Amount::from_units(1000);
+    create_partial_batch(&exchange.client, &request, &[0, 1]).await;
+    run_with_timeout(exchange.settle_jobs(0, &request, &[0, 1])).await;
+    let export = exchange.create_export("night", "run");
+    // The run is new in the first round, and recorded in the second.
+    for _ in 0..2 {
+        let error = exchange.export_run(&export).await.unwrap_err().to_string();
+        assert!(error.contains("--payout-unit"), "{error}");
+        let request = ExportRequest { payout_unit: Some(PayoutUnit::Minor), ..export.clone() };
+        assert_eq!(exchange.export_run(&request).await.unwrap().total, "43");
+        let text = fs::read_to_string(&export.output_path).unwrap();
+        assert!(
+            text.contains("job-0,payee,42,JPY") && text.contains("job-1,payee,1,JPY"),
+            "{text}"
+        );
+    }
+}

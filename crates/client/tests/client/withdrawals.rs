@@ -1,0 +1,112 @@
+//! A cancelled or aborted batch is never reported as saved.
+
+use crate::{batches::create_request, funds::create_empty_batch, mock::*};
+use gerdt_client::{BatchError, BatchRequest, Client, verify_evidence};
+use gerdt_types::*;
+use std::time::Duration;
+
+fn create_addition(request: &BatchRequest, first_index: u32) -> Action {
+    Action::AddJobs {
+        batch: 0,
+        first_index,
+        jobs: vec![request.jobs[first_index as usize].clone()],
+    }
+}
+
+/// Creates batch 0 with only the jobs at `indexes`, as an interrupted submission leaves it.
+pub async fn create_partial_batch(client: &Client, request: &BatchRequest, indexes: &[u32]) {
+    let owner = create_signer(0);
+    create_empty_batch(client, &owner, request).await;
+    for &index in indexes {
+        client.submit_action(&owner, create_addition(request, index)).await.unwrap();
+    }
+}
+
+async fn assert_withdrawn(client: &Client, request: &BatchRequest, cause: &'static str) {
+    let (owner, expected) =
+        (create_signer(0), BatchError::Withdrawn { name: "night".into(), cause });
+    assert_eq!(client.submit_batch(&owner, request, drop).await, Err(expected.clone()));
+    assert_eq!(client.validate_submission(owner.get_account(), request, None).await, Err(expected));
+}
+
+#[tokio::test]
+async fn a_cancelled_batch_cannot_be_submitted_again() {
+    for indexes in [[0, 4], [0, 2], [0, 1]] {
+        let (network, request) = (Network::start().await, create_request(5));
+        let client = network.create_client();
+        create_partial_batch(&client, &request, &indexes).await;
+        client.cancel_batch(&create_signer(0), 0).await.unwrap();
+        assert_withdrawn(&client, &request, "cancelled").await;
+    }
+}
+
+#[tokio::test]
+async fn a_submission_does_not_complete_an_interrupted_cancellation() {
+    let (network, request) = (Network::start().await, create_request(5));
+    let client = network.create_client();
+    create_partial_batch(&client, &request, &[0, 2]).await;
+    let placeholder = JobSpec {
+        name: "cancelled-0011223344556677-1".into(),
+        beneficiary: "none".into(),
+        limit: Amount::ZERO,
+        expected_steps: 1,
+        step_limit: 1,
+        ..request.jobs[1].clone()
+    };
+    let action = Action::AddJobs { batch: 0, first_index: 1, jobs: vec![placeholder] };
+    client.submit_action(&create_signer(0), action).await.unwrap();
+    assert_withdrawn(&client, &request, "cancelled").await;
+}
+
+#[tokio::test]
+async fn an_aborted_batch_cannot_be_submitted_again() {
+    let (network, request) = (Network::start().await, create_request(5));
+    let (client, owner) = (network.create_client(), create_signer(0));
+    client.submit_batch(&owner, &request, drop).await.unwrap();
+    client.abort_batch(&owner, 0).await.unwrap();
+    assert_withdrawn(&client, &request, "aborted").await;
+}
+
+#[tokio::test]
+async fn an_abort_outlasts_a_running_submission() {
+    const JOB_COUNT: u32 = 50;
+    let (network, request) = (Network::start().await, create_request(JOB_COUNT));
+    let (client, owner) = (network.create_client(), create_signer(0));
+    create_partial_batch(&client, &request, &[JOB_COUNT - 1]).await;
+    network.chain.lock().is_stopped = true;
+    // In every block, a real job takes the index of the first placeholder.
+    let submission = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            let mut chain = network.chain.lock();
+            let index = chain.mempool.iter().find_map(|sent| match sent.body.action {
+                Action::AddJobs { first_index, .. } => Some(first_index),
+                _ => None,
+            });
+            let addition = index.map(|index| create_addition(&request, index));
+            chain.mempool.splice(..0, addition.map(|action| client.sign_action(&owner, action)));
+            chain.produce_block();
+        }
+    };
+    let aborted = tokio::select! {
+        result = run_with_timeout(client.abort_batch(&owner, 0)) => result.unwrap(),
+        () = submission => unreachable!(),
+    };
+    assert_eq!(aborted.aborted_count, JOB_COUNT as usize);
+}
+
+#[tokio::test]
+async fn placeholders_need_no_data_file_in_an_audit() {
+    let (network, request) = (Network::start().await, create_request(3));
+    let (client, owner) = (network.create_client(), create_signer(0));
+    create_partial_batch(&client, &request, &[0, 2]).await;
+    client.abort_batch(&owner, 0).await.unwrap();
+    let bundle = client.export_evidence(owner.get_account(), "night").await.unwrap();
+    let mut evidence = verify_evidence(&bundle, client.get_genesis()).unwrap();
+    // The mock stores no data files.
+    let data = Some(gerdt_vm::SharedData::new(vec![1]).unwrap().get_commitment());
+    evidence.jobs[0].0.data = data;
+    assert!(evidence.validate_model(None, data).is_err());
+    evidence.jobs[2].0.data = data;
+    assert_eq!(evidence.validate_model(None, data), Ok(()));
+}

@@ -1,0 +1,127 @@
+//! The amounts of a chain from before protocol version 4 whose currency does not have two decimals.
+//!
+//! Such a chain prints a program's payout as hundredths. Only the operator knows what it counts.
+
+use gerdt_client::{BatchEvidence, Payment};
+use gerdt_types::{Amount, AmountFormat, CurrencyError, Genesis, Job, JobSpec};
+use serde::Deserialize;
+use std::collections::HashMap;
+
+/// What the payout of a batch's program counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum PayoutUnit {
+    /// Hundredths of the currency, as the chain prints them
+    Hundredths,
+    /// The ISO 4217 minor unit, such as 1 JPY or 0.001 KWD
+    Minor,
+}
+
+/// The unit of the payouts is missing, or does not apply.
+#[derive(Debug, thiserror::Error)]
+pub enum UnitError {
+    #[error(
+        "this chain stores hundredths, which are not the ISO 4217 minor unit of {0:?}; state what the \
+         batch's program counts with --payout-unit hundredths or minor (Python: payout_unit)"
+    )]
+    Missing(String),
+    #[error("this chain stores the minor unit of {0}, so it takes no payout unit")]
+    Unexpected(String),
+    #[error(transparent)]
+    Currency(#[from] CurrencyError),
+}
+
+/// Converts payouts to the currency's minor unit.
+#[derive(Clone, Copy)]
+pub struct UnitConversion {
+    unit: Option<PayoutUnit>,
+    /// The format of the converted amounts.
+    pub format: AmountFormat,
+}
+
+impl UnitConversion {
+    /// `unit` must be present exactly if the chain does not store minor units.
+    pub fn new(genesis: &Genesis, unit: Option<PayoutUnit>) -> Result<Self, UnitError> {
+        let (currency, format) =
+            (genesis.currency.clone(), AmountFormat::for_currency(&genesis.currency));
+        let format = match (genesis.validate_minor_unit(), unit) {
+            (Ok(()), Some(_)) => return Err(UnitError::Unexpected(currency)),
+            (Err(_), None) => return Err(UnitError::Missing(currency)),
+            // An unknown currency has no minor unit to round to.
+            (_, Some(PayoutUnit::Hundredths)) => format.unwrap_or(AmountFormat::HUNDREDTHS),
+            _ => format?,
+        };
+        Ok(Self { unit, format })
+    }
+
+    /// Converts the payments of `evidence`, and counts again those of each run.
+    pub fn convert_evidence(&self, evidence: &mut BatchEvidence) {
+        self.convert_payments(&mut evidence.payments, &evidence.jobs);
+        for run in &mut evidence.summary.runs {
+            let payments = evidence.payments.iter();
+            run.payment_count =
+                payments.filter(|row| row.run_id.as_ref() == Some(&run.run_id)).count();
+        }
+    }
+
+    /// Converts `payments`, whose jobs are among `jobs`, and removes those that round to zero.
+    /// Hundredths are rounded half up. No amount exceeds its limit, which was given in whole units.
+    pub fn convert_payments(&self, payments: &mut Vec<Payment>, jobs: &[(JobSpec, Job)]) {
+        let Some(unit) = self.unit else { return };
+        let jobs = HashMap::<_, _>::from_iter(jobs.iter().map(|row| (&row.0.name, row)));
+        let scale = 10u128.pow(self.format.decimal_count.into());
+        for payment in payments.iter_mut() {
+            let (spec, job) = jobs[&payment.job_id];
+            let uncapped = u128::from(job.settlement.as_ref().map_or(0, |row| row.outcome.payout));
+            let minor_units = match unit {
+                PayoutUnit::Hundredths => (uncapped * scale + 50) / 100,
+                PayoutUnit::Minor => uncapped,
+            };
+            let minor_units = minor_units.min(u128::from(spec.limit.0) * scale / 100);
+            payment.payout = Amount(minor_units.try_into().unwrap_or(u64::MAX));
+        }
+        payments.retain(|payment| payment.payout > Amount::ZERO);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{PayoutUnit::*, *};
+    use gerdt_client::PaymentState;
+    use gerdt_types::{Settlement, decode};
+
+    #[test]
+    fn payouts_are_rounded_to_the_minor_unit_and_capped_at_the_limit() {
+        for (currency, unit, payout, limit, expected) in [
+            ("JPY", Hundredths, 57_350, 100_000, Some(574)),
+            ("JPY", Hundredths, 49, 100_000, None),
+            ("JPY", Minor, 573, 100_000, Some(573)),
+            ("JPY", Minor, 57_343, 100_000, Some(1000)),
+            ("KWD", Hundredths, 1234, 100_000, Some(12_340)),
+            ("KWD", Minor, 573_431, 100_000, Some(573_431)),
+        ] {
+            // The shortest encoding of zeros that decodes gives a value with empty fields.
+            let mut encodings = (0..256).map(|length| vec![0; length]);
+            let mut spec: JobSpec =
+                encodings.clone().find_map(|bytes| decode(&bytes).ok()).unwrap();
+            let mut job: Job = encodings.clone().find_map(|bytes| decode(&bytes).ok()).unwrap();
+            let mut settlement: Settlement =
+                encodings.find_map(|bytes| decode(&bytes).ok()).unwrap();
+            (spec.limit, settlement.outcome.payout) = (Amount(limit), payout);
+            job.settlement = Some(settlement);
+            let mut payments = vec![Payment {
+                job_id: spec.name.clone(),
+                beneficiary: String::new(),
+                payout: Amount(payout.min(limit)),
+                state: PaymentState::Payable,
+                run_id: None,
+                payment_id: String::new(),
+                paid_in_batch: None,
+            }];
+            let format = AmountFormat::for_currency(currency).unwrap();
+            UnitConversion { unit: Some(unit), format }
+                .convert_payments(&mut payments, &[(spec, job)]);
+            assert_eq!(payments.pop().map(|row| row.payout.0), expected, "{currency} {unit:?}");
+        }
+    }
+}
