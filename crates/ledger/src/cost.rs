@@ -65,7 +65,9 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::ApproveIssuance(_) => 30 + 2 * MAX_VALIDATOR_COUNT as u64,
         // A witness, the signature of its assertion, and an elimination.
         Action::Refute(_) => 250,
-        Action::Attest(_) => 30,
+        Action::Attest(_) | Action::ConfirmHandover { .. } => 30,
+        // It reads the waiver of every validator, and may copy the successor.
+        Action::WaiveHandover { .. } => 400 + 2 * MAX_VALIDATOR_COUNT as u64,
         Action::AcknowledgeShards { groups } | Action::ReportMissingShards { groups } => {
             30 + 15 * groups.len() as u64
         }

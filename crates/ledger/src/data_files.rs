@@ -11,7 +11,7 @@ use gerdt_types::storage::{
 };
 use gerdt_types::tables::{DataFiles, DataUploads, Table};
 use gerdt_types::{
-    AccountId, Hash, Height, PublicKey, Refusal, StateRead, hash_value, validate_range,
+    AccountId, Hash, Height, PublicKey, Refusal, StateRead, TableRead, hash_value, validate_range,
 };
 
 /// Abandoned uploads that are deleted in one block.
@@ -55,16 +55,36 @@ impl Ledger<'_> {
         let plan = Plan::new(move |ledger| {
             upload.acknowledgers.retain(|key| ledger.validators.find_index(key).is_some());
             upload.acknowledgers.push(signer);
-            if upload.acknowledgers.len() < ledger.validators.get_quorum_count() {
-                ledger.put_row::<DataUploads>(&id, &upload);
-            } else {
-                let key = hash_data_commitment(&upload.manifest.commitment);
-                ledger.put_row::<DataFiles>(&key, &upload.manifest);
-                ledger.delete_data_upload(upload.deadline_height, id);
-            }
-            Ok(())
+            ledger.put_row::<DataUploads>(&id, &upload);
+            ledger.tally_data_upload(id, &upload)
         });
         Ok(Plan { conflict_key: Some(hash_value("data slot", &(signer, id))), ..plan })
+    }
+
+    /// Stores the file of `upload` if a quorum has acknowledged it (R7, R11).
+    fn tally_data_upload(&mut self, id: Hash, upload: &DataUpload) -> Result<()> {
+        if upload.acknowledgers.len() < self.validators.get_quorum_count() {
+            return Ok(());
+        }
+        if self.protocol_version >= 5 {
+            let indexes = upload.acknowledgers.iter().map(|&key| self.find_holder_index(key));
+            let indexes = indexes.filter_map(Result::transpose).collect::<Result<_>>()?;
+            if !self
+                .admit_stored_bytes(indexes, |indexes, faulty_count| indexes.len() > faulty_count)?
+            {
+                return Ok(());
+            }
+        }
+        let key = hash_data_commitment(&upload.manifest.commitment);
+        self.put_row::<DataFiles>(&key, &upload.manifest);
+        self.delete_data_upload(upload.deadline_height, id);
+        Ok(())
+    }
+
+    /// Stores the files that a handover has kept pending (R11).
+    pub fn review_data_tallies(&mut self) -> Result<()> {
+        let uploads = self.state.scan_rows::<DataUploads>(&(), usize::MAX)?;
+        uploads.iter().try_for_each(|(id, upload)| self.tally_data_upload(*id, upload))
     }
 
     pub fn expire_data_uploads(&mut self) -> Result<()> {

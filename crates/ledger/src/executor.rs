@@ -123,6 +123,7 @@ impl<'a> BlockExecutor<'a> {
             ledger.adopt_validators(validators)?;
         }
         ledger.update_shard_holders()?;
+        ledger.advance_handover()?;
         ledger.fire_result_timers()?;
         ledger.expire_data_uploads()?;
         ledger.expire_program_uploads()?;
@@ -251,6 +252,10 @@ impl Ledger<'_> {
             Action::ApproveValidators { set_index, ref validators } => {
                 self.plan_validator_approval(body, *id, set_index, validators)
             }
+            Action::ConfirmHandover { height } => {
+                self.plan_handover_confirmation(body.signer, height)
+            }
+            Action::WaiveHandover { digest } => self.plan_handover_waiver(body.signer, digest),
             Action::NamedTransfer { ref name, recipient, amount } => {
                 self.plan_named_transfer(account, name, recipient, amount)
             }

@@ -25,6 +25,7 @@ mod executor;
 mod extensions;
 mod games;
 mod genesis;
+mod handover;
 mod job;
 mod job_rows;
 mod job_sets;

@@ -88,6 +88,8 @@ define_tables! {
     RetentionCursor = 176: () => storage::EncodingNumber;
     /// The height of the next review of each earlier encoding.
     RetentionTimers = 177: (Height, storage::EncodingNumber) => ();
+    /// Present if a handover has kept something pending in this epoch (R11).
+    DeferredTallies = 178: () => ();
 }
 
 define_tables! {

@@ -5,11 +5,12 @@
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result};
 use gerdt_types::storage::{
     AcknowledgementGroup, EncodingNumber, GROUP_SIZE, MAX_ACKNOWLEDGED_GROUP_COUNT, ShardHolder,
-    get_group_bit, list_group_members,
+    can_survive_faults, get_group_bit, list_group_members,
 };
-use gerdt_types::tables::{AcknowledgementGroups, MissingShardReports, ShardHolders};
+use gerdt_types::tables::{AcknowledgementGroups, Encodings, MissingShardReports, ShardHolders};
 use gerdt_types::{
-    PublicKey, Refusal, TableRead, ValidatorInfo, ValidatorSet, hash_value, validate_range,
+    PublicKey, Refusal, TableRead, ValidatorIndex, ValidatorInfo, ValidatorSet, hash_value,
+    validate_range,
 };
 
 /// Orders `validators` so that as many as possible keep their index in `old_holders`. A validator
@@ -37,16 +38,18 @@ impl Ledger<'_> {
         if holders == old_holders {
             return Ok(());
         }
+        // The number of holders determines the shards for which an acknowledgement stands.
+        let is_reassigned = self.protocol_version >= 5 && holders.len() != old_holders.len();
         for (group_index, mut group) in
             self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
         {
             for (index, bits) in group.holder_bits.iter_mut().enumerate() {
-                if holders.get(index) != old_holders.get(index) {
+                if is_reassigned || holders.get(index) != old_holders.get(index) {
                     *bits = 0;
                 }
             }
             self.delete_missing_shard_reports(group_index)?;
-            // A smaller set has a smaller quorum, which the remaining bits may already reach.
+            // Before version 5, a smaller set has a smaller quorum, which the remaining bits may already reach.
             self.tally_group(group_index, &group, group.pending_bits)?;
         }
         self.put_row::<ShardHolders>(&(), &holders);
@@ -62,6 +65,10 @@ impl Ledger<'_> {
     ) -> Result<usize, PlanError> {
         let max_count = MAX_ACKNOWLEDGED_GROUP_COUNT as u64;
         validate_range("the number of groups", groups.len() as u64, 1..=max_count)?;
+        Ok(self.find_holder_index(signer)?.ok_or(Refusal::NotValidator(signer))?.into())
+    }
+
+    pub fn find_holder_index(&self, operator_key: PublicKey) -> Result<Option<ValidatorIndex>> {
         let holders = match self.shard_holders.get() {
             Some(holders) => holders,
             None => {
@@ -69,8 +76,7 @@ impl Ledger<'_> {
                 self.shard_holders.get_or_init(|| holders)
             }
         };
-        let holder_index = holders.iter().position(|holder| holder.operator_key == signer);
-        Ok(holder_index.ok_or(Refusal::NotValidator(signer))?)
+        Ok((0..).zip(holders).find(|row| row.1.operator_key == operator_key).map(|row| row.0))
     }
 
     /// The transaction is free, so it must add at least one acknowledgement.
@@ -125,10 +131,39 @@ impl Ledger<'_> {
         }
         let stored_height = Some(self.height);
         for number in list_group_members(group_index, candidate_bits) {
-            if group.count_acknowledgements(number) >= self.validators.get_quorum_count() {
+            if group.count_acknowledgements(number) >= self.validators.get_quorum_count()
+                && (self.protocol_version < 5 || self.admit_encoding(number, group)?)
+            {
                 self.set_pending_bit(number, false)?;
                 self.update_encoding(number, |encoding| encoding.stored_height = stored_height)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the quorum that has acknowledged encoding `number` stores it (R2, R11).
+    fn admit_encoding(
+        &mut self,
+        number: EncodingNumber,
+        group: &AcknowledgementGroup,
+    ) -> Result<bool> {
+        let shard_count = self.get_existing_row::<Encodings>(&number)?.shards.shard_count;
+        let (holder_count, indexes) = (self.validators.0.len(), group.list_acknowledgers(number));
+        let can_survive = |indexes, faulty_count| {
+            can_survive_faults(indexes, holder_count, shard_count, faulty_count)
+        };
+        // A quorum suffices if each holder has one shard of its own.
+        let is_redundant = usize::from(shard_count) == holder_count
+            || can_survive(indexes.clone(), self.validators.get_max_faulty_count());
+        Ok(is_redundant && self.admit_stored_bytes(indexes, can_survive)?)
+    }
+
+    /// Stores the encodings that a handover has kept pending (R11).
+    pub fn review_shard_tallies(&mut self) -> Result<()> {
+        for (group_index, group) in
+            self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
+        {
+            self.tally_group(group_index, &group, group.pending_bits)?;
         }
         Ok(())
     }

@@ -47,6 +47,9 @@ impl Ledger<'_> {
             let is_change = *next != *ledger.validators;
             ledger.set_row::<ValidatorApprovals>(&signer, is_change.then_some(&digest));
             let mut approvals = ledger.state.scan_rows::<ValidatorApprovals>(&(), usize::MAX)?;
+            if ledger.protocol_version >= 5 {
+                ledger.review_handover(signer, &approvals)?;
+            }
             approvals.retain(|(_, approved_digest)| *approved_digest == digest);
             if approvals.len() < ledger.validators.get_quorum_count() {
                 return Ok(());
@@ -56,6 +59,8 @@ impl Ledger<'_> {
                 approvals.iter().for_each(|(key, _)| ledger.delete_row::<ValidatorApprovals>(key));
                 let refusal = Refusal::InvalidValidators { reason: error.to_string() };
                 ledger.write_receipt(body, &id, Some(refusal));
+            } else if ledger.protocol_version >= 5 {
+                ledger.start_handover(next)?;
             } else {
                 let change = ApprovedValidators { height: ledger.height, validators: next.clone() };
                 ledger.put_row::<ValidatorChanges>(&set_index, &change);
@@ -72,6 +77,9 @@ impl Ledger<'_> {
         self.put_row::<ActiveValidators>(&(), &(self.set_index, next.clone()));
         let range = ValidatorApprovals::get_prefix_range(&());
         self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
+        if self.protocol_version >= 5 {
+            self.end_handover()?;
+        }
 
         self.hand_over_lanes(&previous)?;
         self.review_attestations()?;

@@ -120,6 +120,10 @@ wire_types! {
         },
         /// Sets the event of the account's batch, while that is still `previous`.
         DeclareEvent { batch: BatchNumber, event: BatchEvent, previous: Option<BatchEvent> },
+        /// A validator holds its part of everything that was stored up to `height` (R11).
+        ConfirmHandover { height: Height },
+        /// A validator's standing approval of the set with `digest` needs no handover (R11).
+        WaiveHandover { digest: Hash },
     }
 
     /// The signed part of a transaction.
@@ -202,6 +206,7 @@ impl Action {
             Self::AcknowledgeShards { .. }
                 | Self::AcknowledgeData { .. }
                 | Self::ReportMissingShards { .. }
+                | Self::ConfirmHandover { .. }
         )
     }
 

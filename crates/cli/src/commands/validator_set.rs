@@ -5,10 +5,13 @@ use crate::json_file::{create_json, read_json};
 use crate::{context::Context, output::print_message, output::warn_without_quorum};
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
-use gerdt_types::tables::{ActiveValidators, Table, ValidatorApprovals, ValidatorChanges};
+use gerdt_types::tables::{
+    ActiveValidators, HandoverValidators, Handovers, ShardHolders, Table, ValidatorApprovals,
+    ValidatorChanges,
+};
 use gerdt_types::{
-    Action, ApprovedValidators, ChainId, Hash, Height, PublicKey, ValidatorInfo, ValidatorSet,
-    validate_name,
+    Action, ApprovedValidators, ChainId, Hash, Height, PublicKey, Refusal, ValidatorInfo,
+    ValidatorSet, validate_name,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -37,11 +40,11 @@ pub enum Command {
         proposal: PathBuf,
         #[command(flatten)]
         operator: OperatorArgument,
-        /// Approve even if too few of the remaining validators report all their shards and data files
+        /// Do not require that the remaining validators hold the stored results and data files
         #[arg(long)]
         allow_data_loss: bool,
     },
-    /// Withdraw this validator's approval, unless a quorum has been reached
+    /// Withdraw this validator's approval, unless the change is certain
     Withdraw(OperatorArgument),
 }
 
@@ -89,13 +92,15 @@ struct Membership {
     /// The names of the approving validators, by the digest of the proposed set.
     approvals: BTreeMap<Hash, Vec<String>>,
     approved: Option<ApprovedValidators>,
+    /// While `approved` awaits its handover, the remaining validators that have not confirmed it.
+    handover_awaits: Option<Vec<String>>,
 }
 
 impl Command {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.load_client_config()?.create_client()?;
         let current = Membership::fetch(&client).await?;
-        let (operator, validators) = match self {
+        let (operator, validators, allow_data_loss) = match self {
             Self::Show => {
                 warn_without_quorum(&client).await;
                 return current.print_status(context, &client);
@@ -113,23 +118,38 @@ impl Command {
             }
             Self::Approve { proposal, operator, allow_data_loss } => {
                 let next = current.validate_proposal(&client, read_json(&proposal)?)?.validators;
-                if !allow_data_loss && current.approved.is_none() {
+                if !allow_data_loss && current.get_certain_successor().is_none() {
                     let verdict = client.validate_storage_after_change(&current.validators, &next);
                     verdict.await.context("not approved without --allow-data-loss")?;
                 }
-                (operator, next)
+                (operator, next, allow_data_loss)
             }
-            Self::Withdraw(operator) => (operator, current.validators.clone()),
+            Self::Withdraw(operator) => (operator, current.validators.clone(), false),
         };
         let signer = Signer::from(read_key(&operator.operator_key_file)?);
         current.warn_about_missing_keys(&client, &validators).await;
-        if current.approved.is_none_or(|approved| approved.validators != validators) {
+        if current.get_certain_successor() != Some(&validators) {
+            let digest = validators.compute_digest();
             let action = Action::ApproveValidators { set_index: current.set_index, validators };
             let outcome = client.submit_action(&signer, action).await;
             outcome.with_context(|| format!("operator {}", signer.get_account()))?;
+            if allow_data_loss {
+                waive_handover(&client, &signer, digest).await?;
+            }
         }
         Membership::fetch(&client).await?.print_status(context, &client)
     }
+}
+
+/// Has no effect before protocol version 5, or once the change is certain.
+async fn waive_handover(client: &Client, signer: &Signer, digest: Hash) -> Result<()> {
+    if client.fetch_protocol_version().await? >= 5
+        && let Err(error) = client.submit_action(signer, Action::WaiveHandover { digest }).await
+        && !matches!(error.get_refusal(), Some(Refusal::ApprovalsClosed { .. }))
+    {
+        return Err(error).context("the approval stands, but without --allow-data-loss");
+    }
+    Ok(())
 }
 
 impl ProposeArguments {
@@ -159,14 +179,44 @@ impl Membership {
         let ranges = vec![
             ActiveValidators::get_prefix_range(&()),
             ValidatorApprovals::get_prefix_range(&()),
+            HandoverValidators::get_prefix_range(&()),
+            Handovers::get_prefix_range(&()),
+            ShardHolders::get_prefix_range(&()),
         ];
         let reply = client.read_consistent_ranges(ranges, 2).await?;
         let (set_index, validators) = (decode_rows::<ActiveValidators>(&reply.value[0])?.pop())
             .map_or_else(|| (0, client.get_genesis().validators.clone()), |row| row.1);
         let digests = decode_rows::<ValidatorApprovals>(&reply.value[1])?;
         let approvals = group_approvals(&validators, digests);
-        let approved = client.get_row::<ValidatorChanges>(&set_index).await?.value;
-        Ok(Self { height: reply.height, set_index, validators, approvals, approved })
+        let mut approved = client.get_row::<ValidatorChanges>(&set_index).await?.value;
+        let mut handover_awaits = None;
+        if let (None, Some((_, handover))) =
+            (&approved, decode_rows::<Handovers>(&reply.value[3])?.pop())
+        {
+            approved = decode_rows::<HandoverValidators>(&reply.value[2])?.pop().map(|row| row.1);
+            let holders =
+                decode_rows::<ShardHolders>(&reply.value[4])?.into_iter().flat_map(|row| row.1);
+            let members = ((0..).zip(holders).filter(|row| handover.awaits_holder(row.0)))
+                .filter_map(|(_, holder)| validators.find_index(&holder.operator_key));
+            handover_awaits =
+                Some(members.map(|index| validators.0[usize::from(index)].name.clone()).collect());
+        }
+        Ok(Self {
+            height: reply.height,
+            set_index,
+            validators,
+            approvals,
+            approved,
+            handover_awaits,
+        })
+    }
+
+    /// Returns the approved set, once no approval can change it.
+    fn get_certain_successor(&self) -> Option<&ValidatorSet> {
+        self.approved
+            .as_ref()
+            .filter(|_| self.handover_awaits.is_none())
+            .map(|change| &change.validators)
     }
 
     fn validate_proposal(&self, client: &Client, proposal: Proposal) -> Result<Proposal> {
@@ -187,13 +237,7 @@ impl Membership {
         self.validators
             .validate_successor(validators)
             .context("split the change over several epochs")?;
-        let has_genesis_identity = |member: &ValidatorInfo| {
-            genesis.validators.0.iter().any(|original| {
-                (original.operator_key, &original.peer_address, &original.rpc_url)
-                    == (member.operator_key, &member.peer_address, &member.rpc_url)
-            })
-        };
-        if !validators.0.iter().any(has_genesis_identity) {
+        if !validators.0.iter().any(|member| genesis.validators.has_node(member)) {
             let consequence = "no validator would keep its operator key and addresses from the \
                 genesis, so clients and workers would need validator_urls, and validators bootstrap_urls";
             ensure!(
@@ -252,6 +296,10 @@ impl Membership {
             let epoch_length = client.get_genesis().parameters.epoch_length_blocks;
             let start_height = (height.max(&approved.height) + 2).next_multiple_of(epoch_length);
             writeln!(stdout, "approved    expected to take effect at height {start_height}")?;
+            if let Some(names) = &self.handover_awaits {
+                let names = if names.is_empty() { "none".into() } else { names.join(", ") };
+                writeln!(stdout, "handover    can still delay the change; unconfirmed: {names}")?;
+            }
             self.write_difference(stdout, &approved.validators)
         })
     }

@@ -1,12 +1,59 @@
-//! Stored results across validator changes.
+//! Stored results across validator changes (R11).
 
 use crate::results::create_options;
-use crate::support::TestNetwork;
-use gerdt_testkit::devnet::DevnetOptions;
+use crate::support::{TestNetwork, wait_until};
+use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_types::Parameters;
+use gerdt_types::tables::{ActiveValidators, Handovers};
+use serde_json::{Value, json};
 
 const EPOCH_BLOCKS: u64 = 40;
 const REMOVAL: &str = "--remove validator-4 --remove validator-5 --remove validator-6";
+
+impl TestNetwork {
+    async fn approve_change(&self, validator_indexes: &[usize], options: &str) {
+        for index in validator_indexes {
+            let key = format!("--operator-key-file nodes/validator-{index}/node.key");
+            self.run_command(&format!("validator-set approve change.json {key}{options}")).await;
+        }
+    }
+}
+
+/// Validators 2 and 3 stay, and are down from before the last approval until after two boundaries.
+#[tokio::test]
+async fn results_survive_the_removal_of_most_of_their_holders() {
+    let parameters = Parameters { epoch_length_blocks: EPOCH_BLOCKS, ..Parameters::for_devnet() };
+    let options = DevnetOptions { validator_count: 7, parameters, ..create_options() };
+    let mut network = TestNetwork::start(options).await;
+    let is_delayed = |name: &str| ["validator-2", "validator-3"].contains(&name);
+    network.run_command(&format!("validator-set propose {REMOVAL} --output change.json")).await;
+    network.approve_change(&[0, 1, 4, 5], "").await;
+    network.devnet.kill_nodes(|node| is_delayed(&node.name)).unwrap();
+    network.submit_results(&[100_000; 4]).await;
+    let client = network.wait_until_stored().await;
+    network.devnet.kill_nodes(|node| node.role != NodeRole::Validator).unwrap();
+    // One waiver is no quorum, so this only skips the command's own check.
+    network.approve_change(&[6], " --allow-data-loss").await;
+
+    let end_height = client.fetch_height().await.unwrap() + 2 * EPOCH_BLOCKS;
+    wait_until("two boundaries have passed", async || {
+        let Ok(row) = client.get_row::<Handovers>(&()).await else { return false };
+        let handover = row.value.expect("the change did not wait for its handover");
+        row.height > end_height && handover.confirmed_indexes.len() == 2
+    })
+    .await;
+    let status: Value = network.run_json("validator-set show").await;
+    assert_eq!(status["handover_awaits"], json!(["validator-2", "validator-3"]));
+
+    network.devnet.start_nodes(|node| is_delayed(&node.name)).unwrap();
+    wait_until("the change is active", async || {
+        client.get_row::<ActiveValidators>(&()).await.is_ok_and(|row| row.value.is_some())
+    })
+    .await;
+    let is_stopped = |name: &str| name == "validator-0" || name > "validator-3";
+    network.devnet.kill_nodes(|node| is_stopped(&node.name)).unwrap();
+    network.assert_results("shards").await;
+}
 
 #[tokio::test]
 async fn a_validator_on_another_machine_does_not_count_as_a_holder() {
@@ -27,6 +74,21 @@ async fn a_validator_on_another_machine_does_not_count_as_a_holder() {
         message.contains("keeps 3 of the current validators, but stored results need 4"),
         "{message}"
     );
+}
+
+#[tokio::test]
+async fn a_quorum_can_waive_the_handover() {
+    let parameters = Parameters { epoch_length_blocks: EPOCH_BLOCKS, ..Parameters::for_devnet() };
+    let network = TestNetwork::start(DevnetOptions { parameters, ..create_options() }).await;
+    network.submit_results(&[1000]).await;
+    let client = network.wait_until_stored().await;
+    let change = "--remove validator-1 --remove validator-2 --remove validator-3";
+    network.run_command(&format!("validator-set propose {change} --output change.json")).await;
+    network.approve_change(&[0, 1, 2], " --allow-data-loss").await;
+    wait_until("the change is active", async || {
+        client.get_row::<ActiveValidators>(&()).await.is_ok_and(|row| row.value.is_some())
+    })
+    .await;
 }
 
 /// After the set has grown from four to five, holders 0 and 4 have the same shard.

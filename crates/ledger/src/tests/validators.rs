@@ -1,5 +1,7 @@
 //! Changes of the validator set (V1-V4).
 
+mod handover;
+
 use super::support::*;
 use crate::{apply_block, find_approved_validators};
 use gerdt_types::certificate::ConsensusKey;
@@ -24,6 +26,7 @@ fn create_set(seeds: &[u8]) -> ValidatorSet {
 
 fn create_chain(seeds: &[u8]) -> (TestChain, History) {
     let mut genesis = Genesis { validators: create_set(seeds), ..create_genesis(0) };
+    genesis.parameters.epoch_length_blocks = 2;
     genesis.balances.extend((0..10).map(|seed| (get_operator(seed), INITIAL_BALANCE)));
     TestChain::with_job(genesis, &create_program(300), &[WATCHER])
 }
@@ -35,6 +38,11 @@ fn create_approval(set_index: u32, seeds: &[u8]) -> Action {
 impl TestChain {
     fn find_approved(&self, height: Height) -> Option<ValidatorSet> {
         find_approved_validators(&self.state, height).unwrap()
+    }
+
+    /// Ends a block of the closing period, in which a handover of nothing completes (R11).
+    fn complete_handover(&mut self) {
+        self.advance_to_height((self.height | 1) + 1);
     }
 
     fn end_epoch(&mut self, seeds: &[u8]) {
@@ -61,7 +69,8 @@ fn change_needs_a_quorum_of_standing_approvals_and_cannot_be_replayed() {
         assert_eq!(chain.find_approved(Height::MAX), None);
     }
     chain.apply_action(get_operator(2), approval.clone());
-    let (height, closed) = (chain.height, Refusal::ApprovalsClosed { set_index: 0 });
+    chain.complete_handover();
+    let (height, closed) = (chain.height - 1, Refusal::ApprovalsClosed { set_index: 0 });
     chain.assert_refused(get_operator(0), create_approval(0, &[1, 2, 3]), closed.clone());
 
     chain.end_epoch(&[4, 1, 2, 3]);
@@ -71,8 +80,9 @@ fn change_needs_a_quorum_of_standing_approvals_and_cannot_be_replayed() {
     for seed in [4, 1, 2] {
         chain.apply_action(get_operator(seed), second.clone());
     }
+    chain.complete_handover();
     assert_eq!(
-        [height - 1, height, height + 1].map(|height| chain.find_approved(height)),
+        [height - 1, height, chain.height - 1].map(|height| chain.find_approved(height)),
         [None, Some(create_set(&[4, 1, 2, 3])), Some(create_set(&[4, 1, 2]))]
     );
 }
@@ -93,6 +103,7 @@ fn set_that_could_halt_the_chain_is_never_approved() {
         for seed in 0..3 {
             chain.apply_action(get_operator(seed), action.clone());
         }
+        chain.complete_handover();
         assert_eq!(chain.find_approved(Height::MAX), expected);
     }
 }

@@ -13,6 +13,7 @@ mod data_files;
 mod data_replication;
 mod dispersal;
 mod faults;
+mod handover;
 mod rebuild;
 mod repair;
 mod repair_planner;

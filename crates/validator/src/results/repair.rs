@@ -77,10 +77,13 @@ impl<'a> Repair<'a> {
     async fn run_pass(&mut self, state: Snapshot) -> anyhow::Result<bool> {
         let losses = self.loss_times.extract_if(.., |_, time| time.elapsed() > LOST_RETRY_INTERVAL);
         self.planner.lock().incomplete_numbers.extend(losses.map(|(number, _)| number));
-        let planner = self.planner.clone();
+        let (planner, position) = (self.planner.clone(), self.holders.position);
         self.state_height = state.get_height();
-        let plan_pass = move |service: &Service| planner.lock().plan_pass(&service.shards, &state);
-        let RepairPlan { mut missing_count, due_numbers } =
+        let plan_pass = move |service: &Service| {
+            let plan = planner.lock().plan_pass(&service.shards, &state)?;
+            service.confirm_handover(&state, position, &plan).map(|()| plan)
+        };
+        let RepairPlan { mut missing_count, due_numbers, .. } =
             self.service.run_blocking(plan_pass).await?;
         self.publish_status(missing_count)?;
         if self.service.shard_window.available_permits() == 0

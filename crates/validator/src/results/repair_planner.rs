@@ -27,6 +27,8 @@ pub struct RepairPlanner {
 pub struct RepairPlan {
     /// The stored or overdue encodings that lack a shard here.
     pub missing_count: usize,
+    /// The lowest height at which one of them was stored.
+    pub min_stored_height: Option<Height>,
     /// Those to rebuild now, ascending.
     pub due_numbers: Vec<EncodingNumber>,
 }
@@ -98,6 +100,8 @@ impl RepairPlanner {
                 None => continue,
             };
             plan.missing_count += 1;
+            plan.min_stored_height =
+                plan.min_stored_height.into_iter().chain(encoding.stored_height).min();
             plan.due_numbers.extend(is_due.then_some(number));
         }
         Ok(plan)

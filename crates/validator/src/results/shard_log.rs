@@ -309,6 +309,11 @@ impl ShardLog {
         state.damaged_numbers.insert(key.0);
     }
 
+    /// Returns whether [`Self::take_damaged_numbers`] would return any.
+    pub fn has_damaged_numbers(&self) -> bool {
+        !self.state.lock().damaged_numbers.is_empty()
+    }
+
     /// Returns the encodings that have lost a shard since the previous call.
     pub fn take_damaged_numbers(&self) -> BTreeSet<EncodingNumber> {
         std::mem::take(&mut self.state.lock().damaged_numbers)

@@ -1,0 +1,210 @@
+//! The handover of stored results and data files before a validator change (R11).
+
+use super::{create_approval, create_set, get_operator};
+use crate::tests::storage::create_manifest;
+use crate::tests::support::*;
+use gerdt_types::storage::EncodingNumber;
+
+const EPOCH_BLOCKS: u64 = 20;
+const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
+/// Of these, three reconstruct a result of [`SEVEN`], and one may fail.
+const FOUR: &[u8] = &[0, 1, 2, 3];
+/// A quorum of [`SEVEN`] with only two of [`FOUR`].
+const WITHOUT_2_AND_3: &[u8] = &[0, 1, 4, 5, 6];
+
+/// Returns a chain at the start of an epoch, on which encoding 0 is pending.
+fn create_chain(protocol_version: u32, seeds: &[u8], shard_count: u16) -> TestChain {
+    let mut genesis =
+        Genesis { protocol_version, validators: create_set(seeds), ..create_genesis(0) };
+    genesis.parameters.epoch_length_blocks = EPOCH_BLOCKS;
+    genesis.balances.extend((0..10).map(|seed| (get_operator(seed), INITIAL_BALANCE)));
+    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
+    let mut trace = chain.create_trace(&truth);
+    trace.terminal_state.result_bytes = 100;
+    chain.apply_action(EXECUTOR, create_shard_claim(JOB, &trace, shard_count, 1));
+    chain.advance_to_next_epoch();
+    chain
+}
+
+impl TestChain {
+    fn apply_as_operators(&mut self, seeds: &[u8], action: Action) {
+        for &seed in seeds {
+            self.apply_action(get_operator(seed), action.clone());
+        }
+    }
+
+    fn acknowledge_as_operators(&mut self, seeds: &[u8], number: EncodingNumber) {
+        self.apply_as_operators(
+            seeds,
+            Action::AcknowledgeShards { groups: vec![(0, 1 << number)] },
+        );
+    }
+
+    fn confirm_handover(&mut self, seeds: &[u8]) {
+        let height = self.get_row::<Handovers>(&()).height;
+        self.advance_blocks(1);
+        self.apply_as_operators(seeds, Action::ConfirmHandover { height });
+    }
+
+    /// Ends the first block of the next epoch, without a switch. Returns whether one is due.
+    fn advance_to_next_epoch(&mut self) -> bool {
+        self.advance_to_height(self.height.next_multiple_of(EPOCH_BLOCKS) + 1);
+        self.find_approved(Height::MAX).is_some()
+    }
+
+    fn advance_to_closing_period(&mut self) {
+        self.advance_to_height(self.height.next_multiple_of(EPOCH_BLOCKS) - EPOCH_BLOCKS / 2);
+    }
+}
+
+#[test]
+fn a_change_waits_until_the_remaining_validators_hold_an_earlier_result() {
+    let mut chain = create_chain(5, SEVEN, 7);
+    chain.acknowledge_as_operators(WITHOUT_2_AND_3, 0);
+    chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
+    assert!(!chain.advance_to_next_epoch());
+    chain.confirm_handover(&[0, 1, 2]);
+    let height = chain.get_row::<Handovers>(&()).height;
+    for (seed, height) in [(0, height), (4, height), (3, height - 1)] {
+        chain.assert_refused(
+            get_operator(seed),
+            Action::ConfirmHandover { height },
+            Refusal::Duplicate,
+        );
+    }
+    assert!(!chain.advance_to_next_epoch());
+    chain.confirm_handover(&[3]);
+    assert!(chain.advance_to_next_epoch());
+    chain.end_epoch(FOUR);
+    assert_eq!(
+        (chain.find_row::<Handovers>(&()), chain.find_row::<HandoverValidators>(&())),
+        (None, None)
+    );
+}
+
+#[test]
+fn a_result_that_too_few_remaining_validators_hold_voids_their_confirmations() {
+    for (acknowledgers, expected) in [(WITHOUT_2_AND_3, false), (&SEVEN[..5], true)] {
+        let mut chain = create_chain(5, SEVEN, 7);
+        chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
+        chain.confirm_handover(FOUR);
+        chain.acknowledge_as_operators(acknowledgers, 0);
+        assert!(chain.is_stored(0));
+        assert_eq!(chain.advance_to_next_epoch(), expected);
+    }
+}
+
+#[test]
+fn such_a_result_stays_pending_once_the_handover_is_complete() {
+    let mut chain = create_chain(5, SEVEN, 7);
+    chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
+    chain.confirm_handover(FOUR);
+    assert!(chain.advance_to_next_epoch());
+    chain.acknowledge_as_operators(&[0, 1, 2, 4, 5, 6], 0);
+    assert!(!chain.is_stored(0));
+    // Three acknowledgements of one shard each are no quorum of the successor.
+    chain.end_epoch(FOUR);
+    assert!(!chain.is_stored(0));
+    chain.acknowledge_as_operators(&[0, 1, 2], 0);
+    assert!(chain.is_stored(0));
+}
+
+#[test]
+fn a_closing_period_keeps_results_and_data_files_pending_only_while_it_lasts() {
+    let (mut chain, manifest) =
+        (create_chain(5, &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], 10), create_manifest());
+    let quorum = &[0, 4, 5, 6, 7, 8, 9];
+    chain.apply_as_operators(quorum, create_approval(0, FOUR));
+    chain.apply_action(SUBMITTER, Action::RegisterData(manifest.clone()));
+    chain.advance_to_closing_period();
+    chain.acknowledge_as_operators(quorum, 0);
+    chain
+        .apply_as_operators(quorum, Action::AcknowledgeData { manifest_id: manifest.compute_id() });
+    let list_states =
+        |chain: &TestChain| [chain.is_stored(0), chain.list_rows::<DataFiles>(&()).len() == 1];
+    assert_eq!(list_states(&chain), [false; 2]);
+    assert!(!chain.advance_to_next_epoch());
+    assert_eq!(list_states(&chain), [true; 2]);
+}
+
+#[test]
+fn a_validator_with_other_addresses_does_not_count_as_remaining() {
+    let (mut chain, mut validators) = (create_chain(5, SEVEN, 7), create_set(FOUR));
+    validators.0[3].peer_address = "127.0.0.1:2".into();
+    chain.apply_as_operators(
+        WITHOUT_2_AND_3,
+        Action::ApproveValidators { set_index: 0, validators },
+    );
+    chain.confirm_handover(&[0, 1, 2]);
+    let action = Action::ConfirmHandover { height: chain.get_row::<Handovers>(&()).height };
+    chain.assert_refused(get_operator(3), action, Refusal::Duplicate);
+    assert!(!chain.advance_to_next_epoch());
+}
+
+#[test]
+fn a_change_that_awaits_its_handover_can_be_replaced_or_waived() {
+    let mut chain = create_chain(5, FOUR, 4);
+    chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 3]));
+    chain.apply_as_operators(&[0], create_approval(0, FOUR));
+    assert_eq!(chain.find_row::<Handovers>(&()), None);
+
+    let (approval, next) = (create_approval(0, &[0, 1, 2]), create_set(&[0, 1, 2]));
+    let waiver = Action::WaiveHandover { digest: next.compute_digest() };
+    chain.assert_refused(
+        get_operator(1),
+        waiver.clone(),
+        Refusal::ApprovalsClosed { set_index: 0 },
+    );
+    chain.apply_as_operators(&[0, 1, 2], approval.clone());
+    chain.apply_as_operators(&[0, 1], waiver.clone());
+    // A new approval revokes the waiver.
+    chain.apply_as_operators(&[0], approval);
+    chain.apply_as_operators(&[2], waiver.clone());
+    assert!(!chain.advance_to_next_epoch());
+    chain.apply_as_operators(&[0], waiver);
+    assert_eq!(chain.find_approved(Height::MAX), Some(next));
+    chain.end_epoch(&[0, 1, 2]);
+    assert_eq!(chain.list_rows::<HandoverWaivers>(&()), []);
+}
+
+/// After the set has grown from four to five, holders 0 and 4 have the same shard.
+#[test]
+fn a_handover_counts_the_shards_of_an_earlier_set() {
+    let (mut chain, five) = (create_chain(5, FOUR, 4), &[0, 1, 2, 3, 4]);
+    chain.acknowledge_as_operators(&[0, 1, 2], 0);
+    chain.apply_as_operators(&[0, 1, 2], create_approval(0, five));
+    assert_eq!(chain.find_approved(Height::MAX), Some(create_set(five)));
+    chain.end_epoch(five);
+    chain.apply_as_operators(FOUR, create_approval(1, &[0, 1, 2, 4]));
+    for (seeds, expected) in [(&[0, 1, 4][..], false), (&[2], true)] {
+        chain.confirm_handover(seeds);
+        chain.advance_to_next_epoch();
+        assert_eq!(chain.find_row::<ValidatorChanges>(&1).is_some(), expected);
+    }
+}
+
+#[test]
+fn a_quorum_stores_an_encoding_only_if_f_of_its_members_may_fail() {
+    let mut chain = create_chain(5, SEVEN, 10);
+    // Without holders 0 and 1, which have two shards each, three of the required four remain.
+    chain.acknowledge_as_operators(WITHOUT_2_AND_3, 0);
+    assert!(!chain.is_stored(0));
+    chain.acknowledge_as_operators(&[2], 0);
+    assert!(chain.is_stored(0));
+}
+
+#[test]
+fn a_change_that_was_approved_under_version_4_needs_no_handover() {
+    let mut chain = create_chain(4, SEVEN, 7);
+    chain.apply_as_operators(WITHOUT_2_AND_3, create_approval(0, FOUR));
+    let (action, refusal) = (
+        Action::ConfirmHandover { height: chain.height },
+        Refusal::InactiveProtocol { version: 5 },
+    );
+    chain.assert_refused(get_operator(0), action, refusal);
+    chain.activate_protocol(5);
+    assert_eq!(chain.find_approved(Height::MAX), Some(create_set(FOUR)));
+    chain.end_epoch(FOUR);
+    chain.acknowledge_as_operators(&[0, 1, 2], 0);
+    assert!(chain.is_stored(0));
+}
