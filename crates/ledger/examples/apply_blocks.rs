@@ -15,7 +15,7 @@ fn commit_changes(state: &mut BTreeMap<Vec<u8>, Vec<u8>>, changes: &Changes) {
     for (key, value) in changes.iter() {
         match value {
             Some(value) => state.insert(key.to_vec(), value.to_vec()),
-            None => state.remove(&key[..]),
+            None => state.remove(AsRef::<[u8]>::as_ref(&key)),
         };
     }
 }

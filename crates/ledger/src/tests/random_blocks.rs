@@ -242,7 +242,7 @@ impl RandomChain {
                 parameters.base_window_blocks += self.random.random_range(0..2) * 5;
                 parameters.slot_deposit += Amount::from_units(u64::from(index % 2));
                 let program_caps = [(hash_program(&self.elf), Some(400))].into();
-                let default_owners = [(get_key(1), index % 2 == 0)].into();
+                let default_owners = [(get_key(1), index.is_multiple_of(2))].into();
                 Action::ApproveRules(
                     RuleChange { index, parameters, program_caps, default_owners }.into(),
                 )
