@@ -77,12 +77,23 @@ impl Client {
         let body = encode(&(known_count as u32)).into();
         let reply = self.post_bytes(url, VALIDATOR_CHANGES_PATH, body, 2 * MAX_QUERY_BYTES).await?;
         let changes: Vec<FinalityProof> = decode(&reply)?;
+        self.update_verifier(|verifier| {
+            // A concurrent request may have adopted some of them.
+            for change in changes.into_iter().skip(verifier.get_changes().len() - known_count) {
+                verifier.add_change(change).map_err(ReplyError::InvalidCertificate)?;
+            }
+            Ok(verifier.get_changes().len() > known_count)
+        })
+    }
+
+    /// Calls `update`, and switches to the URLs of the latest set if it has added a change.
+    pub(crate) fn update_verifier<T>(&self, update: impl FnOnce(&mut FinalityVerifier) -> T) -> T {
         let verifier = &mut self.shared.certificates.lock().verifier;
-        // A concurrent request may have adopted some of them.
-        for change in changes.into_iter().skip(verifier.get_changes().len() - known_count) {
-            verifier.add_change(change).map_err(ReplyError::InvalidCertificate)?;
+        let old_count = verifier.get_changes().len();
+        let result = update(verifier);
+        if verifier.get_changes().len() > old_count {
             self.shared.transport.adopt_validators(verifier.get_validators());
         }
-        Ok(verifier.get_changes().len() > known_count)
+        result
     }
 }

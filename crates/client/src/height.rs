@@ -1,25 +1,33 @@
 //! The highest verified height and validator set, below which the client accepts no reply.
 
+use crate::Client;
+use crate::change_log::{ChangeLog, open_for_update};
 use crate::files::{FileError, get_parent_directory};
-use gerdt_types::{ChainId, Height};
+use gerdt_types::{
+    ChainId, Height,
+    certificate::{FinalityProof, FinalityVerifier},
+};
 use parking_lot::Mutex;
 use std::{
-    fs::File,
+    fs::{File, TryLockError},
     io::{self, Read, Seek},
     os::unix::fs::FileExt,
     path::PathBuf,
+    time::{Duration, Instant},
 };
 
 /// Versions the height file, whose one line is `FORMAT_TAG chain_id height set_index`.
 const FORMAT_TAG: &str = "gerdt-height-v2";
 const MAX_FILE_BYTES: u64 = 512;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// How long [`Client::new`] blocks for the lock before it leaves the file to the first request.
+const INITIAL_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How far a reply shows the chain to have advanced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ChainPosition {
     pub height: Height,
-    /// The certifying validator set. A client starts from the genesis, so without this it would
-    /// trust retired keys again after each restart.
+    /// The index of the certifying validator set, which the [`ChangeLog`] identifies.
     pub set_index: u32,
 }
 
@@ -33,86 +41,204 @@ impl ChainPosition {
 }
 
 pub(crate) struct HeightFloor {
-    position: Mutex<ChainPosition>,
-    /// It stays open, so that a later lack of descriptors cannot stop the client.
-    file: Option<(HeightFile, File)>,
+    /// With the time at which it last advanced.
+    position: Mutex<(ChainPosition, Instant)>,
+    file: Option<Mutex<HeightFile>>,
+}
+
+#[derive(Debug)]
+enum MergeError {
+    /// Another process holds the lock of the file at this path.
+    Locked(PathBuf),
+    File(FileError),
+}
+
+impl From<FileError> for MergeError {
+    fn from(error: FileError) -> Self {
+        Self::File(error)
+    }
 }
 
 impl HeightFloor {
-    pub fn open(file: Option<HeightFile>) -> Result<Self, FileError> {
-        let file = file.map(HeightFile::open_handle).transpose()?;
-        let position = file
-            .as_ref()
-            .map(|(file, handle)| file.merge_position(handle, ChainPosition::default()));
-        Ok(Self { position: position.transpose()?.unwrap_or_default().into(), file })
+    pub fn new(file: Option<HeightFile>) -> Self {
+        let position = Mutex::new((ChainPosition::default(), Instant::now()));
+        Self { position, file: file.map(Mutex::new) }
     }
 
     pub fn get_position(&self) -> ChainPosition {
-        *self.position.lock()
+        self.position.lock().0
+    }
+
+    /// Returns the time since the position last advanced, by the monotonic clock.
+    pub fn get_age(&self) -> Duration {
+        self.position.lock().1.elapsed()
+    }
+
+    fn raise_to(&self, position: ChainPosition) {
+        let mut current = self.position.lock();
+        let position = current.0.merge_with(position);
+        if position != current.0 {
+            *current = (position, Instant::now());
+        }
+    }
+}
+
+impl Client {
+    /// Adopts the stored position of a new client.
+    pub(crate) fn load_floor(&self) -> Result<(), FileError> {
+        let start = Instant::now();
+        loop {
+            match self.try_raise_floor(ChainPosition::default()) {
+                Err(MergeError::File(error)) => return Err(error),
+                Err(MergeError::Locked(_)) if start.elapsed() < INITIAL_LOCK_TIMEOUT => {
+                    std::thread::sleep(LOCK_RETRY_DELAY);
+                }
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Adopts what other processes have stored in the height file.
+    pub(crate) async fn refresh_floor(&self) -> Result<(), FileError> {
+        self.raise_floor(ChainPosition::default()).await
     }
 
     /// Stores `position` before the caller sees it.
-    pub fn raise_to(&self, position: ChainPosition) -> Result<(), FileError> {
-        let mut current = self.position.lock();
-        let position = current.merge_with(position);
-        if position != *current {
-            if let Some((file, handle)) = &self.file {
-                file.merge_position(handle, position)?;
+    pub(crate) async fn raise_floor(&self, position: ChainPosition) -> Result<(), FileError> {
+        let (start, timeout) = (Instant::now(), self.shared.timeout);
+        loop {
+            match self.try_raise_floor(position) {
+                Ok(()) => return Ok(()),
+                Err(MergeError::File(error)) => return Err(error),
+                Err(MergeError::Locked(path)) if start.elapsed() >= timeout => {
+                    let reason = format!(
+                        "another process has held the file's lock for {timeout:?}; resume or end it"
+                    );
+                    return Err(FileError::new(&path, reason));
+                }
+                Err(MergeError::Locked(_)) => tokio::time::sleep(LOCK_RETRY_DELAY).await,
             }
-            *current = position;
         }
+    }
+
+    fn try_raise_floor(&self, position: ChainPosition) -> Result<(), MergeError> {
+        let floor = &self.shared.floor;
+        let mut file = floor.file.as_ref().map(Mutex::lock);
+        let mut position = floor.get_position().merge_with(position);
+        if let Some(file) = file.as_mut().filter(|file| !file.is_current(position)) {
+            position = self.update_verifier(|verifier| file.merge_position(position, verifier))?;
+        }
+        floor.raise_to(position);
         Ok(())
     }
 }
 
 /// A stored [`ChainPosition`]. Processes may share the file.
 pub(crate) struct HeightFile {
-    pub path: PathBuf,
-    pub chain_id: ChainId,
-    pub syncs_writes: bool,
+    path: PathBuf,
+    chain_id: ChainId,
+    syncs_writes: bool,
+    /// It stays open, so that a later lack of descriptors cannot stop the client.
+    handle: File,
+    change_log: ChangeLog,
+    /// The result of the last merge.
+    merged_position: Option<ChainPosition>,
+    /// The changes that this process has found in, or added to, `change_log`.
+    logged_change_count: u32,
 }
 
 impl HeightFile {
-    fn open_handle(self) -> Result<(Self, File), FileError> {
-        let result =
-            File::options().read(true).write(true).create(true).truncate(false).open(&self.path);
-        result.map_err(|error| FileError::new(&self.path, error)).map(|handle| (self, handle))
+    pub fn open(path: PathBuf, chain_id: ChainId, syncs_writes: bool) -> Result<Self, FileError> {
+        Ok(Self {
+            handle: open_for_update(&path).map_err(|error| FileError::new(&path, error))?,
+            change_log: ChangeLog::new(&path, chain_id),
+            path,
+            chain_id,
+            syncs_writes,
+            merged_position: None,
+            logged_change_count: 0,
+        })
     }
 
-    /// Stores and returns the maximum of `position` and the stored position.
+    /// Returns whether merging `position` would change nothing. It needs no lock, because a torn
+    /// read only causes a merge.
+    fn is_current(&self, position: ChainPosition) -> bool {
+        self.merged_position == Some(position)
+            && self.logged_change_count == position.set_index
+            && self.read_position().is_ok_and(|(stored, _)| stored == position)
+    }
+
+    /// Stores and returns the maximum of `position` and the stored position. `verifier` and the
+    /// change log each receive the changes that only the other has.
     fn merge_position(
-        &self,
-        mut file: &File,
+        &mut self,
         position: ChainPosition,
-    ) -> Result<ChainPosition, FileError> {
-        let Self { path, chain_id, syncs_writes } = self;
-        let mut update_file = || -> io::Result<_> {
-            file.lock()?;
-            file.rewind()?;
-            let text = io::read_to_string(file.take(MAX_FILE_BYTES))?;
-            let stored = parse_position(&text, chain_id).ok_or_else(|| {
-                io::Error::other(format!("not a {FORMAT_TAG} file; delete it or set height_file"))
-            })?;
-            let merged @ ChainPosition { height, set_index } = stored.merge_with(position);
-            if merged != stored {
-                // The line has a fixed length below one sector, so it is overwritten atomically.
-                let line = format!("{FORMAT_TAG} {chain_id} {height:020} {set_index:010}\n");
-                file.write_all_at(line.as_bytes(), 0)?;
-            } else {
-                // If its last sync failed, the text is only in the page cache, and a sync alone
-                // would succeed without writing it.
-                file.write_all_at(text.as_bytes(), 0)?;
-            }
-            if *syncs_writes {
-                file.sync_data()?;
-                if merged == ChainPosition::default() {
-                    File::open(get_parent_directory(path))?.sync_all()?;
-                }
-            }
-            Ok(merged)
-        };
-        let result = update_file();
-        file.unlock().and(result).map_err(|error| FileError::new(path, error))
+        verifier: &mut FinalityVerifier,
+    ) -> Result<ChainPosition, MergeError> {
+        self.handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => MergeError::Locked(self.path.clone()),
+            TryLockError::Error(error) => self.create_error(error).into(),
+        })?;
+        let result = self.update_files(position, verifier.get_changes());
+        // The slow steps follow the unlock, so that a paused process rarely holds the lock.
+        self.handle.unlock().map_err(|error| self.create_error(error))?;
+        let (merged, new_changes) = result?;
+        if self.syncs_writes && self.merged_position != Some(merged) {
+            self.sync_file(merged).map_err(|error| self.create_error(error))?;
+        }
+        for change in new_changes {
+            let result = verifier.add_change(change);
+            result.map_err(|error| FileError::new(&self.change_log.path, error))?;
+        }
+        if self.change_log.is_open() {
+            self.logged_change_count = merged.set_index.min(verifier.get_changes().len() as u32);
+        }
+        self.merged_position = Some(merged);
+        Ok(merged)
+    }
+
+    /// Requires the lock. Returns the merged position, and the stored changes after `changes`.
+    fn update_files(
+        &mut self,
+        position: ChainPosition,
+        changes: &[FinalityProof],
+    ) -> Result<(ChainPosition, Vec<FinalityProof>), FileError> {
+        let (stored, mut text) = self.read_position().map_err(|error| self.create_error(error))?;
+        let merged @ ChainPosition { height, set_index } = stored.merge_with(position);
+        let mut new_changes = Vec::new();
+        if self.logged_change_count.min(stored.set_index) < set_index {
+            new_changes = self.change_log.merge_changes(stored.set_index as usize, changes)?;
+        }
+        if merged != stored {
+            // The line has a fixed length below one sector, so it is overwritten atomically.
+            text = format!("{FORMAT_TAG} {} {height:020} {set_index:010}\n", self.chain_id);
+        }
+        // Unchanged text is written too. If its last sync failed, it is only in the page cache, and
+        // a sync alone would succeed without writing it.
+        self.handle.write_all_at(text.as_bytes(), 0).map_err(|error| self.create_error(error))?;
+        Ok((merged, new_changes))
+    }
+
+    fn read_position(&self) -> io::Result<(ChainPosition, String)> {
+        let mut handle = &self.handle;
+        handle.rewind()?;
+        let text = io::read_to_string(handle.take(MAX_FILE_BYTES))?;
+        let position = parse_position(&text, &self.chain_id).ok_or_else(|| {
+            io::Error::other(format!("not a {FORMAT_TAG} file; delete it or set height_file"))
+        })?;
+        Ok((position, text))
+    }
+
+    fn sync_file(&self, position: ChainPosition) -> io::Result<()> {
+        self.handle.sync_data()?;
+        if position == ChainPosition::default() {
+            File::open(get_parent_directory(&self.path))?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn create_error(&self, error: io::Error) -> FileError {
+        FileError::new(&self.path, error)
     }
 }
 
@@ -124,53 +250,5 @@ fn parse_position(text: &str, chain_id: &ChainId) -> Option<ChainPosition> {
         }
         [] | [FORMAT_TAG, _, _, _] => Some(ChainPosition::default()),
         _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use gerdt_types::Hash;
-    use std::{fs, path::Path};
-
-    const POSITION: ChainPosition = ChainPosition { height: 100, set_index: 2 };
-
-    fn open_floor(path: &Path, chain_byte: u8) -> Result<HeightFloor, FileError> {
-        let chain_id = Hash([chain_byte; 32]);
-        HeightFloor::open(Some(HeightFile { path: path.into(), chain_id, syncs_writes: true }))
-    }
-
-    #[test]
-    fn shared_file_keeps_the_maximum_height_of_its_chain() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("client.height");
-        let (first, second) = (open_floor(&path, 1).unwrap(), open_floor(&path, 1).unwrap());
-        first.raise_to(POSITION).unwrap();
-        second.raise_to(ChainPosition { height: 9, set_index: 1 }).unwrap();
-        assert_eq!(open_floor(&path, 1).unwrap().get_position(), POSITION);
-        assert_eq!(open_floor(&path, 2).unwrap().get_position(), ChainPosition::default());
-
-        fs::write(&path, "unrelated content").unwrap();
-        assert!(open_floor(&path, 1).is_err());
-        assert_eq!(fs::read_to_string(&path).unwrap(), "unrelated content");
-    }
-
-    #[test]
-    fn stored_height_is_written_again_before_it_is_used() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        open_floor(file.path(), 1).unwrap().raise_to(POSITION).unwrap();
-        file.as_file().set_modified(std::time::UNIX_EPOCH).unwrap();
-        assert_eq!(open_floor(file.path(), 1).unwrap().get_position(), POSITION);
-        assert_ne!(fs::metadata(&file).unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
-    }
-
-    #[test]
-    fn file_that_a_power_loss_filled_with_zeros_is_reused() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let store_position = || open_floor(file.path(), 1).unwrap().raise_to(POSITION).unwrap();
-        store_position();
-        fs::write(&file, vec![0; fs::read(&file).unwrap().len()]).unwrap();
-        store_position();
-        assert_eq!(open_floor(file.path(), 1).unwrap().get_position(), POSITION);
     }
 }

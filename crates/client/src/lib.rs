@@ -6,6 +6,7 @@
 //! silent or lags. See `docs/client.md`.
 
 mod batch;
+mod change_log;
 mod config;
 mod error;
 mod evidence;
@@ -108,15 +109,12 @@ impl Client {
         }
         let certificates = finality::CertificateCache::new(&genesis)?;
         let chain_id = genesis.compute_chain_id();
-        let height_file = height_file.map(|path| height::HeightFile {
-            path,
-            chain_id,
-            syncs_writes: syncs_height_file,
-        });
+        let height_file =
+            height_file.map(|path| height::HeightFile::open(path, chain_id, syncs_height_file));
         let shared = SharedState {
             transport: transport::Transport::new(&validator_urls, &genesis.validators)?,
             certificates: certificates.into(),
-            floor: height::HeightFloor::open(height_file)?,
+            floor: height::HeightFloor::new(height_file.transpose()?),
             last_cross_check: Mutex::default(),
             primary_choice: std::sync::Once::new(),
             redundant_write_permits: tokio::sync::Semaphore::new(write::MAX_REDUNDANT_WRITE_COUNT),
@@ -125,7 +123,9 @@ impl Client {
             chain_id,
             timeout,
         };
-        Ok(Self { shared: Arc::new(shared) })
+        let client = Self { shared: Arc::new(shared) };
+        client.load_floor()?;
+        Ok(client)
     }
 
     pub fn get_genesis(&self) -> &Genesis {

@@ -25,7 +25,8 @@ const BACKOFF_STEP: Duration = Duration::from_millis(3);
 const MAX_REPLY_BYTES: usize = 4 * MAX_QUERY_BYTES;
 /// A reply is stale when it is this many blocks old.
 const MAX_LAG_BLOCKS: u32 = 10;
-/// Validators asked for their height after a stale reply.
+/// Validators asked for their height after a stale reply, if a cross-check preceded it within
+/// [`FULL_CROSS_CHECK_INTERVAL`]. Otherwise at least f+1 are asked.
 const STALE_PROBE_COUNT: usize = 4;
 /// Validators among which a new client chooses the fastest as its primary. With three sites, nine
 /// clients in ten then use their own (journal/block-pipeline.md).
@@ -36,14 +37,16 @@ const MAX_REFRESH_COUNT: usize = 3;
 const STALE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
 /// The period of the cross-check that does not depend on the local clock being right.
 const CROSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Above the time between the cross-checks of a client that polls, which repeats small random ones.
+const FULL_CROSS_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
 /// What a validator waits for before it replies.
 #[derive(Clone, Copy)]
 pub(crate) enum WaitCondition {
     /// Only for the client's own height.
     None,
-    /// For a state above this height.
-    BlockAfter(Height),
+    /// For a state above this height, for at most this long.
+    BlockAfter(Height, Duration),
     /// For a change in the queried ranges above this height, for at most this long.
     ChangeAfter(Height, Duration),
 }
@@ -54,6 +57,8 @@ pub(crate) struct Page {
     set_index: u32,
     /// The local time minus the timestamp of the certified header.
     pub age: Duration,
+    /// The absolute difference between those two times.
+    clock_difference: Duration,
     /// A prefix of the requested ranges, empty only if they are.
     pub ranges: Vec<VerifiedRange>,
     /// As received. Its certificate is unchecked if its header was already proven final.
@@ -81,7 +86,7 @@ impl Client {
     ) -> Result<(), E> {
         for _ in 0..MAX_REFRESH_COUNT {
             let Err(error) = validate().await else { return Ok(()) };
-            if !self.cross_check_height(self.get_height(), STALE_PROBE_COUNT).await? {
+            if !self.find_height_above(self.get_height()).await? {
                 return Err(error);
             }
         }
@@ -105,12 +110,18 @@ impl Client {
         condition: WaitCondition,
         complete_count: usize,
     ) -> Result<Page, ClientError> {
+        self.refresh_floor().await?;
         self.shared.primary_choice.call_once(|| drop(tokio::spawn(self.clone().choose_primary())));
         let page = self.query_with_failover(ranges, condition, complete_count).await?;
         let height = page.height;
         if self.is_stale(&page) {
+            let last_start = *self.shared.last_cross_check.lock();
+            let probe_count = match last_start {
+                Some(start) if start.elapsed() < FULL_CROSS_CHECK_INTERVAL => STALE_PROBE_COUNT,
+                _ => self.get_full_probe_count(),
+            };
             if self.schedule_cross_check(STALE_PROBE_INTERVAL)
-                && self.cross_check_height(height, STALE_PROBE_COUNT).await?
+                && self.cross_check_height(height, probe_count).await?
             {
                 return self.query_with_failover(ranges, WaitCondition::None, complete_count).await;
             }
@@ -135,8 +146,23 @@ impl Client {
         }
     }
 
+    /// Returns whether `page` may be old. A timestamp in the future shows only that a clock is wrong.
     pub(crate) fn is_stale(&self, page: &Page) -> bool {
-        page.age > self.get_block_interval() * MAX_LAG_BLOCKS
+        page.clock_difference > self.get_max_age()
+    }
+
+    pub(crate) fn get_max_age(&self) -> Duration {
+        self.get_block_interval() * MAX_LAG_BLOCKS
+    }
+
+    /// Returns a number of probes that includes an honest validator.
+    fn get_full_probe_count(&self) -> usize {
+        STALE_PROBE_COUNT.max(self.get_validators().get_max_faulty_count() + 1)
+    }
+
+    /// Returns whether another validator proves a height above `threshold`, and if so adopts it.
+    pub(crate) async fn find_height_above(&self, threshold: Height) -> Result<bool, ClientError> {
+        self.cross_check_height(threshold, self.get_full_probe_count()).await
     }
 
     /// Returns whether a cross-check is due, and if so records it as started.
@@ -149,7 +175,7 @@ impl Client {
         is_due
     }
 
-    /// Asks `probe_count` other validators for their height. The first that proves one above
+    /// Asks `probe_count` other validators for their height. The one that proves the greatest above
     /// `threshold` becomes the primary validator. Returns whether any did.
     async fn cross_check_height(
         &self,
@@ -161,14 +187,22 @@ impl Client {
         let mut probes: FuturesUnordered<_> = (order[1..].iter().take(probe_count))
             .map(|url| self.attempt_query(url, &[], WaitCondition::None, Duration::ZERO))
             .collect();
-        while let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await {
-            if let Some(page) = result.ok().filter(|page| page.height > threshold) {
-                self.shared.floor.raise_to(page.get_position())?;
-                self.shared.transport.replace_primary_validator(&order[0], url);
-                return Ok(true);
+        let max_faulty_count = self.get_validators().get_max_faulty_count();
+        let (mut best, mut best_height, mut reply_count) = (None, threshold, 0);
+        // Faulty validators can reply first, with a height that is only slightly greater.
+        while (best.is_none() || reply_count <= max_faulty_count)
+            && let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await
+        {
+            let Ok(page) = result else { continue };
+            reply_count += 1;
+            if page.height > best_height {
+                (best, best_height) = (Some((url, page.get_position())), page.height);
             }
         }
-        Ok(false)
+        let Some((url, position)) = best else { return Ok(false) };
+        self.raise_floor(position).await?;
+        self.shared.transport.replace_primary_validator(&order[0], url);
+        Ok(true)
     }
 
     /// Asks the primary validator, then one more validator after each failure or [`HEDGE_DELAY`] of
@@ -184,8 +218,9 @@ impl Client {
         let mut next_start = Instant::now();
         let poll_end = match condition {
             WaitCondition::None => next_start,
-            WaitCondition::BlockAfter(_) => next_start + POLL_DURATION,
-            WaitCondition::ChangeAfter(_, max_wait) => next_start + max_wait.min(POLL_DURATION),
+            WaitCondition::BlockAfter(_, max_wait) | WaitCondition::ChangeAfter(_, max_wait) => {
+                next_start + max_wait.min(POLL_DURATION)
+            }
         };
         let mut attempts = FuturesUnordered::new();
         let mut attempt_count = 0;
@@ -195,7 +230,7 @@ impl Client {
                 biased;
                 Some((url, result)) = attempts.next() => match result {
                     Ok(page @ Page { .. }) => {
-                        self.shared.floor.raise_to(page.get_position())?;
+                        self.raise_floor(page.get_position()).await?;
                         transport.replace_primary_validator(&order[0], url);
                         return Ok(page);
                     }
@@ -231,7 +266,7 @@ impl Client {
     ) -> (&'a str, Result<Page, ReplyError>) {
         let floor = self.shared.floor.get_position();
         let (min_height, changed_after, wait) = match condition {
-            WaitCondition::BlockAfter(height) if !wait.is_zero() => (height + 1, None, wait),
+            WaitCondition::BlockAfter(height, _) if !wait.is_zero() => (height + 1, None, wait),
             WaitCondition::ChangeAfter(height, _) if !wait.is_zero() => {
                 (height + 1, Some(height), wait)
             }
@@ -276,7 +311,9 @@ impl Client {
             .map(|(proof, range)| proof.verify(&header.state.root, range))
             .collect::<Result<_, _>>()?;
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let age = now.saturating_sub(Duration::from_millis(header.timestamp_ms));
-        Ok(Page { height, set_index, age, ranges, reply: QueryReply { finality, proofs } })
+        let timestamp = Duration::from_millis(header.timestamp_ms);
+        let (age, clock_difference) = (now.saturating_sub(timestamp), now.abs_diff(timestamp));
+        let reply = QueryReply { finality, proofs };
+        Ok(Page { height, set_index, age, clock_difference, ranges, reply })
     }
 }

@@ -1,12 +1,18 @@
 //! The state of the network as a whole.
 
-use crate::{Client, ClientError, ReplyError, query::WaitCondition};
+use crate::{
+    Client, ClientError, ReplyError,
+    query::{Page, RETRY_DELAY, WaitCondition},
+};
 use gerdt_types::tables::{ActiveProtocolVersion, LaneHeights};
 use gerdt_types::{ChainId, Height, Lane, ValidatorInfo, compute_inclusion_heights};
 use serde::Serialize;
 use std::{collections::BTreeMap, time::Duration};
+use tokio::time::{Instant, sleep_until};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The ledger has no quorum if no block follows a stale one for this long.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// A lane is stalled if its inclusion height lags by this much more than one turn of every leader.
 const MAX_INCLUSION_LAG_BLOCKS: u64 = 64;
 
@@ -19,7 +25,8 @@ pub struct NetworkStatus {
     pub protocol_version: u32,
     /// The height of the latest certified state.
     pub height: Height,
-    /// The age of the latest final block by the local clock.
+    /// The age of the latest final block by the local clock, and at least the time for which this
+    /// client has seen no later one.
     pub block_age_s: f64,
     /// Whether blocks are becoming final.
     pub has_quorum: bool,
@@ -76,16 +83,43 @@ impl Client {
         }
     }
 
+    /// Returns the latest state, and whether the height advances. The local clock may be wrong in
+    /// either direction, so only a new block shows that.
+    async fn observe_progress(&self) -> Result<(Page, bool), ClientError> {
+        let first = self.query_page(&[], WaitCondition::None).await?;
+        let next = self.wait_for_next_block(&first).await?;
+        if next.height > first.height && !self.is_stale(&next) {
+            return Ok((next, true));
+        }
+        // The primary validator may be cut off, or may serve successive states of a halted ledger.
+        if !self.find_height_above(next.height).await? && next.height == first.height {
+            return Ok((next, false));
+        }
+        let latest = self.query_page(&[], WaitCondition::None).await?;
+        let next = self.wait_for_next_block(&latest).await?;
+        let has_quorum = next.height > latest.height;
+        Ok((next, has_quorum))
+    }
+
+    /// Returns a state above `page`, or the same state once the next block is overdue.
+    async fn wait_for_next_block(&self, page: &Page) -> Result<Page, ClientError> {
+        let deadline =
+            Instant::now() + self.get_max_age().saturating_sub(page.age) + QUORUM_TIMEOUT;
+        loop {
+            let start = Instant::now();
+            let condition = WaitCondition::BlockAfter(page.height, deadline - start);
+            let next = self.query_page(&[], condition).await?;
+            if next.height > page.height || Instant::now() >= deadline {
+                return Ok(next);
+            }
+            sleep_until(start + RETRY_DELAY).await;
+        }
+    }
+
     /// Returns the certified height and whether it is advancing.
     pub async fn fetch_status(&self) -> Result<NetworkStatus, ClientError> {
-        let mut page = self.query_page(&[], WaitCondition::None).await?;
-        let mut has_quorum = !self.is_stale(&page);
-        if !has_quorum {
-            // The local clock may be wrong, so only the absence of a new block is conclusive.
-            let old_height = page.height;
-            page = self.query_page(&[], WaitCondition::BlockAfter(old_height)).await?;
-            has_quorum = page.height > old_height;
-        }
+        let (page, has_quorum) = self.observe_progress().await?;
+        let block_age = page.age.max(self.shared.floor.get_age());
         let protocol_version = self.fetch_protocol_version().await?;
         let lane_heights = self.get_row::<LaneHeights>(&()).await?;
         let validators = self.get_validators();
@@ -103,7 +137,7 @@ impl Client {
             chain_id: self.get_chain_id(),
             protocol_version,
             height: page.height,
-            block_age_s: page.age.as_secs_f64(),
+            block_age_s: block_age.as_secs_f64(),
             has_quorum,
             inclusion_lag_blocks: lags.into(),
             stalled_lanes: stalled_lags.map(|(lane, _)| *lane).collect(),

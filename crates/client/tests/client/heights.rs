@@ -2,8 +2,9 @@
 
 use crate::mock::*;
 use gerdt_client::{ClientError, ClientOptions, ReplyError};
-use gerdt_types::tables::Accounts;
+use gerdt_types::{decode, encode, tables::Accounts};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 #[tokio::test]
 async fn height_survives_a_restart_of_the_client() {
@@ -80,12 +81,13 @@ async fn first_read_bypasses_a_frozen_primary_validator() {
 
 #[tokio::test]
 async fn a_validation_that_fails_on_a_lagging_primary_validator_is_repeated_on_a_later_state() {
-    let network = Network::start().await;
+    // A long interval keeps the client from leaving its primary validator merely because the state
+    // is old.
+    let mut genesis = create_genesis();
+    genesis.parameters.block_interval_ms = 60_000;
+    let network = Network::start_with_genesis(genesis).await;
     network.create_client().submit_action(&create_signer(0), TRANSFER).await.unwrap();
     let client = network.create_client();
-    // A current timestamp keeps the client from leaving its primary validator merely because the
-    // state is old.
-    network.chain.lock().states[0].0.timestamp_ms += 3_600_000;
     network.set_primary_fault(&client, create_lag_fault(|_| 0));
     let call_count = AtomicU64::new(0);
     let require_account = async |account| {
@@ -101,4 +103,60 @@ async fn a_validation_that_fails_on_a_lagging_primary_validator_is_repeated_on_a
         client.validate_with_refresh(|| require_account(absent_account)).await,
         Err(ClientError::InvalidConfig("no account".into()))
     );
+}
+
+#[tokio::test]
+async fn status_follows_the_height_whatever_the_local_clock_says() {
+    let check_case = async |clock_offset_ms| {
+        let network = Network::start().await;
+        network.chain.lock().clock_offset_ms = clock_offset_ms;
+        network.chain.lock().produce_block();
+        assert!(network.create_client().fetch_status().await.unwrap().has_quorum);
+        network.chain.lock().is_stopped = true;
+        let status = network.create_client().fetch_status().await.unwrap();
+        assert!(!status.has_quorum && status.block_age_s >= 4.0, "{clock_offset_ms}: {status:?}");
+    };
+    run_with_timeout(futures::future::join_all([0, 500, 300_000].map(check_case))).await;
+}
+
+#[tokio::test]
+async fn first_read_with_a_slow_clock_bypasses_a_frozen_primary_validator() {
+    let network = Network::start().await;
+    network.chain.lock().states[0].0.timestamp_ms += 240_000;
+    network.chain.lock().clock_offset_ms = 300_000;
+    network.create_client().submit_action(&create_signer(0), TRANSFER).await.unwrap();
+    let client = network.create_client();
+    network.set_primary_fault(&client, create_lag_fault(|_| 0));
+    assert!(client.get_row::<Accounts>(&RECIPIENT).await.unwrap().value.is_some());
+}
+
+#[tokio::test]
+async fn a_fast_reply_with_a_slightly_later_state_does_not_end_the_cross_check() {
+    let network = Network::start().await;
+    {
+        let mut chain = network.chain.lock();
+        (0..5).for_each(|_| chain.produce_block());
+        chain.states[..2].iter_mut().for_each(|state| state.0.timestamp_ms -= 60_000);
+    }
+    // The primary validator serves height 0, the next URL height 1, and the slower others height 5.
+    let primary_index = std::sync::Arc::new(AtomicU64::new(0));
+    let (chain, first_index) = (network.chain.clone(), primary_index.clone());
+    let handle_query = async move |uri: axum::http::Uri, body: axum::body::Bytes| {
+        let index: u64 = uri.path()[1..2].parse().unwrap();
+        let mut height = (index + 4 - first_index.load(SeqCst)) % 4;
+        if height > 1 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            height = 5;
+        }
+        encode(&chain.lock().create_reply(height, &decode(&body).unwrap()))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handle_query)).into_future());
+    let urls = Vec::from_iter((0..4).map(|index| format!("http://{address}/{index}")));
+    let client = network
+        .create_client_with(ClientOptions { validator_urls: urls.clone(), ..Default::default() });
+    let index = urls.iter().position(|url| *url == client.get_primary_url()).unwrap();
+    primary_index.store(index as u64, SeqCst);
+    assert_eq!(client.fetch_height().await, Ok(5));
 }

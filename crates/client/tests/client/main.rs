@@ -7,6 +7,7 @@ mod evidence;
 mod exports;
 mod funds;
 mod fuzzing;
+mod height_file;
 mod heights;
 mod machine_version;
 mod mock;

@@ -48,6 +48,11 @@ async fn a_restarted_client_rejects_a_retired_validator_set() {
         let finality = FinalityProof::sign(&chain.genesis, vec![header], &create_consensus_keys(3));
         encode(&QueryReply { finality, proofs: Vec::new() })
     })));
+    let error = network.create_client_with(options.clone()).fetch_height().await.unwrap_err();
+    assert!(error.to_string().contains("set 0 cannot certify height 1000001"), "{error}");
+
+    // Earlier releases stored only the set's index.
+    std::fs::remove_file(directory.path().join("height.validators")).unwrap();
     let error = network.create_client_with(options).fetch_height().await.unwrap_err().to_string();
     assert!(error.contains("set 0 certified the reply, but set 1 has replaced it"), "{error}");
 }
@@ -82,4 +87,34 @@ async fn receipts_need_a_quorum_of_the_approved_successor_too() {
     }
     assert!(!has_receipts_without(3).await);
     assert!(has_receipts_without(0).await);
+}
+
+#[tokio::test]
+async fn retired_keys_cannot_replace_the_stored_changes() {
+    for has_old_file in [false, true] {
+        let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
+        let path = directory.path().join("height");
+        if has_old_file {
+            let chain_id = network.create_client().get_chain_id();
+            std::fs::write(&path, format!("gerdt-height-v2 {chain_id} {:020} {:010}\n", 1, 1))
+                .unwrap();
+        }
+        // The fork has the same genesis, and its first change names other URLs.
+        let fork = Network::start().await;
+        (0..2).for_each(|_| fork.chain.lock().change_validators(&fork.urls, 3));
+        let options = ClientOptions { height_file: Some(path.clone()), ..Default::default() };
+        let running = fork.create_client_with(options.clone());
+        network.chain.lock().change_validators(&network.urls, 3);
+        let height = network.create_client_with(options.clone()).fetch_height().await.unwrap();
+        (0..height).for_each(|_| fork.chain.lock().produce_block());
+        // The mock signs with the same keys in every set, so the URLs identify the set.
+        for client in [fork.create_client_with(options.clone()), running] {
+            client.fetch_height().await.ok();
+            let header = client.get_validator_changes().remove(0).headers.remove(0);
+            assert_eq!(header.next_validators.unwrap().0[0].rpc_url, network.urls[0]);
+        }
+
+        std::fs::remove_file(path).unwrap();
+        assert_eq!(fork.create_client_with(options).get_validator_changes(), []);
+    }
 }
