@@ -3,7 +3,7 @@
 use crate::{Client, ClientError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use gerdt_types::tables::{ActiveValidators, ValidatorChanges};
+use gerdt_types::tables::{ActiveValidators, HandoverValidators, ValidatorChanges};
 use gerdt_types::{
     Height, PendingReceipt, Transaction, ValidatorSet, api::RECEIPT_PATH, decode, encode,
 };
@@ -52,10 +52,12 @@ impl Client {
 
     /// Returns the sets under which a deadline may expire: the active one and its approved successor.
     async fn fetch_deadline_validators(&self) -> Result<Vec<ValidatorSet>, ClientError> {
+        // A successor moves from the handover to the change and then becomes active.
+        let handover = self.get_row::<HandoverValidators>(&()).await?.value;
         let active = self.get_row::<ActiveValidators>(&()).await?.value;
         let (set_index, validators) =
             active.unwrap_or_else(|| (0, self.get_genesis().validators.clone()));
-        let change = self.get_row::<ValidatorChanges>(&set_index).await?.value;
+        let change = self.get_row::<ValidatorChanges>(&set_index).await?.value.or(handover);
         Ok([validators].into_iter().chain(change.map(|change| change.validators)).collect())
     }
 }
