@@ -106,7 +106,7 @@ async fn evidence_verifies_offline_across_a_set_change_and_detects_tampering() {
     let name_offset = bundle.windows(6).position(|bytes| bytes == b"capped").unwrap();
     for (offset, expected) in [
         (0, "not an evidence bundle"),
-        (16, "format version 258"),
+        (16, "format version 259"),
         (20, "is from chain"),
         (name_offset, "proof hashes to root"),
         (bundle.len() - 1, "does not match its commitment"),

@@ -120,10 +120,13 @@ fn protocol_version_3_admits_nothing_of_machine_version_2() {
             status: Status::Trapped(Trap::StackOverflow),
             ..failure
         }),
-        create_altered_claim(TerminalState { result_bytes: (4 << 20) + 1, ..failure }),
     ] {
         chain.assert_refused(EXECUTOR, action, Refusal::InactiveProtocol { version: 4 });
     }
+    // Release 0.3.0 can decode this claim, so the refusal must be that release's.
+    let claim = create_altered_claim(TerminalState { result_bytes: (4 << 20) + 1, ..failure });
+    let reason = "result_bytes is 4194305, above the limit of 4194304".into();
+    chain.assert_refused(EXECUTOR, claim, Refusal::InvalidTrace { reason });
     let spec = BatchSpec { machine_version: 2, ..create_batch_spec("other", &[], &[]) };
     let refusal = Refusal::WrongMachineVersion { expected: 1, actual: 2 };
     chain.assert_refused(SUBMITTER, Action::CreateBatch(spec), refusal);
