@@ -138,7 +138,7 @@ impl<'a> BlockExecutor<'a> {
     }
 }
 
-fn split_error<T>(result: Result<T, PlanError>) -> Result<Result<T, Refusal>> {
+pub(crate) fn split_error<T>(result: Result<T, PlanError>) -> Result<Result<T, Refusal>> {
     match result {
         Ok(value) => Ok(Ok(value)),
         Err(PlanError::Refused(refusal)) => Ok(Err(refusal)),

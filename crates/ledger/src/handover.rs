@@ -46,23 +46,14 @@ impl Ledger<'_> {
     }
 
     /// Follows a new approval of `signer`. It revokes its waiver, and may end the earlier quorum.
-    pub fn review_handover(
-        &mut self,
-        signer: PublicKey,
-        approvals: &[(PublicKey, Hash)],
-    ) -> Result<()> {
+    pub fn review_handover(&mut self, signer: PublicKey) -> Result<()> {
         self.delete_row::<HandoverWaivers>(&signer);
-        if self
-            .get_row::<Handovers>(&())?
-            .is_some_and(|row| !self.has_quorum(approvals, row.digest))
+        if let Some(handover) = self.get_row::<Handovers>(&())?
+            && !self.has_approval_quorum::<ValidatorApprovals>(handover.digest)?
         {
             self.delete_handover();
         }
         Ok(())
-    }
-
-    fn has_quorum(&self, rows: &[(PublicKey, Hash)], digest: Hash) -> bool {
-        rows.iter().filter(|row| row.1 == digest).count() >= self.validators.get_quorum_count()
     }
 
     fn delete_handover(&mut self) {
@@ -105,10 +96,8 @@ impl Ledger<'_> {
         require_condition(is_open, Refusal::ApprovalsClosed { set_index })?;
         let plan = Plan::new(move |ledger| {
             ledger.put_row::<HandoverWaivers>(&signer, &digest);
-            let waivers = ledger.state.scan_rows::<HandoverWaivers>(&(), usize::MAX)?;
-            if ledger
-                .get_row::<Handovers>(&())?
-                .is_some_and(|row| ledger.has_quorum(&waivers, row.digest))
+            if let Some(handover) = ledger.get_row::<Handovers>(&())?
+                && ledger.has_approval_quorum::<HandoverWaivers>(handover.digest)?
             {
                 ledger.commit_change()?;
                 ledger.delete_handover();

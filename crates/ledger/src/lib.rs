@@ -15,6 +15,7 @@
 
 mod abort;
 mod accounts;
+mod approvals;
 mod audit;
 mod batches;
 mod block_times;
@@ -62,5 +63,6 @@ pub use cost::estimate_base_cost_us;
 pub use executor::{BlockExecutor, Classification, apply_block};
 pub use genesis::{GenesisError, create_genesis_changes, validate_genesis};
 pub use rules::validate_rule_change;
+pub use schema::ChainStates;
 pub use timers::has_deadline_between;
 pub use validators::find_approved_validators;

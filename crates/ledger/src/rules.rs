@@ -3,11 +3,11 @@
 use crate::genesis::{validate_parameters, validate_rates};
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::scheduler::Pool;
+use crate::schema::RuleProposals;
 use gerdt_types::limits::MAX_RULE_ENTRY_COUNT;
-use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals, Table};
+use gerdt_types::tables::{ActiveParameters, DefaultOwners, ProgramCaps, RuleApprovals};
 use gerdt_types::{
-    Genesis, Parameters, PublicKey, Refusal, RuleChange, StateRead, TableRead, hash_value,
-    validate_range,
+    Genesis, Parameters, PublicKey, Refusal, RuleChange, TableRead, hash_value, validate_range,
 };
 
 /// Checks everything about `change` that needs no state.
@@ -46,19 +46,21 @@ impl Ledger<'_> {
         change: &'t RuleChange,
     ) -> PlanResult<'t> {
         self.validators.find_index(&signer).ok_or(Refusal::NotValidator(signer))?;
-        let index = u64::from(self.genesis.load_parameters(&self.state)?.0);
-        validate_range("the index of the change", change.index.into(), index..=index)?;
+        let (index, parameters) = self.genesis.load_parameters(&self.state)?;
+        validate_range(
+            "the index of the change",
+            change.index.into(),
+            index.into()..=index.into(),
+        )?;
         validate_rule_change(self.genesis, change)?;
-        let digest = change.compute_digest();
+        let (digest, has_version_5) = (change.compute_digest(), self.protocol_version >= 5);
         let is_new = self.get_row::<RuleApprovals>(&signer)? != Some(digest);
-        require_condition(is_new, Refusal::Duplicate)?;
+        require_condition(is_new || has_version_5, Refusal::Duplicate)?;
+        let is_withdrawal = has_version_5 && *change == RuleChange::create_empty(index, parameters);
         let plan = Plan::new(move |ledger| {
-            ledger.put_row::<RuleApprovals>(&signer, &digest);
-            let mut approvals = ledger.state.scan_rows::<RuleApprovals>(&(), usize::MAX)?;
-            approvals.retain(|(key, approved_digest)| {
-                *approved_digest == digest && ledger.validators.find_index(key).is_some()
-            });
-            match approvals.len() >= ledger.validators.get_quorum_count() {
+            let approval = (!is_withdrawal).then_some((&digest, change));
+            ledger.set_approval::<RuleApprovals, RuleProposals>(&signer, approval);
+            match !is_withdrawal && ledger.has_approval_quorum::<RuleApprovals>(digest)? {
                 true => ledger.adopt_rules(change),
                 false => Ok(()),
             }
@@ -67,8 +69,10 @@ impl Ledger<'_> {
     }
 
     /// The parameters apply from the next block on. An admitted job keeps its terms.
-    fn adopt_rules(&mut self, change: &RuleChange) -> Result<()> {
-        self.delete_rows(self.state.scan_bytes(&RuleApprovals::get_prefix_range(&()), usize::MAX)?);
+    pub fn adopt_rules(&mut self, change: &RuleChange) -> Result<()> {
+        for (signer, _) in self.state.scan_rows::<RuleApprovals>(&(), usize::MAX)? {
+            self.set_approval::<RuleApprovals, RuleProposals>(&signer, None);
+        }
         self.put_row::<ActiveParameters>(&(), &(change.index + 1, change.parameters));
         for (program, cap) in &change.program_caps {
             self.set_row::<ProgramCaps>(program, cap.as_ref());

@@ -101,3 +101,9 @@ define_tables! {
     ResumePositions = 212: ShareId => QueuePosition;
     BatchStalls = 213: BatchNumber => BatchStall;
 }
+
+define_tables! {
+    /// By operator key, what each rule or issuance approval since version 5 approves (V6).
+    RuleProposals = 230: gerdt_types::PublicKey => gerdt_types::RuleChange;
+    IssuanceProposals = 231: gerdt_types::PublicKey => gerdt_types::Issuance;
+}

@@ -2,7 +2,9 @@
 //! money (B6). `docs/accounts.md` relates the ledger's money to the bank's.
 
 use crate::accounts::add_to_total;
-use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
+use crate::executor::split_error;
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
+use crate::schema::IssuanceProposals;
 use gerdt_types::tables::{
     Batches, BeneficiaryPayouts, ExecutionFeeTotals, IssuanceApprovals, Issuances, IssuedTotals,
     JobSpecs,
@@ -81,32 +83,40 @@ impl Ledger<'_> {
     /// B6. A validator has one approval, which a later one replaces.
     pub fn plan_issuance<'t>(&self, signer: PublicKey, issuance: &'t Issuance) -> PlanResult<'t> {
         self.validators.find_index(&signer).ok_or(Refusal::NotValidator(signer))?;
+        self.validate_issuance(issuance)?;
+        let plan = Plan::new(move |ledger| {
+            let digest = issuance.compute_digest();
+            let approval = Some((&digest, issuance));
+            ledger.set_approval::<IssuanceApprovals, IssuanceProposals>(&signer, approval);
+            match ledger.has_approval_quorum::<IssuanceApprovals>(digest)? {
+                true => ledger.adopt_valid_issuance(issuance),
+                false => Ok(()),
+            }
+        });
+        Ok(Plan { conflict_key: Some(hash_value("issuance slot", &signer)), ..plan })
+    }
+
+    fn validate_issuance(&self, issuance: &Issuance) -> Result<(), PlanError> {
         let Issuance { name, recipient, amount } = issuance;
         validate_name("issuance id", name)?;
-        let key = (*recipient, hash_name(name));
-        if let Some((_, old)) = self.get_row::<Issuances>(&key)? {
+        if let Some((_, old)) = self.get_row::<Issuances>(&(*recipient, hash_name(name)))? {
             require_condition(old == *issuance, Refusal::TransferConflict(old.name))?;
             Err(Refusal::Duplicate)?;
         }
         let issued = self.get_row::<IssuedTotals>(&())?.unwrap_or_default();
         let supply = self.genesis.balances.values().copied().sum::<Amount>() + issued;
-        validate_range("the amount in minor units", amount.0, 1..=u64::MAX - supply.0)?;
+        Ok(validate_range("the amount in minor units", amount.0, 1..=u64::MAX - supply.0)?)
+    }
 
-        let plan = Plan::new(move |ledger| {
-            let digest = issuance.compute_digest();
-            ledger.put_row::<IssuanceApprovals>(&signer, &digest);
-            let mut approval_count = 0;
-            for member in &ledger.validators.0 {
-                let approval = ledger.get_row::<IssuanceApprovals>(&member.operator_key)?;
-                approval_count += usize::from(approval == Some(digest));
-            }
-            if approval_count < ledger.validators.get_quorum_count() {
-                return Ok(());
-            }
-            ledger.put_row::<Issuances>(&key, &(ledger.height, issuance.clone()));
-            ledger.put_row::<IssuedTotals>(&(), &(issued + *amount));
-            ledger.update_account(recipient, |account| account.balance += *amount)
-        });
-        Ok(Plan { conflict_key: Some(hash_value("issuance slot", &signer)), ..plan })
+    /// Approvals outlast their issuance, so this skips one that is credited already.
+    pub fn adopt_valid_issuance(&mut self, issuance: &Issuance) -> Result<()> {
+        if split_error(self.validate_issuance(issuance))?.is_err() {
+            return Ok(());
+        }
+        let Issuance { name, recipient, amount } = issuance;
+        let issued = self.get_row::<IssuedTotals>(&())?.unwrap_or_default();
+        self.put_row::<Issuances>(&(*recipient, hash_name(name)), &(self.height, issuance.clone()));
+        self.put_row::<IssuedTotals>(&(), &(issued + *amount));
+        self.update_account(recipient, |account| account.balance += *amount)
     }
 }

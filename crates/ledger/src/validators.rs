@@ -46,16 +46,17 @@ impl Ledger<'_> {
             let digest = next.compute_digest();
             let is_change = *next != *ledger.validators;
             ledger.set_row::<ValidatorApprovals>(&signer, is_change.then_some(&digest));
-            let mut approvals = ledger.state.scan_rows::<ValidatorApprovals>(&(), usize::MAX)?;
             if ledger.protocol_version >= 5 {
-                ledger.review_handover(signer, &approvals)?;
+                ledger.review_handover(signer)?;
             }
-            approvals.retain(|(_, approved_digest)| *approved_digest == digest);
-            if approvals.len() < ledger.validators.get_quorum_count() {
+            if !ledger.has_approval_quorum::<ValidatorApprovals>(digest)? {
                 return Ok(());
             }
             // The proofs of possession cost pairings, so only a quorum can have them checked.
             if let Err(error) = next.validate() {
+                let mut approvals =
+                    ledger.state.scan_rows::<ValidatorApprovals>(&(), usize::MAX)?;
+                approvals.retain(|(_, approved_digest)| *approved_digest == digest);
                 approvals.iter().for_each(|(key, _)| ledger.delete_row::<ValidatorApprovals>(key));
                 let refusal = Refusal::InvalidValidators { reason: error.to_string() };
                 ledger.write_receipt(body, &id, Some(refusal));
@@ -79,6 +80,7 @@ impl Ledger<'_> {
         self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
         if self.protocol_version >= 5 {
             self.end_handover()?;
+            self.review_approvals()?;
         }
 
         self.hand_over_lanes(&previous)?;

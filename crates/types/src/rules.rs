@@ -19,6 +19,11 @@ wire_types! {
 }
 
 impl RuleChange {
+    /// With the current `index` and `parameters`, its approval is a withdrawal (V6).
+    pub fn create_empty(index: u32, parameters: Parameters) -> Self {
+        Self { index, parameters, program_caps: BTreeMap::new(), default_owners: BTreeMap::new() }
+    }
+
     /// Returns the digest by which operators compare a proposed change.
     pub fn compute_digest(&self) -> Hash {
         hash_value("rule change", self)

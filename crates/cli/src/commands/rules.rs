@@ -186,7 +186,10 @@ impl Rules {
         let reply = client.read_consistent_ranges(ranges, 4).await?;
         let (index, parameters) = (decode_rows::<ActiveParameters>(&reply.value[0])?.pop())
             .map_or((0, client.get_genesis().parameters), |row| row.1);
-        let digests = decode_rows::<RuleApprovals>(&reply.value[3])?;
+        // Protocol version 4 stores a withdrawal like an approval.
+        let withdrawal_digest = RuleChange::create_empty(index, parameters).compute_digest();
+        let mut digests = decode_rows::<RuleApprovals>(&reply.value[3])?;
+        digests.retain(|(_, digest)| *digest != withdrawal_digest);
         Ok(Self {
             height: reply.height,
             index,
@@ -198,8 +201,7 @@ impl Rules {
     }
 
     fn create_empty_change(&self) -> RuleChange {
-        let (program_caps, default_owners) = Default::default();
-        RuleChange { index: self.index, parameters: self.parameters, program_caps, default_owners }
+        RuleChange::create_empty(self.index, self.parameters)
     }
 
     fn validate_proposal(&self, client: &Client, proposal: Proposal) -> Result<Proposal> {

@@ -5,7 +5,7 @@ use crate::validate_genesis;
 
 fn create_change(chain: &TestChain) -> RuleChange {
     let (index, parameters) = chain.genesis.load_parameters(&chain.state).unwrap();
-    RuleChange { index, parameters, program_caps: [].into(), default_owners: [].into() }
+    RuleChange::create_empty(index, parameters)
 }
 
 fn approve_change(
@@ -29,8 +29,8 @@ fn a_quorum_changes_the_terms_of_later_jobs_once() {
     for (index, change) in [(0, &change), (1, &change), (1, &other_change), (2, &change)] {
         approve_change(&mut chain, index, change).unwrap();
     }
+    approve_change(&mut chain, 0, &change).unwrap();
     assert_eq!(chain.find_row::<ActiveParameters>(&()), None);
-    assert_eq!(approve_change(&mut chain, 0, &change), Err(Refusal::Duplicate));
     assert_eq!(
         approve_change(&mut chain, 4, &change),
         Err(Refusal::NotValidator(get_validator(4)))
@@ -44,6 +44,24 @@ fn a_quorum_changes_the_terms_of_later_jobs_once() {
     assert!(new_terms.bond >= Amount::from_units(510));
     let refusal = create_range_refusal("the index of the change", 0, 1, 1);
     assert_eq!(approve_change(&mut chain, 1, &change), Err(refusal));
+}
+
+#[test]
+fn a_withdrawal_is_no_approval_from_version_5_on() {
+    for (protocol_version, expected_index, expected_repeat) in
+        [(4, 1, Err(Refusal::Duplicate)), (5, 0, Ok(()))]
+    {
+        let mut chain = TestChain::new(Genesis { protocol_version, ..create_genesis(0) });
+        let (withdrawal, mut change) = (create_change(&chain), create_change(&chain));
+        change.parameters.watch_cores += 1;
+        for index in 0..3 {
+            approve_change(&mut chain, index, &change).unwrap();
+            assert_eq!(approve_change(&mut chain, index, &change), expected_repeat);
+            approve_change(&mut chain, index, &withdrawal).unwrap();
+        }
+        assert_eq!(chain.list_rows::<RuleApprovals>(&()), []);
+        assert_eq!(create_change(&chain), RuleChange { index: expected_index, ..withdrawal });
+    }
 }
 
 #[test]

@@ -155,3 +155,58 @@ fn attestations_count_only_for_current_members_and_survive_a_lower_threshold() {
         assert_eq!(chain.list_replay_targets(), []);
     }
 }
+
+/// Returns approvals of a rule change and of an issuance.
+fn create_other_approvals(chain: &TestChain) -> [Action; 2] {
+    let parameters = Parameters { watch_cores: 7, ..chain.genesis.parameters };
+    let issuance = Issuance { name: "a".into(), recipient: WATCHER, amount: Amount(5) };
+    [
+        Action::ApproveRules(RuleChange::create_empty(0, parameters).into()),
+        Action::ApproveIssuance(issuance),
+    ]
+}
+
+impl TestChain {
+    fn apply_approvals(&mut self, seeds: &[u8], approvals: &[Action]) {
+        for approval in approvals {
+            seeds
+                .iter()
+                .for_each(|&seed| _ = self.apply_action(get_operator(seed), approval.clone()));
+        }
+    }
+
+    /// Returns the number of rule changes, and the money that has been issued.
+    fn get_adoptions(&self) -> (u32, Option<Amount>) {
+        (self.genesis.load_parameters(&self.state).unwrap().0, self.find_row::<IssuedTotals>(&()))
+    }
+}
+
+#[test]
+fn a_lower_quorum_adopts_standing_approvals_once_from_version_5_on() {
+    for (protocol_version, expected) in [(4, (0, None)), (5, (1, Some(Amount(5))))] {
+        let genesis = Genesis::clone(&create_chain(&[0, 1, 2, 3, 4]).0.genesis);
+        let mut chain = TestChain::new(Genesis { protocol_version, ..genesis });
+        let approvals = create_other_approvals(&chain);
+        chain.apply_approvals(&[0, 1, 2], &approvals);
+        for seeds in [[0, 1, 2, 3], [0, 1, 2, 5]] {
+            chain.end_epoch(&seeds);
+            assert_eq!(chain.get_adoptions(), expected);
+        }
+        if protocol_version == 4 {
+            chain.activate_protocol(5);
+            chain.apply_approvals(&[0], &approvals);
+            assert_eq!(chain.get_adoptions(), (1, Some(Amount(5))));
+        }
+    }
+}
+
+#[test]
+fn a_validator_that_returns_has_no_standing_approvals() {
+    let (mut chain, _) = create_chain(&[0, 1, 2, 3]);
+    let approvals = create_other_approvals(&chain);
+    chain.apply_approvals(&[0], &approvals);
+    chain.end_epoch(&[4, 1, 2, 3]);
+    chain.end_epoch(&[0, 1, 2, 3]);
+    chain.apply_approvals(&[1, 2], &approvals);
+    assert_eq!(chain.get_adoptions(), (0, None));
+}
