@@ -37,3 +37,11 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 2h
         exp_samples: [{value: 16}]
+  - name: a loss during a long outage raises its alert for an hour
+    interval: 1m
+    input_series:
+      - {series: gerdt_worker_slashed_cents, values: 0x10 _x120 5x120}
+      - {series: gerdt_worker_penalties_cents, values: 0x10 _x120 5x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 140m, exp_samples: [{value: 2}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 200m}

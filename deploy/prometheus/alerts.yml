@@ -77,13 +77,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: The worker is not registered or reaches no validator}
 
+      # The second term of these two alerts finds an increase across the worker's outage.
       - alert: GerdtBondSlashed
-        expr: delta(gerdt_worker_slashed_cents[1h]) > 0
+        expr: |
+          delta(gerdt_worker_slashed_cents[1h]) > 0
+          or gerdt_worker_slashed_cents > last_over_time(gerdt_worker_slashed_cents[30d] offset 1h)
         labels: {severity: critical}
         annotations: {summary: A claim of the worker's account was proven wrong}
 
       - alert: GerdtLeaseExpired
-        expr: delta(gerdt_worker_penalties_cents[1h]) > 0
+        expr: |
+          delta(gerdt_worker_penalties_cents[1h]) > 0
+          or gerdt_worker_penalties_cents > last_over_time(gerdt_worker_penalties_cents[30d] offset 1h)
         labels: {severity: warning}
         annotations: {summary: A lease of the worker's account expired}
 

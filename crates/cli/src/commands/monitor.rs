@@ -3,25 +3,31 @@
 use crate::{context::Context, metrics_server::MetricsServer};
 use anyhow::Result;
 use gerdt_client::{Client, ClientError, NetworkStatus};
-use gerdt_types::tables::{BatchNames, Batches, Jobs};
-use gerdt_types::{AccountId, Batch, BatchNumber, Height, Job, JobStatus};
+use gerdt_types::tables::{BatchNames, Batches, Claims, Jobs};
+use gerdt_types::{AccountId, Batch, BatchNumber, BatchSpec, Height, Job, JobStatus};
 use gerdt_validator::Metrics;
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
 
 /// The name and description of a gauge, and the jobs that it counts.
-type JobGauge = (&'static str, &'static str, fn(&Job) -> bool);
+type JobGauge = (&'static str, &'static str, fn(&BatchSpec, &Job) -> bool);
 
 const JOB_GAUGES: [JobGauge; 6] = [
-    ("queued_jobs", "Jobs that await a lease", |job| job.status == JobStatus::Queued),
-    ("disputed_jobs", "Jobs with rival traces", |job| job.status == JobStatus::Disputed),
-    ("failed_jobs", "Jobs that trapped or hit their step limit", |job| {
+    ("queued_jobs", "Jobs that await a lease", |_, job| job.status == JobStatus::Queued),
+    ("disputed_jobs", "Jobs with rival traces", |_, job| job.status == JobStatus::Disputed),
+    ("failed_jobs", "Jobs that trapped or hit their step limit", |_, job| {
         job.status == JobStatus::Failed
     }),
-    ("fraud_jobs", "Jobs with an eliminated claim", |job| job.eliminated_claim_count > 0),
-    ("unchecked_jobs", "Claimed jobs that await a verifier", |job| {
-        job.status == JobStatus::Claimed && job.checked_height.is_none()
+    ("fraud_jobs", "Jobs with an eliminated claim", |_, job| job.eliminated_claim_count > 0),
+    ("unchecked_jobs", "Claimed jobs that await a verifier", |spec, job| {
+        !spec.verifiers.is_empty()
+            && job.status == JobStatus::Claimed
+            && job.checked_height.is_none()
     }),
-    ("unverified_jobs", "Jobs that settled without verification", |job| {
+    ("unverified_jobs", "Jobs that settled without verification", |_, job| {
         job.settlement.as_ref().is_some_and(|settlement| !settlement.is_verified)
     }),
 ];
@@ -48,13 +54,16 @@ struct Monitor {
     client: Client,
     owner: AccountId,
     batches: BTreeMap<BatchNumber, BatchGauges>,
+    /// The batches whose last settlement is too old for gauges.
+    expired_batches: BTreeSet<BatchNumber>,
 }
 
 impl Arguments {
     pub async fn run(self, context: &Context) -> Result<()> {
         let config = context.load_client_config()?;
         let (client, owner) = (config.create_client()?, config.resolve_batch_owner()?);
-        let mut monitor = Monitor { client, owner, batches: BTreeMap::new() };
+        let mut monitor =
+            Monitor { client, owner, batches: BTreeMap::new(), expired_batches: BTreeSet::new() };
         let server = MetricsServer::start(self.listen).await?;
         server.publish_metrics(monitor.collect_metrics().await);
         let url = &server.url;
@@ -113,21 +122,30 @@ impl Monitor {
         let min_height =
             status.height.saturating_sub(rules.retention_blocks.min(rules.result_retention_blocks));
         let names = self.client.scan_rows::<BatchNames>(&self.owner).await?.value;
-        let numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
+        let mut numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
+        numbers.retain(|number| {
+            !self.expired_batches.contains(number)
+                && self.batches.get(number).is_none_or(|gauges| gauges.finished_height.is_none())
+        });
         let batches = self.client.get_rows::<Batches>(&numbers).await?.value;
         for (number, batch) in numbers.into_iter().zip(batches) {
-            let is_due = |batch: &Batch| match self.batches.get(&number) {
-                Some(gauges) => gauges.finished_height.is_none(),
-                None => {
-                    batch.settled_count < batch.spec.job_count || batch.created_height >= min_height
-                }
-            };
-            if let Some(batch) = batch.filter(is_due) {
+            let Some(batch) = batch else { continue };
+            // Claims stay for `retention_blocks` after their job's settlement, so their absence
+            // saves reading every job of every old batch.
+            let may_be_recent = self.batches.contains_key(&number)
+                || batch.settled_count < batch.spec.job_count
+                || batch.created_height >= min_height
+                || !self.client.scan_rows::<Claims>(&number).await?.value.is_empty();
+            if may_be_recent {
                 self.batches.insert(number, fetch_gauges(&self.client, number, batch).await?);
+            } else {
+                self.expired_batches.insert(number);
             }
         }
-        self.batches
-            .retain(|_, batch| batch.finished_height.is_none_or(|height| height >= min_height));
+        let expired = self.batches.extract_if(.., |_, batch| {
+            batch.finished_height.is_some_and(|height| height < min_height)
+        });
+        self.expired_batches.extend(expired.map(|(number, _)| number));
         Ok(status)
     }
 }
@@ -154,7 +172,7 @@ async fn fetch_gauges(
         ),
     ];
     gauges.extend(JOB_GAUGES.map(|(name, help, is_counted)| {
-        (name, help, jobs.iter().filter(|(_, job)| is_counted(job)).count() as u32)
+        (name, help, jobs.iter().filter(|(_, job)| is_counted(&batch.spec, job)).count() as u32)
     }));
     let heights = jobs.iter().filter_map(|(_, job)| Some(job.settlement.as_ref()?.height));
     let finished_height = (unsettled_count + results.pending_count == 0)

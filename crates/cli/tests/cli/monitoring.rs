@@ -124,6 +124,48 @@ async fn status_and_metrics_show_that_windows_are_not_closing() {
     .await;
 }
 
+#[tokio::test]
+async fn a_new_monitor_covers_an_old_batch_until_retention_after_its_settlement() {
+    let mut options = DevnetOptions { executor_count: 1, watcher_count: 0, ..Default::default() };
+    (options.parameters.block_interval_ms, options.parameters.retention_blocks) = (100, 100);
+    let mut network = TestNetwork::start(options).await;
+    network.devnet.kill_nodes(|node| node.name == "executor-0").unwrap();
+    submit_job_without_verifier(&network).await;
+    let client = network.devnet.create_client().unwrap();
+    let height = client.fetch_height().await.unwrap() + 100;
+    let is_old = async || client.fetch_height().await.unwrap() > height;
+    wait_until("the batch is older than retention_blocks", is_old).await;
+    network.devnet.start_nodes(|node| node.name == "executor-0").unwrap();
+    network.run_command("batch wait night").await;
+
+    let (_monitor, url) = start_monitor(&network).await;
+    let (gauge, text) =
+        ("gerdt_batch_unverified_jobs{batch=\"night\"} 1", scrape_metrics(&url).await);
+    assert!(text.contains(gauge), "{text}");
+    wait_until("the batch expires", async || !scrape_metrics(&url).await.contains(gauge)).await;
+}
+
+#[tokio::test]
+async fn a_job_without_a_verifier_does_not_await_one() {
+    let mut options = DevnetOptions { executor_count: 1, watcher_count: 0, ..Default::default() };
+    options.parameters.base_window_blocks = crate::disputes::UNREACHED_BLOCKS;
+    let network = TestNetwork::start(options).await;
+    submit_job_without_verifier(&network).await;
+    wait_until("the job is claimed", async || {
+        network.run_json::<Value>("batch report night").await[0]["status"] == "claimed"
+    })
+    .await;
+    let (_monitor, url) = start_monitor(&network).await;
+    let text = scrape_metrics(&url).await;
+    assert!(text.contains("gerdt_batch_unchecked_jobs{batch=\"night\"} 0"), "{text}");
+}
+
+async fn submit_job_without_verifier(network: &TestNetwork) {
+    let text = "job_id,beneficiary,limit,steps,result_bytes\na,b,1,100000,0\n";
+    std::fs::write(network.get_file_path("night.csv"), text).unwrap();
+    network.run_command("batch submit night.csv --batch-id night --no-verifier").await;
+}
+
 #[test]
 #[ignore = "needs promtool"]
 fn alert_rules_fire_on_their_conditions() {
