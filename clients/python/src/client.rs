@@ -38,7 +38,7 @@ impl Context {
         Ok(self.client.find_batch(self.config.resolve_batch_owner()?, batch_id).await?)
     }
 
-    fn prepare_submission(
+    async fn prepare_submission(
         &self,
         name: String,
         table: JobTable,
@@ -49,7 +49,8 @@ impl Context {
         let rate = table.rate;
         let event = EventDeclaration::from_options(table.event.clone(), table.retry_of.clone());
         let (list, data) = table.parse_jobs(genesis).map_err(Error::new::<InvalidInputError>)?;
-        let rates = choose_rates(&list, data.as_ref(), &genesis.parameters, rate);
+        let parameters = self.client.fetch_parameters().await?;
+        let rates = choose_rates(&list, data.as_ref(), &parameters, rate);
         let rates = rates.map_err(Error::new::<InvalidInputError>)?;
         let JobList { jobs, programs } = list;
         Ok((signer, BatchRequest { name, jobs, programs, verifiers, rates, event }, data))
@@ -133,7 +134,7 @@ impl NativeClient {
     fn plan_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let (signer, request, data) = context.prepare_submission(batch_id, table)?;
+            let (signer, request, data) = context.prepare_submission(batch_id, table).await?;
             let plan = context.client.plan_batch(signer.get_account(), &request, data.as_deref());
             Ok(encode_json(&plan.await?))
         })
@@ -142,7 +143,7 @@ impl NativeClient {
     fn submit_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let (signer, request, data) = context.prepare_submission(batch_id, table)?;
+            let (signer, request, data) = context.prepare_submission(batch_id, table).await?;
             let client = &context.client;
             if let Some(data) = data {
                 client.validate_submission(signer.get_account(), &request, Some(&data)).await?;

@@ -41,8 +41,10 @@ pub fn print_fatal_error(error: impl Display) {
 }
 
 fn format_line(message: impl Display) -> String {
+    // A message may quote a file or reply of another party, which must not control the terminal.
+    let lines = Vec::from_iter(message.to_string().split('\n').map(gerdt_types::escape_text));
     // Space for the log tail of a devnet node, which an error may include.
-    gerdt_types::abbreviate_text(&message.to_string(), 4 * MAX_MESSAGE_BYTES) + "\n"
+    gerdt_types::abbreviate_text(&lines.join("\n"), 4 * MAX_MESSAGE_BYTES) + "\n"
 }
 
 /// Tells the user that printed data is from a ledger that has stopped.

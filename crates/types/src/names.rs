@@ -5,6 +5,23 @@ use crate::{Action, BatchSpec, JobSpec, Refusal, limits::MAX_NAME_BYTES, validat
 /// A spreadsheet evaluates a cell that starts with one of these.
 const FORMULA_PREFIXES: [char; 4] = ['=', '+', '-', '@'];
 
+/// Returns whether `character` is a control character, a line separator, a bidirectional override,
+/// or one of the two code points that XML excludes.
+pub fn is_unprintable(character: char) -> bool {
+    character.is_control()
+        || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+        || matches!(character, '\u{fffe}' | '\u{ffff}')
+}
+
+/// Escapes the characters with which another party's `text` could control a terminal.
+pub fn escape_text(text: &str) -> String {
+    let escape_character = |character: char| match is_unprintable(character) {
+        true => character.escape_default().to_string(),
+        false => character.to_string(),
+    };
+    text.chars().map(escape_character).collect()
+}
+
 /// Refuses a `name` that a terminal, XML file or spreadsheet would not show as plain text. Names
 /// are permanent, so one bad name would otherwise break every later export of its batch.
 pub fn validate_name(field: &str, name: &str) -> Result<(), Refusal> {
@@ -12,13 +29,7 @@ pub fn validate_name(field: &str, name: &str) -> Result<(), Refusal> {
         let field = format!("the byte length of {field}");
         return validate_range(&field, name.len() as u64, 1..=MAX_NAME_BYTES as u64);
     }
-    // Line separators, bidirectional overrides, and the two code points that XML excludes.
-    let is_forbidden = |character: char| {
-        character.is_control()
-            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-            || matches!(character, '\u{fffe}' | '\u{ffff}')
-    };
-    if name.contains(is_forbidden) || name.trim() != name || name.starts_with(FORMULA_PREFIXES) {
+    if name.contains(is_unprintable) || name.trim() != name || name.starts_with(FORMULA_PREFIXES) {
         return Err(Refusal::InvalidName { field: field.into(), name: name.into() });
     }
     Ok(())

@@ -5,8 +5,19 @@ pub fn abbreviate_text(text: &str, max_bytes: usize) -> String {
     if text.len() <= max_bytes {
         return text.to_owned();
     }
-    let head_end = text.floor_char_boundary(max_bytes / 2);
-    let tail_start = text.ceil_char_boundary(text.len() - max_bytes / 2);
-    let omitted_bytes = tail_start - head_end;
-    format!("{}[{omitted_bytes} bytes omitted]{}", &text[..head_end], &text[tail_start..])
+    let format_marker = |omitted_bytes| format!("[{omitted_bytes} bytes omitted]");
+    let end_bytes = max_bytes.saturating_sub(format_marker(text.len()).len()) / 2;
+    let head_end = text.floor_char_boundary(end_bytes);
+    let tail_start = text.ceil_char_boundary(text.len() - end_bytes);
+    [&text[..head_end], &format_marker(tail_start - head_end), &text[tail_start..]].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_marker_counts_towards_max_bytes() {
+        for text in ["a".repeat(513), "€".repeat(1 << 20)] {
+            assert!((500..=512).contains(&super::abbreviate_text(&text, 512).len()));
+        }
+    }
 }

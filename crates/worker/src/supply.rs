@@ -22,11 +22,6 @@ pub async fn supply_state(
     + 'static,
 ) -> Result<TaskOutput, WorkerError> {
     let client = &context.runtime.client;
-    let parameters = &client.get_genesis().parameters;
-    // The recipients need this long to attest, and the next round serves only what is missing then.
-    let run_blocks = parameters.compute_run_blocks(context.execution.get_job().stride);
-    let base_delay_ms =
-        (parameters.base_widening_blocks + run_blocks) * parameters.block_interval_ms;
     let (mut history, mut round_index) = (OfferHistory::default(), 0);
     loop {
         let load_state = async move {
@@ -38,6 +33,11 @@ pub async fn supply_state(
         let replay = (context.job, target);
         client.offer_start_state(&context.signer.key, replay, &mut history, load_state).await?;
         drop(permit);
+        // The recipients need this long to attest, and the next round serves only what is missing then.
+        let parameters = client.fetch_parameters().await?;
+        let run_blocks = parameters.compute_run_blocks(context.execution.get_job().stride);
+        let base_delay_ms =
+            (parameters.base_widening_blocks + run_blocks) * parameters.block_interval_ms;
         tokio::time::sleep(Duration::from_millis(base_delay_ms << round_index)).await;
         round_index = MAX_DOUBLING_COUNT.min(round_index + 1);
     }

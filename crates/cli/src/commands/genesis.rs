@@ -8,8 +8,8 @@ use anyhow::{Context as _, Result, ensure};
 use gerdt_client::files::load_genesis;
 use gerdt_client::files::read_file;
 use gerdt_types::{
-    AccountId, Amount, AmountFormat, ChainId, Genesis, Hash, PROTOCOL_VERSION, Parameters,
-    ValidatorInfo, ValidatorSet, hash_program,
+    AccountId, Amount, AmountFormat, ChainId, Genesis, Hash, MIN_EXECUTABLE_PROTOCOL_VERSION,
+    PROTOCOL_VERSION, Parameters, ValidatorInfo, ValidatorSet, hash_program,
 };
 use gerdt_vm::MAX_ELF_BYTES;
 use serde_json::{Map, Value, json};
@@ -182,11 +182,22 @@ fn print_summary(context: &Context, genesis: &Genesis) -> Result<()> {
             "warning: {count} operator key(s) have no balance, which approving a validator change needs"
         ));
     }
+    // These are no errors, because a party that joins a running chain verifies its old genesis.
+    let version = genesis.protocol_version;
+    if version < MIN_EXECUTABLE_PROTOCOL_VERSION {
+        print_message(format_args!(
+            "warning: this release cannot start a new chain from protocol version {version}"
+        ));
+    }
+    if let Err(error) = genesis.validate_minor_unit() {
+        print_message(format_args!("warning: {error}"));
+    }
     let summary =
         json!({ "chain_id": chain_id, "changed_parameters": deviations, "genesis": genesis });
     context.print_data(&summary, |stdout| {
         let kind = if *is_test_network { "test network" } else { "production" };
         writeln!(stdout, "chain       {chain_name} ({kind})\nchain id    {chain_id}")?;
+        writeln!(stdout, "protocol    version {version} (latest {PROTOCOL_VERSION})")?;
         write_members(stdout, "validator", &validators.0)?;
         for (account, amount) in balances {
             writeln!(stdout, "balance     {account}  {amount} {currency}")?;

@@ -11,7 +11,7 @@ use gerdt_types::tables::{
 };
 use gerdt_types::{
     Action, ApprovedValidators, ChainId, Hash, Height, PublicKey, Refusal, ValidatorInfo,
-    ValidatorSet, validate_name,
+    ValidatorSet, escape_text, is_unprintable, validate_name,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -326,7 +326,7 @@ pub fn write_approvals(
 ) -> io::Result<()> {
     let quorum_count = validators.get_quorum_count();
     approvals.iter().try_for_each(|(digest, names)| {
-        let (count, names) = (names.len(), names.join(", "));
+        let (count, names) = (names.len(), escape_text(&names.join(", ")));
         writeln!(output, "approvals   {count} of {quorum_count} for {digest}: {names}")
     })
 }
@@ -342,6 +342,10 @@ pub fn validate_members(validators: &ValidatorSet) -> Result<()> {
     let mut addresses = std::collections::BTreeSet::new();
     for ValidatorInfo { name, peer_address, rpc_url, .. } in &validators.0 {
         validate_name("validator name", name)?;
+        ensure!(
+            !rpc_url.contains(is_unprintable),
+            "rpc_url {rpc_url:?} of validator {name:?} has a control character"
+        );
         let rpc_url = gerdt_client::parse_rpc_url(rpc_url)
             .map_err(|error| anyhow::anyhow!("rpc_url of validator {name:?}: {error}"))?;
         ensure!(
@@ -379,6 +383,8 @@ pub fn write_members(
     members: &[ValidatorInfo],
 ) -> io::Result<()> {
     for ValidatorInfo { name, operator_key, consensus_key, peer_address, rpc_url, .. } in members {
+        // The ledger may hold a set that an earlier release approved.
+        let [name, rpc_url] = [name, rpc_url].map(|text| escape_text(text));
         write!(output, "{label:<11} {operator_key}  {name}  {peer_address}  {rpc_url}")?;
         writeln!(output, "  consensus key {:.32}", hex::encode(consensus_key))?;
     }

@@ -71,7 +71,7 @@ impl Arguments {
         // Bonded funds count, so that a restart resumes the games of earlier claims.
         let record = client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
         let (funds, min_bond) =
-            (record.balance + record.bonded, client.get_genesis().parameters.min_bond);
+            (record.balance + record.bonded, client.fetch_parameters().await?.min_bond);
         ensure!(
             funds >= min_bond,
             "account {account} has {funds}, but a challenge needs at least {min_bond}"

@@ -1,9 +1,9 @@
 //! `gerdt rules`
 
-use crate::support::TestNetwork;
+use crate::support::{TestNetwork, wait_until};
 use gerdt_engine::workloads::Kernel;
 use gerdt_testkit::devnet::DevnetOptions;
-use gerdt_types::Parameters;
+use gerdt_types::{Amount, Parameters, tables::Accounts};
 use serde_json::Value;
 use std::fs;
 
@@ -51,7 +51,8 @@ async fn a_quorum_approves_a_parameter_and_a_cap_that_each_validator_has_measure
     };
     network.run_command(&format!("rules approve faster --jobs jobs.csv {}", get_key(0))).await;
     approve(0).await;
-    network.run_command(&format!("rules withdraw {}", get_key(0))).await;
+    let rules: Value = network.run_json(&format!("rules withdraw {}", get_key(0))).await;
+    assert_eq!(rules["approvals"], serde_json::json!({}));
     approve(1).await;
     assert_eq!(approve(2).await["index"], 0);
     let rules = approve(3).await;
@@ -65,4 +66,33 @@ async fn a_quorum_approves_a_parameter_and_a_cap_that_each_validator_has_measure
     let new_plan: Value = network.run_json(plan_batch).await;
     let durations_s = [old_plan, new_plan].map(|plan| plan["duration_s"].as_f64().unwrap());
     assert_eq!(durations_s[0] - durations_s[1], 2500.0 - 100.0);
+}
+
+#[tokio::test]
+async fn commands_use_the_changed_fee_and_bond() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let bond_account = network.run_command("key generate account --dir bonds").await;
+    let key = "--bond-key-file bonds/account.key";
+    network.run_command(&format!("bond deposit 1000 {key} --transfer-id in")).await;
+    let parameters = "--parameter min_fee_per_kib=5.00 --parameter min_bond=5000.00";
+    network.run_command(&format!("rules propose {parameters} --output new")).await;
+    for index in 0..3 {
+        let key = format!("--operator-key-file nodes/validator-{index}/node.key");
+        network.run_command(&format!("rules approve new {key}")).await;
+    }
+
+    let config = "genesis = 'genesis.json'\nkey_file = 'bonds/account.key'\ndata_dir = 'watch'";
+    fs::write(network.get_file_path("watch.toml"), config).unwrap();
+    let arguments = format!("watch --owner {} --config watch.toml", bond_account.trim());
+    let error = network.run_failing_command(&arguments).await;
+    assert!(error.contains("has 1000.00, but a challenge needs at least 5000.00"), "{error}");
+
+    network.run_command(&format!("bond withdraw {key} --transfer-id out")).await;
+    let client = network.devnet.create_client().unwrap();
+    wait_until("the bond account is empty", async || {
+        let account = client.get_row::<Accounts>(&bond_account.trim().parse().unwrap()).await;
+        account.unwrap().value.is_some_and(|account| account.balance == Amount::ZERO)
+    })
+    .await;
 }

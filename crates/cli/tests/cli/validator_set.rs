@@ -74,6 +74,23 @@ async fn ceremony_is_reproducible_and_detects_tampering() {
     )
     .await;
     assert_detected(|genesis| genesis.balances.clear(), "the chain id is").await;
+    assert_detected(|genesis| genesis.validators.0[3].rpc_url += "/\x1b[8m", "control character")
+        .await;
+
+    let mut old_genesis = Genesis { protocol_version: 2, ..original };
+    old_genesis.parameters.watch_cores = 0;
+    gerdt_client::files::write_genesis(&path, &old_genesis).unwrap();
+    let summary = support::run_command(directory, verification).await;
+    assert!(summary.contains("protocol    version 2 (latest"), "{summary}");
+}
+
+#[tokio::test]
+async fn an_error_escapes_the_control_characters_of_a_genesis() {
+    let directory = tempfile::tempdir().unwrap();
+    let text = r#"{"protocol_version": 5, "currency": "EUR", "\u001b[8m": 1}"#;
+    fs::write(directory.path().join("genesis.json"), text).unwrap();
+    let error = support::run_failing_command(directory.path(), "genesis verify genesis.json").await;
+    assert!(error.contains("[8m") && !error.contains('\x1b'), "{error:?}");
 }
 
 async fn wait_until_complete(rpc_url: &str, shard_count: usize) {

@@ -42,6 +42,12 @@ impl Pricing {
 }
 
 impl Client {
+    /// Returns the parameters of the next block, which validators may have changed (V5).
+    pub async fn fetch_parameters(&self) -> Result<Parameters, ClientError> {
+        let row = self.get_row::<ActiveParameters>(&()).await?.value;
+        Ok(row.map_or(self.get_genesis().parameters, |(_, parameters)| parameters))
+    }
+
     /// Returns the pricing of a batch that declares `declared_rates`.
     pub(super) async fn fetch_pricing(
         &self,

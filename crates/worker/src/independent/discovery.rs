@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gerdt_client::{Client, ClientError, decode_rows};
-use gerdt_types::tables::{
-    ActiveParameters, BatchNames, Batches, DeclaredRates, JobSpecs, ProgramCaps, Table,
-};
+use gerdt_types::tables::{BatchNames, Batches, DeclaredRates, JobSpecs, ProgramCaps, Table};
 use gerdt_types::{Batch, BatchNumber, JobId, JobSpec, JobTerms, KeyRange, ProgramRates, Trace};
 use tokio::{sync::mpsc::UnboundedSender, time::Interval};
 
@@ -133,11 +131,10 @@ impl JobFinder {
             self.client.read_ranges(spec_ranges),
             self.client.read_ranges(rate_ranges),
             self.client.scan_rows::<ProgramCaps>(&()),
-            self.client.get_row::<ActiveParameters>(&()),
+            self.client.fetch_parameters(),
         )?;
         let rates = BTreeMap::from_iter(decode_rows::<DeclaredRates>(&rate_rows.value.concat())?);
         let caps = BTreeMap::from_iter(caps.value);
-        let rules = rules.value.map_or(self.client.get_genesis().parameters, |row| row.1);
         let quorum_count = self.client.get_validators().get_quorum_count();
         let (mut jobs, mut verdicts) = (Vec::new(), BTreeMap::new());
         for (id, spec) in decode_rows::<JobSpecs>(&spec_rows.value.concat())? {

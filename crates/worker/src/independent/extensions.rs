@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use gerdt_client::{Client, ClientError, Signer};
-use gerdt_types::tables::{Accounts, ActiveParameters, ActiveProtocolVersion};
+use gerdt_types::tables::{Accounts, ActiveProtocolVersion};
 use gerdt_types::{AccountId, Action, Amount, Height, JobId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -67,15 +67,15 @@ impl ExtensionBudget {
     ) -> Result<Vec<Action>, ClientError> {
         let (version, rules, account) = tokio::try_join!(
             client.get_row::<ActiveProtocolVersion>(&()),
-            client.get_row::<ActiveParameters>(&()),
+            client.fetch_parameters(),
             client.get_row::<Accounts>(&account),
         )?;
         let genesis = client.get_genesis();
         if version.value.unwrap_or(genesis.protocol_version) < 5 {
             return Ok(Vec::new());
         }
-        let watch_cores = rules.value.map_or(genesis.parameters, |row| row.1).watch_cores;
-        Ok(self.plan_extensions(backlog, watch_cores, account.value.unwrap_or_default().balance))
+        let balance = account.value.unwrap_or_default().balance;
+        Ok(self.plan_extensions(backlog, rules.watch_cores, balance))
     }
 }
 

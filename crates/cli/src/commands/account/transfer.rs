@@ -3,7 +3,10 @@
 use crate::context::Context;
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, Signer, files::read_key};
-use gerdt_types::{Account, AccountId, Amount, TransferRecord, tables::Accounts};
+use gerdt_ledger::ChainStates;
+use gerdt_types::{
+    Account, AccountId, Action, Amount, Lane, TransferRecord, get_encoded_length, tables::Accounts,
+};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -75,7 +78,7 @@ impl BondCommand {
             Self::Deposit { amount, .. } => (amount.parse()?, owner, bond),
             Self::Withdraw { amount: Some(amount), .. } => (amount.parse()?, bond, owner),
             Self::Withdraw { amount: None, .. } => {
-                (id.fetch_withdrawal_amount(&client, bond.get_account()).await?, bond, owner)
+                (id.fetch_withdrawal_amount(&client, &bond).await?, bond, owner)
             }
         };
         id.transfer_funds(context, &client, &sender, recipient.get_account(), amount).await
@@ -84,17 +87,29 @@ impl BondCommand {
 
 impl TransferId {
     /// Returns the balance of `account` less the fee, or on a retry the amount already withdrawn.
-    async fn fetch_withdrawal_amount(&self, client: &Client, account: AccountId) -> Result<Amount> {
+    async fn fetch_withdrawal_amount(&self, client: &Client, sender: &Signer) -> Result<Amount> {
+        let account = sender.get_account();
         let Account { balance, bonded, .. } =
             client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
         if let Some(record) = client.fetch_transfer(account, &self.transfer_id).await? {
             return Ok(record.amount);
         }
-        // A transfer is shorter than 1 KiB.
-        let amount = balance.checked_sub(client.get_genesis().parameters.min_fee_per_kib);
+        let amount = balance.checked_sub(self.fetch_max_fee(client, sender).await?);
         amount.filter(|amount| *amount > Amount::ZERO).with_context(|| {
             format!("nothing to withdraw: the balance is {balance}, and {bonded} is bonded")
         })
+    }
+
+    /// Returns the transfer's fee (B3). The surcharge of a full lane may rise before the transfer is
+    /// included, so it counts for a whole KiB, which is several times the transfer's length.
+    async fn fetch_max_fee(&self, client: &Client, sender: &Signer) -> Result<Amount> {
+        let (parameters, chain) =
+            tokio::try_join!(client.fetch_parameters(), client.get_row::<ChainStates>(&()))?;
+        let (name, recipient) = (self.transfer_id.clone(), sender.get_account());
+        let action = Action::NamedTransfer { name, recipient, amount: Amount::ZERO };
+        let byte_count = get_encoded_length(&client.sign_action(sender, action)) as u64;
+        let surcharge = chain.value.unwrap_or_default().fee_surcharges[Lane::General as usize];
+        Ok(Amount((parameters.min_fee_per_kib.0 * byte_count).div_ceil(1024)) + surcharge)
     }
 
     async fn transfer_funds(

@@ -38,7 +38,8 @@ impl Arguments {
         let (client, signer) = (config.create_client()?, config.load_signer()?);
         let genesis = client.get_genesis();
         let (list, data) = self.input.load_jobs(Some(genesis), self.allow_failures)?;
-        let rates = choose_rates(&list, data.as_ref(), &genesis.parameters, self.rate)?;
+        let parameters = client.fetch_parameters().await?;
+        let rates = choose_rates(&list, data.as_ref(), &parameters, self.rate)?;
         let verifiers =
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
         let JobList { jobs, programs } = list;
