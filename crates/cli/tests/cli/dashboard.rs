@@ -17,6 +17,8 @@ use tokio::{
     process::Child,
 };
 
+mod verdicts;
+
 const MARKUP: &str = "<mark>a&b</mark>";
 const HEADER: &str = "job_id,beneficiary,limit,steps,result_bytes\n";
 
@@ -146,7 +148,8 @@ async fn dashboard_shows_payments_and_never_another_job_or_batch() {
     let browser = Browser::open_page(&format!("{url}#batch=0"), &network.get_file_path("")).await;
     wait_for_amount(&browser, "#payments .run :last-child", Amount(700)).await;
     wait_for_amount(&browser, "#payments .held :last-child", Amount(300)).await;
-    assert_eq!(browser.get_text("#verdict").await, "settled");
+    assert_eq!(browser.get_text("#verdict").await, "jobs failed");
+    assert_eq!(browser.get_text("#payments .failed :last-child").await, "0.00 EUR");
     browser.wait_for_text("#job dl", "Failureno exit within step_limit 100").await;
     browser.click_element("#payments .run").await;
     browser.wait_for_text("#pages", "2 matching").await;
@@ -165,7 +168,7 @@ async fn dashboard_shows_payments_and_never_another_job_or_batch() {
     browser.wait_for_text("#pages", "0 matching").await;
     assert_eq!(get_focus().await, "jobs");
 
-    browser.click_element("#filters .all").await;
+    assert!(browser.get_text("#pages").await.contains("payment held"));
     for (search, expected) in [("job-1", "job-1 final"), ("POLICY-4", "job-4 final")] {
         search_jobs(&browser, search).await;
         browser.wait_for_text("#job h2", expected).await;
@@ -185,6 +188,7 @@ async fn dashboard_shows_payments_and_never_another_job_or_batch() {
     for fragment in ["batch=9", "filter=finl", "page=x"] {
         browser.load_url(&format!("{url}#{fragment}")).await;
         browser.wait_for_text("#batch-error", "This address is invalid").await;
+        assert!(!browser.get_text("#batch-error").await.contains("deserialize"));
         assert_eq!(browser.get_text("#projection").await, "");
         browser.click_element("#batch-error a").await;
         wait_for_amount(&browser, "#payments .duplicate :last-child", Amount(700)).await;
@@ -194,7 +198,7 @@ async fn dashboard_shows_payments_and_never_another_job_or_batch() {
     kill_process(Pid::from_raw(server.id().unwrap() as i32).unwrap(), Signal::STOP).unwrap();
     browser.wait_for_text("#age .error", "s old").await;
     browser
-        .run_script("#batch", "element.value = 0; element.dispatchEvent(new Event('change'))")
+        .run_script("#batch", "element.value = 'night'; element.dispatchEvent(new Event('change'))")
         .await;
     let text = browser.get_text("main").await;
     assert!(text.contains("Loading") && !text.contains("EUR"), "{text}");

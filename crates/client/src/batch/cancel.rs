@@ -66,7 +66,7 @@ impl Client {
 }
 
 /// Returns whether a cancellation has added `spec` to fill a gap.
-pub(crate) fn is_placeholder(spec: &JobSpec) -> bool {
+pub fn is_placeholder(spec: &JobSpec) -> bool {
     (spec.limit, spec.step_limit, &*spec.beneficiary) == (Amount::ZERO, 1, PLACEHOLDER_BENEFICIARY)
         && spec.name.starts_with(PLACEHOLDER_PREFIX)
 }

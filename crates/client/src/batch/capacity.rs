@@ -4,9 +4,9 @@ use super::{BatchError, BatchRequest};
 use crate::{Client, ClientError};
 use futures::future::try_join_all;
 use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, WorkerStates, Workers};
-use gerdt_types::{AccountId, Amount, Role, Worker, WorkerId, hash_program};
+use gerdt_types::{Account, AccountId, Amount, Role, Worker, WorkerId, hash_program};
 use gerdt_vm::{MachineVersion, Program};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a verifier has to check jobs with.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +25,8 @@ pub(super) struct ExecutorCapacity {
     pub core_count: u64,
     /// Whether the executors that list no owners serve it (S6).
     pub is_default_owner: bool,
+    /// The deposits of these executors, by account.
+    pub deposits: BTreeMap<AccountId, Amount>,
 }
 
 /// Counts the cores of the `workers` that get leases of `machine_version` in `role` (S1, S4).
@@ -40,6 +42,11 @@ pub(super) fn count_cores<'a>(
             && *version >= machine_version
     });
     active.map(|(worker, _)| u64::from(worker.core_count)).sum()
+}
+
+/// Returns the balance and bonds of `account`. The `deposits` of its workers do not return.
+pub(super) fn sum_bond_funds(account: &Account, deposits: Amount) -> Amount {
+    account.balance + account.bonded.checked_sub(deposits).unwrap_or_default()
 }
 
 impl VerifierCapacity {
@@ -110,7 +117,7 @@ impl Client {
         Ok(VerifierCapacity {
             core_count: count_cores(&workers, Role::Watcher, machine_version),
             max_machine_version: watchers.map(|(_, version)| *version).max(),
-            funds: account.balance + account.bonded.checked_sub(deposits).unwrap_or_default(),
+            funds: sum_bond_funds(&account, deposits),
         })
     }
 
@@ -138,7 +145,12 @@ impl Client {
             worker.role == Role::Executor && !verifiers.contains(&worker.account)
         });
         let workers = self.fetch_worker_versions(independent).await?;
+        let mut deposits = BTreeMap::new();
+        for (worker, _) in &workers {
+            *deposits.entry(worker.account).or_default() += worker.deposit;
+        }
         Ok(ExecutorCapacity {
+            deposits,
             core_count: count_cores(&workers, Role::Executor, machine_version),
             is_default_owner: self.get_genesis().is_default_owner(&owner, row.value),
         })

@@ -19,8 +19,7 @@ mod v3;
 mod waiting;
 
 pub use abort::AbortedBatch;
-pub use cancel::CancelledBatch;
-pub(crate) use cancel::is_placeholder;
+pub use cancel::{CancelledBatch, is_placeholder};
 pub use funds::FundsEstimate;
 pub use job::JobDetails;
 pub use list::{BatchRow, BatchState};

@@ -1,8 +1,11 @@
 //! What an unsettled job is waiting for.
 
-use super::JobDetails;
+use super::{JobDetails, capacity::sum_bond_funds};
 use crate::{Client, ClientError};
-use gerdt_types::{AccountId, Amount, Batch, Height, JobStatus, tables::Replays};
+use gerdt_types::{
+    AccountId, Amount, Batch, BatchNumber, Height, Job, JobSpec, JobStatus,
+    tables::{Accounts, Replays},
+};
 use serde::Serialize;
 use std::fmt;
 
@@ -82,6 +85,51 @@ impl fmt::Display for WaitReason {
 }
 
 impl Client {
+    /// Returns the missing workers and funds for which some of `jobs` wait until somebody acts.
+    pub async fn fetch_shortages(
+        &self,
+        number: BatchNumber,
+        Batch { owner, spec: batch, .. }: &Batch,
+        jobs: &[(&JobSpec, &Job)],
+    ) -> Result<Vec<WaitReason>, ClientError> {
+        let (pricing, mut reasons) = (self.fetch_batch_pricing(number).await?, Vec::new());
+        let find_max_bond = |is_waiting: fn(&Job) -> bool| {
+            let waiting_jobs = jobs.iter().filter(|(_, job)| is_waiting(job));
+            waiting_jobs.map(|(spec, _)| pricing.compute_terms(spec).bond).max()
+        };
+        if let Some(bond) = find_max_bond(|job| job.status == JobStatus::Queued) {
+            let executors = self
+                .fetch_executor_capacity(*owner, &batch.verifiers, batch.machine_version)
+                .await?;
+            let (ids, deposits): (Vec<_>, Vec<_>) = executors.deposits.into_iter().unzip();
+            let accounts = self.get_rows::<Accounts>(&ids).await?.value;
+            let mut funds = (accounts.into_iter().zip(deposits))
+                .map(|(account, deposits)| sum_bond_funds(&account.unwrap_or_default(), deposits));
+            if executors.core_count == 0 {
+                reasons.push(WaitReason::NoExecutor);
+            } else if funds.all(|funds| funds < bond) {
+                reasons.push(WaitReason::Lease { bond });
+            }
+        }
+        if let Some(bond) = find_max_bond(|job| !job.has_ended() && job.checked_height.is_none()) {
+            let capacities =
+                self.fetch_verifier_capacities(&batch.verifiers, batch.machine_version).await?;
+            for (&verifier, capacity) in batch.verifiers.iter().zip(capacities) {
+                if capacity.core_count == 0 {
+                    reasons.push(WaitReason::NoWatcher { verifier });
+                }
+                if capacity.funds < bond {
+                    reasons.push(WaitReason::VerifierFunds {
+                        verifier,
+                        funds: capacity.funds,
+                        bond,
+                    });
+                }
+            }
+        }
+        Ok(reasons)
+    }
+
     /// Returns everything that the job of `details` is waiting for, which is nothing once it has ended.
     pub async fn fetch_wait_reasons(
         &self,

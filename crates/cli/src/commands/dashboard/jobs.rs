@@ -120,7 +120,8 @@ impl JobQuery {
 fn describe_job(job: &Job, snapshot: &BatchSnapshot) -> String {
     let (height, has_verifier) = (snapshot.height, !snapshot.batch.spec.verifiers.is_empty());
     if let Some(settlement) = &job.settlement {
-        let verification = if settlement.is_verified { "verified" } else { "nobody checked it" };
+        let verification =
+            if settlement.is_verified { "verified" } else { "no verifier confirmed it" };
         return match (settlement.describe_failure(), job.eliminated_claim_count) {
             (Some(failure), _) => format!("{verification}; {failure}"),
             (_, 0) => verification.to_owned(),

@@ -1,15 +1,16 @@
 //! The quorum, the validators' health and the measured block rate.
 
-use gerdt_client::{Client, ValidatorHealth};
+use gerdt_client::{Client, NetworkStatus, ValidatorHealth};
 use gerdt_types::Height;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 use tokio::sync::watch;
 
-const POLL_INTERVAL: Duration = Duration::from_secs(3);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// The period over which the block rate is measured.
 const SAMPLE_PERIOD: Duration = Duration::from_mins(1);
 /// A shorter sample is too imprecise to show.
@@ -20,40 +21,78 @@ pub struct NetworkView {
     chain_name: String,
     height: Height,
     pub has_quorum: bool,
-    /// Without a quorum, the age of the latest final block. Otherwise zero.
-    pub outage_s: f64,
+    /// When the block after the latest known one was due. It is sent as an age, which grows while
+    /// a poll is waiting.
+    #[serde(rename = "outage_s", serialize_with = "serialize_age")]
+    pub progress_time: Instant,
     pub has_stalled_lane: bool,
     quorum_count: usize,
     block_interval_s: Option<f64>,
     validators: Vec<ValidatorHealth>,
 }
 
-/// Returns the current view, which a background task then replaces periodically.
+fn serialize_age<S: Serializer>(time: &Instant, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_f64(time.elapsed().as_secs_f64())
+}
+
+/// Returns the current view, which background tasks then update. The probes have their own task,
+/// because one silent validator delays them by seconds.
 pub async fn start_polling(client: Client) -> watch::Receiver<NetworkView> {
-    let mut samples = VecDeque::new();
-    let (sender, receiver) = watch::channel(fetch_view(&client, &mut samples).await);
+    let (status, mut samples) = (client.fetch_status().await.ok(), VecDeque::new());
+    let mut view = NetworkView {
+        chain_name: client.get_genesis().chain_name.clone(),
+        height: 0,
+        has_quorum: false,
+        progress_time: Instant::now(),
+        has_stalled_lane: false,
+        quorum_count: 0,
+        block_interval_s: None,
+        validators: Vec::new(),
+    };
+    view.apply_status(&client, status, &mut samples);
+    view.validators = client.probe_validators().await;
+    let (sender, receiver) = watch::channel(view);
+    tokio::spawn(poll_validators(client.clone(), sender.clone()));
     tokio::spawn(async move {
         loop {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            sender.send_replace(fetch_view(&client, &mut samples).await);
+            let status = client.fetch_status().await.ok();
+            sender.send_modify(|view| view.apply_status(&client, status, &mut samples));
+            tokio::time::sleep(STATUS_INTERVAL).await;
         }
     });
     receiver
 }
 
-async fn fetch_view(client: &Client, samples: &mut VecDeque<(Instant, Height)>) -> NetworkView {
-    let status = client.fetch_status().await;
-    samples.retain(|(time, _)| time.elapsed() < SAMPLE_PERIOD);
-    samples.extend(status.iter().map(|status| (Instant::now(), status.height)));
-    NetworkView {
-        chain_name: client.get_genesis().chain_name.clone(),
-        height: client.get_height(),
-        has_quorum: status.as_ref().is_ok_and(|status| status.has_quorum),
-        outage_s: status.iter().find(|row| !row.has_quorum).map_or(0.0, |row| row.block_age_s),
-        has_stalled_lane: status.is_ok_and(|status| !status.stalled_lanes.is_empty()),
-        quorum_count: client.get_validators().get_quorum_count(),
-        block_interval_s: compute_block_interval_s(samples),
-        validators: client.probe_validators().await,
+async fn poll_validators(client: Client, sender: watch::Sender<NetworkView>) {
+    loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        let validators = client.probe_validators().await;
+        sender.send_modify(|view| view.validators = validators);
+    }
+}
+
+impl NetworkView {
+    fn apply_status(
+        &mut self,
+        client: &Client,
+        status: Option<NetworkStatus>,
+        samples: &mut VecDeque<(Instant, Height)>,
+    ) {
+        self.quorum_count = client.get_validators().get_quorum_count();
+        self.has_quorum = status.as_ref().is_some_and(|status| status.has_quorum);
+        let Some(status) = status else { return };
+        let now = Instant::now();
+        if !status.has_quorum {
+            let block_time = now.checked_sub(Duration::from_secs_f64(status.block_age_s));
+            self.progress_time = self.progress_time.min(block_time.unwrap_or(now));
+        } else if status.height > self.height {
+            let interval_ms = client.get_genesis().parameters.block_interval_ms;
+            self.progress_time = now + Duration::from_millis(interval_ms);
+        }
+        (self.height, self.has_stalled_lane) = (status.height, !status.stalled_lanes.is_empty());
+        samples.retain(|(time, _)| time.elapsed() < SAMPLE_PERIOD);
+        samples.push_back((now, status.height));
+        self.block_interval_s = compute_block_interval_s(samples);
     }
 }
 

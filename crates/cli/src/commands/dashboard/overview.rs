@@ -5,8 +5,8 @@ use super::{
     projection::{Progress, Projection},
     snapshot::{BatchSnapshot, DisplayStatus},
 };
-use gerdt_client::PaymentState;
-use gerdt_types::{Amount, JobStatus, Role};
+use gerdt_client::{PaymentState, SubmissionState, WaitReason};
+use gerdt_types::{Amount, JobStatus};
 use jiff::civil::Time;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -26,6 +26,8 @@ pub struct Overview {
     /// Jobs that are neither settled nor aborted, submitted or not.
     unsettled_count: usize,
     fraud_count: usize,
+    /// The limits of the jobs that a cancellation has dropped. The ledger does not keep their number.
+    cancelled_limit: Option<Amount>,
     totals: BTreeMap<DisplayStatus, Total>,
     payments: BTreeMap<PaymentState, Total>,
     runs: BTreeMap<String, Total>,
@@ -56,7 +58,7 @@ impl Overview {
             } else {
                 limit
             });
-            let value = if view.payment == PaymentState::Failed { limit } else { payout };
+            let value = if view.payment == PaymentState::Failed { Amount::ZERO } else { payout };
             overview.payments.entry(view.payment).or_default().add_job(value);
             if let (PaymentState::Exported, Some(run_id)) = (view.payment, view.payment_source) {
                 overview.runs.entry(run_id.clone()).or_default().add_job(value);
@@ -74,16 +76,30 @@ impl Overview {
             (added_count, added_limit) = (added_count + 1, added_limit + limit);
         }
         let batch = &snapshot.batch;
-        overview.job_count = batch.spec.job_count;
-        overview.unsettled_count += batch.spec.job_count.saturating_sub(added_count) as usize;
-        overview.age_s = snapshot.fetch_time.elapsed().as_secs_f64().max(network.outage_s);
+        let missing_limit = batch.spec.total_limit - added_limit;
+        overview.job_count = added_count;
+        if batch.added_count < batch.spec.job_count {
+            overview.job_count = batch.spec.job_count;
+            overview.unsettled_count += (batch.spec.job_count - added_count) as usize;
+            progress.unsettled_limit += missing_limit;
+        } else if snapshot.submission == SubmissionState::Cancelled
+            || snapshot.submission == SubmissionState::Aborted && missing_limit > Amount::ZERO
+        {
+            overview.cancelled_limit = Some(missing_limit);
+        }
+        overview.age_s = snapshot
+            .fetch_time
+            .elapsed()
+            .as_secs_f64()
+            .max(network.progress_time.elapsed().as_secs_f64());
         overview.blockers = overview.list_blockers(snapshot, network);
         progress.settlements.sort_by(|left, right| left.0.total_cmp(&right.0));
         progress.created_s = get_time_s(batch.created_height);
         progress.unsettled_count = overview.unsettled_count;
-        if batch.added_count < batch.spec.job_count {
-            progress.unsettled_limit += batch.spec.total_limit - added_limit;
-        }
+        progress.is_incomplete =
+            matches!(snapshot.submission, SubmissionState::Cancelled | SubmissionState::Aborted);
+        progress.has_failures =
+            overview.totals.contains_key(&DisplayStatus::Ledger(JobStatus::Failed));
         progress.is_blocked = !overview.blockers.is_empty();
         overview.projection = Projection::new(&progress, now_s, cutoff);
         overview
@@ -105,17 +121,7 @@ impl Overview {
                     spec.job_count
                 ));
             }
-            let get_workers =
-                |role| snapshot.active_workers.iter().filter(move |row| row.role == role);
-            let is_queued = self.totals.contains_key(&DisplayStatus::Ledger(JobStatus::Queued));
-            if is_queued && get_workers(Role::Executor).next().is_none() {
-                blockers.push("No executor takes leases.".to_owned());
-            }
-            for verifier in &spec.verifiers {
-                if get_workers(Role::Watcher).all(|watcher| watcher.account != *verifier) {
-                    blockers.push(format!("Verifier {verifier:.8} has no running watcher."));
-                }
-            }
+            blockers.extend(snapshot.shortages.iter().map(describe_shortage));
             if spec.verifiers.is_empty() {
                 blockers
                     .push("The batch has no verifier, so its jobs will need a release.".to_owned());
@@ -125,6 +131,23 @@ impl Overview {
             blockers
                 .push(format!("{count} unverified job(s) stay unpaid until they are released."));
         }
+        if let Some(Total { count, .. }) = self.payments.get(&PaymentState::Ambiguous) {
+            blockers.push(format!("{count} ambiguous job(s) need `gerdt payment declare`."));
+        }
         blockers
+    }
+}
+
+fn describe_shortage(reason: &WaitReason) -> String {
+    match reason {
+        WaitReason::NoExecutor => "No executor takes leases.".to_owned(),
+        WaitReason::Lease { bond } => format!("No executor has the funds for a bond of {bond}."),
+        WaitReason::NoWatcher { verifier } => {
+            format!("Verifier {verifier:.8} has no running watcher that can check the batch.")
+        }
+        WaitReason::VerifierFunds { verifier, funds, bond } => {
+            format!("Verifier {verifier:.8} has funds of {funds}, but needs {bond} for a bond.")
+        }
+        reason => format!("Jobs wait for {reason}."),
     }
 }

@@ -21,6 +21,9 @@ pub struct Progress {
     pub unsettled_count: usize,
     pub unsettled_limit: Amount,
     pub is_blocked: bool,
+    /// Whether jobs were aborted or cancelled. The ledger does not record when.
+    pub is_incomplete: bool,
+    pub has_failures: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -33,6 +36,8 @@ enum Verdict {
     AtRisk,
     Blocked,
     Missed,
+    Incomplete,
+    JobsFailed,
     Settled,
     SettledLate,
 }
@@ -67,7 +72,7 @@ impl Projection {
         let recent_count = settlements.len() - count_settled(window_start_s);
         let remaining_s = (now_s - window_start_s) * unsettled_count as f64 / recent_count as f64;
         let (end_s, finish_s) = match unsettled_count {
-            0 => (last_s, Some(last_s)),
+            0 => (last_s, (!progress.is_incomplete).then_some(last_s)),
             _ => (now_s, (!is_blocked && recent_count > 0).then_some(now_s + remaining_s)),
         };
         let (mut late, mut overdue) = (Total::default(), Total::default());
@@ -81,10 +86,15 @@ impl Projection {
             _ if overdue.count > 0 => Verdict::Missed,
             _ if late.count > 0 => Verdict::SettledLate,
             _ if is_blocked => Verdict::Blocked,
+            _ if progress.is_incomplete => Verdict::Incomplete,
             _ if unsettled_count == 0 => Verdict::Settled,
             Some(finish_s) if finish_s <= cutoff_s => Verdict::OnTime,
             None if settlements.is_empty() && is_starting => Verdict::Unknown,
             _ => Verdict::AtRisk,
+        };
+        let verdict = match verdict {
+            Verdict::Settled | Verdict::OnTime if progress.has_failures => Verdict::JobsFailed,
+            verdict => verdict,
         };
         // With a power of two, a point that is drawn after more jobs settle was also drawn before.
         let stride = settlements.len().div_ceil(CHART_POINT_COUNT).next_power_of_two();
@@ -109,6 +119,7 @@ mod tests {
             unsettled_count,
             unsettled_limit: Amount(10 * unsettled_count as u64),
             is_blocked,
+            ..Progress::default()
         };
         Projection::new(&progress, now_s.into(), "02:00".parse().unwrap())
     }

@@ -9,7 +9,7 @@ use super::{
 };
 use axum::{
     Json, Router,
-    extract::{Path, Query, State},
+    extract::{Path, Query, State, rejection::QueryRejection},
     http::{StatusCode, header},
     response::{Html, IntoResponse, Response},
     routing::get,
@@ -111,8 +111,10 @@ async fn get_overview(
 async fn list_jobs(
     dashboard: SharedDashboard,
     Path(batch): Path<BatchNumber>,
-    query: Query<JobQuery>,
+    query: Result<Query<JobQuery>, QueryRejection>,
 ) -> ApiResult<JobPage> {
+    let message = "its filter, payment state or page number is unknown";
+    let query = query.map_err(|_| ApiError(StatusCode::BAD_REQUEST, message.into()))?;
     let snapshot = dashboard.snapshots.fetch_snapshot(&dashboard.client, batch).await?;
     Ok(Json(query.select_page(&snapshot)))
 }

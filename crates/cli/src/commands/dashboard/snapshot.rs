@@ -3,11 +3,15 @@
 use super::routes::ApiError;
 use axum::http::StatusCode;
 use gerdt_client::{
-    Client, ClientError, PaymentRecords, PaymentState, Verified, Withholding, decode_rows,
+    Client, ClientError, PaymentRecords, PaymentState, SubmissionState, Verified, WaitReason,
+    Withholding, decode_rows, is_placeholder,
 };
 use gerdt_types::{
-    Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, TableRow, Worker,
-    tables::{Batches, BlockTimes, JobSpecs, Jobs, Table, Workers},
+    Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, Row, TableRow,
+    tables::{
+        ActiveProtocolVersion, BatchEvents, BatchNames, Batches, BlockTimes, JobSpecs, Jobs,
+        PaymentRuns, PendingPaymentRuns, Table,
+    },
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -18,7 +22,8 @@ use std::{
 use tokio::sync::Mutex;
 
 const MAX_AGE: Duration = Duration::from_secs(2);
-/// Looking up a whole batch among the owner's paid jobs takes a proof per job.
+/// Looking up a whole batch among the owner's paid jobs takes a proof per job. Apart from runs and
+/// declarations, which end a lookup's reuse at once, only a protocol upgrade changes those jobs.
 const MAX_LOOKUP_AGE: Duration = Duration::from_secs(20);
 const MAX_CACHED_BATCH_COUNT: usize = 4;
 
@@ -47,14 +52,17 @@ pub struct BatchSnapshot {
     pub batch: Batch,
     /// Unix milliseconds of the batch's creation and settlements, from protocol version 4 on.
     pub block_times: BTreeMap<Height, u64>,
-    /// The workers that can take a lease. Read only while jobs are unsettled.
-    pub active_workers: Vec<Worker>,
+    pub submission: SubmissionState,
+    /// The workers and funds that unsettled jobs lack.
+    pub shortages: Vec<WaitReason>,
     specs: Arc<HashMap<JobId, JobSpec>>,
     jobs: Arc<Vec<TableRow<Jobs>>>,
     records: PaymentRecords,
     /// For each payable job, the other batch that has paid it.
     paying_batches: HashMap<JobId, Option<Withholding>>,
     lookup_time: Instant,
+    /// The owner's runs and declarations, and the protocol version, from before the lookup.
+    lookup_inputs: Vec<Row>,
 }
 
 /// Locked during a read, so that concurrent requests for one batch share it.
@@ -81,7 +89,7 @@ impl JobView<'_> {
 }
 
 impl BatchSnapshot {
-    /// Returns the submitted jobs in order.
+    /// Returns the submitted jobs in order, without the placeholders of a cancellation.
     pub fn iter_jobs(&self) -> impl Iterator<Item = JobView<'_>> {
         self.jobs.iter().filter_map(|(id, job)| {
             let (payment, payment_source) = match self.paying_batches.get(id) {
@@ -90,7 +98,7 @@ impl BatchSnapshot {
             };
             Some(JobView {
                 index: id.index,
-                spec: self.specs.get(id)?,
+                spec: self.specs.get(id).filter(|spec| !is_placeholder(spec))?,
                 job,
                 payment,
                 payment_source,
@@ -115,16 +123,11 @@ impl BatchSnapshot {
             ApiError(StatusCode::NOT_FOUND, format!("no batch has number {number}"))
         })?;
         let records = client.fetch_payment_records(number).await?;
-        let (jobs, active_workers) = match previous.filter(|snapshot| snapshot.is_settled()) {
-            Some(snapshot) => (snapshot.jobs.clone(), Vec::new()),
+        let settled_snapshot = previous.filter(|snapshot| snapshot.is_settled());
+        let jobs = match settled_snapshot {
+            Some(snapshot) => snapshot.jobs.clone(),
             None => {
-                let (jobs, workers) = tokio::try_join!(
-                    client.scan_job_rows::<Jobs>(number, batch.spec.job_count),
-                    client.scan_rows::<Workers>(&())
-                )?;
-                let workers = workers.value.into_iter().map(|(_, worker)| worker);
-                let workers = workers.filter(|row| row.slot_count > 0 && !row.is_suspended);
-                (Arc::new(jobs.value), workers.collect())
+                Arc::new(client.scan_job_rows::<Jobs>(number, batch.spec.job_count).await?.value)
             }
         };
         // Specifications never change, and their inputs can be far larger than the other rows.
@@ -135,17 +138,28 @@ impl BatchSnapshot {
                 Arc::new(HashMap::from_iter(specs.value))
             }
         };
+        let (submission, shortages) = match settled_snapshot {
+            Some(snapshot) => (snapshot.submission, Vec::new()),
+            None => {
+                let rows =
+                    Vec::from_iter(jobs.iter().filter_map(|(id, job)| Some((specs.get(id)?, job))));
+                let shortages = client.fetch_shortages(number, &batch, &rows).await?;
+                (SubmissionState::classify_batch(&batch, rows), shortages)
+            }
+        };
         let mut snapshot = Self {
             fetch_time,
             height,
             batch,
             block_times: previous.map(|snapshot| snapshot.block_times.clone()).unwrap_or_default(),
-            active_workers,
+            submission,
+            shortages,
             specs,
             jobs,
             records,
             paying_batches: HashMap::new(),
             lookup_time: fetch_time,
+            lookup_inputs: Vec::new(),
         };
         snapshot.extend_block_times(client).await?;
         snapshot.find_duplicates(client, previous).await?;
@@ -171,7 +185,19 @@ impl BatchSnapshot {
         client: &Client,
         previous: Option<&Self>,
     ) -> Result<(), ClientError> {
-        let previous = previous.filter(|snapshot| snapshot.lookup_time.elapsed() < MAX_LOOKUP_AGE);
+        let mut ranges = vec![ActiveProtocolVersion::get_prefix_range(&())];
+        for (_, number) in client.scan_rows::<BatchNames>(&self.batch.owner).await?.value {
+            ranges.extend([
+                PendingPaymentRuns::get_prefix_range(&number),
+                PaymentRuns::get_prefix_range(&number),
+                BatchEvents::get_prefix_range(&number),
+            ]);
+        }
+        self.lookup_inputs = client.read_ranges(ranges).await?.value.concat();
+        let previous = previous.filter(|snapshot| {
+            snapshot.lookup_inputs == self.lookup_inputs
+                && snapshot.lookup_time.elapsed() < MAX_LOOKUP_AGE
+        });
         self.lookup_time = previous.map_or(self.fetch_time, |snapshot| snapshot.lookup_time);
         let mut new_jobs = Vec::new();
         for (id, job) in self.jobs.iter().filter(|(id, job)| self.records.needs_lookup(*id, job)) {

@@ -36,7 +36,10 @@ function createJobRow(route, row) {
 
 export function renderJobPage(route, { rows, match_count, page_index, page_count }) {
   const pageLabel = `page ${formatCount(page_index + 1)} of ${formatCount(page_count)}`;
-  const summary = `${formatCount(match_count)} matching · ${pageLabel}`;
+  const filters = ["filter", "payment", "run"]
+    .filter((name) => route[name] !== undefined && (name !== "filter" || route.filter !== "all"))
+    .map((name) => `${name} ${route[name]}`);
+  const summary = [`${formatCount(match_count)} matching`, ...filters, pageLabel].join(" · ");
   const links = Object.entries({ Previous: page_index - 1, Next: page_index + 1 }).map(
     ([label, page]) => {
       const href = formatRoute({ ...route, page });
@@ -106,7 +109,7 @@ export function renderJob(details, currency) {
     Beneficiary: [row.beneficiary],
     Payout: [`${payout} (limit ${formatAmount(row.limit)} ${currency})`],
     Failure: failure && [failure],
-    Warning: row.status === "unverified" && ["Nobody checked this outcome. It may be false."],
+    Warning: row.status === "unverified" && ["No verifier confirmed it. It may be false."],
     Payment: row.payment !== "unsettled" && [
       createPaymentBadge(row),
       ` ${describePaymentSource(row)}`,

@@ -2,7 +2,7 @@
 
 import { createBadge, createElement, formatRoute, getRoute, setChildren } from "./dom.js";
 import { renderJob, renderJobPage } from "./jobs.js";
-import { renderNetwork, renderOverview } from "./overview.js";
+import { renderNetwork, renderOverview, renderVerdict } from "./overview.js";
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 60_000;
@@ -10,7 +10,7 @@ const MAX_FRESH_AGE_S = 10;
 const batchSelect = document.getElementById("batch");
 const searchInput = document.getElementById("search");
 const jobList = document.getElementById("jobs");
-/** The number of the batch whose figures are shown, and the `Date.now()` at which they were true. */
+/** The shown batch's name and overview, and the `Date.now()` at which its figures were true. */
 let shown = null;
 let batchPolling = new AbortController();
 
@@ -39,6 +39,7 @@ function renderAge() {
   const age = Math.max(0, Math.round((Date.now() - shown.timeMs) / 1000));
   const text = `data ${age < 120 ? `${age} s` : `${Math.floor(age / 60)} min`} old`;
   setChildren("age", createBadge(age > MAX_FRESH_AGE_S ? "error" : "", text));
+  renderVerdict(shown.overview, age > MAX_FRESH_AGE_S);
 }
 
 /** Removes every figure of the shown batch. */
@@ -49,20 +50,18 @@ function clearBatch(message) {
   renderAge();
 }
 
-/** Returns the number of the batch that `route` selects by number or name, by default the newest. */
+/** Returns the batch that `route` selects by name, or else by number, by default the newest. */
 function selectBatch(route, batches) {
-  const options = batches.map((batch) =>
-    createElement("option", { value: batch.number }, batch.name),
-  );
+  const options = batches.map(({ name }) => createElement("option", { value: name }, name));
   setChildren("batch", ...options);
-  const key = route.batch ?? String(batches[0].number);
+  const key = route.batch ?? batches[0].name;
   const batch =
-    batches.find(({ number }) => String(number) === key) ??
-    batches.find(({ name }) => name === key);
-  batchSelect.value = batch?.number;
-  if (batch?.number !== shown?.batch) clearBatch("Loading…");
+    batches.find(({ name }) => name === key) ??
+    batches.find(({ number }) => String(number) === key);
+  batchSelect.value = batch?.name ?? "";
+  if (batch?.name !== shown?.batch) clearBatch("Loading…");
   if (!batch) throw Object.assign(new Error(`the account has no batch "${key}"`), { status: 404 });
-  return batch.number;
+  return batch;
 }
 
 /** The default job is the first listed one. */
@@ -76,20 +75,24 @@ async function fetchJob(batch, job, signal) {
   }
 }
 
+async function fetchOverview(number, signal) {
+  const overview = await fetchJson(`batches/${number}`, signal);
+  return { overview, timeMs: Date.now() - overview.age_s * 1000 };
+}
+
 async function loadBatch(route, signal) {
   const { batches, currency } = await fetchJson("batches", signal);
   if (batches.length === 0) {
     return clearBatch("This account has no batch. Submit one with gerdt batch submit.");
   }
-  const batch = selectBatch(route, batches);
-  const [overview, page] = await Promise.all([
-    fetchJson(`batches/${batch}`, signal),
-    fetchJson(`batches/${batch}/jobs?${new URLSearchParams(route)}`, signal),
+  const { name: batch, number } = selectBatch(route, batches);
+  const [{ overview, timeMs }, page] = await Promise.all([
+    fetchOverview(number, signal),
+    fetchJson(`batches/${number}/jobs?${new URLSearchParams(route)}`, signal),
   ]);
-  const timeMs = Date.now() - overview.age_s * 1000;
   const job = route.job ?? page.rows[0]?.index;
-  const details = await fetchJob(batch, job, signal);
-  shown = { batch, timeMs };
+  const details = await fetchJob(number, job, signal);
+  shown = { batch, overview, timeMs };
   renderOverview({ ...route, batch }, overview, currency);
   renderJobPage({ ...route, batch, job }, page);
   renderJob(details, currency);
@@ -129,7 +132,7 @@ function followRoute() {
   batchPolling = new AbortController();
   searchInput.value = route.search;
   jobList.ariaBusy = true;
-  if (route.batch !== String(shown?.batch)) {
+  if (shown === null || route.batch !== shown.batch) {
     clearBatch("Loading…");
     batchSelect.value = route.batch;
   }
@@ -141,7 +144,7 @@ batchSelect.addEventListener("change", () => {
   location.hash = formatRoute({ batch: batchSelect.value });
 });
 searchInput.addEventListener("input", () => {
-  const { job: _job, page: _page, ...route } = getRoute();
+  const { job: _job, page: _page, payment: _payment, run: _run, ...route } = getRoute();
   const batch = shown?.batch ?? route.batch;
   location.replace(formatRoute({ ...route, batch, search: searchInput.value }));
 });

@@ -41,8 +41,13 @@ const VERDICT_BADGES = {
   on_time: ["ok", "on time"],
   at_risk: ["error", "at risk"],
   missed: ["error", "cut-off missed"],
+  incomplete: ["error", "incomplete"],
+  jobs_failed: ["warning", "jobs failed"],
   unknown: ["warning", "no estimate yet"],
+  stale: ["warning", "unknown"],
 };
+/** A longer time without a new block is no longer shown as progress. */
+const MAX_BLOCK_DELAY_S = 2;
 const CHART = { top: 16, bottom: 182 };
 /** A cut-off beyond this multiple of the batch's duration would flatten the chart. */
 const MAX_CHART_SPAN_FACTOR = 4;
@@ -92,8 +97,7 @@ function renderPayments(route, { payments, runs }, formatValue) {
     createRow({ run }, "run", `run ${run}`, total),
   );
   const rows = PAYMENT_STATES.filter((state) => payments[state]).flatMap((payment) => {
-    const label = payment === "failed" ? "failed (limits)" : payment.replace("_", " ");
-    const row = createRow({ payment }, payment, label, payments[payment]);
+    const row = createRow({ payment }, payment, payment.replace("_", " "), payments[payment]);
     return payment === "exported" ? [row, ...runRows] : [row];
   });
   setChildren("payments", ...(rows.length > 0 ? rows : [createMutedText("No job is settled.")]));
@@ -101,9 +105,10 @@ function renderPayments(route, { payments, runs }, formatValue) {
 
 function renderProjection(overview, formatValue) {
   const { projection, job_count, settled_count, unsettled_count, blockers } = overview;
-  const { verdict, finish_s, cutoff_s, late, overdue } = projection;
+  const { finish_s, cutoff_s, late, overdue } = projection;
   const parts = [`${formatCount(settled_count)} of ${formatCount(job_count)} settled`];
-  if (overview.totals.aborted) parts.push(`${formatCount(overview.totals.aborted.count)} aborted`);
+  const { aborted, failed } = overview.totals;
+  if (aborted) parts.push(`${formatCount(aborted.count)} aborted`);
   if (finish_s !== null) {
     parts.push(`${unsettled_count > 0 ? "finish about" : "finished"} ${formatTime(finish_s)}`);
   }
@@ -111,9 +116,16 @@ function renderProjection(overview, formatValue) {
     cutoff_s === null ? "submitted before protocol version 4" : `cut-off ${formatTime(cutoff_s)}`,
   );
   const problems = [...blockers];
-  if (overdue.count > 0) {
+  const unpaidTotals = { "are overdue": overdue, "were aborted": aborted, failed };
+  for (const [outcome, total] of Object.entries(unpaidTotals)) {
+    if (!total?.count) continue;
     problems.push(
-      `${formatCount(overdue.count)} job(s) with limits of ${formatValue(overdue.value)} are overdue.`,
+      `${formatCount(total.count)} job(s) with limits of ${formatValue(total.value)} ${outcome}.`,
+    );
+  }
+  if (overview.cancelled_limit !== null) {
+    problems.push(
+      `The batch was cancelled: jobs with limits of ${formatValue(overview.cancelled_limit)} never ran.`,
     );
   }
   if (late.count > 0) {
@@ -123,6 +135,15 @@ function renderProjection(overview, formatValue) {
   }
   setChildren("projection", parts.join(" · "));
   setChildren("blockers", ...problems.map((text) => createElement("li", {}, text)));
+}
+
+/** Stale data proves nothing about jobs that were unsettled, so it cannot keep them on time. */
+export function renderVerdict({ projection, unsettled_count }, isStale) {
+  let { verdict } = projection;
+  if (isStale && unsettled_count > 0 && projection.cutoff_s !== null) {
+    if (Date.now() / 1000 > projection.cutoff_s) verdict = "missed";
+    else if (VERDICT_BADGES[verdict][0] !== "error") verdict = "stale";
+  }
   setChildren("verdict", createBadge(...VERDICT_BADGES[verdict]));
 }
 
@@ -189,7 +210,8 @@ export function renderNetwork(network) {
   setChildren("validators", ...badges);
   setChildren("validator-summary", parts.join(" · "));
   setChildren("chain", `${chain_name} · verified at height ${formatCount(height)}`);
-  const badge = has_quorum ? createBadge("ok", "finalizing") : createBadge("error", "no quorum");
-  setChildren("quorum", badge);
+  const progress =
+    network.outage_s > MAX_BLOCK_DELAY_S ? ["warning", "awaiting a block"] : ["ok", "finalizing"];
+  setChildren("quorum", createBadge(...(has_quorum ? progress : ["error", "no quorum"])));
   setChildren("network-error", has_quorum ? "" : "No quorum: no block is proven to become final.");
 }

@@ -1,0 +1,162 @@
+//! The dashboard is green only if the night is.
+
+use super::{format_cutoff, start_dashboard};
+use crate::browser::Browser;
+use crate::disputes::UNREACHED_BLOCKS;
+use crate::support::{TestNetwork, wait_until};
+use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_types::{
+    Action, Amount, BatchSpec, JobId, Parameters, Role,
+    tables::{Accounts, JobSpecs},
+};
+use serde_json::Value;
+use std::time::Instant;
+
+async fn fetch_json(url: &str, path: &str) -> Value {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.get(format!("{url}api/{path}")).send().await.unwrap().json().await.unwrap()
+}
+
+#[tokio::test]
+async fn aborted_and_cancelled_batches_are_incomplete() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    let is_worker = |name: &str| !name.starts_with("validator");
+    network.devnet.kill_nodes(|node| is_worker(&node.name)).unwrap();
+    network.submit_jobs("aborted", 3, 100_000).await;
+    network.run_command("batch abort aborted").await;
+
+    // Only the second job arrives, so the cancellation adds a placeholder and drops the third.
+    let (client, owner) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    let spec = BatchSpec { name: "cancelled".into(), ..client.fetch_batch(0).await.unwrap().spec };
+    let job = client.get_row::<JobSpecs>(&JobId { batch: 0, index: 1 }).await.unwrap().value;
+    let addition = Action::AddJobs { batch: 1, first_index: 1, jobs: vec![job.unwrap()] };
+    for action in [Action::CreateBatch(spec), addition] {
+        client.submit_action(&owner, action).await.unwrap();
+    }
+    network.run_command("batch cancel cancelled").await;
+    network.devnet.start_nodes(|node| is_worker(&node.name)).unwrap();
+    let is_settled = async || client.fetch_batch(1).await.unwrap().settled_count == 2;
+    wait_until("the job and the placeholder settle", is_settled).await;
+
+    let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
+    for path in ["batches/0", "batches/1"] {
+        let projection = &fetch_json(&url, path).await["projection"];
+        assert_eq!(projection["verdict"], "incomplete");
+        assert_eq!(projection["finish_s"], Value::Null);
+    }
+    let overview = fetch_json(&url, "batches/1").await;
+    assert_eq!([&overview["job_count"], &overview["settled_count"]], [1, 1]);
+    assert_eq!(overview["totals"]["failed"], Value::Null);
+    assert_eq!(overview["cancelled_limit"], "500000.00");
+}
+
+#[tokio::test]
+async fn missing_funds_block_a_batch() {
+    let parameters = Parameters { base_lease_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
+    let options =
+        DevnetOptions { executor_count: 0, watcher_count: 0, parameters, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let (client, owner) =
+        (network.devnet.create_client().unwrap(), network.devnet.load_submitter().unwrap());
+    let [executor, recipient] = [1, 2]
+        .map(|seed| gerdt_client::Signer::from(gerdt_types::SecretKey::from_seed([seed; 32])));
+    let transfer_funds = async |recipient, amount| {
+        client.submit_action(&owner, Action::Transfer { recipient, amount }).await.unwrap()
+    };
+    transfer_funds(executor.get_account(), Amount::from_units(50)).await;
+    for (signer, role) in [(&owner, Role::Watcher), (&executor, Role::Executor)] {
+        client
+            .submit_action(
+                signer,
+                Action::RegisterWorker { role, slot_count: 1, core_count: 1, machine_version: 3 },
+            )
+            .await
+            .unwrap();
+    }
+    network.submit_jobs("night", 1, 100_000).await;
+    let account = client.get_row::<Accounts>(&owner.get_account()).await.unwrap().value.unwrap();
+    transfer_funds(recipient.get_account(), account.balance - Amount::from_units(50)).await;
+
+    let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
+    let overview = fetch_json(&url, "batches/0").await;
+    assert_eq!(overview["projection"]["verdict"], "blocked");
+    for expected in ["No executor has the funds", "has funds of 49.99, but needs"] {
+        assert!(overview["blockers"].to_string().contains(expected), "{overview}");
+    }
+}
+
+#[tokio::test]
+async fn a_crashed_watcher_blocks_a_batch_under_the_production_rules() {
+    let parameters = Parameters { block_interval_ms: 100, ..Parameters::default() };
+    let options =
+        DevnetOptions { executor_count: 1, watcher_count: 1, parameters, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    network.devnet.kill_nodes(|node| node.name == "watcher-0").unwrap();
+    network.submit_jobs("night", 2, 100_000).await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
+    wait_until("the missing watcher blocks the batch", async || {
+        let overview = fetch_json(&url, "batches/0").await;
+        let verdict = &overview["projection"]["verdict"];
+        assert!(verdict == "unknown" || verdict == "blocked", "{overview}");
+        verdict == "blocked" && overview["blockers"].to_string().contains("no running watcher")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_age_covers_duplicates_and_a_halt() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    network.submit_jobs("night", 2, 1_000_000).await;
+    network.run_command("batch submit night.csv --batch-id copy").await;
+    network.run_command("batch wait night").await;
+    network.run_command("batch wait copy").await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
+    let payable = fetch_json(&url, "batches/1").await["payments"]["payable"].take();
+    assert_ne!(payable, Value::Null);
+    network.run_command("payment export night --run-id morning --output morning.csv").await;
+    let export_time = Instant::now();
+    wait_until("the copies are duplicates", async || {
+        let export_age_s = export_time.elapsed().as_secs_f64();
+        let overview = fetch_json(&url, "batches/1").await;
+        let is_current = overview["payments"]["duplicate"] == payable;
+        assert!(is_current || overview["age_s"].as_f64() > Some(export_age_s - 5.0), "{overview}");
+        is_current
+    })
+    .await;
+
+    network
+        .devnet
+        .kill_nodes(|node| ["validator-2", "validator-3"].contains(&&*node.name))
+        .unwrap();
+    wait_until("the age grows", async || {
+        fetch_json(&url, "network").await["outage_s"].as_f64() > Some(2.0)
+    })
+    .await;
+    let first_age_s = fetch_json(&url, "network").await["outage_s"].take();
+    assert_ne!(fetch_json(&url, "network").await["outage_s"], first_age_s);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn without_validators_the_verdict_is_unknown_and_then_missed() {
+    let parameters =
+        Parameters { base_window_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
+    let options =
+        DevnetOptions { executor_count: 1, watcher_count: 1, parameters, ..Default::default() };
+    let mut network = TestNetwork::start(options).await;
+    network.submit_jobs("1", 2, 100_000).await;
+    network.submit_jobs("other", 1, 100_000).await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let browser = Browser::open_page(&format!("{url}#batch=1"), &network.get_file_path("")).await;
+    browser.wait_for_text("#verdict", "no estimate yet").await;
+    assert!(browser.get_text("#projection").await.starts_with("0 of 2 settled"));
+
+    network.devnet.kill_nodes(|_| true).unwrap();
+    browser.wait_for_text("#age .error", "old").await;
+    assert_eq!(browser.get_text("#verdict").await, "unknown");
+    browser.run_script("body", "const now = Date.now(); Date.now = () => now + 7200e3").await;
+    browser.wait_for_text("#verdict", "cut-off missed").await;
+}
