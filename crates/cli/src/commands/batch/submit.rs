@@ -38,6 +38,7 @@ impl Arguments {
         let (client, signer) = (config.create_client()?, config.load_signer()?);
         let genesis = client.get_genesis();
         let (list, data) = self.input.load_jobs(Some(genesis), self.allow_failures)?;
+        genesis.validate_minor_unit()?;
         let parameters = client.fetch_parameters().await?;
         let rates = choose_rates(&list, data.as_ref(), &parameters, self.rate)?;
         let verifiers =
