@@ -32,6 +32,7 @@ pub(super) async fn run_scrub(service: &Arc<Service>) -> anyhow::Result<Infallib
         for id in chunk_ids {
             limit_rate(service.run_blocking(move |service| service.scrub_chunk(id)).await?).await;
         }
+        service.run_blocking(|service| service.shards.log.scrub_indexes()).await?;
         for number in numbers.into_iter().rev() {
             limit_rate(service.run_blocking(move |service| service.scrub_shards(number)).await?)
                 .await;

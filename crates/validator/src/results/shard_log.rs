@@ -5,12 +5,13 @@
 //! entry only loses a shard that was never acknowledged. Each start begins a new segment.
 //!
 //! Appends use a descriptor and reads use the name, so each sync and read checks that the file of
-//! that name has the expected length.
+//! that name has the expected length. A damaged index is restored from memory.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_store::{Disk, DiskFile};
 use gerdt_types::{decode, encode, storage::EncodingNumber};
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, ops::Range, sync::Arc};
 
@@ -24,6 +25,7 @@ const ENTRY_BYTES: usize = ENTRY_BODY_BYTES + CHECKSUM_BYTES;
 
 /// An encoding and a shard index.
 pub type ShardKey = (EncodingNumber, u16);
+type Entry = (ShardKey, Location);
 type OpenShard = (ShardKey, Location, Arc<dyn DiskFile>);
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -47,6 +49,8 @@ struct Segment {
     length_bytes: u64,
     /// That length at the latest check of the file.
     checked_bytes: u64,
+    /// The expected length of its index.
+    index_bytes: u64,
 }
 
 impl Segment {
@@ -141,6 +145,19 @@ pub fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// Returns the intact entries of a segment's index, or `None` if the device cannot read it.
+fn read_index(disk: &dyn Disk, segment_number: u32) -> io::Result<Option<Vec<Entry>>> {
+    let name = get_index_name(segment_number);
+    disk.open_file(&name)?.sync_and_evict()?;
+    match read_file(disk, &name) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+            tracing::warn!(name, %error, "cannot read a shard index");
+            Ok(None)
+        }
+        bytes => Ok(Some(bytes?.chunks_exact(ENTRY_BYTES).filter_map(decode_entry).collect())),
+    }
+}
+
 /// Deletes the file `name`, unless it is absent.
 pub fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
     match disk.remove_file(name) {
@@ -157,10 +174,10 @@ impl ShardLog {
         let mut state = LogState::default();
         for segment_number in BTreeSet::from_iter(names.iter().filter_map(parse_name)) {
             let length_bytes = disk.open_file(&get_payload_name(segment_number))?.get_length()?;
-            let mut segment = Segment { numbers: 0..0, length_bytes, checked_bytes: length_bytes };
-            disk.open_file(&get_index_name(segment_number))?.sync_and_evict()?;
-            let index = read_file(&*disk, &get_index_name(segment_number))?;
-            for (key, location) in index.chunks_exact(ENTRY_BYTES).filter_map(decode_entry) {
+            let index_bytes = disk.open_file(&get_index_name(segment_number))?.get_length()?;
+            let mut segment =
+                Segment { numbers: 0..0, length_bytes, checked_bytes: length_bytes, index_bytes };
+            for (key, location) in read_index(&*disk, segment_number)?.unwrap_or_default() {
                 if location.get_end_offset() <= length_bytes {
                     segment.include_number(key.0);
                     state.durable.insert(key, location);
@@ -242,17 +259,7 @@ impl ShardLog {
                 state.check_segment(&*self.disk, segment_number)?;
                 entries.retain(|(key, location)| state.unsynced.get(key) == Some(location));
             }
-            let index_file = self.disk.open_file(&get_index_name(segment_number))?;
-            let index_bytes = index_file.get_length()?;
-            if index_bytes == 0 {
-                self.disk.sync()?;
-            } else if !index_bytes.is_multiple_of(ENTRY_BYTES as u64) {
-                index_file.truncate(index_bytes - index_bytes % ENTRY_BYTES as u64)?;
-            }
-            let own_entries =
-                entries.iter().filter(|entry| entry.1.segment_number == segment_number);
-            index_file.append(&Vec::from_iter(own_entries.flat_map(encode_entry)))?;
-            index_file.sync()?;
+            self.append_entries(segment_number, &entries)?;
         }
         let mut state = self.state.lock();
         for (key, location) in entries {
@@ -262,6 +269,23 @@ impl ShardLog {
             }
         }
         Ok(())
+    }
+
+    /// Appends and syncs those of `entries` that belong to the segment.
+    fn append_entries(&self, segment_number: u32, entries: &[Entry]) -> io::Result<()> {
+        let index_file = self.disk.open_file(&get_index_name(segment_number))?;
+        let index_bytes = index_file.get_length()?;
+        if index_bytes == 0 {
+            self.disk.sync()?;
+        } else if !index_bytes.is_multiple_of(ENTRY_BYTES as u64) {
+            index_file.truncate(index_bytes - index_bytes % ENTRY_BYTES as u64)?;
+        }
+        let own_entries = entries.iter().filter(|entry| entry.1.segment_number == segment_number);
+        let bytes = Vec::from_iter(own_entries.flat_map(encode_entry));
+        index_file.append(&bytes)?;
+        self.state.lock().segments.entry(segment_number).or_default().index_bytes +=
+            bytes.len() as u64;
+        index_file.sync()
     }
 
     /// Returns the key, location and payload file of every shard of encoding `number`.
@@ -360,6 +384,7 @@ impl ShardLog {
 
 #[cfg(test)]
 mod damage_tests;
+mod index_repair;
 #[cfg(test)]
 mod pruning_tests;
 #[cfg(test)]

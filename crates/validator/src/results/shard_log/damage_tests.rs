@@ -66,6 +66,34 @@ fn entries_that_follow_a_truncation_of_the_index_are_found_after_a_restart() {
 }
 
 #[test]
+fn a_deleted_or_truncated_index_is_restored_before_a_restart() {
+    let damages: [fn(&MemoryDisk); 2] = [
+        |disk| disk.remove_file(&get_index_name(0)).unwrap(),
+        |disk| disk.open_file(&get_index_name(0)).unwrap().truncate(40).unwrap(),
+    ];
+    for damage_index in damages {
+        let (disk, log) = create_log();
+        damage_index(&disk);
+        store_shard(&log, 2).unwrap();
+        log.check_index_lengths().unwrap();
+        let log = ShardLog::open(Arc::new(disk.simulate_power_loss(0))).unwrap();
+        assert_eq!(log.list_numbers(), [0, 1, 2]);
+        assert_readable(&log);
+    }
+}
+
+#[test]
+fn the_scrub_restores_an_overwritten_index_entry_once() {
+    let (disk, log) = create_log();
+    let index_file = disk.open_file(&get_index_name(0)).unwrap();
+    index_file.truncate(ENTRY_BYTES as u64).unwrap();
+    index_file.append(&[0; ENTRY_BYTES]).unwrap();
+    (0..2).for_each(|_| log.scrub_indexes().unwrap());
+    assert_eq!(index_file.get_length().unwrap(), 3 * ENTRY_BYTES as u64);
+    assert_eq!(ShardLog::open(Arc::new(disk)).unwrap().list_numbers(), [0, 1]);
+}
+
+#[test]
 fn pruning_accepts_a_deleted_segment() {
     let (disk, log) = create_log();
     DAMAGES[0](&disk);
@@ -78,6 +106,35 @@ fn pruning_accepts_a_deleted_segment() {
 struct LimitedDisk {
     inner: MemoryDisk,
     is_exhausted: AtomicBool,
+    has_unreadable_index: AtomicBool,
+}
+
+struct UnreadableFile(Arc<dyn DiskFile>);
+
+impl DiskFile for UnreadableFile {
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+
+    fn read_exact_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
+        Err(Errno::IO.into())
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        self.0.append(bytes)
+    }
+
+    fn truncate(&self, length_bytes: u64) -> io::Result<()> {
+        self.0.truncate(length_bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    fn evict_cache(&self) -> io::Result<()> {
+        self.0.evict_cache()
+    }
 }
 
 impl Disk for LimitedDisk {
@@ -88,6 +145,12 @@ impl Disk for LimitedDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         match self.is_exhausted.load(Ordering::Relaxed) {
             true => Err(rustix::io::Errno::MFILE.into()),
+            false
+                if name == get_index_name(0)
+                    && self.has_unreadable_index.load(Ordering::Relaxed) =>
+            {
+                Ok(Arc::new(UnreadableFile(self.inner.open_file(name)?)))
+            }
             false => self.inner.open_file(name),
         }
     }
@@ -117,4 +180,16 @@ fn the_log_continues_after_a_shortage_of_file_descriptors() {
     store_shard(&log, 1).unwrap();
     assert_eq!(log.list_numbers(), [0, 1]);
     assert_readable(&log);
+}
+
+#[test]
+fn an_unreadable_index_costs_only_its_own_shards_at_a_start() {
+    let (inner, _) = create_log();
+    store_shard(&ShardLog::open(Arc::new(inner.clone())).unwrap(), 2).unwrap();
+    let disk = LimitedDisk { inner, has_unreadable_index: true.into(), ..LimitedDisk::default() };
+    let log = ShardLog::open(Arc::new(disk)).unwrap();
+    assert_eq!(log.list_numbers(), [2]);
+    log.scrub_indexes().unwrap();
+    store_shard(&log, 0).unwrap();
+    assert_eq!(log.list_numbers(), [0, 2]);
 }
