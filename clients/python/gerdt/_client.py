@@ -136,8 +136,8 @@ class Client:
         Args:
             batch_id: The batch, as named at submission.
             timeout_s: Raise `WaitTimeoutError` after this many seconds.
-            include_results: Also wait until no upload of a result is pending. An outage during
-                this part raises `UnavailableError`.
+            include_results: Also wait until validators store every result, and raise
+                `UnavailableError` if one is absent or overdue.
         """
         if not timeout_s > 0:
             raise InvalidInputError(f"timeout_s is {timeout_s}, expected a positive number")

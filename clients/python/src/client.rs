@@ -1,7 +1,7 @@
 //! The methods behind `gerdt.Client`, which documents them.
 
 use crate::error::{Error, InvalidInputError, WaitTimeoutError};
-use crate::runtime::{Runtime, load_amount_format};
+use crate::runtime::{Runtime, load_amount_format, run_computation};
 use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer};
 use gerdt_formats::{
     JobList, ProgramOptions, SampleOptions, TableError, choose_rates, export_payments,
@@ -43,17 +43,22 @@ impl Context {
         name: String,
         table: JobTable,
     ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>), Error> {
-        let (genesis, signer) = (self.client.get_genesis(), self.config.load_signer()?);
+        let (genesis, signer) = (self.client.get_genesis().clone(), self.config.load_signer()?);
         let verifiers =
             if table.no_verifier { Vec::new() } else { self.config.resolve_verifiers(&signer) };
         let rate = table.rate;
         let event = EventDeclaration::from_options(table.event.clone(), table.retry_of.clone());
-        let (list, data) = table.parse_jobs(genesis).map_err(Error::new::<InvalidInputError>)?;
+        let parse_jobs =
+            move || table.parse_jobs(&genesis).map_err(Error::new::<InvalidInputError>);
+        let (list, data) = run_computation(parse_jobs).await?;
         let parameters = self.client.fetch_parameters().await?;
-        let rates = choose_rates(&list, data.as_ref(), &parameters, rate);
-        let rates = rates.map_err(Error::new::<InvalidInputError>)?;
-        let JobList { jobs, programs } = list;
-        Ok((signer, BatchRequest { name, jobs, programs, verifiers, rates, event }, data))
+        let create_request = move || {
+            let rates = choose_rates(&list, data.as_ref(), &parameters, rate);
+            let rates = rates.map_err(Error::new::<InvalidInputError>)?;
+            let JobList { jobs, programs } = list;
+            Ok((signer, BatchRequest { name, jobs, programs, verifiers, rates, event }, data))
+        };
+        run_computation(create_request).await
     }
 
     async fn prepare_write(&self, batch_id: &str) -> Result<(Signer, BatchNumber), Error> {
@@ -176,7 +181,7 @@ impl NativeClient {
                 let batch = settlement.await?;
                 if include_results {
                     cause = "all jobs are settled, but result uploads are pending".into();
-                    client.wait_for_results(context.find_batch(&batch_id).await?).await?;
+                    client.wait_for_storage(owner, &batch_id, |_| {}).await?;
                 }
                 let counts = client.wait_for_outcome_counts(owner, &batch_id).await?;
                 Ok(encode_json(&(batch, counts, client.get_height())))

@@ -60,6 +60,7 @@ impl From<BatchError> for Error {
                 Self::new::<NotFoundError>(error)
             }
             ProgramHashMismatch { .. } => Self::new::<VerificationError>(error),
+            MissingResults { .. } => Self::new::<UnavailableError>(error),
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
             | Withdrawn { .. }
@@ -81,6 +82,7 @@ impl From<TransferError> for Error {
         match error {
             TransferError::Read(error) => error.into(),
             TransferError::Write(error) => error.into(),
+            TransferError::Aborted(_) => Self::new::<RefusedError>(error),
             TransferError::NotFinal(_) => Self::new::<NotReadyError>(error),
             _ => Self::new::<UnavailableError>(error),
         }

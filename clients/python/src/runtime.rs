@@ -4,8 +4,8 @@ use crate::error::{ConfigError, Error};
 use gerdt_client::files::{FileError, load_genesis};
 use gerdt_types::AmountFormat;
 use pyo3::prelude::*;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{mem, panic::resume_unwind, path::Path, process, time::Duration};
-use tokio::time::timeout;
 
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// With one thread, hashing a large data file would delay the timers of concurrent calls.
@@ -13,6 +13,20 @@ const THREAD_COUNT: usize = 2;
 
 pub fn load_amount_format(genesis_path: &Path) -> Result<AmountFormat, FileError> {
     Ok(load_genesis(genesis_path)?.get_amount_format().expect("load_genesis checks the currency"))
+}
+
+/// Runs `compute` without blocking the runtime's threads. It has its own rayon pool, because a forked
+/// process inherits the global pool without its threads.
+pub async fn run_computation<T: Send + 'static>(
+    compute: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let format = AmountFormat::get_current();
+    let task = tokio::task::spawn_blocking(move || {
+        let builder =
+            rayon::ThreadPoolBuilder::new().start_handler(move |_| format.initialize_thread());
+        builder.build().map_err(Error::new::<pyo3::exceptions::PyOSError>)?.install(compute)
+    });
+    task.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))
 }
 
 /// Each client has its own threads, so that one created after a `fork` works.
@@ -43,10 +57,18 @@ impl Runtime {
                 self.process_id
             )));
         };
-        let mut task = runtime.spawn(future);
+        // The runtime's timers stall while its threads are busy, so the wait does not use them.
+        let (sender, mut receiver) = mpsc::channel::<()>();
+        let task = runtime.spawn(async move {
+            let _sender = sender;
+            future.await
+        });
         loop {
-            let wait = async { timeout(SIGNAL_CHECK_INTERVAL, &mut task).await };
-            if let Ok(result) = py.detach(|| runtime.block_on(wait)) {
+            // A shared reference to the receiver is not `Send`.
+            let receiver = &mut receiver;
+            let result = py.detach(move || receiver.recv_timeout(SIGNAL_CHECK_INTERVAL));
+            if result == Err(RecvTimeoutError::Disconnected) {
+                let result = py.detach(|| runtime.block_on(task));
                 return Ok(result.unwrap_or_else(|error| resume_unwind(error.into_panic()))?);
             }
             py.check_signals().inspect_err(|_| task.abort())?;

@@ -1,5 +1,6 @@
 """A devnet of separate processes, run by the executable that `cargo build` produces."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -32,15 +33,23 @@ class Devnet:
         return [node for node in nodes if node["role"] == role]
 
 
-@pytest.fixture(scope="session")
-def devnet():
+@contextlib.contextmanager
+def start_devnet(*options):
     with tempfile.TemporaryDirectory(prefix="gerdt-test-") as directory:
         network = Devnet(directory)
-        network.run_command("devnet", "up", "--dir", directory, "--executors=1", "--watchers=1")
+        network.run_command(
+            "devnet", "up", "--dir", directory, "--executors=1", "--watchers=1", *options
+        )
         try:
             yield network
         finally:
             network.run_command("devnet", "down", "--dir", directory)
+
+
+@pytest.fixture(scope="session")
+def devnet():
+    with start_devnet() as network:
+        yield network
 
 
 @pytest.fixture

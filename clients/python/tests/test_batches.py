@@ -82,6 +82,8 @@ def test_aborted_batch_is_listed_and_pays_nothing(client):
     assert client.abort_batch("wrong").aborted_count == 1
     assert client.wait_for_batch("wrong", timeout_s=TIMEOUT_S).aborted_count == 1
     assert client.fetch_payments("wrong")[0].state == "aborted"
+    with pytest.raises(errors.RefusedError, match="aborted"):
+        client.fetch_result("wrong", "job")
     row = client.list_batches()[-1]
     assert (row.batch_id, row.state, row.escrow) == ("wrong", "settled", 0)
 

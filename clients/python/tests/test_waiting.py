@@ -5,10 +5,12 @@ import multiprocessing
 import os
 import signal
 import threading
+import tomllib
+from concurrent import futures
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import TIMEOUT_S, create_job
+from conftest import TIMEOUT_S, create_job, start_devnet
 
 from gerdt import Client, errors
 
@@ -22,6 +24,16 @@ def pause_nodes(nodes):
     finally:
         for node in nodes:
             os.kill(node["pid"], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def block_readers(path):
+    os.mkfifo(path, 0o600)
+    with open(path, "r+b", buffering=0):
+        try:
+            yield
+        finally:
+            path.unlink()
 
 
 def test_unsettled_batch_times_out_and_has_no_outcome(client, devnet):
@@ -77,8 +89,40 @@ def test_forked_process_needs_its_own_client(client, devnet):
         with pytest.raises(errors.ConfigError, match="after a fork"):
             client.fetch_status()
         assert Client(devnet.config_path).fetch_status().height > 0
+        Client(devnet.config_path).submit_batch("forked", jobs)
 
+    # Planning starts threads, which the child does not inherit.
+    jobs = [create_job(job_id=f"forked-{index}") for index in range(4)]
+    client.plan_batch("forked", jobs)
     process = multiprocessing.get_context("fork").Process(target=use_clients, daemon=True)
     process.start()
     process.join(TIMEOUT_S)
     assert process.exitcode == 0
+
+
+@pytest.mark.usefixtures("default_sigint_handler")
+def test_planning_threads_block_neither_reads_nor_signals(devnet):
+    # Planning reads the key file, so a FIFO suspends it for as long as the test needs.
+    key_path, config_path = devnet.directory / "fifo.key", devnet.directory / "fifo.toml"
+    config = devnet.config_path.read_text()
+    key_name = tomllib.loads(config)["key_file"]
+    config_path.write_text(config.replace(key_name, key_path.name))
+    shared = Client(config_path)
+    with ThreadPoolExecutor(4) as pool, block_readers(key_path):
+        plans = [pool.submit(shared.plan_batch, "plan", [create_job()]) for _ in range(3)]
+        assert not futures.wait(plans, timeout=1).done
+        assert pool.submit(shared.fetch_status).result(TIMEOUT_S).height > 0
+        threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGINT]).start()
+        with pytest.raises(KeyboardInterrupt):
+            shared.plan_batch("plan", [create_job()])
+
+
+def test_wait_for_expired_results_fails():
+    with start_devnet("--retention-blocks=100") as network:
+        client = Client(network.config_path)
+        client.submit_batch("expired", [create_job(result_bytes=1000)])
+        end_height = client.wait_for_batch("expired", timeout_s=TIMEOUT_S).height + 120
+        while client.fetch_status().height < end_height:
+            pass
+        with pytest.raises(errors.UnavailableError, match="only 0 results are stored"):
+            client.wait_for_batch("expired", timeout_s=TIMEOUT_S, include_results=True)

@@ -5,6 +5,7 @@
 //! sent. Requests go to one nearby *primary* validator, which is replaced when it fails, lies, is
 //! silent or lags. See `docs/client.md`.
 
+mod authorization;
 mod batch;
 mod change_log;
 mod config;

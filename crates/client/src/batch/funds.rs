@@ -168,6 +168,9 @@ impl Client {
             let costs =
                 Costs::for_missing_jobs(&pricing, jobs, &is_added, record.spec.verifiers.len());
             let required = costs.compute_total(&pricing, 1);
+            // The refusal is unproven.
+            let refused_amount =
+                refused_amount.min(costs.compute_total(&pricing, MAX_FEE_MULTIPLIER));
             stall.take_if(|(count, _)| *count != added_count);
             let (_, start_height) = *stall.get_or_insert((added_count, self.get_height()));
             if balance + bonded < required

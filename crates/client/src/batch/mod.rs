@@ -106,6 +106,13 @@ pub enum BatchError {
     #[error("a payment run already covers job {0:?}, so it cannot be held or released")]
     PaymentExported(String),
     #[error(
+        "batch {name} is settled and its payouts are final, but only {} results are stored: {} \
+         uploads are overdue, and {} results were never uploaded, have expired or cannot be decoded; \
+         `gerdt result get` recomputes them",
+        counts.stored_count, counts.pending_count, counts.missing_count
+    )]
+    MissingResults { name: String, counts: crate::ResultCounts },
+    #[error(
         "only {added_count} of {job_count} jobs are submitted; submit the batch again or cancel it"
     )]
     Incomplete { added_count: u32, job_count: u32 },

@@ -15,30 +15,55 @@ pub struct OutcomeCounts {
 }
 
 impl Client {
+    /// Waits through any outage until validators store every result of a settled batch. It fails if
+    /// one is absent or overdue.
+    pub async fn wait_for_storage(
+        &self,
+        owner: AccountId,
+        name: &str,
+        on_outage: impl FnMut(&ClientError),
+    ) -> Result<(), BatchError> {
+        let wait_for_counts =
+            || async { Ok(self.wait_for_results(self.find_batch(owner, name).await?).await?) };
+        let counts = retry_through_outages(wait_for_counts, on_outage).await?;
+        match counts.pending_count + counts.missing_count {
+            0 => Ok(()),
+            _ => Err(BatchError::MissingResults { name: name.into(), counts }),
+        }
+    }
+
     /// Counts the failed, unverified and aborted jobs of a batch, through any outage.
     pub async fn wait_for_outcome_counts(
         &self,
         owner: AccountId,
         name: &str,
     ) -> Result<OutcomeCounts, BatchError> {
-        let jobs = loop {
-            let scan = async {
-                let number = self.find_batch(owner, name).await?;
-                let job_count = self.fetch_batch(number).await?.spec.job_count;
-                Ok(self.scan_job_rows::<Jobs>(number, job_count).await?)
-            };
-            match scan.await {
-                Err(BatchError::Read(ClientError::Unavailable { .. })) => {
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-                result => break result?.value,
-            }
+        let scan_jobs = || async {
+            let number = self.find_batch(owner, name).await?;
+            let job_count = self.fetch_batch(number).await?.spec.job_count;
+            Ok(self.scan_job_rows::<Jobs>(number, job_count).await?.value)
         };
+        let jobs = retry_through_outages(scan_jobs, |_| {}).await?;
         let settlements = jobs.iter().filter_map(|(_, job)| job.settlement.as_ref());
         Ok(OutcomeCounts {
             failed_count: jobs.iter().filter(|(_, job)| job.has_failed()).count(),
             aborted_count: jobs.iter().filter(|(_, job)| job.status == JobStatus::Aborted).count(),
             unverified_count: settlements.filter(|settlement| !settlement.is_verified).count(),
         })
+    }
+}
+
+async fn retry_through_outages<T, F: Future<Output = Result<T, BatchError>>>(
+    read: impl Fn() -> F,
+    mut on_outage: impl FnMut(&ClientError),
+) -> Result<T, BatchError> {
+    loop {
+        match read().await {
+            Err(BatchError::Read(
+                error @ (ClientError::Unavailable { .. } | ClientError::NoQuorum { .. }),
+            )) => on_outage(&error),
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
     }
 }

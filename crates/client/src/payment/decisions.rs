@@ -107,7 +107,10 @@ impl Client {
                 observed_height,
             });
         let outcomes = self.submit_actions(signer, actions.collect()).await;
-        let Some(error) = outcomes.into_iter().find_map(Result::err) else {
+        let mut outcomes = outcomes.into_iter().zip(job_indexes.chunks(MAX_PAYMENT_CONTROL_COUNT));
+        let Some((error, chunk)) =
+            outcomes.find_map(|(outcome, chunk)| Some((outcome.err()?, chunk)))
+        else {
             let (payment_count, height) = (job_indexes.len(), self.get_height());
             return Ok(DecisionSummary {
                 decision,
@@ -117,11 +120,16 @@ impl Client {
                 duplicate_count: 0,
             });
         };
-        Err(match error.get_refusal() {
-            Some(Refusal::PaymentExported(id)) => {
-                BatchError::PaymentExported(self.get_required_row::<JobSpecs>(id).await?.name)
+        // A mempool's refusal proves nothing, but a run that covers a job of the transaction does.
+        if let Some(Refusal::PaymentExported(_)) = error.get_refusal() {
+            let payments = self.fetch_indexed_payments(batch, &mut Vec::new()).await;
+            let exported = payments.into_iter().flatten().find(|(id, payment)| {
+                payment.state == PaymentState::Exported && chunk.contains(&id.index)
+            });
+            if let Some((_, payment)) = exported {
+                return Err(BatchError::PaymentExported(payment.job_id));
             }
-            _ => error.into(),
-        })
+        }
+        Err(error.into())
     }
 }

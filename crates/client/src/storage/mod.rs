@@ -31,6 +31,8 @@ pub enum TransferError {
     Download(#[from] DownloadError),
     #[error("job {0} is not final, so it has no result yet")]
     NotFinal(JobId),
+    #[error("job {0} is aborted, so it will never have a result")]
+    Aborted(JobId),
     #[error("the validators hold no encoding of the result: none was uploaded, or it has expired")]
     NoEncoding,
     #[error("data file {0} is not stored on this chain")]

@@ -4,12 +4,16 @@ use super::{ResultCounts, TransferError};
 use crate::{Client, ClientError};
 use gerdt_types::storage::ResultEncoding;
 use gerdt_types::tables::{Encodings, JobEncodings, Jobs, KeyPart, Table};
-use gerdt_types::{BatchNumber, JobId, KeyRange, TableRow};
+use gerdt_types::{BatchNumber, JobId, JobStatus, KeyRange, TableRow};
 
 impl Client {
     /// Downloads the result of the final `job` and checks it against its `result_root`.
     pub async fn fetch_result(&self, job: JobId) -> Result<Vec<u8>, TransferError> {
-        let settlement = self.get_row::<Jobs>(&job).await?.value.and_then(|job| job.settlement);
+        let row = self.get_row::<Jobs>(&job).await?.value;
+        if row.as_ref().is_some_and(|row| row.status == JobStatus::Aborted) {
+            return Err(TransferError::Aborted(job));
+        }
+        let settlement = row.and_then(|row| row.settlement);
         let outcome = settlement.ok_or(TransferError::NotFinal(job))?.outcome;
         if outcome.result_bytes == 0 {
             return Ok(Vec::new());

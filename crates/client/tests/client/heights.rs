@@ -2,7 +2,7 @@
 
 use crate::mock::*;
 use gerdt_client::{ClientError, ClientOptions, ReplyError};
-use gerdt_types::{decode, encode, tables::Accounts};
+use gerdt_types::{Action, decode, encode, tables::*};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -159,4 +159,32 @@ async fn a_fast_reply_with_a_slightly_later_state_does_not_end_the_cross_check()
     let index = urls.iter().position(|url| *url == client.get_primary_url()).unwrap();
     primary_index.store(index as u64, SeqCst);
     assert_eq!(client.fetch_height().await, Ok(5));
+}
+
+#[tokio::test]
+async fn a_stale_state_does_not_skip_a_revocation() {
+    let mut genesis = create_genesis();
+    genesis.parameters.block_interval_ms = 60_000;
+    let network = Network::start_with_genesis(genesis).await;
+    let update_key = async |client: gerdt_client::Client, is_authorized| {
+        let create_action = |worker| Action::AuthorizeWorker { worker, is_authorized };
+        let (signer, keys) = (create_signer(0), [RECIPIENT]);
+        client
+            .update_authorizations::<Authorizations>(&signer, &keys, is_authorized, create_action)
+            .await
+    };
+    assert_eq!(update_key(network.create_client(), true).await, Ok(1));
+
+    // Every validator serves the genesis state until the client reads a receipt.
+    let has_read_receipt = std::sync::atomic::AtomicBool::new(false);
+    network.set_all_faults(Fault::Forge(std::sync::Arc::new(move |chain, query| {
+        let prefix = Receipts::get_prefix_range(&()).start;
+        has_read_receipt
+            .fetch_or(query.ranges.iter().any(|range| range.start.starts_with(&prefix)), SeqCst);
+        let height = if has_read_receipt.load(SeqCst) { chain.get_height() } else { 0 };
+        encode(&chain.create_reply(height, query))
+    })));
+    assert_eq!(update_key(network.create_client(), false).await, Ok(1));
+    assert_eq!(network.create_client().scan_rows::<Authorizations>(&()).await.unwrap().value, []);
+    assert_eq!(update_key(network.create_client(), false).await, Ok(0));
 }

@@ -1,7 +1,7 @@
 //! Every payment is in exactly one run, whatever shares a block with that run.
 
 use crate::{batches::*, mock::*};
-use gerdt_client::{BatchError, Client, PaymentState};
+use gerdt_client::{BatchError, Client, ClientOptions, PaymentState, WriteError};
 use gerdt_types::{PaymentDecision::*, *};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::collections::BTreeSet;
@@ -119,6 +119,15 @@ async fn only_a_current_explicit_release_by_the_owner_pays_an_unverified_job() {
         client.control_payments(&owner, 0, &[0], decision, client.get_height()).await.unwrap();
         assert_eq!(fetch_state().await, expected);
     }
+    let refusal = Refusal::PaymentExported(JobId { batch: 0, index: 0 });
+    network.chain.lock().faults[0] = Fault::Censor(api::Admission::Refused(refusal));
+    let validator_urls = network.urls[..1].to_vec();
+    let deceived =
+        network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+    let result = deceived.control_payments(&owner, 0, &[0], Hold, client.get_height()).await;
+    assert!(matches!(result, Err(BatchError::Write(WriteError::Unknown(_)))), "{result:?}");
+    network.set_all_faults(Fault::None);
+
     client.record_payment_run(&owner, 0, "run").await.unwrap();
     let result = client.control_payments(&owner, 0, &[0], Hold, client.get_height()).await;
     assert_eq!(result, Err(BatchError::PaymentExported("job-0".into())));

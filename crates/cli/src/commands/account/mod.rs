@@ -121,14 +121,10 @@ impl KeyArguments {
         create_action: impl Fn(PublicKey) -> Action,
     ) -> Result<()> {
         let signer = context.load_client_config()?.load_signer()?;
-        let row_keys = Vec::from_iter(self.keys.iter().map(|&key| (signer.get_account(), key)));
-        let rows = self.keys.into_iter().zip(client.get_rows::<T>(&row_keys).await?.value);
-        let changes = rows.filter(|(_, row)| row.is_some() != is_authorized);
-        let outcomes = client
-            .submit_actions(&signer, changes.map(|(key, _)| create_action(key)).collect())
-            .await;
-        let changed_count = outcomes.into_iter().collect::<Result<Vec<_>, _>>()?.len();
-        let (unchanged_count, height) = (row_keys.len() - changed_count, client.get_height());
+        let changed_count = client
+            .update_authorizations::<T>(&signer, &self.keys, is_authorized, create_action)
+            .await?;
+        let (unchanged_count, height) = (self.keys.len() - changed_count, client.get_height());
         let summary = json!({ "changed_count": changed_count, "unchanged_count": unchanged_count, "height": height });
         let (verb, state) =
             if is_authorized { ("authorized", "already") } else { ("revoked", "not") };

@@ -2,16 +2,15 @@
 
 use super::BatchArgument;
 use crate::{context::Context, output::print_message, progress::Progress};
-use anyhow::{Result, bail, ensure};
-use gerdt_client::{BatchError, Client, ClientError, OutcomeCounts, ResultCounts};
+use anyhow::{Result, bail};
+use gerdt_client::{BatchError, Client, ClientError, OutcomeCounts};
 use gerdt_types::{AccountId, Batch, tables::Jobs};
 use serde_json::json;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// Bounds the search for the cause of a timeout.
-const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_secs(2);
+const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,7 +32,9 @@ impl Arguments {
         let settlement = async {
             let batch = wait_for_settlement(&client, owner, batch_id).await?;
             if self.results {
-                wait_for_storage(&client, owner, batch_id).await?;
+                let report_outage =
+                    |error: &ClientError| print_message(format_args!("waiting: {error}"));
+                client.wait_for_storage(owner, batch_id, report_outage).await?;
             }
             anyhow::Ok((batch, client.wait_for_outcome_counts(owner, batch_id).await?))
         };
@@ -83,28 +84,6 @@ async fn wait_for_settlement(client: &Client, owner: AccountId, batch_id: &str) 
         Err(error) => progress.print_message(format_args!("waiting: {error}")),
     });
     Ok(batch.await?)
-}
-
-async fn wait_for_storage(client: &Client, owner: AccountId, batch_id: &str) -> Result<()> {
-    let wait_for_counts = async || -> Result<_, BatchError> {
-        Ok(client.wait_for_results(client.find_batch(owner, batch_id).await?).await?)
-    };
-    let ResultCounts { stored_count, pending_count, missing_count } = loop {
-        match wait_for_counts().await {
-            Err(BatchError::Read(
-                error @ (ClientError::Unavailable { .. } | ClientError::NoQuorum { .. }),
-            )) => print_message(format_args!("waiting: {error}")),
-            result => break result?,
-        }
-        sleep(RETRY_DELAY).await;
-    };
-    ensure!(
-        pending_count + missing_count == 0,
-        "batch {batch_id} is settled and its payouts are final, but only {stored_count} results are \
-         stored: {pending_count} uploads are overdue, and {missing_count} results were never \
-         uploaded, have expired or cannot be decoded; `gerdt result get` recomputes them"
-    );
-    Ok(())
 }
 
 async fn describe_delay(client: &Client, owner: AccountId, batch_id: &str) -> Result<String> {
