@@ -43,14 +43,17 @@ impl Context {
         name: String,
         table: JobTable,
     ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>), Error> {
-        let (genesis, signer) = (self.client.get_genesis().clone(), self.config.load_signer()?);
-        let verifiers =
-            if table.no_verifier { Vec::new() } else { self.config.resolve_verifiers(&signer) };
-        let rate = table.rate;
+        let (client, config) = (self.client.clone(), self.config.clone());
+        let (rate, no_verifier) = (table.rate, table.no_verifier);
         let event = EventDeclaration::from_options(table.event.clone(), table.retry_of.clone());
-        let parse_jobs =
-            move || table.parse_jobs(&genesis).map_err(Error::new::<InvalidInputError>);
-        let (list, data) = run_computation(parse_jobs).await?;
+        let load_inputs = move || {
+            let signer = config.load_signer()?;
+            let jobs = table.parse_jobs(client.get_genesis());
+            Ok((signer, jobs.map_err(Error::new::<InvalidInputError>)?))
+        };
+        let (signer, (list, data)) = run_computation(load_inputs).await?;
+        let verifiers =
+            if no_verifier { Vec::new() } else { self.config.resolve_verifiers(&signer) };
         let parameters = self.client.fetch_parameters().await?;
         let create_request = move || {
             let rates = choose_rates(&list, data.as_ref(), &parameters, rate);

@@ -47,6 +47,7 @@ impl ClientConfig {
         let options = ClientOptions {
             validator_urls: self.validator_urls.clone(),
             height_file: self.height_file.clone(),
+            retries_refused_reads: true,
             ..ClientOptions::default()
         };
         Client::new(files::load_genesis(&self.genesis)?, options)

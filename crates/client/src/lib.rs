@@ -64,6 +64,8 @@ pub struct ClientOptions {
     pub syncs_height_file: bool,
     /// How long a call waits for a verified reply, or a write for the next block.
     pub timeout: Duration,
+    /// Whether a read asks a starting or overloaded validator again, until `timeout`.
+    pub retries_refused_reads: bool,
 }
 
 impl Default for ClientOptions {
@@ -73,6 +75,7 @@ impl Default for ClientOptions {
             height_file: None,
             syncs_height_file: true,
             timeout: Duration::from_secs(20),
+            retries_refused_reads: false,
         }
     }
 }
@@ -87,6 +90,7 @@ struct SharedState {
     genesis: Genesis,
     chain_id: ChainId,
     timeout: Duration,
+    retries_refused_reads: bool,
     transport: transport::Transport,
     certificates: Mutex<finality::CertificateCache>,
     floor: height::HeightFloor,
@@ -100,7 +104,13 @@ struct SharedState {
 impl Client {
     /// Creates a client for the chain of `genesis`. This sends no request.
     pub fn new(genesis: Genesis, options: ClientOptions) -> Result<Self, ClientError> {
-        let ClientOptions { validator_urls, height_file, syncs_height_file, timeout } = options;
+        let ClientOptions {
+            validator_urls,
+            height_file,
+            syncs_height_file,
+            timeout,
+            retries_refused_reads,
+        } = options;
         let current_format = AmountFormat::get_current();
         if genesis.get_amount_format() != Ok(current_format) {
             return Err(ClientError::InvalidConfig(format!(
@@ -123,6 +133,7 @@ impl Client {
             genesis,
             chain_id,
             timeout,
+            retries_refused_reads,
         };
         let client = Self { shared: Arc::new(shared) };
         client.load_floor()?;

@@ -10,7 +10,7 @@ use gerdt_types::{
     proof::VerifiedRange,
 };
 use std::time::{Duration, SystemTime};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// How long a validator may be silent before the request also goes to another one.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -225,7 +225,14 @@ impl Client {
         let mut attempts = FuturesUnordered::new();
         let mut attempt_count = 0;
         let mut failure = (&*order[0], ReplyError::Timeout);
-        while attempt_count < order.len() || !attempts.is_empty() {
+        // Each has its own delay, so that one validator's refusals do not delay the others' attempts.
+        let mut retries = FuturesUnordered::new();
+        let start_attempt = |url, wait| {
+            self.attempt_query(url, ranges, condition, wait).map(|(url, result)| {
+                (url, result.and_then(|page| page.validate_completeness(complete_count)))
+            })
+        };
+        while attempt_count < order.len() || !attempts.is_empty() || !retries.is_empty() {
             tokio::select! {
                 biased;
                 Some((url, result)) = attempts.next() => match result {
@@ -236,20 +243,25 @@ impl Client {
                     }
                     Err(reason) => {
                         tracing::debug!(%url, %reason, "query failed");
+                        if self.shared.retries_refused_reads
+                            && matches!(reason, ReplyError::Status { status: 429 | 503, .. })
+                        {
+                            retries.push(sleep(HEDGE_DELAY).map(move |()| url));
+                        }
                         failure = (url, reason);
                         next_start = Instant::now() + BACKOFF_STEP * attempt_count as u32;
                     }
                 },
                 () = sleep_until(next_start), if attempt_count < order.len() => {
                     let wait = poll_end.saturating_duration_since(Instant::now());
-                    let attempt = self.attempt_query(&order[attempt_count], ranges, condition, wait);
-                    attempts.push(attempt.map(|(url, result)| {
-                        (url, result.and_then(|page| page.validate_completeness(complete_count)))
-                    }));
+                    attempts.push(start_attempt(&order[attempt_count], wait));
                     attempt_count += 1;
                     next_start = Instant::now() + wait + HEDGE_DELAY;
                 }
                 () = sleep_until(poll_end + self.shared.timeout) => break,
+                Some(url) = retries.next() => {
+                    attempts.push(start_attempt(url, poll_end.saturating_duration_since(Instant::now())));
+                }
             }
         }
         let (url, reason) = failure;

@@ -188,3 +188,24 @@ async fn a_stale_state_does_not_skip_a_revocation() {
     assert_eq!(network.create_client().scan_rows::<Authorizations>(&()).await.unwrap().value, []);
     assert_eq!(update_key(network.create_client(), false).await, Ok(0));
 }
+
+#[tokio::test]
+async fn a_read_outlasts_refusals_by_every_validator_until_its_timeout() {
+    let network = Network::start().await;
+    network.set_all_faults(Fault::Unavailable);
+    let create_client = |timeout_s| {
+        let timeout = Duration::from_secs(timeout_s);
+        network.create_client_with(ClientOptions {
+            timeout,
+            retries_refused_reads: true,
+            ..Default::default()
+        })
+    };
+    let client = create_client(120);
+    let (result, ()) = tokio::join!(client.fetch_height(), async {
+        run_with_timeout(create_client(2).fetch_height()).await.unwrap_err();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        network.set_all_faults(Fault::None);
+    });
+    result.unwrap();
+}
