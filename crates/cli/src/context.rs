@@ -11,7 +11,7 @@ use std::{
 };
 use tokio::signal::unix::{SignalKind, signal};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Context {
     /// Print data and logs as JSON
     #[arg(long, global = true)]
@@ -47,6 +47,12 @@ impl Context {
             serde_json::to_writer_pretty(&mut *stdout, value)?;
             writeln!(stdout)
         })
+    }
+
+    /// Prints `url` on its own thread, because a blocked or failing stdout must not stop a server.
+    pub fn print_server_url(&self, url: String) {
+        let (context, value) = (self.clone(), serde_json::json!({ "url": url }));
+        std::thread::spawn(move || context.print_data(&value, |stdout| writeln!(stdout, "{url}")));
     }
 
     /// Prints the height of a list on stderr, so that stdout stays one CSV table or JSON array.

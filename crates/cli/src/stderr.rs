@@ -8,8 +8,8 @@ use std::time::Duration;
 
 /// The lines that a node keeps while standard error blocks. It drops later ones.
 const QUEUE_CAPACITY: usize = 4096;
-/// How long a node that ends waits for standard error.
-const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a node that ends waits for each output stream.
+pub const FINAL_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A line, and for the last one a channel whose closing tells that it is written.
 type Entry = (Vec<u8>, Option<Sender<()>>);

@@ -66,9 +66,7 @@ impl Arguments {
             Monitor { client, owner, batches: BTreeMap::new(), expired_batches: BTreeSet::new() };
         let server = MetricsServer::start(self.listen).await?;
         server.publish_metrics(monitor.collect_metrics().await);
-        let url = &server.url;
-        context
-            .print_data(&serde_json::json!({ "url": url }), |stdout| writeln!(stdout, "{url}"))?;
+        context.print_server_url(server.url.clone());
         loop {
             tokio::time::sleep(Duration::from_secs(self.interval)).await;
             server.publish_metrics(monitor.collect_metrics().await);

@@ -1,14 +1,14 @@
 //! `gerdt watch`
 
 use super::worker_metrics::{WorkerReader, start_worker_metrics};
-use crate::{context::Context, output::write_stdout};
+use crate::{context::Context, output::write_stdout, stderr::FINAL_WRITE_TIMEOUT};
 use anyhow::{Result, ensure};
 use gerdt_client::files;
 use gerdt_types::tables::{Accounts, Authorizations};
 use gerdt_types::{AccountId, Refusal};
 use gerdt_worker::{Coverage, JobSelection, RETRY_DELAY, run_independent_watcher, skip_outage};
 use std::io::{self, Write};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -41,13 +41,17 @@ impl Arguments {
             beneficiaries: self.beneficiaries.into_iter().collect(),
         };
         let is_json = context.json;
-        let printer = std::thread::spawn(move || print_updates(coverage_receiver, is_json));
+        let (completion_sender, completion) = oneshot::channel();
+        std::thread::spawn(move || {
+            print_updates(coverage_receiver, is_json);
+            completion_sender.send(())
+        });
         let publish_coverage =
             move |coverage: &Coverage| _ = coverage_sender.send_replace(*coverage);
         crate::allocator::start_background_purging()?;
         let Coverage { confirmed_count, missed_count, contradicted_count, .. } =
             run_independent_watcher(config, selection, publish_coverage).await?;
-        printer.join().expect("a panic ends the process");
+        let _ = tokio::time::timeout(FINAL_WRITE_TIMEOUT, completion).await;
         ensure!(
             missed_count + contradicted_count == 0,
             "{missed_count} job(s) settled before this watcher executed them, and {contradicted_count} on another trace"

@@ -36,9 +36,10 @@ async fn assert_watcher_challenges(output: OwnedFd) {
     let network = TestNetwork::start(options).await;
     network.create_worker_keys().await;
     let owner = network.devnet.load_submitter().unwrap().get_account();
-    let mut command =
-        network.create_command(&format!("watch --config worker/worker.toml --owner {owner}"));
-    let _watcher = command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap();
+    let mut command = network.create_command(&format!(
+        "watch --config worker/worker.toml --owner {owner} --batch-id night"
+    ));
+    let mut watcher = command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap();
 
     let text = "job_id,beneficiary,limit,steps,result_bytes\na,b,250000,2000000,64\n";
     fs::write(network.get_file_path("night.csv"), text).unwrap();
@@ -46,6 +47,7 @@ async fn assert_watcher_challenges(output: OwnedFd) {
     network.assert_settles_correctly("night").await;
     let rows: Vec<ReportRow> = network.run_json("batch report night").await;
     assert_eq!(rows[0].eliminated_claims, 1);
+    assert!(timeout(TIMEOUT, watcher.wait()).await.expect("the watcher exits").unwrap().success());
 }
 
 #[tokio::test]
@@ -90,6 +92,30 @@ async fn a_validator_makes_blocks_while_its_log_blocks_or_fails() {
         tokio::select! {
             status = validator.wait() => panic!("the validator ended: {status:?}"),
             () = wait_for_height(&network, 40) => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn servers_answer_while_their_output_blocks_or_fails() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let network = TestNetwork::create(options).await;
+    // The servers cannot print their port, so they take one that the stopped network has reserved.
+    let client = network.devnet.create_client().unwrap();
+    let address = &client.get_genesis().validators.0[0].peer_address;
+    let http = reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap();
+    for (name, path) in [("monitor", "metrics"), ("dashboard", "api/network")] {
+        let (_reader, writer) = create_full_pipe();
+        for output in [open_full_device(), writer] {
+            let mut command = network.create_command(&format!("{name} --listen {address}"));
+            let mut server = command.stdout(output).spawn().unwrap();
+            wait_until("the server answers", async || {
+                assert_eq!(server.try_wait().unwrap(), None, "{name} has exited");
+                let response = http.get(format!("http://{address}/{path}")).send().await;
+                response.is_ok_and(|response| response.status().is_success())
+            })
+            .await;
+            server.kill().await.unwrap();
         }
     }
 }

@@ -45,8 +45,7 @@ impl Arguments {
             network,
             snapshots: Default::default(),
         };
-        context
-            .print_data(&serde_json::json!({ "url": url }), |stdout| writeln!(stdout, "{url}"))?;
+        context.print_server_url(url);
         let router = dashboard.into_router();
         serve_connections(listener, router, MAX_CONNECTION_COUNT, NonZeroUsize::MIN).await;
         Ok(())
