@@ -1,5 +1,6 @@
 //! The archive of final blocks and certificates, which also fetches the missing ones from peers.
 
+mod request_timeouts;
 mod stores;
 
 use crate::block_relay::create_block_relay;
@@ -20,6 +21,7 @@ use commonware_storage::archive::prunable;
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZDuration, NZU64, NZUsize};
 use gerdt_types::Block;
+use request_timeouts::{MAX_FETCH_DURATION, add_request_timeouts};
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::{sync::Arc, time::Duration};
 use stores::{CheckedBlocks, DurableCertificates};
@@ -99,7 +101,7 @@ pub(crate) async fn start_archive<E: Runtime>(
         peer_provider: config.peers,
         blocker: config.oracle,
         mailbox_size: MAILBOX_SIZE,
-        fetch_timeout: NZDuration!(FETCH_TIMEOUT),
+        fetch_timeout: NZDuration!(MAX_FETCH_DURATION),
         fetch_retry_delay: FETCH_RETRY_DELAY,
         priority_requests: true,
         priority_responses: false,
@@ -107,7 +109,7 @@ pub(crate) async fn start_archive<E: Runtime>(
     let resolver = marshal::resolver::p2p::init(
         context.child("backfill"),
         resolver_config,
-        config.request_channel,
+        add_request_timeouts(context.child("request_timeouts"), config.request_channel),
     );
     Ok((marshal, actor.start(config.delivery_queue, buffer, resolver)))
 }

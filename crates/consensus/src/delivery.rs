@@ -21,6 +21,9 @@ const PRUNE_INTERVAL_BLOCKS: u64 = 16;
 /// How far below a synced height a certificate is sought.
 const MAX_FLOOR_DEPTH_BLOCKS: u64 = 256;
 
+/// The number of polls for which the archive may fetch an executed block before it skips it.
+const MISSING_BLOCK_POLL_COUNT: u64 = 20;
+
 /// Receives the archive's updates. The archive's limit on unacknowledged blocks bounds the queue.
 #[derive(Clone)]
 pub(crate) struct DeliveryQueue {
@@ -59,7 +62,7 @@ impl<E: Runtime, A: Application> Delivery<E, A> {
     pub async fn run(mut self) -> Result<(), ConsensusError> {
         let processed = self.marshal.get_processed().await;
         let mut acknowledged_height = processed.map_or(0, |processed| processed.height().get());
-        let mut floor_depth = 0;
+        let (mut floor_depth, mut idle_poll_count) = (0, 0);
         loop {
             let executed_height = self.application.get_executed_height();
             self.shared.set_executed_height(executed_height);
@@ -74,11 +77,17 @@ impl<E: Runtime, A: Application> Delivery<E, A> {
                     self.execute_block(block).await?;
                     acknowledgement.acknowledge();
                     self.prune_blocks(acknowledged_height);
-                    floor_depth = 0;
+                    (floor_depth, idle_poll_count) = (0, 0);
                 },
                 _ = self.context.sleep(POLL_INTERVAL) => {
-                    // A smaller gap only means that a crash lost some acknowledgements.
-                    if executed_height > acknowledged_height + MAX_UNACKNOWLEDGED_BLOCK_COUNT {
+                    let gap_blocks = executed_height - acknowledged_height;
+                    idle_poll_count += u64::from(gap_blocks > 0);
+                    let next_height = Height::new(acknowledged_height + 1);
+                    // A small gap of stored blocks means that a crash lost some acknowledgements.
+                    if gap_blocks > MAX_UNACKNOWLEDGED_BLOCK_COUNT
+                        || idle_poll_count > MISSING_BLOCK_POLL_COUNT
+                            && self.marshal.get_block(next_height).await.is_none()
+                    {
                         floor_depth = MAX_FLOOR_DEPTH_BLOCKS.min(floor_depth + 1);
                         self.skip_blocks(executed_height, floor_depth).await;
                     }

@@ -8,6 +8,7 @@ use crate::committee::to_public_key;
 use crate::engine::{EngineConfig, EngineFactory, get_vote_partition};
 use crate::epoch_router::{EpochRouter, UnroutedVotes};
 use crate::guard::{VotePermission, scheme::Scheme, survey::Surveyor, tip::Tip};
+use crate::stall_monitor::StallMonitor;
 use crate::{Application, ConsensusError, Runtime, VotingState};
 use crate::{membership::Membership, observer::Activity, wire::Digest};
 use commonware_consensus::{Heightable, Reporter, Viewable};
@@ -100,8 +101,13 @@ impl<E: Runtime, A: Application> EpochRunner<E, A> {
         prepare_proposal_cache(&self.factory.marshal, shared, epoch).await;
         let context = self.context.child("engine").with_attribute("epoch", epoch);
         let engine = self.factory.start_engine(context, config);
-        self.set_voting_state(VotingState::Voting);
-        let _ = engine.abort_on_drop().join().await;
+        let EngineFactory { timeout_scale, is_connected, .. } = &self.factory;
+        let monitor =
+            StallMonitor { epoch, shared, surveyor: &self.surveyor, timeout_scale, is_connected };
+        select! {
+            _ = engine.abort_on_drop().join() => {},
+            _ = monitor.run_checks(&self.context) => {},
+        }
         Ok(())
     }
 

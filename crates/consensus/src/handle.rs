@@ -6,7 +6,7 @@ use crate::network_time::PeerClocks;
 use crate::{ConsensusError, ConsensusStatus, VotingState};
 use commonware_consensus::types::{Epoch, FixedEpocher};
 use commonware_cryptography::certificate::{Provider, Scoped};
-use gerdt_types::certificate::{ConsensusKey, FinalityVerifier};
+use gerdt_types::certificate::{ConsensusKey, FinalityProof, FinalityVerifier};
 use gerdt_types::{ChainId, Genesis, Height, PublicKey, ValidatorSet};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,10 +22,12 @@ impl ConsensusHandle {
         self.0.get_status()
     }
 
-    /// Returns whether the validator votes and has executed all but the last few final blocks.
+    /// Returns whether the engine runs and the validator has executed all but the last few blocks
+    /// that it knows to be final. A disconnected validator knows of no later ones.
     pub fn is_caught_up(&self) -> bool {
         let status = self.0.status.lock();
-        status.voting == VotingState::Voting && status.is_execution_current()
+        matches!(status.voting, VotingState::Voting | VotingState::Disconnected { .. })
+            && status.is_execution_current()
     }
 
     /// Returns the validators of the current epoch.
@@ -42,6 +44,12 @@ impl ConsensusHandle {
     /// Returns a verifier with every validator set change that this node knows.
     pub fn get_finality_verifier(&self) -> Arc<FinalityVerifier> {
         self.0.get_verifier()
+    }
+
+    /// Adopts those of `changes`, which start at the genesis, that extend the known ones.
+    pub fn add_validator_changes(&self, changes: Vec<FinalityProof>) {
+        *self.0.supplied_changes.lock() = changes;
+        self.0.supplied_changes_signal.notify_one();
     }
 
     /// Lets the validator vote with `key` in any epoch whose validator set names it.
@@ -86,6 +94,9 @@ pub(crate) struct SharedState {
     progress: Notify,
     /// Signals a new entry in the status's `equivocations`.
     pub equivocation_signal: Notify,
+    /// The unprocessed argument of [`ConsensusHandle::add_validator_changes`].
+    pub supplied_changes: Mutex<Vec<FinalityProof>>,
+    pub supplied_changes_signal: Notify,
 }
 
 impl SharedState {
@@ -109,6 +120,8 @@ impl SharedState {
             status: Mutex::default(),
             progress: Notify::new(),
             equivocation_signal: Notify::new(),
+            supplied_changes: Mutex::default(),
+            supplied_changes_signal: Notify::new(),
         })
     }
 

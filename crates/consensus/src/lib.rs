@@ -41,6 +41,7 @@ mod peer_channel;
 mod peer_set;
 pub mod runtime;
 pub mod simulation;
+mod stall_monitor;
 mod status;
 #[cfg(test)]
 mod test_votes;

@@ -87,6 +87,21 @@ impl<E: Runtime> Membership<E> {
         Ok(())
     }
 
+    /// Adopts the valid changes that the application supplies, until a write fails.
+    pub async fn adopt_supplied_changes(&self) -> Result<(), ConsensusError> {
+        loop {
+            self.shared.supplied_changes_signal.notified().await;
+            let changes = std::mem::take(&mut *self.shared.supplied_changes.lock());
+            let mut verifier = FinalityVerifier::clone(&self.shared.get_verifier());
+            for change in changes.into_iter().skip(verifier.get_changes().len()) {
+                if verifier.add_change(change.clone()).is_err() {
+                    break;
+                }
+                self.add_change(change, None).await?;
+            }
+        }
+    }
+
     /// Stores each new equivocation, until a write fails.
     pub async fn store_equivocations(&self) -> Result<(), ConsensusError> {
         loop {

@@ -1,19 +1,27 @@
 //! Authenticated, encrypted connections between validators.
 
+pub(crate) mod dialing;
+mod handshakes;
+
 use crate::committee::{PeerKey, decode_key};
 use crate::runtime::{Runtime, SOCKET_TIMEOUT};
+use crate::wrapped_context::WrappedContext;
 use crate::{ConsensusConfig, MAX_PEER_MESSAGE_BYTES};
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients, authenticated::lookup};
 use commonware_runtime::Quota;
 use commonware_stream::{SakeCups, cups, sake};
 use commonware_utils::{NZU32, NZUsize};
+use dialing::{DIAL_TIMEOUT, DialAttempt, DialPauses};
 use gerdt_types::{ChainId, MAX_VALIDATOR_COUNT};
+use handshakes::{HandshakeLimiter, MAX_PENDING_HANDSHAKE_COUNT};
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
-pub(crate) type Network<E> = lookup::Network<E, SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>>;
+type NetworkContext<E> = WrappedContext<WrappedContext<E, DialAttempt>, HandshakeLimiter>;
+pub(crate) type Network<E> =
+    lookup::Network<NetworkContext<E>, SakeCups<ed25519::PrivateKey, ChaCha20Poly1305>>;
 pub(crate) type Oracle = lookup::Oracle<PeerKey>;
-pub(crate) type Sender<E> = lookup::Sender<PeerKey, E>;
+pub(crate) type Sender<E> = lookup::Sender<PeerKey, NetworkContext<E>>;
 pub(crate) type Receiver = lookup::Receiver<PeerKey>;
 pub(crate) type Channel<E> = (Sender<E>, Receiver);
 /// Returns whether a connection to the peer is open.
@@ -70,6 +78,7 @@ pub(crate) fn create_network<E: Runtime>(
     context: E,
     chain_id: &ChainId,
     config: &ConsensusConfig,
+    dial_pauses: Arc<DialPauses>,
 ) -> (Network<E>, Oracle) {
     let handshake = sake::Sake {
         signer: decode_key(&config.operator_key.to_seed()),
@@ -94,15 +103,18 @@ pub(crate) fn create_network<E: Runtime>(
         mailbox_size: MAILBOX_SIZE,
         send_batch_size: NZUsize!(8),
         handshake_timeout: Duration::from_secs(5),
-        dial_timeout: Duration::from_secs(5),
+        dial_timeout: DIAL_TIMEOUT,
         dial_frequency: Duration::from_millis(20),
         peer_connection_cooldown: Duration::from_millis(500),
-        max_concurrent_handshakes: NZU32!(512),
+        // An evicted handshake counts until its task has run.
+        max_concurrent_handshakes: NZU32!(2 * MAX_PENDING_HANDSHAKE_COUNT as u32),
         allowed_handshake_rate_per_ip: handshake_rate,
         allowed_handshake_rate_per_subnet: handshake_rate,
         ping_frequency: SOCKET_TIMEOUT / 3,
         // Short, so that a repaired validator soon counts toward the quorum again.
         block_duration: Duration::from_secs(30),
     };
-    Network::new(context, network_config)
+    let inner =
+        WrappedContext { inner: context, interceptor: DialAttempt::new(dial_pauses).into() };
+    Network::new(WrappedContext { inner, interceptor: Arc::default() }, network_config)
 }

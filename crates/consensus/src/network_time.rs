@@ -16,32 +16,49 @@ const MAX_LOCAL_ERROR_MS: u64 = 1000;
 /// The offset above which the status and the log report the local clock.
 pub const MAX_CLOCK_OFFSET_MS: u64 = 10_000;
 
+/// Peers send a reading every second, so an older one is from a peer that is down or disconnected.
+const MAX_READING_AGE_MS: u64 = 5000;
+
+struct ClockReading {
+    unix_time_ms: u64,
+    /// The local monotonic time of arrival, which a step of the local wall clock does not affect.
+    arrival_ms: u64,
+}
+
 /// The latest clock reading of each peer.
 #[derive(Default)]
 pub(crate) struct PeerClocks {
-    /// The peer's Unix time minus the local monotonic time. A reading stays valid while its peer
-    /// is down, and a step of the local wall clock does not affect it.
-    offsets_ms: Mutex<BTreeMap<PeerKey, i64>>,
+    readings: Mutex<BTreeMap<PeerKey, ClockReading>>,
 }
 
 impl PeerClocks {
     pub fn record_reading(&self, peer: PeerKey, unix_time_ms: u64, clock: &impl WallClock) {
-        let offset_ms = subtract_times(unix_time_ms, clock.current().epoch_millis());
-        self.offsets_ms.lock().insert(peer, offset_ms);
+        let arrival_ms = clock.current().epoch_millis();
+        self.readings.lock().insert(peer, ClockReading { unix_time_ms, arrival_ms });
     }
 
     /// Returns the network time in Unix milliseconds. Without readings from a quorum of
     /// `committee`, this validator included, that is the local wall time.
+    ///
+    /// Old readings count only if the recent ones are no quorum: a restarted validator lacks them,
+    /// and would compute another median.
     pub fn get_network_time_ms(&self, committee: &Committee, clock: &impl WallClock) -> u64 {
         let (local_ms, monotonic_ms) = (clock.get_unix_time_ms(), clock.current().epoch_millis());
-        let offsets_ms = self.offsets_ms.lock();
-        let peer_times_ms = (offsets_ms.iter())
-            .filter(|(peer, _)| committee.find_participant(peer).is_some())
-            .map(|(_, offset_ms)| monotonic_ms.saturating_add_signed(*offset_ms));
-        let mut times_ms = Vec::from_iter(peer_times_ms.chain([local_ms]));
-        if times_ms.len() < committee.validators.get_quorum_count() {
+        let readings = self.readings.lock();
+        let list_times_ms = |max_age_ms| {
+            let peer_times_ms = (readings.iter())
+                .filter(|(peer, _)| committee.find_participant(peer).is_some())
+                .filter_map(|(_, reading)| {
+                    let age_ms = monotonic_ms.saturating_sub(reading.arrival_ms);
+                    (age_ms <= max_age_ms).then(|| reading.unix_time_ms.saturating_add(age_ms))
+                });
+            Vec::from_iter(peer_times_ms.chain([local_ms]))
+        };
+        let mut candidates = [MAX_READING_AGE_MS, u64::MAX].into_iter().map(list_times_ms);
+        let quorum_count = committee.validators.get_quorum_count();
+        let Some(mut times_ms) = candidates.find(|times_ms| times_ms.len() >= quorum_count) else {
             return local_ms;
-        }
+        };
         times_ms.sort_unstable();
         let median_ms = times_ms[times_ms.len() / 2];
         if median_ms.abs_diff(local_ms) > MAX_LOCAL_ERROR_MS { median_ms } else { local_ms }

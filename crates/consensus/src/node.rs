@@ -4,6 +4,7 @@ use crate::archive::{ArchiveConfig, start_archive};
 use crate::delivery::{Delivery, DeliveryQueue};
 use crate::guard::{survey::Surveyor, tip::Tip};
 use crate::hooks::{ConsensusHooks, HonestHooks};
+use crate::network::dialing::DialPauses;
 use crate::network::{
     ChannelKind, Network, create_connection_check, create_network, register_channel,
 };
@@ -53,9 +54,15 @@ impl<E: Runtime> Consensus<E> {
         let local_key = decode_key(&config.operator_key.get_public_key().0);
         let shared = Arc::new(SharedState::new(&config.genesis, local_key)?);
         shared.consensus_keys.lock().push(config.consensus_key.clone());
-        let (network, oracle) = create_network(context.child("network"), &shared.chain_id, &config);
+        let dial_pauses = Arc::<DialPauses>::default();
+        let (network, oracle) = create_network(
+            context.child("network"),
+            &shared.chain_id,
+            &config,
+            dial_pauses.clone(),
+        );
         let (hooks, retained_block_count) = (Arc::new(HonestHooks), DEFAULT_RETAINED_BLOCK_COUNT);
-        let peers = PeerSet::new(shared.local_key.clone(), oracle);
+        let peers = PeerSet::new(shared.local_key.clone(), oracle, dial_pauses);
         Ok(Self { context, config, shared, network, peers, hooks, retained_block_count })
     }
 
@@ -161,6 +168,7 @@ impl<E: Runtime> Consensus<E> {
                 ("voting", result)
             },
             result = membership.store_equivocations() => ("evidence", Ok(result)),
+            result = membership.adopt_supplied_changes() => ("membership", Ok(result)),
             _ = archive_task => ("block archive", Ok(Ok(()))),
         };
         result.unwrap_or(Ok(()))?;

@@ -5,7 +5,7 @@
 //! dialer. The other side dials only at intervals, in case its own address is unreachable.
 
 use crate::committee::{PeerKey, decode_key};
-use crate::network::{MAX_PEER_COUNT, Oracle};
+use crate::network::{MAX_PEER_COUNT, Oracle, dialing::DialPauses};
 use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, Ingress};
 use commonware_p2p::{PeerSetSubscription, PeerSetUpdate, Provider, TrackedPeers};
 use commonware_runtime::Clock;
@@ -16,10 +16,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 
-/// The part of each cycle in which a validator dials only the pairs whose dialer it is.
-const SINGLE_DIALER_DURATION: Duration = Duration::from_secs(4);
-/// The part in which it dials every disconnected peer. The library looks for them twice a second.
-const DIAL_ALL_DURATION: Duration = Duration::from_secs(1);
+/// The library looks for disconnected peers twice in this time.
+const TICK: Duration = Duration::from_secs(1);
+/// A validator dials every disconnected peer in the last tick of each cycle, and otherwise only the
+/// pairs whose dialer it is.
+const TICKS_PER_CYCLE: u64 = 5;
 
 #[derive(Clone, Debug)]
 pub(crate) struct PeerSet(Arc<Mutex<PeerSetState>>);
@@ -32,17 +33,19 @@ struct PeerSetState {
     version: u64,
     addresses: Map<PeerKey, Address>,
     is_dialing_all: bool,
+    dial_pauses: Arc<DialPauses>,
     subscribers: Vec<mpsc::UnboundedSender<PeerSetUpdate<PeerKey>>>,
 }
 
 impl PeerSet {
-    pub fn new(local_key: PeerKey, oracle: Oracle) -> Self {
+    pub fn new(local_key: PeerKey, oracle: Oracle, dial_pauses: Arc<DialPauses>) -> Self {
         Self(Arc::new(Mutex::new(PeerSetState {
             local_key,
             oracle,
             version: 0,
             addresses: Map::default(),
             is_dialing_all: false,
+            dial_pauses,
             subscribers: Vec::new(),
         })))
     }
@@ -64,15 +67,12 @@ impl PeerSet {
 
     /// Alternates between the two parts of the dialing cycle, until the future is dropped.
     pub async fn run_dialing_cycle(&self, clock: &impl Clock) {
-        loop {
-            for (duration, will_dial_all) in
-                [(SINGLE_DIALER_DURATION, true), (DIAL_ALL_DURATION, false)]
-            {
-                clock.sleep(duration).await;
-                let mut state = self.0.lock();
-                state.is_dialing_all = will_dial_all;
-                state.update_oracle();
-            }
+        for tick in 1.. {
+            clock.sleep(TICK).await;
+            let mut state = self.0.lock();
+            state.is_dialing_all = tick % TICKS_PER_CYCLE == TICKS_PER_CYCLE - 1;
+            state.dial_pauses.remove_expired_pauses(clock.current());
+            state.update_oracle();
         }
     }
 }
@@ -83,7 +83,10 @@ impl PeerSetState {
     fn update_oracle(&mut self) {
         let (primary, secondary): (Vec<_>, Vec<_>) = (self.addresses.iter_pairs())
             .map(|(key, address)| (key.clone(), address.clone()))
-            .partition(|(key, _)| self.is_dialing_all || is_dialer(&self.local_key, key));
+            .partition(|(key, address)| {
+                (self.is_dialing_all || is_dialer(&self.local_key, key))
+                    && !self.dial_pauses.is_paused(address.ingress())
+            });
         let [primary, secondary] = [primary, secondary].map(Map::from_iter_dedup);
         self.version += 1;
         let _ = self.oracle.track(self.version, AddressableTrackedPeers::new(primary, secondary));

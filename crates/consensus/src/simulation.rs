@@ -249,6 +249,11 @@ impl Host {
         self.interface.lock().partition_mask = mask;
     }
 
+    /// Leaves every later dial to the host unanswered, as a firewall that drops packets does.
+    pub fn drop_inbound_connections(&self) {
+        self.interface.lock().drops_inbound_connections = true;
+    }
+
     /// Limits the rate at which the host sends, over all its connections.
     pub fn set_upload_rate(&self, bits_per_s: u64) {
         self.interface.lock().upload_bits_per_s = bits_per_s;

@@ -60,6 +60,12 @@ pub enum VotingState {
     },
     /// The validator fetches and executes final blocks, or waits for a state sync.
     CatchingUp,
+    /// The engine runs, but executes no block and reaches no quorum. `connected_count` includes
+    /// this validator.
+    Disconnected {
+        connected_count: usize,
+        quorum_count: usize,
+    },
     Voting,
 }
 
@@ -74,6 +80,10 @@ impl fmt::Display for VotingState {
                  current view; the others are unreachable, in a later epoch or on another genesis"
             ),
             Self::CatchingUp => write!(formatter, "not voting: catching up"),
+            Self::Disconnected { connected_count, quorum_count } => write!(
+                formatter,
+                "not voting: {connected_count} of {quorum_count} required validators are connected"
+            ),
             Self::Voting => write!(formatter, "voting"),
         }
     }

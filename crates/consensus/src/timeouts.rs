@@ -24,6 +24,8 @@ const NOTARIZATION_MARGIN: Duration = Duration::from_millis(1750);
 /// stall, about one view in 700 starts such a run.
 const SLOW_CERTIFICATE_COUNT_PER_DOUBLING: u32 = 6;
 const FINALIZATION_COUNT_PER_HALVING: u32 = 64;
+/// The weight of a finalization within a quarter of the leader timeout after the previous one.
+const FAST_FINALIZATION_WEIGHT: u32 = 16;
 const MAX_DOUBLING_COUNT: u32 = 5;
 /// Creating a view's journal file takes three syncs, and a proposal follows about ten.
 const FILE_CREATION_COUNT_PER_LEADER_TIMEOUT: u32 = 4;
@@ -65,6 +67,8 @@ struct ScaleState {
     engine_anchor: SystemTime,
     /// The real time of the last certificate.
     certificate_time: SystemTime,
+    /// The real time of the last finalization.
+    finalization_time: SystemTime,
     last_creation_duration: Duration,
     slow_certificate_count: u32,
     finalization_count: u32,
@@ -78,6 +82,7 @@ impl TimeoutScale {
             real_anchor: now,
             engine_anchor: now,
             certificate_time: now,
+            finalization_time: now,
             last_creation_duration: Duration::ZERO,
             slow_certificate_count: 0,
             finalization_count: 0,
@@ -90,21 +95,30 @@ impl TimeoutScale {
     pub fn record_certificate(&self, is_finalization: bool, now: SystemTime) -> u32 {
         let previous_time = replace(&mut self.state.lock().certificate_time, now);
         let is_slow = self.is_slow(previous_time, now);
+        let fast_interval = self.to_inner_duration(self.leader_timeout / 4);
         let mut state = self.move_anchor(now);
         if is_finalization {
+            let is_fast = now < replace(&mut state.finalization_time, now) + fast_interval;
             state.slow_certificate_count = 0;
-            state.finalization_count += 1;
+            state.finalization_count += if is_fast { FAST_FINALIZATION_WEIGHT } else { 1 };
         } else if is_slow {
             state.slow_certificate_count += 1;
         }
         if state.slow_certificate_count == SLOW_CERTIFICATE_COUNT_PER_DOUBLING {
             state.network_doubling_count = MAX_DOUBLING_COUNT.min(state.get_doubling_count() + 1);
             (state.slow_certificate_count, state.finalization_count) = (0, 0);
-        } else if state.finalization_count == FINALIZATION_COUNT_PER_HALVING {
+        } else if state.finalization_count >= FINALIZATION_COUNT_PER_HALVING {
             state.network_doubling_count = state.network_doubling_count.saturating_sub(1);
             state.finalization_count = 0;
         }
         state.get_doubling_count()
+    }
+
+    /// Undoes the doublings of slow certificates. Without connections to a quorum, views can end
+    /// through relayed certificates, but no timeout is long enough to finalize one.
+    pub fn reset_network_doublings(&self, now: SystemTime) {
+        let mut state = self.move_anchor(now);
+        (state.network_doubling_count, state.slow_certificate_count) = (0, 0);
     }
 
     /// Follows the faster of the last two creations, so that a single stall changes nothing and a

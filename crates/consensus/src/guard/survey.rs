@@ -54,6 +54,8 @@ pub(crate) struct Surveyor<E: Runtime> {
     replies: Mutex<Replies>,
     /// Signals an unverified claim that the current epoch has ended.
     pub epoch_end_claim: Notify,
+    /// The peers whose latest reply made that claim.
+    pub later_epoch_peers: Mutex<BTreeSet<PeerKey>>,
 }
 
 impl<E: Runtime> Surveyor<E> {
@@ -63,6 +65,7 @@ impl<E: Runtime> Surveyor<E> {
             sender: sender.into(),
             replies: Mutex::default(),
             epoch_end_claim: Notify::new(),
+            later_epoch_peers: Mutex::default(),
         }
     }
 
@@ -170,12 +173,14 @@ impl<E: Runtime> Surveyor<E> {
                 }
                 Ok(SurveyMessage::Tip { nonce, certificates }) => {
                     self.shared.backfill_peers.lock().insert(peer.clone());
+                    self.later_epoch_peers.lock().remove(&peer);
                     let mut replies = self.replies.lock();
                     if nonce == replies.nonce && certificates.len() <= 2 {
                         replies.certificates.insert(peer, certificates);
                     }
                 }
                 Ok(SurveyMessage::EpochEnded) => {
+                    self.later_epoch_peers.lock().insert(peer.clone());
                     self.shared.backfill_peers.lock().insert(peer);
                     self.epoch_end_claim.notify_waiters();
                 }

@@ -14,13 +14,19 @@ const ONE_WAY_LATENCY_MS: Range<u64> = 5..50;
 pub(super) struct Interface {
     pub partition_mask: u32,
     pub upload_bits_per_s: u64,
+    pub drops_inbound_connections: bool,
     /// When the last queued byte leaves.
     idle_time: Duration,
 }
 
 impl Default for Interface {
     fn default() -> Self {
-        Self { partition_mask: u32::MAX, upload_bits_per_s: u64::MAX, idle_time: Duration::ZERO }
+        Self {
+            partition_mask: u32::MAX,
+            upload_bits_per_s: u64::MAX,
+            drops_inbound_connections: false,
+            idle_time: Duration::ZERO,
+        }
     }
 }
 
@@ -36,6 +42,7 @@ impl Link {
 
 /// A listening socket. Several hosts may bind one address, as twins do; a connection then goes to
 /// a random one that the dialer can reach.
+#[derive(Clone)]
 pub(super) struct Binding {
     address: SocketAddr,
     interface: Arc<Mutex<Interface>>,
@@ -85,12 +92,15 @@ impl Network for HostContext {
     async fn dial(&self, address: SocketAddr) -> Result<(SocketWriter, SocketReader), Error> {
         let simulation = &self.interceptor.simulation;
         let interface = &self.interceptor.interface;
-        let listeners = simulation.0.listeners.lock();
-        let (binding, link) = (listeners.iter().filter(|binding| binding.address == address))
-            .map(|binding| (binding, Link([interface.clone(), binding.interface.clone()])))
+        let (binding, link) = (simulation.0.listeners.lock().iter())
+            .filter(|binding| binding.address == address)
+            .map(|binding| (binding.clone(), Link([interface.clone(), binding.interface.clone()])))
             .filter(|(_, link)| link.is_up())
             .min_by_key(|_| simulation.sample_range(0..u64::MAX))
             .ok_or(Error::ConnectionFailed)?;
+        if binding.interface.lock().drops_inbound_connections {
+            return std::future::pending().await;
+        }
         let (local_writer, remote_reader) = create_pipe(simulation, link);
         let (remote_writer, local_reader) =
             create_pipe(simulation, Link([binding.interface.clone(), interface.clone()]));

@@ -73,3 +73,16 @@ fn blocks_continue_while_no_two_clocks_agree() {
         assert_progress(cluster, 2 * HOUR_MS).await;
     });
 }
+
+#[test]
+fn the_clock_of_a_stopped_validator_does_not_split_the_median_after_a_restart() {
+    run_cluster(5, create_genesis(4, 1000), async |cluster| {
+        cluster.nodes[2..].iter().for_each(|node| node.host.set_clock_offset_ms(HOUR_MS));
+        cluster.wait_for_blocks(10).await;
+        cluster.nodes[3].host.kill_process();
+        cluster.wait_for_blocks(3).await;
+        cluster.nodes[0].restart();
+        assert!(cluster.measure_blocks_ms(10).await < 20_000);
+        assert_eq!(list_reported_offsets_s(cluster)[..3], [0, 0, HOUR_MS / 1000]);
+    });
+}

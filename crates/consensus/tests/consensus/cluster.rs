@@ -157,6 +157,13 @@ impl Cluster {
         self.wait_until(|| self.nodes.iter().all(is_finished)).await;
     }
 
+    /// Returns the duration of [`Self::wait_for_blocks`].
+    pub async fn measure_blocks_ms(&self, block_count: u64) -> u128 {
+        let start_time = self.simulation.get_elapsed_time();
+        self.wait_for_blocks(block_count).await;
+        (self.simulation.get_elapsed_time() - start_time).as_millis()
+    }
+
     /// Waits until the node at `index` stops by itself, and returns its message.
     pub async fn wait_for_exit(&self, index: usize) -> String {
         let host = &self.nodes[index].host;

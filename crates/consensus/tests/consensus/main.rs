@@ -7,6 +7,7 @@ mod connections;
 mod faulty_validators;
 mod library;
 mod ordering;
+mod outages;
 mod pruning;
 mod storage;
 mod test_application;

@@ -112,3 +112,27 @@ fn a_state_sync_may_end_at_any_height_of_an_epoch() {
         }
     });
 }
+
+#[test]
+fn a_state_sync_may_skip_a_few_blocks_that_no_peer_holds() {
+    run_cluster(6, create_genesis(4, 10_000), async |cluster| {
+        cluster.wait_until(|| cluster.nodes[3].get_height() >= 330).await;
+        cluster.nodes[3].host.kill_process();
+        let synced_height = cluster.nodes[3].get_height() + 7;
+        cluster.wait_until(|| cluster.nodes[2].get_height() >= synced_height + 2).await;
+        for index in [0, 1] {
+            cluster.nodes[index].erase_data();
+            cluster.sync_state(index, 2);
+        }
+        let synced_entries = cluster.nodes[0].application.0.lock().executed.clone();
+        cluster.nodes[..2].iter_mut().for_each(|node| node.restart());
+        cluster.wait_for_blocks(3).await;
+
+        cluster.nodes[2].host.kill_process();
+        cluster.nodes[3].restart();
+        cluster.sleep_ms(10_000).await;
+        assert!(cluster.nodes[3].get_height() < synced_height, "a peer holds the missing blocks");
+        cluster.nodes[3].application.0.lock().executed.extend(synced_entries);
+        cluster.wait_for_blocks(3).await;
+    });
+}

@@ -1,8 +1,8 @@
 //! Validators join and leave at epoch boundaries, and clients follow from the genesis.
 
 use crate::cluster::{Cluster, create_genesis, create_validator_set, run_cluster};
-use gerdt_consensus::VotingState;
 use gerdt_consensus::simulation::{SimulatedIdentity, VoteRecorder};
+use gerdt_consensus::{PublishedVote, VoteKind, VotingState};
 use gerdt_types::certificate::{ConsensusKey, FinalityError, FinalityProof, FinalityVerifier};
 use gerdt_types::{Header, StateCommitment, ValidatorSet};
 use std::sync::Arc;
@@ -151,4 +151,39 @@ fn a_rotation_with_f_down_survives_a_power_loss_on_either_side_of_the_boundary()
             assert_eq!(recorder.find_conflict(), None);
         });
     }
+}
+
+#[test]
+fn a_certificate_that_only_a_removed_validator_holds_ends_the_epoch() {
+    let mut trigger_count = 0;
+    for seed in 0..24 {
+        run_cluster(seed, create_genesis(4, 6), async |cluster| {
+            cluster.add_node(SimulatedIdentity(4));
+            approve_validators(cluster, &create_validator_set([4, 1, 2, 3]));
+            cluster.nodes[3].host.kill_process();
+            let recorder = Arc::new(VoteRecorder::default());
+            cluster.nodes[0].restart_with_hooks(recorder.clone());
+            cluster.wait_until(|| cluster.nodes[0].get_height() == 4).await;
+            let parent_view = cluster.get_chain()[3].view;
+            let is_last_vote =
+                |vote: &PublishedVote| vote.kind == VoteKind::Finalize && vote.view > parent_view;
+            // At this rate, its certificate precedes its finalize vote by more than a round trip.
+            let handle = cluster.nodes[0].get_handle();
+            let is_last_proposal =
+                |vote: &PublishedVote| vote.kind == VoteKind::Notarize && vote.view > parent_view;
+            cluster.wait_until(|| recorder.get_votes().iter().any(is_last_proposal)).await;
+            cluster.sleep_ms(4).await;
+            cluster.nodes[0].host.set_upload_rate(10_000);
+            cluster.wait_until(|| recorder.get_votes().iter().any(is_last_vote)).await;
+            cluster.wait_until(|| handle.get_status().finalized_height == 5).await;
+            cluster.set_partition_masks(&[1, 2, 2, 2, 1]);
+            cluster.nodes[0].host.set_upload_rate(u64::MAX);
+            cluster.sleep_ms(3000).await;
+            trigger_count +=
+                u32::from(cluster.nodes[1..3].iter().all(|node| node.get_height() < 5));
+            cluster.set_partition_masks(&[1; 5]);
+            cluster.wait_until(|| cluster.nodes[1].get_height() > 8).await;
+        });
+    }
+    assert!(trigger_count > 0, "no seed left the certificate with the removed validator alone");
 }

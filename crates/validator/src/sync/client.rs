@@ -23,6 +23,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A validator that considers itself caught up asks this often, in case it is mistaken.
 const CAUGHT_UP_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
+/// After this time behind its peers without an executed block, a validator accepts any later state.
+/// Peers that have synced hold no earlier blocks, however small the lag is.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
 struct ReceivedPart {
     peer: PublicKey,
     height: Height,
@@ -77,13 +81,21 @@ impl SyncClient {
 
     async fn wait_for_offer(&mut self, context: &impl Runtime) -> anyhow::Result<Offer> {
         let mut time_since_poll = POLL_INTERVAL;
+        let (mut previous_height, mut stall_deadline) = (None, context.current());
         loop {
             let required_count = self.refresh_offers(context.current());
-            let is_caught_up = self.node.get_consensus().is_caught_up();
+            let (consensus, height) = (self.node.get_consensus(), self.get_executed_height());
+            let is_behind =
+                !consensus.is_caught_up() || consensus.get_status().finalized_height > height;
+            if previous_height.replace(height) != Some(height) || !is_behind {
+                stall_deadline = context.current() + STALL_TIMEOUT;
+            }
+            let is_stalled = context.current() >= stall_deadline;
+            let is_caught_up = consensus.is_caught_up() && !is_stalled;
             if is_caught_up {
                 (self.round_bytes, self.has_switched_offer) = ([None; 2], false);
             }
-            let min_height = self.get_executed_height() + self.get_min_lag_blocks();
+            let min_height = height + if is_stalled { 1 } else { self.get_min_lag_blocks() };
             if let Some(offer) = self.offers.select_offer(min_height, required_count) {
                 return Ok(offer.clone());
             }

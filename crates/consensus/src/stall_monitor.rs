@@ -1,0 +1,65 @@
+//! Finds out why a validator with a running engine executes no block.
+//!
+//! The engine reports neither that it is disconnected nor that its peers have left its epoch. A
+//! peer that holds the only certificate of the epoch's last block may also never vote again.
+
+use crate::committee::decode_key;
+use crate::{Runtime, VotingState, guard::survey::Surveyor, handle::SharedState};
+use crate::{network::ConnectionCheck, timeouts::TimeoutScale};
+use std::time::Duration;
+
+/// The time beyond the block interval without an executed block that counts as a stall.
+const STALL_MARGIN: Duration = Duration::from_secs(1);
+
+pub(crate) struct StallMonitor<'a, E: Runtime> {
+    pub epoch: u64,
+    pub shared: &'a SharedState,
+    pub surveyor: &'a Surveyor<E>,
+    pub timeout_scale: &'a TimeoutScale,
+    pub is_connected: &'a ConnectionCheck,
+}
+
+impl<E: Runtime> StallMonitor<'_, E> {
+    /// Updates the [`VotingState`], and queries the peers during a stall, until the future is dropped.
+    pub async fn run_checks(&self, context: &E) {
+        let mut previous_height = None;
+        loop {
+            let height = self.shared.get_status().executed_height;
+            let state = if previous_height.replace(height) == Some(height) {
+                self.surveyor.broadcast_request(self.epoch);
+                self.diagnose_stall()
+            } else {
+                // A reply names no epoch, so these may refer to the previous one.
+                self.surveyor.later_epoch_peers.lock().clear();
+                VotingState::Voting
+            };
+            if let VotingState::Disconnected { .. } = state {
+                self.timeout_scale.reset_network_doublings(context.current());
+            }
+            self.shared.update_status(|status| status.voting = state);
+            context.sleep(self.shared.block_interval + STALL_MARGIN).await;
+        }
+    }
+
+    fn diagnose_stall(&self) -> VotingState {
+        let committee = self.shared.get_committee(self.epoch);
+        let validators = &committee.validators;
+        let later_epoch_count = (self.surveyor.later_epoch_peers.lock().iter())
+            .filter(|peer| committee.find_participant(peer).is_some())
+            .count();
+        let has_later_set =
+            self.shared.get_verifier().get_changes().len() > committee.index as usize;
+        if has_later_set || later_epoch_count > validators.get_max_faulty_count() {
+            return VotingState::CatchingUp;
+        }
+        let connected_count = (validators.0.iter())
+            .map(|validator| decode_key(&validator.operator_key.0))
+            .filter(|key| *key == self.shared.local_key || (self.is_connected)(key))
+            .count();
+        let quorum_count = validators.get_quorum_count();
+        match connected_count < quorum_count {
+            true => VotingState::Disconnected { connected_count, quorum_count },
+            false => VotingState::Voting,
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The status during partitions, and the recovery from them and over slow links.
+
+use crate::cluster::{create_genesis, run_cluster};
+use gerdt_consensus::VotingState;
+use gerdt_types::limits::MAX_BLOCK_BYTES;
+use std::time::Duration;
+
+#[test]
+fn a_disconnected_validator_reports_that_and_keeps_serving() {
+    run_cluster(1, create_genesis(4, 1000), async |cluster| {
+        cluster.wait_for_blocks(3).await;
+        cluster.set_partition_masks(&[1, 2, 2, 2]);
+        cluster.sleep_ms(5000).await;
+        let handle = cluster.nodes[0].get_handle();
+        let expected = "not voting: 1 of 3 required validators are connected";
+        assert_eq!(handle.get_status().voting.to_string(), expected);
+        assert!(handle.is_caught_up());
+        assert_eq!(cluster.nodes[1].get_handle().get_status().voting, VotingState::Voting);
+
+        cluster.set_partition_masks(&[1; 4]);
+        cluster.wait_until(|| handle.get_status().voting == VotingState::Voting).await;
+    });
+}
+
+#[test]
+fn a_validator_whose_peers_have_pruned_its_epoch_is_not_caught_up() {
+    run_cluster(2, create_genesis(4, 100), async |cluster| {
+        cluster.wait_for_blocks(3).await;
+        cluster.set_partition_masks(&[1, 2, 2, 2]);
+        cluster.wait_until(|| cluster.get_max_height() > 330).await;
+        cluster.set_partition_masks(&[1; 4]);
+        cluster.sleep_ms(5000).await;
+        let handle = cluster.nodes[0].get_handle();
+        assert_eq!(handle.get_status().voting, VotingState::CatchingUp);
+        assert!(!handle.is_caught_up());
+
+        cluster.sync_state(0, 1);
+        cluster.wait_until(|| handle.is_caught_up()).await;
+    });
+}
+
+#[test]
+fn timeouts_do_not_outlast_a_partial_partition() {
+    for seed in 0..3 {
+        run_cluster(seed, create_genesis(4, 10_000), async |cluster| {
+            cluster.wait_for_blocks(3).await;
+            cluster.nodes[3].host.kill_process();
+            cluster.set_partition_masks(&[1, 2, 3]);
+            cluster.sleep_ms(400_000 + seed * 20_000).await;
+            cluster.set_partition_masks(&[1; 4]);
+            let repair_ms = cluster.measure_blocks_ms(20).await;
+            cluster.nodes[3].restart();
+            cluster.wait_for_blocks(20).await;
+            cluster.nodes[0].host.set_extra_sync_latency(Duration::from_secs(90));
+            let height = cluster.get_max_height();
+            cluster.sleep_ms(10_000).await;
+            let block_count = cluster.get_max_height() - height;
+            assert!(repair_ms < 15_000 && block_count > 20, "{repair_ms} ms, {block_count} blocks");
+        });
+    }
+}
+
+#[test]
+fn timeouts_return_to_normal_within_20_fast_blocks() {
+    run_cluster(3, create_genesis(4, 1000), async |cluster| {
+        for node in &cluster.nodes {
+            let delay = (cluster.simulation.clone(), Duration::from_secs(4));
+            node.application.0.lock().verification_delay = Some(delay);
+        }
+        cluster.wait_for_blocks(1).await;
+        let handle = cluster.nodes[0].get_handle();
+        assert_eq!(handle.get_status().timeout_doubling_count, 2);
+        cluster.wait_for_blocks(12).await;
+        assert_eq!(handle.get_status().timeout_doubling_count, 2);
+        cluster.nodes.iter().for_each(|node| node.application.0.lock().verification_delay = None);
+        cluster.wait_for_blocks(20).await;
+        assert_eq!(handle.get_status().timeout_doubling_count, 0);
+    });
+}
+
+#[test]
+fn full_blocks_are_fetched_once_over_a_slow_link() {
+    run_cluster(4, create_genesis(4, 1000), async |cluster| {
+        cluster.nodes[0].host.kill_process();
+        for (block_bytes, block_count) in [(MAX_BLOCK_BYTES, 34), (0, 4)] {
+            cluster
+                .nodes
+                .iter()
+                .for_each(|node| node.application.0.lock().block_bytes = block_bytes);
+            cluster.wait_for_blocks(block_count).await;
+        }
+        // The two remaining peers need 15 s to send those blocks.
+        cluster.nodes[1].host.kill_process();
+        cluster.nodes.iter().for_each(|node| node.host.set_upload_rate(10_000_000));
+        cluster.nodes[0].restart();
+        let duration_ms = cluster.measure_blocks_ms(3).await;
+        assert!(duration_ms < 40_000, "{duration_ms} ms");
+    });
+}
+
+#[test]
+fn block_requests_to_a_frozen_peer_are_repeated_within_seconds() {
+    run_cluster(5, create_genesis(4, 1000), async |cluster| {
+        cluster.nodes[0].host.kill_process();
+        cluster.wait_for_blocks(50).await;
+        cluster.nodes[0].restart();
+        cluster.sleep_ms(100).await;
+        let handle = cluster.nodes[0].get_handle();
+        cluster.wait_until(|| handle.get_status().voting == VotingState::CatchingUp).await;
+        cluster.nodes[1].host.freeze_process();
+        let start_time = cluster.simulation.get_elapsed_time();
+        cluster.wait_until(|| cluster.nodes[0].get_height() >= 50).await;
+        let duration_ms = (cluster.simulation.get_elapsed_time() - start_time).as_millis();
+        assert!((2000..20_000).contains(&duration_ms), "{duration_ms} ms");
+    });
+}
