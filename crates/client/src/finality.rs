@@ -49,6 +49,14 @@ impl Client {
         self.shared.certificates.lock().verifier.get_changes().to_vec()
     }
 
+    /// Adopts every validator set change that the validator at `url` serves, which it does without
+    /// a quorum too. The caller sets the timeout.
+    pub async fn update_validators_from(&self, url: &str) -> Result<(), ReplyError> {
+        let count_changes = || self.shared.certificates.lock().verifier.get_changes().len();
+        while self.fetch_validator_changes(url, count_changes()).await? {}
+        Ok(())
+    }
+
     /// Returns the last header of `proof` if it is final. The validator at `url`, which sent the
     /// proof, must supply the set changes that lead to it.
     pub(crate) async fn verify_finality<'a>(

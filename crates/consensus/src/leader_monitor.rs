@@ -10,10 +10,11 @@
 use crate::committee::{Committee, PeerKey, decode_key};
 use crate::guard::outbox::VoteOutbox;
 use crate::{network::ConnectionCheck, timeouts::TimeoutScale};
+use commonware_cryptography::certificate::Scheme as _;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use std::time::{Duration, SystemTime};
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::BTreeMap, collections::VecDeque, sync::Arc};
 use tracing::debug;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +38,8 @@ pub(crate) struct ViewHistory {
     overdue_view: u64,
     /// The later views, with the real time of their start.
     start_times: VecDeque<(u64, SystemTime)>,
+    /// By peer, the latest view that began without a connection, which its certificate may miss.
+    disconnected_views: BTreeMap<PeerKey, u64>,
 }
 
 impl LeaderMonitor {
@@ -51,6 +54,13 @@ impl LeaderMonitor {
         views.current_view = view;
         views.awaited_leader = leader.map(|key| (key, self.timeout_scale.get_leader_deadline(now)));
         views.start_times.push_back((view, now));
+        for peer in self.committee.verifier.participants() {
+            if self.outbox.get_certified_view(peer) < view.saturating_sub(2)
+                && !(self.is_connected)(peer)
+            {
+                views.disconnected_views.insert(peer.clone(), view);
+            }
+        }
         self.check_leader(&mut views, now);
     }
 
@@ -69,7 +79,9 @@ impl LeaderMonitor {
             views.overdue_view = view;
         }
         let Some((leader, deadline)) = &views.awaited_leader else { return };
-        let leader_view = self.outbox.get_certified_view(leader).saturating_add(1);
+        let disconnected_view = views.disconnected_views.get(leader).copied().unwrap_or(0);
+        let leader_view =
+            self.outbox.get_certified_view(leader).max(disconnected_view).saturating_add(1);
         let is_connected = (self.is_connected)(leader);
         if !is_connected || leader_view < views.overdue_view {
             debug!(view = views.current_view, leader_view, is_connected, "skipping the leader");

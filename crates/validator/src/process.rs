@@ -1,6 +1,6 @@
 //! A validator as an operating system process: files, sockets and threads.
 
-use crate::bootstrap::fetch_validator_changes;
+use crate::bootstrap::{fetch_validator_changes, poll_validator_changes};
 use crate::next_key::{get_next_key_path, watch_next_key};
 use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
@@ -63,7 +63,10 @@ pub fn run_validator_until(
         server.serve_node(running.node.clone(), running.service_routes.clone().merge(routes));
         let height = running.node.get_executed_state().get_height();
         tracing::info!(height, %peer_address, %rpc_address, "the validator started");
+        let (node, urls) = (running.node.clone(), &config.bootstrap_urls);
+        let bootstrap = poll_validator_changes(node.get_genesis(), urls, node.get_consensus());
         tokio::select! {
+            Err(error) = bootstrap => Err(error),
             error = running.wait_for_fault() => Err(error),
             () = shutdown => Ok(()),
         }

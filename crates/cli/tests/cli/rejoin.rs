@@ -161,6 +161,27 @@ async fn halted_and_restarted_chain_resumes_when_a_lagging_validator_returns() {
     assert_rejoined_validator_votes(&mut network).await;
 }
 
+/// A validator that has synced holds no earlier block.
+#[tokio::test]
+async fn validator_with_a_short_lag_syncs_when_no_peer_holds_its_missing_blocks() {
+    let options =
+        DevnetOptions { retained_block_count: MIN_RETAINED_BLOCK_COUNT, ..create_options() };
+    let mut network = TestNetwork::start(options).await;
+    wait_for_pruning(&network).await;
+    network.devnet.kill_nodes(is_rejoining).unwrap();
+    let height = wait_for_status(&network, FAULTY, |_| true).await.executed_height;
+    wait_for_status(&network, FAULTY, |status| status.executed_height > height + 35).await;
+    for name in [HONEST, "validator-3"] {
+        network.devnet.kill_nodes(|node| node.name == name).unwrap();
+        fs::remove_dir_all(&network.devnet.get_node(name).unwrap().data_dir).unwrap();
+        network.devnet.start_nodes(|node| node.name == name).unwrap();
+        wait_for_status(&network, name, |status| status.is_voting).await;
+    }
+    network.devnet.kill_nodes(|node| node.name == FAULTY).unwrap();
+    network.devnet.start_nodes(is_rejoining).unwrap();
+    wait_for_status(&network, REJOINING, |status| status.executed_height > height + 100).await;
+}
+
 #[tokio::test]
 async fn damaged_state_stops_the_validator_and_is_restored_from_peers() {
     let mut network = start_network().await;

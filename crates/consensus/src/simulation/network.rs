@@ -9,6 +9,8 @@ use std::{net::IpAddr, net::SocketAddr, ops::Range, time::Duration};
 use tokio::sync::mpsc;
 
 const ONE_WAY_LATENCY_MS: Range<u64> = 5..50;
+/// A longer write arrives in parts, so the first message of a batch does not wait for the last.
+const MAX_SEGMENT_BYTES: usize = 256 << 10;
 
 /// A host's connection to the network.
 pub(super) struct Interface {
@@ -136,11 +138,15 @@ impl Sink for SocketWriter {
     async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let latency = Duration::from_millis(self.simulation.sample_range(ONE_WAY_LATENCY_MS));
         let (bytes, mut interface) = (buffers.into().coalesce(), self.interface.lock());
-        let upload_ns = bytes.len() as u64 * 8_000_000_000 / interface.upload_bits_per_s;
-        let start_time = interface.idle_time.max(self.simulation.get_elapsed_time());
-        interface.idle_time = start_time + Duration::from_nanos(upload_ns);
-        let segment = (interface.idle_time + latency, bytes);
-        self.segments.send(segment).map_err(|_| Error::SendFailed)
+        for offset in (0..bytes.len()).step_by(MAX_SEGMENT_BYTES) {
+            let bytes = bytes.slice(offset..bytes.len().min(offset + MAX_SEGMENT_BYTES));
+            let upload_ns = bytes.len() as u64 * 8_000_000_000 / interface.upload_bits_per_s;
+            let start_time = interface.idle_time.max(self.simulation.get_elapsed_time());
+            interface.idle_time = start_time + Duration::from_nanos(upload_ns);
+            let segment = (interface.idle_time + latency, bytes);
+            self.segments.send(segment).map_err(|_| Error::SendFailed)?;
+        }
+        Ok(())
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod api;
 mod back_pressure;
+mod bootstrap;
 mod cluster;
 mod fixture;
 mod fuzzing;

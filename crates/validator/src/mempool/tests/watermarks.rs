@@ -194,3 +194,24 @@ fn a_leader_takes_only_a_peers_own_signed_and_valid_watermark() {
         assert_eq!(chain.select_transactions(&[]).transactions.len(), expected_count);
     }
 }
+
+#[test]
+fn claims_that_expire_at_once_cannot_overflow_the_claim_lane() {
+    // The lane has capacity for two claims.
+    for (expiry_height, is_held) in [(5, false), (100, true)] {
+        let chain = TestChain::new().set_capacity(80 << 10);
+        let (chain_id, key) = (chain.genesis.compute_chain_id(), get_account_key(LEASE_HOLDER));
+        let claims = (0..4).map(|job_index| {
+            let action = chain.sign_claim(LEASE_HOLDER, job_index).body.action.clone();
+            let expiry = Some(Expiry { height: expiry_height, salt: 0 });
+            Transaction::sign(&chain_id, &key, None, expiry, action)
+        });
+        let admissions =
+            chain.get_mempool().admit_transactions(claims.collect(), Origin::Client).unwrap();
+        assert_eq!(admissions[0], Admission::Pending);
+        assert_eq!(admissions[3], Admission::Overloaded(Lane::Claim));
+        chain.advance_blocks(1);
+        let expected_height = if is_held { 0 } else { 6 };
+        assert_eq!(chain.compute_end_heights()[Lane::Claim as usize], expected_height);
+    }
+}
