@@ -14,6 +14,7 @@ use crate::{Application, Runtime, handle::SharedState, pacer::Pacer, wire::Diges
 use crate::{guard::scheme::Scheme, wrapped_context::WrappedContext};
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::{marshal::standard::Inline, types::Epoch};
+use commonware_cryptography::certificate::Scheme as _;
 use commonware_p2p::utils::mux::{SubReceiver, SubSender};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
@@ -119,8 +120,31 @@ impl<A: Application> EngineFactory<A> {
         let engine = simplex::Engine::new(context, simplex_config);
 
         let first_message = highest_certificate.map(|value| (self.shared.local_key.clone(), value));
-        let inbox = CertificateInbox { receiver, outbox: outbox.clone(), first_message };
+        let take_activity_message = Box::new(self.create_activity_source(epoch, &committee));
+        let inbox = CertificateInbox {
+            receiver,
+            outbox: outbox.clone(),
+            first_message,
+            take_activity_message,
+        };
         engine.start((outbox.into_sender(), vote_receiver), (certificate_sender, inbox), requests)
+    }
+
+    /// Yields a certificate of `epoch` for each peer that is disconnected when the first one exists.
+    /// The library would otherwise skip such a leader as silent just after it has connected.
+    fn create_activity_source(
+        &self,
+        epoch: u64,
+        committee: &Committee,
+    ) -> impl FnMut() -> Option<(PeerKey, Certificate)> + Send + use<A> {
+        let (shared, is_connected) = (self.shared.clone(), self.is_connected.clone());
+        let mut peers = Vec::from_iter(committee.verifier.participants().iter().cloned());
+        move || {
+            peers.last()?;
+            let certificate = shared.tip.lock().get_certificates(epoch).pop()?;
+            peers.retain(|peer| *peer != shared.local_key && !is_connected(peer));
+            Some((peers.pop()?, certificate))
+        }
     }
 
     fn start_monitor(

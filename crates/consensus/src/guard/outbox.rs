@@ -97,6 +97,8 @@ pub(crate) struct CertificateInbox<R> {
     /// The local key and the survey's highest certificate. The engine may not vote up to that
     /// view, so it needs the certificate to get past it.
     pub first_message: Option<(PeerKey, Certificate)>,
+    /// Returns the next verified certificate to deliver as if from a peer, which the outbox ignores.
+    pub take_activity_message: Box<dyn FnMut() -> Option<(PeerKey, Certificate)> + Send>,
 }
 
 impl<R: Receiver<PublicKey = PeerKey>> Receiver for CertificateInbox<R> {
@@ -104,8 +106,10 @@ impl<R: Receiver<PublicKey = PeerKey>> Receiver for CertificateInbox<R> {
     type PublicKey = PeerKey;
 
     async fn recv(&mut self) -> Result<Message<PeerKey>, R::Error> {
-        if let Some((local_key, certificate)) = self.first_message.take() {
-            return Ok((local_key, certificate.encode().into()));
+        if let Some((sender, certificate)) =
+            self.first_message.take().or_else(&mut self.take_activity_message)
+        {
+            return Ok((sender, certificate.encode().into()));
         }
         let (peer, encoding) = self.receiver.recv().await?;
         self.outbox.0.lock().record_certificate(&peer, encoding.clone().into());

@@ -99,22 +99,19 @@ fn full_blocks_are_fetched_once_over_a_slow_link() {
 }
 
 #[test]
-fn block_requests_to_a_frozen_peer_are_repeated_within_seconds() {
-    let measure_ms = |frozen_index: usize| {
-        run_cluster(5, create_genesis(4, 1000), async |cluster| {
-            cluster.nodes[0].host.kill_process();
-            cluster.wait_for_blocks(50).await;
-            cluster.nodes[0].restart();
-            cluster.sleep_ms(100).await;
-            let handle = cluster.nodes[0].get_handle();
-            cluster.wait_until(|| handle.get_status().voting == VotingState::CatchingUp).await;
-            cluster.nodes[frozen_index].host.freeze_process();
-            let start_time = cluster.simulation.get_elapsed_time();
-            cluster.wait_until(|| cluster.nodes[0].get_height() >= 50).await;
-            (cluster.simulation.get_elapsed_time() - start_time).as_millis()
-        })
-    };
-    // The lower bound shows that a request went to a frozen peer.
-    let duration_ms = (1..4).map(measure_ms).max().unwrap();
-    assert!((2000..20_000).contains(&duration_ms), "{duration_ms} ms");
+fn block_requests_to_frozen_peers_are_repeated_within_seconds() {
+    run_cluster(5, create_genesis(4, 1000), async |cluster| {
+        cluster.nodes[0].host.kill_process();
+        cluster.wait_for_blocks(50).await;
+        cluster.nodes[0].restart();
+        cluster.sleep_ms(100).await;
+        let handle = cluster.nodes[0].get_handle();
+        cluster.wait_until(|| handle.get_status().voting == VotingState::CatchingUp).await;
+        cluster.nodes[1..3].iter().for_each(|node| node.host.freeze_process());
+        let start_time = cluster.simulation.get_elapsed_time();
+        cluster.wait_until(|| cluster.nodes[0].get_height() >= 50).await;
+        let duration_ms = (cluster.simulation.get_elapsed_time() - start_time).as_millis();
+        // The lower bound shows that a request timed out.
+        assert!((2000..20_000).contains(&duration_ms), "{duration_ms} ms");
+    });
 }
