@@ -89,6 +89,10 @@ impl Mempool {
                     continue;
                 }
             };
+            if pool.is_expiry_too_soon(&transaction, lane, height) {
+                *admission = Admission::Overloaded(lane);
+                continue;
+            }
             let challenge = must_save(&transaction, lane).then(|| transaction.clone());
             *admission = pool.admit_transaction(id, transaction, verdict, height);
             if origin == Origin::Client && *admission == Admission::Pending {

@@ -9,6 +9,11 @@ use gerdt_types::limits::MAX_BLOCK_BYTES;
 use gerdt_types::{AccountId, Amount, Hash, Height, JobId, Lane, Transaction, get_encoded_length};
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+/// A transaction that expires sooner may leave a full `claim` lane before any block charges its fee.
+const SHORT_LIFETIME_BLOCKS: u64 = 32;
+/// Such transactions are admitted only while the lane uses at most its capacity divided by this.
+const SHORT_LIFETIME_CAPACITY_DIVISOR: usize = 8;
+
 /// What a state says about a valid transaction.
 #[derive(Clone, Debug)]
 pub struct Verdict {
@@ -156,6 +161,23 @@ impl TransactionPool {
             self.record_overflow(lane);
         }
         is_full
+    }
+
+    /// Returns whether `transaction` expires too soon after `height` for the backlog of `lane`. That
+    /// is no loss (T3): its sender chose the expiry, and could otherwise hold the watermark for free.
+    pub fn is_expiry_too_soon(
+        &self,
+        transaction: &Transaction,
+        lane: Lane,
+        height: Height,
+    ) -> bool {
+        let max_bytes = self.lane_capacity_bytes[lane as usize] / SHORT_LIFETIME_CAPACITY_DIVISOR;
+        lane == Lane::Claim
+            && transaction
+                .body
+                .expiry
+                .is_some_and(|expiry| expiry.height < height + SHORT_LIFETIME_BLOCKS)
+            && self.lanes[lane as usize].get_memory_bytes() > max_bytes
     }
 
     /// Returns whether a client's challenge that does not fit in `lane` waits on disk instead.
