@@ -107,5 +107,5 @@ found has a cheaper attack or a cost to honest nights:
 | Hold the urgent replay class with a slow program | About 400 a minute for each slot |
 | Refuse honest claims with a full `claim` lane until their leases have expired, then stop. Watermarks resume while the claims still wait | 82 minutes of the lane, for 1.20 a lease |
 | Keep a saved challenge's watermark by having it refused for funds in every block that includes it | It needs a claim and a transfer in exactly those blocks. One miss costs a bond and closes every due window |
-| Overflow a lane with transactions that expire before any leader can include them | No fee, but 32 MiB within one block to each of 34 validators, every 6 s. It delays lease expiries and verification deadlines, and lateness by 4 minutes |
+| Overflow a lane with transactions that expire before any leader can include them | No fee, but 32 MiB within one block to each of 34 validators, every 6 s. It delays lease expiries and verification deadlines, and lateness by 4 minutes. [Fixed later](bugs/expiring-claims-silence-watermarks.md) |
 | Invalidate pending transactions in the parent block | Free only while leaders select without the parent's state, which is when execution lags |
