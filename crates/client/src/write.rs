@@ -2,8 +2,8 @@
 
 use crate::{Client, ClientError, Delivery, decode_rows, poller::BlockPoller};
 use gerdt_types::{
-    AccountId, Action, Claim, Expiry, Height, KeyRange, Refusal, Row, SecretKey, TraceReference,
-    Transaction,
+    AccountId, Action, Claim, Expiry, Height, KeyRange, MIN_EXECUTABLE_PROTOCOL_VERSION, Refusal,
+    Row, SecretKey, TraceReference, Transaction,
     api::MAX_RESEND_INTERVAL_MS,
     get_encoded_length,
     limits::{RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT},
@@ -158,6 +158,10 @@ impl Client {
         while !pending.is_empty() && height <= start_height + RECEIPT_RETENTION_BLOCKS {
             if height >= sent_height + self.get_resend_interval(&pending, attempt) {
                 (sent_height, attempt) = (height, attempt + 1);
+                self.remove_inactive_actions(&mut pending).await?;
+                if pending.is_empty() {
+                    break;
+                }
                 let copies: Vec<_> =
                     pending.iter().map(|write| write.transaction.clone()).collect();
                 let deliveries = self.send_transactions(&copies, attempt).await;
@@ -168,6 +172,26 @@ impl Client {
             let resend_height = sent_height + self.get_resend_interval(&pending, attempt);
             let wait_blocks = resend_height.saturating_sub(height).max(1) as u32;
             height = self.remove_decided(&mut pending, &mut poller, wait_blocks).await?;
+        }
+        Ok(())
+    }
+
+    /// Stops waiting for actions of a protocol version that is not active. A validator of an earlier
+    /// release cannot decode them, so it names no refusal.
+    async fn remove_inactive_actions(
+        &self,
+        pending: &mut Vec<PendingWrite<'_>>,
+    ) -> Result<(), ClientError> {
+        let get_version =
+            |write: &PendingWrite| write.transaction.body.action.get_min_protocol_version();
+        let initial_version =
+            self.get_genesis().protocol_version.max(MIN_EXECUTABLE_PROTOCOL_VERSION);
+        if pending.iter().any(|write| get_version(write) > initial_version) {
+            let active_version = self.fetch_protocol_version().await?.max(initial_version);
+            for write in pending.extract_if(.., |write| get_version(write) > active_version) {
+                let refusal = Refusal::InactiveProtocol { version: get_version(&write) };
+                *write.outcome = Some(Err(WriteError::Unknown(UnknownCause::NotAdmitted(refusal))));
+            }
         }
         Ok(())
     }

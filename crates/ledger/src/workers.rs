@@ -80,14 +80,25 @@ impl Ledger<'_> {
             is_suspended: false,
             deposit: old_deposit,
         };
-        worker.deposit = self.compute_deposit(&worker).max(old_deposit);
+        // A drain needs no funds (B3). Each follows a registration, which has paid for it.
+        let is_drain = self.protocol_version >= 5
+            && slot_count == 0
+            && old.as_ref().is_some_and(|old| old.0.slot_count > 0);
+        if !is_drain {
+            worker.deposit = self.compute_deposit(&worker).max(old_deposit);
+        }
         let debit = worker.deposit - old_deposit;
         let plan = Plan::new(move |ledger| {
             ledger.change_bond(&account, old_deposit, worker.deposit)?;
             ledger.save_worker(id, old, (worker, state))
         });
         let work_bytes = if role == Role::Watcher { SLOT_WORK_BYTES } else { 0 };
-        Ok(Plan { debit, work_bytes: work_bytes * u64::from(slot_count), ..plan })
+        Ok(Plan {
+            debit,
+            is_prepaid: is_drain,
+            work_bytes: work_bytes * u64::from(slot_count),
+            ..plan
+        })
     }
 
     /// A watcher delays only the batches of its own account, so it needs no deposit.

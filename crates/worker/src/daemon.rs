@@ -121,7 +121,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 skip_outage(result)?.map(|update| self.apply_update(update)).transpose()?;
             }
             Event::Registered(result) => {
-                self.view.is_registering = false;
+                (self.view.is_registering, self.view.is_version_checked) = (false, true);
                 if let Some(Registration { height, machine_version }) = result? {
                     self.view.registration_height = Some(height);
                     if machine_version < self.hooks.get_machine_version() {
@@ -157,6 +157,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             return Ok(());
         }
         (self.view.height, self.view.read_time) = (update.height, Instant::now());
+        self.view.has_read_rows = true;
         self.view.worker = decode_rows::<Workers>(&update.value[0])?.pop().map(|row| row.1);
         let mut rows = decode_rows::<Tasks>(&update.value[1])?;
         rows.extend(decode_rows::<GameTasks>(&update.value[2])?);

@@ -62,7 +62,7 @@ pub(crate) fn plan_actions(view: &View) -> WorkerPlan {
         return WorkerPlan::Act(effects);
     }
     match get_wait_reason(view) {
-        WaitReason::NoTasks if view.is_draining => WorkerPlan::Finished,
+        WaitReason::NoTasks if view.is_draining && view.has_read_rows => WorkerPlan::Finished,
         reason => WorkerPlan::Wait(reason),
     }
 }
@@ -137,11 +137,11 @@ fn create_action(view: &View, job: JobId, state: &TaskState) -> Option<Action> {
     let Progress::Done(output) = &state.progress else { return None };
     match (output, &state.task) {
         (TaskOutput::Action(action), _) => Some(action.clone()),
-        // No bond is posted before the ledger has accepted this binary's machine version.
+        // No bond is posted before the ledger has checked this binary's machine version.
         (
             TaskOutput::Trace(trace, shards),
             Task::Execute { is_claimable: true, leading_trace, .. },
-        ) if view.registration_height.is_some() => {
+        ) if view.is_version_checked => {
             let trace = match leading_trace.filter(|digest| *digest == trace.compute_digest()) {
                 Some(digest) => TraceReference::Digest(digest),
                 None => TraceReference::Full(trace.clone()),

@@ -1,9 +1,9 @@
 //! The daemon's requests to validators, and which of their failures stop the worker.
 
 use gerdt_vm::MACHINE_VERSION;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use gerdt_client::{Client, ClientError, Delivery, Signer, UnknownCause, WriteError};
+use gerdt_client::{Client, ClientError, Delivery, Signer, UnknownCause, WriteError, WriteOutcome};
 use gerdt_types::{Action, Height, JobId, JobSpec, Refusal, Transaction, tables::JobSpecs};
 
 use crate::{Capacity, WorkerError};
@@ -22,12 +22,24 @@ pub fn skip_outage<T>(result: Result<T, ClientError>) -> Result<Option<T>, Clien
     }
 }
 
-fn find_refusal(result: &Result<Height, WriteError>) -> Option<&Refusal> {
-    match result {
-        Err(
-            WriteError::Refused(refusal) | WriteError::Unknown(UnknownCause::NotAdmitted(refusal)),
-        ) => Some(refusal),
-        _ => None,
+fn find_refusal(result: &WriteOutcome) -> Option<&Refusal> {
+    result.as_ref().err()?.get_refusal()
+}
+
+/// Submits `action` as one transaction, through any outage. An abandoned registration would stay
+/// valid, and could take effect after the worker has exited.
+async fn submit_through_outages(
+    client: &Client,
+    signer: &Signer,
+    action: Action,
+) -> Result<WriteOutcome, ClientError> {
+    let transactions = [client.sign_action(signer, action)];
+    loop {
+        match client.submit_transactions(&transactions).await.remove(0) {
+            Err(WriteError::Unknown(UnknownCause::Read(error))) => skip_outage::<()>(Err(error))?,
+            outcome => return Ok(outcome),
+        };
+        tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
@@ -41,9 +53,23 @@ pub(crate) struct Registration {
 pub(crate) async fn register_worker(
     client: &Client,
     signer: &Signer,
-    Capacity { role, slot_count, core_count, owners }: Capacity,
+    Capacity { role, slot_count, core_count, mut owners }: Capacity,
     mut machine_version: u32,
 ) -> Result<Option<Registration>, WorkerError> {
+    let protocol_version = loop {
+        match skip_outage(client.fetch_protocol_version().await)? {
+            Some(version) => break version,
+            None => tokio::time::sleep(RETRY_DELAY).await,
+        }
+    };
+    // The daemon renews a registration for machine version 1 when protocol version 4 activates.
+    if protocol_version < 4 && !owners.is_empty() {
+        tracing::warn!(
+            protocol_version,
+            "`owners` has no effect until protocol version 4 is active"
+        );
+        (owners, machine_version) = (BTreeSet::new(), 1);
+    }
     let register = |machine_version| {
         let action = match owners.clone() {
             owners if owners.is_empty() => {
@@ -51,15 +77,15 @@ pub(crate) async fn register_worker(
             }
             owners => Action::RegisterExecutor { slot_count, core_count, machine_version, owners },
         };
-        client.submit_action(signer, action)
+        submit_through_outages(client, signer, action)
     };
-    let mut result = register(machine_version).await;
+    let mut result = register(machine_version).await?;
     // Until protocol version 4 is active, a chain expects machine version 1, which this binary runs too.
     if let Some(&Refusal::WrongMachineVersion { expected: expected @ ..MACHINE_VERSION, .. }) =
         find_refusal(&result)
     {
         machine_version = expected;
-        result = register(machine_version).await;
+        result = register(machine_version).await?;
         if let Some(Refusal::WrongMachineVersion { .. }) = find_refusal(&result) {
             return Ok(None);
         }

@@ -45,6 +45,7 @@ pub(crate) struct View {
     /// The height of the state that `worker` and `tasks` mirror, and the time of its arrival.
     pub height: Height,
     pub read_time: Instant,
+    pub has_read_rows: bool,
     pub worker: Option<Worker>,
     pub tasks: BTreeMap<TaskId, TaskState>,
     pub specs: BTreeMap<JobId, Arc<JobSpec>>,
@@ -55,7 +56,10 @@ pub(crate) struct View {
     pub refresh_time: Instant,
     pub is_fetching_specs: bool,
     pub is_registering: bool,
-    /// The height of this process's latest accepted registration.
+    /// Whether a registration has ended without an objection to this binary's machine version. One
+    /// that lacks funds counts, because the leases of an earlier process still need their claims.
+    pub is_version_checked: bool,
+    /// The height of this process's latest accepted registration, unless that needs a renewal.
     pub registration_height: Option<Height>,
 }
 
@@ -90,6 +94,7 @@ impl View {
             is_draining: false,
             height: 0,
             read_time: Instant::now(),
+            has_read_rows: false,
             worker: None,
             tasks: BTreeMap::new(),
             specs: BTreeMap::new(),
@@ -98,6 +103,7 @@ impl View {
             refresh_time: Instant::now(),
             is_fetching_specs: false,
             is_registering: false,
+            is_version_checked: false,
             registration_height: None,
         }
     }

@@ -145,3 +145,21 @@ fn the_chain_id_covers_every_field_that_a_genesis_may_have() {
         ));
     }
 }
+
+#[test]
+fn an_executor_without_a_balance_drains_after_a_raise_of_the_deposit() {
+    let (mut chain, _) = TestChain::with_default_job(&[]);
+    let mut change = create_change(&chain);
+    change.parameters.slot_deposit += Amount::from_units(1);
+    (0..3).for_each(|index| approve_change(&mut chain, index, &change).unwrap());
+    chain.advance_blocks(1);
+    let amount = chain.get_account(EXECUTOR).balance - Amount(1);
+    chain.apply_action(EXECUTOR, Action::Transfer { recipient: SUBMITTER, amount });
+    assert_eq!(chain.get_account(EXECUTOR).balance, Amount::ZERO);
+
+    let drain = create_registration(Role::Executor, 0, 1);
+    chain.apply_action(EXECUTOR, drain.clone());
+    assert_eq!(chain.get_row::<Workers>(&EXECUTOR).slot_count, 0);
+    let repetition = chain.submit_action(EXECUTOR, drain);
+    assert!(matches!(repetition, Err(Refusal::InsufficientFunds { .. })), "{repetition:?}");
+}

@@ -37,6 +37,7 @@ fn create_trace() -> Box<Trace> {
 fn create_view(tasks: impl IntoIterator<Item = Task>) -> View {
     let mut view = View::new(Some(CAPACITY), &Parameters::default());
     view.registration_height = Some(0);
+    (view.is_version_checked, view.has_read_rows) = (true, true);
     view.worker = Some(Worker {
         account: PublicKey([3; 32]),
         role: CAPACITY.role,
@@ -75,7 +76,7 @@ fn create_claim_plan(trace: TraceReference, attempt: u32) -> WorkerPlan {
 fn restarted_worker_claims_nothing_before_its_registration_is_accepted() {
     let mut view = create_view([create_lease(1, true, None)]);
     finish_execution(&mut view, 0);
-    view.registration_height = None;
+    (view.registration_height, view.is_version_checked) = (None, false);
     assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![Effect::Register(CAPACITY)]));
     view.is_registering = true;
     assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Registration));
@@ -305,5 +306,31 @@ fn drain_deregisters_then_waits_for_the_last_task() {
     view.worker.as_mut().unwrap().slot_count = 0;
     assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Computation));
     view.replace_tasks([]);
+    assert_eq!(plan_actions(&view), WorkerPlan::Finished);
+}
+
+#[test]
+fn draining_worker_claims_after_an_activation() {
+    let mut view = create_view([create_lease(1, true, None)]);
+    finish_execution(&mut view, 0);
+    view.worker.as_mut().unwrap().slot_count = 0;
+    (view.is_draining, view.registration_height) = (true, None);
+    assert_eq!(plan_actions(&view), create_claim_plan(TraceReference::Full(create_trace()), 0));
+}
+
+#[test]
+fn worker_claims_while_it_repeats_a_refused_registration() {
+    let mut view = create_view([create_lease(1, true, None)]);
+    finish_execution(&mut view, 0);
+    (view.is_registering, view.registration_height) = (true, None);
+    assert_eq!(plan_actions(&view), create_claim_plan(TraceReference::Full(create_trace()), 0));
+}
+
+#[test]
+fn drain_does_not_finish_before_the_first_read() {
+    let mut view = View::new(Some(CAPACITY), &Parameters::default());
+    view.is_draining = true;
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::NoTasks));
+    view.has_read_rows = true;
     assert_eq!(plan_actions(&view), WorkerPlan::Finished);
 }

@@ -1,5 +1,7 @@
 //! The daemon against a mock validator whose chain runs another machine version.
 
+mod registration;
+
 use axum::{Router, body::Bytes, routing::post};
 use gerdt_client::{Client, ClientOptions};
 use gerdt_consensus::simulation::{SimulatedIdentity, create_genesis};
@@ -15,8 +17,8 @@ const REFUSAL: Refusal =
     Refusal::WrongMachineVersion { expected: MACHINE_VERSION + 1, actual: MACHINE_VERSION };
 
 /// Proves an empty state above the requested height.
-async fn handle_query(validator_count: u8, body: Bytes) -> Vec<u8> {
-    let (query, genesis) = (decode::<Query>(&body).unwrap(), create_genesis(validator_count, 1000));
+async fn handle_query(genesis: Genesis, body: Bytes) -> Vec<u8> {
+    let (query, validator_count) = (decode::<Query>(&body).unwrap(), genesis.validators.0.len() as u8);
     let header = Header {
         height: query.min_height + 51,
         state: StateCommitment { height: query.min_height + 50, root: compute_empty_root() },
@@ -43,7 +45,7 @@ async fn run_refused_worker(validator_count: u8) -> Option<WorkerError> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
     let router = Router::new()
-        .route(QUERY_PATH, post(move |body| handle_query(validator_count, body)))
+        .route(QUERY_PATH, post(move |body| handle_query(create_genesis(validator_count, 1000), body)))
         .route(TRANSACTIONS_PATH, post(refuse_submission));
     tokio::spawn(axum::serve(listener, router).into_future());
 
