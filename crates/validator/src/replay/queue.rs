@@ -3,12 +3,17 @@
 //! Each class has its own slots, so a replay waits only for replays of a similar cost, and the
 //! kernel shares the cores among the classes by their niceness. Within a class, the owner that has
 //! used the least CPU time goes next.
+//!
+//! Those *regular* slots are never preempted, so every replay ends. Each class also has one
+//! *overflow* slot, for an owner that only other owners' replays block. A replay there is restarted
+//! when a further owner needs the slot, because a paused one would keep its memory.
 
 use super::runner::Operation;
 use gerdt_types::AccountId;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Replays with more memory run one at a time among the urgent ones, and one among the others.
+/// Replays with more memory run one at a time among the urgent ones, one among the others,
+/// and one in the overflow slots.
 pub const MAX_SMALL_MEMORY_BYTES: u64 = 128 << 20;
 /// A job of up to this many strides costs about as much as a segment with its start state.
 const MAX_SHORT_JOB_STRIDE_COUNT: u64 = 4;
@@ -16,6 +21,8 @@ const MAX_SHORT_JOB_STRIDE_COUNT: u64 = 4;
 const MAX_URGENT_STEPS: u64 = 1 << 33;
 /// About half a minute on the translator.
 const MAX_MEDIUM_JOB_STEPS: u64 = 1 << 36;
+/// The CPU time for which an entry waits for an overflow slot. It doubles with each of its restarts.
+const BASE_TIME_SLICE_MS: u64 = 4000;
 
 /// A cost class. It follows from the job's enforced limits, never from its `expected_steps`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +65,20 @@ pub struct Entry {
     pub is_large: bool,
     /// Distinguishes entries that are otherwise equal.
     pub id: u64,
+    /// How often the execution has lost an overflow slot.
+    pub restart_count: u32,
+}
+
+impl Entry {
+    fn shares_large_slot(&self, other: &Self) -> bool {
+        self.is_large
+            && other.is_large
+            && (self.class == Class::Urgent) == (other.class == Class::Urgent)
+    }
+
+    fn shares_overflow_slot(&self, other: &Self) -> bool {
+        self.class == other.class || (self.is_large && other.is_large)
+    }
 }
 
 /// One owner's part in one class. It exists while the owner has an entry there.
@@ -72,13 +93,20 @@ struct Share {
 pub struct ReplayQueue {
     slot_count: usize,
     shares: BTreeMap<Class, BTreeMap<AccountId, Share>>,
+    /// The entries in regular slots.
     running: BTreeSet<Entry>,
+    overflow_entries: BTreeSet<Entry>,
 }
 
 impl ReplayQueue {
-    /// Creates a queue that runs up to `slot_count` entries per class.
+    /// Creates a queue with `slot_count` regular slots per class.
     pub fn new(slot_count: usize) -> Self {
-        Self { slot_count, shares: BTreeMap::new(), running: BTreeSet::new() }
+        Self {
+            slot_count,
+            shares: BTreeMap::new(),
+            running: BTreeSet::new(),
+            overflow_entries: BTreeSet::new(),
+        }
     }
 
     pub fn add_entry(&mut self, entry: Entry) {
@@ -93,7 +121,7 @@ impl ReplayQueue {
 
     /// Removes a waiting or running entry, which has used `cpu_time_ms`.
     pub fn remove_entry(&mut self, entry: Entry, cpu_time_ms: u64) {
-        let was_running = self.running.remove(&entry);
+        let was_running = self.running.remove(&entry) || self.overflow_entries.remove(&entry);
         let share = self.get_share(entry);
         share.waiting[usize::from(entry.is_large)].remove(&entry);
         share.running_count -= usize::from(was_running);
@@ -106,12 +134,26 @@ impl ReplayQueue {
 
     /// Returns an entry that may start now, and counts it as running.
     pub fn start_next_entry(&mut self) -> Option<Entry> {
-        let entry = self.shares.keys().find_map(|&class| self.find_next_entry(class))?;
+        let entry = match self.shares.keys().find_map(|&class| self.find_next_entry(class)) {
+            Some(entry) => {
+                self.running.insert(entry);
+                entry
+            }
+            None => self.start_overflow_entry()?,
+        };
         let share = self.get_share(entry);
         share.waiting[usize::from(entry.is_large)].remove(&entry);
         share.running_count += 1;
-        self.running.insert(entry);
         Some(entry)
+    }
+
+    /// Whether the running `entry`, which has used `cpu_time_ms`, must give up its slot.
+    pub fn is_preempted(&self, entry: Entry, cpu_time_ms: u64) -> bool {
+        self.overflow_entries.contains(&entry)
+            && self.list_overflow_candidates().any(|other| {
+                other.shares_overflow_slot(&entry)
+                    && cpu_time_ms.unbounded_shr(other.restart_count) >= BASE_TIME_SLICE_MS
+            })
     }
 
     pub fn has_free_slot(&self, class: Class) -> bool {
@@ -119,18 +161,47 @@ impl ReplayQueue {
     }
 
     fn find_next_entry(&self, class: Class) -> Option<Entry> {
-        if !self.has_free_slot(class) {
-            return None;
-        }
-        let shares_large_slot = |other: &Entry| {
-            other.is_large && (other.class == Class::Urgent) == (class == Class::Urgent)
-        };
-        let size_count = if self.running.iter().any(shares_large_slot) { 1 } else { 2 };
         let candidates = self.shares[&class].values().filter_map(|share| {
-            let entry = share.waiting[..size_count].iter().filter_map(BTreeSet::first).min()?;
+            let entries = share.waiting.iter().filter_map(BTreeSet::first);
+            let entry = entries.filter(|entry| self.fits_regular_slot(entry)).min()?;
             Some((share.running_count, share.cpu_time_ms, entry.rank, *entry))
         });
         candidates.min().map(|(.., entry)| entry)
+    }
+
+    fn fits_regular_slot(&self, entry: &Entry) -> bool {
+        self.has_free_slot(entry.class)
+            && !self.running.iter().any(|other| other.shares_large_slot(entry))
+    }
+
+    /// Moves overflow entries to the regular slots that nobody waits for, and admits a new one.
+    fn start_overflow_entry(&mut self) -> Option<Entry> {
+        while let Some(&entry) =
+            self.overflow_entries.iter().find(|entry| self.fits_regular_slot(entry))
+        {
+            self.overflow_entries.remove(&entry);
+            self.running.insert(entry);
+        }
+        let entry = *(self.list_overflow_candidates())
+            .filter(|entry| {
+                !self.overflow_entries.iter().any(|other| other.shares_overflow_slot(entry))
+            })
+            .min_by_key(|entry| {
+                (entry.restart_count, self.shares[&entry.class][&entry.owner].cpu_time_ms, entry.id)
+            })?;
+        self.overflow_entries.insert(entry);
+        Some(entry)
+    }
+
+    /// Lists the owners' next entries that no replay of the same owner blocks.
+    fn list_overflow_candidates(&self) -> impl Iterator<Item = &Entry> {
+        (self.shares.values().flat_map(BTreeMap::values))
+            .filter(|share| share.running_count == 0)
+            .flat_map(|share| share.waiting.iter().filter_map(BTreeSet::first))
+            .filter(|entry| {
+                let mut others = self.running.iter().chain(&self.overflow_entries);
+                !others.any(|other| other.owner == entry.owner && other.shares_large_slot(entry))
+            })
     }
 
     fn get_share(&mut self, entry: Entry) -> &mut Share {

@@ -64,6 +64,14 @@ impl Slots {
     }
 }
 
+impl Slot<'_> {
+    /// Whether the replay must end and queue again.
+    pub fn is_preempted(&self) -> bool {
+        let cpu_time_ms = self.cpu_time_ms.load(Ordering::Relaxed);
+        self.slots.state.lock().queue.is_preempted(self.entry, cpu_time_ms)
+    }
+}
+
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
         self.slots.update_state(|state| {
@@ -83,7 +91,14 @@ mod tests {
         let (slots, owner) = (Slots::new(1), gerdt_types::PublicKey([1; 32]));
         let mut acquisitions = Vec::from_iter((0..3).map(|rank| {
             slots
-                .acquire_slot(Entry { class: Class::Urgent, owner, rank, is_large: false, id: 0 })
+                .acquire_slot(Entry {
+                    class: Class::Urgent,
+                    owner,
+                    rank,
+                    is_large: false,
+                    id: 0,
+                    restart_count: 0,
+                })
                 .boxed()
         }));
         let mut results = Vec::from_iter(acquisitions.iter_mut().map(FutureExt::now_or_never));

@@ -18,6 +18,7 @@ const REDUNDANT_JOB_RANK_OFFSET: u64 = 1 << 48;
 /// Bounds the wait for a spare core, which a steady stream of urgent work would never end (P2).
 const SPARE_CORE_TIMEOUT_BLOCKS: u64 = 4096;
 const RETRY_DELAY_BLOCKS: u64 = 8;
+const PREEMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The period of a task that only waits. A storm leaves thousands of those.
 const POLL_INTERVAL_BLOCKS: u64 = 64;
 /// The delay before a round of offers doubles each time.
@@ -146,7 +147,7 @@ impl<E: Runtime> ReplayService<E> {
         }
     }
 
-    /// Waits for a slot, and executes `operation` on the runner.
+    /// Waits for a slot, and executes `operation` on the runner, from its start after a preemption.
     async fn run_operation(
         &self,
         assignment: ReplayAssignment,
@@ -156,11 +157,24 @@ impl<E: Runtime> ReplayService<E> {
         let ReplayAssignment { terms, owner, step_limit, memory_bytes, rank, .. } = assignment;
         let class = Class::derive(operation, step_limit, terms.stride, memory_bytes);
         let is_large = memory_bytes > MAX_SMALL_MEMORY_BYTES;
-        let slot = self.slots.acquire_slot(Entry { class, owner, rank, is_large, id: 0 }).await;
-        let (node, niceness) = (self.node.clone(), class.get_niceness());
-        let load = move || load_request(&node, assignment, operation, start_state, niceness);
-        let request = run_blocking(&self.context, load).await?;
-        self.runner.run_replay(&request, &slot.cpu_time_ms).await
+        let mut entry = Entry { class, owner, rank, is_large, id: 0, restart_count: 0 };
+        loop {
+            let slot = self.slots.acquire_slot(entry).await;
+            let (node, state, niceness) =
+                (self.node.clone(), start_state.clone(), class.get_niceness());
+            let load = move || load_request(&node, assignment, operation, state, niceness);
+            let request = run_blocking(&self.context, load).await?;
+            let preemption = async {
+                while !slot.is_preempted() {
+                    self.context.sleep(PREEMPTION_CHECK_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                result = self.runner.run_replay(&request, &slot.cpu_time_ms) => return result,
+                () = preemption => entry.restart_count += 1,
+            }
+        }
     }
 
     /// Submits `statement` whenever the replay lacks this validator's attestation, which a change of

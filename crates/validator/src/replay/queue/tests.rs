@@ -3,7 +3,14 @@ use gerdt_types::{Hash, PublicKey};
 use gerdt_vm::{DEFAULT_STRIDE, compute_stride};
 
 fn create_entry(class: Class, owner: u8, rank: u64) -> Entry {
-    Entry { class, owner: PublicKey([owner; 32]), rank, is_large: false, id: rank }
+    Entry {
+        class,
+        owner: PublicKey([owner; 32]),
+        rank,
+        is_large: false,
+        id: rank,
+        restart_count: 0,
+    }
 }
 
 fn start_entries(queue: &mut ReplayQueue) -> Vec<u64> {
@@ -80,4 +87,53 @@ fn two_large_replays_run_at_a_time_and_delay_no_small_one() {
     queue.remove_entry(entries[1], 0);
     queue.remove_entry(entries[2], 5);
     assert_eq!(start_entries(&mut queue), [3]);
+}
+
+#[test]
+fn one_owner_in_all_slots_delays_no_other_owner() {
+    let mut queue = ReplayQueue::new(2);
+    (0..3).for_each(|rank| queue.add_entry(create_entry(Class::Urgent, 1, rank)));
+    assert_eq!(start_entries(&mut queue), [0, 1]);
+    (8..10).for_each(|rank| queue.add_entry(create_entry(Class::Urgent, 2, rank)));
+    assert_eq!(start_entries(&mut queue), [8]);
+    assert!(!queue.is_preempted(create_entry(Class::Urgent, 2, 8), u64::MAX));
+}
+
+#[test]
+fn a_large_replay_delays_no_large_replay_of_another_owner() {
+    let create_large_entry =
+        |class, owner, rank| Entry { is_large: true, ..create_entry(class, owner, rank) };
+    for class in [Class::Urgent, Class::Segment, Class::Job, Class::LongJob] {
+        let mut queue = ReplayQueue::new(2);
+        queue.add_entry(create_large_entry(Class::Urgent, 1, 0));
+        queue.add_entry(create_large_entry(Class::LongJob, 1, 1));
+        assert_eq!(start_entries(&mut queue), [0, 1]);
+        queue.add_entry(create_large_entry(class, 2, 2));
+        assert_eq!(start_entries(&mut queue), [2]);
+        queue.add_entry(create_large_entry(Class::Job, 3, 3));
+        assert_eq!(queue.start_next_entry(), None);
+        assert!(queue.is_preempted(create_large_entry(class, 2, 2), BASE_TIME_SLICE_MS));
+    }
+}
+
+#[test]
+fn a_replay_ends_although_many_owners_have_endless_ones() {
+    const REQUIRED_TIME_MS: u64 = 30_000;
+    let mut queue = ReplayQueue::new(2);
+    (0..8).for_each(|owner| queue.add_entry(create_entry(Class::Urgent, owner, owner.into())));
+    for _ in 0..2 {
+        let entry = queue.start_next_entry().unwrap();
+        assert!(!queue.is_preempted(entry, u64::MAX));
+    }
+    let mut total_ms = 0;
+    loop {
+        let entry = queue.start_next_entry().unwrap();
+        if entry.rank == 7 && !queue.is_preempted(entry, REQUIRED_TIME_MS) {
+            break;
+        }
+        total_ms += (1000..).step_by(1000).find(|&ms| queue.is_preempted(entry, ms)).unwrap();
+        assert!(total_ms < 2 * 6 * REQUIRED_TIME_MS);
+        queue.remove_entry(entry, 0);
+        queue.add_entry(Entry { restart_count: entry.restart_count + 1, ..entry });
+    }
 }
