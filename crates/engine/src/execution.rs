@@ -60,28 +60,45 @@ pub struct Execution {
 
 struct Run {
     job: JobDefinition,
+    cache: Arc<ExecutionCache>,
+}
+
+/// What the executions of one job have computed. It retains neither the program nor the data file.
+pub struct ExecutionCache {
     snapshots: CachePartition,
     /// Locked during the first run, so that concurrent callers share it.
     trace: Mutex<Option<Trace>>,
     commitment_time: Mutex<Duration>,
 }
 
+impl ExecutionCache {
+    pub fn new(config: &MachineConfig, cache: Arc<SnapshotCache>) -> Arc<Self> {
+        let snapshots = CachePartition::new(cache, config.data);
+        Arc::new(Self { snapshots, trace: Mutex::default(), commitment_time: Mutex::default() })
+    }
+
+    /// Frees the snapshots. Later requests compute their states again.
+    pub fn discard_snapshots(&self) {
+        self.snapshots.clear_entries();
+    }
+}
+
 impl Execution {
     /// Validates `job`. Nothing runs yet.
     pub fn new(job: JobDefinition, cache: Arc<SnapshotCache>) -> Result<Self, EngineError> {
+        let cache = ExecutionCache::new(&job.config, cache);
+        Self::with_cache(job, cache)
+    }
+
+    /// Like [`Self::new`], with a `cache` that only executions of the same `job` have used.
+    pub fn with_cache(job: JobDefinition, cache: Arc<ExecutionCache>) -> Result<Self, EngineError> {
         InitialMemory::new(job.program.image.clone(), &job.config, job.data.clone())?;
         let (stride, step_limit) = (job.stride, job.config.step_limit);
         if compute_stride(step_limit, stride) != stride {
             return Err(EngineError::InvalidStride { stride, step_limit });
         }
-        let run = Run {
-            job,
-            snapshots: CachePartition::new(cache),
-            trace: Mutex::default(),
-            commitment_time: Mutex::default(),
-        };
         Ok(Self {
-            run: Arc::new(run),
+            run: Arc::new(Run { job, cache }),
             #[cfg(feature = "forgery")]
             alteration: None,
         })
@@ -94,12 +111,12 @@ impl Execution {
 
     /// Returns the CPU time that computing the trace has spent on hashes and snapshots.
     pub fn get_commitment_time(&self) -> Duration {
-        *self.run.commitment_time.lock()
+        *self.run.cache.commitment_time.lock()
     }
 
     /// Frees the snapshots of all clones. Later requests compute their states again.
     pub fn discard_snapshots(&self) {
-        self.run.snapshots.clear_entries();
+        self.run.cache.discard_snapshots();
     }
 
     /// Returns a liar's view of the same run. Its witnesses, states and result remain the honest ones.
@@ -185,13 +202,13 @@ impl Execution {
             return Ok(hashes);
         }
         let states = nested_steps.into_iter().zip(hashes);
-        self.run.snapshots.insert_hashes(states.clone().collect());
+        self.run.cache.snapshots.insert_hashes(states.clone().collect());
         Ok(states.filter(|(step, _)| steps.contains(step)).map(|(_, hash)| hash).collect())
     }
 
     /// Whether the dissection of `interval`, or its witness if it has one step, needs no machine.
     pub fn has_cached_move(&self, interval: Interval, arity: u32) -> bool {
-        let snapshots = &self.run.snapshots;
+        let snapshots = &self.run.cache.snapshots;
         match interval.get_interior_steps(arity).as_slice() {
             [] => snapshots.find_partial_snapshot(&[interval.start]).is_some(),
             steps => {
@@ -204,7 +221,7 @@ impl Execution {
     /// Announces a request for `step`. Returns whether a snapshot precedes `step` in its segment,
     /// and defers that snapshot's eviction.
     pub fn protect_snapshot(&self, step: u64) -> bool {
-        self.run.snapshots.protect_snapshot(step - step % self.run.job.stride..=step)
+        self.run.cache.snapshots.protect_snapshot(step - step % self.run.job.stride..=step)
     }
 
     /// Creates the witness that leads from the state at `step` to the next one (D3).
@@ -213,7 +230,7 @@ impl Execution {
         step: u64,
         cancellation: &Cancellation,
     ) -> Result<Witness, EngineError> {
-        match self.run.snapshots.find_partial_snapshot(&[step]) {
+        match self.run.cache.snapshots.find_partial_snapshot(&[step]) {
             Some(snapshot) => Ok(snapshot.create_witness(step)),
             None => self.run.inspect_state(step, cancellation, Instance::create_witness),
         }
@@ -241,7 +258,7 @@ impl Run {
         &self,
         cancellation: &Cancellation,
     ) -> Result<(Trace, Option<Instance>), EngineError> {
-        let mut known_trace = cancellation.lock_mutex(&self.trace)?;
+        let mut known_trace = cancellation.lock_mutex(&self.cache.trace)?;
         if let Some(trace) = &*known_trace {
             return Ok((trace.clone(), None));
         }
@@ -255,7 +272,7 @@ impl Run {
                 checkpoints.push(instance.compute_hash());
                 self.offer_snapshot(&mut instance, SnapshotOrigin::Trace);
             }
-            *self.commitment_time.lock() += start_time.elapsed();
+            *self.cache.commitment_time.lock() += start_time.elapsed();
             if let Some(state) = terminal_state {
                 break state;
             }
@@ -268,10 +285,10 @@ impl Run {
         steps: &[u64],
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
-        if let Some(hashes) = self.snapshots.find_hashes(steps) {
+        if let Some(hashes) = self.cache.snapshots.find_hashes(steps) {
             return Ok(hashes);
         }
-        match self.snapshots.find_partial_snapshot(steps) {
+        match self.cache.snapshots.find_partial_snapshot(steps) {
             Some(snapshot) => Ok(snapshot.compute_hashes(steps)),
             None => self.execute_to_hashes(None, steps, cancellation),
         }
@@ -292,7 +309,7 @@ impl Run {
         } else {
             // More large snapshots per game would let the cache hold those of fewer games.
             let is_small =
-                self.snapshots.can_hold(SMALL_SNAPSHOT_COUNT * instance.compute_size_bytes());
+                self.cache.snapshots.can_hold(SMALL_SNAPSHOT_COUNT * instance.compute_size_bytes());
             for (index, &step) in steps.iter().enumerate() {
                 instance = self.seek_step(Some(instance), step, cancellation)?;
                 hashes.push(instance.compute_hash());
@@ -301,7 +318,7 @@ impl Run {
                 }
             }
         }
-        self.snapshots.insert_instance(instance);
+        self.cache.snapshots.insert_instance(instance);
         Ok(hashes)
     }
 
@@ -315,12 +332,12 @@ impl Run {
         cancellation: &Cancellation,
     ) -> Result<Vec<Hash>, EngineError> {
         let snapshot = instance.record_partial_snapshot(interval.get_step_count());
-        self.snapshots.insert_instance(instance);
+        self.cache.snapshots.insert_instance(instance);
         let covered_count = steps.partition_point(|&step| snapshot.covers_steps(&[step]));
         let mut hashes = snapshot.compute_hashes(&steps[..covered_count]);
         hashes.extend(self.execute_to_hashes(None, &steps[covered_count..], cancellation)?);
         if covered_count == steps.len() {
-            self.snapshots.insert_partial_snapshot(snapshot);
+            self.cache.snapshots.insert_partial_snapshot(snapshot);
         }
         Ok(hashes)
     }
@@ -334,7 +351,7 @@ impl Run {
         let mut instance = self.seek_step(None, step, cancellation)?;
         let value = inspect(&mut instance);
         self.offer_snapshot(&mut instance, SnapshotOrigin::Dispute);
-        self.snapshots.insert_instance(instance);
+        self.cache.snapshots.insert_instance(instance);
         Ok(value)
     }
 
@@ -346,8 +363,10 @@ impl Run {
         cancellation: &Cancellation,
     ) -> Result<Instance, EngineError> {
         let instance = instance.filter(|instance| instance.get_cpu().step_count <= step);
-        let mut instance =
-            self.restore_instance(instance.or_else(|| self.snapshots.take_instance(step)), step)?;
+        let mut instance = self.restore_instance(
+            instance.or_else(|| self.cache.snapshots.take_instance(step)),
+            step,
+        )?;
         let step_count = step - instance.get_cpu().step_count;
         self.run_steps(&mut instance, step_count, cancellation)?;
         Ok(instance)
@@ -360,7 +379,7 @@ impl Run {
         step: u64,
     ) -> Result<Instance, EngineError> {
         let mut instance = instance.map_or_else(|| Instance::new(&self.job), Ok)?;
-        if let Some(snapshot) = self.snapshots.find_snapshot(step)
+        if let Some(snapshot) = self.cache.snapshots.find_snapshot(step)
             && snapshot.cpu.step_count > instance.get_cpu().step_count
         {
             instance.restore_snapshot(&snapshot);
@@ -385,14 +404,16 @@ impl Run {
             SnapshotOrigin::Dispute => DISPUTE_STEPS_PER_BYTE,
         };
         let step = instance.get_cpu().step_count;
-        let previous = self.snapshots.find_snapshot(step);
+        let previous = self.cache.snapshots.find_snapshot(step);
         let saved_steps = step - previous.as_ref().map_or(0, |snapshot| snapshot.cpu.step_count);
         let max_bytes = saved_steps / min_steps_per_byte;
         if max_bytes > CHUNK_BYTES
             && instance.is_snapshot_smaller(previous.as_deref(), max_bytes)
-            && self.snapshots.can_hold(instance.compute_size_bytes())
+            && self.cache.snapshots.can_hold(instance.compute_size_bytes())
         {
-            self.snapshots.insert_snapshot(instance.create_snapshot(previous.as_deref()), origin);
+            self.cache
+                .snapshots
+                .insert_snapshot(instance.create_snapshot(previous.as_deref()), origin);
         }
     }
 }

@@ -58,7 +58,7 @@ pub mod workloads;
 pub use alteration::Alteration;
 pub use cancellation::Cancellation;
 pub use error::EngineError;
-pub use execution::{Execution, JobDefinition, JobOutput, replay_segment};
+pub use execution::{Execution, ExecutionCache, JobDefinition, JobOutput, replay_segment};
 pub use pool::{ComputePool, Priority};
 pub use program::{Engine, LoadedProgram};
 pub use self_test::run_self_test;

@@ -3,8 +3,8 @@
 //! A job can run for twenty minutes, and a dispute move must not wait for it. When every core is
 //! busy, urgent work therefore pauses a background run, which resumes where it stopped.
 //! Background work still gets a quarter of the time, in short slices, so that neither a flood of
-//! challenges nor one long move makes a defender's leases expire. A thread exits when it finds no
-//! work, so an idle pool has none.
+//! challenges nor one long move makes a defender's leases expire. Background work also pauses for
+//! that of a lower rank. A thread exits when it finds no work, so an idle pool has none.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -31,6 +31,7 @@ pub enum Priority {
     Immediate([u64; 3]),
     /// Preempts background work.
     Urgent([u64; 3]),
+    /// Preempts background work of a higher rank. It is cancelled if too much work is paused.
     Background([u64; 3]),
 }
 
@@ -60,6 +61,14 @@ struct Queues {
 impl Queues {
     fn count_urgent_work(&self) -> usize {
         self.started.range(..FIRST_BACKGROUND_KEY).count()
+    }
+
+    /// Cancels the last background work beyond one running and one paused run per thread, because
+    /// each keeps its memory. Urgent work alone cancels none.
+    fn cancel_excess_work(&self, thread_count: usize) {
+        let max_count = 2 * thread_count - self.count_urgent_work().min(thread_count);
+        let runs = self.started.range(FIRST_BACKGROUND_KEY..).map(|(_, run)| run);
+        runs.filter(|run| !run.is_cancelled()).skip(max_count).for_each(Cancellation::cancel);
     }
 }
 
@@ -112,8 +121,12 @@ impl ComputePool {
         starts.extend(self.start_work(queues, urgent_keys, queues.count_urgent_work()));
         let urgent_count = queues.count_urgent_work();
         let skipped_count = if queues.is_background_slice { urgent_count } else { 0 };
-        let busy_count = queues.started.len() - skipped_count;
-        starts.extend(self.start_work(queues, FIRST_BACKGROUND_KEY.., busy_count));
+        while let Some((&key, _)) = queues.waiting.range(FIRST_BACKGROUND_KEY..).next()
+            && queues.started.range(..key).count() - skipped_count < self.thread_count
+        {
+            starts.extend(self.start_work(queues, key..=key, 0));
+        }
+        queues.cancel_excess_work(self.thread_count);
         let order = queues.started.values().cycle().skip(skipped_count).take(queues.started.len());
         for (index, cancellation) in order.enumerate() {
             if index < self.thread_count { cancellation.resume() } else { cancellation.pause() }
@@ -252,7 +265,7 @@ mod tests {
         let pool = ComputePool::new(NonZeroUsize::MIN);
         let (sender, receiver) = mpsc::channel();
         let mut endless_run =
-            Box::pin(pool.run_work(Priority::Background([5, 0, 0]), |cancellation| {
+            Box::pin(pool.run_work(Priority::Background([0, 0, 0]), |cancellation| {
                 while cancellation.ensure_active().is_ok() {}
             }));
         assert_eq!((&mut endless_run).now_or_never(), None);
@@ -266,5 +279,24 @@ mod tests {
         drop(endless_run);
         block_on(queued_runs);
         assert_eq!(Vec::from_iter(receiver.try_iter()), [9, 1, 2]);
+    }
+
+    #[test]
+    fn a_lower_background_rank_pauses_one_run_and_cancels_further_ones() {
+        let pool = ComputePool::new(NonZeroUsize::MIN);
+        let (sender, receiver) = mpsc::channel();
+        let barrier = Arc::new(std::sync::RwLock::new(()));
+        let guard = barrier.write().unwrap();
+        let mut runs = join_all([3, 2, 1].map(|rank| {
+            let (sender, barrier) = (sender.clone(), barrier.clone());
+            pool.run_work(Priority::Background([rank, 0, 0]), move |cancellation| {
+                drop(barrier.read());
+                cancellation.ensure_active().map(|()| sender.send(rank).unwrap()).is_ok()
+            })
+        }));
+        assert_eq!((&mut runs).now_or_never(), None);
+        drop(guard);
+        assert_eq!(block_on(runs), [false, true, true]);
+        assert_eq!(Vec::from_iter(receiver.try_iter()), [1, 2]);
     }
 }

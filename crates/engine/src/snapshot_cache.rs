@@ -9,12 +9,12 @@
 //! The cache also keeps the machines of the latest requests, so that ascending requests need no restore.
 //! They may fill half of the capacity, and partial snapshots and precomputed hashes the other half.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use gerdt_vm::Hash;
+use gerdt_vm::{DataCommitment, Hash};
 use parking_lot::Mutex;
 
 use crate::instance::Instance;
@@ -85,6 +85,8 @@ impl DisputeRecord {
 struct IdleInstance {
     partition_number: u64,
     instance: Instance,
+    /// The data file that `instance` keeps in memory.
+    data: Option<DataCommitment>,
     size_bytes: u64,
 }
 
@@ -113,7 +115,9 @@ impl fmt::Debug for SnapshotCache {
 
 impl CacheState {
     fn get_idle_bytes(&self) -> u64 {
-        self.idle_instances.iter().map(|idle| idle.size_bytes).sum()
+        let files: HashSet<_> = self.idle_instances.iter().filter_map(|idle| idle.data).collect();
+        let file_sizes = files.iter().map(|data| data.length_bytes);
+        self.idle_instances.iter().map(|idle| idle.size_bytes).chain(file_sizes).sum()
     }
 
     fn get_size_bytes(&self) -> u64 {
@@ -188,15 +192,16 @@ impl CacheState {
 pub(crate) struct CachePartition {
     cache: Arc<SnapshotCache>,
     number: u64,
+    data: Option<DataCommitment>,
 }
 
 impl CachePartition {
-    pub fn new(cache: Arc<SnapshotCache>) -> Self {
+    pub fn new(cache: Arc<SnapshotCache>, data: Option<DataCommitment>) -> Self {
         let mut state = cache.state.lock();
         state.partition_count += 1;
         let number = state.partition_count;
         drop(state);
-        Self { cache, number }
+        Self { cache, number, data }
     }
 
     /// Returns the latest snapshot at or before `step`.
@@ -282,6 +287,7 @@ impl CachePartition {
         let size_bytes = instance.compute_size_bytes();
         let mut state = self.cache.state.lock();
         state.idle_instances.push(IdleInstance {
+            data: self.data,
             partition_number: self.number,
             instance,
             size_bytes,

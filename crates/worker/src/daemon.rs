@@ -1,10 +1,10 @@
 //! The event loop: it feeds the [`View`] and carries out the planner's effects.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::future::{AbortHandle, BoxFuture, OptionFuture, abortable};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_client::{ClientError, RangeWatch, Signer, Verified, decode_rows};
 use gerdt_types::tables::{GameTasks, Table, Tasks, Workers};
@@ -14,6 +14,7 @@ use crate::plan::{Effect, WorkerPlan, plan_actions};
 use crate::requests::{
     RETRY_DELAY, Registration, fetch_specs, register_worker, send_actions, skip_outage,
 };
+use crate::results::store_result;
 use crate::v3::wait_for_activation;
 use crate::view::{Progress, TICK_INTERVAL, TaskId, View};
 use crate::{Capacity, TaskContext, TaskOutput, WorkerError, WorkerHooks, WorkerRuntime};
@@ -166,15 +167,19 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         for id in self.view.replace_tasks(tasks) {
             self.running_tasks.remove(&id).inspect(|handle| handle.abort());
         }
-        for &job in disputed_jobs.difference(&self.list_disputed_jobs()) {
-            self.runtime.release_snapshots(job);
+        let remaining_jobs = self.list_disputed_jobs();
+        for (&job, spec) in
+            disputed_jobs.iter().filter(|(job, _)| !remaining_jobs.contains_key(job))
+        {
+            self.runtime.release_snapshots(job, spec);
         }
         Ok(())
     }
 
-    fn list_disputed_jobs(&self) -> BTreeSet<JobId> {
+    fn list_disputed_jobs(&self) -> BTreeMap<JobId, Arc<JobSpec>> {
         let is_dispute = |id: &&TaskId| !matches!(id.1, TaskKey::Execute | TaskKey::Store);
-        self.view.tasks.keys().filter(is_dispute).map(|id| id.0).collect()
+        let jobs = self.view.tasks.keys().filter(is_dispute).map(|id| id.0);
+        jobs.filter_map(|job| Some((job, self.view.specs.get(&job)?.clone()))).collect()
     }
 
     fn apply_effects(&mut self, effects: Vec<Effect>) {
@@ -228,7 +233,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
 }
 
 /// Retries a task until it succeeds, so that one failing job does not stop the others.
-async fn run_task(
+pub(crate) async fn run_task(
     runtime: &Arc<WorkerRuntime>,
     signer: &Arc<Signer>,
     hooks: &impl WorkerHooks,
@@ -236,10 +241,17 @@ async fn run_task(
     spec: Arc<JobSpec>,
     task: Task,
 ) -> TaskOutput {
+    // The semaphore is fair, so it preserves the order of the leases.
+    let is_data_lease = matches!(task, Task::Execute { .. }) && spec.data.is_some();
+    let _permit =
+        OptionFuture::from(is_data_lease.then(|| runtime.data_lease_permits.acquire())).await;
     loop {
         let (runtime, signer) = (runtime.clone(), signer.clone());
         let (spec, task) = (spec.clone(), task.clone());
         let attempt = async {
+            if let (Task::Store { number }, false) = (&task, hooks.handles_uploads()) {
+                return store_result(&runtime, job, &spec, *number).await;
+            }
             let execution = runtime.load_execution(job, &spec).await?;
             hooks.perform_task(TaskContext { runtime, signer, job, spec, task, execution }).await
         };

@@ -4,10 +4,9 @@
 //! from, and in that a watcher's job becomes claimable only after the lease holder's claim (C5).
 //! A challenge is not a separate decision: it is a claim whose trace differs from the leading one.
 
-use std::cmp::Reverse;
-
 use gerdt_types::{Action, JobId, Role, Task, TraceReference, limits::MAX_SLOT_COUNT};
 
+use crate::task::get_lease_rank;
 use crate::view::{CHALLENGE_ATTEMPT, Progress, RESEND_ATTEMPT, TaskId, TaskState, View};
 use crate::{Capacity, TaskOutput};
 
@@ -102,7 +101,7 @@ fn plan_task_starts(view: &View) -> impl Iterator<Item = Effect> {
         let spec = view.specs.get(&id.0)?;
         let lease_order = match state.task {
             Task::Execute { assigned_height, .. } => {
-                Some((assigned_height, Reverse(spec.expected_steps)))
+                Some(get_lease_rank(assigned_height, id.0, spec))
             }
             _ => None,
         };

@@ -6,13 +6,16 @@ mod hold;
 use std::sync::{Arc, OnceLock};
 
 use gerdt_client::{ResultSender, compute_shard_commitment};
-use gerdt_engine::{Execution, JobOutput};
-use gerdt_types::storage::EncodingNumber;
-use tokio::sync::Semaphore;
+use gerdt_engine::{JobOutput, Priority};
+use gerdt_types::{JobId, JobSpec, storage::EncodingNumber};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::{TaskContext, TaskOutput, WorkerError};
+use crate::{TaskContext, TaskOutput, WorkerError, WorkerRuntime};
 use cache::ResultCache;
 use hold::ResultHold;
+
+/// Behind every lease, because the ledger's deadlines count the core as idle.
+const RECOMPUTATION_PRIORITY: Priority = Priority::Background([u64::MAX; 3]);
 
 /// The results of one worker process that are not stored yet.
 pub(crate) struct ResultBuffer {
@@ -54,30 +57,52 @@ pub(crate) async fn execute_job(context: &TaskContext) -> Result<TaskOutput, Wor
 /// Uploads the job's result as encoding `number`. It returns only an error: success deletes the
 /// task, which drops the future.
 pub(crate) async fn store_result(
-    context: &TaskContext,
+    runtime: &WorkerRuntime,
+    job: JobId,
+    spec: &JobSpec,
     number: EncodingNumber,
 ) -> Result<TaskOutput, WorkerError> {
-    let (buffer, client, job) = (&context.runtime.results, &context.runtime.client, context.job);
-    buffer.hold.wait_for_release(client, job.batch, buffer_result(context).await?).await?;
-    let (sender, cache) =
-        (buffer.sender.get_or_init(|| ResultSender::start(client)), buffer.cache.clone());
-    let (load_result, mut attempt_index) = (Arc::new(move || cache.load_result(job)), 0);
+    let (buffer, client) = (&runtime.results, &runtime.client);
+    let result_bytes = buffer_result(runtime, job, spec).await?.size_bytes;
+    buffer.hold.wait_for_release(client, job.batch, result_bytes).await?;
+    let (sender, mut attempt_index) =
+        (buffer.sender.get_or_init(|| ResultSender::start(client)), 0);
     loop {
-        buffer_result(context).await?;
-        sender.run_attempt(number, load_result.clone(), attempt_index).await;
+        let result = buffer_result(runtime, job, spec).await?;
+        sender.run_attempt(number, result.loader.clone(), attempt_index).await;
         attempt_index += 1;
     }
 }
 
-/// Computes the job's result unless it is in the buffer, and returns its size.
-async fn buffer_result(context: &TaskContext) -> Result<usize, WorkerError> {
-    let buffer = &context.runtime.results;
-    if let Some(result_bytes) = buffer.cache.find_size(context.job) {
-        return Ok(result_bytes);
+struct BufferedResult<'a> {
+    size_bytes: usize,
+    loader: Arc<dyn Fn() -> Option<Vec<u8>> + Send + Sync>,
+    /// Bounds the number of results that a `loader` owns.
+    _permit: Option<SemaphorePermit<'a>>,
+}
+
+/// Computes the job's result unless it is in the cache. A recomputed result stays readable until
+/// the return value is dropped, also if the cache loses it again.
+async fn buffer_result<'a>(
+    runtime: &'a WorkerRuntime,
+    job: JobId,
+    spec: &JobSpec,
+) -> Result<BufferedResult<'a>, WorkerError> {
+    let cache = runtime.results.cache.clone();
+    if let Some(size_bytes) = cache.find_size(job) {
+        let loader = Arc::new(move || cache.load_result(job));
+        return Ok(BufferedResult { size_bytes, loader, _permit: None });
     }
-    let _permit = buffer.recomputation_permits.acquire().await;
-    let result = context.run_engine(Execution::compute_trace).await?.result;
-    let result_bytes = result.len();
-    buffer.cache.insert_result(context.job, result);
-    Ok(result_bytes)
+    let _permit = runtime.results.recomputation_permits.acquire().await.ok();
+    let execution = runtime.load_execution(job, spec).await?;
+    let run = runtime.pool.run_work(RECOMPUTATION_PRIORITY, move |cancellation| {
+        execution.compute_trace(cancellation)
+    });
+    let result = run.await?.result;
+    cache.insert_result(job, result.clone());
+    Ok(BufferedResult {
+        size_bytes: result.len(),
+        loader: Arc::new(move || Some(result.clone())),
+        _permit,
+    })
 }

@@ -5,8 +5,8 @@ use std::{num::NonZeroUsize, sync::Arc};
 use futures::future::OptionFuture;
 use gerdt_client::Client;
 use gerdt_engine::{
-    ComputePool, Engine, EngineError, Execution, JobDefinition, LoadedProgram, Priority,
-    SnapshotCache,
+    ComputePool, Engine, EngineError, Execution, ExecutionCache, JobDefinition, LoadedProgram,
+    Priority, SnapshotCache,
 };
 use gerdt_types::{BatchNumber, Hash, JobId, JobSpec};
 use gerdt_vm::{DataCommitment, MachineVersion, SharedData};
@@ -18,8 +18,11 @@ use crate::game::GameResources;
 use crate::{WorkerError, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep};
 
 const MAX_CACHED_PROGRAM_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-const MAX_CACHED_DATA_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
-/// An execution outlives its claim, so that a later challenge finds its snapshots.
+/// Further data files stay in memory only while a task uses them.
+const MAX_CACHED_DATA_FILE_COUNT: usize = 2;
+/// The leases that may have loaded their data file: a running one and the next.
+const DATA_LEASES_PER_THREAD: usize = 2;
+/// A job's snapshots outlive its claim, so that a later challenge finds them.
 const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 /// A job of more steps keeps its snapshots between disputes, because running it again takes long.
 const MAX_DISCARDED_STEPS: u64 = 1 << 32;
@@ -31,12 +34,32 @@ const LOAD_PRIORITY: Priority = Priority::Immediate([0; 3]);
 /// Concurrent tasks share the loading of each value.
 type SharedCache<K, V> = Mutex<LruCache<K, Arc<OnceCell<V>>>>;
 
+/// Returns the cell of `key`, and evicts the oldest unused values beyond `max_count`. Evicting one
+/// that is in use would free nothing, and the next task would load a second copy.
+fn get_cell_and_evict_unused<K: std::hash::Hash + Eq + Copy, V>(
+    cache: &SharedCache<K, Arc<V>>,
+    key: K,
+    max_count: usize,
+) -> Arc<OnceCell<Arc<V>>> {
+    let mut cache = cache.lock();
+    let cell = cache.get_or_insert(key, Arc::default).clone();
+    let unused_entries = cache.iter().rev().filter(|(_, cell)| {
+        Arc::strong_count(cell) == 1 && cell.get().is_none_or(|value| Arc::strong_count(value) == 1)
+    });
+    let excess_entries = unused_entries.take(cache.len().saturating_sub(max_count));
+    for key in Vec::from_iter(excess_entries.map(|(key, _)| *key)) {
+        cache.pop(&key);
+    }
+    cell
+}
+
 /// The resources of one worker process.
 pub struct WorkerRuntime {
     pub client: Client,
     pub pool: ComputePool,
     pub(crate) core_queue: Option<CoreQueue>,
     pub(crate) supply_permits: Semaphore,
+    pub(crate) data_lease_permits: Semaphore,
     pub(crate) sweep: Sweep,
     pub(crate) games: GameResources,
     engine: Engine,
@@ -44,7 +67,7 @@ pub struct WorkerRuntime {
     programs: SharedCache<(Hash, MachineVersion), Arc<LoadedProgram>>,
     machine_versions: SharedCache<BatchNumber, MachineVersion>,
     data_files: SharedCache<DataCommitment, Arc<SharedData>>,
-    executions: Mutex<LruCache<JobId, Execution>>,
+    executions: Mutex<LruCache<JobId, Arc<ExecutionCache>>>,
     pub(crate) results: ResultBuffer,
 }
 
@@ -71,6 +94,7 @@ impl WorkerRuntime {
             client,
             pool: ComputePool::new(thread_count),
             supply_permits: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),
+            data_lease_permits: Semaphore::new(DATA_LEASES_PER_THREAD * thread_count.get()),
             sweep: Sweep::default(),
             games: GameResources::default(),
             engine,
@@ -78,11 +102,11 @@ impl WorkerRuntime {
             programs: LruCache::new(MAX_CACHED_PROGRAM_COUNT).into(),
             machine_versions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
             executions: LruCache::new(MAX_CACHED_EXECUTION_COUNT).into(),
-            data_files: LruCache::new(MAX_CACHED_DATA_FILE_COUNT).into(),
+            data_files: LruCache::unbounded().into(),
         })
     }
 
-    /// Returns the execution of `job`. All tasks on one job share it, and with it the snapshots.
+    /// Returns the execution of `job`. All tasks on one job share its trace and snapshots.
     pub async fn load_execution(
         &self,
         job: JobId,
@@ -97,22 +121,24 @@ impl WorkerRuntime {
                 .transpose()?,
             stride: self.client.get_genesis().compute_job_terms(spec).stride,
         };
-        let create_execution = || Execution::new(definition, self.snapshots.clone());
-        Ok(self.executions.lock().try_get_or_insert(job, create_execution)?.clone())
+        let create_cache = || ExecutionCache::new(&definition.config, self.snapshots.clone());
+        let cache = self.executions.lock().get_or_insert(job, create_cache).clone();
+        Ok(Execution::with_cache(definition, cache)?)
     }
 
     /// Frees the snapshots of a short `job` whose disputes have ended, so that the next dispute
     /// reuses their memory instead of filling the cache.
-    pub(crate) fn release_snapshots(&self, job: JobId) {
-        let execution = self.executions.lock().peek(&job).cloned();
-        let is_short =
-            |execution: &&Execution| execution.get_job().config.step_limit <= MAX_DISCARDED_STEPS;
-        execution.iter().filter(is_short).for_each(Execution::discard_snapshots);
+    pub(crate) fn release_snapshots(&self, job: JobId, spec: &JobSpec) {
+        let cache = self.executions.lock().peek(&job).cloned();
+        if let Some(cache) = cache.filter(|_| spec.step_limit <= MAX_DISCARDED_STEPS) {
+            cache.discard_snapshots();
+        }
     }
 
     /// Downloads and hashes a data file once. [`Execution::new`] compares its commitment.
     async fn load_data(&self, commitment: DataCommitment) -> Result<Arc<SharedData>, WorkerError> {
-        let cell = self.data_files.lock().get_or_insert(commitment, Arc::default).clone();
+        let cell =
+            get_cell_and_evict_unused(&self.data_files, commitment, MAX_CACHED_DATA_FILE_COUNT);
         let initialize_cell = || async {
             let bytes = self.client.fetch_data(&commitment).await?;
             let load = self.pool.run_work(LOAD_PRIORITY, move |_| {
@@ -154,3 +180,6 @@ impl WorkerRuntime {
         cell.get_or_try_init(initialize_cell).await.cloned()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@ use std::{future::pending, sync::Arc, time::Duration};
 use gerdt_client::Signer;
 use gerdt_engine::{Cancellation, EngineError, Execution, Priority};
 use gerdt_types::storage::ShardCommitment;
-use gerdt_types::{Action, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
+use gerdt_types::{Action, Height, Interval, JobId, JobSpec, ReplayTarget, Task, Trace};
 
 use crate::core_queue::read_clock_ms;
 use crate::results::{execute_job, store_result};
@@ -43,6 +43,11 @@ pub trait WorkerHooks: Send + Sync {
         context: TaskContext,
     ) -> impl Future<Output = Result<TaskOutput, WorkerError>> + Send;
 
+    /// Whether uploads go through [`Self::perform_task`], which needs the job's data file in memory.
+    fn handles_uploads(&self) -> bool {
+        true
+    }
+
     /// Returns the machine version with which the worker registers.
     fn get_machine_version(&self) -> u32 {
         gerdt_vm::MACHINE_VERSION
@@ -56,13 +61,19 @@ impl WorkerHooks for HonestHooks {
     async fn perform_task(&self, context: TaskContext) -> Result<TaskOutput, WorkerError> {
         perform_task(context).await
     }
+
+    fn handles_uploads(&self) -> bool {
+        false
+    }
 }
 
 /// Answers `context.task` correctly for `context.execution`.
 pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerError> {
     match context.task {
         Task::Execute { .. } => execute_job(&context).await,
-        Task::Store { number } => store_result(&context, number).await,
+        Task::Store { number } => {
+            store_result(&context.runtime, context.job, &context.spec, number).await
+        }
         Task::Play(pairing) => play_game(&context, pairing, Duration::ZERO).await,
         // The activation of version 4 replaces these, unless a replay decides the game first.
         Task::Dissect { .. } | Task::Select { .. } | Task::Prove { .. } => pending().await,
@@ -75,6 +86,15 @@ pub async fn perform_task(context: TaskContext) -> Result<TaskOutput, WorkerErro
             supply.await
         }
     }
+}
+
+/// Returns a lease's position in the order from which the ledger computed the deadlines.
+pub(crate) fn get_lease_rank(assigned_height: Height, job: JobId, spec: &JobSpec) -> [u64; 3] {
+    [
+        assigned_height,
+        u64::MAX - spec.expected_steps,
+        u64::from(job.batch) << 32 | u64::from(job.index),
+    ]
 }
 
 impl TaskContext {
@@ -93,13 +113,15 @@ impl TaskContext {
         .await
     }
 
-    /// Runs `work` on a core: executions in order of arrival, and start states ahead of them.
+    /// Runs `work` on a core: executions in the order of their leases, and start states ahead of them.
     pub async fn run_engine<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Execution, &Cancellation) -> Result<T, EngineError> + Send + 'static,
     ) -> Result<T, EngineError> {
         let priority = match self.task {
-            Task::Execute { assigned_height, .. } => Priority::Background([assigned_height, 0, 0]),
+            Task::Execute { assigned_height, .. } => {
+                Priority::Background(get_lease_rank(assigned_height, self.job, &self.spec))
+            }
             Task::SupplyState { segment_index, .. } => {
                 let step = self.get_start_step(segment_index);
                 Priority::Urgent(self.runtime.sweep.compute_rank(self.job, step))

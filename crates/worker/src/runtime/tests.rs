@@ -1,0 +1,100 @@
+//! Tasks on a runtime whose caches are filled in advance, so that it needs no validator.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use gerdt_client::ClientOptions;
+use gerdt_consensus::simulation::create_genesis;
+use gerdt_engine::workloads::Workload;
+use gerdt_types::{Amount, SecretKey, Task};
+
+use super::*;
+use crate::{HonestHooks, TaskOutput, daemon::run_task};
+
+const ENDLESS_STEPS: u64 = 1 << 44;
+
+/// Also returns the socket of the runtime's only validator, which never answers.
+fn create_runtime() -> (Arc<WorkerRuntime>, std::net::TcpListener) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+    let options = ClientOptions { validator_urls, ..ClientOptions::default() };
+    let client = Client::new(create_genesis(1, 1000), options).unwrap();
+    let runtime = WorkerRuntime::new(client, Engine::Interpreter, NonZeroUsize::MIN, 0);
+    let version = MachineVersion::V1;
+    let program = LoadedProgram::load(Workload::default().get_elf(), runtime.engine).unwrap();
+    runtime.machine_versions.lock().put(0, Arc::new(version.into()));
+    runtime.programs.lock().put((create_spec(1000).program, version), Arc::new(program.into()));
+    (runtime, listener)
+}
+
+fn create_spec(steps: u64) -> JobSpec {
+    Workload { steps, ..Workload::default() }.create_job_spec("a".into(), "b".into(), Amount(9))
+}
+
+/// Puts a data file that differs for each `index` into the cache.
+fn insert_data(runtime: &WorkerRuntime, index: u32) -> Arc<SharedData> {
+    let data = Arc::new(SharedData::new(vec![index as u8 + 1; 100]).unwrap());
+    runtime.data_files.lock().put(data.get_commitment(), Arc::new(data.clone().into()));
+    data
+}
+
+fn create_lease(assigned_height: u64) -> Task {
+    Task::Execute { assigned_height, is_claimable: true, occupies_slot: true, leading_trace: None }
+}
+
+async fn run_job(
+    runtime: &Arc<WorkerRuntime>,
+    index: u32,
+    spec: JobSpec,
+    task: Task,
+) -> TaskOutput {
+    let signer = Arc::new(SecretKey::from_seed([1; 32]).into());
+    run_task(runtime, &signer, &HonestHooks, JobId { batch: 0, index }, spec.into(), task).await
+}
+
+async fn assert_lease_preempts(task: Task) {
+    let (runtime, _listener) = create_runtime();
+    tokio::select! {
+        biased;
+        _ = run_job(&runtime, 0, create_spec(ENDLESS_STEPS), task) => unreachable!(),
+        _ = run_job(&runtime, 1, create_spec(1000), create_lease(5)) => {}
+        () = tokio::time::sleep(Duration::from_secs(60)) => panic!("the lease got no core"),
+    }
+}
+
+#[tokio::test]
+async fn a_lease_preempts_a_later_lease() {
+    assert_lease_preempts(create_lease(6)).await;
+}
+
+#[tokio::test]
+async fn a_lease_preempts_the_recomputation_of_a_result() {
+    assert_lease_preempts(Task::Store { number: 0 }).await;
+}
+
+#[tokio::test]
+async fn ended_jobs_do_not_retain_their_data_files() {
+    let (runtime, _listener) = create_runtime();
+    let used_file = insert_data(&runtime, 99);
+    let mut files = Vec::new();
+    for index in 0..6 {
+        let data = insert_data(&runtime, index);
+        let spec = JobSpec { data: Some(data.get_commitment()), ..create_spec(1000) };
+        runtime.load_execution(JobId { batch: 0, index }, &spec).await.unwrap();
+        files.push(Arc::downgrade(&data));
+    }
+    assert_eq!(Vec::from_iter(files.iter().map(|file| file.strong_count())), [0, 0, 0, 0, 0, 1]);
+    assert!(runtime.data_files.lock().contains(&used_file.get_commitment()));
+}
+
+#[tokio::test]
+async fn only_two_leases_per_thread_load_their_data_files() {
+    let (runtime, _listener) = create_runtime();
+    let files = Vec::from_iter((0..5).map(|index| insert_data(&runtime, index)));
+    let mut leases = futures::future::join_all((0..).zip(&files).map(|(index, data)| {
+        let spec = JobSpec { data: Some(data.get_commitment()), ..create_spec(ENDLESS_STEPS) };
+        run_job(&runtime, index, spec, create_lease(5))
+    }));
+    assert!((&mut leases).now_or_never().is_none());
+    assert_eq!(Vec::from_iter(runtime.executions.lock().iter().map(|(job, _)| job.index)), [1, 0]);
+}
