@@ -74,16 +74,16 @@ pub(crate) async fn store_result(
     }
 }
 
-struct BufferedResult<'a> {
+pub(crate) struct BufferedResult<'a> {
     size_bytes: usize,
-    loader: Arc<dyn Fn() -> Option<Vec<u8>> + Send + Sync>,
+    pub loader: Arc<dyn Fn() -> Option<Vec<u8>> + Send + Sync>,
     /// Bounds the number of results that a `loader` owns.
     _permit: Option<SemaphorePermit<'a>>,
 }
 
 /// Computes the job's result unless it is in the cache. A recomputed result stays readable until
 /// the return value is dropped, also if the cache loses it again.
-async fn buffer_result<'a>(
+pub(crate) async fn buffer_result<'a>(
     runtime: &'a WorkerRuntime,
     job: JobId,
     spec: &JobSpec,

@@ -83,3 +83,15 @@ async fn an_executor_runs_only_the_jobs_of_the_owners_that_it_lists() {
     let account = client.get_row::<Accounts>(&executor).await.unwrap().value.unwrap();
     assert_eq!(account.penalties, Amount::ZERO);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue K19")]
+async fn a_batch_that_cannot_close_within_a_day_needs_a_confirmation() {
+    let network =
+        TestNetwork::start(DevnetOptions { executor_count: 0, ..Default::default() }).await;
+    let csv = "job_id,beneficiary,limit,steps,kernel,result_bytes\n0,b,10,1e12,montecarlo,0\n";
+    std::fs::write(network.get_file_path("jobs.csv"), csv).unwrap();
+    let command = "batch submit jobs.csv --batch-id night --rate 1e7";
+    let output = network.create_command(command).output().await.unwrap();
+    assert!(!output.status.success(), "known issue K19: {output:?}");
+}

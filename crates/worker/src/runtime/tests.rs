@@ -98,3 +98,13 @@ async fn only_two_leases_per_thread_load_their_data_files() {
     assert!((&mut leases).now_or_never().is_none());
     assert_eq!(Vec::from_iter(runtime.executions.lock().iter().map(|(job, _)| job.index)), [1, 0]);
 }
+
+#[tokio::test]
+async fn a_recomputed_result_outlives_its_cache_entry() {
+    let (runtime, _listener) = create_runtime();
+    let (job, spec) = (JobId { batch: 0, index: 0 }, create_spec(1000));
+    let result = crate::results::buffer_result(&runtime, job, &spec).await.unwrap();
+    let expected = runtime.results.cache.load_result(job).unwrap();
+    runtime.results.cache.retain_results(|_| false);
+    assert_eq!((result.loader)(), Some(expected));
+}

@@ -18,7 +18,8 @@ const REFUSAL: Refusal =
 
 /// Proves an empty state above the requested height.
 async fn handle_query(genesis: Genesis, body: Bytes) -> Vec<u8> {
-    let (query, validator_count) = (decode::<Query>(&body).unwrap(), genesis.validators.0.len() as u8);
+    let (query, validator_count) =
+        (decode::<Query>(&body).unwrap(), genesis.validators.0.len() as u8);
     let header = Header {
         height: query.min_height + 51,
         state: StateCommitment { height: query.min_height + 50, root: compute_empty_root() },
@@ -45,7 +46,10 @@ async fn run_refused_worker(validator_count: u8) -> Option<WorkerError> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
     let router = Router::new()
-        .route(QUERY_PATH, post(move |body| handle_query(create_genesis(validator_count, 1000), body)))
+        .route(
+            QUERY_PATH,
+            post(move |body| handle_query(create_genesis(validator_count, 1000), body)),
+        )
         .route(TRANSACTIONS_PATH, post(refuse_submission));
     tokio::spawn(axum::serve(listener, router).into_future());
 
