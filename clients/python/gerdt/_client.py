@@ -112,9 +112,17 @@ class Client:
             rate: Declare this speed in steps per second instead of measuring it.
             event: As in `declare_event`.
             retry_of: As in `declare_event`.
+            machine_version: 2 or 3, for an RV64GC `program`. The default is the chain's latest.
         """
         reply = self._native.submit_batch(batch_id, create_table(jobs, options))
-        return create_record(SubmittedBatch, decode_json(reply))
+        batch = create_record(SubmittedBatch, decode_json(reply))
+        if batch.machine_version == 2 and options.get("machine_version") is None:
+            warnings.warn(
+                f"batch {batch_id!r} has machine_version 2, on which a model can pay another "
+                "amount than with `gerdt batch run-local`",
+                stacklevel=2,
+            )
+        return batch
 
     def list_batches(self) -> Rows[BatchRow]:
         """Return the owner's batches, oldest first."""

@@ -57,6 +57,7 @@ class SubmitOptions(TypedDict, total=False):
     rate: int | None
     event: str | None
     retry_of: str | None
+    machine_version: int | None
 
 
 @dataclass(frozen=True)
@@ -74,6 +75,7 @@ class JobTable:
     rate: int | None = None
     event: str | None = None
     retry_of: str | None = None
+    machine_version: int | None = None
 
 
 def validate_event(event: str | None, retry_of: str | None) -> None:

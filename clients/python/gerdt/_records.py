@@ -76,6 +76,7 @@ class BatchPlan:
     limited_by: Literal[
         "window", "executor_cores", "verifier_cores", "verifier_funds", "watch_cores"
     ]
+    machine_version: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,6 +88,7 @@ class SubmittedBatch:
     job_count: int
     total_limit: Decimal
     height: int
+    machine_version: int
 
 
 @dataclass(frozen=True, slots=True)

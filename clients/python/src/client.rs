@@ -44,7 +44,7 @@ impl Context {
         table: JobTable,
     ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>), Error> {
         let (client, config) = (self.client.clone(), self.config.clone());
-        let (rate, no_verifier) = (table.rate, table.no_verifier);
+        let JobTable { rate, no_verifier, machine_version, .. } = table;
         let event = EventDeclaration::from_options(table.event.clone(), table.retry_of.clone());
         let load_inputs = move || {
             let signer = config.load_signer()?;
@@ -59,7 +59,9 @@ impl Context {
             let rates = choose_rates(&list, data.as_ref(), &parameters, rate);
             let rates = rates.map_err(Error::new::<InvalidInputError>)?;
             let JobList { jobs, programs } = list;
-            Ok((signer, BatchRequest { name, jobs, programs, verifiers, rates, event }, data))
+            let request =
+                BatchRequest { name, jobs, programs, verifiers, rates, event, machine_version };
+            Ok((signer, request, data))
         };
         run_computation(create_request).await
     }
@@ -83,6 +85,7 @@ struct JobTable {
     rate: Option<u64>,
     event: Option<String>,
     retry_of: Option<String>,
+    machine_version: Option<u32>,
 }
 
 impl JobTable {

@@ -4,7 +4,7 @@ use super::{BatchError, BatchRequest};
 use crate::{Client, ClientError};
 use futures::future::try_join_all;
 use gerdt_types::tables::{AccountWorkers, DefaultOwners, Programs, WorkerStates, Workers};
-use gerdt_types::{Account, AccountId, Amount, Role, Worker, WorkerId, hash_program};
+use gerdt_types::{Account, AccountId, Amount, Role, Worker, WorkerId, WorkerState, hash_program};
 use gerdt_vm::{MachineVersion, Program};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,8 +21,9 @@ pub(super) struct VerifierCapacity {
 
 /// The executors that may run an owner's jobs.
 pub(super) struct ExecutorCapacity {
-    /// It includes executors that list only other owners, so it is an upper bound.
     pub core_count: u64,
+    /// The latest among them, suspended ones included.
+    pub max_machine_version: Option<u32>,
     /// Whether the executors that list no owners serve it (S6).
     pub is_default_owner: bool,
     /// The deposits of these executors, by account.
@@ -30,16 +31,12 @@ pub(super) struct ExecutorCapacity {
 }
 
 /// Counts the cores of the `workers` that get leases of `machine_version` in `role` (S1, S4).
-pub(super) fn count_cores<'a>(
-    workers: impl IntoIterator<Item = &'a (Worker, u32)>,
-    role: Role,
-    machine_version: u32,
-) -> u64 {
-    let active = workers.into_iter().filter(|(worker, version)| {
+fn count_cores(workers: &[(Worker, WorkerState)], role: Role, machine_version: u32) -> u64 {
+    let active = workers.iter().filter(|(worker, state)| {
         worker.role == role
             && worker.slot_count > 0
             && !worker.is_suspended
-            && *version >= machine_version
+            && state.machine_version >= machine_version
     });
     active.map(|(worker, _)| u64::from(worker.core_count)).sum()
 }
@@ -47,6 +44,12 @@ pub(super) fn count_cores<'a>(
 /// Returns the balance and bonds of `account`. The `deposits` of its workers do not return.
 pub(super) fn sum_bond_funds(account: &Account, deposits: Amount) -> Amount {
     account.balance + account.bonded.checked_sub(deposits).unwrap_or_default()
+}
+
+/// Returns the latest machine version of the registered `workers` in `role`.
+fn find_max_version(workers: &[(Worker, WorkerState)], role: Role) -> Option<u32> {
+    let members = workers.iter().filter(|(worker, _)| worker.role == role && worker.slot_count > 0);
+    members.map(|(_, state)| state.machine_version).max()
 }
 
 impl VerifierCapacity {
@@ -86,15 +89,18 @@ impl Client {
         Ok(versions.max().unwrap_or(MachineVersion::V1) as u32)
     }
 
-    /// Pairs each of `workers` with its machine version, which protocol version 3 does not store.
-    pub(super) async fn fetch_worker_versions(
+    /// Pairs each of `workers` with its state, which protocol version 3 does not store.
+    async fn fetch_worker_states(
         &self,
         workers: impl Iterator<Item = (WorkerId, Worker)>,
-    ) -> Result<Vec<(Worker, u32)>, ClientError> {
+    ) -> Result<Vec<(Worker, WorkerState)>, ClientError> {
         let (ids, workers): (Vec<_>, Vec<_>) = workers.unzip();
         let states = self.get_rows::<WorkerStates>(&ids).await?.value.into_iter();
-        let versions = states.map(|state| state.map_or(1, |state| state.machine_version));
-        Ok(workers.into_iter().zip(versions).collect())
+        let create_default = || WorkerState { machine_version: 1, ..WorkerState::default() };
+        Ok(workers
+            .into_iter()
+            .zip(states.map(|state| state.unwrap_or_else(create_default)))
+            .collect())
     }
 
     pub(super) async fn fetch_verifier_capacity(
@@ -109,14 +115,11 @@ impl Client {
         let ids = Vec::from_iter(rows.value.into_iter().map(|((_, _, worker), ())| worker));
         let records = self.get_rows::<Workers>(&ids).await?.value;
         let workers = ids.into_iter().zip(records).filter_map(|(id, record)| Some((id, record?)));
-        let workers = self.fetch_worker_versions(workers).await?;
+        let workers = self.fetch_worker_states(workers).await?;
         let deposits: Amount = workers.iter().map(|(worker, _)| worker.deposit).sum();
-        let watchers = workers
-            .iter()
-            .filter(|(worker, _)| worker.role == Role::Watcher && worker.slot_count > 0);
         Ok(VerifierCapacity {
             core_count: count_cores(&workers, Role::Watcher, machine_version),
-            max_machine_version: watchers.map(|(_, version)| *version).max(),
+            max_machine_version: find_max_version(&workers, Role::Watcher),
             funds: sum_bond_funds(&account, deposits),
         })
     }
@@ -137,14 +140,21 @@ impl Client {
         verifiers: &[AccountId],
         machine_version: u32,
     ) -> Result<ExecutorCapacity, ClientError> {
-        let (workers, row) = tokio::try_join!(
+        let (workers, row, has_version_4) = tokio::try_join!(
             self.scan_rows::<Workers>(&()),
-            self.get_row::<DefaultOwners>(&owner)
+            self.get_row::<DefaultOwners>(&owner),
+            self.is_version_4_active()
         )?;
         let independent = workers.value.into_iter().filter(|(_, worker)| {
             worker.role == Role::Executor && !verifiers.contains(&worker.account)
         });
-        let workers = self.fetch_worker_versions(independent).await?;
+        // Under protocol version 3, every executor serves every owner.
+        let is_default_owner =
+            !has_version_4 || self.get_genesis().is_default_owner(&owner, row.value);
+        let mut workers = self.fetch_worker_states(independent).await?;
+        workers.retain(|(_, state)| {
+            state.owners.contains(&owner) || (state.owners.is_empty() && is_default_owner)
+        });
         let mut deposits = BTreeMap::new();
         for (worker, _) in &workers {
             *deposits.entry(worker.account).or_default() += worker.deposit;
@@ -152,7 +162,8 @@ impl Client {
         Ok(ExecutorCapacity {
             deposits,
             core_count: count_cores(&workers, Role::Executor, machine_version),
-            is_default_owner: self.get_genesis().is_default_owner(&owner, row.value),
+            max_machine_version: find_max_version(&workers, Role::Executor),
+            is_default_owner,
         })
     }
 }

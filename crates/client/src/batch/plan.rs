@@ -19,6 +19,7 @@ const BOND_TURNOVER_BLOCKS: u64 = 4;
 pub struct BatchPlan {
     pub height: Height,
     pub job_count: usize,
+    pub machine_version: u32,
     pub rates: Vec<PlannedRate>,
     /// The declared time of all jobs on one core.
     pub work_s: f64,
@@ -80,8 +81,8 @@ impl Client {
         request: &BatchRequest,
         data: Option<&SharedData>,
     ) -> Result<Option<BatchPlan>, BatchError> {
+        let machine_version = self.choose_machine_version(request).await?;
         let fetch_capacities = async {
-            let machine_version = self.fetch_min_machine_version(request).await?;
             Ok(tokio::try_join!(
                 self.fetch_pricing(request.rates.clone()),
                 self.get_row::<ActiveProtocolVersion>(&()),
@@ -139,6 +140,7 @@ impl Client {
         Ok(Some(BatchPlan {
             height: outstanding.height,
             job_count: jobs.len(),
+            machine_version,
             rates: rates.collect(),
             work_s: work_ms as f64 / 1e3,
             funds,

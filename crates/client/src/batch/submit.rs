@@ -1,5 +1,6 @@
 //! Batch submission. Each step starts from the ledger's state, so an interrupted submission resumes.
 
+use super::machine_version::VERSION_3;
 use super::order::{list_missing_ranges, plan_index_ranges};
 use super::{BatchError, FundsEstimate, validate_complete};
 use crate::{Client, EventDeclaration, Signer};
@@ -37,6 +38,8 @@ pub struct BatchRequest {
     pub rates: BTreeMap<Hash, u64>,
     /// Needed if the account has paid jobs with the same id and beneficiary, but other content.
     pub event: Option<EventDeclaration>,
+    /// For RV64GC programs: 2 or 3. The default is the latest that the chain admits.
+    pub machine_version: Option<u32>,
 }
 
 /// A batch whose jobs are all in final blocks.
@@ -48,6 +51,7 @@ pub struct SubmittedBatch {
     pub total_limit: Amount,
     /// A height at which the batch is complete.
     pub height: Height,
+    pub machine_version: u32,
 }
 
 impl BatchRequest {
@@ -135,7 +139,8 @@ impl Client {
         }
         let BatchSpec { name: batch_id, job_count, total_limit, .. } = spec;
         on_progress(job_count);
-        Ok(SubmittedBatch { batch_id, number, job_count, total_limit, height: self.get_height() })
+        let (height, machine_version) = (self.get_height(), batch.spec.machine_version);
+        Ok(SubmittedBatch { batch_id, number, job_count, total_limit, height, machine_version })
     }
 
     /// Checks `request`, its verifiers and the funds of `account`, and spends nothing. Call it before
@@ -160,9 +165,12 @@ impl Client {
         (self.get_genesis().validate_minor_unit())
             .map_err(|error| BatchError::InvalidBatch(error.to_string()))?;
         let (genesis, accepted_estimate) = (self.get_genesis(), OnceLock::new());
-        let machine_version = self.fetch_min_machine_version(request).await?;
+        let machine_version = self.choose_machine_version(request).await?;
         let validate_state = || async {
             self.validate_machine_versions(&request.programs).await?;
+            if machine_version == VERSION_3 && request.machine_version.is_none() {
+                self.validate_upgraded_workers(account, &spec.verifiers).await?;
+            }
             let consents = Vec::from_iter(spec.verifiers.iter().map(|&id| (id, account)));
             let (capacities, consents, version, estimate) = tokio::try_join!(
                 self.fetch_verifier_capacities(&spec.verifiers, machine_version),
@@ -248,14 +256,14 @@ impl Client {
         let (extended_programs, pricing) =
             tokio::try_join!(self.validate_jobs(&request.jobs), fetch_pricing)?;
         let version = match extended_programs.is_empty() {
-            true => MachineVersion::V1,
-            false => self.choose_machine_version(&spec.verifiers).await?,
+            true => MachineVersion::V1 as u32,
+            false => self.choose_machine_version(request).await?,
         };
-        if version == MachineVersion::V3 {
+        if version == VERSION_3 {
             try_join_all(extended_programs.iter().map(|&hash| self.prepare_program(signer, hash)))
                 .await?;
         }
-        let new_spec = BatchSpec { machine_version: version as u32, ..spec.clone() };
+        let new_spec = BatchSpec { machine_version: version, ..spec.clone() };
         let action = match pricing.has_version_4 && !request.rates.is_empty() {
             true => Action::CreateRatedBatch { spec: new_spec, rates: request.rates.clone() },
             false => Action::CreateBatch(new_spec),

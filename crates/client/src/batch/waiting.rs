@@ -154,10 +154,8 @@ impl Client {
                     .fetch_executor_capacity(owner, &batch.verifiers, batch.machine_version)
                     .await?;
                 reasons.push(match executors.core_count {
+                    0 if !executors.is_default_owner => WaitReason::UnlistedOwner,
                     0 => WaitReason::NoExecutor,
-                    _ if pricing.has_version_4 && !executors.is_default_owner => {
-                        WaitReason::UnlistedOwner
-                    }
                     _ => WaitReason::Lease { bond },
                 });
             }

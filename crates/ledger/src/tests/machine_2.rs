@@ -200,3 +200,15 @@ fn a_watcher_that_runs_a_job_of_version_3_on_version_2_risks_no_bond() {
         Refusal::InvalidTrace { reason },
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue old-watch-cannot-challenge")]
+fn a_watcher_of_version_2_can_challenge_a_job_of_version_3() {
+    let (mut chain, truth) = start_job(&exit_program(0), MachineVersion::V3);
+    let mut false_trace = chain.create_trace(&truth);
+    false_trace.terminal_state.payout += 1;
+    chain.apply_action(EXECUTOR, create_claim(JOB, &false_trace));
+    let outdated_trace = chain.create_trace(&start_job(&exit_program(0), MachineVersion::V2).1);
+    let outcome = chain.submit_action(get_sybil(0), create_claim(JOB, &outdated_trace));
+    assert!(outcome.is_ok(), "known issue old-watch-cannot-challenge");
+}

@@ -102,6 +102,7 @@ impl BenchNetwork {
             jobs: list.jobs,
             programs: list.programs,
             verifiers: vec![self.submitter.get_account()],
+            machine_version: None,
         };
         self.submit_batch(&request).await
     }

@@ -136,6 +136,9 @@ impl JobFinder {
         let rates = BTreeMap::from_iter(decode_rows::<DeclaredRates>(&rate_rows.value.concat())?);
         let caps = BTreeMap::from_iter(caps.value);
         let quorum_count = self.client.get_validators().get_quorum_count();
+        let machine_versions = BTreeMap::from_iter(
+            batches.iter().map(|(number, batch)| (*number, batch.spec.machine_version)),
+        );
         let (mut jobs, mut verdicts) = (Vec::new(), BTreeMap::new());
         for (id, spec) in decode_rows::<JobSpecs>(&spec_rows.value.concat())? {
             self.open_batches.entry(id.batch).or_default().insert(id.index);
@@ -146,7 +149,7 @@ impl JobFinder {
                     cap: caps.get(&spec.program).copied(),
                 };
                 let terms = rules.compute_job_terms(quorum_count, &spec, rates);
-                let trace = self.traces.load_trace(id, &spec);
+                let trace = self.traces.load_trace(id, &spec, machine_versions[&id.batch]);
                 let load_verdicts = || self.traces.load_verdicts(id.batch);
                 let verdict =
                     verdicts.entry(id.batch).or_insert_with(load_verdicts).remove(&id.index);

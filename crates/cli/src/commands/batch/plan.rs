@@ -1,6 +1,7 @@
 //! The text form of a batch's plan.
 
 use gerdt_client::{BatchPlan, Bottleneck, FundsEstimate, PlannedRate};
+use gerdt_vm::MachineVersion;
 use jiff::{SignedDuration, Timestamp};
 use std::io::{self, Write};
 
@@ -8,6 +9,7 @@ pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> i
     let FundsEstimate { total_limit, total_fees, max_bond, total_bond, .. } = plan.funds;
     let FundsEstimate { min_required, max_required, available, .. } = plan.funds;
     writeln!(output, "jobs    {}, {} on one core", plan.job_count, format_duration(plan.work_s))?;
+    writeln!(output, "machine version {}", plan.machine_version)?;
     for &PlannedRate { program, rate, cap } in &plan.rates {
         write!(output, "rate    {:.2e} steps/s for program {program}", rate as f64)?;
         match cap < rate {
@@ -35,12 +37,19 @@ pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> i
         write!(output, " ({})", time.strftime("%Y-%m-%d %H:%M UTC"))?;
     }
     writeln!(output, ", limited by {cause}")?;
+    if plan.machine_version == MachineVersion::V2 as u32 {
+        writeln!(
+            output,
+            "warning: on machine version 2 a model can pay another amount than with `batch run-local`, for example if it reopens stdin or reads past its data file"
+        )?;
+    }
     if plan.executor_core_count == 0 {
         writeln!(
             output,
-            "warning: no executor is registered that is independent of the verifiers"
+            "warning: no executor is registered that is independent of the verifiers, serves this account and runs this machine version"
         )?;
-    } else if !plan.is_default_owner {
+    }
+    if !plan.is_default_owner {
         writeln!(
             output,
             "warning: only executors that list this account in `owners` run its jobs; validators can change that with `gerdt rules propose --add-owner`"

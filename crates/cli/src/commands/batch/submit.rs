@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Submit even if every sampled job fails
     #[arg(long)]
     allow_failures: bool,
+    /// Run RV64GC programs on this machine version, 2 or 3, instead of the chain's latest; workers of release 0.4.0 need 2
+    #[arg(long, value_name = "VERSION")]
+    machine_version: Option<u32>,
 }
 
 impl Arguments {
@@ -45,7 +48,15 @@ impl Arguments {
             if self.no_verifier { Vec::new() } else { config.resolve_verifiers(&signer) };
         let JobList { jobs, programs } = list;
         let event = self.event.into_declaration();
-        let request = BatchRequest { name: self.batch_id, jobs, programs, verifiers, rates, event };
+        let request = BatchRequest {
+            name: self.batch_id,
+            jobs,
+            programs,
+            verifiers,
+            rates,
+            event,
+            machine_version: self.machine_version,
+        };
         let account = signer.get_account();
         let plan = match client.plan_batch(account, &request, data.as_deref()).await {
             Err(error @ BatchError::NoWatcher(_)) => {
