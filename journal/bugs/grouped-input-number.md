@@ -7,5 +7,5 @@
 - **Fix:** It refuses groups with any space but the plain one, an apostrophe or an underscore, two point groups, Indian
   groups and non-ASCII digits. Plain spaces also separate numbers, so they count before a group with a leading zero, or
   if `limit` has them too. A single `250.000` is refused in a semicolon file whose `limit` has no decimal point.
-- **Cost:** Such an input needs another spelling, or `hex:`. `12 500` beside an ungrouped `limit` is two numbers.
+- **Cost:** Such an input needs another spelling, or `hex:`. `12 500` is two numbers unless [the file](number-style-ignores-other-rows.md) has such groups.
 - **Test:** `an_input_with_a_localized_number_is_refused`.

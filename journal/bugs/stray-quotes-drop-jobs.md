@@ -6,5 +6,5 @@
 - **Fix:** A record is refused if more than one of its lines has all columns and looks like a row. In the header or a
   title, one such line suffices.
 - **Rejected:** Refusing every line break would refuse the remarks that spreadsheets save.
-- **Cost:** None. The CSV library still reads `"a"b` as `ab`, as spreadsheets do.
+- **Cost:** A remark with a line that looks like a row is refused. The CSV library still reads `"a"b` as `ab`, as spreadsheets do.
 - **Test:** `a_job_inside_a_stray_quote_is_refused_and_a_remark_may_span_lines`.

@@ -20,9 +20,14 @@ macro_rules! define_pattern {
 // `#REF!`, `#N/A` and their translations, a column that is too narrow, and LibreOffice's codes.
 define_pattern!(
     FORMULA_ERROR,
-    r"#[¡¿]?[\p{Lu}\p{Lo}](?:[\p{Lu}\p{Lo}\p{M}/_. ]|/0)+[!?]?|#{3,}|(?:Err|Erro|Error|Errore|Erreur|Fehler|Fout|Fel|Feil|Fejl|Virhe|Błąd|Chyba|Hiba|Hata|Ошибка)\s?:[0-9]{3}"
+    r"#[¡¿]?[\p{Lu}\p{Lo}](?:[\p{Lu}\p{Lo}\p{M}/_.]|/0| \p{Lo})+(?:[\p{Lu}\p{M}/_. ]*[!?])?|#N/A .*|#{3,}|(?:Err|Erro|Error|Errore|Erreur|Fehler|Fout|Fel|Feil|Fejl|Virhe|Błąd|Chyba|Hiba|Hata|Ошибка)\s?:[0-9]{3}"
 );
 define_pattern!(EXPONENT_FORM, r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+");
+// A locale that writes dates with points reads `3.7` as `03. Jul`.
+define_pattern!(
+    DAY_AND_MONTH,
+    r"[0-3][0-9]\. ?(?:Jan|Feb|Mrz|Mär|Apr|Mai|Jun|Jul|Aug|Sep|Okt|Nov|Dez)"
+);
 define_pattern!(DECIMAL_COMMA, r"(?:[0-9]+|[1-9][0-9]{0,2}(?:\.[0-9]{3})+),[0-9]+");
 define_pattern!(
     COMMA_GROUPS,
@@ -40,30 +45,32 @@ static OTHER_GROUPS: LazyLock<Regex> = LazyLock::new(|| {
 });
 define_pattern!(SPACE_GROUPS, r"-?[1-9][0-9]{0,2}(?: [0-9]{3})+(?:[.,][0-9]+)?");
 
-/// What a row's `limit` and separator show about the locale of its numbers.
-#[derive(Clone, Copy)]
+/// What a file's numeric columns and separator show about the locale of its numbers.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct NumberStyle {
-    decimal_mark: Option<char>,
-    /// A semicolon is the separator, which suggests a decimal comma, and `limit` has no decimals.
-    may_have_point_groups: bool,
+    separator: u8,
+    has_decimal_comma: bool,
+    has_decimal_point: bool,
     has_space_groups: bool,
 }
 
 impl NumberStyle {
-    /// A decimal point counts only beside the comma as the separator, because other separators
-    /// suggest a locale with a decimal comma.
-    pub fn infer_from_limit(limit: &str, separator: u8) -> Self {
-        let integer = limit.trim_end_matches(|character: char| character.is_ascii_digit());
-        let mark = integer.chars().next_back().filter(|_| limit.len() - integer.len() != 3);
-        let decimal_mark = match UNAMBIGUOUS_POINT_GROUPS.is_match(limit) {
-            true => Some(','),
-            false => mark.filter(|&mark| mark == ',' || (mark == '.' && separator == b',')),
-        };
-        Self {
-            decimal_mark,
-            may_have_point_groups: separator == b';' && mark != Some('.'),
-            has_space_groups: SPACE_GROUPS.is_match(limit),
-        }
+    pub fn record_number(&mut self, number: &str, separator: u8) {
+        let integer = number.trim_end_matches(|character: char| character.is_ascii_digit());
+        let mark = integer.chars().next_back().filter(|_| number.len() - integer.len() != 3);
+        self.separator = separator;
+        self.has_decimal_comma |= mark == Some(',') || UNAMBIGUOUS_POINT_GROUPS.is_match(number);
+        self.has_decimal_point |= mark == Some('.');
+        self.has_space_groups |= SPACE_GROUPS.is_match(number);
+    }
+
+    /// Separators other than the comma suggest a locale with a decimal comma.
+    fn may_have_decimal_comma(self) -> bool {
+        self.has_decimal_comma || !self.has_decimal_point || self.separator != b','
+    }
+
+    fn may_have_point_groups(self) -> bool {
+        self.separator == b';' && !self.has_decimal_point
     }
 }
 
@@ -76,6 +83,10 @@ pub(crate) enum Damage {
         "a spreadsheet has rounded it to exponent form; restore the digits from the source, in a column formatted as text"
     )]
     Rounded,
+    #[error(
+        "a spreadsheet has turned a number into a date; restore it from the source, in a column formatted as text, or use hex:DIGITS"
+    )]
+    Date,
     #[error(
         "{0} may have a decimal comma or digit groups, but the program receives the text unchanged; \
          write numbers like 1234.5, put a space after a comma between two numbers, or use hex:DIGITS"
@@ -100,6 +111,9 @@ pub(crate) fn validate_input(text: &str, style: NumberStyle) -> Result<(), Damag
     if parse_integer(text) == Err(NumberError::Rounded) {
         return Err(Damage::Rounded);
     }
+    if DAY_AND_MONTH.is_match(text) {
+        return Err(Damage::Date);
+    }
     // No spreadsheet localizes the numbers inside JSON.
     if text.starts_with(['{', '[']) {
         return Ok(());
@@ -112,8 +126,8 @@ pub(crate) fn validate_input(text: &str, style: NumberStyle) -> Result<(), Damag
     let is_localized = |number: &&str| {
         COMMA_GROUPS.is_match(number)
             || UNAMBIGUOUS_POINT_GROUPS.is_match(number)
-            || ((is_single || style.decimal_mark != Some('.')) && DECIMAL_COMMA.is_match(number))
-            || ((style.decimal_mark == Some(',') || (is_single && style.may_have_point_groups))
+            || ((is_single || style.may_have_decimal_comma()) && DECIMAL_COMMA.is_match(number))
+            || ((style.has_decimal_comma || (is_single && style.may_have_point_groups()))
                 && POINT_GROUPS.is_match(number))
     };
     let is_whole_cell =
@@ -141,10 +155,15 @@ pub(crate) fn find_rounded_ids(ids: &[&str]) -> Option<RoundedIds> {
     let long_ids = Vec::from_iter(ids.iter().copied().filter(|id| is_long(id)));
     let (long_count, zeroed_count) =
         (long_ids.len(), long_ids.iter().filter(|id| is_zeroed(id)).count());
+    // A counter that starts at 0 is followed by 1, which rounding would have zeroed too.
+    let distinct_ids = HashSet::<_>::from_iter(long_ids.iter().copied());
+    let starts_counter =
+        |id: &str| is_zeroed(id) && distinct_ids.contains(&*format!("{}1", &id[..id.len() - 1]));
+    let candidate_ids =
+        Vec::from_iter(distinct_ids.iter().copied().filter(|id| !starts_counter(id)));
     // Rounding merges ids, so rows count too. But one intact id can have many rows.
-    let is_rounded =
-        has_improbable_zeros(&Vec::from_iter(HashSet::<_>::from_iter(long_ids.clone())))
-            || (2 * zeroed_count > long_count && has_improbable_zeros(&long_ids));
+    let is_rounded = has_improbable_zeros(&candidate_ids)
+        || (2 * zeroed_count > long_count && has_improbable_zeros(&long_ids));
     is_rounded.then_some(RoundedIds { long_count, zeroed_count, first_index })
 }
 

@@ -27,6 +27,8 @@ const PROGRAM_SCHEMA: Schema = Schema {
     optional: &["input", "expected_steps", "memory_bytes"],
     supplementary: &[],
 };
+const PROGRAM_NUMBER_COLUMNS: [&str; 4] = ["limit", "step_limit", "expected_steps", "memory_bytes"];
+const HEX_PREFIX: &str = "hex:";
 const PROGRAM_ADVICE: &str = "to run your own model, pass --program ELF (Python: program)";
 /// Leaves space for the slack between a workload's steps and its step limit.
 const MAX_WORKLOAD_STEPS: u64 = MAX_STEP_LIMIT / 2;
@@ -75,6 +77,7 @@ pub fn read_chain_jobs(
     let has_default_kernel = genesis.is_none_or(|genesis| genesis.is_test_network);
     let schema = if program.is_some() { &PROGRAM_SCHEMA } else { &WORKLOAD_SCHEMA };
     let (mut jobs, mut lines_by_name) = (Vec::<JobSpec>::new(), HashMap::new());
+    let (mut style, mut text_inputs) = (NumberStyle::default(), Vec::new());
     let result = read_table(input, schema, |row| {
         let job = parse_job(row, program.as_ref(), has_default_kernel)?;
         if let Some(line) = lines_by_name.insert(job.name.clone(), row.line) {
@@ -86,6 +89,14 @@ pub fn read_chain_jobs(
                 row.create_row_error(format!("a batch has at most {MAX_BATCH_JOB_COUNT} jobs"))
             );
         }
+        if let Some(position) = row.find_position("input") {
+            for name in PROGRAM_NUMBER_COLUMNS {
+                style.record_number(row.get_text(name)?, row.separator);
+            }
+            if !row.get_text("input")?.starts_with(HEX_PREFIX) {
+                text_inputs.push((jobs.len(), position));
+            }
+        }
         jobs.push(job);
         Ok(())
     });
@@ -95,6 +106,11 @@ pub fn read_chain_jobs(
         }
         error => error,
     })?;
+    for (index, position) in text_inputs {
+        let text = String::from_utf8_lossy(&jobs[index].input);
+        validate_input(&text, style)
+            .map_err(|damage| position.create_value_error(&text, damage))?;
+    }
     if !allows_zeroed_ids {
         let get_line = |index: usize| lines_by_name[&jobs[index].name];
         validate_long_ids("job_id", jobs.iter().map(|job| &*job.name), get_line)?;
@@ -157,8 +173,6 @@ fn parse_job(
     let step_limit = row.parse_required("step_limit", parse_in_range(1..=MAX_STEP_LIMIT))?;
     let expected_steps = row.parse_optional("expected_steps", parse_in_range(1..=step_limit))?;
     let memory_bytes = row.parse_optional("memory_bytes", parse_integer)?;
-    let limit_text: String = row.parse_required("limit", str::parse)?;
-    let style = NumberStyle::infer_from_limit(&limit_text, row.separator);
     let job = JobSpec {
         name,
         beneficiary,
@@ -167,7 +181,7 @@ fn parse_job(
         expected_steps: expected_steps.unwrap_or(step_limit),
         step_limit,
         memory_bytes: memory_bytes.unwrap_or(program.loaded.get_default_memory_bytes()),
-        input: row.parse_optional("input", |text| parse_input(text, style))?.unwrap_or_default(),
+        input: row.parse_optional("input", parse_input)?.unwrap_or_default(),
         data: program.data,
     };
     match job.to_machine_config().validate_limits(&program.loaded.get_commitment()) {
@@ -206,16 +220,13 @@ fn parse_in_range(range: RangeInclusive<u64>) -> impl FnOnce(&str) -> Result<u64
     }
 }
 
-fn parse_input(text: &str, style: NumberStyle) -> Result<Vec<u8>, String> {
-    match text.strip_prefix("hex:") {
+fn parse_input(text: &str) -> Result<Vec<u8>, String> {
+    match text.strip_prefix(HEX_PREFIX) {
         Some(digits) => hex::decode(digits).map_err(|error| error.to_string()),
         // A stray quote would otherwise turn the rows up to the next one into this job's input.
         None if text.contains('\n') => {
             Err("the cell spans lines; close its quote, or write the bytes as hex:DIGITS".into())
         }
-        None => match validate_input(text, style) {
-            Ok(()) => Ok(text.into()),
-            Err(damage) => Err(damage.to_string()),
-        },
+        None => Ok(text.into()),
     }
 }

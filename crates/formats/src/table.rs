@@ -3,10 +3,12 @@
 use crate::{Iban, number::resembles_number};
 use csv::{ByteRecord, ReaderBuilder};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use regex::bytes::Regex;
 use serde::Serialize;
 use std::{
     fmt::Display,
     io::{self, Read, Write},
+    sync::LazyLock,
 };
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -15,6 +17,14 @@ const HEADER_SEARCH_BYTES: u64 = 16 << 10;
 
 /// A title or a total has fewer cells than a row, which has at least three required columns.
 const MIN_ROW_CELL_COUNT: usize = 3;
+
+/// The required columns that hold numbers.
+const NUMBER_COLUMNS: [&str; 2] = ["limit", "step_limit"];
+/// A title such as `Total: 1,250,000.00 EUR`, whose only commas group digits.
+static LABELLED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^[^,]+: [^0-9,]*[1-9][0-9]{0,2}(?:,[0-9]{3})+(?:\.[0-9]+)?[^0-9,]*,*$")
+        .expect("valid pattern")
+});
 
 /// Space for the largest input in hexadecimal, and for columns that are ignored.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -59,6 +69,25 @@ pub(crate) struct TableRow<'a> {
     pub separator: u8,
     columns: &'a [Column],
     record: &'a ByteRecord,
+}
+
+/// Identifies a cell in an error, also after its row has been read.
+pub(crate) struct CellPosition<'a> {
+    line: u64,
+    column: usize,
+    name: &'a str,
+}
+
+impl CellPosition<'_> {
+    fn create_error(&self, reason: impl Display) -> TableError {
+        // A parser's message may quote the cell without escaping it.
+        let reason = reason.to_string().replace(char::is_control, " ");
+        TableError::Cell { line: self.line, column: self.column, name: self.name.into(), reason }
+    }
+
+    pub fn create_value_error(&self, text: &str, reason: impl Display) -> TableError {
+        self.create_error(format!("{:?}: {reason}", format!("{text:.60}")))
+    }
 }
 
 impl Schema {
@@ -110,20 +139,23 @@ impl Schema {
 }
 
 impl TableRow<'_> {
+    /// Returns a cell without its outer whitespace. That of an absent column is empty.
+    pub fn get_text(&self, name: &str) -> Result<&str, TableError> {
+        let Some(position) = self.find_position(name) else { return Ok("") };
+        let text = str::from_utf8(&self.record[position.column - 1]).map(str::trim);
+        text.map_err(|_| position.create_error("invalid UTF-8; save the file as CSV UTF-8"))
+    }
+
     /// Parses a cell, without its outer whitespace. An empty cell or absent column gives `None`.
     pub fn parse_optional<T, E: Display>(
         &self,
         name: &str,
         parse_text: impl FnOnce(&str) -> Result<T, E>,
     ) -> Result<Option<T>, TableError> {
-        let Some(index) = self.find_index(name) else { return Ok(None) };
-        let text = str::from_utf8(&self.record[index])
-            .map_err(|_| self.create_cell_error(name, "invalid UTF-8; save the file as CSV UTF-8"))?
-            .trim();
+        let Some(position) = self.find_position(name) else { return Ok(None) };
+        let text = self.get_text(name)?;
         let value = (!text.is_empty()).then(|| parse_text(text)).transpose();
-        value.map_err(|reason| {
-            self.create_cell_error(name, format!("{:?}: {reason}", format!("{text:.60}")))
-        })
+        value.map_err(|reason| position.create_value_error(text, reason))
     }
 
     /// Parses a cell of a required column, which must not be empty.
@@ -142,26 +174,28 @@ impl TableRow<'_> {
 
     /// Names only the line if the file has no column `name`.
     pub fn create_cell_error(&self, name: &str, reason: impl Display) -> TableError {
-        let Some(index) = self.find_index(name) else { return self.create_row_error(reason) };
-        // A parser's message may quote the cell without escaping it.
-        let (name, reason) = (name.to_owned(), reason.to_string().replace(char::is_control, " "));
-        TableError::Cell { line: self.line, column: index + 1, name, reason }
+        match self.find_position(name) {
+            Some(position) => position.create_error(reason),
+            None => self.create_row_error(reason),
+        }
     }
 
-    fn find_index(&self, name: &str) -> Option<usize> {
-        self.columns
-            .iter()
-            .position(|column| matches!(column, Column::Known(known) if *known == name))
+    pub fn find_position<'n>(&self, name: &'n str) -> Option<CellPosition<'n>> {
+        let index = (self.columns.iter())
+            .position(|column| matches!(column, Column::Known(known) if *known == name))?;
+        Some(CellPosition { line: self.line, column: index + 1, name })
     }
 
     /// Rejects a record above the header that is not a title.
-    fn validate_title(&self) -> Result<(), TableError> {
-        self.validate_quotes(0)?;
+    fn validate_title(&self, schema: &Schema) -> Result<(), TableError> {
+        self.validate_quotes(schema, 0)?;
         let cells = Vec::from_iter(self.record.iter());
-        // Commas in a sentence, as in `January 8, 2027`, are followed by spaces.
-        let is_sentence = !self.has_all_columns(cells.len())
-            && cells.iter().skip(1).all(|cell| cell.starts_with(b" "));
-        if !is_sentence && Self::resembles_row(&cells) {
+        let text = cells.join(&self.separator);
+        let is_sentence = !self.has_all_columns(cells.len()) && has_spaced_separators(&cells);
+        let is_row = (!is_sentence && Self::resembles_row(&cells))
+            || (SEPARATORS.into_iter())
+                .any(|separator| self.has_required_values(schema, &split_cells(&text, separator)));
+        if is_row && !LABELLED_AMOUNT.is_match(&text) {
             return Err(self.create_row_error(
                 "the row is above the header; move the header to the top, or delete the row if it \
                  is a title",
@@ -171,14 +205,24 @@ impl TableRow<'_> {
     }
 
     /// Rejects a record that spans more than `max_row_count` lines which look like whole rows.
-    fn validate_quotes(&self, max_row_count: usize) -> Result<(), TableError> {
+    fn validate_quotes(&self, schema: &Schema, max_row_count: usize) -> Result<(), TableError> {
         if !self.record.as_slice().contains(&b'\n') {
             return Ok(());
         }
         let text = Vec::from_iter(self.record.iter()).join(&self.separator);
+        let is_spaced = has_spaced_separators(&Vec::from_iter(self.record.iter()));
         let rows = text.split(|&byte| byte == b'\n').filter(|line| {
-            let cells = Vec::from_iter(line.split(|&byte| byte == self.separator));
-            self.has_all_columns(cells.len()) && Self::resembles_row(&cells)
+            let cells = split_cells(line, self.separator);
+            // A remark such as `1993, 1995, 1999`, in a file without spaces after its separators.
+            let is_number_list = !is_spaced
+                && has_spaced_separators(&cells)
+                && cells
+                    .iter()
+                    .all(|cell| String::from_utf8_lossy(cell).trim().parse::<f64>().is_ok());
+            !is_number_list
+                && ((self.has_all_columns(cells.len()) && Self::resembles_row(&cells))
+                    || (has_spaced_separators(&cells) == is_spaced
+                        && self.has_required_values(schema, &cells)))
         });
         if rows.count() > max_row_count {
             return Err(self.create_row_error(
@@ -187,6 +231,23 @@ impl TableRow<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// Returns whether `cells` would be a row, although optional ones may be absent.
+    fn has_required_values(&self, schema: &Schema, cells: &[&[u8]]) -> bool {
+        let (mut number_count, mut has_phrase) = (0, false);
+        for name in schema.required {
+            let cell = self.find_position(name).and_then(|position| cells.get(position.column - 1));
+            let text = String::from_utf8_lossy(cell.map_or(&[], |cell| cell.trim_ascii()));
+            let is_number = NUMBER_COLUMNS.contains(name);
+            if text.is_empty() || (is_number && !resembles_number(&text)) {
+                return false;
+            }
+            number_count += usize::from(is_number);
+            has_phrase |= !is_number && text.contains(' ');
+        }
+        // `Flood jobs, January 8, 2027` has a number too.
+        Self::resembles_row(cells) && (number_count > 1 || !has_phrase)
     }
 
     fn has_all_columns(&self, cell_count: usize) -> bool {
@@ -223,6 +284,15 @@ impl TableRow<'_> {
     }
 }
 
+fn split_cells(line: &[u8], separator: u8) -> Vec<&[u8]> {
+    line.split(|&byte| byte == separator).collect()
+}
+
+/// Commas in a sentence, as in `January 8, 2027`, are followed by spaces.
+fn has_spaced_separators(cells: &[&[u8]]) -> bool {
+    cells.iter().skip(1).all(|cell| cell.starts_with(b" "))
+}
+
 /// Streams the data rows of `input` to `visit_row`. Titles above the header and empty rows are skipped.
 pub(crate) fn read_table(
     input: impl Read,
@@ -255,10 +325,10 @@ pub(crate) fn read_table(
                     .map_err(|reason| TableError::Header { line, reason })?;
                 for (line, record) in &titles {
                     TableRow { line: *line, separator, columns: &columns, record }
-                        .validate_title()?;
+                        .validate_title(schema)?;
                 }
                 TableRow { line, separator, columns: &columns, record: &record }
-                    .validate_quotes(0)?;
+                    .validate_quotes(schema, 0)?;
             } else {
                 titles.push((line, record.clone()));
             }
@@ -268,7 +338,7 @@ pub(crate) fn read_table(
             if record.as_slice().ends_with(b"\n\n") {
                 return Err(row.create_row_error("a quote is not closed"));
             }
-            row.validate_quotes(1)?;
+            row.validate_quotes(schema, 1)?;
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
             visit_row(&row)?;
         }

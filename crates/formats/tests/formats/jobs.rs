@@ -260,3 +260,65 @@ fn a_job_inside_a_stray_quote_is_refused_and_a_remark_may_span_lines() {
     let text = format!("{columns},Remarks\na,b,1,,,,,\"call back\nrooms 1, 2, 3\"\nc,d,2,,,,,\n");
     assert_eq!(read_jobs(text.as_bytes(), None).unwrap().jobs.len(), 2);
 }
+
+const PROGRAM_HEADER: &str = "job_id,beneficiary,limit,step_limit,input";
+
+fn count_program_jobs(text: &str) -> Result<usize, String> {
+    let list = read_jobs(text.as_bytes(), create_program());
+    list.map(|list| list.jobs.len()).map_err(|error| error.to_string())
+}
+
+#[test]
+fn every_row_and_numeric_column_shows_the_locale_of_an_input() {
+    let header = PROGRAM_HEADER.replace(',', ";");
+    for rows in [
+        "a;p;900,00;1 000 000;12 500",
+        "a;p;900;9;12 500\nb;p;80 000,50;9;900",
+        "a;p;250000;9;12.500\nb;p;80000,5;9;hex:00",
+    ] {
+        let error =
+            count_program_jobs(&format!("{header}\n{rows}").replace(';', "\t")).unwrap_err();
+        assert!(error.starts_with("line 2, column 5 (input)"), "{error}");
+    }
+    assert_eq!(count_program_jobs(&format!("{header}\na;p;250;9;3.125\nb;p;250.50;9;3.2")), Ok(2));
+}
+
+#[test]
+fn text_that_only_resembles_damage_is_accepted() {
+    for text in [
+        format!("Total limit: 1,250,000.00 EUR\n{PROGRAM_HEADER}\na,p,9,9,5\nb,p,9,9,5"),
+        format!("{PROGRAM_HEADER}\na,#ACME LTD,9,9,5\nb,p,9,9,5"),
+        format!("{PROGRAM_HEADER}\n2027010812000000000000,p,9,9,5\n2027010812000000000001,p,9,9,5"),
+        format!(
+            "{PROGRAM_HEADER},expected_steps,memory_bytes,remark\na,p,9,9,5,,,\"Floods:\n\
+             1993, 1995, 1999, 2002, 2005, 2013, 2016, 2021\nrooms 1, 2, 3, 4\"\nb,p,9,9,5,,,"
+        ),
+    ] {
+        assert_eq!(count_program_jobs(&text), Ok(2), "{text}");
+    }
+}
+
+#[test]
+fn a_short_row_or_another_separator_hides_no_job() {
+    for row in ["a;p;9;9;5", "a;p;9,50;9;5", "a\tp\t9\t9", "a, ACME Ltd, 9.00, 9"] {
+        let error = count_program_jobs(&format!("{row}\n{PROGRAM_HEADER}\nb,p,9,9,5")).unwrap_err();
+        assert!(error.starts_with("line 1: the row is above the header"), "{row}: {error}");
+    }
+    let text = format!(
+        "{PROGRAM_HEADER},expected_steps,memory_bytes,remark\na,p,9,9,5,,,\"\nb,p,9,9,5\nc,p,9,9,5\""
+    );
+    assert!(count_program_jobs(&text).unwrap_err().starts_with("line 2: a quote"));
+}
+
+#[test]
+fn an_input_that_became_a_date_is_refused() {
+    let error = count_program_jobs(&format!("{PROGRAM_HEADER}\na,p,9,9,03. Jul")).unwrap_err();
+    assert!(error.contains("into a date"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "known issue ordinary-jobs-files-refused")]
+fn a_title_with_three_cells_and_a_number_is_accepted() {
+    let actual = count_program_jobs(&format!("Flood,Rhine,2027,,\n{PROGRAM_HEADER}\na,p,9,9,5"));
+    assert_eq!(actual, Ok(1), "known issue ordinary-jobs-files-refused");
+}
