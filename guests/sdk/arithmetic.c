@@ -1,12 +1,15 @@
-/* The C library's divisions and conversions to integers, with the checks that a model's own code gets. */
-#include <stdlib.h>
+/* The libraries' conversions to integers and 128-bit divisions, with the checks that a model's own code gets. */
 
-#define DEFINE_DIVISION(name, type) \
-    name##_t __wrap_##name(type dividend, type divisor) { return (name##_t){dividend / divisor, dividend % divisor}; }
+#define DEFINE_DIVISION(name)                                     \
+    __int128 __real_##name(__int128 dividend, __int128 divisor);  \
+    __int128 __wrap_##name(__int128 dividend, __int128 divisor) { \
+        if (!divisor)                                             \
+            __builtin_trap();                                     \
+        return __real_##name(dividend, divisor);                  \
+    }
 
-DEFINE_DIVISION(div, int)
-DEFINE_DIVISION(ldiv, long)
-DEFINE_DIVISION(lldiv, long long)
+DEFINE_DIVISION(__divti3)
+DEFINE_DIVISION(__modti3)
 
 #define DEFINE_CONVERSION(name, type)              \
     long __real_##name(type value);                \

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The SDK's compiler driver: compile.sh gcc|g++|gfortran|clang [--machine 1|2] [compiler options]
+# The SDK's compiler driver: compile.sh gcc|g++|gfortran|clang [--machine 1|2] [--allow-nan] [compiler options]
 set -eu
 sdk_directory=$(dirname "$(realpath "$0")")
 compiler=$1 machine_version=2
@@ -7,6 +7,11 @@ shift
 if [ "${1-}" = --machine ]; then
     machine_version=${2-}
     shift 2 || true
+fi
+export GERDT_ALLOWS_NAN=
+if [ "${1-}" = --allow-nan ]; then
+    GERDT_ALLOWS_NAN=1
+    shift
 fi
 
 # Results equal those of a native x86-64 build, which has a signed char and does not contract to FMA.
@@ -24,8 +29,8 @@ else
     # allocation and hoisting constants out of loops would use more registers than x86-64 has.
     options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants -ffixed-t6)
 fi
-sources=("$sdk_directory"/{memory,bits,arithmetic}.c)
-link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{{,l,ll}div,{l,ll}{round,rint}{,f,l}})
+sources=("$sdk_directory"/{memory,bits,arithmetic,division}.c)
+link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{__{div,mod}ti3,{l,ll}{round,rint}{,f,l}})
 libraries=(-lm)
 
 case $machine_version/$compiler in
@@ -67,7 +72,9 @@ object_directory=$(mktemp -d)
 trap 'rm -r "$object_directory"' EXIT
 # g++ would compile them as C++, even with -x c.
 (cd "$object_directory" && "${command[@]/%g++/gcc}" "${options[@]}" -c "${sources[@]}")
-# They precede --defsym, which refers to their symbols.
+# division.c follows the model's archives, whose members the linker takes only for undefined symbols.
+mv "$object_directory"/division.{o,obj}
+# The others precede --defsym, which refers to their symbols.
 for object in "$object_directory"/*.o; do link_options=(-Xlinker "$object" "${link_options[@]}"); done
 # Link-time optimization would hide from rewrite.awk the language of a function, and which object defines it.
-"${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto "${libraries[@]}"
+"${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto -Xlinker "$object_directory/division.obj" "${libraries[@]}"

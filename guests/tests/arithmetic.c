@@ -33,5 +33,8 @@ int main(void) {
     PRINT_IF_NAMED(lround, lround(number));
     PRINT_IF_NAMED(llrintf, llrintf(number));
     PRINT_IF_NAMED(fmax, fmax(number, right));
+    PRINT_IF_NAMED(copysign, copysign(2, number / right));
+    PRINT_IF_NAMED(copysign_nan, isnan(copysign(number * 3, number)) != 0);
+    PRINT_IF_NAMED(signbit, signbit(number / right) != 0);
     PRINT_IF_NAMED(argument_order, subtract(read_integer(), read_integer()));
 }

@@ -23,6 +23,9 @@ program arithmetic
     case ('nint'); print '(i0)', nint(left)
     case ('max'); print '(f0.1)', max(left, real(right, 8))
     case ('min'); print '(f0.1)', min(real(right), real(left))
+    case ('sign'); print '(f0.1)', sign(2d0, left/right)
+    case ('divide_wide'); print '(i0)', int(left, 16)**4/right
+    case ('merge'); print '(f0.1)', sum(merge(1d0, max([left, 2d0], 0d0), isnan([left, 2d0])))
     case ('char'); print '(i0)', convert_to_char(right)
     case ('character'); byte = char(right); print '(i0)', widen_char(byte)
     end select

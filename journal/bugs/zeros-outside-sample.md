@@ -18,8 +18,8 @@ of the image, so the ledger needs a second commitment, which a repeated chunk of
   ledger refuses a trace without it.
 
 **Not covered.** The rest of the file's last page reads as zeros, as in a mapping on Linux; the sample checks that part. Page protection is no finer, and
-moving the file to the end of its pages would misalign it. An exact bound needs a compare before every translated load, and would also fail the
-string functions, which read whole words past the end of a text. `a_load_of_absent_bytes_in_the_last_page_of_the_data_file_traps` is expected to fail. RV64IM programs and
+moving the file to the end of its pages would misalign it. A native build reads the same zeros. A bound rounded up to 8 bytes, for the string functions, seems possible:
+leave the partial page unmapped and interpret its loads. That is untried, and would interpret every load of a small input. `a_load_of_absent_bytes_in_the_last_page_of_the_data_file_traps` is expected to fail. RV64IM programs and
 batches of version 2 have only the sample.
 
 **Cost.** A new machine version, 16 bytes per witness, and one transaction before a program's first batch.

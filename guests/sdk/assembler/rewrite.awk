@@ -33,10 +33,21 @@ function check_conversion(result,    suffix, bound_label, label) {
     emit_code("fsflags t6,t6; andi t6,t6,16; beqz t6," label "; ebreak; " label ":")
 }
 
-# Fortran's min and max of a NaN depend on the processor.
+# Fortran's min and max of a NaN, and the sign of a computed NaN, depend on the processor.
 function check_not_nan(register,    label) {
+    if (ENVIRON["GERDT_ALLOWS_NAN"])
+        return
     label = create_label()
-    emit_code("feq" substr(opcode, 5) " t6," register "," register "; bnez t6," label "; ebreak; " label ":")
+    emit_code("feq" substr(opcode, length(opcode) - 1) " t6," register "," register "; bnez t6," label "; ebreak; " label ":")
+}
+
+# If `magnitude` is a NaN, so is the result on every processor.
+function check_sign_copy(magnitude, sign,    label) {
+    label = create_label()
+    emit_code("feq" substr(opcode, length(opcode) - 1) " t6," magnitude "," magnitude "; beqz t6," label)
+    check_not_nan(sign)
+    emit_code(label ":")
+    print line
 }
 
 # A frame of 16 MiB or more faults in the gap below the stack, and a smaller one is probed. So none skips the gap.
@@ -85,7 +96,9 @@ function rewrite_line(    text, fields, symbol) {
         check_not_nan(fields[3])
         check_not_nan(fields[4])
         print line
-    } else if (opcode ~ /^(add|sub|mv)$/ && fields[2] == "sp")
+    } else if (opcode ~ /^fsgnjn?\.[sd]$/)
+        check_sign_copy(fields[3], fields[4])
+    else if (opcode ~ /^(add|sub|mv)$/ && fields[2] == "sp")
         check_frame()
     else if (opcode ~ /^(call|tail)$/ && !((symbol ":") in labels))
         convert_chars(symbol)

@@ -71,6 +71,8 @@ fn invalid_arithmetic_fails_a_c_model() {
         "lround -2.5 0",
         "llrintf 2.5 0",
         "fmax nan 3",
+        "copysign -1 3",
+        "copysign_nan nan 0",
     ];
     let expected = run_native("cc", "tests/arithmetic.c", &valid_inputs);
     for (compiler, option) in
@@ -95,6 +97,7 @@ fn invalid_arithmetic_fails_a_c_model() {
             "long -inf 0",
             "lround nan 0",
             "llrintf 1e19 0",
+            "copysign 0 0",
         ];
         assert_failed_checks(&elf, &invalid_inputs);
     }
@@ -112,6 +115,8 @@ fn invalid_arithmetic_fails_a_fortran_model() {
         ("nint -2.5 0", "-3"),
         ("max 2.5 1", "2.5"),
         ("min inf 1", "1.0"),
+        ("sign -1 3", "-2.0"),
+        ("divide_wide 3 2", "40"),
     ] {
         assert_eq!(run_model(&elf, input), Ok(format!("{expected}\\n")), "{input}");
     }
@@ -126,6 +131,8 @@ fn invalid_arithmetic_fails_a_fortran_model() {
         "nint nan 0",
         "max nan 0",
         "min nan 0",
+        "sign 0 0",
+        "divide_wide 3 0",
     ];
     assert_failed_checks(&elf, &invalid_inputs);
 }
@@ -170,4 +177,50 @@ fn gcc_evaluates_arguments_in_the_order_of_x86_64() {
 fn a_fortran_character_by_value_reaches_c_as_a_signed_char() {
     let actual = run_model(&compile_guest("gerdt-fortran", &FORTRAN_SOURCES), "character 0 200");
     assert_eq!(actual.unwrap(), "-56\\n", "known issue fortran-character-value");
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn a_model_may_define_div_in_an_object_or_an_archive() {
+    let directory = tempfile::tempdir().unwrap();
+    let [object, archive] =
+        ["div.o", "div.a"].map(|name| directory.path().join(name).display().to_string());
+    fs::write(&object, compile_guest("gerdt-cc", &["-c", "-DLIBRARY", "tests/own_div.c"])).unwrap();
+    let status = Command::new("riscv64-linux-gnu-ar").args(["rc", &archive, &object]).status();
+    assert!(status.unwrap().success());
+    for (compiler, library) in [("gerdt-cc", &object), ("gerdt-clang", &archive)] {
+        let elf = compile_guest(compiler, &["tests/own_div.c", library]);
+        assert_eq!(run_model(&elf, "").unwrap(), "9.5", "{library}");
+    }
+}
+
+#[test]
+#[ignore = "needs clang and g++-riscv64-linux-gnu"]
+fn standard_engines_give_the_streams_of_x86_64() {
+    let expected = run_native("clang++", "tests/random.cpp", &[""]).remove(0);
+    assert_eq!(run_model(&compile_guest("gerdt-c++", &["tests/random.cpp"]), ""), Ok(expected));
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn allow_nan_disables_only_the_checks_of_nan_operands() {
+    let elf = compile_guest("gerdt-fortran", &[&["--allow-nan"], &FORTRAN_SOURCES[..]].concat());
+    assert_eq!(run_model(&elf, "merge nan 0").unwrap(), "3.0\\n");
+    assert_failed_checks(&elf, &["int nan 0"]);
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue fortran-masked-nan-fails")]
+fn a_nan_that_merge_discards_needs_no_option() {
+    let actual = run_model(&compile_guest("gerdt-fortran", &FORTRAN_SOURCES), "merge nan 0");
+    assert_eq!(actual.as_deref(), Ok("3.0\\n"), "known issue fortran-masked-nan-fails");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue nan-sign-changes-payout")]
+fn signbit_of_a_computed_nan_is_set_or_fails() {
+    let actual = run_model(&compile_guest("gerdt-cc", &["tests/arithmetic.c"]), "signbit 0 0");
+    assert_ne!(actual.as_deref(), Ok("0\\n"), "known issue nan-sign-changes-payout");
 }
