@@ -17,6 +17,7 @@ mod height;
 mod payment;
 mod poller;
 mod program;
+mod progress;
 mod query;
 mod read;
 mod receipts;

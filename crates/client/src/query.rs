@@ -1,5 +1,6 @@
 //! One verified query: failover, hedging and the cross-check for stale replies.
 
+use crate::progress::ByteCounter;
 use crate::{Client, ClientError, ReplyError, height::ChainPosition};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use gerdt_types::{
@@ -9,6 +10,7 @@ use gerdt_types::{
     limits::{MAX_QUERY_BYTES, MAX_QUERY_ROW_COUNT},
     proof::VerifiedRange,
 };
+use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -222,17 +224,22 @@ impl Client {
                 next_start + max_wait.min(POLL_DURATION)
             }
         };
+        let (counter, mut deadline) = (ByteCounter::default(), poll_end + self.shared.timeout);
+        let (mut next_urls, mut failed_urls) =
+            (VecDeque::from_iter(order.iter().map(|url| &**url)), Vec::new());
         let mut attempts = FuturesUnordered::new();
         let mut attempt_count = 0;
         let mut failure = (&*order[0], ReplyError::Timeout);
         // Each has its own delay, so that one validator's refusals do not delay the others' attempts.
         let mut retries = FuturesUnordered::new();
         let start_attempt = |url, wait| {
-            self.attempt_query(url, ranges, condition, wait).map(|(url, result)| {
-                (url, result.and_then(|page| page.validate_completeness(complete_count)))
-            })
+            counter.count_bytes(self.attempt_query(url, ranges, condition, wait)).map(
+                |(url, result)| {
+                    (url, result.and_then(|page| page.validate_completeness(complete_count)))
+                },
+            )
         };
-        while attempt_count < order.len() || !attempts.is_empty() || !retries.is_empty() {
+        while !next_urls.is_empty() || !attempts.is_empty() || !retries.is_empty() {
             tokio::select! {
                 biased;
                 Some((url, result)) = attempts.next() => match result {
@@ -247,18 +254,28 @@ impl Client {
                             && matches!(reason, ReplyError::Status { status: 429 | 503, .. })
                         {
                             retries.push(sleep(HEDGE_DELAY).map(move |()| url));
+                        } else {
+                            failed_urls.push(url);
                         }
                         failure = (url, reason);
                         next_start = Instant::now() + BACKOFF_STEP * attempt_count as u32;
                     }
                 },
-                () = sleep_until(next_start), if attempt_count < order.len() => {
+                () = sleep_until(next_start), if !next_urls.is_empty() => {
+                    let url = next_urls.pop_front().expect("next_urls is not empty");
                     let wait = poll_end.saturating_duration_since(Instant::now());
-                    attempts.push(start_attempt(&order[attempt_count], wait));
+                    attempts.push(start_attempt(url, wait));
                     attempt_count += 1;
                     next_start = Instant::now() + wait + HEDGE_DELAY;
                 }
-                () = sleep_until(poll_end + self.shared.timeout) => break,
+                () = sleep_until(deadline) => {
+                    if !counter.take_progress(self.shared.timeout) {
+                        break;
+                    }
+                    deadline += self.shared.timeout;
+                    // The slow reply may be Byzantine, and the others may have recovered.
+                    next_urls.extend(failed_urls.drain(..));
+                }
                 Some(url) = retries.next() => {
                     attempts.push(start_attempt(url, poll_end.saturating_duration_since(Instant::now())));
                 }

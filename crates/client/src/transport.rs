@@ -1,6 +1,6 @@
 //! HTTP requests to validators, and the choice of which validator to ask first.
 
-use crate::{Client, ClientError, ReplyError};
+use crate::{Client, ClientError, ReplyError, progress::record_received_bytes};
 use bytes::Bytes;
 use gerdt_dns::NameResolver;
 use gerdt_types::{
@@ -10,11 +10,11 @@ use gerdt_types::{
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, Response};
 use rustix::process::{Resource, getrlimit};
 use std::{
     net::SocketAddr,
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::{Duration, Instant},
 };
 use tokio::sync::Semaphore;
@@ -25,6 +25,8 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const DESCRIPTOR_SHARE_DIVISOR: u64 = 4;
 const MAX_CONNECTION_COUNT: u64 = 8192;
 const HTTPS_PREFIX: &str = "https://";
+/// The minimum time between two loads of the root certificates.
+const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_BYTES: usize = 64 << 10;
 const MAX_ERROR_MESSAGE_CHARS: usize = 300;
@@ -35,7 +37,7 @@ pub(crate) type RpcUrl = Arc<str>;
 pub(crate) struct Transport {
     http: reqwest::Client,
     /// Created on first use, because that loads the system's root certificates, which may be absent.
-    https: OnceLock<Result<reqwest::Client, ReplyError>>,
+    https: Mutex<Option<(Instant, reqwest::Client)>>,
     max_idle_count_per_host: usize,
     /// Uploads grow with a worker's leases, and must leave descriptors for its claims and moves.
     pub upload_permits: Semaphore,
@@ -90,7 +92,7 @@ impl Transport {
         let upload_permits = Semaphore::new(connection_count);
         Ok(Self {
             http,
-            https: OnceLock::new(),
+            https: Mutex::default(),
             max_idle_count_per_host,
             upload_permits,
             has_configured_urls,
@@ -104,12 +106,28 @@ impl Transport {
         rpc_url: &str,
         path: &str,
     ) -> Result<RequestBuilder, ReplyError> {
-        let create_https_client = || Ok(configure_client(self.max_idle_count_per_host).build()?);
-        let client = match rpc_url.starts_with(HTTPS_PREFIX) {
-            true => self.https.get_or_init(create_https_client).as_ref().map_err(Clone::clone)?,
-            false => &self.http,
+        let url = format!("{}{path}", rpc_url.trim_end_matches('/'));
+        if !rpc_url.starts_with(HTTPS_PREFIX) {
+            return Ok(self.http.request(method, url));
+        }
+        let mut https = self.https.lock();
+        let (_, client) = match &mut *https {
+            Some(entry) => entry,
+            absent => absent
+                .insert((Instant::now(), configure_client(self.max_idle_count_per_host).build()?)),
         };
-        Ok(client.request(method, format!("{}{path}", rpc_url.trim_end_matches('/'))))
+        Ok(client.request(method, url))
+    }
+
+    /// After a failed HTTPS connection the root certificates are loaded again, in case they changed.
+    async fn send_request(&self, request: RequestBuilder) -> Result<Response, ReplyError> {
+        Ok(request.send().await.inspect_err(|error| {
+            if error.is_connect() && error.url().is_some_and(|url| url.scheme() == "https") {
+                self.https
+                    .lock()
+                    .take_if(|(load_time, _)| load_time.elapsed() > CERTIFICATE_RELOAD_INTERVAL);
+            }
+        })?)
     }
 
     /// Switches to the URLs of a new validator set, unless the URLs are configured.
@@ -186,7 +204,8 @@ impl Client {
     /// Returns the unproven report of the validator at `url` about itself.
     pub async fn fetch_node_status_from(&self, url: &str) -> Result<NodeStatus, ReplyError> {
         let request = self.shared.transport.create_request(Method::GET, url, STATUS_PATH)?;
-        let body = read_reply(request.timeout(STATUS_TIMEOUT), MAX_STATUS_BYTES).await?;
+        let response = self.shared.transport.send_request(request.timeout(STATUS_TIMEOUT)).await?;
+        let body = read_reply(response, MAX_STATUS_BYTES).await?;
         serde_json::from_slice(&body).map_err(|error| DecodeError(error.to_string()).into())
     }
 
@@ -201,7 +220,7 @@ impl Client {
     ) -> Result<Vec<u8>, ReplyError> {
         let request = self.shared.transport.create_request(Method::POST, rpc_url, path)?;
         let request = request.header(reqwest::header::CONTENT_TYPE, BINARY_CONTENT_TYPE);
-        read_reply(request.body(body), max_bytes).await
+        read_reply(self.shared.transport.send_request(request.body(body)).await?, max_bytes).await
     }
 }
 
@@ -244,13 +263,13 @@ fn configure_client(max_idle_count_per_host: usize) -> reqwest::ClientBuilder {
         .pool_max_idle_per_host(max_idle_count_per_host)
 }
 
-async fn read_reply(request: RequestBuilder, max_bytes: usize) -> Result<Vec<u8>, ReplyError> {
-    let mut response = request.send().await?;
+async fn read_reply(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, ReplyError> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > max_bytes {
             return Err(ReplyError::TooLarge { max_bytes });
         }
+        record_received_bytes(chunk.len());
         body.extend_from_slice(&chunk);
     }
     if response.status().is_success() {

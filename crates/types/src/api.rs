@@ -53,6 +53,7 @@ wire_types! {
         /// Its last header commits to the state that `proofs` open.
         pub finality: FinalityProof,
         /// One per range, in order. A reply that reaches a size limit omits trailing ranges.
+        #[borsh(deserialize_with = "crate::proof::decode_proofs")]
         pub proofs: Vec<RangeProof>,
     }
 

@@ -11,7 +11,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_vm::Hash;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_QUERY_BYTES, MAX_QUERY_ROW_COUNT};
 use crate::{KeyRange, Row};
+use std::io;
+
+/// A reply has one branch per leaf, and a leaf is a row or contains a hash. Its last proof may take
+/// it beyond [`MAX_QUERY_BYTES`].
+const MAX_REPLY_NODE_COUNT: usize =
+    2 * (MAX_QUERY_ROW_COUNT + 2 * MAX_QUERY_BYTES / size_of::<Hash>());
 
 // BLAKE3 keys, one per kind of preimage, so that no kind can be presented as another.
 pub const VALUE_DOMAIN: &[u8; 32] = b"gerdt state tree v1: row value  ";
@@ -116,6 +123,24 @@ pub enum ProofError {
     UnexpectedLeaf,
     #[error("proof has no rows and does not cover the end of the requested range")]
     NoProgress,
+}
+
+/// Decodes the proofs of a reply. It checks their node count first, because a node can take one
+/// byte on the wire and 56 in memory.
+pub(crate) fn decode_proofs(reader: &mut impl io::Read) -> io::Result<Vec<RangeProof>> {
+    let (mut proofs, mut total_count) = (Vec::new(), 0);
+    for _ in 0..u32::deserialize_reader(reader)? {
+        let node_count = u32::deserialize_reader(reader)?;
+        total_count += node_count.max(1) as usize;
+        if total_count > MAX_REPLY_NODE_COUNT {
+            return Err(io::Error::other(format!(
+                "the proofs exceed {MAX_REPLY_NODE_COUNT} nodes"
+            )));
+        }
+        let nodes = (0..node_count).map(|_| ProofNode::deserialize_reader(reader));
+        proofs.push(RangeProof { nodes: nodes.collect::<io::Result<_>>()? });
+    }
+    Ok(proofs)
 }
 
 impl RangeProof {

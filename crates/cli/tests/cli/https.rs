@@ -75,4 +75,30 @@ async fn night_settles_over_https_and_an_unverified_validator_is_refused() {
         assert!(error.as_ref().is_err_and(|text| text.contains("certificate")), "{error:?}");
     };
     tokio::join!(refuse_validator(3, "roots.pem"), refuse_validator(0, "other.crt"));
+
+    // A running executor adopts root certificates that change after its first request.
+    network.write_file("renewed.pem", &certificates[1]);
+    let mut devnet = gerdt_testkit::devnet::Devnet::open(
+        crate::support::BINARY.as_ref(),
+        network.get_directory(),
+    )
+    .unwrap();
+    devnet.kill_nodes(|node| node.name == "executor-0").unwrap();
+    let mut command = create_command(
+        network.get_directory(),
+        "executor run --config nodes/executor-0/config.toml",
+    );
+    command.env("SSL_CERT_FILE", network.get_file_path("renewed.pem")).env_remove("SSL_CERT_DIR");
+    command.stderr(fs::File::create(network.get_file_path("executor.log")).unwrap());
+    let _executor = command.kill_on_drop(true).spawn().unwrap();
+    wait_until("the executor refuses a certificate", async || {
+        read_file("executor.log").contains("certificate")
+    })
+    .await;
+    network.write_file("renewed.pem", &certificates[0]);
+    network
+        .write_file("jobs.csv", "job_id,beneficiary,limit,steps,seed\nnext,payee,45,1000000,2\n");
+    let submission = "batch submit jobs.csv --batch-id renewed";
+    wait_until("the batch is saved", async || run_command(submission).await.is_ok()).await;
+    run_command("batch wait renewed --timeout 120").await.unwrap();
 }

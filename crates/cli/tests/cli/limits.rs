@@ -96,3 +96,16 @@ async fn an_oversized_file_is_refused_without_reading_it() {
         assert!(error.contains(expected), "{arguments}: {error}");
     }
 }
+
+#[tokio::test]
+async fn a_validator_refuses_a_limit_on_open_files_that_idle_connections_could_exhaust() {
+    let network = crate::support::CommandNetwork::create().await;
+    network.run_command("devnet create --dir .").await;
+    let script =
+        "ulimit -n 1024 && exec \"$0\" validator run --config nodes/validator-0/config.toml";
+    let mut command = Command::new("sh");
+    command.args(["-c", script, BINARY]).current_dir(network.get_directory()).kill_on_drop(true);
+    let output = tokio::time::timeout(std::time::Duration::from_secs(60), command.output()).await;
+    let error = String::from_utf8(output.unwrap().unwrap().stderr).unwrap();
+    assert!(error.contains("open files is 1024, but a validator needs 4096"), "{error}");
+}

@@ -290,12 +290,22 @@ async fn validator_joins_through_bootstrap_urls_when_no_genesis_validator_remain
     let parameters = Parameters { epoch_length_blocks: 20, ..Parameters::for_devnet() };
     let mut network = create_network(parameters, &[]).await;
     network.devnet.start_network().await.unwrap();
+    replace_genesis_validators(&mut network, 4).await;
+}
+
+/// Gives the first `count` validators new keys and empty disks, and returns their processes.
+async fn replace_genesis_validators(
+    network: &mut TestNetwork,
+    count: usize,
+) -> Vec<tokio::process::Child> {
     let members = network.devnet.create_client().unwrap().get_validators().0;
     let urls = Vec::from_iter(members.iter().map(|member| &member.rpc_url));
     let mut key_paths =
         Vec::from_iter(members.iter().map(|member| format!("nodes/{}/node.key", member.name)));
     let mut new_validators = Vec::new();
-    for (index, ValidatorInfo { name, peer_address, rpc_url, .. }) in members.iter().enumerate() {
+    for (index, ValidatorInfo { name, peer_address, rpc_url, .. }) in
+        members[..count].iter().enumerate()
+    {
         let identity = format!("--name {name} --peer-address {peer_address} --rpc-url {rpc_url}");
         let command =
             format!("key generate validator --dir {index} --genesis genesis.json {identity}");
@@ -330,6 +340,7 @@ async fn validator_joins_through_bootstrap_urls_when_no_genesis_validator_remain
         new_validators.push(network.start_new_validator(&index.to_string(), &fields));
         wait_until_complete(rpc_url, 0).await;
     }
+    new_validators
 }
 
 /// A longer reply would exceed the downloader's limit, which then discards all of it (R6).
@@ -358,4 +369,24 @@ async fn a_holder_serves_one_shard_after_the_set_shrinks_and_grows_again() {
     network.change_validators(2, "--add removed.json").await;
     wait_until("holder 0 serves one shard", async || download_indexes().await == [0]).await;
     network.assert_results("shards").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue last-genesis-validator")]
+async fn last_validator_of_the_genesis_recovers_from_an_empty_disk() {
+    let parameters = Parameters { epoch_length_blocks: 20, ..Parameters::for_devnet() };
+    let mut network = create_network(parameters, &[]).await;
+    network.devnet.start_network().await.unwrap();
+    let members = network.devnet.create_client().unwrap().get_validators().0;
+    let _validators = replace_genesis_validators(&mut network, members.len() - 1).await;
+    let ValidatorInfo { name, rpc_url, .. } = members.last().unwrap();
+    network.devnet.kill_nodes(|node| node.name == *name).unwrap();
+    let config_path = network.devnet.get_node(name).unwrap().get_config_path();
+    std::fs::remove_dir_all(config_path.with_file_name("data")).unwrap();
+    let mut command = tokio::process::Command::new(crate::support::BINARY);
+    command.args(["validator", "run", "--config"]).arg(config_path).kill_on_drop(true);
+    let _validator = command.stderr(std::process::Stdio::null()).spawn().unwrap();
+    let recovery = wait_until_complete(rpc_url, 0);
+    let outcome = tokio::time::timeout(std::time::Duration::from_secs(20), recovery).await;
+    outcome.expect("known issue last-genesis-validator");
 }

@@ -1,6 +1,7 @@
 //! Requests to the storage endpoints. Validators use them too, to disperse and to repair.
 
 use super::coding::{compute_max_holder_bytes, decode_result, verify_shard};
+use crate::progress::{ByteCounter, run_with_idle_timeout};
 use crate::{Client, ReplyError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -11,13 +12,15 @@ use gerdt_types::storage::{
 use gerdt_types::{Hash, decode, encode, hash_value};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, interval_at, timeout};
+use tokio::time::{Instant, interval_at};
 
-/// The timeout of a request, for each [`TIMEOUT_UNIT_BYTES`] that it or its reply carries.
+/// The idle timeout of a request, for each [`TIMEOUT_UNIT_BYTES`] that it or its reply carries.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const TIMEOUT_UNIT_BYTES: usize = 4 << 20;
 /// After each such interval a download asks further validators, in case some are frozen.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
+/// Replies that arrive at this many bytes per interval are not hedged: copies would share their link.
+const MIN_UNHEDGED_BYTES: usize = 64 << 10;
 /// How long a validator ranks last after a timeout.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(60);
 /// The size limit of a reply that carries at most an error message.
@@ -81,7 +84,7 @@ impl StorageClient {
         let unit_count = ((body.len() + max_bytes) / TIMEOUT_UNIT_BYTES).max(1) as u32;
         let request =
             self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
-        timeout(REQUEST_TIMEOUT * unit_count, request)
+        run_with_idle_timeout(REQUEST_TIMEOUT * unit_count, request)
             .await
             .map_err(|_| self.record_timeout(index))?
     }
@@ -194,20 +197,24 @@ impl StorageClient {
         let Download { path, body, max_bytes, seed, reply_count: mut missing_count } = request;
         let mut order = self.rank_validators(seed).into_iter();
         let mut hedge_timer = interval_at(Instant::now() + HEDGE_INTERVAL, HEDGE_INTERVAL);
+        let counter = &ByteCounter::default();
         let (mut requests, mut hedge_count) = (FuturesUnordered::new(), 0);
         let mut unanswered_indexes = BTreeSet::new();
+        // A validator can delay a reply of any size by at most `REQUEST_TIMEOUT` without a hedge.
+        let min_bytes = MIN_UNHEDGED_BYTES
+            .max(max_bytes / REQUEST_TIMEOUT.div_duration_f64(HEDGE_INTERVAL) as usize);
         while missing_count > 0 {
             let new_count = (missing_count + hedge_count).saturating_sub(requests.len());
             for index in order.by_ref().take(new_count) {
                 unanswered_indexes.insert(index);
                 let request = self.post_request(index, path, body.clone(), max_bytes);
-                requests.push(async move { (index, request.await) });
+                requests.push(async move { (index, counter.count_bytes(request).await) });
             }
             let completion = tokio::select! {
                 completion = requests.next() => completion,
                 _ = hedge_timer.tick() => {
                     unanswered_indexes.iter().for_each(|&index| _ = self.record_timeout(index));
-                    hedge_count += 2 * missing_count - 1;
+                    if counter.take_count() < min_bytes * unanswered_indexes.len() { hedge_count += 2 * missing_count - 1; }
                     continue;
                 }
             };

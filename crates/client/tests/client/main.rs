@@ -13,6 +13,7 @@ mod machine_version;
 mod mock;
 mod payments;
 mod proofs;
+mod slow_links;
 mod uploads;
 mod validator_changes;
 mod verifiers;

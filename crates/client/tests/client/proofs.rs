@@ -206,3 +206,14 @@ async fn a_truncated_reply_adds_no_entry_to_a_statement() {
     let kinds = [EntryKind::UnrecordedIn, EntryKind::UnrecordedOut, EntryKind::Escrow];
     assert_eq!(kinds.map(|kind| statement.get_total(kind).0), [0, 0, 700]);
 }
+
+#[tokio::test]
+async fn a_reply_with_more_nodes_than_any_valid_one_is_not_decoded() {
+    let query =
+        Query { ranges: vec![], max_rows: 1, min_height: 0, changed_after: None, wait_ms: 0 };
+    let mut reply = start_network().await.chain.lock().create_reply(1, &query);
+    for (proof_count, node_count) in [(1, 1 << 20), (256, 1 << 12), (1 << 20, 0)] {
+        reply.proofs = vec![RangeProof { nodes: vec![ProofNode::Branch; node_count] }; proof_count];
+        assert!(decode::<QueryReply>(&encode(&reply)).is_err(), "{proof_count} proofs");
+    }
+}

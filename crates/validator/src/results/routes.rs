@@ -13,18 +13,21 @@ use axum::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::storage::{
-    CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, EncodingNumber, MAX_DOWNLOAD_BYTES,
-    MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding, SHARD_BATCH_BYTES,
-    SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard, ShardCommitment,
+    CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, DATA_CHUNK_BYTES, EncodingNumber,
+    MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding,
+    SHARD_BATCH_BYTES, SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard,
+    ShardCommitment,
 };
 use gerdt_types::tables::{EncodingCounts, Encodings};
-use gerdt_types::{TableRead, get_encoded_length, limits::MAX_RESULT_BYTES};
+use gerdt_types::{TableRead, api::UNMETERED_BYTES, get_encoded_length, limits::MAX_RESULT_BYTES};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tokio::runtime::Handle;
 
 /// The largest result or shard, after an almost full batch.
 const MAX_BODY_BYTES: usize = MAX_RESULT_BYTES as usize + 2 * SHARD_BATCH_BYTES;
+/// A chunk as a JSON list.
+const MAX_CHUNK_BODY_BYTES: usize = 6 * DATA_CHUNK_BYTES;
 /// The memory for the request and reply bodies of each endpoint.
 const ENDPOINT_BUDGET_BYTES: usize = 64 << 20;
 
@@ -57,19 +60,35 @@ pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
         std::future::ready(response)
     };
     Router::new()
-        .route(RESULT_OFFER_PATH, create_route(context.clone(), handle_result_offer))
-        .route(RESULT_UPLOAD_PATH, create_route(context.clone(), handle_result_upload))
-        .route(SHARD_OFFER_PATH, create_route(context.clone(), handle_shard_offer))
-        .route(SHARD_UPLOAD_PATH, create_route(context.clone(), handle_shard_upload))
+        .route(
+            RESULT_OFFER_PATH,
+            create_route(context.clone(), UNMETERED_BYTES, handle_result_offer),
+        )
+        .route(
+            RESULT_UPLOAD_PATH,
+            create_route(context.clone(), MAX_BODY_BYTES, handle_result_upload),
+        )
+        .route(SHARD_OFFER_PATH, create_route(context.clone(), UNMETERED_BYTES, handle_shard_offer))
+        .route(
+            SHARD_UPLOAD_PATH,
+            create_route(context.clone(), MAX_BODY_BYTES, handle_shard_upload),
+        )
         .route_layer(map_response(record_refusal))
-        .route(SHARD_DOWNLOAD_PATH, create_route(context.clone(), handle_shard_download))
-        .route(CHUNK_UPLOAD_PATH, create_route(context.clone(), handle_chunk_upload))
-        .route(CHUNK_DOWNLOAD_PATH, create_route(context, handle_chunk_download))
+        .route(
+            SHARD_DOWNLOAD_PATH,
+            create_route(context.clone(), UNMETERED_BYTES, handle_shard_download),
+        )
+        .route(
+            CHUNK_UPLOAD_PATH,
+            create_route(context.clone(), MAX_CHUNK_BODY_BYTES, handle_chunk_upload),
+        )
+        .route(CHUNK_DOWNLOAD_PATH, create_route(context, UNMETERED_BYTES, handle_chunk_download))
 }
 
 /// Reads a request on the HTTP threads, and runs `handle_request` on the service's thread.
 fn create_route<Input, Output, F>(
     (service, runtime): (Arc<Service>, Handle),
+    max_body_bytes: usize,
     handle_request: fn(Arc<Service>, Input) -> F,
 ) -> MethodRouter
 where
@@ -80,7 +99,7 @@ where
     let budget = Arc::new(MemoryBudget::new(ENDPOINT_BUDGET_BYTES));
     post(move |request: Request| async move {
         let mut reservation = budget.create_reservation();
-        let (input, _) = decode_limited_request(request, &mut reservation, MAX_BODY_BYTES).await?;
+        let (input, _) = decode_limited_request(request, &mut reservation, max_body_bytes).await?;
         // The task owns the reservation, because it outlives a request that is cancelled.
         let task = runtime.spawn(async move {
             match handle_request(service.clone(), input).await {

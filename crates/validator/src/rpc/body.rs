@@ -1,55 +1,24 @@
 //! Request and reply bodies in JSON or the canonical encoding, within a memory budget.
 
 use super::ApiError;
+use super::budget::{Reservation, UnfinishedBody};
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 pub use gerdt_types::api::UNMETERED_BYTES;
 use gerdt_types::api::{BINARY_CONTENT_TYPE, MAX_REQUEST_BYTES};
 use gerdt_types::{decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{sync::Arc, time::Duration};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use std::{net::IpAddr, time::Duration};
 
 /// A buffer grows toward its body's declared length by this factor. Doubling would copy each byte
 /// once more, and trusting the length would let a header alone allocate it.
 const GROWTH_FACTOR: usize = 16;
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Memory that all connections share for large bodies.
-pub struct MemoryBudget(Arc<Semaphore>);
-
-/// A share of a [`MemoryBudget`]. Dropping it returns the share.
-pub struct Reservation(OwnedSemaphorePermit);
-
-impl MemoryBudget {
-    pub fn new(capacity_bytes: usize) -> Self {
-        Self(Arc::new(Semaphore::new(capacity_bytes)))
-    }
-
-    /// Returns a reservation that covers [`UNMETERED_BYTES`].
-    pub fn create_reservation(&self) -> Reservation {
-        Reservation(self.0.clone().try_acquire_many_owned(0).expect("the semaphore stays open"))
-    }
-}
-
-impl Reservation {
-    /// Makes the reservation cover `size_bytes`, and returns false if the budget is exhausted.
-    pub fn try_resize(&mut self, size_bytes: usize) -> bool {
-        let (required, held) = (size_bytes.saturating_sub(UNMETERED_BYTES), self.0.num_permits());
-        if required <= held {
-            drop(self.0.split(held - required));
-            return true;
-        }
-        let additional =
-            self.0.semaphore().clone().try_acquire_many_owned((required - held) as u32);
-        additional.map(|permit| self.0.merge(permit)).is_ok()
-    }
-}
 
 /// The encoding of a request, which its reply shares.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,8 +71,11 @@ pub async fn decode_limited_request<T: BorshDeserialize + DeserializeOwned>(
 ) -> Result<(T, Encoding), ApiError> {
     let is_binary =
         request.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_CONTENT_TYPE);
-    let read =
-        tokio::time::timeout(BODY_TIMEOUT, read_body(request.into_body(), reservation, max_bytes));
+    let source = request.extensions().get::<IpAddr>().copied();
+    let read = tokio::time::timeout(
+        BODY_TIMEOUT,
+        read_body(request.into_body(), source, reservation, max_bytes),
+    );
     let bytes = read.await.map_err(|_| {
         ApiError(
             StatusCode::REQUEST_TIMEOUT,
@@ -117,48 +89,67 @@ pub async fn decode_limited_request<T: BorshDeserialize + DeserializeOwned>(
     })
 }
 
-/// A body that exceeds the budget is read and discarded: closing the connection instead would
-/// reset it, and the client would not see the refusal.
+/// A body that exceeds the budget or is evicted is read and discarded: closing the connection
+/// instead would reset it, and the client would not see the refusal.
 async fn read_body(
     body: Body,
+    source: Option<IpAddr>,
     reservation: &mut Reservation,
     max_bytes: usize,
 ) -> Result<Vec<u8>, ApiError> {
     let declared_bytes = max_bytes.min(body.size_hint().lower() as usize);
-    let (mut chunks, mut buffer, mut size_bytes) = (body.into_data_stream(), Some(Vec::new()), 0);
-    let mut capacity_bytes = 0;
-    while let Some(chunk) = chunks.try_next().await.map_err(ApiError::from_bad_request)? {
-        size_bytes += chunk.len();
-        if size_bytes > max_bytes {
+    let mut received_bytes = 0;
+    let mut chunks = body.into_data_stream().map(|chunk| {
+        let chunk = chunk.map_err(ApiError::from_bad_request)?;
+        received_bytes += chunk.len();
+        if received_bytes > max_bytes {
             let reason = format!("the body exceeds the limit of {max_bytes} bytes");
             return Err(ApiError(StatusCode::PAYLOAD_TOO_LARGE, reason));
         }
-        if capacity_bytes < size_bytes {
+        Ok(chunk)
+    });
+    let (mut unfinished_body, mut buffer) = (UnfinishedBody::new(reservation, source), Vec::new());
+    while let Some(chunk) = unfinished_body.eviction.run_until_cancelled(chunks.try_next()).await {
+        let Some(chunk) = chunk? else { return Ok(buffer) };
+        let size_bytes = buffer.len() + chunk.len();
+        if buffer.capacity() < size_bytes {
             // A small body must stay unmetered even without a declared length.
             let limits = [declared_bytes, UNMETERED_BYTES].into_iter();
             let limit_bytes =
                 limits.filter(|&limit| limit >= size_bytes).min().unwrap_or(max_bytes);
-            capacity_bytes = limit_bytes.min(GROWTH_FACTOR * size_bytes);
-        }
-        buffer = buffer.filter(|_| reservation.try_resize(capacity_bytes));
-        match &mut buffer {
-            Some(buffer) => {
-                buffer.reserve_exact(capacity_bytes - buffer.len());
-                buffer.extend_from_slice(&chunk);
+            let capacity_bytes = limit_bytes.min(GROWTH_FACTOR * size_bytes);
+            if !unfinished_body.reserve_bytes(capacity_bytes).await {
+                break;
             }
-            None => _ = reservation.try_resize(0),
+            buffer.reserve_exact(capacity_bytes - buffer.len());
         }
+        buffer.extend_from_slice(&chunk);
     }
-    buffer.ok_or_else(|| {
-        ApiError::from_unavailable(format!(
-            "the validator is overloaded and accepts only bodies of up to {UNMETERED_BYTES} bytes"
-        ))
-    })
+    drop((buffer, unfinished_body));
+    reservation.try_resize(0);
+    while chunks.try_next().await?.is_some() {}
+    Err(ApiError::from_unavailable(format!(
+        "the validator is overloaded and accepts only bodies of up to {UNMETERED_BYTES} bytes"
+    )))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rpc::MemoryBudget;
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue api-requests-exceed-validator-memory")]
+    async fn the_budget_covers_the_decoded_size_of_a_body() {
+        use gerdt_types::storage::ShardUpload;
+        const BUDGET_BYTES: usize = 2 << 20;
+        let body = format!("[0,[{}]]", vec!["[0,[0,[],[]]]"; 100_000].join(","));
+        let mut reservation = MemoryBudget::new(BUDGET_BYTES).create_reservation();
+        let result =
+            decode_request::<ShardUpload>(Request::new(body.into()), &mut reservation).await;
+        let size_bytes = result.map_or(0, |(upload, _)| size_of_val(&upload.shards[..]));
+        assert!(size_bytes <= BUDGET_BYTES, "known issue api-requests-exceed-validator-memory");
+    }
 
     #[tokio::test]
     async fn the_budget_covers_the_capacity_of_a_buffer() {
@@ -168,7 +159,7 @@ mod tests {
             let chunks = (0..size_kib).map(|_| std::io::Result::Ok(vec![7u8; 1 << 10]));
             let body = Body::from_stream(futures::stream::iter(chunks));
             let mut reservation = MemoryBudget::new(budget_bytes).create_reservation();
-            let result = read_body(body, &mut reservation, 1 << 20).await;
+            let result = read_body(body, None, &mut reservation, 1 << 20).await;
             assert_eq!(result.is_ok(), is_accepted, "{size_kib} KiB");
             if let Ok(buffer) = result {
                 assert_eq!(buffer.len(), size_kib << 10);

@@ -6,10 +6,14 @@
 use super::fairness::SourceQuota;
 use axum::response::{IntoResponse, Response};
 use axum::{Router, serve::Listener};
-use gerdt_types::limits::MAX_QUERY_WAIT_MS;
+use gerdt_types::{api::UNMETERED_BYTES, limits::MAX_QUERY_WAIT_MS};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper::{Request, body::Incoming};
+use hyper::{
+    Request,
+    body::{Body, Incoming},
+};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use std::collections::{BTreeMap, HashMap};
@@ -27,6 +31,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The limit on a connection's read buffer, and so on a request's headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// A connection keeps the read buffer that a large body has grown. If it was accepted beyond this
+/// count, it closes after such a request.
+const MAX_BULK_CONNECTION_COUNT: usize = 512;
 
 struct Source {
     quota: Arc<SourceQuota>,
@@ -83,12 +90,21 @@ fn get_source(address: IpAddr) -> IpAddr {
 
 async fn route_request(
     router: Router,
+    source: IpAddr,
     quota: Arc<SourceQuota>,
+    may_keep_buffer: bool,
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
+    let is_small =
+        request.body().size_hint().upper().is_some_and(|size| size <= UNMETERED_BYTES as u64);
+    request.extensions_mut().insert(source);
     request.extensions_mut().insert(quota.clone());
     let reply = quota.run_request(TowerToHyperService::new(router).call(request)).await;
-    reply.unwrap_or_else(|error| Ok(error.into_response()))
+    let mut response = reply.unwrap_or_else(|error| Ok(error.into_response()))?;
+    if !is_small && !may_keep_buffer {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(response)
 }
 
 /// Serves `router`. Each connection beyond `max_connection_count` evicts another.
@@ -134,9 +150,10 @@ pub(super) async fn serve_streams(
         let _ = stream.set_nodelay(true);
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
-        let router = router.clone();
-        let service =
-            service_fn(move |request| route_request(router.clone(), quota.clone(), request));
+        let (router, may_keep_buffer) = (router.clone(), tasks.len() < MAX_BULK_CONNECTION_COUNT);
+        let service = service_fn(move |request| {
+            route_request(router.clone(), source, quota.clone(), may_keep_buffer, request)
+        });
         let (builder, acceptor, stream) = (builder.clone(), acceptor.clone(), Box::pin(stream));
         let connection = async move {
             let stream = match acceptor {

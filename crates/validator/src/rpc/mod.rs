@@ -1,6 +1,7 @@
 //! The HTTP API, on its own port and threads so that readers cannot slow blocks.
 
 mod body;
+mod budget;
 mod error;
 mod fairness;
 mod listener;
@@ -9,7 +10,8 @@ mod openapi;
 mod routes;
 mod tls;
 
-pub(crate) use body::{Encoding, MemoryBudget, decode_limited_request, decode_request};
+pub(crate) use body::{Encoding, decode_limited_request, decode_request};
+pub(crate) use budget::MemoryBudget;
 pub(crate) use error::ApiError;
 pub use listener::serve_connections;
 pub use tls::TlsConfig;
@@ -25,6 +27,8 @@ use tokio::runtime::Runtime;
 /// The threads that accept chunks of start states for replays.
 pub(crate) const STATE_CHUNK_THREAD_COUNT: usize = 2;
 const MAX_CONNECTION_COUNT: u64 = 8192;
+/// Half of them cover 512 peer handshakes, the peers, and the files of the store and the journals.
+const MIN_DESCRIPTOR_COUNT: u64 = 4096;
 /// Below consensus and execution, above result storage and replays.
 const RPC_NICENESS: i32 = 4;
 
@@ -47,6 +51,10 @@ impl RpcServer {
         let acceptor = tls.map(TlsConfig::load_acceptor).transpose()?;
         // Clients get half of the descriptors, so they cannot make the store fail to open a file.
         let descriptor_count = raise_descriptor_limit(2 * MAX_CONNECTION_COUNT)?;
+        anyhow::ensure!(
+            descriptor_count >= MIN_DESCRIPTOR_COUNT,
+            "the hard limit on open files is {descriptor_count}, but a validator needs {MIN_DESCRIPTOR_COUNT}; raise `ulimit -Hn` or LimitNOFILE"
+        );
         let work_thread_count: usize = fairness::count_work_threads(thread_count).iter().sum();
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(thread_count.get())

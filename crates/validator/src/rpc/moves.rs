@@ -1,7 +1,8 @@
 //! The handlers through which players exchange the moves of their games (D2).
 
 use super::ApiError;
-use super::body::{MemoryBudget, UNMETERED_BYTES, decode_request};
+use super::body::{UNMETERED_BYTES, decode_request};
+use super::budget::MemoryBudget;
 use super::fairness::{SourceQuota, WorkKind, WorkQueues};
 use super::routes::{compute_content_bytes, limit_wait, validate_limit};
 use crate::{Node, relay::Relay};

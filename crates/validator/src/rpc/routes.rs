@@ -1,7 +1,8 @@
 //! The handlers for queries, submissions and the status.
 
 use super::ApiError;
-use super::body::{Encoding, MemoryBudget, UNMETERED_BYTES, decode_request};
+use super::body::{Encoding, UNMETERED_BYTES, decode_request};
+use super::budget::MemoryBudget;
 use super::fairness::{SourceQuota, WorkKind, WorkQueues};
 use crate::Node;
 use axum::extract::{Request, State};
@@ -40,6 +41,8 @@ const UNMETERED_RANGE_COUNT: usize = 4;
 struct ApiState {
     node: Node,
     request_budget: MemoryBudget,
+    /// Separate, because a query keeps its reservation while it waits.
+    query_budget: MemoryBudget,
     reply_budget: MemoryBudget,
     queues: WorkQueues,
     watched_ranges: Semaphore,
@@ -49,6 +52,7 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
     let state = ApiState {
         node,
         request_budget: MemoryBudget::new(REQUEST_BUDGET_BYTES),
+        query_budget: MemoryBudget::new(REQUEST_BUDGET_BYTES),
         reply_budget: MemoryBudget::new(REPLY_BUDGET_BYTES),
         queues: WorkQueues::new(thread_count),
         watched_ranges: Semaphore::new(MAX_WATCHED_RANGE_COUNT),
@@ -100,14 +104,13 @@ async fn handle_query(
     Extension(quota): Extension<Arc<SourceQuota>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let mut request_reservation = api.request_budget.create_reservation();
+    let mut request_reservation = api.query_budget.create_reservation();
     let (query, encoding) = decode_request::<Query>(request, &mut request_reservation).await?;
     validate_limit("range count", query.ranges.len(), MAX_QUERY_RANGE_COUNT)?;
     for bound in query.ranges.iter().flat_map(|range| range.end.iter().chain([&range.start])) {
         // The range of a single key ends with that key and a zero byte.
         validate_limit("length of a range bound", bound.len(), MAX_KEY_BYTES + 1)?;
     }
-    drop(request_reservation);
 
     let query = Arc::new(query);
     wait_for_query(&api, query.clone()).await;

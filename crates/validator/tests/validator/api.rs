@@ -97,6 +97,8 @@ async fn errors_name_the_value_and_the_limit() {
             503,
             "below min_height",
         ),
+        (storage::SHARD_OFFER_PATH, vec![0; UNMETERED_BYTES + 1], 413, "40960 bytes"),
+        (storage::SHARD_DOWNLOAD_PATH, vec![0; UNMETERED_BYTES + 1], 413, "40960 bytes"),
         (STATUS_PATH, vec![], 405, "POST"),
         ("/v0/query", vec![], 404, "/v0/query"),
     ];

@@ -8,7 +8,7 @@ use gerdt_types::api::*;
 use gerdt_types::limits::{MAX_BLOCK_BYTES, MAX_QUERY_RANGE_COUNT};
 use gerdt_types::*;
 use std::cell::Cell;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
 /// Held by the tests that need thousands of descriptors, since this process has both ends of each connection.
@@ -230,5 +230,59 @@ async fn requests_that_fill_the_limit_of_an_address_do_not_exclude_a_new_one() {
         cluster.post_query(0, &create_query(None)).await;
         let transfer = sign_transfer(&cluster.genesis, 0, request.len() as u32, Amount(1));
         assert_eq!(cluster.post_transactions(0, vec![transfer]).await, [Admission::Pending]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unfinished_bodies_of_one_address_leave_memory_for_another() {
+    use gerdt_types::storage::{CHUNK_UPLOAD_PATH, RESULT_UPLOAD_PATH, SHARD_UPLOAD_PATH};
+    const BODY_BYTES: usize = UNMETERED_BYTES + (512 << 10);
+    let cluster = Cluster::start(&[None]).await;
+    for path in [
+        TRANSACTIONS_PATH,
+        SHARD_UPLOAD_PATH,
+        RESULT_UPLOAD_PATH,
+        CHUNK_UPLOAD_PATH,
+        game::MOVES_PATH,
+        start_state::START_STATE_PATH,
+    ] {
+        let head = format!("POST {path} HTTP/1.1\r\ncontent-length: {BODY_BYTES}\r\n\r\n");
+        let send_prefix = async |host, size_bytes| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+            let mut stream = socket.connect(cluster.configs[0].rpc_address).await.unwrap();
+            stream.write_all(&[head.as_bytes(), &vec![0; size_bytes]].concat()).await.unwrap();
+            stream
+        };
+        let fetch_status_line = async |host| {
+            let mut line = [0; 12];
+            send_prefix(host, BODY_BYTES).await.read_exact(&mut line).await.unwrap();
+            String::from_utf8_lossy(&line).into_owned()
+        };
+        let mut streams = Vec::new();
+        while fetch_status_line(2).await != "HTTP/1.1 503" {
+            streams.extend(join_all((0..16).map(|_| send_prefix(2, UNMETERED_BYTES + 1))).await);
+        }
+        // The body is malformed, which the validator finds only if it has memory for it.
+        assert_eq!(fetch_status_line(3).await, "HTTP/1.1 400", "{path}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_waiting_queries_keep_neither_memory_nor_buffers_beyond_their_budget() {
+    let _lock = DESCRIPTOR_LOCK.lock().await;
+    let cluster = Cluster::start(&[None]).await;
+    let ranges = vec![KeyRange::from_key(vec![1; 128]); MAX_QUERY_RANGE_COUNT];
+    let body =
+        encode(&Query { ranges, min_height: Height::MAX, wait_ms: 30_000, ..create_query(None) });
+    let requests = (0..1500).map(|_| Box::pin(cluster.post_bytes(0, QUERY_PATH, body.clone())));
+    let mut requests = Vec::from_iter(requests);
+    loop {
+        let response;
+        (response, _, requests) = futures::future::select_all(requests).await;
+        assert_eq!(response.status(), 503);
+        if response.headers().get("connection").is_some_and(|value| value == "close") {
+            return;
+        }
     }
 }

@@ -1,0 +1,59 @@
+//! Timeouts that a reply extends for as long as its bytes arrive.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::{pin::pin, time::Duration};
+use tokio::time::{error::Elapsed, timeout};
+
+/// A slower reply counts as silence, so that a validator cannot extend a timeout without bound.
+const MIN_BYTES_PER_S: f64 = 4096.0;
+/// Bounds how long one validator can delay the failure of a download that no other can serve.
+const MAX_PERIOD_COUNT: usize = 8;
+
+tokio::task_local! {
+    static COUNTERS: Vec<ByteCounter>;
+}
+
+/// Counts the bytes of the replies that a future receives.
+#[derive(Clone, Default)]
+pub(crate) struct ByteCounter(Arc<AtomicUsize>);
+
+impl ByteCounter {
+    pub async fn count_bytes<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut counters = COUNTERS.try_with(Vec::clone).unwrap_or_default();
+        counters.push(self.clone());
+        COUNTERS.scope(counters, future).await
+    }
+
+    /// Returns the count and resets it.
+    pub fn take_count(&self) -> usize {
+        self.0.swap(0, Relaxed)
+    }
+
+    /// Returns whether the count exceeds [`MIN_BYTES_PER_S`] over `period`, and resets it.
+    pub fn take_progress(&self, period: Duration) -> bool {
+        self.take_count() as f64 > MIN_BYTES_PER_S * period.as_secs_f64()
+    }
+}
+
+pub(crate) fn record_received_bytes(byte_count: usize) {
+    let _ = COUNTERS.try_with(|counters| {
+        counters.iter().for_each(|counter| _ = counter.0.fetch_add(byte_count, Relaxed));
+    });
+}
+
+/// Runs `request` until it completes, or until a `period` passes without progress of its reply.
+pub(crate) async fn run_with_idle_timeout<T>(
+    period: Duration,
+    request: impl Future<Output = T>,
+) -> Result<T, Elapsed> {
+    let counter = ByteCounter::default();
+    let mut request = pin!(counter.count_bytes(request));
+    for _ in 1..MAX_PERIOD_COUNT {
+        let result = timeout(period, &mut request).await;
+        if result.is_ok() || !counter.take_progress(period) {
+            return result;
+        }
+    }
+    timeout(period, request).await
+}

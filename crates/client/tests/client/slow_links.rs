@@ -1,0 +1,84 @@
+//! Transfers that take longer than the hedge delay or the timeout, but never stall.
+
+use crate::mock::*;
+use gerdt_client::{Client, ClientOptions, StorageClient};
+use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
+use gerdt_types::{Hash, encode, tables::Accounts};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+async fn copy_at_rate(
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+    bytes_per_s: usize,
+) {
+    let mut buffer = vec![0; bytes_per_s / 10];
+    while let Ok(count @ 1..) = reader.read(&mut buffer).await
+        && writer.write_all(&buffer[..count]).await.is_ok()
+    {
+        tokio::time::sleep(Duration::from_secs_f64(count as f64 / bytes_per_s as f64)).await;
+    }
+}
+
+/// Returns the URL of a proxy for `url` that limits each direction of a connection to `bytes_per_s`.
+async fn start_proxy(url: &str, bytes_per_s: usize) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
+    let address = url.replace("http://", "");
+    tokio::spawn(async move {
+        loop {
+            let client = listener.accept().await.unwrap().0.into_split();
+            let server = TcpStream::connect(&address).await.unwrap().into_split();
+            tokio::spawn(copy_at_rate(client.0, server.1, bytes_per_s));
+            tokio::spawn(copy_at_rate(server.0, client.1, bytes_per_s));
+        }
+    });
+    proxy_url
+}
+
+async fn create_slow_client(network: &Network) -> Client {
+    let validator_urls = vec![start_proxy(&network.urls[0], 16 << 10).await];
+    let timeout = Duration::from_secs(2);
+    network.create_client_with(ClientOptions { validator_urls, timeout, ..Default::default() })
+}
+
+#[tokio::test]
+async fn a_chunk_that_is_arriving_is_requested_once() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = start_proxy(&format!("http://{}", listener.local_addr().unwrap()), 400 << 10).await;
+    let (chunk, request_count) = (vec![7u8; DATA_CHUNK_BYTES], Arc::new(AtomicUsize::new(0)));
+    let (reply, counter) = (encode(&chunk), request_count.clone());
+    let routes = axum::Router::new().fallback(async move || {
+        counter.fetch_add(1, Relaxed);
+        reply
+    });
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
+    let (storage, hash) = (StorageClient::new(client, vec![url; 4]), hash_stored_bytes(&chunk));
+    let id = ChunkId { manifest_id: Hash([0; 32]), index: 0 };
+    assert!(storage.download_chunk(id, hash, false).await == Some(chunk));
+    assert_eq!(request_count.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn a_reply_that_is_arriving_outlasts_the_timeout() {
+    let network = Network::start().await;
+    let keys = [create_signer(0).get_account(); 256];
+    let start = std::time::Instant::now();
+    let rows = create_slow_client(&network).await.get_rows::<Accounts>(&keys).await;
+    assert!(rows.unwrap().value.iter().all(Option::is_some));
+    assert!(start.elapsed() > Duration::from_secs(2), "the reply arrived within the timeout");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue slow-uplink-never-submits")]
+async fn a_submission_that_is_being_sent_outlasts_the_timeout() {
+    let network = Network::start().await;
+    let client = create_slow_client(&network).await;
+    let transactions = vec![client.sign_action(&create_signer(0), TRANSFER); 500];
+    let deliveries = client.send_transactions(&transactions, 0).await;
+    assert_eq!(deliveries[0].pending_count, 1, "known issue slow-uplink-never-submits");
+}
