@@ -11,8 +11,8 @@
   new night a duplicate.
 - **Rejected:** A flag that means `new event` pays an unattended retry twice, so the event has a name. Comparing with
   earlier batches in the client costs a read per night of history, and loses races.
-- **Cost:** Three or four rows per paid job instead of one, so a block checks 8,192 jobs instead of 24,576. A client
-  reads two rows per payable job. An exchange that reuses job ids must pass `--event`. Nothing changes before the
+- **Cost:** Four rows per paid job instead of one, so a block checks 8,192 jobs instead of 24,576. A client
+  reads three rows per payable job. An exchange that reuses job ids must pass `--event`. Nothing changes before the
   activation.
 - **Test:** `a_changed_job_is_paid_again_only_under_a_new_event`,
   `an_export_stops_at_a_changed_job_until_its_event_is_declared`,

@@ -224,8 +224,8 @@ class Client:
             batch_id: The batch, as named at submission.
             event: The event that the batch pays for. A job id and beneficiary are paid once per
                 event.
-            retry_of: The batch that this one repeats. What that one or a later one has paid is
-                not paid again.
+            retry_of: The batch that this one repeats. What that one or a retry of it has paid
+                is not paid again.
         """
         validate_event(event, retry_of)
         return self._native.declare_event(batch_id, event, retry_of)

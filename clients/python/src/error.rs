@@ -65,6 +65,7 @@ impl From<BatchError> for Error {
             Conflict { .. }
             | Withdrawn { .. }
             | AmbiguousJobs { .. }
+            | UnsupportedEvent
             | NoWatcher(_)
             | OutdatedWatchers { .. }
             | SuspendedWatchers(_)

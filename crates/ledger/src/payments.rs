@@ -1,7 +1,8 @@
 //! Payment runs, holds and releases. They record exports and move no money.
 
-use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
+use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::run_checks::{CheckedRuns, TURN_JOB_COUNT};
+use crate::schema::{BatchRetries, RetryOriginals};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
     BatchEvents, DuplicatePayments, Jobs, PaymentControls, PaymentCutoffs, PaymentRuns,
@@ -9,12 +10,15 @@ use gerdt_types::tables::{
 };
 use gerdt_types::{
     AccountId, BatchEvent, BatchNumber, Height, JobId, MAX_RUN_TIMESTAMP_S, PaymentControl,
-    PaymentDecision, PaymentRun, Refusal, hash_name, hash_value, validate_name, validate_range,
+    PaymentDecision, PaymentRun, Refusal, TableRead, hash_name, hash_value, validate_name,
+    validate_range,
 };
 
 /// A run's check reads every job of the batch, and each counts as this many bytes (B3).
 /// It pays for whole turns, because a short turn delays other owners as much as a full one.
 const JOB_WORK_BYTES: u64 = 32;
+/// The most direct and indirect retries that one declaration can update.
+const MAX_RETRY_COUNT: usize = 256;
 
 fn compute_check_bytes(job_count: u32) -> u64 {
     JOB_WORK_BYTES * u64::from(job_count).max(1).next_multiple_of(TURN_JOB_COUNT as u64)
@@ -105,32 +109,82 @@ impl Ledger<'_> {
         }))
     }
 
+    /// A retry takes the event of its original, and every later declaration of that one.
     /// `previous` keeps a declaration that arrives late from replacing a newer one.
     pub fn plan_event_declaration<'t>(
         &self,
         owner: AccountId,
         batch: BatchNumber,
-        event: &'t BatchEvent,
+        declaration: &BatchEvent,
         previous: Option<&BatchEvent>,
     ) -> PlanResult<'t> {
         let record = self.get_owned_batch(owner, batch)?;
-        match event {
-            BatchEvent::Named(name) => validate_name("event", name)?,
-            BatchEvent::RetryOf(original) => drop(self.get_owned_batch(owner, *original)?),
-        }
+        let (original, inherited_event) = match declaration {
+            BatchEvent::Named(name) => validate_name("event", name).map(|()| (None, None))?,
+            BatchEvent::RetryOf(original) => {
+                self.get_owned_batch(owner, *original)?;
+                (Some(*original), self.get_row::<BatchEvents>(original)?)
+            }
+        };
+        let event = inherited_event.unwrap_or_else(|| declaration.clone());
         let current = self.get_row::<BatchEvents>(&batch)?;
-        require_condition(current.as_ref() != Some(event), Refusal::Duplicate)?;
+        let has_new_original = self.get_row::<RetryOriginals>(&batch)? != original;
+        require_condition(
+            has_new_original || current.as_ref() != Some(&event),
+            Refusal::Duplicate,
+        )?;
         require_condition(current.as_ref() == previous, Refusal::BatchConflict(record.spec.name))?;
-        // What the batch has paid so far belongs to the event too.
-        let cutoff = self.get_row::<PaymentCutoffs>(&batch)?;
+        // What these batches have paid so far belongs to the event too.
+        let (mut cutoffs, mut work_bytes) = (Vec::new(), 0);
+        for number in self.list_batch_with_retries(batch)? {
+            let cutoff = self.get_row::<PaymentCutoffs>(&number)?;
+            work_bytes += match cutoff {
+                Some(_) => compute_check_bytes(self.get_owned_batch(owner, number)?.added_count),
+                None => JOB_WORK_BYTES * u64::from(number != batch),
+            };
+            cutoffs.push((number, cutoff));
+        }
         let plan = Plan::new(move |ledger| {
-            ledger.put_row::<BatchEvents>(&batch, event);
-            cutoff.map_or(Ok(()), |end_height| {
-                ledger.queue_run_check(owner, batch, CheckedRuns::Published { end_height })
-            })
+            ledger.set_retry_original(batch, original)?;
+            for (number, cutoff) in cutoffs {
+                ledger.put_row::<BatchEvents>(&number, &event);
+                if let Some(end_height) = cutoff {
+                    ledger.queue_run_check(owner, number, CheckedRuns::Published { end_height })?;
+                }
+            }
+            Ok(())
         });
-        let work_bytes = cutoff.map_or(0, |_| compute_check_bytes(record.added_count));
         Ok(Plan { work_bytes, conflict_key: Some(hash_value("event slot", &batch)), ..plan })
+    }
+
+    /// Returns `batch`, and then its direct and indirect retries. They may form a cycle.
+    fn list_batch_with_retries(&self, batch: BatchNumber) -> Result<Vec<BatchNumber>, PlanError> {
+        let (mut batches, mut visited_count) = (vec![batch], 0);
+        while let Some(original) = batches.get(visited_count) {
+            let rows = self.state.scan_rows::<BatchRetries>(original, MAX_RETRY_COUNT + 2)?;
+            batches
+                .extend(rows.iter().map(|((_, retry), ())| *retry).filter(|&retry| retry != batch));
+            let retry_count = batches.len() as u64 - 1;
+            validate_range("the number of retries", retry_count, 0..=MAX_RETRY_COUNT as u64)?;
+            visited_count += 1;
+        }
+        Ok(batches)
+    }
+
+    fn set_retry_original(
+        &mut self,
+        batch: BatchNumber,
+        original: Option<BatchNumber>,
+    ) -> Result<()> {
+        if let Some(previous) = self.get_row::<RetryOriginals>(&batch)? {
+            self.delete_row::<RetryOriginals>(&batch);
+            self.delete_row::<BatchRetries>(&(previous, batch));
+        }
+        if let Some(original) = original {
+            self.put_row::<RetryOriginals>(&batch, &original);
+            self.put_row::<BatchRetries>(&(original, batch), &());
+        }
+        Ok(())
     }
 
     /// Returns the `end_height` of the latest run of `batch`.

@@ -20,7 +20,7 @@ use gerdt_types::{
 pub const TURN_JOB_COUNT: usize = 1024;
 /// The turns of one block.
 pub const BLOCK_TURN_COUNT: usize = 8;
-/// Version 4 writes one row for a paid job, instead of three or four.
+/// Version 4 writes one row for a paid job, instead of four.
 pub const VERSION_4_BLOCK_TURN_COUNT: usize = 24;
 /// A turn ends early once it has hashed this much job input.
 const TURN_INPUT_BYTES: usize = 1 << 20;
@@ -152,7 +152,7 @@ impl Ledger<'_> {
             _ => return Ok(0),
         };
         let spec = self.get_existing_row::<JobSpecs>(&id)?;
-        let keys = spec.compute_payment_keys(job.get_payout(), event);
+        let keys = spec.compute_payment_keys(job.get_payout(), id.batch, event);
         let get_paid_job = |key| self.get_row::<PaidJobs>(&(owner, key));
         let paid_job = match runs {
             // Of the failed jobs, only those of a version 3 run were paid.
@@ -163,7 +163,8 @@ impl Ledger<'_> {
             }
             _ if allows_duplicate => None,
             CheckedRuns::Observed(_) => {
-                PaidMatch::classify_job(event, get_paid_job(keys.copy)?, get_paid_job(keys.event)?)
+                let [copy_row, event_row, name_row] = keys.get_lookup_keys().map(get_paid_job);
+                PaidMatch::classify_job(event, [copy_row?, event_row?, name_row?])
                     .map(|found| found.paid_job)
             }
             _ => get_paid_job(keys.version_4)?,

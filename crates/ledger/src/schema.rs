@@ -66,6 +66,10 @@ define_tables! {
     /// The pending checks of payment runs by owner, oldest first.
     RunChecks = 161: (AccountId, u64) => crate::run_checks::RunCheck;
     RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
+    /// Since version 5, the original of each batch whose latest declaration is `RetryOf`.
+    RetryOriginals = 163: BatchNumber => BatchNumber;
+    /// The same pairs, by original.
+    BatchRetries = 164: (BatchNumber, BatchNumber) => ();
     /// The first height under the rules of protocol version 3, if a block activated them. Only
     /// release 0.3.0 writes it.
     Version3Heights = 200: () => Height;

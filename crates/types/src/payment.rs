@@ -52,7 +52,7 @@ wire_types! {
     pub enum BatchEvent {
         /// Each job is paid once among the batches that name this event.
         Named(String),
-        /// No job is paid that this batch, or a later one, has paid.
+        /// No job is paid that this batch, or a retry of it, has paid.
         RetryOf(BatchNumber),
     }
 
@@ -70,7 +70,7 @@ pub struct PaymentKeys {
     pub copy: JobFingerprint,
     /// [`JobSpec::compute_name_key`]. Its row has the paid job of the newest batch.
     pub name: JobFingerprint,
-    /// Equal for the same id, beneficiary and named event. Without one it is `name`.
+    /// Equal for the same id, beneficiary and event. An undeclared batch shares it with its retries.
     pub event: JobFingerprint,
 }
 
@@ -82,22 +82,23 @@ pub struct PaidMatch {
     pub is_ambiguous: bool,
 }
 
+impl PaymentKeys {
+    /// Returns the keys of the rows that [`PaidMatch::classify_job`] takes.
+    pub fn get_lookup_keys(&self) -> [JobFingerprint; 3] {
+        [self.copy, self.event, self.name]
+    }
+}
+
 impl PaidMatch {
-    /// Judges a job of a batch with `event`, from the rows at its [`PaymentKeys::copy`] and
-    /// [`PaymentKeys::event`].
+    /// Judges a job of a batch with `event`, from the rows at [`PaymentKeys::get_lookup_keys`].
     pub fn classify_job(
         event: Option<&BatchEvent>,
-        copy_row: Option<JobId>,
-        event_row: Option<JobId>,
+        [copy_row, event_row, name_row]: [Option<JobId>; 3],
     ) -> Option<Self> {
-        let paid_job = copy_row.or(event_row)?;
-        let is_ambiguous = copy_row.is_none()
-            && match event {
-                Some(BatchEvent::Named(_)) => false,
-                Some(BatchEvent::RetryOf(batch)) => paid_job.batch < *batch,
-                None => true,
-            };
-        Some(Self { paid_job, is_ambiguous })
+        let duplicate_row = copy_row.or(event_row);
+        let ambiguous_row = name_row.filter(|_| !matches!(event, Some(BatchEvent::Named(_))));
+        let paid_job = duplicate_row.or(ambiguous_row)?;
+        Some(Self { paid_job, is_ambiguous: duplicate_row.is_none() })
     }
 }
 
@@ -139,14 +140,17 @@ impl JobSpec {
         create_fingerprint("paid job name", &(&self.name, &self.beneficiary))
     }
 
-    /// Returns the keys of the job, which has settled with `payout` in a batch with `event`.
-    pub fn compute_payment_keys(&self, payout: Amount, event: Option<&BatchEvent>) -> PaymentKeys {
+    /// Returns the keys of the job, which has settled with `payout` in `batch`, which has `event`.
+    pub fn compute_payment_keys(
+        &self,
+        payout: Amount,
+        batch: BatchNumber,
+        event: Option<&BatchEvent>,
+    ) -> PaymentKeys {
         let (version_4, name) = (self.compute_fingerprint(), self.compute_name_key());
         let copy = create_fingerprint("paid job copy", &(version_4, self.program, payout));
-        let event = match event {
-            Some(BatchEvent::Named(event)) => create_fingerprint("paid job event", &(name, event)),
-            _ => name,
-        };
+        let default_event = BatchEvent::RetryOf(batch);
+        let event = create_fingerprint("paid job event", &(name, event.unwrap_or(&default_event)));
         PaymentKeys { version_4, copy, name, event }
     }
 }

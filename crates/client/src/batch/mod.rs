@@ -71,9 +71,16 @@ pub enum BatchError {
          program or payout; batch {paid_in_batch:?} has paid {job_id:?}. To pay them again, name the \
          new event with --event NAME. To leave them unpaid, pass --retry-of with that batch. Give the \
          option to `batch submit`, or to `payment declare` if this batch is submitted (Python: event, \
-         retry_of)"
+         retry_of). For a retry, name the event of its original instead; if another attempt has paid, \
+         declare that batch a retry of the original too"
     )]
     AmbiguousJobs { job_count: usize, job_id: String, paid_in_batch: String },
+    #[error(
+        "the chain has not activated protocol version 5, so it cannot record or enforce --event or \
+         --retry-of (Python: event, retry_of). Submit without the option, and give it to `payment \
+         declare` after the activation. Until then, a job with a changed input or data file is paid again"
+    )]
+    UnsupportedEvent,
     #[error("verifier {0} has no registered watcher, so nobody would check the results")]
     NoWatcher(AccountId),
     #[error(

@@ -3,8 +3,8 @@
 use super::{Payment, PaymentState};
 use crate::{BatchError, BatchRequest, Client, Signer, WriteError};
 use gerdt_types::{
-    AccountId, Action, BatchEvent, BatchNumber, Height, JobSpec, PaidMatch, PaymentDecision,
-    Refusal,
+    AccountId, Action, Amount, BatchEvent, BatchNumber, Height, JobSpec, PaidMatch,
+    PaymentDecision, Refusal,
     tables::{BatchEvents, JobSpecs},
 };
 use std::collections::{BTreeSet, HashMap};
@@ -37,7 +37,7 @@ pub fn validate_unambiguous(payments: &[Payment]) -> Result<(), BatchError> {
 
 impl Client {
     /// Declares the event of `batch`, in place of an earlier declaration, and returns a height that
-    /// shows it. It fails if jobs stay ambiguous, because an older batch has paid them.
+    /// shows it. It fails if jobs stay ambiguous, because a batch of another event has paid them.
     pub async fn declare_event(
         &self,
         signer: &Signer,
@@ -47,9 +47,10 @@ impl Client {
         if !self.is_version_5_active().await? {
             return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 5 }).into());
         }
-        let event = self.resolve_event(signer.get_account(), declaration).await?;
+        let event = self.convert_declaration(signer.get_account(), declaration).await?;
         let previous = self.get_row::<BatchEvents>(&batch).await?.value;
-        if previous.as_ref() != Some(&event) {
+        // `previous` does not show which batch a retry follows.
+        if matches!(event, BatchEvent::RetryOf(_)) || previous.as_ref() != Some(&event) {
             self.write_event(signer, batch, event, previous).await?;
         }
         // A run has excluded the jobs that are still ambiguous. They were payable before that, so
@@ -70,15 +71,12 @@ impl Client {
         declaration: &EventDeclaration,
     ) -> Result<(), BatchError> {
         if !self.is_version_5_active().await? {
-            tracing::warn!(
-                "the chain has not activated protocol version 5, so it cannot record the batch's event"
-            );
-            return Ok(());
+            return Err(BatchError::UnsupportedEvent);
         }
-        let event = self.resolve_event(signer.get_account(), declaration).await?;
+        let event = self.convert_declaration(signer.get_account(), declaration).await?;
         match self.get_row::<BatchEvents>(&batch).await?.value {
             None => self.write_event(signer, batch, event, None).await,
-            Some(current) if current == event => Ok(()),
+            Some(current) if current == self.resolve_event(&event).await? => Ok(()),
             Some(_) => {
                 let name = self.fetch_batch(batch).await?.spec.name;
                 Err(BatchError::Conflict { name, field: "event" })
@@ -92,17 +90,31 @@ impl Client {
         owner: AccountId,
         request: &BatchRequest,
     ) -> Result<(), BatchError> {
+        if !self.is_version_5_active().await? {
+            return request.event.as_ref().map_or(Ok(()), |_| Err(BatchError::UnsupportedEvent));
+        }
         let event = match &request.event {
-            Some(declaration) => Some(self.resolve_event(owner, declaration).await?),
+            Some(declaration) => Some(
+                self.resolve_event(&self.convert_declaration(owner, declaration).await?).await?,
+            ),
             None => None,
         };
-        if matches!(event, Some(BatchEvent::Named(_))) || !self.is_version_5_active().await? {
-            return Ok(());
-        }
-        let keys = Vec::from_iter(request.jobs.iter().map(|job| (owner, job.compute_name_key())));
-        let rows = self.fetch_paid_jobs(&keys).await?.into_iter().zip(&request.jobs);
-        let candidates = Vec::from_iter(rows.filter_map(|(row, job)| {
-            let found = PaidMatch::classify_job(event.as_ref(), None, row)?;
+        let original = match event {
+            Some(BatchEvent::Named(_)) => return Ok(()),
+            Some(BatchEvent::RetryOf(original)) => Some(original),
+            None => None,
+        };
+        let keys = Vec::from_iter(request.jobs.iter().flat_map(|job| {
+            // The event key does not depend on the payout.
+            let event_key =
+                original.map(|batch| job.compute_payment_keys(Amount::ZERO, batch, None).event);
+            [job.compute_name_key()].into_iter().chain(event_key).map(|key| (owner, key))
+        }));
+        let rows = self.fetch_paid_jobs(&keys).await?;
+        let rows = rows.chunks(1 + usize::from(event.is_some())).zip(&request.jobs);
+        let candidates = Vec::from_iter(rows.filter_map(|(rows, job)| {
+            let event_row = rows.get(1).copied().flatten();
+            let found = PaidMatch::classify_job(event.as_ref(), [None, event_row, rows[0]])?;
             found.is_ambiguous.then_some((found.paid_job, job))
         }));
         let ids = Vec::from_iter(BTreeSet::from_iter(candidates.iter().map(|(id, _)| *id)));
@@ -113,25 +125,27 @@ impl Client {
                 .iter()
                 .filter(|(id, job)| specs.get(id).map(get_content) != Some(get_content(job))),
         );
-        // The oldest batch is the answer that covers the others.
         let Some((id, job)) = changed.iter().min_by_key(|(id, _)| *id) else { return Ok(()) };
         let (job_count, job_id) = (changed.len(), job.name.clone());
         let paid_in_batch = self.fetch_batch(id.batch).await?.spec.name;
         Err(BatchError::AmbiguousJobs { job_count, job_id, paid_in_batch })
     }
 
-    /// A retry has the event of the batch that it repeats.
-    async fn resolve_event(
+    async fn convert_declaration(
         &self,
         owner: AccountId,
         declaration: &EventDeclaration,
     ) -> Result<BatchEvent, BatchError> {
-        let original = match declaration {
-            EventDeclaration::Event(name) => return Ok(BatchEvent::Named(name.clone())),
-            EventDeclaration::RetryOf(batch_id) => self.find_batch(owner, batch_id).await?,
-        };
-        let event = self.get_row::<BatchEvents>(&original).await?.value;
-        Ok(event.unwrap_or(BatchEvent::RetryOf(original)))
+        Ok(match declaration {
+            EventDeclaration::Event(name) => BatchEvent::Named(name.clone()),
+            EventDeclaration::RetryOf(id) => BatchEvent::RetryOf(self.find_batch(owner, id).await?),
+        })
+    }
+
+    /// Returns what the ledger stores for `event`: a retry has the event of its original.
+    async fn resolve_event(&self, event: &BatchEvent) -> Result<BatchEvent, BatchError> {
+        let BatchEvent::RetryOf(original) = event else { return Ok(event.clone()) };
+        Ok(self.get_row::<BatchEvents>(original).await?.value.unwrap_or_else(|| event.clone()))
     }
 
     async fn write_event(
@@ -145,7 +159,10 @@ impl Client {
         let outcome = self.submit_action(signer, action).await;
         // An earlier or concurrent call may have declared the same event.
         match outcome {
-            Err(error) if self.get_row::<BatchEvents>(&batch).await?.value != Some(event) => {
+            Err(error)
+                if self.get_row::<BatchEvents>(&batch).await?.value
+                    != Some(self.resolve_event(&event).await?) =>
+            {
                 Err(error.into())
             }
             _ => Ok(()),

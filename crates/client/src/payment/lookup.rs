@@ -45,9 +45,9 @@ impl PaymentRecords {
     ) -> PaidJobLookup<'a> {
         let mut lookup = PaidJobLookup { records: self, jobs: Vec::new(), keys: Vec::new() };
         for (id, spec, job) in jobs.filter(|&(id, _, job)| self.needs_lookup(id, job)) {
-            let keys = spec.compute_payment_keys(job.get_payout(), self.event.as_ref());
+            let keys = spec.compute_payment_keys(job.get_payout(), id.batch, self.event.as_ref());
             match self.has_version_5 {
-                true => lookup.keys.extend([(owner, keys.copy), (owner, keys.event)]),
+                true => lookup.keys.extend(keys.get_lookup_keys().map(|key| (owner, key))),
                 false => lookup.keys.push((owner, keys.version_4)),
             }
             lookup.jobs.push((id, job));
@@ -69,14 +69,15 @@ impl PaidJobLookup<'_> {
         batch_names: &BTreeMap<BatchNumber, String>,
     ) -> HashMap<JobId, Withholding> {
         let event = self.records.event.as_ref();
-        let chunks = rows.chunks(if self.records.has_version_5 { 2 } else { 1 });
+        let chunks = rows.chunks(if self.records.has_version_5 { 3 } else { 1 });
         let withheld = self.jobs.iter().zip(chunks).filter_map(|(&(id, job), rows)| {
             // A pending run has already indexed the job itself.
             if rows.contains(&Some(id)) {
                 return None;
             }
             let excluded_for = self.records.derive_state(id, job).1;
-            let found = PaidMatch::classify_job(event, rows[0], rows.get(1).copied().flatten());
+            let found =
+                PaidMatch::classify_job(event, rows.try_into().unwrap_or([rows[0], None, None]));
             let (state, batch_name) = match found {
                 Some(PaidMatch { paid_job, is_ambiguous: true }) => {
                     (PaymentState::Ambiguous, &batch_names[&paid_job.batch])

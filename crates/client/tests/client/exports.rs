@@ -292,3 +292,63 @@ async fn a_yen_chain_of_version_3_exports_only_with_the_unit() {
         );
     }
 }
+
+#[tokio::test]
+async fn retries_follow_a_later_declaration_of_their_original() {
+    let create_event = |name: &str| EventDeclaration::Event(name.into());
+    let create_retry = |batch_id: &str| Some(EventDeclaration::RetryOf(batch_id.into()));
+    for first_event in [None, Some(create_event("misspelled"))] {
+        let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+        for request in [
+            create_night("night", 0, first_event),
+            create_night("retry", 1, create_retry("night")),
+            create_night("second-retry", 2, create_retry("retry")),
+            create_night("unrelated", 3, create_retry("night")),
+        ] {
+            exchange.settle_batch(&request).await.unwrap();
+        }
+        assert_eq!(exchange.export_counts("second-retry", "run").await, (2, 0));
+        exchange.client.declare_event(&owner, 3, &create_event("storm")).await.unwrap();
+        exchange.client.declare_event(&owner, 0, &create_event("flood")).await.unwrap();
+        for (batch_id, expected) in [("night", (0, 2)), ("retry", (0, 2)), ("unrelated", (1, 1))] {
+            assert_eq!(exchange.export_counts(batch_id, "run").await, expected, "{batch_id}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_retry_is_no_duplicate_of_a_later_batch_with_another_event() {
+    let storm = Some(EventDeclaration::Event("storm".into()));
+    for (is_original_paid, later_event) in [(false, storm.clone()), (true, storm), (false, None)] {
+        let exchange = Exchange::start(create_genesis()).await;
+        for request in [
+            create_night("night", 0, None),
+            create_night("retry", 1, Some(EventDeclaration::RetryOf("night".into()))),
+            create_night("later", 2, later_event),
+        ] {
+            exchange.settle_batch(&request).await.unwrap();
+        }
+        if is_original_paid {
+            exchange.export_counts("night", "run").await;
+        }
+        exchange.export_counts("later", "run").await;
+        let (expected_state, expected_counts) = match is_original_paid {
+            true => (PaymentState::Duplicate, (0, 2)),
+            false => (PaymentState::Ambiguous, (1, 1)),
+        };
+        assert_eq!(exchange.fetch_states(1).await[0], expected_state);
+        let event = EventDeclaration::Event("flood".into());
+        exchange.client.declare_event(&create_signer(0), 0, &event).await.unwrap();
+        assert_eq!(exchange.export_counts("retry", "run").await, expected_counts);
+    }
+}
+
+#[tokio::test]
+async fn a_submission_whose_event_cannot_be_recorded_creates_no_batch() {
+    let exchange = Exchange::start(Genesis { protocol_version: 4, ..create_genesis() }).await;
+    let request = create_night("night", 0, Some(EventDeclaration::Event("flood".into())));
+    let error = exchange.settle_batch(&request).await.unwrap_err().to_string();
+    assert!(error.contains("protocol version 5"), "{error}");
+    let result = exchange.client.find_batch(create_signer(0).get_account(), "night").await;
+    assert!(matches!(result, Err(BatchError::UnknownBatch { .. })), "{result:?}");
+}

@@ -144,7 +144,7 @@ fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
     chain.advance_blocks(1);
     assert_eq!(list_published(&chain), [true; 3]);
     assert_eq!(chain.list_rows::<DuplicatePayments>(&()), [((id, 0), "batch-1".into())]);
-    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER).len(), 3 * (BLOCK_JOB_COUNT + 1));
+    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER).len(), 4 * (BLOCK_JOB_COUNT + 1));
     let min_fee = chain.genesis.parameters.min_fee_per_kib.0;
     assert!(chain.get_account(SUBMITTER).fees_paid.0 >= min_fee * BLOCK_JOB_COUNT as u64 / 32);
     // A batch of one job pays for a whole turn.

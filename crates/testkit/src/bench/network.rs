@@ -97,7 +97,7 @@ impl BenchNetwork {
         let request = BatchRequest {
             rates: gerdt_formats::choose_rates(&list, None, parameters, None)?,
             // Every batch has the same job ids.
-            event: Some(gerdt_client::EventDeclaration::Event(name.clone())),
+            event: choose_event(&self.client, &name).await?,
             name,
             jobs: list.jobs,
             programs: list.programs,
@@ -207,4 +207,13 @@ pub(super) async fn submit_until_decided(
             result => return Ok(result?.number),
         }
     }
+}
+
+/// Returns the event `name`, if the chain's protocol version can record one.
+pub(crate) async fn choose_event(
+    client: &Client,
+    name: &str,
+) -> Result<Option<gerdt_client::EventDeclaration>, gerdt_client::ClientError> {
+    let is_supported = client.fetch_protocol_version().await? >= 5;
+    Ok(is_supported.then(|| gerdt_client::EventDeclaration::Event(name.into())))
 }

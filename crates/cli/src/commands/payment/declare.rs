@@ -11,7 +11,7 @@ pub struct EventArguments {
     /// The event that the batch pays for. A job id and beneficiary are paid once per event
     #[arg(long, value_name = "NAME")]
     event: Option<String>,
-    /// The batch that this one repeats. What that one or a later one has paid is not paid again
+    /// The batch that this one repeats. What that one or a retry of it has paid is not paid again
     #[arg(long, value_name = "ID")]
     retry_of: Option<String>,
 }

@@ -154,6 +154,16 @@ impl RecordingClient {
         join_tasks(&mut attacks).await
     }
 
+    /// Submits `request` as an event of its own, because the batches reuse job ids.
+    pub async fn submit_as_event(
+        &self,
+        request: &BatchRequest,
+    ) -> Result<SubmittedBatch, gerdt_client::BatchError> {
+        let event = crate::bench::network::choose_event(&self.client, &request.name).await?;
+        let request = BatchRequest { event, ..request.clone() };
+        self.client.submit_batch(&self.signer, &request, drop).await
+    }
+
     /// Submits a batch until that succeeds, and returns its index.
     pub async fn submit_request(
         &self,
@@ -163,15 +173,11 @@ impl RecordingClient {
     ) -> usize {
         let Self { client, signer, .. } = self;
         let index = OnceLock::new();
-        // The batches reuse job ids.
-        let event = Some(gerdt_client::EventDeclaration::Event(request.name.clone()));
-        let request = &BatchRequest { event, ..request.clone() };
         self.retry_call(&format!("submit batch {}", request.name), || async {
             if let Some(data) = data {
                 client.upload_data(signer, data).await?;
             }
-            let SubmittedBatch { number, height, .. } =
-                client.submit_batch(signer, request, drop).await?;
+            let SubmittedBatch { number, height, .. } = self.submit_as_event(request).await?;
             let (batch, submission) = self.add_batch(request, number, height, expected_rows.into());
             index.get_or_init(|| batch);
             Ok(submission)

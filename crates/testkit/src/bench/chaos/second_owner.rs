@@ -115,10 +115,9 @@ impl RecordingClient {
         rng: &mut ChaCha8Rng,
     ) {
         let Self { client, signer, .. } = self;
-        let event = Some(gerdt_client::EventDeclaration::Event(request.name.clone()));
-        let request = BatchRequest { event, jobs: list.jobs, programs: list.programs, ..request };
+        let request = BatchRequest { jobs: list.jobs, programs: list.programs, ..request };
         let number = loop {
-            match client.submit_batch(signer, &request, drop).await {
+            match self.submit_as_event(&request).await {
                 Ok(batch) => break batch.number,
                 Err(_) => sleep(POLL_INTERVAL).await,
             }
