@@ -27,7 +27,8 @@ impl Ledger<'_> {
         validate_range("deadline_height", deadline_height, current_height..=current_height)?;
 
         let mut terms = self.get_admission_terms(&job.state);
-        let price = job.state.terms.compute_extension_price(terms.extension_count);
+        let price =
+            job.state.terms.compute_extension_price(self.rules.min_bond, terms.extension_count);
         let plan = Plan::new(move |ledger| {
             ledger.charge_fee(&account, price)?;
             terms.extension_count += 1;

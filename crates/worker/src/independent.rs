@@ -229,18 +229,20 @@ impl Watcher {
         for (id, record) in records.iter().filter(|(_, record)| !record.has_ended()) {
             let Some(job) = self.jobs.get_mut(id) else { continue };
             backlog.max_bond = backlog.max_bond.max(job.terms.bond);
-            if job.trace.is_none() {
-                backlog.job_count += 1;
-                if let Some(deadline_height) = record.window_deadline_height
-                    && deadline_height <= due_height
-                    && record.defender.is_some()
-                {
-                    job.due_heights.insert(deadline_height);
-                    let count = job.due_heights.len().min(MAX_EXTENSION_COUNT.into()) as u8;
-                    let (limit, price) =
-                        (job.spec.limit, job.terms.compute_extension_price(count - 1));
-                    backlog.due_jobs.push(DueJob { id: *id, deadline_height, limit, price });
-                }
+            if job.trace.is_none()
+                && let Some(deadline_height) = record.window_deadline_height
+                && deadline_height <= due_height
+                && record.defender.is_some()
+            {
+                job.due_heights.insert(deadline_height);
+                let count = job.due_heights.len().min(MAX_EXTENSION_COUNT.into()) as u8;
+                backlog.due_jobs.push(DueJob {
+                    id: *id,
+                    deadline_height,
+                    limit: job.spec.limit,
+                    terms: job.terms,
+                    earlier_count: count - 1,
+                });
             }
         }
         self.backlog.send_replace(backlog);

@@ -96,7 +96,9 @@ fn a_watcher_that_needs_many_windows_still_eliminates_a_lie() {
 #[test]
 fn the_last_extension_leaves_the_job_to_a_replay_for_one_bond_in_total() {
     let (mut chain, truth) = start_lie(5, &[]);
-    let (bond, deadline_height) = (chain.get_terms().bond, get_deadline(&chain));
+    // The bond at a limit of 0.
+    let bond = chain.genesis.parameters.min_bond + Amount(2 * chain.get_terms().replay_share.0);
+    let deadline_height = get_deadline(&chain);
     extend_for_blocks(&mut chain, 1000);
     let extension_count = u64::from(MAX_EXTENSION_COUNT);
     assert_eq!(get_deadline(&chain), deadline_height + extension_count * 2 * BASE_WINDOW_BLOCKS);
@@ -163,4 +165,21 @@ fn a_verifier_cannot_close_a_window_ahead_of_a_challenge_or_extension_in_time() 
     extended.advance_blocks(2 * BASE_WINDOW_BLOCKS);
     extended.claim_history(WATCHER, &truth);
     assert_eq!([chain, extended].map(|chain| chain.get_job().status), [JobStatus::Disputed; 2]);
+}
+
+#[test]
+fn the_owners_limit_does_not_raise_the_price_of_extensions() {
+    let [small_fees, large_fees] = [1, 1_000_000].map(|units| {
+        let elf = create_program(300);
+        let spec = JobSpec {
+            limit: Amount::from_units(units),
+            ..create_job_spec(0, hash_program(&elf), 1000)
+        };
+        let (mut chain, truth) = TestChain::with_spec(create_genesis(4), &elf, spec, &[]);
+        chain.claim_history(EXECUTOR, &truth);
+        extend_for_blocks(&mut chain, 1000);
+        assert_eq!(chain.list_replay_targets(), [ReplayTarget::Job]);
+        chain.get_account(WATCHER).fees_paid
+    });
+    assert_eq!(large_fees, small_fees);
 }

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use gerdt_client::{Client, ClientError, Signer};
 use gerdt_types::tables::{Accounts, ActiveProtocolVersion};
-use gerdt_types::{AccountId, Action, Amount, Height, JobId};
+use gerdt_types::{AccountId, Action, Amount, Height, JobId, JobTerms, Parameters};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -14,7 +14,6 @@ use crate::{requests::send_actions, view::CHALLENGE_ATTEMPT};
 /// The selected jobs that are neither executed nor settled.
 #[derive(Clone, Default)]
 pub(super) struct Backlog {
-    pub job_count: usize,
     /// The largest bond that a challenge may need.
     pub max_bond: Amount,
     /// Those that have a claim, and at most `base_window_blocks` left.
@@ -26,8 +25,9 @@ pub(super) struct DueJob {
     pub id: JobId,
     pub deadline_height: Height,
     pub limit: Amount,
-    /// An estimate, from the extensions that this process has seen.
-    pub price: Amount,
+    pub terms: JobTerms,
+    /// The earlier extensions that this process has seen.
+    pub earlier_count: u8,
 }
 
 /// Decides which extensions this watcher pays for.
@@ -41,19 +41,20 @@ impl ExtensionBudget {
     fn plan_extensions(
         &mut self,
         mut backlog: Backlog,
-        watch_cores: u64,
+        rules: &Parameters,
         balance: Amount,
     ) -> Vec<Action> {
+        backlog.due_jobs.sort_by_key(|job| (Reverse(job.limit), job.id));
         // With too few cores for its selection, a watcher would pay for every job and never catch up.
-        if self.core_count < watch_cores.min(backlog.job_count as u64) {
-            return Vec::new();
+        if self.core_count < rules.watch_cores {
+            backlog.due_jobs.truncate(self.core_count as usize);
         }
         // The reserve for challenges has a limit, or one job with a large bond would stop all extensions.
         self.max_balance = self.max_balance.max(balance);
         let mut funds = balance.0.saturating_sub(backlog.max_bond.0.min(self.max_balance.0 / 2));
-        backlog.due_jobs.sort_by_key(|job| Reverse(job.limit));
         let actions = backlog.due_jobs.into_iter().filter_map(|job| {
-            funds = funds.checked_sub(job.price.0)?;
+            let price = job.terms.compute_extension_price(rules.min_bond, job.earlier_count);
+            funds = funds.checked_sub(price.0)?;
             Some(Action::ExtendWindow { job: job.id, deadline_height: job.deadline_height })
         });
         actions.collect()
@@ -75,7 +76,7 @@ impl ExtensionBudget {
             return Ok(Vec::new());
         }
         let balance = account.value.unwrap_or_default().balance;
-        Ok(self.plan_extensions(backlog, rules.watch_cores, balance))
+        Ok(self.plan_extensions(backlog, &rules, balance))
     }
 }
 
@@ -118,34 +119,42 @@ fn log_counts((extended_count, skipped_count): (usize, usize)) {
             extended_count,
             skipped_count,
             "cannot extend the windows of unchecked jobs: that needs protocol version 5, funds, \
-             and a thread_count of at least watch_cores or the backlog"
+             and a thread_count of at least watch_cores or the number of these jobs"
         ),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use gerdt_engine::workloads::Workload;
+
     use super::*;
 
     #[test]
     fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
         let due_jobs = Vec::from_iter((0..3).map(|index| {
-            let (limit, price) = (Amount(index.into()), Amount(10));
-            DueJob { id: JobId { batch: 0, index }, deadline_height: 9, limit, price }
+            let (id, limit) = (JobId { batch: 0, index }, Amount(index.into()));
+            let spec = Workload::default().create_job_spec("a".into(), "b".into(), limit);
+            let terms = Parameters::for_devnet().compute_job_terms(3, &spec, Default::default());
+            let terms = JobTerms { replay_share: Amount::ZERO, ..terms };
+            DueJob { id, deadline_height: 9, limit, terms, earlier_count: 0 }
         }));
         for (core_count, watch_cores, max_bond, balance, expected) in [
             (2, 2, 100, 1000, &[2, 1, 0][..]),
             (4, 64, 100, 1000, &[2, 1, 0]),
-            (3, 64, 100, 1000, &[]),
+            (2, 64, 100, 1000, &[2, 1]),
+            (1, 64, 100, 1000, &[2]),
             (2, 2, 100, 120, &[2, 1]),
             (2, 2, 100, 100, &[]),
             (2, 2, 999, 1000, &[2, 1, 0]),
             (2, 2, 999, 510, &[2]),
         ] {
-            let backlog =
-                Backlog { job_count: 4, max_bond: Amount(max_bond), due_jobs: due_jobs.clone() };
+            let backlog = Backlog { max_bond: Amount(max_bond), due_jobs: due_jobs.clone() };
             let mut budget = ExtensionBudget { core_count, max_balance: Amount(1000) };
-            let actions = budget.plan_extensions(backlog, watch_cores, Amount(balance));
+            // A first extension costs 10.
+            let rules =
+                Parameters { watch_cores, min_bond: Amount(2560), ..Parameters::for_devnet() };
+            let actions = budget.plan_extensions(backlog, &rules, Amount(balance));
             let indexes = actions.iter().map(|action| action.get_job().unwrap().index);
             assert_eq!(Vec::from_iter(indexes), expected);
         }

@@ -224,6 +224,17 @@ fn a_false_confirmation_loses_as_much_of_its_bond_as_the_account_has() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue unbonded-confirmation-is-free")]
+fn a_false_confirmation_from_an_empty_account_loses_a_whole_bond() {
+    let mut fleet = create_false_claim(&[0], &[ACCOUNTS[0], WATCHER]);
+    fleet.chain.apply_action(ACCOUNTS[0], create_job_claim(JOB, RIGHT_PAYOUT + 1));
+    fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
+    fleet.run_blocks(TIMEOUT_BLOCKS);
+    let slashed = fleet.chain.get_account(ACCOUNTS[0]).slashed;
+    assert_eq!(slashed.0.div_ceil(100), LARGE_BOND, "known issue unbonded-confirmation-is-free");
+}
+
 /// The verifier's executor could lease another owner's jobs for far longer than the test runs.
 #[test]
 fn a_verifiers_leases_leave_it_the_bond_for_a_challenge() {
