@@ -53,7 +53,7 @@ EXCHANGES = {
         {"min_height": 0, "shards": [[2**40, {"index": 0, "siblings": [HASH], "bytes": [1]}]]},
         200,
     ),
-    "/v1/shards/download": ([2**40], 200),
+    "/v1/shards/download": ([2**40], 503),
     "/v1/data/upload": ({"min_height": 2**40, "id": CHUNK, "bytes": [1]}, 503),
     "/v1/data/download": (CHUNK, 404),
     "/metrics": (None, 200),
