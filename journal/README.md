@@ -3,6 +3,8 @@
 One entry per decision: the problem, each option with its numbers, the wrong guesses and the choice. An entry describes
 the code of its day; [the docs](../README.md#documentation) describe today's. † marks a design that protocol version 4 replaced.
 
+[bugs/](bugs) has one entry per bug.
+
 ## The night
 
 - [The night on separate machines](night-at-scale.md)
