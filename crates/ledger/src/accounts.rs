@@ -14,11 +14,16 @@ pub fn add_to_total(total: &mut Amount, amount: Amount) {
 
 impl Ledger<'_> {
     pub fn plan_transfer(
+        &self,
         sender: AccountId,
         recipient: AccountId,
         amount: Amount,
     ) -> PlanResult<'static> {
         validate_range("amount", amount.0, 1..=u64::MAX)?;
+        let lien = self.get_lien(&sender)?;
+        if lien > Amount::ZERO {
+            self.validate_funds(&sender, amount, lien)?;
+        }
         let plan = Plan::new(move |ledger| {
             ledger.update_account(&sender, |account| account.balance -= amount)?;
             ledger.update_account(&recipient, |account| account.balance += amount)
@@ -39,7 +44,7 @@ impl Ledger<'_> {
             let is_retry = (old.recipient, old.amount) == (recipient, amount);
             Err(if is_retry { Refusal::Duplicate } else { Refusal::TransferConflict(old.name) })?;
         }
-        let transfer = Self::plan_transfer(sender, recipient, amount)?;
+        let transfer = self.plan_transfer(sender, recipient, amount)?;
         let record = TransferRecord { name, sender, recipient, amount, height: self.height };
         let plan = Plan::new(move |ledger| {
             for party in [sender, recipient] {
@@ -92,6 +97,9 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let mut account = self.get_row::<Accounts>(id)?.unwrap_or_default();
         update(&mut account);
+        if self.protocol_version >= 5 && account.slashed.min(account.balance) > Amount::ZERO {
+            self.slashed_accounts.insert(*id);
+        }
         self.put_row::<Accounts>(id, &account);
         Ok(())
     }

@@ -7,7 +7,7 @@ use crate::scheduler::Pool;
 use crate::traces::{TraceHashes, validate_trace};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::storage::{ShardCommitment, Uploader};
-use gerdt_types::tables::{AccountClaims, Accounts, Claims, Traces, Workers};
+use gerdt_types::tables::{AccountClaims, Claims, Debts, Traces, Workers};
 use gerdt_types::{
     AccountId, Amount, Claim, ClaimIndex, DisputeEventKind, Evidence, Hash, JobId, Lane, Lease,
     Refusal, Role, Trace, TraceReference, WorkerId, hash_value,
@@ -128,8 +128,8 @@ impl Ledger<'_> {
         Ok(Plan { lane, debit, is_prepaid, work_bytes, conflict_key, ..plan })
     }
 
-    /// A verifier that lacks the bond confirms an undisputed trace without one, so that no bond waits
-    /// for another account's (S8). It could equally wait until its claim closes the window.
+    /// A verifier that lacks the bond confirms an undisputed trace against a lien, so that no bond
+    /// waits for another account's (S8).
     fn get_claim_bond(&self, job: &JobEntry, account: AccountId, digest: Hash) -> Result<Amount> {
         let (state, bond) = (&job.state, job.state.terms.bond);
         let is_unbonded = self.protocol_version >= 5
@@ -137,7 +137,8 @@ impl Ledger<'_> {
             && state.get_leading_digest() == Some(digest)
             && state.rival_count == 0
             && job.find_lease(account).is_none()
-            && self.get_unreserved_balance(&account)? < bond;
+            && self.get_unreserved_balance(&account)? < bond
+            && !self.has_row::<Debts>(&account)?;
         Ok(if is_unbonded { Amount::ZERO } else { bond })
     }
 
@@ -188,6 +189,7 @@ impl Ledger<'_> {
         job.record.first_claim_height.get_or_insert(self.height);
         self.end_account_leases(&mut job, claim.account)?;
         self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
+        self.update_lien(&job, &claim, true)?;
         if lease.is_some() || job.state.is_verifier(claim.account) {
             let is_on_time = lease.is_some_and(|lease| self.is_on_time(&lease));
             self.record_answer(claim.worker, is_on_time)?;
@@ -242,17 +244,13 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let mut claim = self.get_claim(job.id, index)?;
         claim.eliminated_by = Some(evidence);
-        if claim.bond == Amount::ZERO {
-            // A confirmation without a bond loses as much of one as its account has by now (S8).
-            let account = self.get_row::<Accounts>(&claim.account)?.unwrap_or_default();
-            claim.bond = job.state.terms.bond.min(account.balance);
-            self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
-        }
+        self.enforce_lien(job, &mut claim)?;
         self.leave_game(job.id, index, &mut claim)?;
         self.put_row::<Claims>(&(job.id, index), &claim);
         let was_escalated = self.end_challenge(job.id, index)?
             || job.state.escalated_defender == Some(index)
             || !matches!(evidence, Evidence::Step { .. })
+            || claim.bond < job.state.terms.bond
             || self.has_unbonded_claim(job)?;
         self.slash_bond(job, &claim, was_escalated)?;
         self.update_worker_state(claim.worker, |worker, state| {

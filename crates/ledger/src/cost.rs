@@ -31,7 +31,7 @@ const POSSESSION_PROOF_US: u64 = 2000;
 /// charged to the claim that ends it, and the scheduler's budget bounds the leases of one block.
 pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
     let action_us = match &transaction.body.action {
-        Action::Transfer { .. } | Action::ActivateProtocol { .. } => 10,
+        Action::Transfer { .. } | Action::ActivateProtocol { .. } => 13,
         Action::NamedTransfer { .. }
         | Action::AuthorizeSubmitter { .. }
         | Action::DeclareEvent { .. }

@@ -91,6 +91,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.charge_fee(&transaction.body.get_account(), planned.fee)?;
         ledger.write_receipt(&transaction.body, id, None);
         (planned.plan.effect)(ledger)?;
+        ledger.collect_debts()?;
         self.applied_bytes[planned.plan.lane as usize] += planned.byte_count;
         Ok(Ok(planned.classification))
     }
@@ -118,6 +119,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.adjust_fees(header, self.applied_bytes);
         let inclusion_heights = ledger.advance_lanes(header)?;
         ledger.fire_timers(inclusion_heights)?;
+        ledger.collect_debts()?;
         ledger.schedule_pools()?;
         if let Some(validators) = &header.next_validators {
             ledger.adopt_validators(validators)?;
@@ -129,6 +131,7 @@ impl<'a> BlockExecutor<'a> {
         ledger.expire_program_uploads()?;
         ledger.prune_receipts()?;
         ledger.continue_run_checks()?;
+        ledger.collect_debts()?;
         ledger.record_block_time(header);
         if let Some(version) = block.find_activated_version() {
             ledger.activate_protocol(version)?;
@@ -181,7 +184,7 @@ impl Ledger<'_> {
         let account = body.get_account();
         match body.action {
             Action::Transfer { recipient, amount } => {
-                Self::plan_transfer(account, recipient, amount)
+                self.plan_transfer(account, recipient, amount)
             }
             Action::AuthorizeWorker { worker, is_authorized } => {
                 Self::plan_worker_authorization(account, worker, is_authorized)

@@ -7,8 +7,9 @@ use crate::schema::{ChainState, ChainStates, Version3Heights};
 use borsh::BorshSerialize;
 use gerdt_types::tables::{KeyPart, Table};
 use gerdt_types::{
-    Amount, ChainId, Changes, Genesis, Hash, Height, KeyRange, Lane, Parameters, Refusal, Row,
-    StateRead, StorageError, TableRead, TableRow, ValidatorSet, decode, encode, storage,
+    AccountId, Amount, ChainId, Changes, Genesis, Hash, Height, KeyRange, Lane, Parameters,
+    Refusal, Row, StateRead, StorageError, TableRead, TableRow, ValidatorSet, decode, encode,
+    storage,
 };
 use std::{borrow::Cow, cell::Cell, collections::BTreeSet};
 
@@ -100,6 +101,8 @@ pub struct Ledger<'a> {
     pub changed_groups: BTreeSet<WorkerGroup>,
     /// Both, under version 3.
     pub changed_pools: BTreeSet<Pool>,
+    /// The changed accounts that have a balance and may have a debt (S8).
+    pub slashed_accounts: BTreeSet<AccountId>,
     /// The row of that name, decoded once for all acknowledgements of the block.
     pub shard_holders: std::cell::OnceCell<Vec<storage::ShardHolder>>,
     /// Hashing the genesis is slow, so it is done at most once per block.
@@ -127,6 +130,7 @@ impl<'a> Ledger<'a> {
             changed_shares: BTreeSet::new(),
             changed_groups: BTreeSet::new(),
             changed_pools: BTreeSet::new(),
+            slashed_accounts: BTreeSet::new(),
             shard_holders: Default::default(),
             chain_id: Default::default(),
             state: Overlay::new(state),

@@ -22,6 +22,7 @@ mod block_times;
 mod claims;
 mod cost;
 mod data_files;
+mod debts;
 mod executor;
 mod extensions;
 mod games;

@@ -117,6 +117,7 @@ impl Ledger<'_> {
             self.leave_game(job.id, index, &mut claim)?;
             self.ensure_row::<Claims>(&(job.id, index), &claim)?;
         }
+        self.update_lien(job, &claim, false)?;
         self.change_bond(&claim.account, claim.bond, Amount::ZERO)
     }
 

@@ -97,13 +97,15 @@ define_tables! {
 }
 
 define_tables! {
-    /// The sum of the deposits of each account's workers. These four tables exist from version 5 on.
+    /// The sum of the deposits of each account's workers. These tables exist from version 5 on.
     AccountDeposits = 210: AccountId => Amount;
     /// The bond that a verifier's leases and confirmations leave in its balance, and until when (S8).
     VerifierReserves = 211: AccountId => (Amount, Height);
     /// The last job that a share's unfinished walk has passed over (S5).
     ResumePositions = 212: ShareId => QueuePosition;
     BatchStalls = 213: BatchNumber => BatchStall;
+    /// The sum of the bonds that a verifier's standing confirmations have not posted (S8).
+    Liens = 214: AccountId => u128;
 }
 
 define_tables! {

@@ -1,7 +1,7 @@
 //! An account's statement, and the records that itemize it.
 
 use crate::tables::{
-    Accounts, BatchNames, Batches, ExecutionFeeTotals, Issuances, Penalties, Transfers,
+    Accounts, BatchNames, Batches, Debts, ExecutionFeeTotals, Issuances, Penalties, Transfers,
 };
 use crate::{
     AccountId, Amount, Genesis, Hash, Height, StateRead, StorageError, TableRead, hash_value,
@@ -60,6 +60,8 @@ pub enum EntryKind {
     UnrecordedIn,
     UnrecordedOut,
     Escrow,
+    /// The part of the slashed bonds that is not paid yet (S8).
+    Debt,
     TotalEarnings,
     TotalFees,
     Bonded,
@@ -88,7 +90,7 @@ pub struct Statement {
 impl EntryKind {
     fn is_credit(self) -> bool {
         use EntryKind::*;
-        matches!(self, TransferIn | Issuance | GenesisBalance | UnrecordedIn | TotalEarnings)
+        matches!(self, TransferIn | Issuance | GenesisBalance | UnrecordedIn | TotalEarnings | Debt)
     }
 }
 
@@ -129,6 +131,7 @@ impl Statement {
                 (EntryKind::TotalPayouts, payouts),
                 (EntryKind::TotalExecutionFees, execution_fees),
                 (EntryKind::Escrow, escrow),
+                (EntryKind::Debt, state.get_row::<Debts>(&account)?.unwrap_or_default()),
             ]
             .map(create_total),
         );

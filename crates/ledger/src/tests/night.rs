@@ -12,10 +12,14 @@ use std::collections::{BTreeMap, BTreeSet};
 const READ_DELAY_BLOCKS: u64 = 3;
 /// 2 x 10^9 steps per second at 400 ms per block.
 const STEPS_PER_BLOCK: u64 = 800_000_000;
-/// In steps per second, and approved as the cap. The slowest jobs take 1.25 times their declared time.
+/// In steps per second. The slowest jobs take 1.25 times their declared time.
 const DECLARED_RATE: u64 = STEPS_PER_BLOCK * 1000 / 400 * 125 / 150;
 
+#[derive(Clone, Copy)]
 struct Night {
+    protocol_version: u32,
+    /// Whether [`DECLARED_RATE`] is approved as the cap.
+    has_cap: bool,
     executor_count: usize,
     jobs_per_executor: usize,
     /// Step counts are distributed log-uniformly from `min_steps` over this many doublings.
@@ -66,16 +70,24 @@ impl SimulatedWorker {
 }
 
 impl Night {
-    /// Returns the blocks until the last settlement, the compute floor, the longest window without
-    /// a cap, and the tail: the longest job's true time plus the part of a window that overlaps no execution.
-    fn simulate_night(&self) -> [u64; 4] {
+    /// Returns the blocks until the last settlement, the compute floor, the longest window, the
+    /// tail (the longest job's true time plus the part of a window that overlaps no execution), and
+    /// the blocks until the last earliest close (C6).
+    fn simulate_night(&self) -> [u64; 5] {
         let mut random = ChaCha8Rng::seed_from_u64(read_setting("GERDT_SEED", 0));
         let executor_count = self.executor_count * read_setting("GERDT_NIGHT_SCALE", 1) as usize;
         let parameters =
             Parameters { watch_cores: 2 * executor_count as u64, ..Default::default() };
         let elf = create_program(10);
-        let program_caps = [(hash_program(&elf), DECLARED_RATE)].into();
-        let genesis = Genesis { parameters, program_caps, ..create_genesis(executor_count) };
+        let program_caps =
+            self.has_cap.then(|| (hash_program(&elf), DECLARED_RATE)).into_iter().collect();
+        let protocol_version = self.protocol_version;
+        let genesis = Genesis {
+            protocol_version,
+            parameters,
+            program_caps,
+            ..create_genesis(executor_count)
+        };
         let mut chain = TestChain::new(genesis);
         chain.is_audited = false;
         let jobs = Vec::from_iter((0..executor_count * self.jobs_per_executor).map(|index| {
@@ -107,6 +119,8 @@ impl Night {
         }
         chain.apply_action(SUBMITTER, create_upload(&elf));
         chain.submit_rated_batch(SUBMITTER, &jobs, &[SUBMITTER], Some(DECLARED_RATE));
+        let records = chain.list_rows::<Jobs>(&()).into_iter();
+        let close_height = records.filter_map(|(_, job)| job.window_deadline_height).max().unwrap();
         while (chain.get_row::<Batches>(&0).settled_count as usize) < jobs.len() {
             let mut transactions = Vec::new();
             for (account, id, worker) in &mut workers {
@@ -120,11 +134,8 @@ impl Night {
         chain.assert_invariants();
         assert!(workers.iter().all(|(_, id, _)| !chain.get_row::<Workers>(id).is_suspended));
         let floor_blocks = durations.iter().sum::<u64>() / executor_count as u64 / STEPS_PER_BLOCK;
-        let window_blocks = jobs
-            .iter()
-            .map(|job| chain.genesis.compute_job_terms(job).window_blocks)
-            .max()
-            .unwrap();
+        let states = chain.list_job_states().into_iter();
+        let window_blocks = states.map(|(_, state)| state.terms.window_blocks).max().unwrap();
         let checked_height = chain
             .list_rows::<Jobs>(&())
             .iter()
@@ -137,19 +148,28 @@ impl Night {
         );
         let longest_blocks = durations.iter().max().unwrap().div_ceil(STEPS_PER_BLOCK);
         let tail_blocks = longest_blocks + chain.genesis.parameters.base_window_blocks;
-        [chain.height - 1, floor_blocks, window_blocks, tail_blocks]
+        [chain.height - 1, floor_blocks, window_blocks, tail_blocks, close_height - 1]
+    }
+
+    /// From version 5 on, a night without a cap waits for its checking time at the default rate (C6).
+    fn list_versions(self) -> [Self; 2] {
+        [Self { protocol_version: 4, has_cap: false, ..self }, self]
     }
 
     fn assert_targets(self) {
-        let [elapsed_blocks, floor_blocks, _, tail_blocks] = self.simulate_night();
-        assert!(elapsed_blocks <= floor_blocks * 110 / 100 + tail_blocks);
-        let [elapsed_blocks, floor_blocks, _, tail_blocks] =
-            Self { hoarder_percent: 10, ..self }.simulate_night();
-        assert!(elapsed_blocks <= floor_blocks * 125 / 100 + 2 * tail_blocks);
+        for night in self.list_versions() {
+            let [elapsed_blocks, floor_blocks, _, tail_blocks, _] = night.simulate_night();
+            assert!(elapsed_blocks <= floor_blocks * 110 / 100 + tail_blocks);
+            let [elapsed_blocks, floor_blocks, _, tail_blocks, _] =
+                Self { hoarder_percent: 10, ..night }.simulate_night();
+            assert!(elapsed_blocks <= floor_blocks * 125 / 100 + 2 * tail_blocks);
+        }
     }
 }
 
 const SYNTHETIC_NIGHT: Night = Night {
+    protocol_version: PROTOCOL_VERSION,
+    has_cap: true,
     executor_count: 100,
     jobs_per_executor: 20,
     doubling_count: 7,
@@ -165,17 +185,23 @@ fn night_of_synthetic_jobs_meets_its_targets() {
 /// One job takes as long as the compute floor, so the window that overlaps it bounds the night.
 #[test]
 fn night_with_few_jobs_per_worker_ends_with_its_longest_job() {
-    let [elapsed_blocks, _, window_blocks, _] =
-        Night { jobs_per_executor: 6, ..SYNTHETIC_NIGHT }.simulate_night();
+    let night = Night { jobs_per_executor: 6, has_cap: false, ..SYNTHETIC_NIGHT };
+    let [elapsed_blocks, _, window_blocks, ..] =
+        Night { protocol_version: 4, ..night }.simulate_night();
     // One block for the lease, and two for the deadline to expire (T4).
-    assert!(elapsed_blocks <= window_blocks + 3);
+    assert_eq!(elapsed_blocks, window_blocks + 3);
+    // Version 5 also allows a watcher the earlier jobs at the default rate.
+    let [elapsed_blocks, .., close_blocks] = night.simulate_night();
+    assert_eq!(elapsed_blocks, close_blocks + 3);
 }
 
 #[test]
 fn night_with_few_jobs_per_worker_meets_its_target_beside_hoarders() {
-    let [elapsed_blocks, floor_blocks, window_blocks, tail_blocks] =
-        Night { jobs_per_executor: 6, hoarder_percent: 10, ..SYNTHETIC_NIGHT }.simulate_night();
-    assert!(elapsed_blocks <= floor_blocks * 125 / 100 + window_blocks + tail_blocks);
+    for night in SYNTHETIC_NIGHT.list_versions() {
+        let [elapsed_blocks, floor_blocks, window_blocks, tail_blocks, _] =
+            Night { jobs_per_executor: 6, hoarder_percent: 10, ..night }.simulate_night();
+        assert!(elapsed_blocks <= floor_blocks * 125 / 100 + window_blocks + tail_blocks);
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@ pub const GOOD_ROOT: u8 = 1;
 pub const BAD_ROOT: u8 = 2;
 
 /// One job with a result, and [`WATCHER`] as its verifier.
+#[derive(Clone)]
 pub struct Scenario {
     pub chain: TestChain,
     pub truth: History,
@@ -125,8 +126,15 @@ fn a_verifier_without_funds_for_a_bond_replaces_a_bad_encoding_after_its_deadlin
         scenario.claim_as_executor(BAD_ROOT);
         scenario.chain.acknowledge_shards(&[0, 1, 2], 1);
         scenario.start_watcher(0);
-        // Version 5 would admit this claim (S8), so there the watcher misses the window instead.
-        if protocol_version < 5 {
+        if protocol_version >= 5 {
+            // The confirmation needs no funds (S8), so it replaces the bad encoding at once.
+            let mut scenario = scenario.clone();
+            scenario.claim_as_watcher(0).unwrap();
+            assert!(scenario.chain.wait_for_settlement().is_verified);
+            assert_eq!(scenario.chain.list_tasks(get_worker(0)), [Task::Store { number: 1 }]);
+            scenario.chain.acknowledge_shards(&[0, 1, 2], 1 << 1);
+            assert!(scenario.chain.is_stored(1));
+        } else {
             assert!(matches!(scenario.claim_as_watcher(0), Err(Refusal::InsufficientFunds { .. })));
         }
         scenario.chain.wait_for_settlement();

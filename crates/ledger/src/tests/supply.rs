@@ -11,7 +11,7 @@ use gerdt_types::{
 };
 
 impl TestChain {
-    fn load_statement(&self, account: AccountId) -> Statement {
+    pub fn load_statement(&self, account: AccountId) -> Statement {
         Statement::load(&self.genesis, &self.state, self.height, account).unwrap()
     }
 

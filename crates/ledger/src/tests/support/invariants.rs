@@ -26,6 +26,7 @@ impl TestChain {
         let states = self.list_job_states();
         if states.iter().all(|(id, state)| unsettled.contains(id) || state.review.is_none()) {
             self.assert_bonds(&unsettled);
+            self.assert_liens(&unsettled);
             self.assert_no_orphan_rows(&unsettled);
             for (id, _) in states {
                 self.assert_run_claims(id);
@@ -45,9 +46,15 @@ impl TestChain {
     /// scheduled. Under version 3 it has any encoding, or a run that will create one.
     fn assert_verifiers_cover_result(&self, id: JobId, job: &Job) {
         let Some(settlement) = &job.settlement else { return };
-        // A result may have expired before version 5 was activated.
-        let end_height =
-            self.genesis.parameters.compute_result_end_height(job, self.genesis.protocol_version);
+        let retention_blocks = self.genesis.parameters.result_retention_blocks;
+        let mut end_height = job.first_claim_height.unwrap() + retention_blocks;
+        // R5, unless the result had expired when version 5 was activated.
+        let activation_height = self.find_row::<Version5Heights>(&());
+        if self.genesis.protocol_version >= 5
+            || activation_height.is_some_and(|height| height <= end_height.max(settlement.height))
+        {
+            end_height = settlement.height + retention_blocks;
+        }
         if settlement.outcome.result_bytes == 0 {
             return assert_eq!(self.find_row::<ResultRuns>(&id), None);
         }
@@ -89,8 +96,11 @@ impl TestChain {
         let job = ledger.load_job(id).unwrap();
         for ((_, index), claim) in self.list_rows::<Claims>(&id) {
             if let Some(account) = job.find_run_account(index) {
-                let may_lack_bond = ledger.protocol_version >= 5 && job.state.is_verifier(account);
-                assert!(claim.bond == job.state.terms.bond || (may_lack_bond && claim.bond.0 == 0));
+                // `assert_liens` checks the bond of a confirmation that has posted none.
+                let has_lien = job.state.is_verifier(account)
+                    && ledger.protocol_version >= 5
+                    && claim.bond == Amount::ZERO;
+                assert!(claim.bond == job.state.terms.bond || has_lien);
                 assert_eq!(claim.account, account);
                 assert_eq!(Some(claim.trace_digest), job.state.get_leading_digest());
                 assert_eq!((claim.game, claim.eliminated_by), (None, None));
@@ -184,6 +194,36 @@ impl TestChain {
             let penalties = self.list_rows::<Penalties>(&id).into_iter();
             let losses = penalties.map(|(_, penalty)| penalty.slashed_bond + penalty.expired_lease);
             assert_eq!(account.slashed + account.penalties, losses.sum());
+        }
+    }
+
+    /// S8: the whole bond of every standing claim is posted or under a lien, and no debtor has a balance.
+    fn assert_liens(&self, unsettled: &BTreeSet<JobId>) {
+        let mut expected = BTreeMap::<AccountId, u128>::new();
+        for &id in unsettled {
+            for (_, claim) in self.list_rows::<Claims>(&id) {
+                let state = self.get_job_state(id);
+                if claim.eliminated_by.is_none() && claim.bond != state.terms.bond {
+                    assert!(state.is_verifier(claim.account) && claim.bond == Amount::ZERO);
+                    *expected.entry(claim.account).or_default() += u128::from(state.terms.bond.0);
+                }
+            }
+        }
+        assert_eq!(self.list_rows::<Liens>(&()), Vec::from_iter(expected));
+        for (id, debt) in self.list_rows::<Debts>(&()) {
+            let account = self.get_account(id);
+            assert!(account.balance == Amount::ZERO && debt <= account.slashed);
+        }
+    }
+
+    /// S8: a claim, which `self` admits with a debit of `debit`, omits its bond only for lack of funds.
+    pub fn assert_claim_posts_bond(&self, account: AccountId, job: JobId, debit: Amount) {
+        let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        let Ok(job) = ledger.load_unsettled_job(job) else { return };
+        let bond = job.state.terms.bond;
+        if debit < bond && job.find_lease(account).is_none() {
+            assert!(ledger.protocol_version >= 5 && job.state.rival_count == 0);
+            assert!(ledger.get_unreserved_balance(&account).unwrap() < bond);
         }
     }
 

@@ -53,6 +53,8 @@ struct Night {
 struct Figures {
     /// The time to the last settlement over the compute floor.
     floor_ratio: f64,
+    /// The blocks from the last earliest close (C6) until all jobs are settled.
+    excess_blocks: u64,
     two_party_percent: f64,
     honest_loss: Amount,
     adversary_loss: Amount,
@@ -287,11 +289,13 @@ impl Simulation {
     }
 
     fn run_night(mut self, name: &str) -> Figures {
+        let jobs = self.chain.list_rows::<Jobs>(&()).into_iter();
+        let close_height = jobs.filter_map(|(_, job)| job.window_deadline_height).max().unwrap();
         while (self.chain.get_row::<Batches>(&0).settled_count as usize) < self.jobs.len() {
             self.run_block();
             assert!(self.chain.height < 1_000_000, "the night does not end");
         }
-        let elapsed_ms = self.now_ms;
+        let (elapsed_ms, excess_blocks) = (self.now_ms, self.chain.height - 1 - close_height);
         // Late leases expire after their jobs have settled.
         while !self.chain.list_rows::<Tasks>(&()).is_empty() {
             (0..100).for_each(|_| self.run_block());
@@ -312,6 +316,7 @@ impl Simulation {
         let single_count = self.chain.list_rows::<ExecutionCounts>(&()).len();
         let figures = Figures {
             floor_ratio: elapsed_ms as f64 / floor_ms,
+            excess_blocks,
             two_party_percent: 100.0 - 100.0 * single_count as f64 / self.jobs.len() as f64,
             honest_loss: sum_losses(true),
             adversary_loss: sum_losses(false),
@@ -378,7 +383,9 @@ fn real_length_night_without_a_cap_meets_its_target() {
     let night = night.add_attackers();
     Night { protocol_version: 4, ..night }.assert_settles_within("no cap, version 4", 1.3);
     // The default cap is a sixth of the rate, and `watch_cores` counts the executors' cores too.
-    night.assert_settles_within("attacked, no cap", 3.0 * 1.15);
+    // So C6 demands three floors and one job's checking time, which is a third of a floor.
+    let figures = night.assert_settles_within("attacked, no cap", 3.0 + 1.0 / 3.0);
+    assert!(figures.excess_blocks <= 3, "{figures:?}");
 }
 
 /// The target of the attacked night, plus the 32 minutes of all extensions and a replay of 22.

@@ -210,29 +210,85 @@ fn only_a_verifiers_confirmation_of_an_undisputed_trace_needs_no_bond() {
     assert_unfunded(&mut fleet.chain, ACCOUNTS[1], &confirmation);
 }
 
+/// Returns a fleet in which the first account, with `balance` units, has confirmed a false trace.
+fn create_false_confirmation(balance: u64) -> Fleet {
+    let mut fleet = create_false_claim(&[balance], &[ACCOUNTS[0], WATCHER]);
+    fleet.chain.apply_action(ACCOUNTS[0], create_job_claim(JOB, RIGHT_PAYOUT + 1));
+    fleet
+}
+
+fn settle_right_payout(fleet: &mut Fleet) {
+    fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
+    fleet.run_blocks(TIMEOUT_BLOCKS);
+    assert_eq!(fleet.chain.get_job().settlement.unwrap().payout, Amount(RIGHT_PAYOUT));
+}
+
 #[test]
-fn a_false_confirmation_loses_as_much_of_its_bond_as_the_account_has() {
-    for (balance, credit, expected) in [(5000, 1, LARGE_BOND), (0, 5000, LARGE_BOND), (0, 1, 21)] {
-        let mut fleet = create_false_claim(&[balance], &[ACCOUNTS[0], WATCHER]);
-        fleet.chain.apply_action(ACCOUNTS[0], create_job_claim(JOB, RIGHT_PAYOUT + 1));
+fn a_false_confirmation_loses_a_whole_bond_whatever_the_account_has() {
+    for (balance, credit, debt_units) in [(5000, 1, 0), (0, 5000, 0), (0, 1, LARGE_BOND - 21)] {
+        let mut fleet = create_false_confirmation(balance);
         fleet.add_funds(ACCOUNTS[0], credit);
-        fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
-        fleet.run_blocks(TIMEOUT_BLOCKS);
-        assert_eq!(fleet.chain.get_job().settlement.unwrap().payout, Amount(RIGHT_PAYOUT));
-        let slashed = fleet.chain.get_account(ACCOUNTS[0]).slashed;
-        assert_eq!(slashed.0.div_ceil(100), expected);
+        settle_right_payout(&mut fleet);
+        assert_eq!(fleet.chain.get_account(ACCOUNTS[0]).slashed, Amount::from_units(LARGE_BOND));
+        let statement = fleet.chain.load_statement(ACCOUNTS[0]);
+        assert_eq!(statement.get_total(EntryKind::Debt).0 / 100, debt_units);
+        assert_eq!(statement.get_total(EntryKind::UnrecordedIn), Amount::from_units(credit));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue unbonded-confirmation-is-free")]
 fn a_false_confirmation_from_an_empty_account_loses_a_whole_bond() {
+    let mut fleet = create_false_confirmation(0);
+    let old_balance = fleet.chain.get_account(ACCOUNTS[0]).balance;
+    settle_right_payout(&mut fleet);
+    assert_eq!(fleet.chain.get_account(ACCOUNTS[0]).slashed.0.div_ceil(100), LARGE_BOND);
+    fleet.add_funds(ACCOUNTS[0], LARGE_BOND);
+    assert_eq!(fleet.chain.get_account(ACCOUNTS[0]).balance, old_balance);
+    assert_eq!(fleet.chain.list_rows::<Debts>(&()), []);
+}
+
+/// The verifier's funds are in its executor's deposit, and return before or after the elimination.
+#[test]
+fn a_verifier_cannot_withdraw_returning_funds_after_a_false_confirmation() {
+    for is_eliminated in [false, true] {
+        let mut fleet = create_false_claim(&[LARGE_BOND], &[ACCOUNTS[0], WATCHER]);
+        let slot_count = LARGE_BOND as u32 / 10;
+        let worker = fleet.start_worker(ACCOUNTS[0], Role::Executor, slot_count, 1);
+        fleet.workers.remove(&worker);
+        fleet.chain.apply_action(ACCOUNTS[0], create_job_claim(JOB, RIGHT_PAYOUT + 1));
+        let surplus = fleet.chain.get_account(ACCOUNTS[0]).balance;
+        if is_eliminated {
+            settle_right_payout(&mut fleet);
+        }
+        let drain = create_registration(Role::Executor, 0, 0);
+        fleet.chain.submit_worker_action(ACCOUNTS[0], worker, drain).unwrap();
+        let transfer = Action::Transfer { recipient: SUBMITTER, amount: surplus + Amount(1) };
+        let result = fleet.chain.submit_action(ACCOUNTS[0], transfer);
+        assert!(matches!(result, Err(Refusal::InsufficientFunds { .. })), "{result:?}");
+        if !is_eliminated {
+            settle_right_payout(&mut fleet);
+        }
+        assert_eq!(fleet.chain.get_account(ACCOUNTS[0]).balance, surplus);
+    }
+}
+
+#[test]
+fn a_verifier_with_a_debt_confirms_nothing_until_it_has_paid() {
     let mut fleet = create_false_claim(&[0], &[ACCOUNTS[0], WATCHER]);
     fleet.chain.apply_action(ACCOUNTS[0], create_job_claim(JOB, RIGHT_PAYOUT + 1));
-    fleet.start_worker(WATCHER, Role::Watcher, 1, 1);
-    fleet.run_blocks(TIMEOUT_BLOCKS);
-    let slashed = fleet.chain.get_account(ACCOUNTS[0]).slashed;
-    assert_eq!(slashed.0.div_ceil(100), LARGE_BOND, "known issue unbonded-confirmation-is-free");
+    let batch = fleet.submit_batch(SUBMITTER, &[LARGE_BOND], &ACCOUNTS[..1], 1);
+    fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
+    settle_right_payout(&mut fleet);
+    let confirmation = create_job_claim(JobId { batch, index: 0 }, RIGHT_PAYOUT);
+    let result = fleet.chain.submit_action(ACCOUNTS[0], confirmation.clone());
+    assert!(matches!(result, Err(Refusal::InsufficientFunds { .. })), "{result:?}");
+    fleet.add_funds(ACCOUNTS[0], LARGE_BOND);
+    fleet.chain.apply_action(ACCOUNTS[0], confirmation);
+    fleet.run_blocks(1);
+    assert!(fleet.chain.get_row::<Jobs>(&JobId { batch, index: 0 }).settlement.is_some());
+    fleet
+        .chain
+        .apply_action(ACCOUNTS[0], Action::Transfer { recipient: WATCHER, amount: Amount(1) });
 }
 
 /// The verifier's executor could lease another owner's jobs for far longer than the test runs.
