@@ -20,10 +20,15 @@ if [ "$compiler" = gfortran ]; then options+=("-specs=$sdk_directory/fortran.spe
 # These checks and assembler/rewrite.awk fail a job where x86-64 would stop, or compute another number.
 options+=(-B "$sdk_directory/assembler" "-fsanitize=integer-divide-by-zero,float-cast-overflow"
     -fsanitize-undefined-trap-on-error)
+# An operation moves into the branch that uses it, so that no check fails on a value that merge discards.
+if [ "$compiler" = gfortran ]; then options+=(--param=sink-frequency-threshold=100); fi
 if [ "$compiler" = clang ]; then
     # Keep constants where the engine can fold them, and keep conditions as branches.
     options+=(-mllvm -disable-machine-licm -mllvm -disable-constant-hoisting -mllvm -jump-is-expensive=false)
     options+=(-fno-integrated-as -ffixed-x31)
+    # The check of signbit that gcc gets from the plugin.
+    [ -n "$GERDT_ALLOWS_NAN" ] || options+=("-D__builtin_signbit(x)=__extension__({ __auto_type __operand = (x); \
+        __builtin_isnan(__operand) ? (__builtin_trap(), 0) : __builtin_signbit(__operand); })")
 else
     # The tuning model has fast unaligned accesses, like the engine. Scheduling before register
     # allocation and hoisting constants out of loops would use more registers than x86-64 has.
@@ -34,7 +39,11 @@ link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{__{div,mod}ti3,{l,
 libraries=(-lm)
 
 case $machine_version/$compiler in
-2/gcc | 2/g++ | 2/gfortran) command=("riscv64-linux-gnu-$compiler") ;;
+2/gcc | 2/g++ | 2/gfortran)
+    plugin=$sdk_directory/plugin/$(uname -m)-gcc-$(riscv64-linux-gnu-gcc -dumpfullversion).so
+    [ -f "$plugin" ] || "$sdk_directory/plugin/build.sh" "$plugin"
+    command=("riscv64-linux-gnu-$compiler" "-fplugin=$plugin")
+    ;;
 2/clang)
     # By itself, clang may select the libraries of riscv64-unknown-elf-gcc.
     gcc_directory=$(dirname "$(riscv64-linux-gnu-gcc -print-libgcc-file-name)")
@@ -61,10 +70,12 @@ if [ "$machine_version" = 1 ]; then
         "-Wl,--wrap="{malloc,calloc,realloc,memalign,aligned_alloc,free,__adddf3,__subdf3,__muldf3,__divdf3,sqrt})
 else
     export GERDT_ASSEMBLER=riscv64-linux-gnu-as
-    sources+=("$sdk_directory"/{float_traps,signed_char}.c)
-    link_options+=("-Wl,--wrap=localeconv" "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
+    sources+=("$sdk_directory"/{float_traps,ilogb,signed_char}.c)
+    link_options+=("-Wl,--wrap="{localeconv,{i,l}logb{,f,l}} "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})
+    # libgfortran calls these through weak references once OpenMP has linked any part of the thread library.
+    if [ "$compiler" = gfortran ]; then link_options+=("-Wl,-u,pthread_"{mutex_{init,destroy,trylock},cond_{init,destroy,wait,broadcast}}); fi
 fi
 
 # The SDK's sources are compiled apart, so that the model's language and options do not apply to them.

@@ -36,5 +36,9 @@ int main(void) {
     PRINT_IF_NAMED(copysign, copysign(2, number / right));
     PRINT_IF_NAMED(copysign_nan, isnan(copysign(number * 3, number)) != 0);
     PRINT_IF_NAMED(signbit, signbit(number / right) != 0);
+    PRINT_IF_NAMED(signbit_float, signbit((float)number) != 0);
+    PRINT_IF_NAMED(sign_of_bits, ((union { double value; long bits; }){number / right}).bits < 0);
+    PRINT_IF_NAMED(ilogb, ilogb(number));
+    PRINT_IF_NAMED(ilogbf, ilogbf(number) == FP_ILOGB0);
     PRINT_IF_NAMED(argument_order, subtract(read_integer(), read_integer()));
 }

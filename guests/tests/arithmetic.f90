@@ -1,5 +1,11 @@
 ! Input: "OPERATION LEFT RIGHT". Prints the result.
+integer function get_code(byte) bind(c)
+    character, value :: byte
+    get_code = ichar(byte)
+end function
+
 program arithmetic
+    use iso_c_binding
     implicit none
     interface
         integer function convert_to_char(code) bind(c)
@@ -8,7 +14,22 @@ program arithmetic
         integer function widen_char(byte) bind(c)
             character, value :: byte
         end function
+        integer function widen_unsigned_char(byte) bind(c)
+            integer(1), value :: byte
+        end function
+        integer function widen_unsigned_short(number) bind(c)
+            integer(2), value :: number
+        end function
+        character function narrow_to_char(code) bind(c)
+            integer, value :: code
+        end function
+        integer function call_with_char(callback, code) bind(c)
+            import
+            type(c_funptr), value :: callback
+            integer, value :: code
+        end function
     end interface
+    procedure(widen_char), bind(c) :: get_code
     character(32) :: name
     character :: byte
     real(8) :: left
@@ -28,5 +49,26 @@ program arithmetic
     case ('merge'); print '(f0.1)', sum(merge(1d0, max([left, 2d0], 0d0), isnan([left, 2d0])))
     case ('char'); print '(i0)', convert_to_char(right)
     case ('character'); byte = char(right); print '(i0)', widen_char(byte)
+    case ('unsigned_char'); print '(i0)', widen_unsigned_char(int(right, 1))
+    case ('unsigned_short'); print '(i0)', widen_unsigned_short(int(right, 2))
+    case ('result'); print '(i0)', ichar(narrow_to_char(right))
+    case ('callback'); print '(i0)', call_with_char(c_funloc(get_code), right)
+    case ('merge_scalar'); print '(f0.1)', merge(1d0, min(max(right - left, 0d0), 9d0), isnan(left))
+    case ('merge_used'); print '(f0.1)', merge(1d0, max(left, 0d0), right > 0)
+    case ('overwrite'); block
+        real(8), volatile :: depths(2)
+        depths = max([left, 2d0], 0d0)
+        where (isnan([left, 2d0])) depths = 1
+        print '(f0.1)', sum(depths)
+    end block
+    case ('openmp'); block
+        integer :: index, total
+        total = 0
+        !$omp parallel do reduction(+:total)
+        do index = 1, right
+            total = total + index
+        end do
+        print '(i0)', total
+    end block
     end select
 end program

@@ -5,10 +5,12 @@
 
 **Cause.** Fortran's `character` is unsigned, and the model's C `char` is signed. gcc for x86-64 extends the argument again in the callee, and gcc for RISC-V trusts the caller.
 
-**Open.** No gcc option makes the callee extend it. The conversion that fixed [sdk-char-abi](sdk-char-abi.md) needs the parameter types, which a C symbol
-does not carry. `-aux-info` prints them, but only for C and with typedefs unresolved.
+**Fix.** The SDK's gcc plugin makes the receiver of every 8-bit or 16-bit parameter or result extend it again. That also covers a Fortran callback
+that C calls, and an `integer(2)` passed to an `unsigned short`. It replaces the list of libstdc++'s functions that return a `char`.
+
+**Cost.** Up to 2 instructions per such value, in calls that are not inlined.
 
 **Failed attempt.** A reviewing model showed that `gfortran -dP` marks 8-bit arguments, so the caller can extend them without a C parser. That gives -56
 for `char`, but also for `unsigned char`, where 200 is right and which is the documented remedy. The caller does not know the callee's type.
 
-**Test**, expected to fail: `a_fortran_character_by_value_reaches_c_as_a_signed_char`.
+**Test.** `narrow_values_pass_between_fortran_and_c_as_on_x86_64`.

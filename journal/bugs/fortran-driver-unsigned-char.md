@@ -7,6 +7,6 @@
 **Fix.** `guests/sdk/fortran.specs` adds the option for every language but Fortran. Passing it always failed: Fortran warns about
 it, which is an error under `-Werror`.
 
-**Not covered.** [fortran-character-value](fortran-character-value.md).
+**Elsewhere.** [fortran-character-value](fortran-character-value.md).
 
 **Cost.** None. **Test.** `c_sources_of_a_fortran_model_have_a_signed_char`.

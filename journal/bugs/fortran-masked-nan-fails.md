@@ -2,7 +2,8 @@
 
 - **Found by:** The tester of models, a model.
 - **Symptom:** `merge(0d0, max(level - x, 0d0), ieee_is_nan(x))` fails with `ebreak`. A regression of [x86-divergences](x86-divergences.md).
-- **Cause:** `merge` evaluates both values, and the check of `max` cannot know that its result is unused.
-- **Open by default.** `gerdt-fortran --allow-nan` omits the check. Omitting it always would bring back a wrong payout, which is worse.
-  Returning a NaN instead of failing would too, because a comparison discards it in silence.
-- **Tests:** `allow_nan_disables_only_the_checks_of_nan_operands` and, expected to fail, `a_nan_that_merge_discards_needs_no_option`.
+- **Cause:** gfortran computes `max` before the condition of `merge`, and gcc moves it into the branch that uses it only if that branch is rare.
+- **Fix:** `--param=sink-frequency-threshold=100` moves it whenever the branch is conditional, from `-O1` on.
+- **Open, as fortran-overwritten-nan-fails:** a result that the model stores and overwrites later. The check cannot know the future use. It cannot
+  return x86-64's value either, which depends on `-O`, nor a NaN, which a comparison discards in silence. `--allow-nan` omits the check.
+- **Tests:** `a_nan_that_merge_discards_needs_no_option` and, expected to fail, `a_nan_that_is_stored_and_overwritten_needs_no_option`.

@@ -6,7 +6,7 @@ use std::process::Command;
 use gerdt_engine::Engine;
 use gerdt_vm::{Status, Trap};
 
-use crate::guests::{GUESTS_DIRECTORY, compile_guest, run_guest};
+use crate::guests::{GUESTS_DIRECTORY, build_file, compile_guest, run_guest};
 
 const FORTRAN_SOURCES: [&str; 3] = ["-Werror", "tests/arithmetic.f90", "tests/convert_to_char.c"];
 
@@ -73,6 +73,14 @@ fn invalid_arithmetic_fails_a_c_model() {
         "fmax nan 3",
         "copysign -1 3",
         "copysign_nan nan 0",
+        "signbit -0 1",
+        "signbit 1 0",
+        "signbit_float -inf 0",
+        "ilogb 0 0",
+        "ilogb nan 0",
+        "ilogb inf 0",
+        "ilogb -9 0",
+        "ilogbf 0 0",
     ];
     let expected = run_native("cc", "tests/arithmetic.c", &valid_inputs);
     for (compiler, option) in
@@ -98,6 +106,8 @@ fn invalid_arithmetic_fails_a_c_model() {
             "lround nan 0",
             "llrintf 1e19 0",
             "copysign 0 0",
+            "signbit 0 0",
+            "signbit_float nan 0",
         ];
         assert_failed_checks(&elf, &invalid_inputs);
     }
@@ -162,21 +172,52 @@ fn no_frame_skips_the_gap_below_the_stack() {
 }
 
 #[test]
-#[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue x86-divergences")]
+#[ignore = "needs g++ and g++-riscv64-linux-gnu"]
 fn gcc_evaluates_arguments_in_the_order_of_x86_64() {
     let actual =
         run_model(&compile_guest("gerdt-cc", &["tests/arithmetic.c"]), "argument_order 0 0 1 3");
     // gcc for x86-64 evaluates the last argument first.
-    assert_eq!(actual.unwrap(), "2\\n", "known issue x86-divergences");
+    assert_eq!(actual.unwrap(), "2\\n");
+    let expected = run_native("g++", "tests/argument_order.cpp", &[""]).remove(0);
+    for option in ["-O0", "-O2"] {
+        let elf = compile_guest("gerdt-c++", &[option, "tests/argument_order.cpp"]);
+        assert_eq!(run_model(&elf, "").as_ref(), Ok(&expected), "{option}");
+    }
 }
 
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue fortran-character-value")]
-fn a_fortran_character_by_value_reaches_c_as_a_signed_char() {
-    let actual = run_model(&compile_guest("gerdt-fortran", &FORTRAN_SOURCES), "character 0 200");
-    assert_eq!(actual.unwrap(), "-56\\n", "known issue fortran-character-value");
+fn narrow_values_pass_between_fortran_and_c_as_on_x86_64() {
+    for option in ["-O0", "-O2"] {
+        let elf = compile_guest("gerdt-fortran", &[&[option], &FORTRAN_SOURCES[..]].concat());
+        let inputs = [
+            "character 0 200",
+            "unsigned_char 0 -56",
+            "unsigned_short 0 -1",
+            "result 0 200",
+            "callback 0 200",
+        ];
+        let actual = inputs.map(|input| run_model(&elf, input).unwrap());
+        assert_eq!(
+            actual,
+            [-56, 200, 65535, 200, 200].map(|value| format!("{value}\\n")),
+            "{option}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "needs g++ and gcc-12-plugin-dev-riscv64-linux-gnu"]
+fn committed_plugin_equals_its_source() {
+    let plugin = build_file(&mut Command::new(format!("{GUESTS_DIRECTORY}/sdk/plugin/build.sh")));
+    assert!(plugin == include_bytes!("../../../../guests/sdk/plugin/x86_64-gcc-12.2.0.so"));
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn a_fortran_model_with_openmp_runs_on_one_processor() {
+    let elf = compile_guest("gerdt-fortran", &[&["-fopenmp"], &FORTRAN_SOURCES[..]].concat());
+    assert_eq!(run_model(&elf, "openmp 0 100").as_deref(), Ok("5050\\n"));
 }
 
 #[test]
@@ -205,22 +246,34 @@ fn standard_engines_give_the_streams_of_x86_64() {
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
 fn allow_nan_disables_only_the_checks_of_nan_operands() {
     let elf = compile_guest("gerdt-fortran", &[&["--allow-nan"], &FORTRAN_SOURCES[..]].concat());
-    assert_eq!(run_model(&elf, "merge nan 0").unwrap(), "3.0\\n");
+    assert_eq!(run_model(&elf, "overwrite nan 0").unwrap(), "3.0\\n");
     assert_failed_checks(&elf, &["int nan 0"]);
 }
 
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue fortran-masked-nan-fails")]
 fn a_nan_that_merge_discards_needs_no_option() {
-    let actual = run_model(&compile_guest("gerdt-fortran", &FORTRAN_SOURCES), "merge nan 0");
-    assert_eq!(actual.as_deref(), Ok("3.0\\n"), "known issue fortran-masked-nan-fails");
+    for option in ["-O1", "-O2", "-O3"] {
+        let elf = compile_guest("gerdt-fortran", &[&[option], &FORTRAN_SOURCES[..]].concat());
+        assert_eq!(run_model(&elf, "merge nan 0").as_deref(), Ok("3.0\\n"), "{option}");
+        assert_eq!(run_model(&elf, "merge_scalar nan 0").as_deref(), Ok("1.0\\n"), "{option}");
+        assert_eq!(run_model(&elf, "merge_used nan 1").as_deref(), Ok("1.0\\n"), "{option}");
+        assert_failed_checks(&elf, &["merge_used nan 0"]);
+    }
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue fortran-overwritten-nan-fails")]
+fn a_nan_that_is_stored_and_overwritten_needs_no_option() {
+    let actual = run_model(&compile_guest("gerdt-fortran", &FORTRAN_SOURCES), "overwrite nan 0");
+    assert_eq!(actual.as_deref(), Ok("3.0\\n"), "known issue fortran-overwritten-nan-fails");
 }
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue nan-sign-changes-payout")]
-fn signbit_of_a_computed_nan_is_set_or_fails() {
-    let actual = run_model(&compile_guest("gerdt-cc", &["tests/arithmetic.c"]), "signbit 0 0");
-    assert_ne!(actual.as_deref(), Ok("0\\n"), "known issue nan-sign-changes-payout");
+#[should_panic(expected = "known issue nan-bits-differ")]
+fn the_sign_bit_of_a_computed_nan_is_set_in_memory() {
+    let actual = run_model(&compile_guest("gerdt-cc", &["tests/arithmetic.c"]), "sign_of_bits 0 0");
+    assert_ne!(actual.as_deref(), Ok("0\\n"), "known issue nan-bits-differ");
 }

@@ -1,0 +1,155 @@
+// A gcc plugin that gives calls the behaviour of gcc for x86-64, where no compiler option does.
+
+// gcc's headers depend on this order.
+#include "gcc-plugin.h"
+#include "plugin-version.h"
+#include "tree.h"
+#include "fold-const.h"
+#include "gimple.h"
+#include "gimple-iterator.h"
+#include "gimplify.h"
+#include "builtins.h"
+#include "calls.h"
+#include "context.h"
+#include "langhooks.h"
+#include "ssa.h"
+#include "tree-cfg.h"
+#include "tree-dfa.h"
+#include "tree-pass.h"
+
+int plugin_is_GPL_compatible;
+
+namespace {
+
+int (*gimplify_language_expression)(tree *, gimple_seq *, gimple_seq *);
+
+bool is_builtin_call(tree expression, built_in_function function) {
+    tree callee = TREE_CODE(expression) == CALL_EXPR ? get_callee_fndecl(expression) : NULL_TREE;
+    return callee && fndecl_built_in_p(callee, function);
+}
+
+// Whether the gimplifier evaluates the arguments of `call` in the target's order, and that order can matter.
+bool depends_on_argument_order(tree call) {
+    bool has_side_effects = false;
+    for (int index = 0; index < call_expr_nargs(call); index++)
+        has_side_effects |= TREE_SIDE_EFFECTS(CALL_EXPR_ARG(call, index));
+    return has_side_effects && call_expr_nargs(call) > 1 && CALL_EXPR_FN(call) &&
+           !is_builtin_call(call, BUILT_IN_VA_START) && !fold_call_expr(input_location, call, false);
+}
+
+// Evaluates the function of `call`, and then its arguments from the last to the first. Returns false on an error.
+bool evaluate_in_reverse(tree call, gimple_seq *prefix) {
+    if (!get_callee_fndecl(call)) {
+        tree &function = CALL_EXPR_FN(call), pointer_type = TREE_TYPE(function);
+        if (gimplify_expr(&function, prefix, NULL, is_gimple_call_addr, fb_rvalue) == GS_ERROR)
+            return false;
+        function = build1(NOP_EXPR, pointer_type, function);
+    }
+    bool allows_ssa = !(call_expr_flags(call) & ECF_RETURNS_TWICE);
+    for (int index = call_expr_nargs(call); index--;) {
+        tree &argument = CALL_EXPR_ARG(call, index);
+        if (!is_builtin_call(argument, BUILT_IN_VA_ARG_PACK) &&
+            gimplify_arg(&argument, prefix, EXPR_LOCATION(call), allows_ssa) == GS_ERROR)
+            return false;
+    }
+    return true;
+}
+
+bool needs_nan_check(tree call) {
+    static const char *allows_nan = getenv("GERDT_ALLOWS_NAN");
+    return !(allows_nan && *allows_nan) &&
+           (is_builtin_call(call, BUILT_IN_SIGNBIT) || is_builtin_call(call, BUILT_IN_SIGNBITF) ||
+            is_builtin_call(call, BUILT_IN_SIGNBITL));
+}
+
+// The sign of a NaN depends on the processor.
+void trap_on_nan(tree &operand, gimple_seq *prefix) {
+    operand = get_initialized_tmp_var(operand, prefix, NULL, false);
+    tree is_nan = fold_build2(UNORDERED_EXPR, boolean_type_node, operand, operand);
+    tree trap = build_call_expr(builtin_decl_explicit(BUILT_IN_TRAP), 0);
+    gimplify_and_add(build3(COND_EXPR, void_type_node, is_nan, trap, NULL_TREE), prefix);
+}
+
+// The language's hook runs first, and evaluates the arguments whose order its standard defines.
+int gimplify_expression(tree *expression, gimple_seq *prefix, gimple_seq *suffix) {
+    tree call = *expression;
+    int status = gimplify_language_expression(expression, prefix, suffix);
+    if ((status != GS_OK && status != GS_UNHANDLED) || *expression != call || TREE_CODE(call) != CALL_EXPR)
+        return status;
+    if (needs_nan_check(call))
+        trap_on_nan(CALL_EXPR_ARG(call, 0), prefix);
+    return !depends_on_argument_order(call) || evaluate_in_reverse(call, prefix) ? status : GS_ERROR;
+}
+
+bool is_narrow_integer(tree value) {
+    return value && TREE_CODE(value) == SSA_NAME && TREE_CODE(TREE_TYPE(value)) == INTEGER_TYPE &&
+           TYPE_PRECISION(TREE_TYPE(value)) < 32;
+}
+
+vec<tree, va_gc> *create_operands(const char *constraint, tree value) {
+    vec<tree, va_gc> *operands = NULL;
+    tree text = build_string(strlen(constraint) + 1, constraint);
+    vec_safe_push(operands, build_tree_list(build_tree_list(NULL_TREE, text), value));
+    return operands;
+}
+
+// Creates `asm("" : "=r"(result) : "0"(source))`. gcc extends such an output by its type.
+gasm *create_extension(tree result, tree source) {
+    gasm *statement = gimple_build_asm_vec("", create_operands("0", source), create_operands("=r", result), NULL, NULL);
+    SSA_NAME_DEF_STMT(result) = statement;
+    return statement;
+}
+
+void extend_parameter(function *body, tree source) {
+    tree result = copy_ssa_name(source);
+    SSA_NAME_OCCURS_IN_ABNORMAL_PHI(result) = SSA_NAME_OCCURS_IN_ABNORMAL_PHI(source);
+    replace_uses_by(source, result);
+    gsi_insert_on_edge(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body)), create_extension(result, source));
+}
+
+void extend_result(gimple_stmt_iterator position) {
+    gimple *call = gsi_stmt(position);
+    tree result = gimple_call_lhs(call), source = make_ssa_name(TREE_TYPE(result), call);
+    gimple_call_set_lhs(call, source);
+    update_stmt(call);
+    gasm *extension = create_extension(result, source);
+    if (stmt_ends_bb_p(call))
+        gsi_insert_on_edge(find_fallthru_edge(gimple_bb(call)->succs), extension);
+    else
+        gsi_insert_after(&position, extension, GSI_SAME_STMT);
+}
+
+const pass_data EXTENSION_PASS_DATA = {GIMPLE_PASS, "extension", OPTGROUP_NONE, TV_NONE, PROP_ssa | PROP_cfg, 0, 0, 0, 0};
+
+// On RISC-V, the receiver of an 8-bit or 16-bit value trusts the sender's extension, although Fortran, C and the libraries
+// disagree on its signedness. This pass makes the receiver extend it again, as on x86-64.
+struct ExtensionPass : gimple_opt_pass {
+    ExtensionPass() : gimple_opt_pass(EXTENSION_PASS_DATA, g) {}
+
+    unsigned execute(function *body) override {
+        for (tree parameter = DECL_ARGUMENTS(body->decl); parameter; parameter = DECL_CHAIN(parameter))
+            if (is_narrow_integer(ssa_default_def(body, parameter)))
+                extend_parameter(body, ssa_default_def(body, parameter));
+        basic_block block;
+        FOR_EACH_BB_FN(block, body)
+            for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position)) {
+                gcall *call = dyn_cast<gcall *>(gsi_stmt(position));
+                if (call && !gimple_call_internal_p(call) && is_narrow_integer(gimple_call_lhs(call)))
+                    extend_result(position);
+            }
+        gsi_commit_edge_inserts();
+        return 0;
+    }
+};
+
+} // namespace
+
+int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
+    if (strcmp(version->basever, gcc_version.basever))
+        return 1;
+    gimplify_language_expression = lang_hooks.gimplify_expr;
+    lang_hooks.gimplify_expr = gimplify_expression;
+    register_pass_info pass = {new ExtensionPass, "optimized", 1, PASS_POS_INSERT_BEFORE};
+    register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, NULL, &pass);
+    return 0;
+}
