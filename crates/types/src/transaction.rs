@@ -188,6 +188,7 @@ impl Action {
                 terminal_state.status.get_min_version()
             }
             Self::Prove { witness, .. } => witness.get_min_version(),
+            Self::Refute(refutation) => refutation.witness.get_min_version(),
             _ => MachineVersion::V1,
         }
     }

@@ -103,7 +103,13 @@ gasm *create_extension(tree result, tree source) {
 void extend_parameter(function *body, tree source) {
     tree result = copy_ssa_name(source);
     SSA_NAME_OCCURS_IN_ABNORMAL_PHI(result) = SSA_NAME_OCCURS_IN_ABNORMAL_PHI(source);
-    replace_uses_by(source, result);
+    // replace_uses_by() would fold the statements, for which `result` needs its definition.
+    imm_use_iterator uses;
+    gimple *statement;
+    use_operand_p use;
+    FOR_EACH_IMM_USE_STMT(statement, uses, source)
+        FOR_EACH_IMM_USE_ON_STMT(use, uses)
+            SET_USE(use, result);
     gsi_insert_on_edge(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body)), create_extension(result, source));
 }
 

@@ -356,6 +356,23 @@ fn real_signature_counts_only_for_its_assertion_and_while_its_key_is_authorized(
 }
 
 #[test]
+fn a_refutation_with_a_witness_of_machine_version_3_needs_protocol_version_5() {
+    let genesis = Genesis { protocol_version: 4, ..create_genesis(0) };
+    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
+    let lie = truth.forge_run(70, 300, 0);
+    chain.claim_history(EXECUTOR, &lie);
+    chain.claim_history(WATCHER, &truth);
+    // The liar may assert any start_hash, so its witness need not have the job's version.
+    let mut witness = truth.get_witness(69).unwrap().clone();
+    let gerdt_vm::Witness::Running { cpu, .. } = &mut witness else { panic!("step 69 runs") };
+    let file_ends = Some(gerdt_vm::FileEnds { input_end: 0, data_end: 0 });
+    cpu.extension = Some(gerdt_vm::Extension { file_ends, ..Default::default() });
+    let key = MoveKey { job: JOB, claim: 0, opponent: 1 };
+    let action = create_refutation(key, EXECUTOR, lie.create_assertion(69), &witness);
+    chain.assert_refused(WATCHER, action, Refusal::InactiveProtocol { version: 5 });
+}
+
+#[test]
 fn version_3_game_ends_by_one_refutation_after_an_activation_at_any_move() {
     let genesis = Genesis { protocol_version: 3, ..create_genesis(0) };
     let (initial_chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
