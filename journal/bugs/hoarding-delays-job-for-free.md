@@ -1,13 +1,24 @@
-# Two hoarders delay a job by 31 minutes for 0.02 (open)
+# Two hoarders delayed a job by 31 minutes for 0.02
 
 **Found by** an earlier review by a model ([cheapest-stalls](../cheapest-stalls.md)).
 
-**Symptom.** Two executors take a 20-minute job in turn, and decline it for free once the verifier has claimed.
+**Symptom.** Two executors took a 20-minute job in turn, and declined it for free once the verifier had claimed.
 
-**Cause.** Until a lease is late, a hoarder looks like an honest executor. The verifier may claim first only after two late leases.
+**Cause.** The verifier could claim first only after two late leases, although it had long finished.
 
-**Why it stays.** No fix was built. Fining the decline fines honest overruns too, and the second hoarder can instead claim the right
-trace just before it is late, for nearly the same delay. Opening the job after one late lease leaves every late job with one execution.
-The delay is bounded, and happens once per job with a verifier.
+**Fix.** One late lease is enough once a verifier has executed the job on time, which its release of the slot shows (C5). The delay is
+now 6 minutes. Jobs of up to a minute keep two leases, which delay them by about 3 minutes at most.
 
-**Test, expected to fail.** `two_hoarders_delay_a_job_by_under_10_minutes_or_pay_a_penalty` in the ledger's `scheduling_attacks`.
+**Why 6 minutes remain.** They are the quarter and 30 s by which an honest executor may exceed the declared time (S3). Until then a hoarder
+and an honest executor have sent the same transactions, so a rule that opens the job or charges a price earlier does that to both.
+
+**Rejected.**
+
+- Opening every job after one late lease. A batch whose rate is a third too high would be executed once instead of twice. So a job
+  whose verifier is late too keeps both leases.
+- Fining the decline. It fines honest overruns too.
+
+**Cost.** A long job whose executor is late or dead is executed only by its verifier, which also gets the fee.
+
+**Tests.** `two_hoarders_delay_a_job_by_under_6_minutes` and `a_job_that_overruns_for_its_verifier_too_stays_exclusive_for_two_leases`
+in the ledger's `scheduling_attacks`.

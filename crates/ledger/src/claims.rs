@@ -187,6 +187,8 @@ impl Ledger<'_> {
         let index = job.record.claim_count;
         job.record.claim_count += 1;
         job.record.first_claim_height.get_or_insert(self.height);
+        self.record_execution(&mut job, claim.worker);
+        self.resolve_held_penalty(&mut job, true)?;
         self.end_account_leases(&mut job, claim.account)?;
         self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
         self.update_lien(&job, &claim, true)?;

@@ -3,6 +3,7 @@
 use crate::ledger::{Ledger, PlanError, Result, is_planted, require_condition};
 use crate::replays::SegmentCertificate;
 use crate::review::Review;
+use crate::scheduler::overruns::OverrunState;
 use crate::scheduler::{Appended, LateLease, Pool, Run, RunStage, Schedule};
 use crate::schema::JobStates;
 use crate::stored_state::{RecordProgress, StoredState};
@@ -47,8 +48,9 @@ pub struct JobState {
     pub event_count: u32,
     /// Present in every job that is loaded under version 4.
     pub schedule: Appended<Schedule>,
-    /// Present in a job that was admitted or extended under version 5.
+    /// Present in a job that was admitted or extended under version 5, or that has `overrun`.
     pub admission: Appended<AdmissionTerms>,
+    pub overrun: Appended<OverrunState>,
 }
 
 /// What version 5 fixes at a job's admission beside [`JobTerms`], and the job's extensions.
@@ -252,6 +254,7 @@ impl Ledger<'_> {
             event_count: 0,
             schedule: Appended(schedule),
             admission: Appended(admission),
+            overrun: Appended(None),
         }
     }
 

@@ -142,6 +142,7 @@ impl Ledger<'_> {
             job.record.lease =
                 Some(Lease { account, worker, start_height: height, deadline_height });
             job.state.runs[0].claim = None;
+            Self::record_executor(&mut job, has_failed);
             let schedule = job.state.get_schedule_mut();
             (schedule.reserved_bond, schedule.is_unserved) = (terms.bond, false);
             self.change_bond(&account, Amount::ZERO, terms.bond)?;
@@ -177,6 +178,7 @@ impl Ledger<'_> {
             let late_lease = LateLease { run_index: run_index as u8, lease, reserved_bond };
             job.state.get_schedule_mut().late_leases.push(late_lease);
         }
+        self.open_hoarded_job(job);
         let (mut is_silent, silence_height) =
             (false, self.height.saturating_sub(self.get_base_late_blocks()));
         self.update_worker_state(worker, |worker, state| {
@@ -216,36 +218,47 @@ impl Ledger<'_> {
     /// Ends the late lease at `index`, and no other lease of its holder (S4).
     pub fn expire_late_lease(&mut self, job: &mut JobEntry, index: usize) -> Result<()> {
         let late = job.state.get_schedule_mut().late_leases.remove(index);
-        // A live worker has registered again since the lease became late.
+        let Lease { account, worker: id, start_height, deadline_height } = late.lease;
+        let may_overrun = self.protocol_version >= 5
+            && late.run_index == 0
+            && job.state.leader.is_none()
+            && !job.record.has_ended();
+        let late_height = start_height + (deadline_height - start_height) / EXPIRY_FACTOR;
         let mut is_live = false;
-        self.update_worker(late.lease.worker, |worker| {
-            is_live = !std::mem::replace(&mut worker.is_suspended, true)
+        self.update_worker_state(id, |worker, state| {
+            // A live worker has registered again since the lease became late.
+            is_live = !worker.is_suspended;
+            if may_overrun {
+                // Another lease may have suspended it since, and a draining one does not register.
+                is_live |= worker.last_lease_height > late_height || worker.slot_count == 0;
+                // It stays available, so it continues its execution if this block leases it the job again.
+                state.has_failed = true;
+            } else {
+                worker.is_suspended = true;
+            }
         })?;
         let run = &mut job.state.runs[usize::from(late.run_index)];
         run.expiry_count = (run.expiry_count + u8::from(is_live)).min(MAX_DOUBLING_COUNT);
-        if run.pool == Pool::Executors {
-            self.open_claims(job);
-            // The ledger refuses its claim while a dispute outlasts the window (P8).
-            if job.state.is_window_closed() && job.record.settlement.is_none() {
-                return self.change_bond(&late.lease.account, late.reserved_bond, Amount::ZERO);
-            }
-            self.charge_lease_penalty(job, late.lease.account, late.reserved_bond)?;
+        if run.pool != Pool::Executors {
+            return Ok(());
         }
-        Ok(())
+        self.open_claims(job);
+        // The ledger refuses its claim while a dispute outlasts the window (P8).
+        if job.state.is_window_closed() && job.record.settlement.is_none() {
+            return self.change_bond(&account, late.reserved_bond, Amount::ZERO);
+        }
+        if may_overrun && is_live && self.defer_lease_penalty(job, &late)? {
+            return Ok(());
+        }
+        let penalty = self.compute_penalty(job, late.reserved_bond);
+        self.change_bond(&account, late.reserved_bond - penalty, Amount::ZERO)?;
+        self.burn_lease_penalty(account, job.id, penalty)
     }
 
-    /// Burns the penalty for a lease of `job` from its `reserved_bond`, and refunds the rest (B3).
-    fn charge_lease_penalty(
-        &mut self,
-        job: &JobEntry,
-        account: AccountId,
-        reserved_bond: Amount,
-    ) -> Result<()> {
+    /// Returns the penalty for an expired lease of `job`, which comes from its `reserved_bond` (B3).
+    pub(super) fn compute_penalty(&self, job: &JobEntry, reserved_bond: Amount) -> Amount {
         let fees = Amount(job.state.terms.execution_fee.0.saturating_mul(PENALTY_FEE_FACTOR));
-        let penalty =
-            fees.max(self.get_admission_terms(&job.state).lease_penalty).min(reserved_bond);
-        self.change_bond(&account, reserved_bond - penalty, Amount::ZERO)?;
-        self.burn_lease_penalty(account, job.id, penalty)
+        fees.max(self.get_admission_terms(&job.state).lease_penalty).min(reserved_bond)
     }
 
     /// Ends the executor's leases that `account` holds on `job`, without a penalty.
@@ -323,7 +336,10 @@ impl Ledger<'_> {
             for id in occupying_ids {
                 let mut job = ledger.load_job(id)?;
                 match is_watcher {
-                    true => release_watcher_slot(&mut job, worker),
+                    true => {
+                        ledger.record_execution(&mut job, worker);
+                        release_watcher_slot(&mut job, worker)
+                    }
                     false => ledger.decline_lease(&mut job, worker)?,
                 }
                 ledger.save_job(job)?;

@@ -1,4 +1,4 @@
-//! Which worker runs which job (S1-S8).
+//! Which worker runs which job (S1-S9).
 //!
 //! A job is run once by each *pool*: the executors, and each verifier's watchers. The jobs of one
 //! owner in one pool form a *share*, which has its own queue. This module holds the records;
@@ -12,6 +12,7 @@ mod funds;
 pub mod index;
 mod leases;
 pub mod matching;
+pub mod overruns;
 pub mod visit;
 
 use crate::job::JobEntry;

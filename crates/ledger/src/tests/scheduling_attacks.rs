@@ -429,51 +429,190 @@ fn hoarders_that_hold_the_claim_lane_delay_the_verifier_by_under_40_minutes() {
 
 /// The job takes 20 minutes, but its measured rate declares it as two.
 #[test]
-#[should_panic(expected = "known issue slow-phase-fines-executor")]
 fn a_running_executor_pays_no_penalty_for_the_owners_estimate() {
     let (mut chain, program) = create_chain(1, 64);
     let rate = JOB_RATE.map(|rate| 10 * rate);
     chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], rate);
     run_executors(&mut chain, 0, 4 * JOB_BLOCKS);
     assert_eq!(chain.get_job().status, JobStatus::Final);
-    let penalties = chain.get_account(get_sybil(1)).penalties;
-    assert_eq!(penalties, Amount::ZERO, "known issue slow-phase-fines-executor");
+    assert_no_loss(&chain, get_sybil(1));
+}
+
+#[track_caller]
+fn assert_no_loss(chain: &TestChain, executor: AccountId) {
+    let (account, worker) = (chain.get_account(executor), chain.get_row::<Workers>(&executor));
+    assert_eq!((account.penalties, account.bonded), (Amount::ZERO, worker.deposit));
+}
+
+/// Returns a chain on which the first lease of [`JOB`] has just expired. Its executor is running.
+fn create_expired_lease(verifiers: &[AccountId]) -> TestChain {
+    let (mut chain, program) = create_chain(1, 64);
+    let rate = JOB_RATE.map(|rate| 10 * rate);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), verifiers, rate);
+    run_executors(&mut chain, 1, 1000);
+    chain.advance_to_height(chain.get_job().lease.unwrap().deadline_height);
+    while chain.get_job_state(JOB).runs[0].expiry_count == 0 {
+        chain.advance_blocks(1);
+    }
+    chain
+}
+
+/// A worker cancels an execution whose task disappears.
+#[test]
+fn a_running_executor_keeps_its_task_when_it_is_leased_its_expired_job_again() {
+    let mut chain = create_expired_lease(&[]);
+    assert_eq!(chain.list_tasks(get_sybil(1)).len(), 1);
+    // This claim is on time for the second lease, but does not confirm the declared time.
+    chain.apply_action(get_sybil(1), create_claim(JOB, &create_night_trace(5)));
+    chain.advance_blocks(2 * JOB_BLOCKS);
+    assert_no_loss(&chain, get_sybil(1));
 }
 
 #[test]
-#[should_panic(expected = "known issue endless-jobs-fine-executors")]
-fn an_endless_job_costs_running_executors_no_more_than_its_owner() {
-    let (mut chain, program) = create_chain(4, 64);
-    let balance = chain.get_account(OUTSIDER).balance;
+fn a_held_penalty_is_burned_only_if_another_worker_executes_the_job_on_time() {
+    for (account, role) in [(EXECUTOR, Role::Executor), (WATCHER, Role::Watcher)] {
+        for (run_blocks, expected) in [(300, Amount::from_units(1)), (1000, Amount::ZERO)] {
+            let mut chain = create_expired_lease(&[WATCHER]);
+            chain.apply_action(account, create_registration(role, 1, 1));
+            while chain.list_tasks(account).is_empty() {
+                chain.advance_blocks(1);
+            }
+            chain.advance_blocks(run_blocks);
+            chain.apply_action(account, create_claim(JOB, &create_night_trace(5)));
+            chain.assert_invariants();
+            assert_eq!(chain.get_account(get_sybil(1)).penalties, expected);
+        }
+    }
+}
+
+#[test]
+fn an_abort_returns_a_held_penalty() {
+    let mut chain = create_expired_lease(&[]);
+    chain.apply_action(SUBMITTER, Action::AbortJobs { batch: 0, first_index: 0, job_count: 1 });
+    assert_no_loss(&chain, get_sybil(1));
+}
+
+/// Each lease that is late suspends the executor, or it drains and does not register again.
+#[test]
+fn a_running_executor_that_is_suspended_at_the_expiry_pays_no_penalty() {
+    for is_draining in [false, true] {
+        let (mut chain, program) = create_chain(0, 64);
+        let (jobs, rate) = (create_night(program, 1), JOB_RATE.map(|rate| 10 * rate));
+        chain.apply_action(EXECUTOR, create_registration(Role::Executor, 2, 2));
+        chain.submit_rated_batch(SUBMITTER, &jobs, &[], rate);
+        chain.advance_blocks(1);
+        if is_draining {
+            chain.apply_action(EXECUTOR, create_registration(Role::Executor, 0, 0));
+        } else {
+            run_executors(&mut chain, 1, 1000);
+            chain.submit_rated_batch(SUBMITTER, &jobs, &[], rate);
+        }
+        chain.advance_to_height(1800);
+        assert!(chain.get_row::<Workers>(&EXECUTOR).is_suspended);
+        assert_eq!(chain.get_job_state(JOB).runs[0].expiry_count, 0);
+        chain.advance_to_height(2000);
+        assert_eq!(chain.get_job_state(JOB).runs[0].expiry_count, 1);
+        assert_eq!(chain.get_account(EXECUTOR).penalties, Amount::ZERO);
+    }
+}
+
+/// P6: whoever keeps a job from being claimed for longer pays for each further lease.
+#[test]
+fn expiries_are_charged_again_after_the_verification_period() {
+    let (mut chain, program) = create_chain(1, 64);
+    std::sync::Arc::make_mut(&mut chain.genesis).parameters.verification_blocks = 1000;
     chain.submit_rated_batch(OUTSIDER, &create_endless_jobs(program, 1), &[], Some(1 << 46));
+    // The leases expire after about 300, 900, 2,100 and 4,500 blocks.
+    let penalties = [2000, 3000].map(|block_count| {
+        run_executors(&mut chain, 1, block_count);
+        chain.get_account(get_sybil(1)).penalties
+    });
+    assert_eq!(penalties, [0, 2].map(Amount::from_units));
+}
+
+/// Returns a chain on which four executors have run an endless job of [`OUTSIDER`] for an hour.
+fn run_endless_job() -> TestChain {
+    let (mut chain, program) = create_chain(4, 64);
+    let jobs = create_endless_jobs(program, 1);
+    chain.submit_rated_batch(OUTSIDER, &jobs, &[OUTSIDER], Some(1 << 46));
     run_executors(&mut chain, 1, HOUR_BLOCKS);
     assert!(chain.get_job().lease.is_some());
-    let price = balance - chain.get_account(OUTSIDER).balance;
-    let penalties: Amount =
-        (1..=4).map(|index| chain.get_account(get_sybil(index)).penalties).sum();
+    chain
+}
+
+fn sum_penalties(chain: &TestChain) -> Amount {
+    (1..=4).map(|index| chain.get_account(get_sybil(index)).penalties).sum()
+}
+
+#[test]
+fn an_endless_job_costs_running_executors_no_penalty() {
+    assert_eq!(sum_penalties(&run_endless_job()), Amount::ZERO);
+}
+
+/// The owner's watcher pretends to have executed the job on time.
+#[test]
+#[should_panic(expected = "known issue endless-jobs-fine-executors")]
+fn an_owner_that_confirms_its_own_declared_time_pays_more_than_the_executors() {
+    let mut chain = run_endless_job();
+    chain.apply_action(OUTSIDER, create_registration(Role::Watcher, 1, 1));
+    chain.advance_blocks(1);
+    let trace = create_synthetic_trace(100, chain.get_terms().stride, 0);
+    chain.apply_action(OUTSIDER, create_claim(JOB, &trace));
+    let (penalties, price) = (sum_penalties(&chain), chain.get_account(OUTSIDER).fees_paid);
+    assert!(penalties <= Amount::from_units(1));
     assert!(penalties <= price, "known issue endless-jobs-fine-executors: {penalties} for {price}");
 }
 
-/// The verifier has executed the job after 20 minutes. The hoarders decline once it has claimed.
-#[test]
-#[should_panic(expected = "known issue hoarding-delays-job-for-free")]
-fn two_hoarders_delay_a_job_by_under_10_minutes_or_pay_a_penalty() {
+/// Returns the height from which a verifier that executes a 20-minute job in `run_blocks` can claim
+/// it, beside two executors that do not. It starts after `start_blocks`.
+fn measure_claim_height(start_blocks: u64, run_blocks: u64) -> Height {
     let (mut chain, program) = create_chain(2, 64);
     chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[WATCHER], JOB_RATE);
-    chain.advance_blocks(JOB_BLOCKS);
+    chain.advance_blocks(start_blocks);
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+    chain.advance_blocks(run_blocks);
+    chain.apply_action(WATCHER, Action::ReleaseSlots { jobs: vec![JOB] });
     while chain.submit_action(WATCHER, create_claim(JOB, &create_night_trace(5))).is_err() {
         assert!(chain.height < 10 * JOB_BLOCKS, "the job is never open to the verifier");
         chain.advance_blocks(50);
     }
-    let (delay_blocks, hoarders) = (chain.height - JOB_BLOCKS, [1, 2].map(get_sybil));
-    for hoarder in hoarders {
-        _ = chain.submit_action(hoarder, Action::ReleaseSlots { jobs: vec![JOB] });
-    }
-    chain.advance_blocks(5 * JOB_BLOCKS);
+    let height = chain.height;
+    chain.advance_blocks(2 * JOB_BLOCKS);
     assert!(chain.get_job().settlement.unwrap().is_verified);
-    let has_paid = hoarders.iter().any(|&id| chain.get_account(id).penalties > Amount::ZERO);
-    assert!(
-        delay_blocks < HOUR_BLOCKS / 6 || has_paid,
-        "known issue hoarding-delays-job-for-free: {delay_blocks} blocks"
-    );
+    height
+}
+
+#[test]
+fn two_hoarders_delay_a_job_by_under_6_minutes() {
+    assert!(measure_claim_height(0, JOB_BLOCKS) <= JOB_BLOCKS + HOUR_BLOCKS / 10);
+    assert_eq!(measure_claim_height(1000, JOB_BLOCKS), 1 + 1000 + JOB_BLOCKS);
+}
+
+/// No validator vouches for a lane that has overflowed (T3).
+#[test]
+fn hoarders_that_hold_the_claim_lane_delay_a_punctual_verifier_by_under_10_minutes() {
+    let (mut chain, program) = create_chain(2, 64);
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[WATCHER], JOB_RATE);
+    chain.advance_congested_blocks(JOB_BLOCKS, &[Lane::Claim]);
+    chain.apply_action(WATCHER, Action::ReleaseSlots { jobs: vec![JOB] });
+    chain.advance_congested_blocks(HOUR_BLOCKS / 6, &[Lane::Claim]);
+    chain.apply_action(WATCHER, create_claim(JOB, &create_night_trace(5)));
+}
+
+/// The executors may be as slow as the verifier, and are then the second party to execute the job.
+#[test]
+fn a_job_that_overruns_for_its_verifier_too_stays_exclusive_for_two_leases() {
+    assert!(measure_claim_height(0, JOB_BLOCKS * 3 / 2) > JOB_BLOCKS * 5 / 2);
+}
+
+/// Until then they could claim the job late, like honest executors of a slow one, and pay nothing.
+#[test]
+fn hoarders_that_win_every_lease_of_a_job_without_a_verifier_pay_after_30_hours() {
+    let (mut chain, program) = create_chain(4, 64);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], JOB_RATE);
+    run_executors(&mut chain, 1, 30 * HOUR_BLOCKS);
+    assert_eq!(sum_penalties(&chain), Amount::ZERO);
+    run_executors(&mut chain, 1, HOUR_BLOCKS / 2);
+    assert_eq!(sum_penalties(&chain).0, 2 * chain.get_terms().execution_fee.0);
 }

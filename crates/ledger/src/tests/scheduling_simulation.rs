@@ -146,7 +146,14 @@ impl Simulation {
             self.act_as_sybils();
             self.act_as_honest_parties();
             let penalties = self.chain.list_rows::<Penalties>(&EXECUTOR);
-            if penalties.iter().any(|((_, _, job), _)| job.batch == HONEST_BATCH) {
+            let is_penalty_held = |index| {
+                let state = self.chain.find_job_state(get_job_id(index));
+                let penalty = state.and_then(|state| state.overrun.0?.held_penalty);
+                penalty.is_some_and(|(account, _)| account == EXECUTOR)
+            };
+            if penalties.iter().any(|((_, _, job), _)| job.batch == HONEST_BATCH)
+                || (0..JOB_COUNT).any(is_penalty_held)
+            {
                 return Some("P8");
             } else if let Some(property) =
                 (0..JOB_COUNT).find_map(|index| self.find_job_violation(index))

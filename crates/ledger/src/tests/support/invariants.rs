@@ -175,6 +175,10 @@ impl TestChain {
             assert_eq!(self.list_rows::<AccountDeposits>(&()), Vec::from_iter(deposits));
         }
         for (id, state) in self.list_job_states() {
+            if let Some((account, penalty)) = state.overrun.0.and_then(|state| state.held_penalty) {
+                assert!(unsettled.contains(&id) && state.leader.is_none());
+                *expected.entry(account).or_default() += penalty;
+            }
             let (Some(schedule), Some(lease)) = (state.schedule.0, self.get_row::<Jobs>(&id).lease)
             else {
                 continue;
