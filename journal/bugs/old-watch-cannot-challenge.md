@@ -1,8 +1,11 @@
-# `gerdt watch` of release 0.4.0 protects no job of machine version 3
+# `gerdt watch` of release 0.4.0 protected no job of machine version 3
 
 - **Found by:** The tester of models, a model.
 - **Symptom:** The ledger refused its 4 challenges, and lies in a `--no-verifier` batch became final, unverified.
 - **Cause:** That binary computes traces of version 2. It registers nowhere, so a client cannot see it. The upgrade steps let it go last.
-- **Open.** The ledger cannot accept its trace, which differs from the true one even when the payout agrees, so it would lose its bond on every job.
-  The steps now upgrade it before the validators, and an owner can choose `--machine-version 2` meanwhile.
-- **Test**, expected to fail: `a_watcher_of_version_2_can_challenge_a_job_of_version_3`.
+- **Fix:** The ledger cannot accept its trace, whose hashes differ from the true ones on every job, so it would lose every bond. But payouts and results
+  are comparable. If they differ from the leading trace's, the claim now buys the remaining extensions, and validators replay the job (C11).
+- **Rejected:** Making `batch submit` wait for the watchers. They register nowhere, and any account could pose as one.
+- **Cost:** The watcher pays `min_bond` and two replay shares for each lie, and earns no reward. It also pays if the model's result differs between the
+  versions, and it misses a lie that equals the result of version 2. So the steps still upgrade it first.
+- **Test:** `a_watcher_of_version_2_can_challenge_a_job_of_version_3`.

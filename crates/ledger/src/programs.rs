@@ -1,14 +1,12 @@
 //! Program upload. A program cannot be recomputed, so the ledger holds all of it (C1).
 
-use crate::ledger::{
-    Ledger, Plan, PlanError, PlanResult, Result, get_key_range, require_condition,
-};
+use crate::ledger::{Ledger, Plan, PlanResult, Result, get_key_range, require_condition};
 use crate::schema::{UploadTimers, Uploads};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::limits::{MAX_ELF_BYTES, MAX_PROGRAM_CHUNK_COUNT};
 use gerdt_types::tables::{Batches, JobSpecs, Machine3Programs, ProgramChunks, Programs, Table};
 use gerdt_types::{
-    AccountId, Hash, Height, JobId, ProgramRecord, Refusal, StateRead, TableRead, TraceReference,
+    AccountId, Hash, Height, JobId, ProgramRecord, Refusal, StateRead, TableRead, Trace,
     TransactionBody, compute_max_program_bytes, compute_upload_work_bytes, hash_program,
     hash_value, validate_range,
 };
@@ -60,25 +58,17 @@ impl Ledger<'_> {
         Ok(commitment.expect("the program was validated when the job was added"))
     }
 
-    /// An independent watcher of release 0.4.0 runs a job of machine version 3 on version 2. This
-    /// refuses its challenge, which would cost it the bond (C3).
-    pub fn validate_trace_version(
-        &self,
-        id: JobId,
-        trace: &TraceReference,
-    ) -> Result<(), PlanError> {
-        let is_untagged = matches!(trace, TraceReference::Full(trace) if !trace.terminal_state.has_version_3_tag());
-        if self.protocol_version < 5 || !is_untagged {
-            return Ok(());
+    /// Returns whether the job `id` runs on machine version 3, and `trace` is of an earlier one (C3).
+    pub fn is_outdated_trace(&self, id: JobId, trace: &Trace) -> Result<bool> {
+        if self.protocol_version < 5 || trace.terminal_state.has_version_3_tag() {
+            return Ok(false);
         }
         let batch = self.get_row::<Batches>(&id.batch)?;
         if batch.is_none_or(|batch| batch.spec.machine_version < MachineVersion::V3 as u32) {
-            return Ok(());
+            return Ok(false);
         }
-        let Some(spec) = self.get_row::<JobSpecs>(&id)? else { return Ok(()) };
-        let version = self.get_job_commitment(id, &spec.program)?.get_machine_version();
-        let reason = "it is not of machine version 3, on which the job runs; upgrade gerdt".into();
-        Ok(require_condition(version < MachineVersion::V3, Refusal::InvalidTrace { reason })?)
+        let Some(spec) = self.get_row::<JobSpecs>(&id)? else { return Ok(false) };
+        Ok(self.get_job_commitment(id, &spec.program)?.get_machine_version() == MachineVersion::V3)
     }
 
     pub fn validate_machine_version(&self, actual: u32) -> Result<(), Refusal> {

@@ -202,13 +202,29 @@ fn a_watcher_that_runs_a_job_of_version_3_on_version_2_risks_no_bond() {
 }
 
 #[test]
-#[should_panic(expected = "known issue old-watch-cannot-challenge")]
 fn a_watcher_of_version_2_can_challenge_a_job_of_version_3() {
-    let (mut chain, truth) = start_job(&exit_program(0), MachineVersion::V3);
-    let mut false_trace = chain.create_trace(&truth);
-    false_trace.terminal_state.payout += 1;
-    chain.apply_action(EXECUTOR, create_claim(JOB, &false_trace));
-    let outdated_trace = chain.create_trace(&start_job(&exit_program(0), MachineVersion::V2).1);
-    let outcome = chain.submit_action(get_sybil(0), create_claim(JOB, &outdated_trace));
-    assert!(outcome.is_ok(), "known issue old-watch-cannot-challenge");
+    let alterations: [fn(&mut TerminalState); 3] = [
+        |state| state.payout += 1,
+        |state| state.result_root.0[0] ^= 1,
+        |state| state.status = Status::StepLimit,
+    ];
+    for alter_state in alterations {
+        let (mut chain, truth) = start_job(&exit_program(0), MachineVersion::V3);
+        let (mut false_trace, terms) = (chain.create_trace(&truth), chain.get_terms());
+        alter_state(&mut false_trace.terminal_state);
+        chain.apply_action(EXECUTOR, create_claim(JOB, &false_trace));
+        let outdated_trace = chain.create_trace(&start_job(&exit_program(0), MachineVersion::V2).1);
+        chain.apply_action(WATCHER, create_claim(JOB, &outdated_trace));
+        chain.assert_refused(WATCHER, create_claim(JOB, &outdated_trace), Refusal::Duplicate);
+        chain.advance_blocks(1000);
+        assert_eq!(chain.list_replay_targets(), [ReplayTarget::Job]);
+        chain.serve_replays(&truth);
+        chain.assert_settles_to(&truth);
+        assert_eq!(chain.list_eliminations(), [Some(Evidence::JobReplay)]);
+        let account = chain.get_account(WATCHER);
+        assert_eq!(account.slashed, Amount::ZERO);
+        // The transaction also pays 0.01 for its size.
+        let price = chain.genesis.parameters.min_bond + Amount(2 * terms.replay_share.0);
+        assert_eq!(account.fees_paid, price + Amount(1));
+    }
 }
