@@ -53,6 +53,7 @@ class SubmitOptions(TypedDict, total=False):
     no_data: bool
     no_verifier: bool
     allow_failures: bool
+    allow_late_close: bool
     allow_zeroed_ids: bool
     rate: int | None
     event: str | None
@@ -71,6 +72,7 @@ class JobTable:
     no_data: bool = False
     no_verifier: bool = False
     allow_failures: bool = False
+    allow_late_close: bool = False
     allow_zeroed_ids: bool = False
     rate: int | None = None
     event: str | None = None

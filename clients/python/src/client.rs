@@ -81,6 +81,7 @@ struct JobTable {
     no_data: bool,
     no_verifier: bool,
     allow_failures: bool,
+    allow_late_close: bool,
     allow_zeroed_ids: bool,
     rate: Option<u64>,
     event: Option<String>,
@@ -154,10 +155,13 @@ impl NativeClient {
     fn submit_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
+            let (client, allows_late_close) = (&context.client, table.allow_late_close);
             let (signer, request, data) = context.prepare_submission(batch_id, table).await?;
-            let client = &context.client;
+            let plan = client.plan_batch(signer.get_account(), &request, data.as_deref()).await?;
+            if let Some(plan) = plan.filter(|_| !allows_late_close) {
+                plan.validate_close()?;
+            }
             if let Some(data) = data {
-                client.validate_submission(signer.get_account(), &request, Some(&data)).await?;
                 client.upload_data(&signer, &data).await?;
             }
             Ok(encode_json(&client.submit_batch(&signer, &request, drop).await?))

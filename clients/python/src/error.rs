@@ -66,6 +66,7 @@ impl From<BatchError> for Error {
             | Withdrawn { .. }
             | AmbiguousJobs { .. }
             | UnsupportedEvent
+            | LateClose(_)
             | NoWatcher(_)
             | OutdatedWatchers { .. }
             | SuspendedWatchers(_)

@@ -77,6 +77,16 @@ def test_plan_follows_the_rate_and_submits_nothing(client):
         client.fetch_report("planned")
 
 
+def test_batch_that_cannot_close_within_a_day_needs_a_confirmation(client):
+    jobs = [create_job(steps=10**12)]
+    with pytest.raises(errors.RefusedError, match=r"final for 1\.2 days.*allow_late_close"):
+        client.submit_batch("late", jobs, rate=10**7)
+    with pytest.raises(errors.NotFoundError, match="no batch"):
+        client.fetch_report("late")
+    client.submit_batch("late", jobs, rate=10**7, allow_late_close=True)
+    assert client.abort_batch("late").aborted_count == 1
+
+
 def test_aborted_batch_is_listed_and_pays_nothing(client):
     client.submit_batch("wrong", [create_job(steps=10**13)], rate=10**9)
     assert client.abort_batch("wrong").aborted_count == 1

@@ -13,7 +13,7 @@ use gerdt_types::{
 };
 use gerdt_vm::MAX_ELF_BYTES;
 use serde_json::{Map, Value, json};
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
 
 /// A smaller set tolerates no fault.
 const MIN_PRODUCTION_VALIDATOR_COUNT: usize = 4;
@@ -40,7 +40,7 @@ pub struct CreateArguments {
     /// An initial balance; repeatable. Only a quorum of validators can add money later
     #[arg(long = "balance", value_name = "ACCOUNT=AMOUNT", required = true)]
     balances: Vec<String>,
-    /// A deviation from the production parameters; repeatable
+    /// A deviation from the production parameters; repeatable. A production chain must set watch_cores
     #[arg(long = "parameter", value_name = "NAME=VALUE")]
     parameters: Vec<String>,
     /// A program's file or hash, and the rate that its windows may assume; repeatable
@@ -105,6 +105,14 @@ impl CreateArguments {
             parameters,
         };
         validate_genesis(&genesis)?;
+        // Validators that share one machine rehearse the ceremony, and get only the warning.
+        ensure!(
+            genesis.is_test_network
+                || genesis.validators.0.iter().all(has_loopback_address)
+                || self.parameters.iter().any(|text| text.starts_with("watch_cores=")),
+            "pass --parameter watch_cores=N, the cores of the smallest watcher that you rely on: {}",
+            describe_default_watch_cores()
+        );
         create_json(&self.output, &genesis)?;
         Ok(genesis)
     }
@@ -124,6 +132,19 @@ impl VerifyArguments {
         ensure!(actual == expected, "the chain id is {actual}, expected {expected}");
         Ok(genesis)
     }
+}
+
+fn has_loopback_address(validator: &ValidatorInfo) -> bool {
+    validator.peer_address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+}
+
+fn describe_default_watch_cores() -> String {
+    let core_count = Parameters::default().watch_cores;
+    let day_count = 40_000.0 * 20.0 / core_count as f64 / (24.0 * 60.0);
+    format!(
+        "with watch_cores = {core_count}, no number of workers makes 40,000 jobs of 20 minutes final \
+         in under {day_count:.1} days"
+    )
 }
 
 fn add_balance(balances: &mut BTreeMap<AccountId, Amount>, text: &str) -> Result<()> {
@@ -188,6 +209,9 @@ fn print_summary(context: &Context, genesis: &Genesis) -> Result<()> {
         print_message(format_args!(
             "warning: this release cannot start a new chain from protocol version {version}"
         ));
+    }
+    if !is_test_network && !deviations.contains_key("watch_cores") {
+        print_message(format_args!("warning: {}", describe_default_watch_cores()));
     }
     if let Err(error) = genesis.validate_minor_unit() {
         print_message(format_args!("warning: {error}"));

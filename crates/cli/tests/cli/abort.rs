@@ -22,7 +22,7 @@ async fn an_abort_frees_the_workers_and_stays_provable() {
     let rows = String::from_iter((0..600).map(|index| format!("{index},b,10,1e13,montecarlo\n")));
     let text = format!("job_id,beneficiary,limit,steps,kernel\n{rows}");
     fs::write(network.get_file_path("wrong.csv"), text).unwrap();
-    network.run_command("batch submit wrong.csv --batch-id wrong").await;
+    network.run_command("batch submit wrong.csv --batch-id wrong --allow-late-close").await;
     wait_for_reason(&network, "wrong 0", "execution").await;
     wait_for_reason(&network, "wrong 599", "lease").await;
     let error = network.run_failing_command("batch wait wrong --timeout 1").await;

@@ -85,13 +85,30 @@ async fn an_executor_runs_only_the_jobs_of_the_owners_that_it_lists() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue K19")]
 async fn a_batch_that_cannot_close_within_a_day_needs_a_confirmation() {
     let network =
         TestNetwork::start(DevnetOptions { executor_count: 0, ..Default::default() }).await;
-    let csv = "job_id,beneficiary,limit,steps,kernel,result_bytes\n0,b,10,1e12,montecarlo,0\n";
-    std::fs::write(network.get_file_path("jobs.csv"), csv).unwrap();
-    let command = "batch submit jobs.csv --batch-id night --rate 1e7";
-    let output = network.create_command(command).output().await.unwrap();
-    assert!(!output.status.success(), "known issue K19: {output:?}");
+    let client = network.devnet.create_client().unwrap();
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    let fetch_account = async || client.get_row::<Accounts>(&owner).await.unwrap().value;
+    let command = "batch submit jobs.csv --batch-id night";
+    for (job_count, rate, expected) in [
+        (3000, "1e9", &["for 1.1 days", "watch_cores = 64", "a cap of 5.00e8"][..]),
+        (1, "1e7", &["for 1.2 days", "longest job give", "--allow-late-close (Python"]),
+    ] {
+        let rows = (0..job_count).map(|index| format!("{index},b,10,1e12,montecarlo,0\n"));
+        let header = "job_id,beneficiary,limit,steps,kernel,result_bytes\n".to_owned();
+        std::fs::write(network.get_file_path("jobs.csv"), header + &String::from_iter(rows))
+            .unwrap();
+        let account = fetch_account().await;
+        let command = format!("{command} --rate {rate}");
+        let output = network.create_command(&command).output().await.unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success(), "{message}");
+        assert!(expected.iter().all(|text| message.contains(text)), "{message}");
+        assert_eq!(fetch_account().await, account);
+    }
+    network.run_command(&format!("{command} --rate 1e7 --allow-late-close")).await;
+    // The batch exists, so a repetition needs no confirmation.
+    network.run_command(&format!("{command} --rate 1e7")).await;
 }

@@ -37,6 +37,11 @@ async fn ceremony_is_reproducible_and_detects_tampering() {
             account.trim()
         )
     };
+    assert_fails(&create_arguments("abcd", ""), "in under 8.7 days").await;
+    assert_fails(&create_arguments("abcd", " --parameter min_bond=7"), "watch_cores=N").await;
+    assert!(!directory.join("genesis.json").exists());
+    let create_arguments =
+        |names, options| create_arguments(names, &format!(" --parameter watch_cores=64{options}"));
     let summary = support::run_command(directory, &create_arguments("abcd", "")).await;
     assert_eq!(support::run_command(directory, &create_arguments("dcab", "")).await, summary);
     let verification = "genesis verify genesis.json --validator a/validator.json";

@@ -24,7 +24,7 @@ pub use funds::FundsEstimate;
 pub use job::JobDetails;
 pub use list::{BatchRow, BatchState};
 pub use outcomes::OutcomeCounts;
-pub use plan::{BatchPlan, Bottleneck, PlannedRate};
+pub use plan::{BatchPlan, Bottleneck, LateClose, PlannedRate};
 pub(crate) use report::ExecutionRecords;
 pub use report::ReportRow;
 pub use state::SubmissionState;
@@ -81,6 +81,11 @@ pub enum BatchError {
          declare` after the activation. Until then, a job with a changed input or data file is paid again"
     )]
     UnsupportedEvent,
+    #[error(
+        "{0}. Nothing was spent. To submit it anyway, pass --allow-late-close (Python: \
+         allow_late_close)"
+    )]
+    LateClose(LateClose),
     #[error("verifier {0} has no registered watcher, so nobody would check the results")]
     NoWatcher(AccountId),
     #[error(

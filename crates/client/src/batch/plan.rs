@@ -7,12 +7,15 @@ use gerdt_types::tables::{ActiveProtocolVersion, OutstandingWork};
 use gerdt_types::{AccountId, Amount, Hash, Height};
 use gerdt_vm::SharedData;
 use serde::Serialize;
+use std::fmt;
 
 /// The blocks from submission to the first lease, and from a window's close to its proof.
 const LATENCY_BLOCKS: u64 = 10;
 /// Before version 5 a verifier waits for funds. It then claims after the window, so its bond returns
 /// this soon.
 const BOND_TURNOVER_BLOCKS: u64 = 4;
+/// A batch whose last window closes later than this needs its owner's confirmation.
+const MAX_UNCONFIRMED_CLOSE_S: u64 = 24 * 3600;
 
 /// The projection of a batch that has not been submitted.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -31,6 +34,53 @@ pub struct BatchPlan {
     /// The time from submission to the last final payout, without disputes or other owners' jobs.
     pub duration_s: f64,
     pub limited_by: Bottleneck,
+    /// Present if no number of workers can make the batch final within a day.
+    #[serde(skip)]
+    pub late_close: Option<LateClose>,
+}
+
+/// An earliest close (C6) that is more than a day after the submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LateClose {
+    pub close_s: u64,
+    /// The parameter's value, unless the window of one job exceeds a day by itself.
+    pub watch_cores: Option<u64>,
+    /// The lowest cap that is below its program's declared rate.
+    pub cap: Option<u64>,
+}
+
+impl fmt::Display for LateClose {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let day_count = self.close_s as f64 / 86_400.0;
+        write!(formatter, "the batch cannot be final for {day_count:.1} days, because ")?;
+        match self.watch_cores {
+            Some(count) => write!(
+                formatter,
+                "its windows assume that the account's unsettled jobs are checked on watch_cores = \
+                 {count} cores (validators change that with `gerdt rules propose --parameter \
+                 watch_cores=N`)"
+            )?,
+            None => write!(
+                formatter,
+                "the steps and rate of its longest job give that job a window of over a day"
+            )?,
+        }
+        self.cap.map_or(Ok(()), |cap| {
+            write!(
+                formatter,
+                ", and the windows assume a cap of {:.2e} steps/s instead of the declared rate \
+                 (validators change that with `gerdt rules propose --cap`)",
+                cap as f64
+            )
+        })
+    }
+}
+
+impl BatchPlan {
+    /// Refuses a batch that cannot be final within a day. No later rule change shortens its windows.
+    pub fn validate_close(&self) -> Result<(), BatchError> {
+        self.late_close.map_or(Ok(()), |close| Err(BatchError::LateClose(close)))
+    }
 }
 
 /// The speed of a program in steps per second (C9).
@@ -137,11 +187,20 @@ impl Client {
             let [rate, cap] = [rates.declared, rates.cap].map(|rate| rate.unwrap_or(default_rate));
             PlannedRate { program, rate, cap }
         });
+        let rates = Vec::from_iter(rates);
+        let convert_to_s = |blocks: u64| blocks.saturating_mul(parameters.block_interval_ms) / 1000;
+        let close_s = convert_to_s(window_blocks.max(close_blocks));
+        let late_close = (close_s > MAX_UNCONFIRMED_CLOSE_S).then(|| LateClose {
+            close_s,
+            watch_cores: (convert_to_s(window_blocks) <= MAX_UNCONFIRMED_CLOSE_S)
+                .then_some(parameters.watch_cores),
+            cap: rates.iter().filter(|rate| rate.cap < rate.rate).map(|rate| rate.cap).min(),
+        });
         Ok(Some(BatchPlan {
             height: outstanding.height,
             job_count: jobs.len(),
             machine_version,
-            rates: rates.collect(),
+            rates,
             work_s: work_ms as f64 / 1e3,
             funds,
             executor_core_count: executors.core_count,
@@ -149,6 +208,7 @@ impl Client {
             duration_s: (blocks + LATENCY_BLOCKS) as f64 * parameters.block_interval_ms as f64
                 / 1e3,
             limited_by,
+            late_close,
         }))
     }
 }

@@ -37,6 +37,9 @@ pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> i
         write!(output, " ({})", time.strftime("%Y-%m-%d %H:%M UTC"))?;
     }
     writeln!(output, ", limited by {cause}")?;
+    if plan.late_close.is_some() {
+        writeln!(output, "warning: a close over a day away needs --allow-late-close")?;
+    }
     if plan.machine_version == MachineVersion::V2 as u32 {
         writeln!(
             output,

@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Submit even if every sampled job fails
     #[arg(long)]
     allow_failures: bool,
+    /// Submit even if the batch's windows cannot close within a day
+    #[arg(long)]
+    allow_late_close: bool,
     /// Run RV64GC programs on this machine version, 2 or 3, instead of the chain's latest; workers of release 0.4.0 need 2
     #[arg(long, value_name = "VERSION")]
     machine_version: Option<u32>,
@@ -73,6 +76,9 @@ impl Arguments {
         if let Some(plan) = &plan {
             // Like every message, it may be lost.
             let _ = write_plan(&mut std::io::stderr(), plan, &genesis.currency);
+            if !self.allow_late_close {
+                plan.validate_close()?;
+            }
         }
         let low_funds =
             plan.map(|plan| plan.funds).filter(|funds| funds.available < funds.max_required);
