@@ -21,7 +21,8 @@ const MAX_SHORT_JOB_STRIDE_COUNT: u64 = 4;
 const MAX_URGENT_STEPS: u64 = 1 << 33;
 /// About half a minute on the translator.
 const MAX_MEDIUM_JOB_STEPS: u64 = 1 << 36;
-/// The CPU time for which an entry waits for an overflow slot. It doubles with each of its restarts.
+/// The CPU time for which an entry waits for an overflow slot. It doubles with each of its restarts
+/// or, up to a limit, with each of the running entry's.
 const BASE_TIME_SLICE_MS: u64 = 4000;
 
 /// A cost class. It follows from the job's enforced limits, never from its `expected_steps`.
@@ -45,6 +46,16 @@ impl Class {
             _ if max_steps > MAX_URGENT_STEPS => Self::Segment,
             Operation::RecomputeSegment { segment_index: 1.., .. } => Self::Segment,
             _ => Self::Urgent,
+        }
+    }
+
+    /// Returns how often a running entry's restarts double the wait of an entry of this class. The
+    /// longest wait, of 1, 4 or 68 minutes, covers one replay of the class at an ordinary speed.
+    fn get_max_doubling_count(self) -> u32 {
+        match self {
+            Self::Urgent => 4,
+            Self::Job => 6,
+            Self::Segment | Self::LongJob => 10,
         }
     }
 
@@ -96,6 +107,8 @@ pub struct ReplayQueue {
     /// The entries in regular slots.
     running: BTreeSet<Entry>,
     overflow_entries: BTreeSet<Entry>,
+    /// The classes whose overflow slot has last gone to a first attempt. A restart is next.
+    restart_classes: BTreeSet<Class>,
 }
 
 impl ReplayQueue {
@@ -106,6 +119,7 @@ impl ReplayQueue {
             shares: BTreeMap::new(),
             running: BTreeSet::new(),
             overflow_entries: BTreeSet::new(),
+            restart_classes: BTreeSet::new(),
         }
     }
 
@@ -151,8 +165,11 @@ impl ReplayQueue {
     pub fn is_preempted(&self, entry: Entry, cpu_time_ms: u64) -> bool {
         self.overflow_entries.contains(&entry)
             && self.list_overflow_candidates().any(|other| {
+                let doubling_count = (entry.restart_count)
+                    .min(other.class.get_max_doubling_count())
+                    .max(other.restart_count);
                 other.shares_overflow_slot(&entry)
-                    && cpu_time_ms.unbounded_shr(other.restart_count) >= BASE_TIME_SLICE_MS
+                    && cpu_time_ms.unbounded_shr(doubling_count) >= BASE_TIME_SLICE_MS
             })
     }
 
@@ -187,8 +204,15 @@ impl ReplayQueue {
                 !self.overflow_entries.iter().any(|other| other.shares_overflow_slot(entry))
             })
             .min_by_key(|entry| {
-                (entry.restart_count, self.shares[&entry.class][&entry.owner].cpu_time_ms, entry.id)
+                let must_wait =
+                    entry.restart_count == 0 && self.restart_classes.contains(&entry.class);
+                let cpu_time_ms = self.shares[&entry.class][&entry.owner].cpu_time_ms;
+                (must_wait, entry.restart_count, cpu_time_ms, entry.id)
             })?;
+        match entry.restart_count {
+            0 => self.restart_classes.insert(entry.class),
+            _ => self.restart_classes.remove(&entry.class),
+        };
         self.overflow_entries.insert(entry);
         Some(entry)
     }

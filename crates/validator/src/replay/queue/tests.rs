@@ -137,3 +137,35 @@ fn a_replay_ends_although_many_owners_have_endless_ones() {
         queue.add_entry(Entry { restart_count: entry.restart_count + 1, ..entry });
     }
 }
+
+#[test]
+fn a_replay_ends_between_the_short_replays_of_a_third_owner() {
+    const REQUIRED_TIME_MS: u64 = 30_000;
+    let mut queue = ReplayQueue::new(2);
+    (0..2).for_each(|rank| queue.add_entry(create_entry(Class::Urgent, 1, rank)));
+    assert_eq!(start_entries(&mut queue), [0, 1]);
+    queue.add_entry(create_entry(Class::Urgent, 2, 2));
+    (3..20).for_each(|rank| queue.add_entry(create_entry(Class::Urgent, 3, rank)));
+    loop {
+        let entry = queue.start_next_entry().unwrap();
+        assert!(entry.rank < 10, "the replay of owner 2 has not ended");
+        if entry.rank == 2 && !queue.is_preempted(entry, REQUIRED_TIME_MS) {
+            break;
+        }
+        queue.remove_entry(entry, 1000);
+        if entry.rank == 2 {
+            queue.add_entry(Entry { restart_count: entry.restart_count + 1, ..entry });
+        }
+    }
+}
+
+#[test]
+fn restarts_of_a_slow_replay_delay_a_new_urgent_one_by_a_bounded_time() {
+    let mut queue = ReplayQueue::new(1);
+    let slow_entry = Entry { restart_count: 20, ..create_entry(Class::Urgent, 2, 1) };
+    queue.add_entry(create_entry(Class::Urgent, 1, 0));
+    queue.add_entry(slow_entry);
+    assert_eq!(start_entries(&mut queue), [0, 1]);
+    queue.add_entry(create_entry(Class::Urgent, 3, 2));
+    assert!(queue.is_preempted(slow_entry, 16 * BASE_TIME_SLICE_MS));
+}
