@@ -4,7 +4,7 @@
 //! busy, urgent work therefore pauses a background run, which resumes where it stopped.
 //! Background work still gets a quarter of the time, in short slices, so that neither a flood of
 //! challenges nor one long move makes a defender's leases expire. Background work also pauses for
-//! that of a lower rank. A thread exits when it finds no work, so an idle pool has none.
+//! that of a lower rank, and the caller can give it all of the time. A thread exits when it finds no work, so an idle pool has none.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
@@ -54,6 +54,7 @@ struct Queues {
     /// The part of [`URGENT_SLICE`] that is used up.
     urgent_time: Duration,
     is_background_slice: bool,
+    prefers_background: bool,
     waiting: BTreeMap<WorkKey, Work>,
     started: BTreeMap<WorkKey, Cancellation>,
 }
@@ -104,6 +105,16 @@ impl ComputePool {
         receiver.await.expect("a pool thread panicked")
     }
 
+    /// While `prefers_background` is set, urgent work gets only the cores that are left over.
+    pub fn set_background_preference(&self, prefers_background: bool) {
+        let mut queues = self.queues.lock();
+        if std::mem::replace(&mut queues.prefers_background, prefers_background)
+            != prefers_background
+        {
+            self.spawn_threads(self.schedule_work(&mut queues));
+        }
+    }
+
     fn submit_work(&self, priority: Priority, work: Work) -> WorkGuard<'_> {
         let mut queues = self.queues.lock();
         queues.submission_count += 1;
@@ -120,7 +131,8 @@ impl ComputePool {
         let urgent_keys = FIRST_URGENT_KEY..FIRST_BACKGROUND_KEY;
         starts.extend(self.start_work(queues, urgent_keys, queues.count_urgent_work()));
         let urgent_count = queues.count_urgent_work();
-        let skipped_count = if queues.is_background_slice { urgent_count } else { 0 };
+        let is_background_first = queues.is_background_slice || queues.prefers_background;
+        let skipped_count = if is_background_first { urgent_count } else { 0 };
         while let Some((&key, _)) = queues.waiting.range(FIRST_BACKGROUND_KEY..).next()
             && queues.started.range(..key).count() - skipped_count < self.thread_count
         {

@@ -95,6 +95,9 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                         next_event = self.futures.next().now_or_never().flatten();
                     }
                     self.runtime.results.cache.retain_results(|job| self.view.needs_result(job));
+                    self.runtime
+                        .pool
+                        .set_background_preference(self.view.has_unfinished_late_lease());
                 }
             }
         }

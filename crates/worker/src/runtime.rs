@@ -28,7 +28,7 @@ const MAX_CACHED_EXECUTION_COUNT: NonZeroUsize = NonZeroUsize::new(128).unwrap()
 const MAX_DISCARDED_STEPS: u64 = 1 << 32;
 /// Exported start states in memory at a time.
 const MAX_SUPPLIED_STATE_COUNT: usize = 2;
-/// An independent watcher's executions preempt every game, and so must what they wait for.
+/// Loads start in order of arrival.
 const LOAD_PRIORITY: Priority = Priority::Immediate([0; 3]);
 
 /// Concurrent tasks share the loading of each value.
@@ -57,6 +57,8 @@ fn get_cell_and_evict_unused<K: std::hash::Hash + Eq + Copy, V>(
 pub struct WorkerRuntime {
     pub client: Client,
     pub pool: ComputePool,
+    /// Loads programs and data files. In `pool` a lease's load would wait for all of a long move.
+    load_pool: ComputePool,
     pub(crate) core_queue: Option<CoreQueue>,
     pub(crate) supply_permits: Semaphore,
     pub(crate) data_lease_permits: Semaphore,
@@ -93,6 +95,7 @@ impl WorkerRuntime {
             results: ResultBuffer::new(thread_count.get()),
             client,
             pool: ComputePool::new(thread_count),
+            load_pool: ComputePool::new(thread_count),
             supply_permits: Semaphore::new(MAX_SUPPLIED_STATE_COUNT),
             data_lease_permits: Semaphore::new(DATA_LEASES_PER_THREAD * thread_count.get()),
             sweep: Sweep::default(),
@@ -141,7 +144,7 @@ impl WorkerRuntime {
             get_cell_and_evict_unused(&self.data_files, commitment, MAX_CACHED_DATA_FILE_COUNT);
         let initialize_cell = || async {
             let bytes = self.client.fetch_data(&commitment).await?;
-            let load = self.pool.run_work(LOAD_PRIORITY, move |_| {
+            let load = self.load_pool.run_work(LOAD_PRIORITY, move |_| {
                 SharedData::new(bytes).map_err(EngineError::from)
             });
             Ok(Arc::new(load.await?))
@@ -172,7 +175,7 @@ impl WorkerRuntime {
         let cell = self.programs.lock().get_or_insert((program, version), Arc::default).clone();
         let initialize_cell = || async {
             let (elf, engine) = (self.client.fetch_program(&program).await?, self.engine);
-            let load = self.pool.run_work(LOAD_PRIORITY, move |_| {
+            let load = self.load_pool.run_work(LOAD_PRIORITY, move |_| {
                 LoadedProgram::load_for_version(&elf, version, engine)
             });
             Ok(load.await?)

@@ -49,6 +49,8 @@ pub(crate) struct View {
     pub worker: Option<Worker>,
     pub tasks: BTreeMap<TaskId, TaskState>,
     pub specs: BTreeMap<JobId, Arc<JobSpec>>,
+    /// The leases that an executor held while it was suspended, as it is when one becomes late (S4).
+    late_leases: BTreeSet<TaskId>,
     /// Calls to validators that have not returned, each with any number of transactions.
     pub active_send_count: usize,
     pub is_refreshing: bool,
@@ -98,6 +100,7 @@ impl View {
             worker: None,
             tasks: BTreeMap::new(),
             specs: BTreeMap::new(),
+            late_leases: BTreeSet::new(),
             active_send_count: 0,
             is_refreshing: false,
             refresh_time: Instant::now(),
@@ -122,6 +125,10 @@ impl View {
             }
             self.tasks.insert(id, state);
             self.specs.extend(old_specs.remove_entry(&id.0));
+        }
+        self.late_leases.retain(|id| self.tasks.contains_key(id));
+        if self.worker.as_ref().is_some_and(|row| row.role == Role::Executor && row.is_suspended) {
+            self.late_leases.extend(self.tasks.keys().filter(|id| id.1 == TaskKey::Execute));
         }
         obsolete_tasks.retain(|_, state| state.progress == Progress::Running);
         obsolete_tasks.into_keys().collect()
@@ -164,6 +171,12 @@ impl View {
                 && self.read_time >= time + self.block_interval * RESEND_INTERVAL_BLOCKS
         };
         is_due.then_some(RESEND_ATTEMPT)
+    }
+
+    /// Whether a lease needs the whole core. With a quarter of it until the lease is late, and all of
+    /// it from then on, even a job that runs to its step limit ends before the expiry (P8).
+    pub fn has_unfinished_late_lease(&self) -> bool {
+        self.late_leases.iter().any(|id| !matches!(self.tasks[id].progress, Progress::Done(_)))
     }
 
     pub fn has_unfinished_execution(&self) -> bool {
