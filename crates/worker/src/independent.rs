@@ -2,23 +2,24 @@
 //!
 //! The ledger assigns it nothing, so it polls the jobs that it has selected, executes them in
 //! the order that their windows assume (C6), and claims only when a standing trace differs from its
-//! own. If it is late, it extends the window (C10). The ordinary daemon runs beside it and plays the
-//! games of its claims on idle cores.
+//! own. If it is late or lacks the bond, it extends the window (C10). The ordinary daemon runs beside it
+//! and plays the games of its claims on idle cores.
 
 mod challenges;
 mod discovery;
 mod executions;
 mod extensions;
 mod traces;
+mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{sync::Arc, time::Duration};
+use std::{ops::Bound, sync::Arc, time::Duration};
 
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{Claims, Jobs, Table};
 use gerdt_types::{
-    AccountId, Claim, Hash, Height, Job, JobId, JobSpec, JobTerms, KeyRange, Role, Trace,
+    AccountId, Claim, Hash, Height, JobId, JobSpec, JobTerms, KeyRange, Role, Trace,
 };
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
@@ -36,6 +37,12 @@ use traces::TraceStore;
 const POLLS_PER_WINDOW: u64 = 6;
 /// Selected jobs whose indexes differ by at most this are read as one range, with one proof.
 const MAX_INDEX_DISTANCE: u32 = 8;
+/// A larger selection is read in pages of this many jobs, without a pause between them. Each page
+/// also has the jobs whose windows close soon.
+const PAGE_JOB_COUNT: usize = 4096;
+/// A job is found up to one poll after its admission, and seen as executed one poll after its end.
+/// So its first extension waits for this fraction of `base_window_blocks`.
+const GRACE_DIVISOR: u64 = POLLS_PER_WINDOW / 2;
 
 /// The jobs that an independent watcher checks.
 pub struct JobSelection {
@@ -81,6 +88,8 @@ struct WatchedJob {
     trace: Option<Trace>,
     /// What an earlier process has found, if the job had settled by then.
     saved_verdict: Option<Verdict>,
+    /// Whether a trace stood at the latest poll, if there was one.
+    has_claim: Option<bool>,
     deadline_height: watch::Sender<Option<Height>>,
     /// The deadlines that have needed an extension.
     due_heights: BTreeSet<Height>,
@@ -95,6 +104,11 @@ struct Watcher {
     signer: Arc<Signer>,
     /// The selected jobs that are not settled.
     jobs: BTreeMap<JobId, WatchedJob>,
+    /// The height of the latest poll.
+    height: Height,
+    /// The first job of the next page, unless that is the first page.
+    page_start: Option<JobId>,
+    closing_jobs: watch::Receiver<BTreeSet<JobId>>,
     executions: ExecutionQueue,
     backlog: watch::Sender<Backlog>,
     traces: TraceStore,
@@ -115,7 +129,8 @@ pub async fn run_independent_watcher(
     let traces = TraceStore::open(&config.data_dir, client.get_chain_id(), config.engine)?;
     let (sender, discoveries) = mpsc::unbounded_channel();
     let finder = JobFinder::new(client.clone(), selection, traces.clone());
-    let finder = tokio::spawn(finder.run_polls(create_poll_interval(&client), sender));
+    let (closing_job_sender, closing_jobs) = watch::channel(BTreeSet::new());
+    let finder = tokio::spawn(finder.run_polls(sender, closing_job_sender));
     let (shared_signer, (backlog, backlogs)) =
         (Arc::new(signer.clone()), watch::channel(Backlog::default()));
     let extender =
@@ -126,6 +141,9 @@ pub async fn run_independent_watcher(
         signer: shared_signer,
         backlog,
         jobs: BTreeMap::new(),
+        height: 0,
+        page_start: None,
+        closing_jobs,
         executions: ExecutionQueue::start(runtime.clone(), traces.clone(), core_count),
         traces,
         settled: Coverage::default(),
@@ -155,20 +173,22 @@ impl Watcher {
         mut on_change: impl FnMut(&Coverage),
     ) -> Result<Coverage, ClientError> {
         let mut polls = create_poll_interval(&self.client);
-        let (mut last_coverage, mut is_complete) = (None, None);
+        let (mut last_coverage, mut is_complete, mut has_next_page) = (None, None, false);
         loop {
             let mut new_discoveries = Vec::new();
             tokio::select! {
                 biased;
                 1.. = discoveries.recv_many(&mut new_discoveries, usize::MAX) => polls.reset(),
                 _ = polls.tick() => {}
+                () = std::future::ready(()), if has_next_page => {}
             }
             for discovery in new_discoveries {
                 self.jobs.extend(discovery.jobs.into_iter().map(|(id, job)| (id, job.into())));
                 is_complete = Some(discovery.is_complete);
             }
             let Some(is_complete) = is_complete else { continue };
-            skip_outage(self.refresh_jobs().await)?;
+            has_next_page =
+                skip_outage(self.refresh_jobs().await)?.is_some() && self.page_start.is_some();
             let coverage = self.compute_coverage();
             if last_coverage.replace(coverage) != Some(coverage) {
                 on_change(&coverage);
@@ -179,8 +199,19 @@ impl Watcher {
         }
     }
 
+    /// Returns the jobs of the next poll in order, and the start of the page after it.
+    fn list_polled_jobs(&self) -> (Vec<JobId>, Option<JobId>) {
+        let start = self.page_start.map_or(Bound::Unbounded, Bound::Included);
+        let mut page = self.jobs.range((start, Bound::Unbounded)).map(|(&id, _)| id);
+        let mut ids = BTreeSet::from_iter(page.by_ref().take(PAGE_JOB_COUNT));
+        ids.extend(self.closing_jobs.borrow().iter().filter(|id| self.jobs.contains_key(id)));
+        // New jobs are read together, so that they are queued in order of admission.
+        ids.extend(self.jobs.iter().filter(|(_, job)| job.has_claim.is_none()).map(|(id, _)| id));
+        (Vec::from_iter(ids), page.next())
+    }
+
     async fn refresh_jobs(&mut self) -> Result<(), ClientError> {
-        let ids = Vec::from_iter(self.jobs.keys().copied());
+        let (ids, next_page_start) = self.list_polled_jobs();
         let runs = ids.chunk_by(|left, right| {
             left.batch == right.batch && right.index - left.index <= MAX_INDEX_DISTANCE
         });
@@ -189,6 +220,7 @@ impl Watcher {
             ..Jobs::get_prefix_range(&run[run.len() - 1])
         });
         let rows = self.client.read_ranges(ranges.collect()).await?;
+        (self.height, self.page_start) = (rows.height, next_page_start);
         while let Some((id, trace)) = self.executions.pop_result() {
             match self.jobs.get_mut(&id) {
                 Some(job) => (job.execution, job.trace) = (None, trace),
@@ -196,10 +228,9 @@ impl Watcher {
             }
         }
         let (mut changed_ids, mut new_jobs) = (Vec::new(), BTreeSet::new());
-        let records = decode_rows::<Jobs>(&rows.value.concat())?;
-        self.update_backlog(rows.height, &records);
-        for (id, record) in records {
+        for (id, record) in decode_rows::<Jobs>(&rows.value.concat())? {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
+            job.has_claim = Some(record.defender.is_some());
             job.deadline_height.send_replace(record.window_deadline_height);
             if let Some(settlement) = record.settlement {
                 self.record_settlement(id, settlement.trace_digest);
@@ -219,20 +250,27 @@ impl Watcher {
             let job = self.jobs.get_mut(&id).expect("the loop above found the job");
             job.execution = Some(self.executions.push_job(id, job.spec.clone()));
         }
-        self.compare_claims(changed_ids).await
+        self.update_backlog();
+        if !changed_ids.is_empty() {
+            self.compare_claims(changed_ids).await?;
+            self.update_backlog();
+        }
+        Ok(())
     }
 
     /// An extension needs as long as a challenge to reach the validators: `base_window_blocks`.
-    fn update_backlog(&mut self, height: Height, records: &[(JobId, Job)]) {
-        let due_height = height + self.client.get_genesis().parameters.base_window_blocks;
+    fn update_backlog(&mut self) {
+        let base_window_blocks = self.client.get_genesis().parameters.base_window_blocks;
         let mut backlog = Backlog::default();
-        for (id, record) in records.iter().filter(|(_, record)| !record.has_ended()) {
-            let Some(job) = self.jobs.get_mut(id) else { continue };
-            backlog.max_bond = backlog.max_bond.max(job.terms.bond);
-            if job.trace.is_none()
-                && let Some(deadline_height) = record.window_deadline_height
-                && deadline_height <= due_height
-                && record.defender.is_some()
+        for (id, job) in &mut self.jobs {
+            let is_pending = job.claim_sender.as_ref().is_some_and(|sender| !sender.is_finished());
+            backlog.pending_bonds.extend(is_pending.then_some((*id, job.terms.bond)));
+            let has_grace = !is_pending && job.due_heights.is_empty();
+            let grace_blocks = if has_grace { base_window_blocks / GRACE_DIVISOR } else { 0 };
+            if (job.trace.is_none() || is_pending)
+                && job.has_claim == Some(true)
+                && let Some(deadline_height) = *job.deadline_height.borrow()
+                && deadline_height + grace_blocks <= self.height + base_window_blocks
             {
                 job.due_heights.insert(deadline_height);
                 let count = job.due_heights.len().min(MAX_EXTENSION_COUNT.into()) as u8;
@@ -243,6 +281,8 @@ impl Watcher {
                     terms: job.terms,
                     earlier_count: count - 1,
                 });
+            } else {
+                backlog.max_bond = backlog.max_bond.max(job.terms.bond);
             }
         }
         self.backlog.send_replace(backlog);
@@ -318,6 +358,7 @@ impl From<SelectedJob> for WatchedJob {
             execution: None,
             trace,
             saved_verdict: verdict,
+            has_claim: None,
             deadline_height: watch::Sender::new(None),
             due_heights: BTreeSet::new(),
             compared_count: 0,

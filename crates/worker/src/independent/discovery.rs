@@ -1,14 +1,19 @@
 //! Finds the selected jobs. It is a task of its own, because an owner decides how much it reads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 
 use gerdt_client::{Client, ClientError, decode_rows};
 use gerdt_types::tables::{BatchNames, Batches, DeclaredRates, JobSpecs, ProgramCaps, Table};
-use gerdt_types::{Batch, BatchNumber, JobId, JobSpec, JobTerms, KeyRange, ProgramRates, Trace};
-use tokio::{sync::mpsc::UnboundedSender, time::Interval};
+use gerdt_types::{
+    Batch, BatchNumber, JobId, JobSpec, JobTerms, KeyRange, ProgramRates, Row, Trace,
+};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc::UnboundedSender, watch};
 
 use super::traces::TraceStore;
-use super::{JobSelection, Verdict};
+use super::windows::fetch_closing_jobs;
+use super::{JobSelection, Verdict, create_poll_interval};
 use crate::requests::skip_outage;
 
 /// A selected job, with what an earlier process has saved about it.
@@ -31,6 +36,12 @@ pub(super) struct JobFinder {
     client: Client,
     selection: JobSelection,
     traces: TraceStore,
+    progress: Mutex<ReadProgress>,
+}
+
+/// What has been read. It lets the two polls of a [`JobFinder`] report each job once.
+#[derive(Default)]
+struct ReadProgress {
     /// The first batch of any owner that has not been read.
     next_number: BatchNumber,
     /// The selected batches that may have unread jobs, with the indexes that have been read.
@@ -38,18 +49,36 @@ pub(super) struct JobFinder {
     complete_batch_count: usize,
 }
 
+impl ReadProgress {
+    fn is_unread(&self, id: JobId) -> bool {
+        let indexes = self.open_batches.get(&id.batch);
+        indexes.map_or(id.batch >= self.next_number, |indexes| !indexes.contains(&id.index))
+    }
+}
+
 impl JobFinder {
     pub fn new(client: Client, selection: JobSelection, traces: TraceStore) -> Self {
-        let open_batches = BTreeMap::new();
-        Self { client, selection, traces, next_number: 0, open_batches, complete_batch_count: 0 }
+        Self { client, selection, traces, progress: Mutex::default() }
     }
 
-    /// Sends the result of the first poll and of each that finds something. It returns only an error.
+    /// Sends the result of the first poll and of each that finds something, and publishes the jobs
+    /// whose windows close soon. It returns only an error.
     pub async fn run_polls(
-        mut self,
-        mut polls: Interval,
+        self,
         sender: UnboundedSender<Discovery>,
-    ) -> Result<std::convert::Infallible, ClientError> {
+        closing_jobs: watch::Sender<BTreeSet<JobId>>,
+    ) -> Result<Infallible, ClientError> {
+        tokio::select! {
+            result = self.poll_batches(&sender) => result,
+            result = self.poll_windows(&sender, closing_jobs) => result,
+        }
+    }
+
+    async fn poll_batches(
+        &self,
+        sender: &UnboundedSender<Discovery>,
+    ) -> Result<Infallible, ClientError> {
+        let mut polls = create_poll_interval(&self.client);
         while skip_outage(self.select_existing_batches().await)?.is_none() {
             polls.tick().await;
         }
@@ -65,68 +94,129 @@ impl JobFinder {
         }
     }
 
+    /// Finds the claimed jobs that [`Self::poll_batches`] would reach too late.
+    async fn poll_windows(
+        &self,
+        sender: &UnboundedSender<Discovery>,
+        closing_jobs: watch::Sender<BTreeSet<JobId>>,
+    ) -> Result<Infallible, ClientError> {
+        let mut polls = create_poll_interval(&self.client);
+        polls.reset();
+        loop {
+            polls.tick().await;
+            let Some(ids) = skip_outage(fetch_closing_jobs(&self.client).await)? else { continue };
+            closing_jobs.send_replace(ids.clone());
+            let jobs = skip_outage(self.read_unread_jobs(ids).await)?.unwrap_or_default();
+            if !jobs.is_empty() {
+                _ = sender.send(Discovery { jobs, is_complete: false });
+            }
+        }
+    }
+
     /// A batch with a saved trace may have settled while no process ran, so it is selected too.
-    async fn select_existing_batches(&mut self) -> Result<(), ClientError> {
+    async fn select_existing_batches(&self) -> Result<(), ClientError> {
         let names = self.client.scan_rows::<BatchNames>(&self.selection.owner).await?.value;
         let numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
         let batches = self.client.get_rows::<Batches>(&numbers).await?.value;
         let (batch_ids, saved_numbers) = (&self.selection.batch_ids, self.traces.list_batches());
+        let mut progress = self.progress.lock();
         for (number, batch) in numbers.into_iter().zip(batches) {
-            self.next_number = self.next_number.max(number + 1);
+            progress.next_number = progress.next_number.max(number + 1);
             if batch.is_some_and(|Batch { spec, settled_count, .. }| match batch_ids.is_empty() {
                 true => settled_count < spec.job_count || saved_numbers.contains(&number),
                 false => batch_ids.contains(&spec.name),
             }) {
-                self.open_batches.insert(number, BTreeSet::new());
+                progress.open_batches.entry(number).or_default();
             }
         }
-        self.traces.retain_batches(|number| self.open_batches.contains_key(&number));
+        self.traces.retain_batches(|number| progress.open_batches.contains_key(&number));
         Ok(())
     }
 
+    /// Returns the selected batches among `rows`, and opens those that are new.
+    fn select_batches(&self, rows: &[Row]) -> Result<BTreeMap<BatchNumber, Batch>, ClientError> {
+        let (JobSelection { owner, batch_ids, .. }, mut progress) =
+            (&self.selection, self.progress.lock());
+        let mut batches = BTreeMap::from_iter(decode_rows::<Batches>(rows)?);
+        batches.retain(|_, batch| {
+            batch.owner == *owner && (batch_ids.is_empty() || batch_ids.contains(&batch.spec.name))
+        });
+        for (&number, _) in batches.range(progress.next_number..) {
+            progress.open_batches.entry(number).or_default();
+        }
+        Ok(batches)
+    }
+
     /// Reads the batches that are new or open, and then only their new jobs.
-    async fn discover_jobs(&mut self) -> Result<Discovery, ClientError> {
-        let start = Batches::encode_key(&self.next_number);
-        let mut ranges = Vec::from_iter(self.open_batches.keys().map(Batches::get_prefix_range));
-        ranges.push(KeyRange { start, ..Batches::get_prefix_range(&()) });
+    async fn discover_jobs(&self) -> Result<Discovery, ClientError> {
+        let (ranges, next_number) = {
+            let ReadProgress { next_number, open_batches, .. } = &*self.progress.lock();
+            let numbers = open_batches.range(..next_number).map(|(number, _)| number);
+            let new_range = KeyRange {
+                start: Batches::encode_key(next_number),
+                ..Batches::get_prefix_range(&())
+            };
+            (numbers.map(Batches::get_prefix_range).chain([new_range]).collect(), *next_number)
+        };
         let rows = self.client.read_ranges(ranges).await?.value.concat();
-        let (JobSelection { owner, batch_ids, .. }, mut batches) = (&self.selection, Vec::new());
-        for (number, batch) in decode_rows::<Batches>(&rows)? {
-            self.next_number = self.next_number.max(number + 1);
-            if batch.owner == *owner
-                && (batch_ids.is_empty() || batch_ids.contains(&batch.spec.name))
-            {
-                self.open_batches.entry(number).or_default();
-                batches.push((number, batch));
+        let (batches, mut spec_ranges) = (self.select_batches(&rows)?, Vec::new());
+        let last_number = rows.last().map(Batches::decode_row).transpose()?.map(|row| row.0);
+        {
+            let mut progress = self.progress.lock();
+            progress.next_number = next_number.max(last_number.map_or(0, |number| number + 1));
+            for (&number, batch) in &batches {
+                let indexes = &progress.open_batches[&number];
+                if indexes.len() < batch.added_count as usize {
+                    let ranges = list_unread_ranges(number, indexes, batch.spec.job_count);
+                    spec_ranges.extend(ranges.map(|range| (number, range)));
+                }
             }
         }
-        let jobs = self.read_new_jobs(&batches).await?;
+        let jobs = self.read_jobs(&batches, spec_ranges).await?;
+        let mut progress = self.progress.lock();
         for (number, batch) in batches {
-            if self.open_batches[&number].len() == batch.spec.job_count as usize {
-                self.open_batches.remove(&number);
-                self.complete_batch_count += 1;
+            if progress.open_batches[&number].len() == batch.spec.job_count as usize {
+                progress.open_batches.remove(&number);
+                progress.complete_batch_count += 1;
             }
         }
         let named_count = self.selection.batch_ids.len();
-        let is_complete = named_count > 0 && self.complete_batch_count == named_count;
+        let is_complete = named_count > 0 && progress.complete_batch_count == named_count;
         Ok(Discovery { jobs, is_complete })
     }
 
-    async fn read_new_jobs(
-        &mut self,
-        batches: &[(BatchNumber, Batch)],
+    /// Reads those of `ids` that are unread and belong to a selected batch.
+    async fn read_unread_jobs(
+        &self,
+        mut ids: BTreeSet<JobId>,
     ) -> Result<Vec<(JobId, SelectedJob)>, ClientError> {
-        let (mut spec_ranges, mut rate_ranges) = (Vec::new(), Vec::new());
-        for (number, batch) in batches {
-            let indexes = &self.open_batches[number];
-            if indexes.len() < batch.added_count as usize {
-                spec_ranges.extend(list_unread_ranges(*number, indexes, batch.spec.job_count));
-                rate_ranges.push(DeclaredRates::get_prefix_range(number));
-            }
+        ids.retain(|&id| self.progress.lock().is_unread(id));
+        if ids.is_empty() {
+            return Ok(Vec::new());
         }
+        let numbers = BTreeSet::from_iter(ids.iter().map(|id| id.batch));
+        let ranges = numbers.iter().map(Batches::get_prefix_range).collect();
+        let batches =
+            self.select_batches(&self.client.read_ranges(ranges).await?.value.concat())?;
+        ids.retain(|id| batches.contains_key(&id.batch));
+        self.read_jobs(
+            &batches,
+            Vec::from_iter(ids.iter().map(|id| (id.batch, JobSpecs::get_prefix_range(id)))),
+        )
+        .await
+    }
+
+    /// Returns the selected jobs in `spec_ranges`, which lie in `batches`, that are still unread.
+    async fn read_jobs(
+        &self,
+        batches: &BTreeMap<BatchNumber, Batch>,
+        spec_ranges: Vec<(BatchNumber, KeyRange)>,
+    ) -> Result<Vec<(JobId, SelectedJob)>, ClientError> {
         if spec_ranges.is_empty() {
             return Ok(Vec::new());
         }
+        let (numbers, spec_ranges): (BTreeSet<_>, Vec<_>) = spec_ranges.into_iter().unzip();
+        let rate_ranges = numbers.iter().map(DeclaredRates::get_prefix_range).collect();
         let (spec_rows, rate_rows, caps, rules) = tokio::try_join!(
             self.client.read_ranges(spec_ranges),
             self.client.read_ranges(rate_ranges),
@@ -136,12 +226,12 @@ impl JobFinder {
         let rates = BTreeMap::from_iter(decode_rows::<DeclaredRates>(&rate_rows.value.concat())?);
         let caps = BTreeMap::from_iter(caps.value);
         let quorum_count = self.client.get_validators().get_quorum_count();
-        let machine_versions = BTreeMap::from_iter(
-            batches.iter().map(|(number, batch)| (*number, batch.spec.machine_version)),
-        );
         let (mut jobs, mut verdicts) = (Vec::new(), BTreeMap::new());
         for (id, spec) in decode_rows::<JobSpecs>(&spec_rows.value.concat())? {
-            self.open_batches.entry(id.batch).or_default().insert(id.index);
+            let open_batches = &mut self.progress.lock().open_batches;
+            if !open_batches.get_mut(&id.batch).is_some_and(|indexes| indexes.insert(id.index)) {
+                continue;
+            }
             let beneficiaries = &self.selection.beneficiaries;
             if beneficiaries.is_empty() || beneficiaries.contains(&spec.beneficiary) {
                 let rates = ProgramRates {
@@ -149,7 +239,8 @@ impl JobFinder {
                     cap: caps.get(&spec.program).copied(),
                 };
                 let terms = rules.compute_job_terms(quorum_count, &spec, rates);
-                let trace = self.traces.load_trace(id, &spec, machine_versions[&id.batch]);
+                let trace =
+                    self.traces.load_trace(id, &spec, batches[&id.batch].spec.machine_version);
                 let load_verdicts = || self.traces.load_verdicts(id.batch);
                 let verdict =
                     verdicts.entry(id.batch).or_insert_with(load_verdicts).remove(&id.index);

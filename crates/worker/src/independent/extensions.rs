@@ -1,9 +1,11 @@
-//! Extends the windows of claimed jobs that this watcher has not executed yet (C10).
+//! Extends the windows of claimed jobs that this watcher has not executed yet, or whose lie it
+//! lacks the bond to challenge (C10).
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc};
 
-use gerdt_client::{Client, ClientError, Signer};
-use gerdt_types::tables::{Accounts, ActiveProtocolVersion};
+use gerdt_client::{Client, ClientError, Signer, decode_rows};
+use gerdt_types::tables::{Accounts, ActiveProtocolVersion, Claims, Table};
 use gerdt_types::{AccountId, Action, Amount, Height, JobId, JobTerms, Parameters};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -11,12 +13,19 @@ use tokio::time::{Instant, timeout_at};
 use super::challenges::RESEND_INTERVAL;
 use crate::{requests::send_actions, view::CHALLENGE_ATTEMPT};
 
-/// The selected jobs that are neither executed nor settled.
+/// A challenge counts as funded with its bond and this fraction of it for transaction fees.
+const FEE_MARGIN_DIVISOR: u64 = 64;
+
+/// What the selected jobs that are not settled need from this watcher's funds.
 #[derive(Clone, Default)]
 pub(super) struct Backlog {
-    /// The largest bond that a challenge may need.
+    /// The largest bond among the jobs that are not due. A due job's own bond needs no reserve,
+    /// because its extensions reach the replay for no more than that.
     pub max_bond: Amount,
-    /// Those that have a claim, and at most `base_window_blocks` left.
+    /// The bonds of the challenges that are not on the ledger yet.
+    pub pending_bonds: BTreeMap<JobId, Amount>,
+    /// The jobs that are unexecuted or have such a challenge, with a claim and at most
+    /// `base_window_blocks` left.
     pub due_jobs: Vec<DueJob>,
 }
 
@@ -37,46 +46,72 @@ struct ExtensionBudget {
 }
 
 impl ExtensionBudget {
-    /// Returns the extensions that `balance` funds, for the highest limits first.
+    /// Returns the extensions that `balance` funds: of unfunded challenges, and then of unexecuted
+    /// jobs, each for the highest limits first.
     fn plan_extensions(
         &mut self,
-        mut backlog: Backlog,
+        Backlog { max_bond, pending_bonds, mut due_jobs }: Backlog,
         rules: &Parameters,
         balance: Amount,
     ) -> Vec<Action> {
-        backlog.due_jobs.sort_by_key(|job| (Reverse(job.limit), job.id));
+        due_jobs.sort_by_key(|job| (Reverse(job.limit), job.id));
+        let (mut lies, mut unexecuted_jobs): (Vec<_>, Vec<_>) =
+            due_jobs.into_iter().partition(|job| pending_bonds.contains_key(&job.id));
         // With too few cores for its selection, a watcher would pay for every job and never catch up.
         if self.core_count < rules.watch_cores {
-            backlog.due_jobs.truncate(self.core_count as usize);
+            unexecuted_jobs.truncate(self.core_count as usize);
         }
         // The reserve for challenges has a limit, or one job with a large bond would stop all extensions.
         self.max_balance = self.max_balance.max(balance);
-        let mut funds = balance.0.saturating_sub(backlog.max_bond.0.min(self.max_balance.0 / 2));
-        let actions = backlog.due_jobs.into_iter().filter_map(|job| {
+        let mut reserve = max_bond.0.min(self.max_balance.0 / 2);
+        let bonds = pending_bonds.values().map(|bond| bond.0).fold(0, u64::saturating_add);
+        let required = bonds.saturating_add(bonds / FEE_MARGIN_DIVISOR);
+        if required <= balance.0 {
+            lies.clear();
+            reserve = reserve.max(required);
+        }
+        let mut funds = balance.0;
+        let jobs = lies.into_iter().map(|job| (job, 0));
+        let jobs = jobs.chain(unexecuted_jobs.into_iter().map(|job| (job, reserve)));
+        let actions = jobs.filter_map(|(job, reserve)| {
             let price = job.terms.compute_extension_price(rules.min_bond, job.earlier_count);
-            funds = funds.checked_sub(price.0)?;
+            funds = funds.checked_sub(price.0).filter(|&rest| rest >= reserve)?;
             Some(Action::ExtendWindow { job: job.id, deadline_height: job.deadline_height })
         });
         actions.collect()
     }
 
+    /// Also returns the number of unexecuted due jobs that get no extension.
     async fn fetch_extensions(
         &mut self,
         client: &Client,
         account: AccountId,
-        backlog: Backlog,
-    ) -> Result<Vec<Action>, ClientError> {
-        let (version, rules, account) = tokio::try_join!(
+        mut backlog: Backlog,
+    ) -> Result<(Vec<Action>, usize), ClientError> {
+        let (version, rules, record) = tokio::try_join!(
             client.get_row::<ActiveProtocolVersion>(&()),
             client.fetch_parameters(),
             client.get_row::<Accounts>(&account),
         )?;
-        let genesis = client.get_genesis();
-        if version.value.unwrap_or(genesis.protocol_version) < 5 {
-            return Ok(Vec::new());
+        // A challenge that is newer than the backlog has already lowered the balance.
+        if !backlog.pending_bonds.is_empty() {
+            let ranges = backlog.pending_bonds.keys().map(Claims::get_prefix_range).collect();
+            let rows = client.read_ranges(ranges).await?.value.concat();
+            let claims = decode_rows::<Claims>(&rows)?.into_iter();
+            for ((id, _), _) in claims.filter(|(_, claim)| claim.account == account) {
+                backlog.pending_bonds.remove(&id);
+                backlog.due_jobs.retain(|job| job.id != id);
+            }
         }
-        let balance = account.value.unwrap_or_default().balance;
-        Ok(self.plan_extensions(backlog, &rules, balance))
+        let due_ids = backlog.due_jobs.iter().map(|job| job.id);
+        let mut skipped_ids =
+            BTreeSet::from_iter(due_ids.filter(|id| !backlog.pending_bonds.contains_key(id)));
+        let actions = match version.value.unwrap_or(client.get_genesis().protocol_version) {
+            ..5 => Vec::new(),
+            _ => self.plan_extensions(backlog, &rules, record.value.unwrap_or_default().balance),
+        };
+        actions.iter().filter_map(Action::get_job).for_each(|id| _ = skipped_ids.remove(&id));
+        Ok((actions, skipped_ids.len()))
     }
 }
 
@@ -92,13 +127,12 @@ pub(super) async fn repeat_extensions(
     loop {
         let (backlog, resend_time) =
             (backlogs.borrow_and_update().clone(), Instant::now() + RESEND_INTERVAL);
-        let due_count = backlog.due_jobs.len();
-        if due_count > 0
-            && let Ok(actions) =
+        if !backlog.due_jobs.is_empty()
+            && let Ok((actions, skipped_count)) =
                 budget.fetch_extensions(&client, signer.get_account(), backlog).await
         {
-            let counts = (actions.len(), due_count - actions.len());
-            if std::mem::replace(&mut last_counts, counts) != counts {
+            let counts = (actions.len(), skipped_count);
+            if counts != (0, 0) && std::mem::replace(&mut last_counts, counts) != counts {
                 log_counts(counts);
             }
             let send = send_actions(&client, &signer, actions, CHALLENGE_ATTEMPT);
@@ -139,17 +173,26 @@ mod tests {
             let terms = JobTerms { replay_share: Amount::ZERO, ..terms };
             DueJob { id, deadline_height: 9, limit, terms, earlier_count: 0 }
         }));
-        for (core_count, watch_cores, max_bond, balance, expected) in [
-            (2, 2, 100, 1000, &[2, 1, 0][..]),
-            (4, 64, 100, 1000, &[2, 1, 0]),
-            (2, 64, 100, 1000, &[2, 1]),
-            (1, 64, 100, 1000, &[2]),
-            (2, 2, 100, 120, &[2, 1]),
-            (2, 2, 100, 100, &[]),
-            (2, 2, 999, 1000, &[2, 1, 0]),
-            (2, 2, 999, 510, &[2]),
+        for (core_count, watch_cores, max_bond, pending_bond, balance, expected) in [
+            (2, 2, 100, None, 1000, &[2, 1, 0][..]),
+            (4, 64, 100, None, 1000, &[2, 1, 0]),
+            (2, 64, 100, None, 1000, &[2, 1]),
+            (1, 64, 100, None, 1000, &[2]),
+            (2, 2, 100, None, 120, &[2, 1]),
+            (2, 2, 100, None, 100, &[]),
+            (2, 2, 999, None, 1000, &[2, 1, 0]),
+            (2, 2, 999, None, 510, &[2]),
+            (2, 2, 100, Some(640), 1000, &[2, 1]),
+            (2, 2, 100, Some(640), 660, &[2]),
+            (1, 64, 100, Some(640), 640, &[0, 2]),
+            (2, 2, 100, Some(640), 10, &[0]),
         ] {
-            let backlog = Backlog { max_bond: Amount(max_bond), due_jobs: due_jobs.clone() };
+            let pending_bonds = pending_bond.map(|bond| (due_jobs[0].id, Amount(bond)));
+            let backlog = Backlog {
+                max_bond: Amount(max_bond),
+                pending_bonds: pending_bonds.into_iter().collect(),
+                due_jobs: due_jobs.clone(),
+            };
             let mut budget = ExtensionBudget { core_count, max_balance: Amount(1000) };
             // A first extension costs 10.
             let rules =

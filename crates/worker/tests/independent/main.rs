@@ -4,6 +4,8 @@
 #[path = "../../../client/tests/client/mock.rs"]
 mod mock;
 
+mod leases;
+
 use gerdt_client::files;
 use gerdt_types::tables::{JobSpecs, Jobs, Programs, Table};
 use gerdt_types::*;
@@ -51,10 +53,31 @@ async fn wait_until(condition: impl Fn() -> bool) {
     .await
 }
 
+fn create_batch_actions(batch: BatchNumber, jobs: &[JobSpec]) -> Vec<Action> {
+    let spec = BatchSpec {
+        name: format!("night-{batch}"),
+        machine_version: gerdt_vm::MACHINE_VERSION,
+        job_count: jobs.len() as u32,
+        total_limit: jobs.iter().map(|job| job.limit).sum(),
+        jobs_digest: Hash([0; 32]),
+        verifiers: Vec::new(),
+    };
+    let additions = (0..).step_by(64).zip(jobs.chunks(64));
+    let additions = additions.map(|(first_index, jobs)| Action::AddJobs {
+        batch,
+        first_index,
+        jobs: jobs.to_vec(),
+    });
+    [Action::CreateBatch(spec)].into_iter().chain(additions).collect()
+}
+
 impl Fixture {
     /// Starts a chain with an executor and a program that pays 0.42.
     async fn start() -> Self {
-        let mut genesis = create_genesis();
+        Self::start_with_genesis(create_genesis()).await
+    }
+
+    async fn start_with_genesis(mut genesis: Genesis) -> Self {
         genesis.parameters.watch_cores = 1;
         let network = Network::start_with_genesis(genesis.clone()).await;
         network.chain.lock().is_stopped = true;
@@ -99,19 +122,8 @@ impl Fixture {
 
     /// Submits the batches `numbers` in one block.
     fn submit_batches(&self, numbers: std::ops::Range<u32>, job_count: u32, beneficiary: &str) {
-        let create_actions = |batch| {
-            let spec = BatchSpec {
-                name: format!("night-{batch}"),
-                machine_version: gerdt_vm::MACHINE_VERSION,
-                job_count,
-                total_limit: Amount(100 * u64::from(job_count)),
-                jobs_digest: Hash([0; 32]),
-                verifiers: Vec::new(),
-            };
-            let jobs = (0..job_count).map(|index| self.create_spec(index, beneficiary)).collect();
-            [Action::CreateBatch(spec), Action::AddJobs { batch, first_index: 0, jobs }]
-        };
-        self.apply_actions(OWNER, numbers.flat_map(create_actions));
+        let jobs = Vec::from_iter((0..job_count).map(|index| self.create_spec(index, beneficiary)));
+        self.apply_actions(OWNER, numbers.flat_map(|batch| create_batch_actions(batch, &jobs)));
     }
 
     /// Makes the executor claim `payout`, of which 42 is right.
@@ -133,6 +145,26 @@ impl Fixture {
     fn settle_job(&self, id: JobId) {
         while self.get_job(id).settlement.is_none() {
             self.network.chain.lock().produce_block();
+        }
+    }
+
+    /// Waits for a transaction whose action `is_expected`, and produces its block.
+    async fn include_next(&self, is_expected: impl Fn(&Action) -> bool) {
+        let is_sent = |transaction: &Transaction| is_expected(&transaction.body.action);
+        wait_until(|| self.network.chain.lock().mempool.iter().any(is_sent)).await;
+        self.network.chain.lock().produce_block();
+    }
+
+    /// Includes an extension of [`JOB`] in the last block of its window.
+    async fn include_extension(&self) {
+        let (chain, job) = (&self.network.chain, JOB);
+        let deadline_height = self.get_job(job).window_deadline_height.unwrap();
+        while chain.lock().get_height() + 1 < deadline_height {
+            chain.lock().produce_block();
+        }
+        if self.get_job(job).window_deadline_height == Some(deadline_height) {
+            let expected = Action::ExtendWindow { job, deadline_height };
+            self.include_next(|action| *action == expected).await;
         }
     }
 
@@ -231,22 +263,90 @@ async fn the_window_of_a_claimed_job_is_extended_until_the_job_is_executed() {
     fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
     let _watcher = fixture.start_watcher(&[]).await;
     fixture.claim_payout(JOB, 7);
-    let chain = &fixture.network.chain;
-    let include_next = async |is_expected: fn(&Action) -> bool| {
-        let is_sent = |transaction: &Transaction| is_expected(&transaction.body.action);
-        wait_until(|| chain.lock().mempool.iter().any(is_sent)).await;
-        chain.lock().produce_block();
-    };
+    // Ten polls pass. A job that has only just been found may still end in time.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(fixture.network.chain.lock().mempool, []);
     for _ in 0..3 {
-        let deadline_height = fixture.get_job(JOB).window_deadline_height.unwrap();
-        while chain.lock().get_height() + 1 < deadline_height {
-            chain.lock().produce_block();
-        }
-        include_next(|action| matches!(action, Action::ExtendWindow { .. })).await;
+        fixture.include_extension().await;
     }
     fixture.network.set_all_faults(Fault::None);
-    include_next(|action| matches!(action, Action::Claim { .. })).await;
+    fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
     assert_eq!(fixture.get_job(JOB).status, JobStatus::Disputed);
+}
+
+#[tokio::test]
+async fn a_watcher_without_the_bond_extends_the_window_of_a_lie_until_its_replay() {
+    let mut genesis = create_genesis();
+    let min_bond = genesis.parameters.min_bond;
+    genesis.balances.insert(create_signer(WATCHER).get_account(), Amount(2 * min_bond.0));
+    let fixture = Fixture::start_with_genesis(genesis).await;
+    let limit = Amount(1000 * min_bond.0);
+    let spec = JobSpec { limit, ..fixture.create_spec(0, SELECTED_BENEFICIARY) };
+    fixture.apply_actions(OWNER, create_batch_actions(0, &[spec]));
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    fixture.claim_payout(JOB, 7);
+    for _ in 0..limits::MAX_EXTENSION_COUNT {
+        fixture.include_extension().await;
+    }
+    assert_eq!(fixture.get_job(JOB).claim_count, 1);
+    let state = fixture.network.chain.lock().get_state().clone();
+    assert!(state.get_row::<tables::Replays>(&(JOB, ReplayTarget::Job)).unwrap().is_some());
+}
+
+#[tokio::test]
+async fn every_page_of_a_huge_selection_has_the_jobs_whose_windows_close() {
+    const DECOY_COUNT: u32 = 9000;
+    let fixture = Fixture::start().await;
+    fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
+    fixture.submit_batches(1..2, DECOY_COUNT, SELECTED_BENEFICIARY);
+    fixture.claim_payout(JOB, 42);
+    let mut watcher = fixture.start_watcher(&[]).await;
+    let count_read_jobs = |coverage: &Coverage| coverage.backlog_count + coverage.checked_count;
+    watcher.wait_for_coverage(|coverage| count_read_jobs(coverage) > DECOY_COUNT as usize).await;
+
+    // Whether a request that reads `JOB` and the last decoy has also read the first decoy.
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        let is_read = |batch, index| {
+            let key = Jobs::encode_key(&JobId { batch, index });
+            query.ranges.iter().any(|range| range.contains(&key))
+        };
+        if is_read(0, 0) && is_read(1, DECOY_COUNT - 1) {
+            _ = sender.send(is_read(1, 0));
+        }
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
+    // The first one can be a repetition of the request that has read all new jobs.
+    let mut flags = Vec::new();
+    while flags.len() <= 2 * VALIDATOR_COUNT && !flags.contains(&false) {
+        flags.extend(run_with_timeout(receiver.recv()).await);
+    }
+    assert!(flags.contains(&false), "each poll has read the whole selection");
+}
+
+#[tokio::test]
+async fn a_lie_is_challenged_while_the_owners_other_rows_are_still_being_read() {
+    for (table_id, is_batch_old) in [(JobSpecs::ID, false), (tables::Batches::ID, true)] {
+        let fixture = Fixture::start().await;
+        let actions = create_batch_actions(0, &[fixture.create_spec(0, SELECTED_BENEFICIARY)]);
+        let (old_actions, new_actions) = actions.split_at(is_batch_old.into());
+        fixture.apply_actions(OWNER, old_actions.to_vec());
+        let _watcher = fixture.start_watcher(&[]).await;
+        // No read that includes the row of batch 1 ever ends.
+        let decoy_key = [table_id, 0, 0, 0, 1, 0, 0, 0, 0];
+        fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+            match query.ranges.iter().any(|range| range.contains(&decoy_key)) {
+                true => Vec::new(),
+                false => encode(&chain.create_reply(chain.get_height(), query)),
+            }
+        })));
+        let decoy_actions = create_batch_actions(1, &[fixture.create_spec(0, "other")]);
+        fixture.apply_actions(OWNER, [new_actions, &decoy_actions].concat());
+        fixture.claim_payout(JOB, 7);
+        fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
+        assert_eq!(fixture.get_job(JOB).status, JobStatus::Disputed);
+    }
 }
 
 #[derive(Clone, Default)]
@@ -268,6 +368,8 @@ async fn a_challenge_is_reported_as_saved_only_with_receipts_in_time() {
         let (fixture, log) = (Fixture::start().await, LogBuffer::default());
         let writer = log.clone();
         let subscriber = tracing_subscriber::fmt().with_writer(move || writer.clone()).finish();
+        // With a single dispatcher, a call site that another test reaches first stays disabled.
+        let _second_dispatcher = tracing::Dispatch::new(tracing_subscriber::registry());
         let _guard = tracing::subscriber::set_default(subscriber);
         fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
         let mut watcher = fixture.start_watcher(&[]).await;

@@ -1,0 +1,88 @@
+//! An executor whose only core is busy with an endless dispute move (P8).
+
+use super::*;
+use gerdt_engine::{
+    Cancellation, Engine, Execution, JobDefinition, LoadedProgram, Priority, SnapshotCache,
+};
+use gerdt_worker::{Capacity, HonestHooks, WorkerRuntime, run_daemon};
+use std::num::NonZeroUsize;
+
+/// Also returns the number of executions that the move has completed.
+async fn start_executor(
+    fixture: &Fixture,
+    move_priority: Priority,
+) -> (AbortOnDropHandle<()>, Arc<AtomicUsize>) {
+    let client = fixture.network.create_client();
+    let runtime = WorkerRuntime::new(client, Engine::Interpreter, NonZeroUsize::MIN, 0);
+    let program = LoadedProgram::load(&fixture.elf, Engine::Interpreter).unwrap();
+    let config = fixture.create_spec(0, "a").to_machine_config();
+    let run_count = Arc::new(AtomicUsize::new(0));
+    let counter = run_count.clone();
+    let run_move = move |cancellation: &Cancellation| loop {
+        let (program, config) = (program.clone(), config.clone());
+        let definition = JobDefinition { program, config, data: None, stride: 1 << 20 };
+        let execution = Execution::new(definition, SnapshotCache::new(0).into()).unwrap();
+        if execution.compute_trace(cancellation).is_err() {
+            return;
+        }
+        counter.fetch_add(1, Ordering::Relaxed);
+    };
+    let task = tokio::spawn(async move {
+        let capacity =
+            Capacity { role: Role::Executor, slot_count: 1, core_count: 1, owners: [].into() };
+        let (signer, drain_request) = (create_signer(EXECUTOR), std::future::pending());
+        let daemon =
+            run_daemon(runtime.clone(), signer, Some(capacity), HonestHooks, drain_request);
+        tokio::join!(runtime.pool.run_work(move_priority, run_move), daemon).1.unwrap();
+    });
+    fixture.include_next(|action| matches!(action, Action::RegisterWorker { .. })).await;
+    (AbortOnDropHandle::new(task), run_count)
+}
+
+#[tokio::test]
+async fn a_lease_loads_its_program_during_a_later_round_of_a_game() {
+    let fixture = Fixture::start().await;
+    let _executor = start_executor(&fixture, Priority::Immediate([1, 0, 0])).await;
+    fixture.submit_batches(0..1, 1, "a");
+    fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
+    assert_eq!(fixture.get_job(JOB).claim_count, 1);
+}
+
+#[tokio::test]
+async fn a_late_lease_has_the_whole_core_until_it_ends() {
+    let fixture = Fixture::start().await;
+    let (_executor, run_count) = start_executor(&fixture, Priority::Urgent([0; 3])).await;
+    let elf = build_elf(&[jal(ZERO, 0)], &[]);
+    let program = hash_program(&elf);
+    let upload = Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes: elf };
+    // The job takes hours in the interpreter, but its declared rate makes it late at once.
+    let spec = JobSpec { program, step_limit: 1 << 42, ..fixture.create_spec(0, "a") };
+    let mut actions = create_batch_actions(0, &[spec]);
+    let Action::CreateBatch(spec) = actions[0].clone() else { unreachable!() };
+    actions[0] = Action::CreateRatedBatch { spec, rates: [(program, 1 << 46)].into() };
+    fixture.apply_actions(OWNER, [upload].into_iter().chain(actions));
+    let (chain, worker) = (&fixture.network.chain, create_signer(EXECUTOR).get_account());
+    let get_worker = || chain.lock().get_state().get_row::<tables::Workers>(&worker).unwrap();
+    while !get_worker().unwrap().is_suspended {
+        chain.lock().produce_block();
+    }
+    // The lease stays late when the worker has registered again.
+    fixture.include_next(|action| matches!(action, Action::RegisterWorker { .. })).await;
+
+    let get_count = || run_count.load(Ordering::Relaxed);
+    let wait_for_pause = async {
+        loop {
+            let count = get_count();
+            // Several times the period of the pool's slices.
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            if get_count() == count {
+                return count;
+            }
+        }
+    };
+    let count = run_with_timeout(wait_for_pause).await;
+    while get_worker().unwrap().used_slot_count > 0 {
+        chain.lock().produce_block();
+    }
+    wait_until(|| get_count() > count).await;
+}
