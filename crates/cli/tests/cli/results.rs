@@ -485,3 +485,17 @@ async fn validators_replay_a_job_that_reads_a_data_file() {
     }
     network.assert_results("shards").await;
 }
+
+#[tokio::test]
+async fn unconfigured_and_unreachable_holders_make_no_result_missing() {
+    let mut network = TestNetwork::start(create_options()).await;
+    network.submit_results_with(&[100_000], " --no-verifier").await;
+    network.wait_until_stored().await;
+    let client = network.devnet.create_validator_client("validator-0").unwrap();
+    assert_eq!(client.wait_for_results(0).await.unwrap().stored_count, 1);
+    assert!(!client.fetch_result(JobId { batch: 0, index: 0 }).await.unwrap().is_empty());
+
+    network.devnet.kill_nodes(|node| node.name != "validator-0").unwrap();
+    let result = client.wait_for_results(0).await;
+    assert!(matches!(result, Err(gerdt_client::ClientError::Unavailable { .. })), "{result:?}");
+}

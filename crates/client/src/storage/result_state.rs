@@ -55,6 +55,10 @@ pub(super) struct ResultRecord {
 }
 
 impl ResultRecord {
+    pub fn is_stored(&self) -> bool {
+        matches!(self.get_state(), ResultState::Stored { .. })
+    }
+
     pub fn get_state(&self) -> ResultState {
         let mut encodings = self.encodings.iter().map(|row| &row.1);
         let stored_height = encodings.clone().filter_map(|encoding| encoding.stored_height).max();
@@ -119,7 +123,7 @@ impl Client {
         let verifiers = self.fetch_batch(id.batch).await?.spec.verifiers;
         let mut records = self.fetch_result_records(&id, &[(id, job.clone())], &verifiers).await?;
         if verifiers.is_empty() && job.settlement.is_some() {
-            let verdict = self.verify_results(&records).await.remove(0);
+            let verdict = self.verify_results(&[&records[0]]).await.remove(0);
             records[0].is_undecodable = verdict == Err(DownloadError::BadEncoding);
         }
         Ok(records[0].get_state())

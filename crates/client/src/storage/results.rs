@@ -1,10 +1,12 @@
 //! The verified download of results, and the wait for their storage.
 
-use super::{ResultCounts, TransferError};
+use super::{DownloadError, ResultCounts, StorageClient, TransferError};
 use crate::{Client, ClientError};
 use gerdt_types::storage::ResultEncoding;
 use gerdt_types::tables::{Encodings, JobEncodings, Jobs, KeyPart, Table};
 use gerdt_types::{BatchNumber, JobId, JobStatus, KeyRange, TableRow};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
 
 impl Client {
     /// Downloads the result of the final `job` and checks it against its `result_root`.
@@ -18,16 +20,40 @@ impl Client {
         if outcome.result_bytes == 0 {
             return Ok(Vec::new());
         }
-        let (storage, mut last_error) = (self.create_storage_client(), TransferError::NoEncoding);
+        let mut last_error = TransferError::NoEncoding;
         // A later encoding exists because a verifier disagreed with an earlier one.
         for (number, encoding) in self.list_encodings(&job).await?.into_iter().rev() {
             let encoding = ResultEncoding { result_root: outcome.result_root, ..encoding };
-            match storage.download_results(&[(number, encoding)]).await.remove(0) {
+            match self.download_from_holders(&[(number, encoding)]).await.remove(0) {
                 Ok(result) => return Ok(result),
                 Err(error) => last_error = error.into(),
             }
         }
         Err(last_error)
+    }
+
+    /// Like [`StorageClient::download_results`]. If the configured validators serve too few shards,
+    /// it also asks every holder at its `rpc_url`.
+    pub(super) async fn download_from_holders(
+        &self,
+        encodings: &[TableRow<Encodings>],
+    ) -> Vec<Result<Vec<u8>, DownloadError>> {
+        let (storage, holders) = (self.create_storage_client(), self.get_validators().0);
+        let results = storage.download_results(encodings).await;
+        let has_url_per_holder = storage.urls.len() >= holders.len();
+        let is_incomplete = results.iter().any(|result| match result {
+            Err(DownloadError::TooFewShards { have_all_replied, .. }) => {
+                !(*have_all_replied && has_url_per_holder)
+            }
+            _ => false,
+        });
+        let holder_urls = holders.into_iter().map(|holder| holder.rpc_url);
+        let new_urls = Vec::from_iter(holder_urls.filter(|url| !storage.urls.contains(url)));
+        if !is_incomplete || new_urls.is_empty() {
+            return results;
+        }
+        let storage = StorageClient::new(self.clone(), [&storage.urls[..], &new_urls].concat());
+        storage.download_results(encodings).await
     }
 
     /// Counts the jobs of `batch` by the storage state of their results.
@@ -44,7 +70,17 @@ impl Client {
     /// their counts. The wait is bounded in blocks, so it lasts while the ledger is halted.
     ///
     /// If the batch has no verifier, a stored result counts as missing unless it can be downloaded.
+    /// If a holder that does not reply may have the absent shards, the call fails as in any outage.
     pub async fn wait_for_results(&self, batch: BatchNumber) -> Result<ResultCounts, ClientError> {
+        self.resume_result_wait(batch, &Mutex::default()).await
+    }
+
+    /// Like [`Client::wait_for_results`]. It does not download `decoded_jobs` again, and adds to them.
+    pub(crate) async fn resume_result_wait(
+        &self,
+        batch: BatchNumber,
+        decoded_jobs: &Mutex<BTreeSet<JobId>>,
+    ) -> Result<ResultCounts, ClientError> {
         let verifiers = self.fetch_batch(batch).await?.spec.verifiers;
         let jobs = self.scan_rows::<Jobs>(&batch).await?.value;
         loop {
@@ -55,10 +91,7 @@ impl Client {
                 awaited_records.max_by_key(|(_, record)| record.encodings.last().map(|row| row.0))
             else {
                 if verifiers.is_empty() {
-                    let verdicts = self.verify_results(&records).await;
-                    for (record, verdict) in records.iter_mut().zip(verdicts) {
-                        record.is_undecodable = verdict.is_err();
-                    }
+                    self.mark_undecodable(&mut records, decoded_jobs).await?;
                 }
                 return Ok(ResultCounts::new(&records));
             };

@@ -67,9 +67,9 @@ pub fn create_genesis() -> Genesis {
             operator_key,
             consensus_key: key.get_public_key(),
             proof_of_possession: key.create_proof_of_possession(&operator_key),
-            // Never dialed: every client overrides the URLs.
+            // Every client overrides the URLs, and nothing can listen on port 0.
             peer_address: format!("127.0.0.1:1{index}"),
-            rpc_url: format!("http://127.0.0.1:2{index}"),
+            rpc_url: format!("http://127.0.0.1:0/{index}"),
         }
     });
     Genesis {
