@@ -37,6 +37,8 @@ const NEARBY_PROBE_COUNT: usize = 6;
 const MAX_REFRESH_COUNT: usize = 3;
 /// When the whole ledger lags, every client probes at this interval, and adds to the load.
 const STALE_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// How long a decision waits while every validator that has replied may be faulty.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 /// The period of the cross-check that does not depend on the local clock being right.
 const CROSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// Above the time between the cross-checks of a client that polls, which repeats small random ones.
@@ -123,13 +125,13 @@ impl Client {
                 _ => self.get_full_probe_count(),
             };
             if self.schedule_cross_check(STALE_PROBE_INTERVAL)
-                && self.cross_check_height(height, probe_count).await?
+                && self.cross_check_height(height, probe_count, HEDGE_DELAY).await?
             {
                 return self.query_with_failover(ranges, WaitCondition::None, complete_count).await;
             }
         } else if self.schedule_cross_check(CROSS_CHECK_INTERVAL) {
             let (client, threshold) = (self.clone(), height + Height::from(MAX_LAG_BLOCKS));
-            tokio::spawn(async move { client.cross_check_height(threshold, 1).await });
+            tokio::spawn(async move { client.cross_check_height(threshold, 1, HEDGE_DELAY).await });
         }
         Ok(page)
     }
@@ -164,7 +166,7 @@ impl Client {
 
     /// Returns whether another validator proves a height above `threshold`, and if so adopts it.
     pub(crate) async fn find_height_above(&self, threshold: Height) -> Result<bool, ClientError> {
-        self.cross_check_height(threshold, self.get_full_probe_count()).await
+        self.cross_check_height(threshold, self.get_full_probe_count(), CONFIRMATION_TIMEOUT).await
     }
 
     /// Returns whether a cross-check is due, and if so records it as started.
@@ -178,14 +180,16 @@ impl Client {
     }
 
     /// Asks `probe_count` other validators for their height. The one that proves the greatest above
-    /// `threshold` becomes the primary validator. Returns whether any did.
+    /// `threshold` becomes the primary validator. Returns whether any did. It waits for
+    /// [`HEDGE_DELAY`], or for `timeout` while at most f have replied, the primary validator included.
     async fn cross_check_height(
         &self,
         threshold: Height,
         probe_count: usize,
+        timeout: Duration,
     ) -> Result<bool, ClientError> {
         let order = self.shared.transport.choose_order();
-        let deadline = Instant::now() + HEDGE_DELAY;
+        let start = Instant::now();
         let mut probes: FuturesUnordered<_> = (order[1..].iter().take(probe_count))
             .map(|url| self.attempt_query(url, &[], WaitCondition::None, Duration::ZERO))
             .collect();
@@ -193,6 +197,8 @@ impl Client {
         let (mut best, mut best_height, mut reply_count) = (None, threshold, 0);
         // Faulty validators can reply first, with a height that is only slightly greater.
         while (best.is_none() || reply_count <= max_faulty_count)
+            && let deadline =
+                start + if reply_count < max_faulty_count { timeout } else { HEDGE_DELAY }
             && let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await
         {
             let Ok(page) = result else { continue };

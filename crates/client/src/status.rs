@@ -4,11 +4,13 @@ use crate::{
     Client, ClientError, ReplyError,
     query::{Page, RETRY_DELAY, WaitCondition},
 };
+use futures::{StreamExt, future, stream::FuturesUnordered};
 use gerdt_types::tables::{ActiveProtocolVersion, LaneHeights};
 use gerdt_types::{ChainId, Height, Lane, ValidatorInfo, compute_inclusion_heights};
 use serde::Serialize;
-use std::{collections::BTreeMap, time::Duration};
-use tokio::time::{Instant, sleep_until};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until, timeout};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The ledger has no quorum if no block follows a stale one for this long.
@@ -62,15 +64,13 @@ impl Client {
     /// Asks every validator of the current set, at its `rpc_url`, to prove this client's height.
     pub async fn probe_validators(&self) -> Vec<ValidatorHealth> {
         let validators = self.get_validators().0.into_iter();
-        futures::future::join_all(validators.map(|info| self.probe_validator(info))).await
+        future::join_all(validators.map(|info| self.probe_validator(info))).await
     }
 
     async fn probe_validator(&self, info: ValidatorInfo) -> ValidatorHealth {
         let query = self.attempt_query(&info.rpc_url, &[], WaitCondition::None, Duration::ZERO);
-        let (reply, status) = tokio::join!(
-            tokio::time::timeout(PROBE_TIMEOUT, query),
-            self.fetch_node_status_from(&info.rpc_url)
-        );
+        let (reply, status) =
+            tokio::join!(timeout(PROBE_TIMEOUT, query), self.fetch_node_status_from(&info.rpc_url));
         let result = reply.map_or(Err(ReplyError::Timeout), |(_, page)| Ok(page?.height));
         ValidatorHealth {
             name: info.name,
@@ -97,8 +97,43 @@ impl Client {
         }
         let latest = self.query_page(&[], WaitCondition::None).await?;
         let next = self.wait_for_next_block(&latest).await?;
-        let has_quorum = next.height > latest.height;
+        let has_quorum =
+            next.height > latest.height && (!self.is_stale(&next) || self.confirm_progress().await);
         Ok((next, has_quorum))
+    }
+
+    /// Returns whether the heights of f+1 validators advance. Fewer can replay old states.
+    async fn confirm_progress(&self) -> bool {
+        let validators = self.get_validators();
+        let max_faulty_count = validators.get_max_faulty_count();
+        // Two URLs may name one validator, so each list has its own count.
+        let mut url_lists = vec![BTreeSet::from_iter(self.shared.transport.get_urls())];
+        if url_lists[0].len() <= 2 * max_faulty_count {
+            url_lists.push(validators.0.into_iter().map(|info| info.rpc_url).collect());
+        }
+        let mut confirmations = FuturesUnordered::from_iter(url_lists.iter().map(|urls| {
+            let probes =
+                FuturesUnordered::from_iter(urls.iter().map(|url| self.wait_for_advance(url)));
+            async move { probes.skip(max_faulty_count).next().await }
+        }))
+        .filter_map(future::ready);
+        let confirmation = timeout(self.get_max_age() + QUORUM_TIMEOUT, confirmations.next());
+        confirmation.await == Ok(Some(()))
+    }
+
+    /// Returns once the validator at `url` has proven one height and then a greater one.
+    async fn wait_for_advance(&self, url: &str) {
+        let mut condition = WaitCondition::None;
+        loop {
+            let start = Instant::now();
+            match (self.attempt_query(url, &[], condition, QUORUM_TIMEOUT).await.1, condition) {
+                (Ok(page), WaitCondition::None) => {
+                    condition = WaitCondition::BlockAfter(page.height, QUORUM_TIMEOUT);
+                }
+                (Ok(page), WaitCondition::BlockAfter(height, _)) if page.height > height => return,
+                _ => sleep_until(start + RETRY_DELAY).await,
+            }
+        }
     }
 
     /// Returns a state above `page`, or the same state once the next block is overdue.

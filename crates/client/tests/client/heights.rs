@@ -119,6 +119,52 @@ async fn status_follows_the_height_whatever_the_local_clock_says() {
     run_with_timeout(futures::future::join_all([0, 500, 300_000].map(check_case))).await;
 }
 
+/// Longer than the hedge delay.
+const SLOW_REPLY: Fault = Fault::Delay(Duration::from_millis(1200));
+
+#[tokio::test]
+async fn replayed_states_hide_no_halt() {
+    let check_case = async |(url_count, other_fault)| {
+        let network = Network::start().await;
+        {
+            let mut chain = network.chain.lock();
+            chain.is_stopped = true;
+            chain.change_validators(&network.urls, 3);
+            (0..20).for_each(|_| chain.produce_block());
+            chain.states.iter_mut().for_each(|state| state.0.timestamp_ms -= 60_000);
+        }
+        let validator_urls = network.urls[..url_count].to_vec();
+        let client =
+            network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+        let replay = Fault::Forge(std::sync::Arc::new(|chain, query| {
+            encode(&chain.create_reply(query.min_height.clamp(1, chain.get_height()), query))
+        }));
+        network.set_faults(&client, replay, other_fault);
+        assert!(!client.fetch_status().await.unwrap().has_quorum, "{url_count} URLs");
+    };
+    let cases = [(4, Fault::Silent), (4, Fault::Unavailable), (4, SLOW_REPLY), (1, Fault::None)];
+    run_with_timeout(futures::future::join_all(cases.map(check_case))).await;
+}
+
+#[tokio::test]
+async fn status_with_a_wrong_clock_and_one_url_finds_the_quorum() {
+    let network = Network::start().await;
+    network.chain.lock().clock_offset_ms = 300_000;
+    network.chain.lock().change_validators(&network.urls, 3);
+    let validator_urls = network.urls[..1].to_vec();
+    let client = network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+    assert!(client.fetch_status().await.unwrap().has_quorum);
+}
+
+#[tokio::test]
+async fn slow_validators_do_not_confirm_the_halt_of_a_frozen_one() {
+    let network = Network::start().await;
+    network.chain.lock().states[0].0.timestamp_ms -= 60_000;
+    let client = network.create_client();
+    network.set_faults(&client, create_lag_fault(|_| 0), SLOW_REPLY);
+    assert!(client.fetch_status().await.unwrap().has_quorum);
+}
+
 #[tokio::test]
 async fn first_read_with_a_slow_clock_bypasses_a_frozen_primary_validator() {
     let network = Network::start().await;

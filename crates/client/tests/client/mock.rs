@@ -24,6 +24,8 @@ pub enum Fault {
     Unavailable,
     /// Keeps the connection open and never replies.
     Silent,
+    /// Handles each request after this delay.
+    Delay(Duration),
     /// Answers queries with these bytes.
     Forge(Forgery),
     /// Drops transactions and gives this answer.
@@ -194,6 +196,10 @@ async fn apply_fault((chain, index): &Server) -> Result<Fault, StatusCode> {
     match fault {
         Fault::Unavailable => Err(StatusCode::SERVICE_UNAVAILABLE),
         Fault::Silent => std::future::pending().await,
+        Fault::Delay(delay) => {
+            tokio::time::sleep(delay).await;
+            Ok(Fault::None)
+        }
         fault => Ok(fault),
     }
 }
@@ -291,7 +297,12 @@ impl Network {
 
     /// Gives `fault` to the primary validator of `client`, and makes the others honest.
     pub fn set_primary_fault(&self, client: &Client, fault: Fault) {
-        self.set_all_faults(Fault::None);
+        self.set_faults(client, fault, Fault::None);
+    }
+
+    /// Gives `fault` to the primary validator of `client`, and `other_fault` to the others.
+    pub fn set_faults(&self, client: &Client, fault: Fault, other_fault: Fault) {
+        self.set_all_faults(other_fault);
         let index = self.urls.iter().position(|url| *url == client.get_primary_url()).unwrap();
         self.chain.lock().faults[index] = fault;
     }
