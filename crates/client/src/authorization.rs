@@ -3,10 +3,6 @@
 use crate::{Client, Signer, WriteError};
 use gerdt_types::{AccountId, Action, PublicKey, tables::Table};
 
-/// Changes no authorization. Its receipt proves a state that is later than the call's start.
-const BARRIER_ACTION: Action =
-    Action::AuthorizeSubmitter { submitter: PublicKey([0; 32]), is_authorized: false };
-
 impl Client {
     /// Submits `create_action(key)` for each of `keys` whose row in `T` disagrees with
     /// `is_authorized`, and returns their number.
@@ -26,7 +22,7 @@ impl Client {
         let mut actions = list_actions().await?;
         // A stale state must not skip a key.
         if actions.len() < keys.len() {
-            self.submit_action(signer, BARRIER_ACTION).await?;
+            self.submit_barrier(signer).await?;
             actions = list_actions().await?;
         }
         let outcomes = self.submit_actions(signer, actions).await;

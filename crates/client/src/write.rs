@@ -2,8 +2,8 @@
 
 use crate::{Client, ClientError, Delivery, decode_rows, poller::BlockPoller};
 use gerdt_types::{
-    AccountId, Action, Claim, Expiry, Height, KeyRange, MIN_EXECUTABLE_PROTOCOL_VERSION, Refusal,
-    Row, SecretKey, TraceReference, Transaction,
+    AccountId, Action, Claim, Expiry, Height, KeyRange, MIN_EXECUTABLE_PROTOCOL_VERSION, PublicKey,
+    Refusal, Row, SecretKey, TraceReference, Transaction,
     api::MAX_RESEND_INTERVAL_MS,
     get_encoded_length,
     limits::{RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT},
@@ -103,6 +103,14 @@ impl Client {
     /// Signs and submits one action. See [`Client::submit_actions`].
     pub async fn submit_action(&self, signer: &Signer, action: Action) -> WriteOutcome {
         self.submit_actions(signer, vec![action]).await.remove(0)
+    }
+
+    /// Saves a transaction that changes only the signer's balance. Later reads then show every write
+    /// that was final before this call, so a stale state cannot make the caller skip a write.
+    pub(crate) async fn submit_barrier(&self, signer: &Signer) -> WriteOutcome {
+        let action =
+            Action::AuthorizeSubmitter { submitter: PublicKey([0; 32]), is_authorized: false };
+        self.submit_action(signer, action).await
     }
 
     /// Signs and submits actions, which the ledger may apply in any order.

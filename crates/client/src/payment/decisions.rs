@@ -82,7 +82,8 @@ impl Client {
         is_selected: fn(&Payment) -> bool,
         decision: PaymentDecision,
     ) -> Result<DecisionSummary, BatchError> {
-        let observed_height = self.fetch_height().await?;
+        self.submit_barrier(signer).await?;
+        let observed_height = self.get_height();
         let payments = self.fetch_indexed_payments(batch, &mut Vec::new()).await?.into_iter();
         let selected = payments.filter(|(_, payment)| is_selected(payment));
         let indexes = Vec::from_iter(selected.map(|(id, _)| id.index));

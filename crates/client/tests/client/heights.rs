@@ -221,15 +221,7 @@ async fn a_stale_state_does_not_skip_a_revocation() {
     };
     assert_eq!(update_key(network.create_client(), true).await, Ok(1));
 
-    // Every validator serves the genesis state until the client reads a receipt.
-    let has_read_receipt = std::sync::atomic::AtomicBool::new(false);
-    network.set_all_faults(Fault::Forge(std::sync::Arc::new(move |chain, query| {
-        let prefix = Receipts::get_prefix_range(&()).start;
-        has_read_receipt
-            .fetch_or(query.ranges.iter().any(|range| range.start.starts_with(&prefix)), SeqCst);
-        let height = if has_read_receipt.load(SeqCst) { chain.get_height() } else { 0 };
-        encode(&chain.create_reply(height, query))
-    })));
+    network.set_all_faults(create_lag_until_receipt(0));
     assert_eq!(update_key(network.create_client(), false).await, Ok(1));
     assert_eq!(network.create_client().scan_rows::<Authorizations>(&()).await.unwrap().value, []);
     assert_eq!(update_key(network.create_client(), false).await, Ok(0));

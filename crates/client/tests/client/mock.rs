@@ -8,6 +8,7 @@ use gerdt_types::{api::*, certificate::*, limits::MAX_QUERY_BYTES, *};
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -317,6 +318,18 @@ impl Network {
 pub fn create_lag_fault(map_height: fn(Height) -> Height) -> Fault {
     Fault::Forge(Arc::new(move |chain, query| {
         encode(&chain.create_reply(map_height(chain.get_height()), query))
+    }))
+}
+
+/// Returns a fault that serves the state at `stale_height` until a client reads a receipt.
+pub fn create_lag_until_receipt(stale_height: Height) -> Fault {
+    let has_read_receipt = AtomicBool::new(false);
+    Fault::Forge(Arc::new(move |chain, query| {
+        let prefix = <tables::Receipts as tables::Table>::get_prefix_range(&()).start;
+        has_read_receipt
+            .fetch_or(query.ranges.iter().any(|range| range.start.starts_with(&prefix)), SeqCst);
+        let height = if has_read_receipt.load(SeqCst) { chain.get_height() } else { stale_height };
+        encode(&chain.create_reply(height, query))
     }))
 }
 

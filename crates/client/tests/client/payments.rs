@@ -132,3 +132,18 @@ async fn only_a_current_explicit_release_by_the_owner_pays_an_unverified_job() {
     let result = client.control_payments(&owner, 0, &[0], Hold, client.get_height()).await;
     assert_eq!(result, Err(BatchError::PaymentExported("job-0".into())));
 }
+
+#[tokio::test]
+async fn a_stale_state_does_not_skip_a_release() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    let (claims, stale_height) = (create_batch(&client).await, client.get_height());
+    client.submit_transactions(&claims).await;
+    run_with_timeout(client.wait_for_batch(0, |_| {})).await.unwrap();
+
+    network.set_all_faults(create_lag_until_receipt(stale_height));
+    let summary = network.create_client().release_all_unverified(&create_signer(0), 0).await;
+    assert_eq!(summary.unwrap().payment_count, JOB_COUNT as usize);
+    let payments = client.fetch_payments(0).await.unwrap();
+    assert!(payments.iter().all(|payment| payment.state == PaymentState::Payable));
+}
