@@ -52,9 +52,12 @@ pub enum WriteError {
 /// Why the client stopped waiting for a proof.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnknownCause {
-    /// More than f mempools refuse it for now. A validator that holds it may still include it.
+    /// More than f mempools give this refusal for now. A validator that holds it may still include it.
     #[error("validators do not admit the transaction: {0}")]
     NotAdmitted(Refusal),
+    /// Too few validators are configured, or their refusals differ, so this one may be false.
+    #[error("a validator does not admit the transaction: {0}")]
+    UnconfirmedRefusal(Refusal),
     #[error("the state holds no record of the transaction")]
     NoRecord,
     #[error(transparent)]
@@ -74,8 +77,16 @@ impl From<ClientError> for WriteError {
 }
 
 impl WriteError {
-    /// Returns the ledger's reason, whether it is proven or only reported by f+1 validators.
+    /// Returns the reported reason, which may be false. It can only guide a retry or a verified read.
     pub fn get_refusal(&self) -> Option<&Refusal> {
+        match self {
+            Self::Unknown(UnknownCause::UnconfirmedRefusal(refusal)) => Some(refusal),
+            _ => self.get_confirmed_refusal(),
+        }
+    }
+
+    /// Returns the ledger's reason, if it is proven or identical from f+1 validators.
+    pub fn get_confirmed_refusal(&self) -> Option<&Refusal> {
         match self {
             Self::Refused(refusal) | Self::Unknown(UnknownCause::NotAdmitted(refusal)) => {
                 Some(refusal)
@@ -236,7 +247,7 @@ impl Client {
         let records =
             poller.read_next_state(&ranges, self.get_block_interval() * wait_blocks).await?;
         let min_count = self.get_validators().get_max_faulty_count() + 1;
-        let min_count = min_count.min(self.shared.transport.get_urls().len());
+        let url_count = self.shared.transport.get_urls().len();
         let mut range_rows = records.value.into_iter();
         let write_rows = Vec::from_iter(
             pending
@@ -249,8 +260,8 @@ impl Client {
                 Some(expiry) => self.decide_by_receipt(expiry, records.height, &rows[0])?,
                 None => claim.and_then(|claim| decide_by_claim(write.transaction, &claim)),
             };
-            *write.outcome =
-                outcome.or_else(|| write.decide_by_admissions(min_count, records.height));
+            *write.outcome = outcome
+                .or_else(|| write.decide_by_admissions(min_count, url_count, records.height));
         }
         pending.retain(|write| write.outcome.is_none());
         Ok(records.height)
@@ -358,19 +369,32 @@ impl PendingWrite<'_> {
         *pending_count == 0 && !refusals.is_empty() && self.duplicate_height.is_none()
     }
 
-    /// Stops waiting once `min_count` validators give the same kind of refusal.
-    fn decide_by_admissions(&mut self, min_count: usize, height: Height) -> Option<WriteOutcome> {
+    /// Stops waiting once `min_count` validators, or all `url_count`, give the same kind of refusal.
+    /// Honest ones at different heights can differ in its fields.
+    fn decide_by_admissions(
+        &mut self,
+        min_count: usize,
+        url_count: usize,
+        height: Height,
+    ) -> Option<WriteOutcome> {
         let refusals = &self.delivery.refusals;
-        let refusal = refusals.iter().find(|candidate| {
+        let count_copies =
+            |refusal: &&Refusal| refusals.iter().filter(|other| other == refusal).count();
+        let candidates = refusals.iter().filter(|candidate| {
             let kinds = refusals.iter().map(discriminant);
-            kinds.filter(|kind| *kind == discriminant(*candidate)).count() >= min_count
-        })?;
+            kinds.filter(|kind| *kind == discriminant(*candidate)).count()
+                >= min_count.min(url_count)
+        });
+        let refusal = candidates.max_by_key(count_copies)?;
         // Either another transaction did the same, or this one's receipt is not certified yet.
         if matches!(refusal, Refusal::Duplicate | Refusal::AlreadyRefused { .. })
             && height < *self.duplicate_height.get_or_insert(height) + CERTIFICATION_BLOCKS
         {
             return None;
         }
-        Some(Err(WriteError::Unknown(UnknownCause::NotAdmitted(refusal.clone()))))
+        Some(Err(WriteError::Unknown(match count_copies(&refusal) >= min_count {
+            true => UnknownCause::NotAdmitted(refusal.clone()),
+            false => UnknownCause::UnconfirmedRefusal(refusal.clone()),
+        })))
     }
 }

@@ -91,7 +91,7 @@ pub(crate) async fn register_worker(
         }
     }
     if let Some(refusal @ (Refusal::WrongMachineVersion { .. } | Refusal::OutOfRange { .. })) =
-        find_refusal(&result)
+        result.as_ref().err().and_then(WriteError::get_confirmed_refusal)
     {
         return Err(WorkerError::RegistrationRefused(refusal.clone()));
     }

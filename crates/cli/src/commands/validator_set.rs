@@ -145,7 +145,7 @@ impl Command {
 async fn waive_handover(client: &Client, signer: &Signer, digest: Hash) -> Result<()> {
     if client.fetch_protocol_version().await? >= 5
         && let Err(error) = client.submit_action(signer, Action::WaiveHandover { digest }).await
-        && !matches!(error.get_refusal(), Some(Refusal::ApprovalsClosed { .. }))
+        && !matches!(error.get_confirmed_refusal(), Some(Refusal::ApprovalsClosed { .. }))
     {
         return Err(error).context("the approval stands, but without --allow-data-loss");
     }

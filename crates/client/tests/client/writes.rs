@@ -68,6 +68,28 @@ async fn a_mempool_refusal_is_not_reported_as_proven() {
 }
 
 #[tokio::test]
+async fn only_identical_refusals_from_f_plus_1_validators_are_confirmed() {
+    let network = Network::start().await;
+    let create_refusal = |expected| Refusal::WrongMachineVersion { expected, actual: 1 };
+    for (versions, expected) in [(&[7][..], None), (&[7, 8], None), (&[8, 8], Some(8))] {
+        for (index, &version) in versions.iter().enumerate() {
+            network.chain.lock().faults[index] =
+                Fault::Censor(Admission::Refused(create_refusal(version)));
+        }
+        let validator_urls = network.urls[..versions.len()].to_vec();
+        let client =
+            network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+        let error = client.submit_action(&create_signer(0), TRANSFER).await.unwrap_err();
+        assert!(error.get_refusal().is_some(), "{error}");
+        let is_confirmed = matches!(error, WriteError::Unknown(UnknownCause::NotAdmitted(_)));
+        assert_eq!(
+            error.get_refusal().filter(|_| is_confirmed),
+            expected.map(create_refusal).as_ref()
+        );
+    }
+}
+
+#[tokio::test]
 async fn a_receipt_proves_a_refusal() {
     let network = Network::start().await;
     let action = Action::Transfer { recipient: RECIPIENT, amount: BALANCE - Amount(100) };

@@ -77,8 +77,7 @@ async fn a_worker_with_another_machine_version_stops_and_names_both_versions() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue unproven-refusal-stops-worker")]
 async fn one_of_four_validators_cannot_stop_a_worker() {
     let error = run_refused_worker(4).await;
-    assert!(error.is_none(), "known issue unproven-refusal-stops-worker: {error:?}");
+    assert!(error.is_none(), "{error:?}");
 }
