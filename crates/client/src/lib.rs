@@ -29,6 +29,7 @@ mod storage;
 mod tasks;
 mod transfer;
 mod transport;
+mod upload_window;
 mod write;
 
 pub use batch::*;
@@ -98,6 +99,7 @@ struct SharedState {
     /// When a storage request to each URL last timed out.
     storage_timeouts: Mutex<BTreeMap<String, tokio::time::Instant>>,
     redundant_write_permits: tokio::sync::Semaphore,
+    bulk_window: upload_window::UploadWindow,
     last_cross_check: Mutex<Option<tokio::time::Instant>>,
     primary_choice: std::sync::Once,
 }
@@ -130,6 +132,10 @@ impl Client {
             last_cross_check: Mutex::default(),
             primary_choice: std::sync::Once::new(),
             redundant_write_permits: tokio::sync::Semaphore::new(write::MAX_REDUNDANT_WRITE_COUNT),
+            bulk_window: upload_window::UploadWindow::new(
+                program::MAX_PENDING_CHUNK_COUNT,
+                query::HEDGE_DELAY,
+            ),
             storage_timeouts: Mutex::default(),
             genesis,
             chain_id,

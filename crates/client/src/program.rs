@@ -13,7 +13,7 @@ use tokio::time::{Duration, Instant, sleep_until};
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
 /// The chunks that await their receipts. Leaders take about ten per block, and a receipt takes
 /// up to eight blocks on a wide-area network. More would wait long enough to be sent again.
-const MAX_PENDING_CHUNK_COUNT: usize = 64;
+pub(crate) const MAX_PENDING_CHUNK_COUNT: usize = 64;
 /// Jobs are sent at about the rate at which leaders take them. A backlog would be forwarded to
 /// each new leader, raise the lane's fee (B3), and lose the order of concurrent requests.
 const JOB_SEND_INTERVAL: Duration = Duration::from_micros(50);

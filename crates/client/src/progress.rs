@@ -42,6 +42,12 @@ pub(crate) fn record_received_bytes(byte_count: usize) {
     });
 }
 
+/// Extends `period` by the time to send `size_bytes`, whose progress socket buffers hide.
+pub(crate) fn compute_upload_timeout(period: Duration, size_bytes: usize) -> Duration {
+    let transfer_time = Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_S);
+    period.saturating_add(transfer_time).min(period.saturating_mul(MAX_PERIOD_COUNT as u32))
+}
+
 /// Runs `request` until it completes, or until a `period` passes without progress of its reply.
 pub(crate) async fn run_with_idle_timeout<T>(
     period: Duration,

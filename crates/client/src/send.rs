@@ -1,5 +1,6 @@
 //! Delivery of transactions to mempools. Nothing in this module is proven.
 
+use crate::progress::compute_upload_timeout;
 use crate::{Client, ReplyError, query::HEDGE_DELAY, transport::RpcUrl};
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -19,6 +20,10 @@ const FAN_OUT_FACTOR: usize = 10;
 /// censoring, about one client in 30 starts without an honest one among them.
 const JOB_TARGET_COUNT: usize = 3;
 const MAX_REPLY_BYTES: usize = 1 << 20;
+/// A send of this size shares the client's upload window, unless it has claims or moves.
+const MIN_WINDOWED_BYTES: usize = 16 << 10;
+/// Exceeds the latency to which the window can overshoot, because copies would share the uplink.
+const WINDOWED_HEDGE_DELAY: Duration = Duration::from_secs(3);
 
 /// What validators said about one transaction. It is a hint, not a receipt.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -59,7 +64,7 @@ impl Client {
     /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the primary
     /// validator, or for claims and moves to three fixed validators. Attempt k goes to 10^k
     /// validators, so repeated calls reach all of them (T3). If none of those replies within a
-    /// second, the fan-out widens within this call.
+    /// second, or three for bulk data, the fan-out widens within this call.
     pub async fn send_transactions(
         &self,
         transactions: &[Transaction],
@@ -75,6 +80,12 @@ impl Client {
         attempt: u32,
         is_redundant: bool,
     ) -> Vec<Delivery> {
+        let is_windowed =
+            !has_job(transactions) && get_encoded_length(&transactions) >= MIN_WINDOWED_BYTES;
+        let (permit, hedge_delay) = match is_windowed {
+            true => (Some(self.shared.bulk_window.acquire_permit().await), WINDOWED_HEDGE_DELAY),
+            false => (None, HEDGE_DELAY),
+        };
         let requests = self.encode_requests(transactions, MAX_BLOCK_BYTES / 2);
         let mut deliveries = vec![Delivery::default(); transactions.len()];
         let (targets, mut target_count) = self.choose_targets(transactions, attempt);
@@ -83,21 +94,27 @@ impl Client {
         }
         let mut targets = targets.into_iter();
         let mut tasks = FuturesUnordered::new();
-        let mut has_reply = false;
-        while !has_reply && (targets.len() > 0 || !tasks.is_empty()) {
+        let (start, mut latency) = (Instant::now(), None);
+        while latency.is_none() && (targets.len() > 0 || !tasks.is_empty()) {
             let urls = targets.by_ref().take(target_count);
             tasks.extend(urls.map(|url| self.start_delivery(url, requests.clone())));
-            let deadline = Instant::now() + HEDGE_DELAY;
+            let round_start = Instant::now();
+            let mut deadline = round_start + hedge_delay;
             while let Ok(Some(result)) = timeout_at(deadline, tasks.next()).await {
                 if let Some(admissions) = result {
                     record_admissions(&mut deliveries, admissions);
-                    has_reply = true;
+                    latency.get_or_insert(start.elapsed());
+                    deadline = round_start + HEDGE_DELAY;
                 }
             }
-            if !has_reply && target_count == 1 {
+            if latency.is_none() && target_count == 1 {
                 self.shared.transport.rotate_primary_validator();
             }
             target_count = target_count.saturating_mul(2);
+        }
+        // A Byzantine primary validator could otherwise keep the window at its minimum.
+        if permit.zip(latency).is_some_and(|(permit, latency)| !permit.record_latency(latency)) {
+            self.shared.transport.rotate_primary_validator();
         }
         deliveries
     }
@@ -110,7 +127,7 @@ impl Client {
     fn choose_targets(&self, transactions: &[Transaction], attempt: u32) -> (Vec<RpcUrl>, usize) {
         let (transport, count) = (&self.shared.transport, FAN_OUT_FACTOR.saturating_pow(attempt));
         let min_age = Duration::from_millis(MAX_RESEND_INTERVAL_MS);
-        if transactions.iter().any(|transaction| transaction.body.action.get_job().is_some()) {
+        if has_job(transactions) {
             if attempt == 1 {
                 transport.shuffle_job_order(min_age);
             }
@@ -141,7 +158,9 @@ impl Client {
         url: RpcUrl,
         requests: Arc<[Request]>,
     ) -> impl Future<Output = Option<Vec<Admission>>> + use<> {
-        let delivery = timeout(self.shared.timeout, self.clone().post_requests(url, requests));
+        let size_bytes = requests.iter().map(|request| request.body.len()).sum();
+        let duration = compute_upload_timeout(self.shared.timeout, size_bytes);
+        let delivery = timeout(duration, self.clone().post_requests(url, requests));
         tokio::spawn(delivery).map(|result| result.ok()?.ok()?.ok())
     }
 
@@ -182,6 +201,10 @@ impl Client {
         }
         Ok(admissions)
     }
+}
+
+fn has_job(transactions: &[Transaction]) -> bool {
+    transactions.iter().any(|transaction| transaction.body.action.get_job().is_some())
 }
 
 /// A Byzantine validator chooses the strings of its refusal, which reach terminals and logs.

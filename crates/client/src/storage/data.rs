@@ -1,7 +1,7 @@
 //! Upload and download of shared data files (R7).
 
 use super::{StorageClient, TransferError, transfer::compute_chunk_seed};
-use crate::{Client, Signer};
+use crate::{Client, Signer, upload_window::UploadWindow};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_types::storage::{
@@ -14,6 +14,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const CONCURRENT_CHUNK_COUNT: usize = 8;
+/// Twice this, to which the upload window can overshoot, is well below a request's timeout.
+const TARGET_CHUNK_LATENCY: Duration = Duration::from_secs(4);
 /// With f validators discarding uploads, a file misses every honest one with probability 3^-11.
 const MAX_ROUND_COUNT: usize = 12;
 /// The time that validators get to copy chunks from each other before the next round.
@@ -39,12 +41,13 @@ impl Client {
             _ => {}
         }
         let (storage, min_height) = (self.create_storage_client(), self.get_height());
+        let window = UploadWindow::new(CONCURRENT_CHUNK_COUNT, TARGET_CHUNK_LATENCY);
         for round in 0..MAX_ROUND_COUNT {
             let chunks =
                 manifest.list_chunks().into_iter().zip(data.get_bytes().chunks(DATA_CHUNK_BYTES));
-            let uploads = Vec::from_iter(
-                chunks.map(|((id, _), bytes)| storage.upload_chunk(id, bytes, min_height, round)),
-            );
+            let uploads = Vec::from_iter(chunks.map(|((id, _), bytes)| {
+                storage.upload_chunk(id, bytes, min_height, round, &window)
+            }));
             let outcome = stream::iter(uploads)
                 .buffer_unordered(CONCURRENT_CHUNK_COUNT)
                 .try_collect::<()>()
@@ -99,15 +102,19 @@ impl StorageClient {
         bytes: &[u8],
         min_height: u64,
         round: usize,
+        window: &UploadWindow,
     ) -> Result<(), TransferError> {
+        let permit = window.acquire_permit().await;
         let body = Bytes::from(encode(&ChunkUpload { min_height, id, bytes: bytes.to_vec() }));
         let seed_id = if round == 0 { id } else { ChunkId { index: 0, ..id } };
         let order = self.rank_validators(compute_chunk_seed(seed_id));
         let mut outcome = Ok(());
         for rank in round..round + order.len() {
+            let start = Instant::now();
             outcome =
                 self.post_upload(order[rank % order.len()], CHUNK_UPLOAD_PATH, body.clone()).await;
             if outcome.is_ok() {
+                permit.record_latency(start.elapsed());
                 break;
             }
         }

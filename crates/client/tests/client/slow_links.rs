@@ -2,8 +2,9 @@
 
 use crate::mock::*;
 use gerdt_client::{Client, ClientOptions, StorageClient};
+use gerdt_types::api::{Admission, Submission};
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
-use gerdt_types::{Hash, encode, tables::Accounts};
+use gerdt_types::{Hash, decode, encode, tables::Accounts};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -74,11 +75,36 @@ async fn a_reply_that_is_arriving_outlasts_the_timeout() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue slow-uplink-never-submits")]
 async fn a_submission_that_is_being_sent_outlasts_the_timeout() {
     let network = Network::start().await;
     let client = create_slow_client(&network).await;
     let transactions = vec![client.sign_action(&create_signer(0), TRANSFER); 500];
     let deliveries = client.send_transactions(&transactions, 0).await;
-    assert_eq!(deliveries[0].pending_count, 1, "known issue slow-uplink-never-submits");
+    assert_eq!(deliveries[0].pending_count, 1);
+}
+
+#[tokio::test]
+async fn concurrent_bulk_sends_do_not_flood_a_shared_uplink_with_copies() {
+    const SEND_COUNT: usize = 32;
+    let (link, request_count) =
+        (Arc::new(tokio::sync::Mutex::new(())), Arc::new(AtomicUsize::new(0)));
+    let counter = request_count.clone();
+    let routes = axum::Router::new().fallback(async move |body: axum::body::Bytes| {
+        counter.fetch_add(1, Relaxed);
+        let _transfer = link.lock().await;
+        tokio::time::sleep(Duration::from_millis(150)).await;
+        encode(&vec![Admission::Pending; decode::<Submission>(&body).unwrap().transactions.len()])
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap()); 4];
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    let client =
+        Client::new(create_genesis(), ClientOptions { validator_urls, ..Default::default() })
+            .unwrap();
+    let transactions = vec![client.sign_action(&create_signer(0), TRANSFER); 200];
+    let sends = (0..SEND_COUNT).map(|_| client.send_transactions(&transactions, 0));
+    let deliveries = futures::future::join_all(sends).await;
+    let request_count = request_count.load(Relaxed);
+    assert!(request_count < 2 * SEND_COUNT, "{request_count} requests");
+    assert!(deliveries.iter().flatten().all(|delivery| delivery.pending_count > 0));
 }

@@ -1,0 +1,67 @@
+//! Congestion control for concurrent uploads.
+//!
+//! Socket buffers hide how much of a request has left, so only the time until its reply shows that
+//! the uplink is full. Without a limit, requests that share a slow link all time out together.
+
+use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// Limits the requests in flight to a number at which each takes about `target_latency`.
+pub(crate) struct UploadWindow {
+    permits: Semaphore,
+    /// The permits that exist, free or not.
+    size: Mutex<usize>,
+    max_size: usize,
+    target_latency: Duration,
+}
+
+/// Admits one request. Dropping it leaves the window's size unchanged.
+pub(crate) struct UploadPermit<'a>(SemaphorePermit<'a>, &'a UploadWindow);
+
+impl UploadWindow {
+    pub fn new(max_size: usize, target_latency: Duration) -> Self {
+        Self { permits: Semaphore::new(1), size: Mutex::new(1), max_size, target_latency }
+    }
+
+    /// Admits callers in the order of their calls.
+    pub async fn acquire_permit(&self) -> UploadPermit<'_> {
+        UploadPermit(self.permits.acquire().await.expect("the semaphore stays open"), self)
+    }
+}
+
+impl UploadPermit<'_> {
+    /// Resizes the window after a reply. Returns false if even a single request is too slow.
+    pub fn record_latency(self, latency: Duration) -> bool {
+        let Self(permit, window) = self;
+        let mut size = window.size.lock();
+        if latency > window.target_latency {
+            if *size == 1 {
+                return false;
+            }
+            *size -= 1;
+            permit.forget();
+        } else if *size < window.max_size {
+            *size += 1;
+            window.permits.add_permits(1);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn size_follows_the_latency_within_its_bounds() {
+        let window = UploadWindow::new(3, Duration::from_secs(2));
+        for (latency_s, expected_size, is_adjustable) in
+            [(1, 2, true), (1, 3, true), (1, 3, true), (3, 2, true), (3, 1, true), (3, 1, false)]
+        {
+            let permit = window.acquire_permit().await;
+            assert_eq!(permit.record_latency(Duration::from_secs(latency_s)), is_adjustable);
+            assert_eq!(window.permits.available_permits(), expected_size);
+        }
+    }
+}
