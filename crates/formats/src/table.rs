@@ -26,6 +26,10 @@ static LABELLED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
         .expect("valid pattern")
 });
 
+/// Capitalized text without digits, such as `Flood jobs`.
+static CAPITALIZED_WORDS: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^\p{Lu}\p{Ll}\D*$").expect("valid pattern"));
+
 /// Space for the largest input in hexadecimal, and for columns that are ignored.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
@@ -186,13 +190,17 @@ impl TableRow<'_> {
         Some(CellPosition { line: self.line, column: index + 1, name })
     }
 
-    /// Rejects a record above the header that is not a title.
-    fn validate_title(&self, schema: &Schema) -> Result<(), TableError> {
+    /// Rejects a record above the header that is not a title. One that lacks a required value and
+    /// has words for its id is a title, unless the table `has_word_ids`.
+    fn validate_title(&self, schema: &Schema, has_word_ids: bool) -> Result<(), TableError> {
         self.validate_quotes(schema, 0)?;
         let cells = Vec::from_iter(self.record.iter());
         let text = cells.join(&self.separator);
         let is_sentence = !self.has_all_columns(cells.len()) && has_spaced_separators(&cells);
-        let is_row = (!is_sentence && Self::resembles_row(&cells))
+        let is_damaged_row = !is_sentence
+            && Self::resembles_row(&cells)
+            && (has_word_ids || !self.has_word_id(schema));
+        let is_row = is_damaged_row
             || (SEPARATORS.into_iter())
                 .any(|separator| self.has_required_values(schema, &split_cells(&text, separator)));
         if is_row && !LABELLED_AMOUNT.is_match(&text) {
@@ -202,6 +210,13 @@ impl TableRow<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// Returns whether the first required column, which identifies a row, holds capitalized words.
+    fn has_word_id(&self, schema: &Schema) -> bool {
+        let position = self.find_position(schema.required[0]);
+        let cell = position.and_then(|position| self.record.get(position.column - 1));
+        cell.is_some_and(|cell| CAPITALIZED_WORDS.is_match(cell.trim_ascii()))
     }
 
     /// Rejects a record that spans more than `max_row_count` lines which look like whole rows.
@@ -312,7 +327,13 @@ pub(crate) fn read_table(
 
     let mut reader = create_reader(prefix.chain(input).chain(&b"\n\n"[..]), separator);
     let (mut record, mut columns, mut first_row_length) = (ByteRecord::new(), Vec::new(), None);
-    let mut titles = Vec::new();
+    let (mut titles, mut has_word_ids) = (Vec::new(), false);
+    let validate_titles = |titles: &[(u64, ByteRecord)], columns: &[Column], has_word_ids| {
+        titles.iter().try_for_each(|(line, record)| {
+            TableRow { line: *line, separator, columns, record }
+                .validate_title(schema, has_word_ids)
+        })
+    };
     while reader.read_byte_record(&mut record).map_err(io::Error::from)? {
         // The record's own position precedes the empty lines above it, so count back from its end.
         let newline_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
@@ -323,10 +344,7 @@ pub(crate) fn read_table(
                 columns = schema
                     .parse_header(&record)
                     .map_err(|reason| TableError::Header { line, reason })?;
-                for (line, record) in &titles {
-                    TableRow { line: *line, separator, columns: &columns, record }
-                        .validate_title(schema)?;
-                }
+                validate_titles(&titles, &columns, has_word_ids)?;
                 TableRow { line, separator, columns: &columns, record: &record }
                     .validate_quotes(schema, 0)?;
             } else {
@@ -340,6 +358,10 @@ pub(crate) fn read_table(
             }
             row.validate_quotes(schema, 1)?;
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
+            if !has_word_ids && row.has_word_id(schema) {
+                has_word_ids = true;
+                validate_titles(&titles, &columns, has_word_ids)?;
+            }
             visit_row(&row)?;
         }
     }

@@ -317,8 +317,19 @@ fn an_input_that_became_a_date_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue ordinary-jobs-files-refused")]
 fn a_title_with_three_cells_and_a_number_is_accepted() {
-    let actual = count_program_jobs(&format!("Flood,Rhine,2027,,\n{PROGRAM_HEADER}\na,p,9,9,5"));
-    assert_eq!(actual, Ok(1), "known issue ordinary-jobs-files-refused");
+    for title in ["Flood,Rhine,2027,,", "Night,2027-01-08,Jobs,2"] {
+        assert_eq!(count_program_jobs(&format!("{title}\n{PROGRAM_HEADER}\na,p,9,9,5")), Ok(1));
+    }
+}
+
+#[test]
+fn a_title_that_may_be_a_job_is_refused() {
+    for (title, id) in
+        [("Flood,Rhine,2027,9", "a"), ("Flood,Rhine,2027", "Storm"), ("Job-1,p,9", "a")]
+    {
+        let error =
+            count_program_jobs(&format!("{title}\n{PROGRAM_HEADER}\nb,p,9,9,5\n{id},p,9,9,5"));
+        assert!(error.unwrap_err().starts_with("line 1: the row is above the header"), "{title}");
+    }
 }
