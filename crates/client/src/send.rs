@@ -209,7 +209,7 @@ fn has_job(transactions: &[Transaction]) -> bool {
 
 /// A Byzantine validator chooses the strings of its refusal, which reach terminals and logs.
 fn is_plain_text(refusal: &Refusal) -> bool {
-    !refusal.to_string().contains(char::is_control)
+    !refusal.to_string().contains(gerdt_types::is_unprintable)
 }
 
 fn record_admissions(deliveries: &mut [Delivery], admissions: Vec<Admission>) {
@@ -240,7 +240,7 @@ mod tests {
 
     #[test]
     fn refusal_with_control_characters_is_discarded() {
-        let refusals = ["too long", "x\nforged log line", "\u{1b}[2J"]
+        let refusals = ["too long", "x\nforged log line", "\u{1b}[2J", "\u{202e}x"]
             .map(|reason| Refusal::InvalidTrace { reason: reason.into() });
         let mut deliveries = [Delivery::default()];
         for refusal in refusals.clone() {

@@ -3,7 +3,7 @@
 use crate::context::Context;
 use anyhow::{Context as _, Result, anyhow};
 use gerdt_client::NetworkStatus;
-use gerdt_types::{Lane, PROTOCOL_VERSION, api::NodeStatus};
+use gerdt_types::{Lane, PROTOCOL_VERSION, api::NodeStatus, escape_text};
 use serde::Serialize;
 use std::io::{self, Write};
 
@@ -61,7 +61,7 @@ fn write_network(output: &mut dyn Write, status: &NetworkStatus) -> io::Result<(
         }
         _ => "finalizing blocks, but the windows of challenged jobs are not closing",
     };
-    writeln!(output, "chain       {} ({})", status.chain_name, status.chain_id)?;
+    writeln!(output, "chain       {} ({})", escape_text(&status.chain_name), status.chain_id)?;
     let version = status.protocol_version;
     writeln!(output, "protocol    {version} (this binary supports up to {PROTOCOL_VERSION})")?;
     writeln!(output, "height      {} ({:.1} s old)", status.height, status.block_age_s)?;
@@ -71,7 +71,7 @@ fn write_network(output: &mut dyn Write, status: &NetworkStatus) -> io::Result<(
         writeln!(output, "stalled     the {name} lane is {lag_blocks} blocks behind")?;
     }
     writeln!(output, "validators  {} (quorum {})", status.validator_count, status.quorum_count)?;
-    writeln!(output, "served by   {}", status.validator_url)
+    writeln!(output, "served by   {}", escape_text(&status.validator_url))
 }
 
 fn write_node(output: &mut dyn Write, node: &NodeStatus) -> io::Result<()> {
@@ -92,6 +92,37 @@ fn write_node(output: &mut dyn Write, node: &NodeStatus) -> io::Result<()> {
         )?;
     }
     node.components.iter().try_for_each(|(name, state)| {
-        writeln!(output, "{}", format!("{name:<11} {state}").replace(char::is_control, " "))
+        writeln!(output, "{}", escape_text(&format!("{name:<11} {state}")))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gerdt_types::{Hash, PublicKey};
+
+    #[test]
+    fn a_report_cannot_control_the_terminal() {
+        let node = NodeStatus {
+            protocol_version: PROTOCOL_VERSION,
+            chain_id: Hash([0; 32]),
+            operator_key: PublicKey([0; 32]),
+            certified_height: None,
+            executed_height: 0,
+            finalized_height: 0,
+            epoch: 0,
+            view: 0,
+            is_voting: false,
+            timeout_doubling_count: 0,
+            equivocators: Vec::new(),
+            lanes: Vec::new(),
+            subscriber_count: 0,
+            components: [("sync\u{2066}".into(), "\u{202e}enod\n".into())].into(),
+            states: None,
+        };
+        let mut output = Vec::new();
+        write_node(&mut output, &node).unwrap();
+        let text = String::from_utf8(output).unwrap();
+        assert!(text.ends_with("sync\\u{2066}       \\u{202e}enod\\n\n"), "{text:?}");
+    }
 }
