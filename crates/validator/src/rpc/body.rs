@@ -1,6 +1,7 @@
 //! Request and reply bodies in JSON or the canonical encoding, within a memory budget.
 
 use super::ApiError;
+use super::body_timeout::require_progress;
 use super::budget::{Reservation, UnfinishedBody};
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
@@ -13,12 +14,11 @@ pub use gerdt_types::api::UNMETERED_BYTES;
 use gerdt_types::api::{BINARY_CONTENT_TYPE, MAX_REQUEST_BYTES};
 use gerdt_types::{decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{net::IpAddr, time::Duration};
+use std::{net::IpAddr, pin::pin};
 
 /// A buffer grows toward its body's declared length by this factor. Doubling would copy each byte
 /// once more, and trusting the length would let a header alone allocate it.
-const GROWTH_FACTOR: usize = 16;
-const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const GROWTH_FACTOR: usize = 16;
 
 /// The encoding of a request, which its reply shares.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,16 +72,7 @@ pub async fn decode_limited_request<T: BorshDeserialize + DeserializeOwned>(
     let is_binary =
         request.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_CONTENT_TYPE);
     let source = request.extensions().get::<IpAddr>().copied();
-    let read = tokio::time::timeout(
-        BODY_TIMEOUT,
-        read_body(request.into_body(), source, reservation, max_bytes),
-    );
-    let bytes = read.await.map_err(|_| {
-        ApiError(
-            StatusCode::REQUEST_TIMEOUT,
-            format!("the body did not arrive within {BODY_TIMEOUT:?}"),
-        )
-    })??;
+    let bytes = read_body(request.into_body(), source, reservation, max_bytes).await?;
     Ok(if is_binary {
         (decode(&bytes).map_err(ApiError::from_bad_request)?, Encoding::Binary)
     } else {
@@ -98,8 +89,9 @@ async fn read_body(
     max_bytes: usize,
 ) -> Result<Vec<u8>, ApiError> {
     let declared_bytes = max_bytes.min(body.size_hint().lower() as usize);
+    let length_bytes = body.size_hint().upper().map_or(max_bytes, |_| declared_bytes);
     let mut received_bytes = 0;
-    let mut chunks = body.into_data_stream().map(|chunk| {
+    let chunks = body.into_data_stream().map(|chunk| {
         let chunk = chunk.map_err(ApiError::from_bad_request)?;
         received_bytes += chunk.len();
         if received_bytes > max_bytes {
@@ -108,6 +100,7 @@ async fn read_body(
         }
         Ok(chunk)
     });
+    let mut chunks = pin!(require_progress(chunks, length_bytes));
     let (mut unfinished_body, mut buffer) = (UnfinishedBody::new(reservation, source), Vec::new());
     while let Some(chunk) = unfinished_body.eviction.run_until_cancelled(chunks.try_next()).await {
         let Some(chunk) = chunk? else { return Ok(buffer) };
@@ -149,6 +142,31 @@ mod tests {
             decode_request::<ShardUpload>(Request::new(body.into()), &mut reservation).await;
         let size_bytes = result.map_or(0, |(upload, _)| size_of_val(&upload.shards[..]));
         assert!(size_bytes <= BUDGET_BYTES, "known issue api-requests-exceed-validator-memory");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_times_out_only_without_progress() {
+        use std::time::Duration;
+        // A period of 20 s must bring 256 KiB, a sixteenth of the limit.
+        for (kib_per_s, chunk_count, expected) in
+            [(16, 120, Ok(120)), (1, 19, Ok(19)), (1, 120, Err(20)), (12, 120, Err(20))]
+        {
+            let chunks = futures::stream::iter(0..chunk_count).then(move |_| async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                std::io::Result::Ok(vec![b' '; kib_per_s << 10])
+            });
+            let chunks = chunks.chain(futures::stream::iter([Ok(b"7".to_vec())]));
+            let (request, start) =
+                (Request::new(Body::from_stream(chunks)), tokio::time::Instant::now());
+            let mut reservation = MemoryBudget::new(MAX_REQUEST_BYTES).create_reservation();
+            let result = decode_request::<u8>(request, &mut reservation).await;
+            let elapsed_s = start.elapsed().as_secs();
+            assert_eq!(
+                result.map(|_| elapsed_s).map_err(|error| (error.0, elapsed_s)),
+                expected.map_err(|elapsed_s| (StatusCode::REQUEST_TIMEOUT, elapsed_s)),
+                "{kib_per_s} KiB/s"
+            );
+        }
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! The HTTP API, on its own port and threads so that readers cannot slow blocks.
 
 mod body;
+mod body_timeout;
 mod budget;
 mod error;
 mod fairness;
