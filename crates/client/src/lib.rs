@@ -13,6 +13,7 @@ mod error;
 mod evidence;
 pub mod files;
 mod finality;
+mod hedging;
 mod height;
 mod payment;
 mod poller;

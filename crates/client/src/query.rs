@@ -1,5 +1,6 @@
 //! One verified query: failover, hedging and the cross-check for stale replies.
 
+use crate::hedging::{Hedge, HedgePolicy, MAX_PROBE_BYTES};
 use crate::progress::ByteCounter;
 use crate::{Client, ClientError, ReplyError, height::ChainPosition};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -214,7 +215,7 @@ impl Client {
     }
 
     /// Asks the primary validator, then one more validator after each failure or [`HEDGE_DELAY`] of
-    /// silence. The sender of the first verified reply becomes the primary validator.
+    /// silence, or as [`HedgePolicy`] allows. The sender of the first verified reply becomes the primary validator.
     async fn query_with_failover(
         &self,
         ranges: &[KeyRange],
@@ -233,17 +234,18 @@ impl Client {
         let (counter, mut deadline) = (ByteCounter::default(), poll_end + self.shared.timeout);
         let (mut next_urls, mut failed_urls) =
             (VecDeque::from_iter(order.iter().map(|url| &**url)), Vec::new());
+        let recent_counter = ByteCounter::default();
+        let mut policy = HedgePolicy::new(recent_counter.clone());
         let mut attempts = FuturesUnordered::new();
         let mut attempt_count = 0;
         let mut failure = (&*order[0], ReplyError::Timeout);
         // Each has its own delay, so that one validator's refusals do not delay the others' attempts.
         let mut retries = FuturesUnordered::new();
-        let start_attempt = |url, wait| {
-            counter.count_bytes(self.attempt_query(url, ranges, condition, wait)).map(
-                |(url, result)| {
-                    (url, result.and_then(|page| page.validate_completeness(complete_count)))
-                },
-            )
+        let start_attempt = |url, wait, max_bytes| {
+            let attempt = self.attempt_limited_query(url, ranges, condition, wait, max_bytes);
+            counter.count_bytes(recent_counter.count_bytes(attempt)).map(|(url, result)| {
+                (url, result.and_then(|page| page.validate_completeness(complete_count)))
+            })
         };
         while !next_urls.is_empty() || !attempts.is_empty() || !retries.is_empty() {
             tokio::select! {
@@ -253,6 +255,11 @@ impl Client {
                         self.raise_floor(page.get_position()).await?;
                         transport.replace_primary_validator(&order[0], url);
                         return Ok(page);
+                    }
+                    Err(ReplyError::TooLarge { max_bytes: MAX_PROBE_BYTES }) => {
+                        policy.record_large_reply();
+                        next_urls.push_back(url);
+                        attempt_count -= 1;
                     }
                     Err(reason) => {
                         tracing::debug!(%url, %reason, "query failed");
@@ -268,9 +275,17 @@ impl Client {
                     }
                 },
                 () = sleep_until(next_start), if !next_urls.is_empty() => {
+                    let max_bytes = match policy.choose_hedge(!attempts.is_empty()) {
+                        Hedge::Full => MAX_REPLY_BYTES,
+                        Hedge::Probe => MAX_PROBE_BYTES,
+                        Hedge::None => {
+                            next_start = Instant::now() + HEDGE_DELAY;
+                            continue;
+                        }
+                    };
                     let url = next_urls.pop_front().expect("next_urls is not empty");
                     let wait = poll_end.saturating_duration_since(Instant::now());
-                    attempts.push(start_attempt(url, wait));
+                    attempts.push(start_attempt(url, wait, max_bytes));
                     attempt_count += 1;
                     next_start = Instant::now() + wait + HEDGE_DELAY;
                 }
@@ -283,7 +298,8 @@ impl Client {
                     next_urls.extend(failed_urls.drain(..));
                 }
                 Some(url) = retries.next() => {
-                    attempts.push(start_attempt(url, poll_end.saturating_duration_since(Instant::now())));
+                    let wait = poll_end.saturating_duration_since(Instant::now());
+                    attempts.push(start_attempt(url, wait, MAX_REPLY_BYTES));
                 }
             }
         }
@@ -298,6 +314,17 @@ impl Client {
         ranges: &[KeyRange],
         condition: WaitCondition,
         wait: Duration,
+    ) -> (&'a str, Result<Page, ReplyError>) {
+        self.attempt_limited_query(url, ranges, condition, wait, MAX_REPLY_BYTES).await
+    }
+
+    async fn attempt_limited_query<'a>(
+        &self,
+        url: &'a str,
+        ranges: &[KeyRange],
+        condition: WaitCondition,
+        wait: Duration,
+        max_bytes: usize,
     ) -> (&'a str, Result<Page, ReplyError>) {
         let floor = self.shared.floor.get_position();
         let (min_height, changed_after, wait) = match condition {
@@ -315,7 +342,7 @@ impl Client {
             changed_after,
             wait_ms: wait.as_millis() as u32,
         };
-        (url, self.fetch_page(url, &query, floor).await)
+        (url, self.fetch_page(url, &query, floor, max_bytes).await)
     }
 
     /// Sends `query` to `url` and verifies the reply.
@@ -324,8 +351,9 @@ impl Client {
         url: &str,
         query: &Query,
         floor: ChainPosition,
+        max_bytes: usize,
     ) -> Result<Page, ReplyError> {
-        let reply = self.post_bytes(url, QUERY_PATH, encode(query).into(), MAX_REPLY_BYTES).await;
+        let reply = self.post_bytes(url, QUERY_PATH, encode(query).into(), max_bytes).await;
         let QueryReply { finality, proofs } = decode(&reply?)?;
         let header = self.verify_finality(url, &finality).await?;
         let (height, ranges) = (header.state.height, &query.ranges);

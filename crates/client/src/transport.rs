@@ -264,6 +264,9 @@ fn configure_client(max_idle_count_per_host: usize) -> reqwest::ClientBuilder {
 }
 
 async fn read_reply(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, ReplyError> {
+    if response.content_length() > Some(max_bytes as u64) {
+        return Err(ReplyError::TooLarge { max_bytes });
+    }
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > max_bytes {

@@ -4,7 +4,10 @@ use crate::mock::*;
 use gerdt_client::{Client, ClientOptions, StorageClient};
 use gerdt_types::api::{Admission, Submission};
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
-use gerdt_types::{Hash, decode, encode, tables::Accounts};
+use gerdt_types::{
+    Hash, decode, encode,
+    tables::{Accounts, Table},
+};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -72,6 +75,24 @@ async fn a_reply_that_is_arriving_outlasts_the_timeout() {
     let rows = create_slow_client(&network).await.get_rows::<Accounts>(&keys).await;
     assert!(rows.unwrap().value.iter().all(Option::is_some));
     assert!(start.elapsed() > Duration::from_secs(2), "the reply arrived within the timeout");
+}
+
+#[tokio::test]
+async fn a_large_page_that_is_arriving_is_not_requested_from_every_validator() {
+    let network = Network::start().await;
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        counter.fetch_add(usize::from(!query.ranges.is_empty()), Relaxed);
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
+    let validator_urls = vec![start_proxy(&network.urls[0], 48 << 10).await; 16];
+    let client = network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+    let start = std::time::Instant::now();
+    client.read_ranges(vec![Accounts::get_prefix_range(&()); 256]).await.unwrap();
+    assert!(start.elapsed() > Duration::from_secs(6), "{:?}", start.elapsed());
+    // The request and its probe, and as many again for a second in which no bytes arrive.
+    assert!(request_count.load(Relaxed) <= 4, "{request_count:?} requests");
 }
 
 #[tokio::test]
