@@ -23,10 +23,19 @@ define_pattern!(
     r"#[¡¿]?[\p{Lu}\p{Lo}](?:[\p{Lu}\p{Lo}\p{M}/_.]|/0| \p{Lo})+(?:[\p{Lu}\p{M}/_. ]*[!?])?|#N/A .*|#{3,}|(?:Err|Erro|Error|Errore|Erreur|Fehler|Fout|Fel|Feil|Fejl|Virhe|Błąd|Chyba|Hiba|Hata|Ошибка)\s?:[0-9]{3}"
 );
 define_pattern!(EXPONENT_FORM, r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+");
-// A locale that writes dates with points reads `3.7` as `03. Jul`.
+// A locale that writes dates with points reads `3.7` as `03. Jul`. The months are German, Nordic,
+// Polish, Russian and Turkish, and Roman numerals.
 define_pattern!(
     DAY_AND_MONTH,
-    r"[0-3][0-9]\. ?(?:Jan|Feb|Mrz|Mär|Apr|Mai|Jun|Jul|Aug|Sep|Okt|Nov|Dez)"
+    r"(?ix)[0-3]?[0-9]\.\x20?(?:j[aä]n|feb|mrz|m[aä]r|apr|ma[ij]|ju[nl]|aug|sept?|okt|nov|de[csz]
+      |sty|lut|kwi|cze|lip|sie|wrz|paź|lis|gru|янв|фев|мар|апр|май|июн|июл|авг|сен|окт|ноя|дек
+      |oca|şub|nis|may|haz|tem|ağu|eyl|eki|kas|ara|(?-i:I{1,3}|I?V|VI{1,3}|I?X|XII?))\.?"
+);
+// It shows `3.75` as `Mrz 75`, and `3.7` in a long format as `03.07.2027`. In another locale these
+// are dates that somebody has typed.
+define_pattern!(
+    DATE_WITH_YEAR,
+    r"(?:J[aä]n|Feb|Mrz|Mär|Apr|Mai|Ju[nl]|Aug|Sep|Okt|Nov|Dez)[ .][0-9]{2}|[0-3][0-9]\.[01][0-9]\.(?:20)?[0-9]{2}"
 );
 define_pattern!(DECIMAL_COMMA, r"(?:[0-9]+|[1-9][0-9]{0,2}(?:\.[0-9]{3})+),[0-9]+");
 define_pattern!(
@@ -84,7 +93,7 @@ pub(crate) enum Damage {
     )]
     Rounded,
     #[error(
-        "a spreadsheet has turned a number into a date; restore it from the source, in a column formatted as text, or use hex:DIGITS"
+        "a spreadsheet may have turned a number into a date; restore it from the source, in a column formatted as text, or write a real date like 2027-07-03 or as hex:DIGITS"
     )]
     Date,
     #[error(
@@ -111,7 +120,8 @@ pub(crate) fn validate_input(text: &str, style: NumberStyle) -> Result<(), Damag
     if parse_integer(text) == Err(NumberError::Rounded) {
         return Err(Damage::Rounded);
     }
-    if DAY_AND_MONTH.is_match(text) {
+    let may_have_point_dates = style.has_decimal_comma || style.may_have_point_groups();
+    if DAY_AND_MONTH.is_match(text) || (may_have_point_dates && DATE_WITH_YEAR.is_match(text)) {
         return Err(Damage::Date);
     }
     // No spreadsheet localizes the numbers inside JSON.

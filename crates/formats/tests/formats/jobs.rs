@@ -314,6 +314,17 @@ fn a_short_row_or_another_separator_hides_no_job() {
 fn an_input_that_became_a_date_is_refused() {
     let error = count_program_jobs(&format!("{PROGRAM_HEADER}\na,p,9,9,03. Jul")).unwrap_err();
     assert!(error.contains("into a date"), "{error}");
+    let header = PROGRAM_HEADER.replace(',', ";");
+    for input in
+        ["Mrz 75", "Jan 13", "01. Jän", "03.jul", "03.lip", "03.июл", "3.VII", "03.07.2027"]
+    {
+        let error = count_program_jobs(&format!("{header}\na;p;9,00;9;{input}")).unwrap_err();
+        assert!(error.contains("into a date"), "{input}: {error}");
+    }
+    for input in ["01.csv", "1.x", "2027-07-03", "3.7 03.07.2027"] {
+        assert_eq!(count_program_jobs(&format!("{header}\na;p;9,00;9;{input}")), Ok(1), "{input}");
+    }
+    assert_eq!(count_program_jobs(&format!("{PROGRAM_HEADER}\na,p,9.00,9,03.07.2027")), Ok(1));
 }
 
 #[test]
