@@ -5,9 +5,19 @@
 **Symptom.** The simulated night with eleven workers per core suspends honest workers 209 times. None is fined, and the night takes 1.02
 times its floor. The assertion on suspensions exempted exactly that night.
 
-**Cause.** Each worker declares a core, so the first leases are late before any prefetch window has shrunk.
+**Cause.** Each worker declares a core and has an eleventh of one. Even with one lease each, the longest jobs take 12 to 15 s, and the devnet's
+rules call them late after 11.5 s. A worker that waits for a core sends nothing, so the ledger cannot tell it from a dead one. The
+suspension is how it asks: a live worker registers again, for 0.01.
 
-**Change.** No fix was attempted. The exemption is gone, and that night's assertion is a test of its own. The simulated nights also set
+| Attempt | Suspensions | Verdict |
+|---|--:|---|
+| No suspension for a worker that has answered recently | 110 | The others have been silent for a whole lease |
+| Twice the fixed time for a worker without a prefetch window | 59 | Dead watchers and hoarders hold a job twice as long, which fails their tests |
+| The production rules' 30 s until a lease is late | 0 | A parameter, `base_lease_blocks`. More workers per core would exceed it too |
+
+A fix needs workers that declare a part of a core, which is a new transaction and a new rank.
+
+**Change.** The exemption is gone, and that night's assertion is a test of its own. The simulated nights also set
 `watch_cores` to their cores, which hid what the default costs. One now keeps it, and takes 37 times its floor.
 
 **Tests.** `night_on_half_the_cores_suspends_no_honest_worker` (expected to fail) and

@@ -9,6 +9,28 @@ use gerdt_types::{
     Claim, ClaimIndex, DisputeEventKind, Evidence, Game, Hash, Interval, JobId, Lane, Refusal,
     Task, TaskKey, Trace, WorkerId, hash_value,
 };
+use gerdt_vm::{Status, Trap, WitnessError};
+
+/// The last failure reason of the runtime that release 0.4.0 describes.
+const MAX_DESCRIBED_REASON: u64 = 8;
+
+/// The reason is part of a receipt, and so of the state. It keeps the releases' text for each trap.
+pub fn create_witness_refusal(error: WitnessError) -> Refusal {
+    let format_reason =
+        |trap: &str| format!("witness variant does not match its status (trapped: {trap})");
+    let reason = match error {
+        WitnessError::WrongStatus(Status::Trapped(Trap::Breakpoint)) => {
+            format_reason("ebreak instruction")
+        }
+        WitnessError::WrongStatus(Status::Trapped(Trap::Runtime(code)))
+            if code >> 32 > MAX_DESCRIBED_REASON =>
+        {
+            format_reason(&format!("runtime failure {code:#x}"))
+        }
+        error => error.to_string(),
+    };
+    Refusal::InvalidWitness { reason }
+}
 
 impl Ledger<'_> {
     /// Starts the game of the new challenge `claim` on `trace` (D1).
@@ -87,7 +109,7 @@ impl Ledger<'_> {
         require_condition(is_authorized, Refusal::UnauthorizedWorker { account, signer: worker })?;
 
         let end_hash = gerdt_vm::verify_step(&assertion.start_hash, witness)
-            .map_err(|error| Refusal::InvalidWitness { reason: error.to_string() })?;
+            .map_err(create_witness_refusal)?;
         let reason = "it confirms the assertion".to_owned();
         require_condition(end_hash != assertion.end_hash, Refusal::InvalidWitness { reason })?;
         let signed = SignedMove { key, content: Move::Assertion(assertion), signature };

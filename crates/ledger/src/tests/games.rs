@@ -372,6 +372,35 @@ fn a_refutation_with_a_witness_of_machine_version_3_needs_protocol_version_5() {
     chain.assert_refused(WATCHER, action, Refusal::InactiveProtocol { version: 5 });
 }
 
+/// A faulty leader can include such a refutation, whose receipt then has the reason.
+#[test]
+fn a_witness_with_a_wrong_status_is_refused_with_the_text_of_the_releases() {
+    let genesis = Genesis { protocol_version: 4, ..create_genesis(0) };
+    let (mut chain, truth) = TestChain::with_job(genesis, &create_program(300), &[]);
+    chain.claim_history(EXECUTOR, &truth.forge_run(70, 300, 0));
+    chain.claim_history(WATCHER, &truth);
+    for (trap, expected) in [
+        (Trap::Breakpoint, "ebreak instruction"),
+        (Trap::StoreFault, "store to an unwritable address"),
+        (Trap::Runtime(6 << 32 | 6), "aborted (signal 6)"),
+        (Trap::Runtime(9 << 32), "runtime failure 0x900000000"),
+        (Trap::Runtime(10 << 32 | 1), "runtime failure 0xa00000001"),
+        (Trap::Runtime(11 << 32), "runtime failure 0xb00000000"),
+    ] {
+        let mut witness = truth.get_witness(69).unwrap().clone();
+        let gerdt_vm::Witness::Running { cpu, memory_root, .. } = &mut witness else {
+            panic!("step 69 runs")
+        };
+        cpu.status = Status::Trapped(trap);
+        let start_hash = cpu.compute_hash(memory_root);
+        let assertion = StepAssertion { start_hash, ..truth.create_assertion(69) };
+        let key = MoveKey { job: JOB, claim: 0, opponent: 1 };
+        let reason = format!("witness variant does not match its status (trapped: {expected})");
+        let action = create_refutation(key, EXECUTOR, assertion, &witness);
+        chain.assert_refused(WATCHER, action, Refusal::InvalidWitness { reason });
+    }
+}
+
 #[test]
 fn version_3_game_ends_by_one_refutation_after_an_activation_at_any_move() {
     let genesis = Genesis { protocol_version: 3, ..create_genesis(0) };

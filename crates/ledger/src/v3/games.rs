@@ -1,5 +1,6 @@
 //! The games of protocol version 3, in which every move is a transaction.
 
+use crate::games::create_witness_refusal;
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::schema::{Challenges, Games};
@@ -234,8 +235,8 @@ impl Ledger<'_> {
         let (mut job, state) = self.load_game(id, game)?;
         validate_range("the interval's step count", game.interval.get_step_count(), 1..=1)?;
         require_condition(state.stage == GameStage::Open, Refusal::Duplicate)?;
-        let post_state = gerdt_vm::verify_step(&state.start_hash, witness)
-            .map_err(|error| Refusal::InvalidWitness { reason: error.to_string() })?;
+        let post_state =
+            gerdt_vm::verify_step(&state.start_hash, witness).map_err(create_witness_refusal)?;
 
         create_move_plan(&(id, game), move |ledger| {
             let (step, is_defender_right) = (game.interval.start, post_state == state.end_hash);
