@@ -9,4 +9,6 @@ Never hedging an arriving reply was rejected: one validator could withhold a sma
 
 **Cost.** A Byzantine validator can delay a read above 64 KiB by 15 s, and two together any read.
 
+**Result.** The same watcher downloads 18 MiB, and challenges in time.
+
 **Tests.** `slow_links::a_large_page_that_is_arriving_is_not_requested_from_every_validator`, `hedging::tests`.
