@@ -3,11 +3,11 @@
 use super::{JobDetails, capacity::sum_bond_funds};
 use crate::{Client, ClientError};
 use gerdt_types::{
-    AccountId, Amount, Batch, BatchNumber, Height, Job, JobSpec, JobStatus,
-    tables::{Accounts, Replays},
+    AccountId, Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus,
+    tables::{Accounts, Claims, Replays},
 };
 use serde::Serialize;
-use std::fmt;
+use std::{collections::HashSet, fmt};
 
 /// One condition that keeps a job from settling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -90,14 +90,14 @@ impl Client {
         &self,
         number: BatchNumber,
         Batch { owner, spec: batch, .. }: &Batch,
-        jobs: &[(&JobSpec, &Job)],
+        jobs: &[(JobId, &JobSpec, &Job)],
     ) -> Result<Vec<WaitReason>, ClientError> {
         let (pricing, mut reasons) = (self.fetch_batch_pricing(number).await?, Vec::new());
-        let find_max_bond = |is_waiting: fn(&Job) -> bool| {
-            let waiting_jobs = jobs.iter().filter(|(_, job)| is_waiting(job));
-            waiting_jobs.map(|(spec, _)| pricing.compute_terms(spec).bond).max()
+        let find_max_bond = |is_waiting: &(dyn Fn(JobId, &Job) -> bool + Sync)| {
+            let waiting_jobs = jobs.iter().filter(|(id, _, job)| is_waiting(*id, job));
+            waiting_jobs.map(|(_, spec, _)| pricing.compute_terms(spec).bond).max()
         };
-        if let Some(bond) = find_max_bond(|job| job.status == JobStatus::Queued) {
+        if let Some(bond) = find_max_bond(&|_, job| job.status == JobStatus::Queued) {
             let executors = self
                 .fetch_executor_capacity(*owner, &batch.verifiers, batch.machine_version)
                 .await?;
@@ -111,10 +111,24 @@ impl Client {
                 reasons.push(WaitReason::Lease { bond });
             }
         }
-        if let Some(bond) = find_max_bond(|job| !job.has_ended() && job.checked_height.is_none()) {
+        let is_unchecked = |job: &Job| !job.has_ended() && job.checked_height.is_none();
+        if let Some(max_bond) = find_max_bond(&|_, job| is_unchecked(job)) {
             let capacities =
                 self.fetch_verifier_capacities(&batch.verifiers, batch.machine_version).await?;
+            // `checked_height` does not show which of several verifiers have claimed.
+            let mut claims = HashSet::new();
+            if capacities.len() > 1
+                && capacities
+                    .iter()
+                    .any(|capacity| capacity.core_count == 0 || capacity.funds < max_bond)
+            {
+                let rows = self.scan_rows::<Claims>(&number).await?.value;
+                claims.extend(rows.into_iter().map(|((id, _), claim)| (id, claim.account)));
+            }
             for (&verifier, capacity) in batch.verifiers.iter().zip(capacities) {
+                let is_owed =
+                    |id, job: &Job| is_unchecked(job) && !claims.contains(&(id, verifier));
+                let Some(bond) = find_max_bond(&is_owed) else { continue };
                 if capacity.core_count == 0 {
                     reasons.push(WaitReason::NoWatcher { verifier });
                 }

@@ -1,8 +1,8 @@
 //! A submission is refused, before it spends anything, unless its verifiers can check it.
 
-use crate::batches::{create_request, register_worker};
+use crate::batches::{compute_trace, create_request, register_worker};
 use crate::mock::*;
-use gerdt_client::{BatchError, BatchRequest};
+use gerdt_client::{BatchError, BatchRequest, WaitReason};
 use gerdt_types::{tables::Workers, *};
 use gerdt_vm::assembler::{build_extended_elf, exit_program};
 use std::time::Duration;
@@ -80,4 +80,46 @@ async fn a_plan_is_refused_for_a_verifier_without_consent_and_for_too_many_verif
     request.verifiers = (1..=9).map(|seed| create_signer(seed).get_account()).collect();
     let error = client.plan_batch(submitter, &request, None).await.unwrap_err();
     assert!(error.to_string().contains("the verifier count"), "{error}");
+}
+
+#[tokio::test]
+async fn a_verifier_that_has_claimed_every_job_needs_no_watcher() {
+    let network = Network::start().await;
+    let (client, signers) = (network.create_client(), [0, 1, 2].map(create_signer));
+    let [owner, other_verifier, executor] = &signers;
+    let submitter = owner.get_account();
+    let consent = Action::AuthorizeSubmitter { submitter, is_authorized: true };
+    client.submit_action(other_verifier, consent).await.unwrap();
+    for (signer, role) in signers.iter().zip([Role::Watcher, Role::Watcher, Role::Executor]) {
+        register_worker(&client, signer, role).await;
+    }
+    let verifiers = vec![submitter, other_verifier.get_account()];
+    let request = BatchRequest { verifiers, ..create_request(1) };
+    client.submit_batch(owner, &request, drop).await.unwrap();
+    network.chain.lock().is_stopped = true;
+
+    let (job, trace) =
+        (JobId { batch: 0, index: 0 }, TraceReference::Full(compute_trace(&request).into()));
+    let claim = Action::Claim { job, trace, shards: None };
+    let drain = Action::RegisterWorker {
+        role: Role::Watcher,
+        slot_count: 0,
+        core_count: 0,
+        machine_version: gerdt_vm::MACHINE_VERSION,
+    };
+    for (signer, action) in
+        [(executor, &claim), (owner, &claim), (owner, &drain), (other_verifier, &drain)]
+    {
+        let mut chain = network.chain.lock();
+        chain.mempool.push(client.sign_action(signer, action.clone()));
+        chain.produce_block();
+    }
+    let (batch, details) =
+        (client.fetch_batch(0).await.unwrap(), client.fetch_job_details(job).await.unwrap());
+    assert!(details.claims.values().any(|claim| claim.account == submitter));
+    let shortages = client.fetch_shortages(0, &batch, &[(job, &details.spec, &details.job)]).await;
+    assert_eq!(
+        shortages.unwrap(),
+        [WaitReason::NoWatcher { verifier: other_verifier.get_account() }]
+    );
 }

@@ -141,9 +141,11 @@ impl BatchSnapshot {
         let (submission, shortages) = match settled_snapshot {
             Some(snapshot) => (snapshot.submission, Vec::new()),
             None => {
-                let rows =
-                    Vec::from_iter(jobs.iter().filter_map(|(id, job)| Some((specs.get(id)?, job))));
+                let rows = Vec::from_iter(
+                    jobs.iter().filter_map(|(id, job)| Some((*id, specs.get(id)?, job))),
+                );
                 let shortages = client.fetch_shortages(number, &batch, &rows).await?;
+                let rows = rows.into_iter().map(|(_, spec, job)| (spec, job));
                 (SubmissionState::classify_batch(&batch, rows), shortages)
             }
         };
