@@ -72,7 +72,14 @@ impl UnitConversion {
         let scale = 10u128.pow(self.format.decimal_count.into());
         for payment in payments.iter_mut() {
             let (spec, job) = jobs[&payment.job_id];
-            let uncapped = u128::from(job.settlement.as_ref().map_or(0, |row| row.outcome.payout));
+            let uncapped = u128::from(job.settlement.as_ref().map_or(0, |row| {
+                // A run of protocol version 3 may have paid an invalid payout.
+                row.outcome
+                    .get_payout()
+                    .ok()
+                    .filter(|&payout| payout > 0)
+                    .unwrap_or(row.outcome.payout)
+            }));
             let minor_units = match unit {
                 PayoutUnit::Hundredths => (uncapped * scale + 50) / 100,
                 PayoutUnit::Minor => uncapped,
@@ -97,6 +104,7 @@ mod tests {
             ("JPY", Hundredths, 49, 100_000, None),
             ("JPY", Minor, 573, 100_000, Some(573)),
             ("JPY", Minor, 57_343, 100_000, Some(1000)),
+            ("JPY", Hundredths, 0x4744_5433_7fff_ffff, 1 << 40, Some(21_474_836)),
             ("KWD", Hundredths, 1234, 100_000, Some(12_340)),
             ("KWD", Minor, 573_431, 100_000, Some(573_431)),
         ] {
@@ -107,6 +115,7 @@ mod tests {
             let mut job: Job = encodings.clone().find_map(|bytes| decode(&bytes).ok()).unwrap();
             let mut settlement: Settlement =
                 encodings.find_map(|bytes| decode(&bytes).ok()).unwrap();
+            settlement.outcome.status = gerdt_vm::Status::Halted;
             (spec.limit, settlement.outcome.payout) = (Amount(limit), payout);
             job.settlement = Some(settlement);
             let mut payments = vec![Payment {

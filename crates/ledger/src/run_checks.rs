@@ -12,8 +12,8 @@ use gerdt_types::tables::{
     PaymentCutoffs, PaymentRuns, PendingPaymentRuns, Table,
 };
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, Height, Job, JobId, KeyRange, PaidMatch, PaymentKeys,
-    PaymentRun, StateRead, TableRead, TableRow, hash_name,
+    AccountId, BatchEvent, BatchNumber, Height, Job, JobId, KeyRange, PaidMatch, PaymentControl,
+    PaymentDecision, PaymentKeys, PaymentRun, StateRead, TableRead, TableRow, hash_name,
 };
 
 /// The jobs that one owner's turn visits.
@@ -137,7 +137,19 @@ impl Ledger<'_> {
     ) -> Result<usize> {
         let control = self.get_row::<PaymentControls>(&id)?;
         let Ok(height) = job.get_payable_height(control) else { return Ok(0) };
+        let is_tagged = job.settlement.as_ref().is_some_and(|row| row.outcome.has_tagged_payout());
         let allows_duplicate = match runs {
+            // Release 0.4.0 takes a tagged payout for an invalid one, and leaves it out of its file.
+            CheckedRuns::New(run) if is_tagged && run.covers_height(height) => {
+                if self.protocol_version >= 5 {
+                    let decision = control.map_or(PaymentDecision::Release, |row| row.decision);
+                    self.put_row::<PaymentControls>(
+                        &id,
+                        &PaymentControl { decision, height: self.height },
+                    );
+                }
+                return Ok(0);
+            }
             CheckedRuns::New(run) | CheckedRuns::Observed(run)
                 if run.covers_height(height) && !job.has_failed() =>
             {

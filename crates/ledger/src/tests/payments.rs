@@ -196,6 +196,23 @@ fn activation_indexes_exactly_what_version_3_has_paid() {
 }
 
 #[test]
+fn a_run_of_release_0_4_0_leaves_a_tagged_payout_to_the_next_run() {
+    let mut chain = create_chain(5);
+    let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 0x4744_5433_7fff_ffff);
+    let id = JobId { batch, index: 0 };
+    chain.advance_blocks(1);
+    chain.complete_run(batch, "run");
+    let control = chain.find_row::<PaymentControls>(&id);
+    let height = chain.get_row::<Jobs>(&id).get_payable_height(control).unwrap();
+    assert!(!chain.get_row::<PaymentRuns>(&(batch, hash_name("run"))).covers_height(height));
+    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER), []);
+
+    chain.advance_blocks(1);
+    assert_eq!(chain.complete_observed_run(batch), Vec::<u32>::new());
+    assert_ne!(chain.list_rows::<PaidJobs>(&SUBMITTER), []);
+}
+
+#[test]
 fn release_0_3_0_cannot_decode_the_payments_of_a_batch_with_a_version_4_run() {
     const VERSION_3_DECISION_COUNT: u8 = 3;
     for (protocol_version, expected) in [(3, true), (4, false)] {
