@@ -70,7 +70,7 @@ if [ "$machine_version" = 1 ]; then
         "-Wl,--wrap="{malloc,calloc,realloc,memalign,aligned_alloc,free,__adddf3,__subdf3,__muldf3,__divdf3,sqrt})
 else
     export GERDT_ASSEMBLER=riscv64-linux-gnu-as
-    sources+=("$sdk_directory"/{float_traps,ilogb,signed_char}.c)
+    sources+=("$sdk_directory"/{absent_bytes,float_traps,ilogb,signed_char}.c)
     link_options+=("-Wl,--wrap="{localeconv,{i,l}logb{,f,l}} "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})
@@ -82,10 +82,16 @@ fi
 object_directory=$(mktemp -d)
 trap 'rm -r "$object_directory"' EXIT
 # g++ would compile them as C++, even with -x c.
-(cd "$object_directory" && "${command[@]/%g++/gcc}" "${options[@]}" -c "${sources[@]}")
+(cd "$object_directory" && unset GERDT_MAPS_DATA && "${command[@]/%g++/gcc}" "${options[@]}" -c "${sources[@]}")
 # division.c follows the model's archives, whose members the linker takes only for undefined symbols.
 mv "$object_directory"/division.{o,obj}
 # The others precede --defsym, which refers to their symbols.
 for object in "$object_directory"/*.o; do link_options=(-Xlinker "$object" "${link_options[@]}"); done
+# A source that maps the data file may pass the pointer to the others, so the plugin checks the loads of all.
+for argument; do
+    case $argument in
+    *.c | *.cc | *.cpp | *.cxx) if grep -qsE '\b(gerdt_get_data|mmap) *\(' -- "$argument"; then export GERDT_MAPS_DATA=1; fi ;;
+    esac
+done
 # Link-time optimization would hide from rewrite.awk the language of a function, and which object defines it.
 "${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto -Xlinker "$object_directory/division.obj" "${libraries[@]}"

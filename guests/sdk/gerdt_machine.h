@@ -15,6 +15,8 @@
 #define GERDT_MAX_RESULT_BYTES (32u << 20)
 #endif
 
+#define GERDT_INPUT_ADDRESS 0x50000000
+#define GERDT_DATA_ADDRESS 0x60000000
 #define GERDT_MAX_INPUT_BYTES (64u << 10)
 #define GERDT_MAX_DATA_BYTES (256u << 20)
 #define GERDT_MAX_PAYOUT ((int64_t)1 << 53)
@@ -39,8 +41,8 @@ struct gerdt_output_region {
 };
 
 #ifdef __riscv
-#define GERDT_INPUT ((const struct gerdt_input_region *)0x50000000)
-#define GERDT_DATA ((const uint8_t *)0x60000000)
+#define GERDT_INPUT ((const struct gerdt_input_region *)GERDT_INPUT_ADDRESS)
+#define GERDT_DATA ((const uint8_t *)GERDT_DATA_ADDRESS)
 #define GERDT_OUTPUT ((struct gerdt_output_region *)GERDT_RESULT_ADDRESS)
 #else
 /* native.c defines these. */

@@ -14,12 +14,14 @@ fread(elevations, 8, 1000, file);                  /* expects 1,000 elevations *
 size_t count = fread(elevations, 8, 1000, file);   /* accepts up to 1,000 */
 ```
 
-The second is right, and is how every loop until the end of a file reads. Only the first one's author knows how long the
-file should be, and its native build pays the same wrong amount. Comparing runs with differently filled buffers fails too: the
-buffer is the program's own zeroed array. The compiler can refuse the first, with `-D_FORTIFY_SOURCE=1 -Werror=unused-result`, as a reviewing
-model found. That is no default, because it also refuses valid models that ignore the result of `scanf` or `write`, or check `feof` instead.
-docs/own-model.md names the options.
+The second is right, and is how every loop until the end of a file reads. Comparing runs with differently filled buffers fails too: the
+buffer is the program's own zeroed array. So the bug stays open for a binary that the SDK has not built, which pays what its native build pays.
 
-**Cost.** A program that probes far past the end of its file fails although it runs on Linux.
+**The compiler sees the difference.** The SDK's gcc plugin redirects a read whose result is unused to a function that fails the job if the data file ended first.
+Two valid idioms are exempt: a source file that calls `feof` or `ftell`, and a text that is read into a larger buffer. `-Werror=unused-result` was rejected,
+because it refuses every model that ignores a result, even with a complete file. clang and C++ streams, whose state is a field and no result, are not covered.
 
-**Tests.** `absent_bytes_that_a_system_call_reads_are_refused`, and, expected to fail, `a_short_read_whose_count_the_program_ignores_is_refused`.
+**Cost.** These fail although they run on Linux: a probe far past the end of the file, and a rebuilt model that discards the count of a binary read into a larger buffer.
+
+**Tests.** `absent_bytes_that_a_system_call_reads_are_refused`, `a_short_read_whose_result_the_model_discards_fails_the_job`,
+`a_model_may_read_until_the_end_of_the_data_file` and, expected to fail, `a_short_read_whose_count_the_program_ignores_is_refused`.

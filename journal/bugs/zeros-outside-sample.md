@@ -17,12 +17,20 @@ of the image, so the ledger needs a second commitment, which a repeated chunk of
 - `gerdt watch` of release 0.4.0 ignores `machine_version`, and would have lost a bond on every job. Terminal states of version 3 carry a tag, and the
   ledger refuses a trace without it.
 
-**Not covered.** The rest of the file's last page reads as zeros, as in a mapping on Linux; the sample checks that part. Page protection is no finer, and
-moving the file to the end of its pages would misalign it. A native build reads the same zeros. A bound rounded up to 8 bytes, for the string functions, seems possible:
-leave the partial page unmapped and interpret its loads. That is untried, and would interpret every load of a small input. `a_load_of_absent_bytes_in_the_last_page_of_the_data_file_traps` is expected to fail. RV64IM programs and
-batches of version 2 have only the sample.
+**The rest of the last page.** Page protection is no finer than 4 KiB, so the SDK's gcc plugin compares each load that may reach the file with its end.
+That also works on version 2. One zero byte stays readable, because a loop over a text reads its terminator exactly as another reads an absent byte.
+Only sources that can see the file are checked: checking all added 0 to 63% more steps in the 11 floating-point benchmarks.
+The first checks read the file's length and address, so the sample demanded a data file of models that use none.
 
-**Cost.** A new machine version, 16 bytes per witness, and one transaction before a program's first batch.
+**Still open** for a program that the plugin has not checked. It reads the zeros that Linux guarantees for a mapping, so its outcome is the native one, and only the
+sample examines it. RV64IM programs and batches of version 2 have only the sample for whole pages too. Two designs in the machine were rejected without being built:
+- Leaving the last page unmapped. Translated code loses its registers at a fault, so a table below 4 KiB would run wholly in the interpreter.
+- A second view of the file that ends at a page boundary. Its start must stay aligned, which leaves up to 16 zeros after the file and 4,080 before it, and every
+  worker would hold another copy. Existing programs and `mmap` could not use it.
+
+**Cost.** A new machine version, 16 bytes per witness, and one transaction before a program's first batch. A checked load takes 4 more
+instructions: `terrain.c` has 17% more steps.
 
 **Tests.** `a_load_of_absent_bytes_traps_only_from_version_3`, `loads_at_every_boundary_agree_after_translation`,
 `a_load_that_another_job_cannot_read_is_skipped`, `version_2_keeps_its_hashes`, and the ledger's `machine_2` tests, which dispute every step on both versions.
+For the last page, `a_load_of_absent_bytes_in_the_last_page_fails_the_job` and, expected to fail, `a_load_of_absent_bytes_in_the_last_page_of_the_data_file_traps`.

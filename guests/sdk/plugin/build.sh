@@ -9,7 +9,7 @@ if [ ! -d "$include_directory" ]; then
     echo "error: the SDK's plugin needs the packages g++ and gcc-$(riscv64-linux-gnu-gcc -dumpversion)-plugin-dev-riscv64-linux-gnu" >&2
     exit 1
 fi
-g++ -O2 -Wall -Wextra -Werror -shared -fPIC -fno-rtti -fno-exceptions -s -isystem "$include_directory" x86_calls.cpp -o "$output.$$"
+g++ -O2 -Wall -Wextra -Werror -shared -fPIC -fno-rtti -fno-exceptions -s -isystem "$include_directory" plugin.cpp calls.cpp reads.cpp -o "$output.$$"
 chmod a-x "$output.$$"
 # Parallel builds of a model never load a partial file.
 mv "$output.$$" "$output"

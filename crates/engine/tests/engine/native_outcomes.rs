@@ -4,14 +4,18 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use gerdt_engine::Engine;
-use gerdt_vm::{Status, Trap};
+use gerdt_vm::{AbsentBytes, Status, Trap};
 
 use crate::guests::{GUESTS_DIRECTORY, build_file, compile_guest, run_guest};
 
 const FORTRAN_SOURCES: [&str; 3] = ["-Werror", "tests/arithmetic.f90", "tests/convert_to_char.c"];
 
 fn run_model(elf: &[u8], input: &str) -> Result<String, Status> {
-    let output = run_guest(elf, Engine::default(), input.as_bytes(), &[]);
+    run_model_with_data(elf, input, &[])
+}
+
+fn run_model_with_data(elf: &[u8], input: &str, data: &[u8]) -> Result<String, Status> {
+    let output = run_guest(elf, Engine::default(), input.as_bytes(), data);
     match output.cpu.status {
         Status::Halted => Ok(output.result.escape_ascii().to_string()),
         status => Err(status),
@@ -276,4 +280,53 @@ fn a_nan_that_is_stored_and_overwritten_needs_no_option() {
 fn the_sign_bit_of_a_computed_nan_is_set_in_memory() {
     let actual = run_model(&compile_guest("gerdt-cc", &["tests/arithmetic.c"]), "sign_of_bits 0 0");
     assert_ne!(actual.as_deref(), Ok("0\\n"), "known issue nan-bits-differ");
+}
+
+fn compile_reader(option: &str) -> Vec<u8> {
+    compile_guest("gerdt-cc", &[option, "tests/truncated_data.c", "tests/get_element.c"])
+}
+
+/// Runs the program of [`compile_reader`] on 500 elements of 3, in binary or as text.
+fn read_element(elf: &[u8], method: &str, index: usize) -> Result<String, Status> {
+    let data = match method {
+        "fscanf" | "fgets" | "text" | "terminator" => ["3"; 500].join("\n").into_bytes(),
+        _ => 3f64.to_le_bytes().repeat(500),
+    };
+    run_model_with_data(elf, &format!("{method} {index}"), &data)
+}
+
+const ABSENT_DATA: AbsentBytes = AbsentBytes::Data { offset: 4096 };
+
+fn assert_absent_element_fails(methods: &[&str]) {
+    for option in ["-O0", "-O2", "-O3"] {
+        let elf = compile_reader(option);
+        for method in methods {
+            assert_eq!(read_element(&elf, method, 499).as_deref(), Ok("3"), "{option} {method}");
+            let expected = Err(Status::Trapped(ABSENT_DATA.to_trap()));
+            assert_eq!(read_element(&elf, method, 500), expected, "{option} {method}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_load_of_absent_bytes_in_the_last_page_fails_the_job() {
+    assert_absent_element_fails(&["load", "mmap", "struct", "loop", "memcpy"]);
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_short_read_whose_result_the_model_discards_fails_the_job() {
+    assert_absent_element_fails(&["fread", "read", "pread", "fscanf", "fgets"]);
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_model_may_read_until_the_end_of_the_data_file() {
+    let elf = compile_reader("-O2");
+    for method in ["count", "text", "terminator"] {
+        assert_eq!(read_element(&elf, method, 0).as_deref(), Ok("3"), "{method}");
+    }
+    let elf = compile_reader("-DCALLS_FEOF");
+    assert_eq!(read_element(&elf, "fread", 500).as_deref(), Ok("-1"));
 }

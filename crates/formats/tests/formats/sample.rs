@@ -73,6 +73,17 @@ fn a_program_with_a_fallback_or_without_data_needs_no_file() {
 }
 
 #[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn the_checks_of_the_sdk_are_no_use_of_the_data_file() {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let guests_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
+    let mut compiler = std::process::Command::new(format!("{guests_directory}/sdk/gerdt-cc"));
+    compiler.args(["tests/no_data.c", "-o"]).arg(&path).current_dir(guests_directory);
+    assert!(compiler.status().unwrap().success());
+    validate_jobs(&std::fs::read(path).unwrap(), &["x"], None, false).unwrap();
+}
+
+#[test]
 fn a_read_past_the_end_of_the_data_file_is_refused() {
     let elf = build_program(&[&[load_data_address(A0), lbu(A1, A0, 2000)]]);
     let error = validate_jobs(&elf, &[""], Some(1000), false).unwrap_err().to_string();

@@ -1,27 +1,7 @@
-// A gcc plugin that gives calls the behaviour of gcc for x86-64, where no compiler option does.
-
-// gcc's headers depend on this order.
-#include "gcc-plugin.h"
-#include "plugin-version.h"
-#include "tree.h"
-#include "fold-const.h"
-#include "gimple.h"
-#include "gimple-iterator.h"
-#include "gimplify.h"
-#include "builtins.h"
-#include "calls.h"
-#include "context.h"
-#include "langhooks.h"
-#include "ssa.h"
-#include "tree-cfg.h"
-#include "tree-dfa.h"
-#include "tree-pass.h"
-
-int plugin_is_GPL_compatible;
+// Gives calls the behaviour of gcc for x86-64.
+#include "plugin.h"
 
 namespace {
-
-int (*gimplify_language_expression)(tree *, gimple_seq *, gimple_seq *);
 
 bool is_builtin_call(tree expression, built_in_function function) {
     tree callee = TREE_CODE(expression) == CALL_EXPR ? get_callee_fndecl(expression) : NULL_TREE;
@@ -70,17 +50,6 @@ void trap_on_nan(tree &operand, gimple_seq *prefix) {
     gimplify_and_add(build3(COND_EXPR, void_type_node, is_nan, trap, NULL_TREE), prefix);
 }
 
-// The language's hook runs first, and evaluates the arguments whose order its standard defines.
-int gimplify_expression(tree *expression, gimple_seq *prefix, gimple_seq *suffix) {
-    tree call = *expression;
-    int status = gimplify_language_expression(expression, prefix, suffix);
-    if ((status != GS_OK && status != GS_UNHANDLED) || *expression != call || TREE_CODE(call) != CALL_EXPR)
-        return status;
-    if (needs_nan_check(call))
-        trap_on_nan(CALL_EXPR_ARG(call, 0), prefix);
-    return !depends_on_argument_order(call) || evaluate_in_reverse(call, prefix) ? status : GS_ERROR;
-}
-
 bool is_narrow_integer(tree value) {
     return value && TREE_CODE(value) == SSA_NAME && TREE_CODE(TREE_TYPE(value)) == INTEGER_TYPE &&
            TYPE_PRECISION(TREE_TYPE(value)) < 32;
@@ -125,37 +94,27 @@ void extend_result(gimple_stmt_iterator position) {
         gsi_insert_after(&position, extension, GSI_SAME_STMT);
 }
 
-const pass_data EXTENSION_PASS_DATA = {GIMPLE_PASS, "extension", OPTGROUP_NONE, TV_NONE, PROP_ssa | PROP_cfg, 0, 0, 0, 0};
-
-// On RISC-V, the receiver of an 8-bit or 16-bit value trusts the sender's extension, although Fortran, C and the libraries
-// disagree on its signedness. This pass makes the receiver extend it again, as on x86-64.
-struct ExtensionPass : gimple_opt_pass {
-    ExtensionPass() : gimple_opt_pass(EXTENSION_PASS_DATA, g) {}
-
-    unsigned execute(function *body) override {
-        for (tree parameter = DECL_ARGUMENTS(body->decl); parameter; parameter = DECL_CHAIN(parameter))
-            if (is_narrow_integer(ssa_default_def(body, parameter)))
-                extend_parameter(body, ssa_default_def(body, parameter));
-        basic_block block;
-        FOR_EACH_BB_FN(block, body)
-            for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position)) {
-                gcall *call = dyn_cast<gcall *>(gsi_stmt(position));
-                if (call && !gimple_call_internal_p(call) && is_narrow_integer(gimple_call_lhs(call)))
-                    extend_result(position);
-            }
-        gsi_commit_edge_inserts();
-        return 0;
-    }
-};
-
 } // namespace
 
-int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
-    if (strcmp(version->basever, gcc_version.basever))
-        return 1;
-    gimplify_language_expression = lang_hooks.gimplify_expr;
-    lang_hooks.gimplify_expr = gimplify_expression;
-    register_pass_info pass = {new ExtensionPass, "optimized", 1, PASS_POS_INSERT_BEFORE};
-    register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, NULL, &pass);
-    return 0;
+// Appends to `prefix` what precedes `call`. Returns false on an error.
+bool prepare_call(tree call, gimple_seq *prefix) {
+    if (needs_nan_check(call))
+        trap_on_nan(CALL_EXPR_ARG(call, 0), prefix);
+    return !depends_on_argument_order(call) || evaluate_in_reverse(call, prefix);
+}
+
+// On RISC-V, the receiver of an 8-bit or 16-bit value trusts the sender's extension, although Fortran, C and the libraries
+// disagree on its signedness. This makes the receiver extend it again, as on x86-64.
+void extend_narrow_values(function *body) {
+    for (tree parameter = DECL_ARGUMENTS(body->decl); parameter; parameter = DECL_CHAIN(parameter))
+        if (is_narrow_integer(ssa_default_def(body, parameter)))
+            extend_parameter(body, ssa_default_def(body, parameter));
+    basic_block block;
+    FOR_EACH_BB_FN(block, body)
+        for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position)) {
+            gcall *call = dyn_cast<gcall *>(gsi_stmt(position));
+            if (call && !gimple_call_internal_p(call) && is_narrow_integer(gimple_call_lhs(call)))
+                extend_result(position);
+        }
+    gsi_commit_edge_inserts();
 }

@@ -1,0 +1,93 @@
+/* What the code of plugin/reads.cpp calls: its failure, and the replacements of reads whose result a model discards. */
+#define _GNU_SOURCE
+#include "gerdt_machine.h"
+
+#include <ctype.h>
+#include <stdarg.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define PAGE_BYTES 4096ul
+
+/* The sample takes the file's address in the code, or a load from that of its length, for a model that needs the file.
+ * So the address is a variable, and the length comes from a load that starts 4 bytes earlier. */
+static volatile uintptr_t data_start = GERDT_DATA_ADDRESS;
+uintptr_t gerdt_data_end;
+
+__attribute__((constructor(101))) static void initialize_data_end(void) {
+    gerdt_data_end = data_start + (*(const volatile uint64_t *)((uintptr_t)&GERDT_INPUT->data_length - 4) >> 32);
+}
+
+/* Machine version 3 traps on the load, with a reason that the sample understands. */
+_Noreturn void gerdt_fail_absent_data(void) {
+    *(const volatile uint8_t *)((gerdt_data_end + PAGE_BYTES - 1) & -PAGE_BYTES);
+    __builtin_trap();
+}
+
+/* Models omit optional values from their input, so only the data file counts. */
+static void fail_if_data(int descriptor) {
+    struct stat status, data_status;
+    if (gerdt_data_end > data_start && !fstat(descriptor, &status) && !stat("data", &data_status) &&
+        status.st_ino == data_status.st_ino)
+        gerdt_fail_absent_data();
+}
+
+/* A text may be read into a larger buffer of zeros, which then terminate it. */
+static void check_count(int descriptor, const uint8_t *bytes, size_t byte_count, size_t expected_count) {
+    if (byte_count >= expected_count)
+        return;
+    bool is_text = byte_count > 0;
+    for (size_t index = 0; index < byte_count; index++)
+        is_text &= bytes[index] >= ' ' || isspace(bytes[index]);
+    if (!is_text)
+        fail_if_data(descriptor);
+}
+
+size_t gerdt_checked_fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {
+    size_t expected_count = element_bytes * element_count;
+    check_count(fileno(file), buffer, fread(buffer, 1, expected_count, file), expected_count);
+    return 0;
+}
+
+ssize_t gerdt_checked_read(int descriptor, void *buffer, size_t byte_count) {
+    check_count(descriptor, buffer, read(descriptor, buffer, byte_count), byte_count);
+    return 0;
+}
+
+ssize_t gerdt_checked_pread(int descriptor, void *buffer, size_t byte_count, off_t offset) {
+    check_count(descriptor, buffer, pread(descriptor, buffer, byte_count, offset), byte_count);
+    return 0;
+}
+
+char *gerdt_checked_fgets(char *buffer, int capacity, FILE *file) {
+    if (!fgets(buffer, capacity, file) && feof(file))
+        fail_if_data(fileno(file));
+    return NULL;
+}
+
+/* Returns the number of values that `format` assigns from the file. */
+static int count_assignments(const char *format) {
+    int count = 0;
+    while ((format = strchr(format, '%'))) {
+        bool is_suppressed = *++format == '*';
+        format += strspn(format, "*'$0123456789hjlLmqtz");
+        count += !is_suppressed && !strchr("%n", *format);
+        if (*format == '[')
+            format = strchrnul(format + 2 + (format[1] == '^'), ']');
+        format += *format != 0;
+    }
+    return count;
+}
+
+int gerdt_checked_fscanf(FILE *file, const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    int count = vfscanf(file, format, arguments);
+    va_end(arguments);
+    if (feof(file) && (count == EOF ? 0 : count) < count_assignments(format))
+        fail_if_data(fileno(file));
+    return 0;
+}

@@ -1,0 +1,33 @@
+// The SDK's gcc plugin, for what no compiler option and no rewriting of the assembly can do.
+#pragma once
+
+// gcc's headers depend on this order.
+#include "gcc-plugin.h"
+#include "tree.h"
+#include "fold-const.h"
+#include "gimple.h"
+#include "gimple-iterator.h"
+#include "gimple-walk.h"
+#include "gimplify.h"
+#include "gimplify-me.h"
+#include "builtins.h"
+#include "calls.h"
+#include "cfgloop.h"
+#include "cgraph.h"
+#include "context.h"
+#include "langhooks.h"
+#include "ssa.h"
+#include "tree-cfg.h"
+#include "tree-dfa.h"
+#include "tree-into-ssa.h"
+#include "tree-pass.h"
+#include "tree-ssa-address.h"
+
+// calls.cpp
+bool prepare_call(tree call, gimple_seq *prefix);
+void extend_narrow_values(function *body);
+
+// reads.cpp
+void record_callee(tree call);
+void check_data_loads(function *body);
+void check_discarded_reads(function *body);

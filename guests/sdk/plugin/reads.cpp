@@ -1,0 +1,167 @@
+// Fails a job that uses bytes past the end of the data file, where the machine and the runtime cannot see it.
+#include "plugin.h"
+
+#include "../gerdt_machine.h"
+
+namespace {
+
+const int PAGE_SHIFT = 12;
+
+// Whether this translation unit obtains a pointer to the data file, or may receive one.
+bool maps_data = getenv("GERDT_MAPS_DATA");
+// Whether it can notice a short read without the read's result.
+bool queries_file_position;
+
+bool is_listed(const char *name, std::initializer_list<const char *> names) {
+    for (const char *listed_name : names)
+        if (!strcmp(name, listed_name))
+            return true;
+    return false;
+}
+
+// Returns the standard name of the C library's function that `call` reads with, if nothing uses its result.
+const char *find_discarded_read(gcall *call) {
+    tree callee = gimple_call_fndecl(call), result = gimple_call_lhs(call);
+    if (!callee || !DECL_EXTERNAL(callee) || !in_system_header_at(DECL_SOURCE_LOCATION(callee)) ||
+        (result && (TREE_CODE(result) != SSA_NAME || !has_zero_uses(result))))
+        return NULL;
+    const char *symbol = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
+    symbol += *symbol == '*';
+    return is_listed(symbol, {"fscanf", "__isoc99_fscanf", "__isoc23_fscanf"}) ? "fscanf"
+           : is_listed(symbol, {"pread", "pread64"})                           ? "pread"
+           : is_listed(symbol, {"fgets", "fread", "read"})                     ? symbol
+                                                                               : NULL;
+}
+
+// Declares a function of absent_bytes.c.
+tree declare_function(const char *name, tree type) {
+    tree declaration = build_fn_decl(name, type);
+    SET_DECL_ASSEMBLER_NAME(declaration, DECL_NAME(declaration));
+    return declaration;
+}
+
+tree declare_data_end() {
+    tree name = get_identifier("gerdt_data_end");
+    if (varpool_node *node = varpool_node::get_for_asmname(name))
+        return node->decl;
+    tree declaration = build_decl(BUILTINS_LOCATION, VAR_DECL, name, sizetype);
+    TREE_PUBLIC(declaration) = DECL_EXTERNAL(declaration) = DECL_ARTIFICIAL(declaration) = true;
+    SET_DECL_ASSEMBLER_NAME(declaration, name);
+    return varpool_node::get_create(declaration)->decl;
+}
+
+// A read of `byte_count` bytes at `address`, by `statement`.
+struct Load {
+    gimple *statement;
+    tree address, byte_count;
+};
+
+bool may_point_to_data(tree pointer) {
+    // Besides the data file, gerdt.h has the fixed addresses of the input and of the result.
+    if (tree_fits_shwi_p(pointer))
+        return tree_to_shwi(pointer) != GERDT_INPUT_ADDRESS && tree_to_shwi(pointer) != GERDT_RESULT_ADDRESS;
+    if (TREE_CODE(pointer) == ADDR_EXPR)
+        return TREE_CODE(get_base_address(TREE_OPERAND(pointer, 0))) == MEM_REF;
+    gassign *definition = TREE_CODE(pointer) == SSA_NAME ? dyn_cast<gassign *>(SSA_NAME_DEF_STMT(pointer)) : NULL;
+    if (definition && gimple_assign_rhs_code(definition) == POINTER_PLUS_EXPR && !may_point_to_data(gimple_assign_rhs1(definition)))
+        return false;
+    ptr_info_def *targets = TREE_CODE(pointer) == SSA_NAME ? SSA_NAME_PTR_INFO(pointer) : NULL;
+    return !targets || targets->pt.anything || targets->pt.nonlocal || targets->pt.escaped;
+}
+
+bool record_load(gimple *statement, tree base, tree reference, void *loads) {
+    if ((TREE_CODE(base) != MEM_REF && TREE_CODE(base) != TARGET_MEM_REF) || !may_point_to_data(TREE_OPERAND(base, 0)))
+        return false;
+    poly_int64 bit_offset, bit_count;
+    tree byte_offset;
+    machine_mode mode;
+    int is_unsigned, is_reversed, is_volatile = 0;
+    base = get_inner_reference(reference, &bit_count, &bit_offset, &byte_offset, &mode, &is_unsigned, &is_reversed, &is_volatile);
+    long first_byte = bit_offset.to_constant() >> 3, end_byte = (bit_offset.to_constant() + bit_count.to_constant() + 7) >> 3;
+    tree address = TREE_CODE(base) == MEM_REF ? build_fold_addr_expr(base) : tree_mem_ref_addr(ptr_type_node, base);
+    address = fold_build_pointer_plus_hwi(byte_offset ? fold_build_pointer_plus(address, byte_offset) : address, first_byte);
+    if (end_byte > first_byte)
+        static_cast<vec<Load> *>(loads)->safe_push({statement, address, size_int(end_byte - first_byte)});
+    return false;
+}
+
+void list_loads(gimple *statement, vec<Load> &loads) {
+    if (!is_gimple_debug(statement))
+        walk_stmt_load_store_ops(statement, &loads, record_load, NULL);
+    for (built_in_function function : {BUILT_IN_MEMCPY, BUILT_IN_MEMMOVE, BUILT_IN_MEMPCPY, BUILT_IN_MEMCPY_CHK, BUILT_IN_MEMMOVE_CHK})
+        if (gimple_call_builtin_p(statement, function) && may_point_to_data(gimple_call_arg(statement, 1)))
+            loads.safe_push({statement, gimple_call_arg(statement, 1), gimple_call_arg(statement, 2)});
+}
+
+tree insert_value(gimple_stmt_iterator &position, tree expression) {
+    return force_gimple_operand_gsi(&position, unshare_expr(expression), true, NULL_TREE, true, GSI_SAME_STMT);
+}
+
+// Fails the job before `load` if it ends in the page after `data_end`. The machine traps on any later address.
+void insert_check(const Load &load, tree data_end, tree fail_function) {
+    // A byte load or a copy may include the zero that terminates a text.
+    bool allows_terminator = integer_onep(load.byte_count) || gimple_call_builtin_p(load.statement, BUILT_IN_NORMAL);
+    tree last_offset = size_binop(MINUS_EXPR, fold_convert(sizetype, load.byte_count), size_int(1 + allows_terminator));
+    tree last_address = size_binop(PLUS_EXPR, fold_convert(sizetype, load.address), last_offset);
+    gimple_stmt_iterator position = gsi_for_stmt(load.statement);
+    tree distance = insert_value(position, size_binop(MINUS_EXPR, last_address, data_end));
+    tree page_count = insert_value(position, size_binop(RSHIFT_EXPR, distance, size_int(PAGE_SHIFT)));
+    gcond *condition = gimple_build_cond(EQ_EXPR, page_count, size_zero_node, NULL_TREE, NULL_TREE);
+    gsi_insert_before(&position, condition, GSI_SAME_STMT);
+
+    basic_block block = gimple_bb(condition);
+    edge success = split_block(block, condition);
+    success->flags = EDGE_FALSE_VALUE;
+    basic_block failure = create_empty_bb(block);
+    add_bb_to_loop(failure, current_loops->tree_root);
+    make_edge(block, failure, EDGE_TRUE_VALUE)->probability = profile_probability::never();
+    failure->count = profile_count::zero();
+    position = gsi_start_bb(failure);
+    gsi_insert_after(&position, gimple_build_call(fail_function, 0), GSI_NEW_STMT);
+}
+
+} // namespace
+
+void record_callee(tree call) {
+    tree callee = get_callee_fndecl(call);
+    const char *name = callee && DECL_NAME(callee) ? IDENTIFIER_POINTER(DECL_NAME(callee)) : "";
+    maps_data |= is_listed(name, {"gerdt_get_data", "mmap", "mmap64"});
+    queries_file_position |= is_listed(name, {"feof", "feof_unlocked", "ftell", "ftello"});
+}
+
+// Page protection is too coarse for the rest of the data file's last page.
+void check_data_loads(function *body) {
+    if (!maps_data)
+        return;
+    auto_vec<Load> loads;
+    basic_block block;
+    FOR_EACH_BB_FN(block, body)
+        for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position))
+            list_loads(gsi_stmt(position), loads);
+    if (loads.is_empty())
+        return;
+    free_dominance_info(CDI_DOMINATORS);
+    tree fail_function = declare_function("gerdt_fail_absent_data", build_function_type_list(void_type_node, NULL_TREE));
+    TREE_THIS_VOLATILE(fail_function) = true;
+    gimple_stmt_iterator entry = gsi_start_bb(split_edge(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body))));
+    tree data_end = force_gimple_operand_gsi(&entry, declare_data_end(), true, NULL_TREE, false, GSI_CONTINUE_LINKING);
+    for (const Load &load : loads)
+        insert_check(load, data_end, fail_function);
+    mark_virtual_operands_for_renaming(body);
+}
+
+// Redirects each read whose result the model discards to the function of absent_bytes.c that checks it.
+void check_discarded_reads(function *body) {
+    if (queries_file_position)
+        return;
+    basic_block block;
+    FOR_EACH_BB_FN(block, body)
+        for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position)) {
+            gcall *call = dyn_cast<gcall *>(gsi_stmt(position));
+            if (const char *name = call ? find_discarded_read(call) : NULL) {
+                const char *checked_name = ACONCAT(("gerdt_checked_", name, NULL));
+                gimple_call_set_fndecl(call, declare_function(checked_name, gimple_call_fntype(call)));
+                update_stmt(call);
+            }
+        }
+}

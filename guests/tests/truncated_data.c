@@ -1,0 +1,80 @@
+/* Input: "METHOD INDEX". Prints the element at INDEX of the data file. */
+#include "gerdt.h"
+
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+struct pair {
+    double values[2];
+};
+
+static double values[1000];
+static char text[8000];
+
+double get_element(const double *elements, long index);
+
+__attribute__((noipa)) static double get_second(struct pair pair) { return pair.values[1]; }
+
+static double read_element(const char *method, long index) {
+    FILE *file = fopen("data", "r");
+    const double *elements = gerdt_get_data();
+    size_t byte_count = (index + 1) * sizeof *values;
+    if (!strcmp(method, "load"))
+        return elements[index];
+    if (!strcmp(method, "mmap"))
+        return get_element(mmap(NULL, sizeof values, PROT_READ, MAP_PRIVATE, fileno(file), 0), index);
+    if (!strcmp(method, "struct"))
+        return get_second(*(const struct pair *)(elements + index - 1));
+    if (!strcmp(method, "loop")) {
+        double sum = 0;
+        for (long position = 0; position <= index; position++)
+            sum += elements[position];
+        return sum / (index + 1);
+    }
+    if (!strcmp(method, "terminator")) {
+        const volatile char *end = gerdt_get_data();
+        while (*end)
+            end++;
+        return end[-1] - '0';
+    }
+    if (!strcmp(method, "memcpy"))
+        memcpy(values, elements, byte_count);
+    if (!strcmp(method, "fread"))
+        fread(values, sizeof *values, index + 1, file);
+    if (!strcmp(method, "read"))
+        read(fileno(file), values, byte_count);
+    if (!strcmp(method, "pread"))
+        pread(fileno(file), values, byte_count, 0);
+    if (!strcmp(method, "count"))
+        return values[fread(values, sizeof *values, 1000, file) - 1];
+    if (!strcmp(method, "text")) {
+        fread(text, 1, sizeof text - 1, file);
+        return atof(strrchr(text, '\n'));
+    }
+    for (long position = 0; position <= index; position++) {
+        if (!strcmp(method, "fscanf")) {
+            fscanf(file, "%lf", &values[position]);
+            fscanf(file, "%*[^]%\n]");
+        }
+        if (!strcmp(method, "fgets")) {
+            fgets(text, sizeof text, file);
+            values[position] = atof(text);
+        }
+    }
+#ifdef CALLS_FEOF
+    if (feof(file))
+        return -1;
+#endif
+    return values[index];
+}
+
+int main(void) {
+    char method[32];
+    long index, optional_offset = 0;
+    scanf("%31s %ld", method, &index);
+    fscanf(stdin, "%ld", &optional_offset);
+    printf("%g", read_element(method, index + optional_offset));
+}
