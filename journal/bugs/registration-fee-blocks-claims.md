@@ -11,4 +11,5 @@ drain.
 
 **Cost.** One free transaction per paid registration. Under earlier versions a drain still needs its fee.
 
-**Test.** `worker_claims_while_it_repeats_a_refused_registration`, `an_executor_without_a_balance_drains_after_a_raise_of_the_deposit`.
+**Test.** `worker_claims_while_it_repeats_a_refused_registration`, `an_executor_without_a_balance_drains_after_a_raise_of_the_deposit`,
+`a_restarted_executor_claims_its_lease_although_it_cannot_pay_to_register`.

@@ -11,4 +11,5 @@ load their files, an upload holds none, and those of idle machines count towards
 
 **Cost.** A worker that alternates among more than two files downloads them again.
 
-**Test.** `ended_jobs_do_not_retain_their_data_files`, `only_two_leases_per_thread_load_their_data_files`.
+**Test.** `ended_jobs_do_not_retain_their_data_files`, `only_two_leases_per_thread_load_their_data_files`,
+`the_upload_of_a_cached_result_loads_no_data_file`, `a_cached_machine_keeps_its_data_file_only_if_the_cache_can_hold_it`.

@@ -109,3 +109,12 @@ async fn a_validator_refuses_a_limit_on_open_files_that_idle_connections_could_e
     let error = String::from_utf8(output.unwrap().unwrap().stderr).unwrap();
     assert!(error.contains("open files is 1024, but a validator needs 4096"), "{error}");
 }
+
+/// By default systemd stops the whole unit when the kernel kills one of its replay processes.
+#[test]
+fn the_validators_unit_survives_a_replay_process_that_runs_out_of_memory() {
+    let unit = include_str!("../../../../deploy/systemd/gerdt-validator.service");
+    let section = unit.split("\n[").find(|section| section.starts_with("Service]")).unwrap();
+    let policy = section.lines().filter_map(|line| line.strip_prefix("OOMPolicy=")).next_back();
+    assert_eq!(policy, Some("continue"));
+}

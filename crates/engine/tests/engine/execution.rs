@@ -102,6 +102,20 @@ fn cancellation_stops_a_long_job_within_the_cache_limit() {
 }
 
 #[test]
+fn a_cached_machine_keeps_its_data_file_only_if_the_cache_can_hold_it() {
+    for (capacity_bytes, expected) in [(16 << 20, false), (256 << 20, true)] {
+        let data = Arc::new(gerdt_vm::SharedData::new(vec![1; 16 << 20]).unwrap());
+        let mut job = create_small_job(Kernel::Montecarlo);
+        (job.config.data, job.data) = (Some(data.get_commitment()), Some(data.clone()));
+        let cache = ExecutionCache::new(&job.config, SnapshotCache::new(capacity_bytes).into());
+        let execution = Execution::with_cache(job, cache.clone()).unwrap();
+        execution.compute_hashes(&[1000], &Cancellation::default()).unwrap();
+        drop(execution);
+        assert_eq!(Arc::strong_count(&data) > 1, expected);
+    }
+}
+
+#[test]
 fn stride_must_cover_the_step_limit() {
     for stride in [0, 100] {
         let job = JobDefinition { stride, ..create_small_job(Kernel::Stencil) };

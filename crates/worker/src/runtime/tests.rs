@@ -108,3 +108,14 @@ async fn a_recomputed_result_outlives_its_cache_entry() {
     runtime.results.cache.retain_results(|_| false);
     assert_eq!((result.loader)(), Some(expected));
 }
+
+#[tokio::test]
+async fn the_upload_of_a_cached_result_loads_no_data_file() {
+    let (runtime, _listener) = create_runtime();
+    let data = Some(SharedData::new(vec![1; 100]).unwrap().get_commitment());
+    runtime.results.cache.insert_result(JobId { batch: 0, index: 0 }, vec![1; 100]);
+    let spec = JobSpec { data, ..create_spec(1000) };
+    let mut upload = run_job(&runtime, 0, spec, Task::Store { number: 0 }).boxed_local();
+    assert!((&mut upload).now_or_never().is_none());
+    assert!(runtime.data_files.lock().is_empty());
+}

@@ -1,4 +1,4 @@
-//! An executor whose only core is busy with an endless dispute move (P8).
+//! Leases that an honest executor must not lose (P8).
 
 use super::*;
 use gerdt_engine::{
@@ -7,13 +7,24 @@ use gerdt_engine::{
 use gerdt_worker::{Capacity, HonestHooks, WorkerRuntime, run_daemon};
 use std::num::NonZeroUsize;
 
-/// Also returns the number of executions that the move has completed.
+fn create_runtime(fixture: &Fixture) -> Arc<WorkerRuntime> {
+    WorkerRuntime::new(fixture.network.create_client(), Engine::Interpreter, NonZeroUsize::MIN, 0)
+}
+
+async fn run_executor(runtime: Arc<WorkerRuntime>) {
+    let capacity =
+        Capacity { role: Role::Executor, slot_count: 1, core_count: 1, owners: [].into() };
+    let (signer, drain_request) = (create_signer(EXECUTOR), std::future::pending());
+    run_daemon(runtime, signer, Some(capacity), HonestHooks, drain_request).await.unwrap();
+}
+
+/// Starts an executor whose only core computes an endless dispute move. Also returns the number of
+/// executions that the move has completed.
 async fn start_executor(
     fixture: &Fixture,
     move_priority: Priority,
 ) -> (AbortOnDropHandle<()>, Arc<AtomicUsize>) {
-    let client = fixture.network.create_client();
-    let runtime = WorkerRuntime::new(client, Engine::Interpreter, NonZeroUsize::MIN, 0);
+    let runtime = create_runtime(fixture);
     let program = LoadedProgram::load(&fixture.elf, Engine::Interpreter).unwrap();
     let config = fixture.create_spec(0, "a").to_machine_config();
     let run_count = Arc::new(AtomicUsize::new(0));
@@ -28,12 +39,7 @@ async fn start_executor(
         counter.fetch_add(1, Ordering::Relaxed);
     };
     let task = tokio::spawn(async move {
-        let capacity =
-            Capacity { role: Role::Executor, slot_count: 1, core_count: 1, owners: [].into() };
-        let (signer, drain_request) = (create_signer(EXECUTOR), std::future::pending());
-        let daemon =
-            run_daemon(runtime.clone(), signer, Some(capacity), HonestHooks, drain_request);
-        tokio::join!(runtime.pool.run_work(move_priority, run_move), daemon).1.unwrap();
+        tokio::join!(runtime.pool.run_work(move_priority, run_move), run_executor(runtime.clone()));
     });
     fixture.include_next(|action| matches!(action, Action::RegisterWorker { .. })).await;
     (AbortOnDropHandle::new(task), run_count)
@@ -85,4 +91,18 @@ async fn a_late_lease_has_the_whole_core_until_it_ends() {
         chain.lock().produce_block();
     }
     wait_until(|| get_count() > count).await;
+}
+
+#[tokio::test]
+async fn a_restarted_executor_claims_its_lease_although_it_cannot_pay_to_register() {
+    let fixture = Fixture::start().await;
+    fixture.submit_batches(0..1, 1, "a");
+    fixture.apply_actions(OWNER, []);
+    let account = create_signer(EXECUTOR).get_account();
+    let amount = fixture.network.get_balance(account) - Amount(1);
+    fixture.apply_actions(EXECUTOR, [Action::Transfer { recipient: RECIPIENT, amount }]);
+    assert_eq!(fixture.network.get_balance(account), Amount::ZERO);
+    let _executor = AbortOnDropHandle::new(tokio::spawn(run_executor(create_runtime(&fixture))));
+    fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
+    assert_eq!(fixture.get_job(JOB).claim_count, 1);
 }
