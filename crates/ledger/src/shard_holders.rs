@@ -57,6 +57,26 @@ impl Ledger<'_> {
         Ok(())
     }
 
+    /// Drops the pending acknowledgements of the holders that have moved since the set `previous`.
+    /// Their new machines may have empty disks, although the holder's `rpc_url` is the same.
+    pub fn drop_moved_acknowledgements(&mut self, previous: &ValidatorSet) -> Result<()> {
+        let moved_members = previous.0.iter().filter(|member| !self.validators.has_node(member));
+        let indexes = (moved_members.map(|member| self.find_holder_index(member.operator_key)))
+            .filter_map(Result::transpose)
+            .collect::<Result<Vec<_>>>()?;
+        for (group_index, mut group) in
+            self.state.scan_rows::<AcknowledgementGroups>(&(), usize::MAX)?
+        {
+            for &index in &indexes {
+                if let Some(bits) = group.holder_bits.get_mut(usize::from(index)) {
+                    *bits = 0;
+                }
+            }
+            self.ensure_row::<AcknowledgementGroups>(&group_index, &group)?;
+        }
+        Ok(())
+    }
+
     /// Checks the size of a statement about `groups`, and returns the holder index of `signer`.
     pub fn validate_holder_statement(
         &self,

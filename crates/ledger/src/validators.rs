@@ -79,6 +79,7 @@ impl Ledger<'_> {
         let range = ValidatorApprovals::get_prefix_range(&());
         self.delete_rows(self.state.scan_bytes(&range, usize::MAX)?);
         if self.protocol_version >= 5 {
+            self.drop_moved_acknowledgements(&previous)?;
             self.end_handover()?;
             self.review_approvals()?;
         }

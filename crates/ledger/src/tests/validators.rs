@@ -46,8 +46,12 @@ impl TestChain {
     }
 
     fn end_epoch(&mut self, seeds: &[u8]) {
+        self.switch_validators(create_set(seeds));
+    }
+
+    fn switch_validators(&mut self, validators: ValidatorSet) {
         let mut block = self.create_block(0, [false; 4], Vec::new());
-        block.header.next_validators = Some(create_set(seeds));
+        block.header.next_validators = Some(validators);
         self.commit_block(apply_block(&self.genesis, &self.state, &block).unwrap());
     }
 }

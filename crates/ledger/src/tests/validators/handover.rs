@@ -142,6 +142,23 @@ fn a_validator_with_other_addresses_does_not_count_as_remaining() {
 }
 
 #[test]
+fn a_validator_with_another_peer_address_loses_its_pending_acknowledgement() {
+    for (protocol_version, expected) in [(4, true), (5, false)] {
+        let (mut chain, mut validators) =
+            (create_chain(protocol_version, FOUR, 4), create_set(FOUR));
+        chain.acknowledge_as_operators(&[0, 3], 0);
+        validators.0[3].peer_address = "127.0.0.1:2".into();
+        chain.switch_validators(validators);
+        chain.acknowledge_as_operators(&[1], 0);
+        assert_eq!(chain.is_stored(0), expected);
+        if !expected {
+            chain.acknowledge_as_operators(&[3], 0);
+            assert!(chain.is_stored(0));
+        }
+    }
+}
+
+#[test]
 fn a_change_that_awaits_its_handover_can_be_replaced_or_waived() {
     let mut chain = create_chain(5, FOUR, 4);
     chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 3]));
