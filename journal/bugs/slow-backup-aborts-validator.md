@@ -9,4 +9,4 @@
 **Fix.** A panic now [ends with an `error:` line](failed-sync-aborts-without-error-line.md) that gives the remedy. Such a copy still does
 not start. The cache is not discarded automatically, because it holds notarized blocks that the validator has voted to keep available.
 
-**Test.** `output_faults::a_consensus_disk_fault_ends_with_an_error_line_and_no_core_file` covers the same exit.
+**Test.** `a_backup_with_files_of_different_times_ends_with_an_error_line_and_the_remedy`.

@@ -16,7 +16,7 @@ pub use crate::monotonic_context::TokioContext;
 pub use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 
 use crate::monotonic_context::create_monotonic_context;
-use crate::{ConsensusError, error::STORAGE_RECOVERY_ADVICE};
+use crate::{ConsensusError, error::select_recovery_advice};
 use commonware_runtime::{Metrics, Network, Resolver, Runner, Storage, tokio};
 use gerdt_store::DiskFile;
 use rand::CryptoRng;
@@ -93,7 +93,7 @@ fn sync_and_evict_files(directory: &Path) -> io::Result<()> {
 pub fn describe_panic(panic: &PanicHookInfo) -> String {
     let text = panic.to_string().replacen('\n', " ", 1);
     match panic.location().is_some_and(|location| location.file().contains("commonware")) {
-        true => format!("consensus {text}. {STORAGE_RECOVERY_ADVICE}"),
+        true => format!("consensus {text}. {}", select_recovery_advice(&text)),
         false => text,
     }
 }

@@ -28,7 +28,7 @@ mod update;
 mod version;
 
 pub use chunk::{ChunkDescriptor, VerifiedChunk};
-pub use disk::{Disk, DiskFile, MemoryDisk, SystemDisk};
+pub use disk::{Disk, DiskFile, FileVersion, MemoryDisk, SystemDisk, is_resource_shortage};
 pub use error::StoreError;
 pub use snapshot::{PreparedCommit, Snapshot};
 pub use store::{Store, StoreConfig};

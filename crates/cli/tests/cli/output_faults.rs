@@ -6,11 +6,13 @@ use gerdt_testkit::devnet::DevnetOptions;
 use gerdt_types::Parameters;
 use procfs::process::{LimitValue, Process};
 use rustix::io::ioctl_fionbio;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use std::fs::{self, File};
 use std::io::{self, PipeReader, Write};
 use std::os::fd::OwnedFd;
 use std::process::Stdio;
-use tokio::{process::Command, time::timeout};
+use tokio::process::{Child, Command};
+use tokio::time::timeout;
 
 /// Returns a pipe to which every write blocks while the reader exists, and fails afterwards.
 fn create_full_pipe() -> (PipeReader, OwnedFd) {
@@ -120,6 +122,14 @@ async fn servers_answer_while_their_output_blocks_or_fails() {
     }
 }
 
+/// Asserts that `validator` exits with 1 instead of a signal, and returns its `error:` line.
+async fn wait_for_error_line(validator: Child) -> String {
+    let output = timeout(TIMEOUT, validator.wait_with_output()).await.unwrap().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1), "{log}");
+    log.lines().find(|line| line.starts_with("error: ")).expect(&log).to_owned()
+}
+
 #[tokio::test]
 async fn a_consensus_disk_fault_ends_with_an_error_line_and_no_core_file() {
     let (network, mut command) = create_validator().await;
@@ -132,9 +142,47 @@ async fn a_consensus_disk_fault_ends_with_an_error_line_and_no_core_file() {
     fs::rename(&directory, directory.with_extension("moved")).unwrap();
     // If the journal has already created the directory again, its files are missing instead.
     let _ = fs::write(&directory, "");
-    let output = timeout(TIMEOUT, validator.wait_with_output()).await.unwrap().unwrap();
-    let log = String::from_utf8(output.stderr).unwrap();
-    assert!(log.lines().any(|line| line.starts_with("error: ") && line.contains("disk")), "{log}");
-    assert_eq!(output.status.code(), Some(1));
+    let line = wait_for_error_line(validator).await;
+    assert!(line.contains("disk"), "{line}");
     assert!(matches!(limits.max_core_file_size.hard_limit, LimitValue::Value(0)));
+}
+
+#[tokio::test]
+async fn exhausted_descriptors_end_with_an_error_line() {
+    let (network, mut command) = create_validator().await;
+    let validator = command.stderr(Stdio::piped()).spawn().unwrap();
+    wait_for_height(&network, 2).await;
+    let pid = Pid::from_raw(validator.id().unwrap() as i32);
+    prlimit(pid, Resource::Nofile, Rlimit { current: Some(3), maximum: Some(3) }).unwrap();
+    let line = wait_for_error_line(validator).await;
+    // The vote journal usually fails first. A few other errors of the library omit their cause.
+    assert!(!(line.contains("open files") && line.contains("delete")), "{line}");
+}
+
+#[tokio::test]
+async fn a_backup_with_files_of_different_times_ends_with_an_error_line_and_the_remedy() {
+    let (network, mut command) = create_validator().await;
+    let directory = network.devnet.get_node("validator-0").unwrap().data_dir.join("consensus");
+    let mut run_validator = async |block_count| {
+        let mut validator = command.stderr(Stdio::null()).spawn().unwrap();
+        wait_for_height(&network, 2).await;
+        let height = network.devnet.create_client().unwrap().fetch_height().await.unwrap();
+        wait_for_height(&network, height + block_count).await;
+        validator.kill().await.unwrap();
+    };
+    run_validator(10).await;
+    // The copy pauses between the keys and the metadata of the cache of verified blocks.
+    let mut early_files = Vec::new();
+    for partition in fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path()) {
+        if partition.to_string_lossy().contains("-verified-key") {
+            let paths = fs::read_dir(partition).unwrap().map(|entry| entry.unwrap().path());
+            early_files.extend(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        }
+    }
+    assert!(!early_files.is_empty());
+    run_validator(10).await;
+    early_files.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+
+    let line = wait_for_error_line(command.stderr(Stdio::piped()).spawn().unwrap()).await;
+    assert!(line.contains("delete the data directory"), "{line}");
 }

@@ -1,12 +1,13 @@
 //! A disk in memory with injectable faults, for tests and deterministic simulation.
 
+use std::time::{Duration, UNIX_EPOCH};
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileVersion};
 
 /// The unit in which unsynced writes survive or vanish.
 const SECTOR_BYTES: usize = 512;
@@ -51,6 +52,8 @@ struct Contents {
     synced_length: usize,
     /// Bytes that a failed sync marked clean. The cache holds them, and the device holds zeros.
     lost_ranges: Vec<Range<usize>>,
+    /// Only a truncation lets different contents have the same length.
+    truncation_count: u64,
 }
 
 impl Contents {
@@ -115,7 +118,12 @@ impl MemoryDisk {
     }
 
     fn create_file(&self, bytes: Vec<u8>) -> Arc<MemoryFile> {
-        let contents = Contents { synced_length: bytes.len(), bytes, lost_ranges: Vec::new() };
+        let contents = Contents {
+            synced_length: bytes.len(),
+            bytes,
+            lost_ranges: Vec::new(),
+            truncation_count: 0,
+        };
         Arc::new(MemoryFile { contents: contents.into(), device: self.device.clone() })
     }
 
@@ -162,6 +170,14 @@ impl DiskFile for MemoryFile {
         Ok(self.contents.lock().bytes.len() as u64)
     }
 
+    fn get_version(&self) -> io::Result<FileVersion> {
+        let contents = self.contents.lock();
+        Ok(FileVersion {
+            length_bytes: contents.bytes.len() as u64,
+            modification_time: UNIX_EPOCH + Duration::from_secs(contents.truncation_count),
+        })
+    }
+
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let range = offset as usize..offset as usize + buffer.len();
         buffer.copy_from_slice(
@@ -180,7 +196,9 @@ impl DiskFile for MemoryFile {
 
     fn truncate(&self, length_bytes: u64) -> io::Result<()> {
         self.device.lock().start_write()?;
-        let Contents { bytes, synced_length, lost_ranges } = &mut *self.contents.lock();
+        let Contents { bytes, synced_length, lost_ranges, truncation_count } =
+            &mut *self.contents.lock();
+        *truncation_count += 1;
         bytes.truncate(length_bytes as usize);
         *synced_length = bytes.len().min(*synced_length);
         lost_ranges.retain_mut(|range| {

@@ -3,10 +3,16 @@
 mod memory;
 mod system;
 
-use std::{io, sync::Arc};
+use rustix::io::Errno;
+use std::{io, sync::Arc, time::SystemTime};
 
 pub use memory::MemoryDisk;
 pub use system::SystemDisk;
+
+/// Returns whether the process or the machine lacked file descriptors or memory.
+pub fn is_resource_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
 
 /// A flat directory. Creating, renaming and removing files is durable only after [`Disk::sync`].
 pub trait Disk: Send + Sync {
@@ -22,10 +28,20 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
 }
 
+/// Differs after a write to a file, unless that keeps the length and falls within the resolution of
+/// the file system's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileVersion {
+    length_bytes: u64,
+    modification_time: SystemTime,
+}
+
 /// An append-only file. Its contents are durable only after [`DiskFile::sync`].
 pub trait DiskFile: Send + Sync {
     /// Returns the file's length in bytes.
     fn get_length(&self) -> io::Result<u64>;
+    /// Returns the version of the contents, which also reflects writes by other processes.
+    fn get_version(&self) -> io::Result<FileVersion>;
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     /// Appends `bytes`. After an error, a prefix of them may have been written.

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, FileVersion, is_resource_shortage};
 
 /// A real directory, locked against other processes for as long as this value lives.
 pub struct SystemDisk {
@@ -20,12 +20,14 @@ impl SystemDisk {
     /// Creates the directory `path` if necessary, and locks it.
     pub fn open(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        let directory =
-            create_directory(&path).and_then(|()| lock_directory(&path)).map_err(|error| {
-                io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
-            })?;
+        let directory = (create_directory(&path).and_then(|()| lock_directory(&path)))
+            .map_err(|error| add_path(&path, error))?;
         Ok(Self { path, directory })
     }
+}
+
+fn add_path(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot open {}: {error}", path.display()))
 }
 
 /// Creates `path` and its missing ancestors, and makes each new entry durable in its parent.
@@ -57,9 +59,13 @@ impl Disk for SystemDisk {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(
-            File::options().read(true).append(true).create(true).open(self.path.join(name))?,
-        ))
+        let path = self.path.join(name);
+        match File::options().read(true).append(true).create(true).open(&path) {
+            Ok(file) => Ok(Arc::new(file)),
+            // These keep their error code, by which callers recognize a temporary shortage.
+            Err(error) if is_resource_shortage(&error) => Err(error),
+            Err(error) => Err(add_path(&path, error)),
+        }
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
@@ -78,6 +84,11 @@ impl Disk for SystemDisk {
 impl DiskFile for File {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
+    }
+
+    fn get_version(&self) -> io::Result<FileVersion> {
+        let metadata = self.metadata()?;
+        Ok(FileVersion { length_bytes: metadata.len(), modification_time: metadata.modified()? })
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {

@@ -74,3 +74,30 @@ fn memory_disk_serves_the_bytes_of_a_failed_sync_until_they_are_evicted() {
     file.evict_cache().unwrap();
     assert_eq!(read_file(&disk), durable);
 }
+
+#[test]
+fn an_error_names_the_file_that_a_deleted_directory_lacks() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = SystemDisk::open(directory.path()).unwrap();
+    let expected = directory.path().join("first").display().to_string();
+    directory.close().unwrap();
+    let error = disk.open_file("first").err().unwrap();
+    assert_eq!(error.kind(), io::ErrorKind::NotFound);
+    assert!(error.to_string().contains(&expected), "{error}");
+}
+
+#[test]
+fn an_overwrite_at_the_same_length_changes_the_version_of_a_real_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (disk, path) =
+        (SystemDisk::open(directory.path()).unwrap(), directory.path().join("first"));
+    let file = disk.open_file("first").unwrap();
+    file.append(b"old").unwrap();
+    // The next write may fall within the same tick of the file system's clock.
+    std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let version = file.get_version().unwrap();
+    file.sync_and_evict().unwrap();
+    assert_eq!(file.get_version().unwrap(), version);
+    std::fs::write(&path, b"new").unwrap();
+    assert_ne!(file.get_version().unwrap(), version);
+}

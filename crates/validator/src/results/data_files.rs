@@ -1,8 +1,7 @@
 //! The chunks of data files on disk, one file each (R7). A chunk gets its name after its sync.
 
-use super::faults::is_resource_shortage;
 use super::shard_log::{read_file, remove_file};
-use gerdt_store::Disk;
+use gerdt_store::{Disk, is_resource_shortage};
 use gerdt_types::Hash;
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, DataManifest, hash_stored_bytes};
 use gerdt_vm::SharedData;

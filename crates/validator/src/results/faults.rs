@@ -1,14 +1,9 @@
 //! Separates the faults of this validator's disk, which stop it, from errors that others can cause.
 
-use rustix::io::Errno;
-use std::{convert::Infallible, io, time::Duration};
+use gerdt_store::is_resource_shortage;
+use std::{convert::Infallible, time::Duration};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// Returns whether the process or the machine lacked file descriptors or memory.
-pub(super) fn is_resource_shortage(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
-}
 
 pub(super) fn is_transient(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(is_resource_shortage)
@@ -32,7 +27,8 @@ where
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::cell::RefCell;
+    use rustix::io::Errno;
+    use std::{cell::RefCell, io};
 
     #[tokio::test(start_paused = true)]
     async fn only_a_disk_fault_ends_a_loop() {

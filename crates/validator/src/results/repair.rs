@@ -80,7 +80,7 @@ impl<'a> Repair<'a> {
         let (planner, position) = (self.planner.clone(), self.holders.position);
         self.state_height = state.get_height();
         let plan_pass = move |service: &Service| {
-            service.shards.log.check_index_lengths()?;
+            service.check_shard_files()?;
             let plan = planner.lock().plan_pass(&service.shards, &state)?;
             service.confirm_handover(&state, position, &plan).map(|()| plan)
         };

@@ -43,6 +43,14 @@ pub(super) async fn run_scrub(service: &Arc<Service>) -> anyhow::Result<Infallib
 }
 
 impl Service {
+    /// Finds the damage that another process has done to the shard files, without awaiting a pass.
+    pub(super) fn check_shard_files(&self) -> anyhow::Result<()> {
+        for number in self.shards.log.check_payload_files()? {
+            self.scrub_shards(number)?;
+        }
+        Ok(self.shards.log.check_indexes()?)
+    }
+
     /// Returns the number of intact bytes. Reading deletes a damaged chunk, which starts its repair.
     fn scrub_chunk(&self, id: ChunkId) -> io::Result<usize> {
         Ok(self.data_files.read_chunk(id)?.map_or(0, |bytes| bytes.len()))

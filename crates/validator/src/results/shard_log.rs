@@ -8,7 +8,7 @@
 //! that name has the expected length. A damaged index is restored from memory.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_store::{Disk, DiskFile};
+use gerdt_store::{Disk, DiskFile, FileVersion};
 use gerdt_types::{decode, encode, storage::EncodingNumber};
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -49,8 +49,9 @@ struct Segment {
     length_bytes: u64,
     /// That length at the latest check of the file.
     checked_bytes: u64,
-    /// The expected length of its index.
-    index_bytes: u64,
+    /// The versions of its files, or `None` if they may hold a write by another process.
+    payload_version: Option<FileVersion>,
+    index_version: Option<FileVersion>,
 }
 
 impl Segment {
@@ -104,6 +105,18 @@ impl LogState {
         Ok(file)
     }
 
+    /// Returns those of `shards` that are in the existing segment `segment_number`.
+    fn list_segment_entries(
+        &self,
+        shards: &BTreeMap<ShardKey, Location>,
+        segment_number: u32,
+    ) -> impl Iterator<Item = Entry> {
+        let numbers = &self.segments[&segment_number].numbers;
+        (shards.range((numbers.start, 0)..(numbers.end, 0)))
+            .map(|(&key, &location)| (key, location))
+            .filter(move |(_, location)| location.segment_number == segment_number)
+    }
+
     /// Abandons every unsynced byte. A repeated sync would succeed without writing them.
     fn discard_unsynced_shards(&mut self) {
         self.damaged_numbers.extend(std::mem::take(&mut self.unsynced).keys().map(|key| key.0));
@@ -135,6 +148,17 @@ fn encode_entry(entry: &(ShardKey, Location)) -> Vec<u8> {
 
 fn decode_entry(bytes: &[u8]) -> Option<(ShardKey, Location)> {
     decode(&bytes[..ENTRY_BODY_BYTES]).ok().filter(|entry| encode_entry(entry) == bytes)
+}
+
+/// Appends `bytes`, and returns the new version unless the file was not at `expected_version`.
+fn append_to_version(
+    file: &dyn DiskFile,
+    expected_version: Option<FileVersion>,
+    bytes: &[u8],
+) -> io::Result<Option<FileVersion>> {
+    let is_expected = Some(file.get_version()?) == expected_version;
+    file.append(bytes)?;
+    is_expected.then(|| file.get_version()).transpose()
 }
 
 /// Returns the content of the file `name`.
@@ -173,10 +197,17 @@ impl ShardLog {
         let names = disk.list_files()?;
         let mut state = LogState::default();
         for segment_number in BTreeSet::from_iter(names.iter().filter_map(parse_name)) {
-            let length_bytes = disk.open_file(&get_payload_name(segment_number))?.get_length()?;
-            let index_bytes = disk.open_file(&get_index_name(segment_number))?.get_length()?;
-            let mut segment =
-                Segment { numbers: 0..0, length_bytes, checked_bytes: length_bytes, index_bytes };
+            let payload_file = disk.open_file(&get_payload_name(segment_number))?;
+            let length_bytes = payload_file.get_length()?;
+            let mut segment = Segment {
+                numbers: 0..0,
+                length_bytes,
+                checked_bytes: length_bytes,
+                payload_version: Some(payload_file.get_version()?),
+                index_version: Some(
+                    disk.open_file(&get_index_name(segment_number))?.get_version()?,
+                ),
+            };
             for (key, location) in read_index(&*disk, segment_number)?.unwrap_or_default() {
                 if location.get_end_offset() <= length_bytes {
                     segment.include_number(key.0);
@@ -219,16 +250,17 @@ impl ShardLog {
             None => {
                 let number = state.next_segment_number;
                 state.next_segment_number += 1;
-                OpenSegment {
-                    number,
-                    payload_file: self.disk.open_file(&get_payload_name(number))?,
-                }
+                let payload_file = self.disk.open_file(&get_payload_name(number))?;
+                let payload_version = Some(payload_file.get_version()?);
+                state.segments.insert(number, Segment { payload_version, ..Segment::default() });
+                OpenSegment { number, payload_file }
             }
         };
         let (segment_number, length_bytes) = (open_segment.number, payload.len() as u32);
         let segment = state.segments.entry(segment_number).or_default();
         segment.include_number(key.0);
-        open_segment.payload_file.append(payload)?;
+        segment.payload_version =
+            append_to_version(&*open_segment.payload_file, segment.payload_version, payload)?;
         let location = Location { segment_number, offset: segment.length_bytes, length_bytes };
         segment.length_bytes = location.get_end_offset();
         state.unsynced.insert(key, location);
@@ -282,9 +314,9 @@ impl ShardLog {
         }
         let own_entries = entries.iter().filter(|entry| entry.1.segment_number == segment_number);
         let bytes = Vec::from_iter(own_entries.flat_map(encode_entry));
-        index_file.append(&bytes)?;
-        self.state.lock().segments.entry(segment_number).or_default().index_bytes +=
-            bytes.len() as u64;
+        let version = self.state.lock().segments.entry(segment_number).or_default().index_version;
+        let version = append_to_version(&*index_file, version, &bytes)?;
+        self.state.lock().segments.entry(segment_number).or_default().index_version = version;
         index_file.sync()
     }
 
@@ -298,6 +330,31 @@ impl ShardLog {
             Ok((key, location, state.check_segment(&*self.disk, location.segment_number)?))
         };
         entries.into_iter().map(open_shard).collect()
+    }
+
+    /// Forgets the shards of truncated or deleted payload files. Returns the encodings in the files
+    /// that another process has modified since the previous call, whose shards need verification.
+    pub fn check_payload_files(&self) -> io::Result<BTreeSet<EncodingNumber>> {
+        let mut numbers = BTreeSet::new();
+        for segment_number in self.list_segment_numbers() {
+            let mut state = self.state.lock();
+            if !state.segments.contains_key(&segment_number) {
+                continue;
+            }
+            let version = state.check_segment(&*self.disk, segment_number)?.get_version()?;
+            let segment = state.segments.entry(segment_number).or_default();
+            if segment.payload_version.replace(version) != Some(version) {
+                let entries = state.list_segment_entries(&state.durable, segment_number);
+                let entries =
+                    entries.chain(state.list_segment_entries(&state.unsynced, segment_number));
+                numbers.extend(entries.map(|(key, _)| key.0));
+            }
+        }
+        Ok(numbers)
+    }
+
+    fn list_segment_numbers(&self) -> Vec<u32> {
+        self.state.lock().segments.keys().copied().collect()
     }
 
     /// Frees the page cache of the segments that hold encoding `number`.

@@ -75,7 +75,7 @@ fn a_deleted_or_truncated_index_is_restored_before_a_restart() {
         let (disk, log) = create_log();
         damage_index(&disk);
         store_shard(&log, 2).unwrap();
-        log.check_index_lengths().unwrap();
+        log.check_indexes().unwrap();
         let log = ShardLog::open(Arc::new(disk.simulate_power_loss(0))).unwrap();
         assert_eq!(log.list_numbers(), [0, 1, 2]);
         assert_readable(&log);
@@ -91,6 +91,41 @@ fn the_scrub_restores_an_overwritten_index_entry_once() {
     (0..2).for_each(|_| log.scrub_indexes().unwrap());
     assert_eq!(index_file.get_length().unwrap(), 3 * ENTRY_BYTES as u64);
     assert_eq!(ShardLog::open(Arc::new(disk)).unwrap().list_numbers(), [0, 1]);
+}
+
+/// Replaces the contents of the file `name` with as many zeros.
+fn overwrite_file(disk: &MemoryDisk, name: &str) {
+    let file = disk.open_file(name).unwrap();
+    let length_bytes = file.get_length().unwrap();
+    file.truncate(0).unwrap();
+    file.append(&vec![0; length_bytes as usize]).unwrap();
+}
+
+#[test]
+fn an_index_that_is_overwritten_at_the_same_length_is_restored_without_a_scrub() {
+    for end_number in [2, 3] {
+        let (disk, log) = create_log();
+        log.check_indexes().unwrap();
+        overwrite_file(&disk, &get_index_name(0));
+        // An append that follows the damage must not hide it.
+        (2..end_number).for_each(|number| store_shard(&log, number).unwrap());
+        log.check_indexes().unwrap();
+        let log = ShardLog::open(Arc::new(disk)).unwrap();
+        assert_eq!(log.list_numbers(), Vec::from_iter(0..end_number));
+    }
+}
+
+#[test]
+fn damage_to_a_payload_file_is_found_without_a_read() {
+    let (disk, log) = create_log();
+    assert_eq!(log.check_payload_files().unwrap(), [].into());
+    overwrite_file(&disk, &get_payload_name(0));
+    store_shard(&log, 2).unwrap();
+    assert_eq!(log.check_payload_files().unwrap(), [0, 1, 2].into());
+    assert_eq!(log.check_payload_files().unwrap(), [].into());
+    DAMAGES[0](&disk);
+    log.check_payload_files().unwrap();
+    assert_eq!(log.take_damaged_numbers(), [0, 1, 2].into());
 }
 
 #[test]
@@ -114,6 +149,10 @@ struct UnreadableFile(Arc<dyn DiskFile>);
 impl DiskFile for UnreadableFile {
     fn get_length(&self) -> io::Result<u64> {
         self.0.get_length()
+    }
+
+    fn get_version(&self) -> io::Result<FileVersion> {
+        self.0.get_version()
     }
 
     fn read_exact_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {

@@ -6,28 +6,28 @@ use std::collections::BTreeMap;
 use std::io;
 
 impl ShardLog {
-    /// Restores the indexes that have an unexpected length.
-    pub fn check_index_lengths(&self) -> io::Result<()> {
-        self.restore_indexes(|actual_bytes, expected_bytes| actual_bytes != expected_bytes)
+    /// Restores the indexes that another process has modified.
+    pub fn check_indexes(&self) -> io::Result<()> {
+        self.restore_indexes(|is_modified| is_modified)
     }
 
     /// Reads every index from the device, and restores the damaged ones.
     pub fn scrub_indexes(&self) -> io::Result<()> {
-        self.restore_indexes(|_, _| true)
+        self.restore_indexes(|_| true)
     }
 
-    /// `is_selected` receives the actual and the expected length of each index.
-    fn restore_indexes(&self, is_selected: fn(u64, u64) -> bool) -> io::Result<()> {
-        let segment_numbers = Vec::from_iter(self.state.lock().segments.keys().copied());
-        for number in segment_numbers {
+    /// `is_selected` receives whether each index differs from its expected version.
+    fn restore_indexes(&self, is_selected: fn(bool) -> bool) -> io::Result<()> {
+        for number in self.list_segment_numbers() {
             let _guard = self.maintenance_lock.lock();
-            let get_length = || self.disk.open_file(&get_index_name(number))?.get_length();
-            let index_bytes = self.state.lock().segments.get(&number).map(|row| row.index_bytes);
-            if let Some(expected_bytes) = index_bytes
-                && is_selected(get_length()?, expected_bytes)
-            {
+            let version = self.state.lock().segments.get(&number).map(|row| row.index_version);
+            let Some(expected_version) = version else { continue };
+            let actual_version = Some(self.disk.open_file(&get_index_name(number))?.get_version()?);
+            if is_selected(actual_version != expected_version) {
                 self.append_missing_entries(number)?;
-                self.state.lock().segments.entry(number).or_default().index_bytes = get_length()?;
+                // If that has appended, the next check reads the index once more.
+                self.state.lock().segments.entry(number).or_default().index_version =
+                    actual_version;
             }
         }
         Ok(())
@@ -41,10 +41,8 @@ impl ShardLog {
         let locations = BTreeMap::from_iter(entries.unwrap_or_default());
         let missing_entries = {
             let state = self.state.lock();
-            let numbers = &state.segments[&segment_number].numbers;
-            let shards = state.durable.range((numbers.start, 0)..(numbers.end, 0));
-            (shards.map(|(&key, &location)| (key, location)))
-                .filter(|(_, location)| location.segment_number == segment_number)
+            state
+                .list_segment_entries(&state.durable, segment_number)
                 .filter(|(key, location)| locations.get(key) != Some(location))
                 .collect::<Vec<_>>()
         };
