@@ -44,6 +44,7 @@ EXCHANGES = {
     "/v1/moves": ([], 200),
     "/v1/mailbox": ({"recipient": HASH, "after_sequence": 0, "wait_ms": 0}, 200),
     "/v1/validator-changes": (0, 200),
+    "/v1/validator-changes/upload": ([], 200),
     "/v1/status": (None, 200),
     "/v1/start-state": (STATE_CHUNK, 200),
     "/v1/results/offer": ({"min_height": 0, "number": 2**40}, 200),

@@ -23,6 +23,9 @@ pub const STATUS_PATH: &str = "/v1/status";
 /// `POST` the number of validator set changes already known, as a `u32`. Returns the
 /// [`FinalityProof`]s of the next few changes, oldest first; none if there are no more.
 pub const VALIDATOR_CHANGES_PATH: &str = "/v1/validator-changes";
+/// `POST` consecutive [`FinalityProof`]s of changes, of which the validator adopts those that it
+/// lacks. Returns the number of changes that it then knows, as a `u32`.
+pub const VALIDATOR_CHANGES_UPLOAD_PATH: &str = "/v1/validator-changes/upload";
 /// The size limit of the body of a [`Query`] or [`Submission`].
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The part of each body that needs none of a validator's shared memory. It covers a claim with the

@@ -20,6 +20,7 @@ mod ids;
 mod inclusion;
 mod job;
 mod keys;
+mod limited_list;
 pub mod limits;
 mod names;
 mod payment;

@@ -4,7 +4,7 @@
 //! checked against it, so the storage endpoints need no signature and accept any sender.
 
 use crate::{AccountId, Amount, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
-use crate::{Batch, Genesis, Job, JobSpec, Parameters, ValidatorIndex};
+use crate::{Batch, Genesis, Job, JobSpec, Parameters, ValidatorIndex, limited_list};
 use gerdt_vm::{DataCommitment, SharedData};
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -25,6 +25,8 @@ pub const CHUNK_DOWNLOAD_PATH: &str = "/v1/data/download";
 
 /// Encodings in one [`ShardOffer`].
 pub const MAX_OFFERED_COUNT: usize = 256;
+/// The shards of one [`ShardUpload`]. Release 0.3.0 fills [`SHARD_BATCH_BYTES`] with small ones.
+const MAX_UPLOADED_SHARD_COUNT: usize = 16_384;
 /// A [`ShardUpload`] may hold this much besides its last shard.
 pub const SHARD_BATCH_BYTES: usize = 1 << 20;
 /// Encodings in one shard download.
@@ -160,6 +162,9 @@ wire_types! {
     pub struct ShardUpload {
         /// A height at which the encodings exist.
         pub min_height: Height,
+        /// At most 16,384.
+        #[borsh(deserialize_with = "limited_list::read_items::<_, _, MAX_UPLOADED_SHARD_COUNT>")]
+        #[serde(deserialize_with = "limited_list::parse_items::<_, _, MAX_UPLOADED_SHARD_COUNT>")]
         pub shards: Vec<(EncodingNumber, Shard)>,
     }
 

@@ -1,6 +1,8 @@
 //! A validator as an operating system process: files, sockets and threads.
 
-use crate::bootstrap::{fetch_validator_changes, poll_validator_changes};
+use crate::bootstrap::{
+    distribute_validator_changes, fetch_validator_changes, poll_validator_changes,
+};
 use crate::next_key::{get_next_key_path, watch_next_key};
 use crate::results::{create_storage_runtime, start_storage};
 use crate::rpc::RpcServer;
@@ -65,8 +67,12 @@ pub fn run_validator_until(
         tracing::info!(height, %peer_address, %rpc_address, "the validator started");
         let (node, urls) = (running.node.clone(), &config.bootstrap_urls);
         let bootstrap = poll_validator_changes(node.get_genesis(), urls, node.get_consensus());
+        let operator_key = node.get_operator_key().get_public_key();
+        let distribution =
+            distribute_validator_changes(node.get_genesis(), operator_key, node.get_consensus());
         tokio::select! {
             Err(error) = bootstrap => Err(error),
+            Err(error) = distribution => Err(error),
             error = running.wait_for_fault() => Err(error),
             () = shutdown => Ok(()),
         }

@@ -239,7 +239,7 @@ impl Membership {
             .context("split the change over several epochs")?;
         if !validators.0.iter().any(|member| genesis.validators.has_node(member)) {
             let consequence = "no validator would keep its operator key and addresses from the \
-                genesis, so clients and workers would need validator_urls, and validators bootstrap_urls";
+                genesis, so clients and workers would need validator_urls";
             ensure!(
                 proposal.replaces_genesis,
                 "{consequence}; pass --replace-genesis-validators to propose that"

@@ -323,7 +323,7 @@ async fn replace_genesis_validators(
             "validator-set propose --remove {name} --add {index}/validator.json --output {index}.json"
         );
         if index == members.len() - 1 {
-            assert!(network.run_failing_command(&command).await.contains("bootstrap_urls"));
+            assert!(network.run_failing_command(&command).await.contains("validator_urls"));
             command += " --replace-genesis-validators";
         }
         network.run_command(&command).await;
@@ -376,8 +376,8 @@ async fn a_holder_serves_one_shard_after_the_set_shrinks_and_grows_again() {
     network.assert_results("shards").await;
 }
 
+/// The validator has no `bootstrap_urls`, and knows no key of the current set but its own.
 #[tokio::test]
-#[should_panic(expected = "known issue last-genesis-validator")]
 async fn last_validator_of_the_genesis_recovers_from_an_empty_disk() {
     let parameters = Parameters { epoch_length_blocks: 20, ..Parameters::for_devnet() };
     let mut network = create_network(parameters, &[]).await;
@@ -386,12 +386,9 @@ async fn last_validator_of_the_genesis_recovers_from_an_empty_disk() {
     let _validators = replace_genesis_validators(&mut network, members.len() - 1).await;
     let ValidatorInfo { name, rpc_url, .. } = members.last().unwrap();
     network.devnet.kill_nodes(|node| node.name == *name).unwrap();
-    let config_path = network.devnet.get_node(name).unwrap().get_config_path();
-    std::fs::remove_dir_all(config_path.with_file_name("data")).unwrap();
-    let mut command = tokio::process::Command::new(crate::support::BINARY);
-    command.args(["validator", "run", "--config"]).arg(config_path).kill_on_drop(true);
-    let _validator = command.stderr(std::process::Stdio::null()).spawn().unwrap();
-    let recovery = wait_until_complete(rpc_url, 0);
-    let outcome = tokio::time::timeout(std::time::Duration::from_secs(20), recovery).await;
-    outcome.expect("known issue last-genesis-validator");
+    let node = network.devnet.get_node(name).unwrap();
+    fs::remove_dir_all(&node.data_dir).unwrap();
+    let arguments = format!("validator run --config {}", node.get_config_path().display());
+    let _validator = network.create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
+    wait_until_complete(rpc_url, 0).await;
 }

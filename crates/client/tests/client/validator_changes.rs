@@ -35,6 +35,21 @@ async fn a_withheld_change_is_an_error() {
 }
 
 #[tokio::test]
+async fn a_restarted_client_needs_no_url_of_the_genesis() {
+    let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
+    let height_file = Some(directory.path().join("height"));
+    let options = ClientOptions { height_file, ..Default::default() };
+    network.chain.lock().change_validators(&network.urls, 3);
+    let height = network.create_client_with(options.clone()).fetch_height().await.unwrap();
+
+    let genesis = network.chain.lock().genesis.clone();
+    assert!(genesis.validators.0.iter().all(|member| !network.urls.contains(&member.rpc_url)));
+    let client = gerdt_client::Client::new(genesis, options).unwrap();
+    assert!(network.urls.contains(&client.get_primary_url()));
+    assert!(client.fetch_height().await.unwrap() >= height);
+}
+
+#[tokio::test]
 async fn a_restarted_client_rejects_a_retired_validator_set() {
     let (network, directory) = (Network::start().await, tempfile::tempdir().unwrap());
     let height_file = Some(directory.path().join("height"));

@@ -76,9 +76,11 @@ async fn handle_chunk(
     let mut reservation = endpoint.budget.create_reservation();
     let (chunk, encoding) = decode_request(request, &mut reservation).await?;
     let permit = endpoint.threads.clone().acquire_owned().await;
-    let create_response = move || {
+    let accept_chunk = move || {
         let _permit = permit;
-        Ok(encoding.create_response(&endpoint.accept_chunk(&chunk)?, reservation))
+        (endpoint.accept_chunk(&chunk), reservation)
     };
-    tokio::task::spawn_blocking(create_response).await.map_err(ApiError::from_unavailable)?
+    let task = tokio::task::spawn_blocking(accept_chunk);
+    let (reply, reservation) = task.await.map_err(ApiError::from_unavailable)?;
+    encoding.create_response(&reply?, reservation).await
 }

@@ -4,22 +4,28 @@
 
 use super::dispersal::{handle_result_offer, handle_result_upload};
 use super::faults::is_transient;
-use super::uploads::{handle_chunk_upload, handle_shard_offer, handle_shard_upload};
+use super::uploads::{
+    UPLOAD_TIMEOUT, handle_chunk_upload, handle_shard_offer, handle_shard_upload,
+};
 use super::{Holders, Service};
-use crate::rpc::{ApiError, Encoding, MemoryBudget, decode_limited_request};
+use crate::rpc::{
+    ApiError, Encoding, EvictionScope, MemoryBudget, decode_limited_request, wait_for_min_height,
+};
 use axum::routing::{MethodRouter, post};
 use axum::{
     Router, extract::Request, http::StatusCode, middleware::map_response, response::Response,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::storage::{
-    CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, DATA_CHUNK_BYTES, EncodingNumber,
+    CHUNK_DOWNLOAD_PATH, CHUNK_UPLOAD_PATH, ChunkId, ChunkUpload, DATA_CHUNK_BYTES, EncodingNumber,
     MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT, RESULT_OFFER_PATH, RESULT_UPLOAD_PATH, ResultEncoding,
-    SHARD_BATCH_BYTES, SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH, SHARD_UPLOAD_PATH, Shard,
-    ShardCommitment,
+    ResultOffer, ResultUpload, SHARD_BATCH_BYTES, SHARD_DOWNLOAD_PATH, SHARD_OFFER_PATH,
+    SHARD_UPLOAD_PATH, Shard, ShardCommitment, ShardOffer, ShardUpload,
 };
 use gerdt_types::tables::{EncodingCounts, Encodings};
-use gerdt_types::{TableRead, api::UNMETERED_BYTES, get_encoded_length, limits::MAX_RESULT_BYTES};
+use gerdt_types::{
+    Height, TableRead, api::UNMETERED_BYTES, get_encoded_length, limits::MAX_RESULT_BYTES,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tokio::runtime::Handle;
@@ -48,6 +54,45 @@ impl<E: Into<anyhow::Error>> From<E> for HandlerError {
 
 pub(super) fn create_refusal(status: StatusCode, reason: impl Into<String>) -> HandlerError {
     HandlerError::Refused(ApiError(status, reason.into()))
+}
+
+/// The body of a storage request.
+trait StorageRequest: BorshDeserialize + BorshSerialize + DeserializeOwned + Send + 'static {
+    /// Returns the height that a large body waits for.
+    fn get_upload_height(&self) -> Option<Height> {
+        None
+    }
+
+    fn estimate_decoded_bytes(&self) -> usize {
+        get_encoded_length(self)
+    }
+}
+
+impl StorageRequest for ResultOffer {}
+impl StorageRequest for ShardOffer {}
+impl StorageRequest for Vec<EncodingNumber> {}
+impl StorageRequest for ChunkId {}
+
+impl StorageRequest for ResultUpload {
+    fn get_upload_height(&self) -> Option<Height> {
+        Some(self.min_height)
+    }
+}
+
+impl StorageRequest for ChunkUpload {
+    fn get_upload_height(&self) -> Option<Height> {
+        Some(self.min_height)
+    }
+}
+
+impl StorageRequest for ShardUpload {
+    fn get_upload_height(&self) -> Option<Height> {
+        Some(self.min_height)
+    }
+
+    fn estimate_decoded_bytes(&self) -> usize {
+        get_encoded_length(self) + self.shards.capacity() * size_of::<(EncodingNumber, Shard)>()
+    }
 }
 
 pub(super) fn create_routes(service: Arc<Service>, runtime: Handle) -> Router {
@@ -92,22 +137,30 @@ fn create_route<Input, Output, F>(
     handle_request: fn(Arc<Service>, Input) -> F,
 ) -> MethodRouter
 where
-    Input: BorshDeserialize + DeserializeOwned + Send + 'static,
-    Output: BorshSerialize + Serialize + 'static,
+    Input: StorageRequest,
+    Output: BorshSerialize + Serialize + Send + Sync + 'static,
     F: Future<Output = Result<Output, HandlerError>> + Send + 'static,
 {
     let budget = Arc::new(MemoryBudget::new(ENDPOINT_BUDGET_BYTES));
     post(move |request: Request| async move {
         let mut reservation = budget.create_reservation();
-        let (input, _) = decode_limited_request(request, &mut reservation, max_body_bytes).await?;
+        let (input, _) =
+            decode_limited_request::<Input>(request, &mut reservation, max_body_bytes).await?;
+        reservation.reserve_decoded_bytes(input.estimate_decoded_bytes()).await?;
+        if let Some(min_height) = input.get_upload_height() {
+            wait_for_min_height(&service.node, &reservation, min_height, UPLOAD_TIMEOUT).await?;
+        }
         // The task owns the reservation, because it outlives a request that is cancelled.
         let task = runtime.spawn(async move {
-            match handle_request(service.clone(), input).await {
-                Ok(output) if reservation.try_resize(get_encoded_length(&output)) => {
-                    Ok(Encoding::Binary.create_response(&output, reservation))
-                }
-                Ok(_) => {
-                    Err(ApiError::from_unavailable("the validator has too many unsent replies"))
+            let outcome = handle_request(service.clone(), input).await;
+            match outcome {
+                Ok(output) => {
+                    // Large downloads of one address would evict each other before any is complete.
+                    let size_bytes = get_encoded_length(&output);
+                    if !reservation.reserve_bytes(size_bytes, EvictionScope::LargerSources).await {
+                        return Err(ApiError::from_unsent_replies());
+                    }
+                    Encoding::Binary.create_response(&output, reservation).await
                 }
                 Err(HandlerError::Refused(error)) => Err(error),
                 Err(HandlerError::Fault(error)) => {

@@ -2,7 +2,7 @@
 
 use super::ApiError;
 use super::body_timeout::require_progress;
-use super::budget::{Reservation, UnfinishedBody};
+use super::budget::{EvictionScope, Requester, Reservation, create_overload_error};
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
@@ -12,9 +12,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 pub use gerdt_types::api::UNMETERED_BYTES;
 use gerdt_types::api::{BINARY_CONTENT_TYPE, MAX_REQUEST_BYTES};
-use gerdt_types::{decode, encode};
+use gerdt_types::{decode, encode, get_encoded_length};
 use serde::{Serialize, de::DeserializeOwned};
-use std::{net::IpAddr, pin::pin};
+use std::pin::pin;
+use tokio_util::sync::CancellationToken;
 
 /// A buffer grows toward its body's declared length by this factor. Doubling would copy each byte
 /// once more, and trusting the length would let a header alone allocate it.
@@ -28,35 +29,45 @@ pub enum Encoding {
 }
 
 /// A reply that holds its reservation until the connection has written or dropped it.
-struct ReservedBytes(Vec<u8>, Reservation);
+struct ReservedBytes {
+    bytes: Vec<u8>,
+    _reservation: Reservation,
+}
 
 impl AsRef<[u8]> for ReservedBytes {
     fn as_ref(&self) -> &[u8] {
-        &self.0
+        &self.bytes
     }
 }
 
 impl Encoding {
-    /// Encodes `value`, and keeps as much of `reservation` as the body needs until it is sent.
-    pub fn create_response(
+    /// Encodes `value`, and makes `reservation` cover the body until it is sent. An eviction closes
+    /// the connection. The reply may evict those of its own address, whose unread replies would
+    /// otherwise keep a watcher on that address from reading a large row.
+    pub async fn create_response(
         self,
         value: &(impl BorshSerialize + Serialize),
-        reservation: Reservation,
-    ) -> Response {
+        mut reservation: Reservation,
+    ) -> Result<Response, ApiError> {
         let (content_type, bytes) = match self {
             Self::Binary => (BINARY_CONTENT_TYPE, encode(value)),
             Self::Json => {
-                ("application/json", serde_json::to_vec(value).expect("API types are valid JSON"))
+                let mut bytes = serde_json::to_vec(value).expect("API types are valid JSON");
+                bytes.shrink_to_fit();
+                ("application/json", bytes)
             }
         };
-        let mut body = ReservedBytes(bytes, reservation);
-        body.1.try_resize(body.0.len());
-        ([(CONTENT_TYPE, content_type)], Bytes::from_owner(body)).into_response()
+        if !reservation.reserve_bytes(bytes.len(), EvictionScope::LargerSourcesAndOwn).await {
+            return Err(ApiError::from_unsent_replies());
+        }
+        reservation.allow_eviction(&reservation.requester.disconnection);
+        let body = Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation });
+        Ok(([(CONTENT_TYPE, content_type)], body).into_response())
     }
 }
 
 /// Reads and decodes the body of `request`, growing `reservation` as the bytes arrive.
-pub async fn decode_request<T: BorshDeserialize + DeserializeOwned>(
+pub async fn decode_request<T: BorshDeserialize + BorshSerialize + DeserializeOwned>(
     request: Request,
     reservation: &mut Reservation,
 ) -> Result<(T, Encoding), ApiError> {
@@ -64,27 +75,29 @@ pub async fn decode_request<T: BorshDeserialize + DeserializeOwned>(
 }
 
 /// Like [`decode_request`], for a body of up to `max_bytes`.
-pub async fn decode_limited_request<T: BorshDeserialize + DeserializeOwned>(
+pub async fn decode_limited_request<T: BorshDeserialize + BorshSerialize + DeserializeOwned>(
     request: Request,
     reservation: &mut Reservation,
     max_bytes: usize,
 ) -> Result<(T, Encoding), ApiError> {
     let is_binary =
         request.headers().get(CONTENT_TYPE).is_some_and(|value| value == BINARY_CONTENT_TYPE);
-    let source = request.extensions().get::<IpAddr>().copied();
-    let bytes = read_body(request.into_body(), source, reservation, max_bytes).await?;
-    Ok(if is_binary {
-        (decode(&bytes).map_err(ApiError::from_bad_request)?, Encoding::Binary)
-    } else {
-        (serde_json::from_slice(&bytes).map_err(ApiError::from_bad_request)?, Encoding::Json)
-    })
+    reservation.requester = request.extensions().get::<Requester>().cloned().unwrap_or_default();
+    let bytes = read_body(request.into_body(), reservation, max_bytes).await?;
+    if is_binary {
+        return Ok((decode(&bytes).map_err(ApiError::from_bad_request)?, Encoding::Binary));
+    }
+    let value = serde_json::from_slice(&bytes).map_err(ApiError::from_bad_request)?;
+    drop(bytes);
+    // Two characters of JSON can become eight bytes.
+    reservation.reserve_decoded_bytes(get_encoded_length(&value)).await?;
+    Ok((value, Encoding::Json))
 }
 
 /// A body that exceeds the budget or is evicted is read and discarded: closing the connection
 /// instead would reset it, and the client would not see the refusal.
 async fn read_body(
     body: Body,
-    source: Option<IpAddr>,
     reservation: &mut Reservation,
     max_bytes: usize,
 ) -> Result<Vec<u8>, ApiError> {
@@ -101,9 +114,12 @@ async fn read_body(
         Ok(chunk)
     });
     let mut chunks = pin!(require_progress(chunks, length_bytes));
-    let (mut unfinished_body, mut buffer) = (UnfinishedBody::new(reservation, source), Vec::new());
-    while let Some(chunk) = unfinished_body.eviction.run_until_cancelled(chunks.try_next()).await {
-        let Some(chunk) = chunk? else { return Ok(buffer) };
+    let (eviction, mut buffer) = (CancellationToken::new(), Vec::new());
+    while let Some(chunk) = eviction.run_until_cancelled(chunks.try_next()).await {
+        let Some(chunk) = chunk? else {
+            reservation.forbid_eviction();
+            return Ok(buffer);
+        };
         let size_bytes = buffer.len() + chunk.len();
         if buffer.capacity() < size_bytes {
             // A small body must stay unmetered even without a declared length.
@@ -111,19 +127,20 @@ async fn read_body(
             let limit_bytes =
                 limits.filter(|&limit| limit >= size_bytes).min().unwrap_or(max_bytes);
             let capacity_bytes = limit_bytes.min(GROWTH_FACTOR * size_bytes);
-            if !unfinished_body.reserve_bytes(capacity_bytes).await {
+            let growth = reservation.reserve_bytes(capacity_bytes, EvictionScope::LargerSources);
+            if eviction.run_until_cancelled(growth).await != Some(true) {
                 break;
             }
+            reservation.allow_eviction(&eviction);
             buffer.reserve_exact(capacity_bytes - buffer.len());
         }
         buffer.extend_from_slice(&chunk);
     }
-    drop((buffer, unfinished_body));
+    drop(buffer);
+    reservation.forbid_eviction();
     reservation.try_resize(0);
     while chunks.try_next().await?.is_some() {}
-    Err(ApiError::from_unavailable(format!(
-        "the validator is overloaded and accepts only bodies of up to {UNMETERED_BYTES} bytes"
-    )))
+    Err(create_overload_error())
 }
 
 #[cfg(test)]
@@ -132,7 +149,6 @@ mod tests {
     use crate::rpc::MemoryBudget;
 
     #[tokio::test]
-    #[should_panic(expected = "known issue api-requests-exceed-validator-memory")]
     async fn the_budget_covers_the_decoded_size_of_a_body() {
         use gerdt_types::storage::ShardUpload;
         const BUDGET_BYTES: usize = 2 << 20;
@@ -141,7 +157,59 @@ mod tests {
         let result =
             decode_request::<ShardUpload>(Request::new(body.into()), &mut reservation).await;
         let size_bytes = result.map_or(0, |(upload, _)| size_of_val(&upload.shards[..]));
-        assert!(size_bytes <= BUDGET_BYTES, "known issue api-requests-exceed-validator-memory");
+        assert!(size_bytes <= BUDGET_BYTES, "{size_bytes}");
+
+        let body = format!("[{}0]", "0,".repeat(BUDGET_BYTES / 4));
+        let result = decode_request::<Vec<u64>>(Request::new(body.into()), &mut reservation).await;
+        assert_eq!(result.err().map(|error| error.0), Some(StatusCode::SERVICE_UNAVAILABLE));
+    }
+
+    /// With their read buffers, 7,700 such bodies and full budgets take a validator above 1 GiB.
+    #[tokio::test]
+    #[should_panic(expected = "known issue api-requests-exceed-validator-memory")]
+    async fn the_budget_covers_many_small_bodies() {
+        const BUDGET_BYTES: usize = 1 << 20;
+        let (budget, mut bodies) = (MemoryBudget::new(BUDGET_BYTES), Vec::new());
+        for _ in 0..8192 {
+            let (body, mut reservation) = (vec![0; UNMETERED_BYTES], budget.create_reservation());
+            let Ok(buffer) = read_body(body.into(), &mut reservation, MAX_REQUEST_BYTES).await
+            else {
+                continue;
+            };
+            bodies.push((buffer.capacity(), reservation));
+        }
+        let size_bytes: usize = bodies.iter().map(|body| body.0).sum();
+        assert!(size_bytes <= 128 << 20, "known issue api-requests-exceed-validator-memory");
+    }
+
+    /// Holds a reply of `size_bytes` until the returned token closes its connection.
+    async fn hold_reply(
+        budget: &MemoryBudget,
+        host_number: u8,
+        size_bytes: usize,
+    ) -> Result<CancellationToken, ApiError> {
+        let (source, disconnection) = ([127, 0, 0, host_number].into(), CancellationToken::new());
+        let requester = Requester { source: Some(source), disconnection: disconnection.clone() };
+        let (value, reservation) =
+            (vec![0u8; size_bytes - 4], budget.create_reservation_for(requester));
+        let response = Encoding::Binary.create_response(&value, reservation).await?;
+        let closure = disconnection.clone().cancelled_owned();
+        tokio::spawn(async move { (closure.await, drop(response)) });
+        Ok(disconnection)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_beyond_the_budget_closes_the_oldest_connection_of_the_largest_address() {
+        const METERED_BYTES: usize = 100 << 10;
+        let (budget, mut connections) = (MemoryBudget::new(4 * METERED_BYTES), Vec::new());
+        for host_number in [1, 2, 2, 2, 3, 2] {
+            let reply = hold_reply(&budget, host_number, UNMETERED_BYTES + METERED_BYTES);
+            connections.push(reply.await.unwrap());
+        }
+        let actual = Vec::from_iter(connections.iter().map(CancellationToken::is_cancelled));
+        assert_eq!(actual, [false, true, true, false, false, false]);
+        let error = hold_reply(&budget, 4, 5 * METERED_BYTES).await.unwrap_err();
+        assert_eq!(error.0, StatusCode::SERVICE_UNAVAILABLE);
     }
 
     #[tokio::test(start_paused = true)]
@@ -177,11 +245,11 @@ mod tests {
             let chunks = (0..size_kib).map(|_| std::io::Result::Ok(vec![7u8; 1 << 10]));
             let body = Body::from_stream(futures::stream::iter(chunks));
             let mut reservation = MemoryBudget::new(budget_bytes).create_reservation();
-            let result = read_body(body, None, &mut reservation, 1 << 20).await;
+            let result = read_body(body, &mut reservation, 1 << 20).await;
             assert_eq!(result.is_ok(), is_accepted, "{size_kib} KiB");
             if let Ok(buffer) = result {
                 assert_eq!(buffer.len(), size_kib << 10);
-                assert!(buffer.capacity() <= UNMETERED_BYTES + reservation.0.num_permits());
+                assert!(buffer.capacity() <= UNMETERED_BYTES + reservation.permit.num_permits());
             }
         }
     }

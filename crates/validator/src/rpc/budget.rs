@@ -1,5 +1,7 @@
 //! Memory for large bodies, and its division among source addresses.
 
+use super::ApiError;
+use futures::future::join;
 use gerdt_types::api::UNMETERED_BYTES;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
@@ -11,12 +13,21 @@ use tokio_util::sync::CancellationToken;
 /// How long a body waits for the bodies that it has evicted to free their buffers.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The origin of a request, and an extension of it.
+#[derive(Clone, Default)]
+pub struct Requester {
+    pub source: Option<IpAddr>,
+    /// Cancelling it closes the connection.
+    pub disconnection: CancellationToken,
+}
+
 /// Memory that all connections share for large bodies.
 #[derive(Clone)]
 pub struct MemoryBudget {
     free_bytes: Arc<Semaphore>,
-    /// The metered bodies that are still arriving, oldest first.
-    unfinished_bodies: Arc<Mutex<BTreeMap<u64, BodyEntry>>>,
+    /// The metered bodies whose clients decide how long they stay, oldest first: those that are
+    /// still arriving, wait for a height, or are replies.
+    evictable_bodies: Arc<Mutex<BTreeMap<u64, BodyEntry>>>,
 }
 
 struct BodyEntry {
@@ -25,110 +36,158 @@ struct BodyEntry {
     eviction: CancellationToken,
 }
 
-/// A share of a [`MemoryBudget`]. Dropping it returns the share.
-pub struct Reservation(pub(super) OwnedSemaphorePermit, MemoryBudget);
+/// Whose bodies a reservation may evict.
+#[derive(Clone, Copy, PartialEq)]
+pub enum EvictionScope {
+    /// Those of the addresses that hold more than its own then would.
+    LargerSources,
+    /// Those, and the bodies of its own address.
+    LargerSourcesAndOwn,
+}
 
-/// A request body whose reservation the body of another address may claim.
-pub(super) struct UnfinishedBody<'a> {
-    reservation: &'a mut Reservation,
+/// A share of a [`MemoryBudget`]. Dropping it returns the share.
+pub struct Reservation {
+    pub(super) permit: OwnedSemaphorePermit,
+    pub(super) requester: Requester,
+    budget: MemoryBudget,
     number: u64,
-    source: Option<IpAddr>,
-    /// Once it is cancelled, the reader must free its buffer and reservation.
-    pub eviction: CancellationToken,
 }
 
 impl MemoryBudget {
     pub fn new(capacity_bytes: usize) -> Self {
-        Self {
-            free_bytes: Semaphore::new(capacity_bytes).into(),
-            unfinished_bodies: Arc::default(),
+        Self { free_bytes: Semaphore::new(capacity_bytes).into(), evictable_bodies: Arc::default() }
+    }
+
+    /// Returns a reservation that covers [`UNMETERED_BYTES`]. Decoding a request sets its requester.
+    pub fn create_reservation(&self) -> Reservation {
+        self.create_reservation_for(Requester::default())
+    }
+
+    pub(super) fn create_reservation_for(&self, requester: Requester) -> Reservation {
+        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let permit = self.free_bytes.clone().try_acquire_many_owned(0);
+        Reservation {
+            permit: permit.expect("the semaphore stays open"),
+            requester,
+            budget: self.clone(),
+            number: NEXT_NUMBER.fetch_add(1, Ordering::Relaxed),
         }
     }
 
-    /// Returns a reservation that covers [`UNMETERED_BYTES`].
-    pub fn create_reservation(&self) -> Reservation {
-        let permit = self.free_bytes.clone().try_acquire_many_owned(0);
-        Reservation(permit.expect("the semaphore stays open"), self.clone())
-    }
-
-    /// Frees `additional_bytes` for `source` by evicting the oldest bodies of the addresses that
-    /// hold more than it then would. Returns false, and evicts nothing, if those do not suffice.
-    fn evict_bodies(&self, source: Option<IpAddr>, additional_bytes: usize) -> bool {
-        let mut bodies = self.unfinished_bodies.lock();
+    /// Returns the tokens that free `additional_bytes` for `source`: those of the oldest bodies of
+    /// the largest addresses in `scope`. Returns `None`, and takes nothing, if those do not suffice.
+    fn take_eviction_tokens(
+        &self,
+        source: Option<IpAddr>,
+        additional_bytes: usize,
+        scope: EvictionScope,
+    ) -> Option<Vec<CancellationToken>> {
+        let mut bodies = self.evictable_bodies.lock();
         let mut sources = HashMap::<_, (usize, Vec<u64>)>::new();
         for (&number, body) in bodies.iter().rev() {
             let (total_bytes, numbers) = sources.entry(body.source).or_default();
             *total_bytes += body.held_bytes;
             numbers.push(number);
         }
-        let share_bytes = sources.remove(&source).unwrap_or_default().0 + additional_bytes;
+        let share_bytes = sources.get(&source).map_or(0, |entry| entry.0) + additional_bytes;
+        let get_retained_bytes = |other| match scope {
+            EvictionScope::LargerSourcesAndOwn if other == source => 0,
+            _ => share_bytes,
+        };
         let (mut free_bytes, mut evicted_numbers) = (self.free_bytes.available_permits(), vec![]);
         while free_bytes < additional_bytes {
-            let candidates = sources.values_mut().filter(|entry| entry.0 > share_bytes);
-            let Some((total_bytes, numbers)) = candidates.max_by_key(|entry| entry.0) else {
-                return false;
-            };
+            let candidates =
+                sources.iter_mut().filter(|(other, entry)| entry.0 > get_retained_bytes(**other));
+            let (_, (total_bytes, numbers)) = candidates.max_by_key(|(_, entry)| entry.0)?;
             let number = numbers.pop().expect("total_bytes is positive");
             *total_bytes -= bodies[&number].held_bytes;
             free_bytes += bodies[&number].held_bytes;
             evicted_numbers.push(number);
         }
-        for body in evicted_numbers.iter().filter_map(|number| bodies.remove(number)) {
-            body.eviction.cancel();
-        }
-        true
+        evicted_numbers.iter().map(|number| Some(bodies.remove(number)?.eviction)).collect()
     }
 }
 
 impl Reservation {
     /// Makes the reservation cover `size_bytes`, and returns false if the budget is exhausted.
     pub fn try_resize(&mut self, size_bytes: usize) -> bool {
-        let (required, held) = (size_bytes.saturating_sub(UNMETERED_BYTES), self.0.num_permits());
+        let (required, held) =
+            (size_bytes.saturating_sub(UNMETERED_BYTES), self.permit.num_permits());
         if required <= held {
-            drop(self.0.split(held - required));
+            drop(self.permit.split(held - required));
             return true;
         }
         let additional =
-            self.0.semaphore().clone().try_acquire_many_owned((required - held) as u32);
-        additional.map(|permit| self.0.merge(permit)).is_ok()
-    }
-}
-
-impl<'a> UnfinishedBody<'a> {
-    pub fn new(reservation: &'a mut Reservation, source: Option<IpAddr>) -> Self {
-        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
-        let number = NEXT_NUMBER.fetch_add(1, Ordering::Relaxed);
-        Self { reservation, number, source, eviction: CancellationToken::new() }
+            self.budget.free_bytes.clone().try_acquire_many_owned((required - held) as u32);
+        additional.map(|permit| self.permit.merge(permit)).is_ok()
     }
 
-    /// Like [`Reservation::try_resize`], but takes memory from addresses that hold more.
-    pub async fn reserve_bytes(&mut self, size_bytes: usize) -> bool {
-        if !self.reservation.try_resize(size_bytes) {
-            let Reservation(permit, budget) = &mut *self.reservation;
-            let additional_bytes = size_bytes - UNMETERED_BYTES - permit.num_permits();
-            let acquisition = budget.free_bytes.clone().acquire_many_owned(additional_bytes as u32);
-            if !budget.evict_bodies(self.source, additional_bytes) {
-                return false;
-            }
-            let acquisition = tokio::time::timeout(EVICTION_TIMEOUT, acquisition);
-            let Some(Ok(Ok(additional))) = self.eviction.run_until_cancelled(acquisition).await
-            else {
-                return false;
-            };
-            permit.merge(additional);
+    /// Like [`Self::try_resize`], but takes memory from the bodies in `scope`.
+    pub async fn reserve_bytes(&mut self, size_bytes: usize, scope: EvictionScope) -> bool {
+        if self.try_resize(size_bytes) {
+            return true;
         }
-        let Reservation(permit, budget) = &*self.reservation;
-        if let held_bytes @ 1.. = permit.num_permits() {
-            let entry =
-                BodyEntry { source: self.source, held_bytes, eviction: self.eviction.clone() };
-            budget.unfinished_bodies.lock().insert(self.number, entry);
-        }
+        let additional_bytes = size_bytes - UNMETERED_BYTES - self.permit.num_permits();
+        let Some(tokens) =
+            self.budget.take_eviction_tokens(self.requester.source, additional_bytes, scope)
+        else {
+            return false;
+        };
+        // It queues first, so that no other request takes the bytes that the evictions free.
+        let acquisition = join(
+            self.budget.free_bytes.clone().acquire_many_owned(additional_bytes as u32),
+            async { tokens.iter().for_each(CancellationToken::cancel) },
+        );
+        let Ok((Ok(additional), ())) = tokio::time::timeout(EVICTION_TIMEOUT, acquisition).await
+        else {
+            return false;
+        };
+        self.permit.merge(additional);
         true
     }
+
+    /// Grows the reservation of a request whose decoded form takes `size_bytes`.
+    pub async fn reserve_decoded_bytes(&mut self, size_bytes: usize) -> Result<(), ApiError> {
+        let is_covered = size_bytes <= UNMETERED_BYTES + self.permit.num_permits()
+            || self.reserve_bytes(size_bytes, EvictionScope::LargerSources).await;
+        is_covered.then_some(()).ok_or_else(create_overload_error)
+    }
+
+    /// Lets another body claim the present size by cancelling `eviction`. The holder must then
+    /// free its buffer and the reservation.
+    pub(super) fn allow_eviction(&self, eviction: &CancellationToken) {
+        if let held_bytes @ 1.. = self.permit.num_permits() {
+            let (source, eviction) = (self.requester.source, eviction.clone());
+            let entry = BodyEntry { source, held_bytes, eviction };
+            self.budget.evictable_bodies.lock().insert(self.number, entry);
+        }
+    }
+
+    pub(super) fn forbid_eviction(&self) {
+        self.budget.evictable_bodies.lock().remove(&self.number);
+    }
+
+    /// Awaits `wait`, whose duration the client chooses, unless another body claims the memory.
+    pub async fn run_evictable_wait<T>(
+        &self,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        let eviction = CancellationToken::new();
+        self.allow_eviction(&eviction);
+        let output = eviction.run_until_cancelled(wait).await;
+        self.forbid_eviction();
+        output.ok_or_else(create_overload_error)
+    }
 }
 
-impl Drop for UnfinishedBody<'_> {
+impl Drop for Reservation {
     fn drop(&mut self) {
-        self.reservation.1.unfinished_bodies.lock().remove(&self.number);
+        self.forbid_eviction();
     }
+}
+
+pub(super) fn create_overload_error() -> ApiError {
+    ApiError::from_unavailable(format!(
+        "the validator is overloaded and accepts only bodies of up to {UNMETERED_BYTES} bytes"
+    ))
 }

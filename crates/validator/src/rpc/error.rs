@@ -23,6 +23,11 @@ impl ApiError {
     pub fn from_unavailable(reason: impl Display) -> Self {
         Self(StatusCode::SERVICE_UNAVAILABLE, reason.to_string())
     }
+
+    /// The reply does not fit in its memory budget.
+    pub fn from_unsent_replies() -> Self {
+        Self::from_unavailable("the validator has too many unsent replies")
+    }
 }
 
 impl IntoResponse for ApiError {

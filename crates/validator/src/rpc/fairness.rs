@@ -17,6 +17,11 @@ const MAX_SOURCE_REQUEST_COUNT: usize = 4096;
 /// evict another at once, until no request lasts long enough to be answered.
 const EVICTION_DELAY: Duration = Duration::from_secs(1);
 
+tokio::task_local! {
+    /// The current request's key in [`SourceQuota::requests`].
+    static REQUEST_NUMBER: u64;
+}
+
 /// The kinds of work that have their own threads.
 #[derive(Clone, Copy)]
 pub enum WorkKind {
@@ -41,7 +46,7 @@ fn create_thread_permits(thread_count: NonZeroUsize) -> [Semaphore; 5] {
 
 /// What the connections of one address share. It is an extension of each of their requests.
 pub struct SourceQuota {
-    /// The requests in progress, oldest first. Dropping a sender evicts its request.
+    /// The requests that have not reached a work queue, oldest first. A message evicts its request.
     requests: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     next_request_number: AtomicU64,
     queue_positions: [Semaphore; 5],
@@ -68,11 +73,11 @@ impl SourceQuota {
     /// Runs `request`. At the limit it evicts the address's oldest one: if it were refused instead,
     /// idle requests could keep a watcher on the same address from reading and challenging.
     pub async fn run_request<T>(&self, request: impl Future<Output = T>) -> Result<T, ApiError> {
-        let (_entry, eviction) = self.add_request();
+        let (entry, eviction) = self.add_request();
         tokio::select! {
             biased;
-            output = request => return Ok(output),
-            _ = eviction => {}
+            output = REQUEST_NUMBER.scope(entry.1, request) => return Ok(output),
+            Ok(()) = eviction => {}
         }
         tokio::time::sleep(EVICTION_DELAY).await;
         let reason = format!(
@@ -84,8 +89,10 @@ impl SourceQuota {
     fn add_request(&self) -> (RequestEntry<'_>, oneshot::Receiver<()>) {
         let number = self.next_request_number.fetch_add(1, Ordering::Relaxed);
         let ((sender, eviction), mut requests) = (oneshot::channel(), self.requests.lock());
-        if requests.len() >= MAX_SOURCE_REQUEST_COUNT {
-            requests.pop_first();
+        if requests.len() >= MAX_SOURCE_REQUEST_COUNT
+            && let Some((_, eviction)) = requests.pop_first()
+        {
+            let _ = eviction.send(());
         }
         requests.insert(number, sender);
         (RequestEntry(self, number), eviction)
@@ -106,6 +113,9 @@ impl WorkQueues {
         quota: &SourceQuota,
         task: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
+        // The queue is first-in, first-out, so evicting the oldest request would let a flood from a
+        // watcher's address evict its challenge just before its turn.
+        let _ = REQUEST_NUMBER.try_with(|number| quota.requests.lock().remove(number));
         let _position = quota.queue_positions[kind as usize].acquire().await;
         // The task owns the permit, because it outlives a request that is cancelled.
         let permit = self.0[kind as usize].clone().acquire_owned().await;
@@ -139,6 +149,23 @@ mod tests {
         assert_eq!(quota.requests.lock().len(), requests.len());
         requests.clear();
         assert!(quota.requests.lock().is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_request_that_waits_for_a_thread_survives_a_flood_from_its_address() {
+        let (quota, queues) =
+            (SourceQuota::new(NonZeroUsize::MIN), WorkQueues::new(NonZeroUsize::MIN));
+        let busy_thread = queues.0[WorkKind::ClaimAdmission as usize].acquire().await;
+        let admission = queues.run_task(WorkKind::ClaimAdmission, &quota, || Ok(()));
+        let mut challenge = Box::pin(quota.run_request(admission));
+        let mut flood = Vec::new();
+        for _ in 0..2 * MAX_SOURCE_REQUEST_COUNT {
+            assert!((&mut challenge).now_or_never().is_none());
+            flood.push(Box::pin(quota.run_request(std::future::pending::<()>())));
+            assert!(flood.last_mut().unwrap().now_or_never().is_none());
+        }
+        drop(busy_thread);
+        challenge.await.unwrap().unwrap();
     }
 
     #[tokio::test]

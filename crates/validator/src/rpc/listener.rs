@@ -3,7 +3,7 @@
 //! A new connection is always accepted. If it had to wait, one host that held every connection
 //! could keep challenges out of the mempools while their windows close.
 
-use super::fairness::SourceQuota;
+use super::{budget::Requester, fairness::SourceQuota};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, serve::Listener};
 use gerdt_types::{api::UNMETERED_BYTES, limits::MAX_QUERY_WAIT_MS};
@@ -22,7 +22,7 @@ use std::{cmp::Reverse, convert::Infallible, num::NonZeroUsize, sync::Arc, time:
 use tokio::{net::TcpListener, sync::oneshot, task::JoinSet, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::either::Either;
+use tokio_util::{either::Either, sync::CancellationToken};
 
 /// The time within which a connection must send its next request's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(2 * MAX_QUERY_WAIT_MS as u64);
@@ -30,7 +30,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_millis(2 * MAX_QUERY_WAIT_MS as u6
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The limit on a connection's read buffer, and so on a request's headers.
-const MAX_BUFFER_BYTES: usize = 64 << 10;
+const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// A connection keeps the read buffer that a large body has grown. If it was accepted beyond this
 /// count, it closes after such a request.
 const MAX_BULK_CONNECTION_COUNT: usize = 512;
@@ -90,14 +90,14 @@ fn get_source(address: IpAddr) -> IpAddr {
 
 async fn route_request(
     router: Router,
-    source: IpAddr,
+    requester: Requester,
     quota: Arc<SourceQuota>,
     may_keep_buffer: bool,
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     let is_small =
         request.body().size_hint().upper().is_some_and(|size| size <= UNMETERED_BYTES as u64);
-    request.extensions_mut().insert(source);
+    request.extensions_mut().insert(requester);
     request.extensions_mut().insert(quota.clone());
     let reply = quota.run_request(TowerToHyperService::new(router).call(request)).await;
     let mut response = reply.unwrap_or_else(|error| Ok(error.into_response()))?;
@@ -151,8 +151,16 @@ pub(super) async fn serve_streams(
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let (router, may_keep_buffer) = (router.clone(), tasks.len() < MAX_BULK_CONNECTION_COUNT);
+        let disconnection = CancellationToken::new();
+        let requester = Requester { source: Some(source), disconnection: disconnection.clone() };
         let service = service_fn(move |request| {
-            route_request(router.clone(), source, quota.clone(), may_keep_buffer, request)
+            route_request(
+                router.clone(),
+                requester.clone(),
+                quota.clone(),
+                may_keep_buffer,
+                request,
+            )
         });
         let (builder, acceptor, stream) = (builder.clone(), acceptor.clone(), Box::pin(stream));
         let connection = async move {
@@ -170,6 +178,7 @@ pub(super) async fn serve_streams(
                     tracing::debug!(%error, "an HTTP connection failed");
                 },
                 _ = eviction => tracing::debug!(%address, "an HTTP connection was evicted"),
+                () = disconnection.cancelled() => tracing::debug!(%address, "a reply was evicted"),
             }
             (source, number)
         });

@@ -53,11 +53,14 @@ async fn handle_mailbox_query(
     State(api): State<Arc<RelayApi>>,
     request: Request,
 ) -> Result<Response, ApiError> {
+    let mut reservation = api.budget.create_reservation();
     let (MailboxQuery { recipient, after_sequence, wait_ms }, encoding) =
-        decode_request(request, &mut api.budget.create_reservation()).await?;
+        decode_request(request, &mut reservation).await?;
+    // The query has a fixed size, whatever the padding of its body.
+    reservation.try_resize(0);
     let wait = api.relay.wait_for_move(recipient, after_sequence);
     let _ = tokio::time::timeout(limit_wait(wait_ms), wait).await;
     let max_bytes = compute_content_bytes(UNMETERED_BYTES, encoding);
     let page = api.relay.read_page(recipient, after_sequence, max_bytes);
-    Ok(encoding.create_response(&page, api.budget.create_reservation()))
+    encoding.create_response(&page, reservation).await
 }

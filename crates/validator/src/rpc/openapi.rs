@@ -11,6 +11,7 @@ use gerdt_types::{
     api::{
         Admission, BINARY_CONTENT_TYPE, ErrorReply, NodeStatus, QUERY_PATH, Query, QueryReply,
         RECEIPT_PATH, STATUS_PATH, Submission, TRANSACTIONS_PATH, VALIDATOR_CHANGES_PATH,
+        VALIDATOR_CHANGES_UPLOAD_PATH,
     },
     certificate::FinalityProof,
     start_state::{START_STATE_PATH, StateChunk, StateChunkReply},
@@ -87,6 +88,14 @@ const ENDPOINTS: &[Endpoint] = &[
         request: Some(describe_either_encoding::<u32>),
         reply: describe_either_encoding::<Vec<FinalityProof>>,
         reply_description: "The next few changes, oldest first; empty if there are no more",
+    },
+    Endpoint {
+        path: VALIDATOR_CHANGES_UPLOAD_PATH,
+        operation_id: "upload_validator_changes",
+        summary: "Give this validator the consecutive validator set changes that it lacks",
+        request: Some(describe_either_encoding::<Vec<FinalityProof>>),
+        reply: describe_either_encoding::<u32>,
+        reply_description: "The number of changes that the validator knows",
     },
     Endpoint {
         path: STATUS_PATH,

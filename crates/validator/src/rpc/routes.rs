@@ -2,25 +2,25 @@
 
 use super::ApiError;
 use super::body::{Encoding, UNMETERED_BYTES, decode_request};
-use super::budget::MemoryBudget;
+use super::budget::{EvictionScope, MemoryBudget, Requester, Reservation};
 use super::fairness::{SourceQuota, WorkKind, WorkQueues};
 use crate::Node;
+use crate::bootstrap::{adopt_changes, select_change_page};
 use axum::extract::{Request, State};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use gerdt_client::split_by_size;
 use gerdt_types::api::{
     NodeStatus, QUERY_PATH, Query, RECEIPT_PATH, STATUS_PATH, Submission, TRANSACTIONS_PATH,
-    VALIDATOR_CHANGES_PATH,
+    VALIDATOR_CHANGES_PATH, VALIDATOR_CHANGES_UPLOAD_PATH,
 };
-use gerdt_types::get_encoded_length;
 use gerdt_types::limits::{
     MAX_KEY_BYTES, MAX_QUERY_BYTES, MAX_QUERY_RANGE_COUNT, MAX_QUERY_WAIT_MS,
     MAX_SUBMISSION_TRANSACTION_COUNT,
 };
+use gerdt_types::{Height, get_encoded_length};
 use std::{num::NonZeroUsize, sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
 
 const REQUEST_BUDGET_BYTES: usize = 32 << 20;
 const REPLY_BUDGET_BYTES: usize = 128 << 20;
@@ -62,6 +62,7 @@ pub fn create_routes(node: Node, thread_count: NonZeroUsize) -> Router {
         .route(TRANSACTIONS_PATH, post(handle_submission))
         .route(RECEIPT_PATH, post(handle_receipt))
         .route(VALIDATOR_CHANGES_PATH, post(handle_validator_changes))
+        .route(VALIDATOR_CHANGES_UPLOAD_PATH, post(handle_change_upload))
         .route(STATUS_PATH, get(handle_status))
         .with_state(Arc::new(state))
 }
@@ -82,9 +83,20 @@ async fn handle_validator_changes(
     let mut reservation = api.request_budget.create_reservation();
     let (known_count, encoding) = decode_request::<u32>(request, &mut reservation).await?;
     let verifier = api.node.get_consensus().get_finality_verifier();
-    let changes = verifier.get_changes().get(known_count as usize..).unwrap_or_default();
-    let page = split_by_size(changes, usize::MAX, UNMETERED_BYTES).next().unwrap_or_default();
-    Ok(encoding.create_response(&page, reservation))
+    encoding.create_response(&select_change_page(&verifier, known_count), reservation).await
+}
+
+async fn handle_change_upload(
+    State(api): State<Arc<ApiState>>,
+    Extension(quota): Extension<Arc<SourceQuota>>,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let (mut reservation, node) = (api.request_budget.create_reservation(), api.node.clone());
+    let (changes, encoding) = decode_request(request, &mut reservation).await?;
+    let adopt_upload =
+        move || adopt_changes(node.get_consensus(), changes).map_err(ApiError::from_bad_request);
+    let known_count = api.queues.run_task(WorkKind::LargeProof, &quota, adopt_upload).await?;
+    encoding.create_response(&known_count, reservation).await
 }
 
 pub(super) fn limit_wait(wait_ms: u32) -> Duration {
@@ -113,11 +125,14 @@ async fn handle_query(
     }
 
     let query = Arc::new(query);
-    wait_for_query(&api, query.clone()).await;
-    if let Some(response) = prove_query(&api, &quota, &query, encoding, SMALL_PROOF_BYTES).await? {
+    request_reservation.run_evictable_wait(wait_for_query(&api, query.clone())).await?;
+    let requester = &request_reservation.requester;
+    let prove_page =
+        |limit_bytes| prove_query(&api, &quota, requester, &query, encoding, limit_bytes);
+    if let Some(response) = prove_page(SMALL_PROOF_BYTES).await? {
         return Ok(response);
     }
-    let response = prove_query(&api, &quota, &query, encoding, MAX_QUERY_BYTES).await?;
+    let response = prove_page(MAX_QUERY_BYTES).await?;
     Ok(response.expect("a reply of the maximum size is never discarded"))
 }
 
@@ -136,23 +151,44 @@ async fn wait_for_query(api: &ApiState, mut query: Arc<Query>) {
 async fn prove_query(
     api: &ApiState,
     quota: &SourceQuota,
+    requester: &Requester,
     query: &Arc<Query>,
     encoding: Encoding,
     limit_bytes: usize,
 ) -> Result<Option<Response>, ApiError> {
     let (node, query, is_small) = (api.node.clone(), query.clone(), limit_bytes < MAX_QUERY_BYTES);
-    let mut reservation = api.reply_budget.create_reservation();
-    let create_response = move || {
-        // While slow readers hold the budget, other clients get smaller pages, not errors.
-        let is_reserved = reservation.try_resize(limit_bytes);
+    let mut reservation = api.reply_budget.create_reservation_for(requester.clone());
+    // It waits for memory on its thread, which bounds the replies that no reservation covers yet.
+    let create_response = async move {
+        // An address that holds its share of the budget gets smaller pages, not errors.
+        let is_reserved =
+            reservation.reserve_bytes(limit_bytes, EvictionScope::LargerSources).await;
         let reply_bytes = if is_reserved { limit_bytes } else { UNMETERED_BYTES };
         let max_bytes = compute_content_bytes(reply_bytes, encoding);
         let reply = node.answer_query(&query, max_bytes).map_err(ApiError::from_unavailable)?;
-        let needs_more = is_small && is_reserved && get_encoded_length(&reply.proofs) >= max_bytes;
-        Ok((!needs_more).then(|| encoding.create_response(&reply, reservation)))
+        if is_small && is_reserved && get_encoded_length(&reply.proofs) >= max_bytes {
+            return Ok(None);
+        }
+        encoding.create_response(&reply, reservation).await.map(Some)
     };
     let kind = if is_small { WorkKind::SmallProof } else { WorkKind::LargeProof };
-    api.queues.run_task(kind, quota, create_response).await
+    api.queues.run_task(kind, quota, move || Handle::current().block_on(create_response)).await
+}
+
+/// Waits until `node` has executed `min_height`, while others may claim the request's `reservation`.
+pub(crate) async fn wait_for_min_height(
+    node: &Node,
+    reservation: &Reservation,
+    min_height: Height,
+    max_wait: Duration,
+) -> Result<(), ApiError> {
+    let wait = timeout(max_wait, node.wait_for_execution(min_height));
+    reservation.run_evictable_wait(wait).await?.map_err(|_| {
+        let height = node.get_executed_state().get_height();
+        ApiError::from_unavailable(format!(
+            "the validator is at height {height}, below min_height {min_height}"
+        ))
+    })
 }
 
 async fn handle_submission(
@@ -164,12 +200,7 @@ async fn handle_submission(
     let (Submission { transactions, min_height }, encoding) =
         decode_request(request, &mut reservation).await?;
     validate_limit("transaction count", transactions.len(), MAX_SUBMISSION_TRANSACTION_COUNT)?;
-    timeout(EXECUTION_TIMEOUT, api.node.wait_for_execution(min_height)).await.map_err(|_| {
-        let height = api.node.get_executed_state().get_height();
-        ApiError::from_unavailable(format!(
-            "the validator is at height {height}, below min_height {min_height}"
-        ))
-    })?;
+    wait_for_min_height(&api.node, &reservation, min_height, EXECUTION_TIMEOUT).await?;
 
     let has_claim =
         transactions.iter().any(|transaction| transaction.body.action.get_job().is_some());
@@ -183,7 +214,7 @@ async fn handle_submission(
             move || node.submit_transactions(chunk).map_err(ApiError::from_unavailable);
         admissions.extend(api.queues.run_task(kind, &quota, admit_chunk).await?);
     }
-    Ok(encoding.create_response(&admissions, reservation))
+    encoding.create_response(&admissions, reservation).await
 }
 
 async fn handle_receipt(
@@ -195,7 +226,7 @@ async fn handle_receipt(
     let (id, encoding) = decode_request(request, &mut reservation).await?;
     let sign_receipt = move || node.sign_receipt(&id).map_err(ApiError::from_unavailable);
     let receipt = api.queues.run_task(WorkKind::ClaimAdmission, &quota, sign_receipt).await?;
-    Ok(encoding.create_response(&receipt, reservation))
+    encoding.create_response(&receipt, reservation).await
 }
 
 pub(super) fn validate_limit(name: &str, value: usize, limit: usize) -> Result<(), ApiError> {

@@ -114,7 +114,7 @@ async fn errors_name_the_value_and_the_limit() {
 async fn an_error_reply_is_short_however_long_the_request() {
     let cluster = Cluster::start(&[None]).await;
     let body = format!("\"{}\"", "\x7f".repeat(MAX_REQUEST_BYTES - 2));
-    let long_path = format!("/{}", "x".repeat(50_000));
+    let long_path = format!("/{}", "x".repeat(15_000));
     for (path, body, expected) in [
         (QUERY_PATH, &*body, "expected struct Query"),
         (TRANSACTIONS_PATH, &body, "expected struct Submission"),

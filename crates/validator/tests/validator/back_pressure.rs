@@ -268,6 +268,54 @@ async fn unfinished_bodies_of_one_address_leave_memory_for_another() {
     }
 }
 
+/// Sends a binary `body` from the loopback address `host_number`, and returns the connection.
+async fn send_request(cluster: &Cluster, host_number: u8, path: &str, body: &[u8]) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host_number], 0).into()).unwrap();
+    let mut stream = socket.connect(cluster.configs[0].rpc_address).await.unwrap();
+    let head = format!(
+        "POST {path} HTTP/1.1\r\nconnection: close\r\ncontent-type: {BINARY_CONTENT_TYPE}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    stream.write_all(&[head.as_bytes(), body].concat()).await.unwrap();
+    stream
+}
+
+async fn read_response(mut stream: TcpStream) -> String {
+    let mut bytes = Vec::new();
+    stream.read_to_end(&mut bytes).await.unwrap();
+    String::from_utf8_lossy(&bytes).into_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_that_wait_for_a_future_height_leave_memory_for_another_address() {
+    use gerdt_types::storage::{RESULT_UPLOAD_PATH, ResultUpload};
+    let cluster = Cluster::start(&[None]).await;
+    let send_upload = async |host_number, min_height| {
+        let upload = ResultUpload { min_height, number: 0, result: vec![0; 4 << 20] };
+        send_request(&cluster, host_number, RESULT_UPLOAD_PATH, &encode(&upload)).await
+    };
+    let mut streams = Vec::new();
+    while !read_response(send_upload(2, 0).await).await.contains("overloaded") {
+        streams.extend(join_all((0..4).map(|_| send_upload(2, Height::MAX))).await);
+    }
+    let response = read_response(send_upload(3, 0).await).await;
+    assert!(response.contains("there is no encoding 0"), "{response}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_budget_of_shard_uploads_covers_their_decoded_size() {
+    use gerdt_types::storage::{SHARD_UPLOAD_PATH, Shard, ShardUpload};
+    let cluster = Cluster::start(&[None]).await;
+    let shard = (0, Shard { index: 0, siblings: Vec::new(), bytes: Vec::new() });
+    // The bodies total 42 MiB, and their decoded form 150 MiB.
+    let body = encode(&ShardUpload { min_height: Height::MAX, shards: vec![shard; 16_384] });
+    let send_upload =
+        async |_| read_response(send_request(&cluster, 2, SHARD_UPLOAD_PATH, &body).await).await;
+    let responses = join_all((0..150).map(send_upload)).await;
+    assert!(responses.iter().any(|response| response.contains("overloaded")));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn large_waiting_queries_keep_neither_memory_nor_buffers_beyond_their_budget() {
     let _lock = DESCRIPTOR_LOCK.lock().await;

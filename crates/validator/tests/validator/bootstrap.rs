@@ -1,10 +1,11 @@
-//! `bootstrap_urls` while the chain has no quorum.
+//! `bootstrap_urls` and uploads of validator set changes, while the chain has no quorum.
 
 use crate::cluster::{Cluster, wait_until};
 use crate::fixture::get_validator_seed;
 use axum::{Router, body::Bytes, routing::post};
+use gerdt_types::api::{VALIDATOR_CHANGES_PATH, VALIDATOR_CHANGES_UPLOAD_PATH};
 use gerdt_types::certificate::{ConsensusKey, FinalityProof};
-use gerdt_types::{Block, Header, ValidatorSet, api::VALIDATOR_CHANGES_PATH, decode, encode};
+use gerdt_types::{Block, Genesis, Header, ValidatorSet, decode, encode};
 use std::sync::{Arc, OnceLock};
 
 #[tokio::test]
@@ -24,15 +25,42 @@ async fn changes_are_fetched_after_the_start_from_a_url_that_answers_no_query() 
     cluster.start_validator(0, None);
     cluster.wait_for_status(0, |_| true).await;
 
-    let genesis = &cluster.genesis;
+    let expected = sign_change(&cluster.genesis, &[0, 1]);
+    served_changes.set(expected.clone()).unwrap();
+    wait_for_changes(&cluster, &expected).await;
+}
+
+#[tokio::test]
+async fn an_uploaded_change_is_adopted_only_with_a_quorum_of_signatures() {
+    let mut cluster = Cluster::create(2);
+    cluster.start_validator(0, None);
+    cluster.wait_for_status(0, |_| true).await;
+    let upload_changes = async |changes: &[FinalityProof]| {
+        let response = cluster.post_bytes(0, VALIDATOR_CHANGES_UPLOAD_PATH, encode(&changes)).await;
+        response.error_for_status().ok()?.bytes().await.ok().and_then(|body| decode(&body).ok())
+    };
+    assert_eq!(upload_changes(&sign_change(&cluster.genesis, &[0])).await, None::<u32>);
+    assert_eq!(upload_changes(&[]).await, Some(0));
+    let expected = sign_change(&cluster.genesis, &[0, 1]);
+    for _ in 0..2 {
+        assert_eq!(upload_changes(&expected).await, Some(1));
+        wait_for_changes(&cluster, &expected).await;
+    }
+}
+
+/// Returns the proof of a change that removes validator 0.
+fn sign_change(genesis: &Genesis, signer_indexes: &[usize]) -> Vec<FinalityProof> {
     let header = Header {
         height: genesis.parameters.epoch_length_blocks - 1,
         next_validators: Some(ValidatorSet(genesis.validators.0[1..].to_vec())),
         ..Block::create_genesis(&genesis.compute_chain_id()).header
     };
-    let keys = [0, 1].map(|index| ConsensusKey::from_seed(get_validator_seed(index)));
-    let expected = vec![FinalityProof::sign(genesis, vec![header], &keys)];
-    served_changes.set(expected.clone()).unwrap();
+    let seeds = signer_indexes.iter().map(|&index| get_validator_seed(index));
+    let keys = Vec::from_iter(seeds.map(ConsensusKey::from_seed));
+    vec![FinalityProof::sign(genesis, vec![header], &keys)]
+}
+
+async fn wait_for_changes(cluster: &Cluster, expected: &[FinalityProof]) {
     wait_until("the validator has adopted the change", async || {
         let response = cluster.post_bytes(0, VALIDATOR_CHANGES_PATH, encode(&0u32)).await;
         response.bytes().await.unwrap() == encode(&expected)

@@ -31,6 +31,38 @@ async fn a_host_that_opens_too_many_connections_displaces_only_its_own() {
     assert_eq!(actual, [true, false, false, false, true, true, true]);
 }
 
+#[tokio::test]
+async fn an_unread_reply_loses_its_memory_and_its_connection_to_another_address() {
+    use crate::rpc::{MemoryBudget, decode_request};
+    const BUDGET_BYTES: usize = 32 << 20;
+    let budget = MemoryBudget::new(BUDGET_BYTES);
+    let send_zeros = async move |request: axum::extract::Request| {
+        let mut reservation = budget.create_reservation();
+        let (size_bytes, _) = decode_request(request, &mut reservation).await?;
+        crate::rpc::Encoding::Binary.create_response(&vec![0u8; size_bytes], reservation).await
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let router = Router::new().fallback(send_zeros);
+    tokio::spawn(serve_connections(listener, router, 4, NonZeroUsize::MIN));
+    let start_download = async |host, size_bytes: usize| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        let (mut stream, mut status_line) = (socket.connect(address).await.unwrap(), [0; 12]);
+        let head = "POST / HTTP/1.1\r\nconnection: close\r\ncontent-length: 9\r\n\r\n";
+        stream.write_all(format!("{head}{size_bytes:9}").as_bytes()).await.unwrap();
+        stream.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 200");
+        stream
+    };
+    let count_bytes =
+        async |mut stream: TcpStream| stream.read_to_end(&mut Vec::new()).await.unwrap_or(0);
+    let unread_stream = start_download(2, BUDGET_BYTES).await;
+    assert!(count_bytes(start_download(3, 1 << 20).await).await > 1 << 20);
+    assert!(count_bytes(unread_stream).await < BUDGET_BYTES);
+}
+
 #[test]
 fn an_ipv6_prefix_is_one_source_and_mapped_ipv4_addresses_are_not() {
     let parse_source = |text: &str| get_source(text.parse().unwrap());
