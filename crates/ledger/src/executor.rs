@@ -220,8 +220,8 @@ impl Ledger<'_> {
             Action::RecordObservedRun { batch, ref name, timestamp_s, observed_height } => {
                 self.plan_payment_run(account, batch, name, timestamp_s, Some(observed_height))
             }
-            Action::DeclareEvent { batch, ref event, ref previous } => {
-                self.plan_event_declaration(account, batch, event, previous.as_ref())
+            Action::DeclareEvent { batch, ref event, observed_height } => {
+                self.plan_event_declaration(account, batch, event, observed_height)
             }
             Action::ControlPayments { batch, ref job_indexes, decision, observed_height } => {
                 self.plan_payment_control(account, batch, job_indexes, decision, observed_height)

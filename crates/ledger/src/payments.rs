@@ -2,16 +2,16 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::run_checks::{CheckedRuns, TURN_JOB_COUNT};
-use crate::schema::{BatchRetries, RetryOriginals};
+use crate::schema::{BatchRetries, EventFirstBatches};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
     BatchEvents, DuplicatePayments, Jobs, PaymentControls, PaymentCutoffs, PaymentRuns,
     PendingPaymentRuns, Version3PaymentRuns,
 };
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, Height, JobId, MAX_RUN_TIMESTAMP_S, PaymentControl,
-    PaymentDecision, PaymentRun, Refusal, TableRead, hash_name, hash_value, validate_name,
-    validate_range,
+    AccountId, BatchEvent, BatchNumber, DeclaredEvent, Height, JobId, MAX_RUN_TIMESTAMP_S,
+    PaymentControl, PaymentDecision, PaymentRun, Refusal, TableRead, hash_name, hash_value,
+    validate_name, validate_range,
 };
 
 /// A run's check reads every job of the batch, and each counts as this many bytes (B3).
@@ -110,49 +110,62 @@ impl Ledger<'_> {
     }
 
     /// A retry takes the event of its original, and every later declaration of that one.
-    /// `previous` keeps a declaration that arrives late from replacing a newer one.
+    /// `observed_height` keeps a declaration that arrives late from replacing a newer one.
     pub fn plan_event_declaration<'t>(
         &self,
         owner: AccountId,
         batch: BatchNumber,
-        declaration: &BatchEvent,
-        previous: Option<&BatchEvent>,
+        declaration: &'t BatchEvent,
+        observed_height: Height,
     ) -> PlanResult<'t> {
-        let record = self.get_owned_batch(owner, batch)?;
-        let (original, inherited_event) = match declaration {
-            BatchEvent::Named(name) => validate_name("event", name).map(|()| (None, None))?,
+        self.get_owned_batch(owner, batch)?;
+        let inherited = match declaration {
+            BatchEvent::Named(name) => validate_name("event", name).map(|()| None)?,
             BatchEvent::RetryOf(original) => {
                 self.get_owned_batch(owner, *original)?;
-                (Some(*original), self.get_row::<BatchEvents>(original)?)
+                self.get_row::<BatchEvents>(original)?
             }
         };
-        let event = inherited_event.unwrap_or_else(|| declaration.clone());
-        let current = self.get_row::<BatchEvents>(&batch)?;
-        let has_new_original = self.get_row::<RetryOriginals>(&batch)? != original;
+        let event = inherited.map_or_else(|| declaration.clone(), |row| row.event);
+        let previous = self.get_row::<BatchEvents>(&batch)?;
         require_condition(
-            has_new_original || current.as_ref() != Some(&event),
-            Refusal::Duplicate,
+            previous.as_ref().is_none_or(|row| row.height <= observed_height),
+            Refusal::NewerDeclaration(batch),
         )?;
-        require_condition(current.as_ref() == previous, Refusal::BatchConflict(record.spec.name))?;
         // What these batches have paid so far belongs to the event too.
+        let batches = self.list_batch_with_retries(batch)?;
         let (mut cutoffs, mut work_bytes) = (Vec::new(), 0);
-        for number in self.list_batch_with_retries(batch)? {
-            let cutoff = self.get_row::<PaymentCutoffs>(&number)?;
-            work_bytes += match cutoff {
-                Some(_) => compute_check_bytes(self.get_owned_batch(owner, number)?.added_count),
-                None => JOB_WORK_BYTES * u64::from(number != batch),
+        for &number in &batches {
+            let has_event =
+                self.get_row::<BatchEvents>(&number)?.is_some_and(|row| row.event == event);
+            work_bytes += match self.get_row::<PaymentCutoffs>(&number)? {
+                Some(end_height) if !has_event => {
+                    cutoffs.push((number, end_height));
+                    compute_check_bytes(self.get_owned_batch(owner, number)?.added_count)
+                }
+                _ => JOB_WORK_BYTES * u64::from(number != batch),
             };
-            cutoffs.push((number, cutoff));
         }
         let plan = Plan::new(move |ledger| {
-            ledger.set_retry_original(batch, original)?;
-            for (number, cutoff) in cutoffs {
-                ledger.put_row::<BatchEvents>(&number, &event);
-                if let Some(end_height) = cutoff {
-                    ledger.queue_run_check(owner, number, CheckedRuns::Published { end_height })?;
-                }
+            if let Some(BatchEvent::RetryOf(original)) = previous.map(|row| row.declaration) {
+                ledger.delete_row::<BatchRetries>(&(original, batch));
             }
-            Ok(())
+            if let BatchEvent::RetryOf(original) = declaration {
+                ledger.put_row::<BatchRetries>(&(*original, batch), &());
+            }
+            let first_batch = ledger.update_first_batch(owner, &event, &batches)?;
+            let (declaration, height) = (declaration.clone(), ledger.height);
+            let declared = DeclaredEvent { declaration, height, event, first_batch };
+            ledger.put_row::<BatchEvents>(&batch, &declared);
+            for retry in &batches[1..] {
+                let DeclaredEvent { declaration, height, .. } =
+                    ledger.get_existing_row::<BatchEvents>(retry)?;
+                let row = DeclaredEvent { declaration, height, ..declared.clone() };
+                ledger.put_row::<BatchEvents>(retry, &row);
+            }
+            cutoffs.into_iter().try_for_each(|(number, end_height)| {
+                ledger.queue_run_check(owner, number, CheckedRuns::Published { end_height })
+            })
         });
         Ok(Plan { work_bytes, conflict_key: Some(hash_value("event slot", &batch)), ..plan })
     }
@@ -171,20 +184,18 @@ impl Ledger<'_> {
         Ok(batches)
     }
 
-    fn set_retry_original(
+    /// Adds `batches` to `event`, and returns its [`DeclaredEvent::first_batch`].
+    fn update_first_batch(
         &mut self,
-        batch: BatchNumber,
-        original: Option<BatchNumber>,
-    ) -> Result<()> {
-        if let Some(previous) = self.get_row::<RetryOriginals>(&batch)? {
-            self.delete_row::<RetryOriginals>(&batch);
-            self.delete_row::<BatchRetries>(&(previous, batch));
-        }
-        if let Some(original) = original {
-            self.put_row::<RetryOriginals>(&batch, &original);
-            self.put_row::<BatchRetries>(&(original, batch), &());
-        }
-        Ok(())
+        owner: AccountId,
+        event: &BatchEvent,
+        batches: &[BatchNumber],
+    ) -> Result<Option<BatchNumber>> {
+        let BatchEvent::Named(name) = event else { return Ok(None) };
+        let key = (owner, hash_name(name));
+        let previous = self.get_row::<EventFirstBatches>(&key)?;
+        let first_batch = batches.iter().copied().chain(previous).min();
+        Ok(first_batch.inspect(|batch| self.put_row::<EventFirstBatches>(&key, batch)))
     }
 
     /// Returns the `end_height` of the latest run of `batch`.

@@ -5,14 +5,14 @@
 //! [`PaidJobs`]. Owners take turns. See `journal/duplicate-payments.md`.
 
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::{RunCheckQueues, RunChecks};
+use crate::schema::{RunCheckEvents, RunCheckQueues, RunChecks};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
     BatchEvents, Batches, DuplicatePayments, JobSpecs, Jobs, PaidJobs, PaymentControls,
     PaymentCutoffs, PaymentRuns, PendingPaymentRuns, Table,
 };
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, Height, Job, JobId, KeyRange, PaidMatch, PaymentControl,
+    AccountId, BatchNumber, DeclaredEvent, Height, Job, JobId, KeyRange, PaidMatch, PaymentControl,
     PaymentDecision, PaymentKeys, PaymentRun, StateRead, TableRead, TableRow, hash_name,
 };
 
@@ -20,7 +20,7 @@ use gerdt_types::{
 pub const TURN_JOB_COUNT: usize = 1024;
 /// The turns of one block.
 pub const BLOCK_TURN_COUNT: usize = 8;
-/// Version 4 writes one row for a paid job, instead of four.
+/// Version 4 writes one row for a paid job, instead of four or five.
 pub const VERSION_4_BLOCK_TURN_COUNT: usize = 24;
 /// A turn ends early once it has hashed this much job input.
 const TURN_INPUT_BYTES: usize = 1 << 20;
@@ -61,6 +61,10 @@ impl Ledger<'_> {
         let mut queue = self.get_row::<RunCheckQueues>(&())?.unwrap_or_default();
         let check = RunCheck { runs, next_job: JobId { batch, index: 0 } };
         self.put_row::<RunChecks>(&(owner, queue.check_count), &check);
+        // A later declaration indexes its event behind this check, so it must not affect this one.
+        if let Some(declared) = self.get_row::<BatchEvents>(&batch)? {
+            self.put_row::<RunCheckEvents>(&(owner, queue.check_count), &declared);
+        }
         queue.check_count += 1;
         self.put_row::<RunCheckQueues>(&(), &queue);
         Ok(())
@@ -87,11 +91,15 @@ impl Ledger<'_> {
             let (key, mut check) = next_check.transpose()?.flatten().unwrap_or(first_check);
             queue.last_owner = Some(key.0);
             self.put_row::<RunCheckQueues>(&(), &queue);
-            if !self.check_next_jobs(key.0, &mut check)? {
+            let declared = self.get_row::<RunCheckEvents>(&key)?;
+            if !self.check_next_jobs(key.0, &mut check, declared.as_ref())? {
                 self.put_row::<RunChecks>(&key, &check);
                 continue;
             }
             self.delete_row::<RunChecks>(&key);
+            if declared.is_some() {
+                self.delete_row::<RunCheckEvents>(&key);
+            }
             if let CheckedRuns::New(run) | CheckedRuns::Observed(run) = &check.runs {
                 let run_key = (check.next_job.batch, hash_name(&run.name));
                 self.delete_row::<PendingPaymentRuns>(&run_key);
@@ -110,9 +118,13 @@ impl Ledger<'_> {
     }
 
     /// Makes one turn of `check`, and returns whether it has visited the batch's last job.
-    fn check_next_jobs(&mut self, owner: AccountId, check: &mut RunCheck) -> Result<bool> {
+    fn check_next_jobs(
+        &mut self,
+        owner: AccountId,
+        check: &mut RunCheck,
+        declared: Option<&DeclaredEvent>,
+    ) -> Result<bool> {
         let range = get_key_range::<Jobs>(&check.next_job, &(check.next_job.batch + 1));
-        let event = self.get_row::<BatchEvents>(&check.next_job.batch)?;
         let mut input_bytes = 0;
         for (position, row) in self.state.scan_bytes(&range, TURN_JOB_COUNT + 1)?.iter().enumerate()
         {
@@ -121,7 +133,7 @@ impl Ledger<'_> {
                 check.next_job = id;
                 return Ok(false);
             }
-            input_bytes += self.check_job(owner, &check.runs, event.as_ref(), id, &job)?;
+            input_bytes += self.check_job(owner, &check.runs, declared, id, &job)?;
         }
         Ok(true)
     }
@@ -131,7 +143,7 @@ impl Ledger<'_> {
         &mut self,
         owner: AccountId,
         runs: &CheckedRuns,
-        event: Option<&BatchEvent>,
+        declared: Option<&DeclaredEvent>,
         id: JobId,
         job: &Job,
     ) -> Result<usize> {
@@ -164,6 +176,8 @@ impl Ledger<'_> {
             _ => return Ok(0),
         };
         let spec = self.get_existing_row::<JobSpecs>(&id)?;
+        let (event, first_batch) =
+            (declared.map(|row| &row.event), declared.and_then(|row| row.first_batch));
         let keys = spec.compute_payment_keys(job.get_payout(), id.batch, event);
         let get_paid_job = |key| self.get_row::<PaidJobs>(&(owner, key));
         let paid_job = match runs {
@@ -175,8 +189,9 @@ impl Ledger<'_> {
             }
             _ if allows_duplicate => None,
             CheckedRuns::Observed(_) => {
-                let [copy_row, event_row, name_row] = keys.get_lookup_keys().map(get_paid_job);
-                PaidMatch::classify_job(event, [copy_row?, event_row?, name_row?])
+                let [copy_row, event_row, name_row] =
+                    keys.get_lookup_keys(first_batch).map(get_paid_job);
+                PaidMatch::classify_job(first_batch, [copy_row?, event_row?, name_row?])
                     .map(|found| found.paid_job)
             }
             _ => get_paid_job(keys.version_4)?,
@@ -186,16 +201,27 @@ impl Ledger<'_> {
                 let batch_name = self.get_existing_row::<Batches>(&paid_job.batch)?.spec.name;
                 self.put_row::<DuplicatePayments>(&(id, height), &batch_name);
             }
-            None => self.index_paid_job(owner, id, keys)?,
+            None => self.index_paid_job(owner, id, keys, first_batch.is_some())?,
         }
         Ok(spec.input.len())
     }
 
-    fn index_paid_job(&mut self, owner: AccountId, id: JobId, keys: PaymentKeys) -> Result<()> {
-        let all_keys = [keys.version_4, keys.copy, keys.name, keys.event];
+    fn index_paid_job(
+        &mut self,
+        owner: AccountId,
+        id: JobId,
+        keys: PaymentKeys,
+        has_named_event: bool,
+    ) -> Result<()> {
+        let all_keys = [keys.version_4, keys.copy, keys.name, keys.event, keys.unnamed];
         for &key in &all_keys[..if self.protocol_version >= 5 { all_keys.len() } else { 1 }] {
             let paid_job = self.get_row::<PaidJobs>(&(owner, key))?;
-            if paid_job.is_none_or(|paid_job| key == keys.name && paid_job.batch < id.batch) {
+            let holds_newest = key == keys.name || key == keys.unnamed;
+            if key == keys.unnamed && has_named_event {
+                if paid_job == Some(id) {
+                    self.delete_row::<PaidJobs>(&(owner, key));
+                }
+            } else if paid_job.is_none_or(|paid_job| holds_newest && paid_job.batch < id.batch) {
                 self.put_row::<PaidJobs>(&(owner, key), &id);
             }
         }

@@ -66,10 +66,12 @@ define_tables! {
     /// The pending checks of payment runs by owner, oldest first.
     RunChecks = 161: (AccountId, u64) => crate::run_checks::RunCheck;
     RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
-    /// Since version 5, the original of each batch whose latest declaration is `RetryOf`.
-    RetryOriginals = 163: BatchNumber => BatchNumber;
-    /// The same pairs, by original.
+    /// Since version 5, the oldest batch of each named event, by owner and hash of the name.
+    EventFirstBatches = 163: (AccountId, Hash) => BatchNumber;
+    /// By original, the batches whose latest declaration is `RetryOf`.
     BatchRetries = 164: (BatchNumber, BatchNumber) => ();
+    /// The event that the batch of a row of `RunChecks` had when the check was queued.
+    RunCheckEvents = 165: (AccountId, u64) => gerdt_types::DeclaredEvent;
     /// The first height under the rules of protocol version 3, if a block activated them. Only
     /// release 0.3.0 writes it.
     Version3Heights = 200: () => Height;

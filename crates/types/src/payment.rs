@@ -56,6 +56,17 @@ wire_types! {
         RetryOf(BatchNumber),
     }
 
+    /// The latest declaration of a batch, and the event that follows from it.
+    pub struct DeclaredEvent {
+        pub declaration: BatchEvent,
+        /// The height of `declaration`.
+        pub height: Height,
+        /// `declaration`, or the event of a retry's original if that has one.
+        pub event: BatchEvent,
+        /// The oldest batch of a named `event`. The name answers for no newer batch that lacks one.
+        pub first_batch: Option<BatchNumber>,
+    }
+
     /// Why no run can cover a job at present.
     #[derive(Copy, PartialOrd, Ord)]
     pub enum PaymentExclusion { Unsettled, NoPayout, Held, Unverified, Failed }
@@ -70,6 +81,8 @@ pub struct PaymentKeys {
     pub copy: JobFingerprint,
     /// [`JobSpec::compute_name_key`]. Its row has the paid job of the newest batch.
     pub name: JobFingerprint,
+    /// Like `name`, among the batches without a named event.
+    pub unnamed: JobFingerprint,
     /// Equal for the same id, beneficiary and event. An undeclared batch shares it with its retries.
     pub event: JobFingerprint,
 }
@@ -84,19 +97,21 @@ pub struct PaidMatch {
 
 impl PaymentKeys {
     /// Returns the keys of the rows that [`PaidMatch::classify_job`] takes.
-    pub fn get_lookup_keys(&self) -> [JobFingerprint; 3] {
-        [self.copy, self.event, self.name]
+    pub fn get_lookup_keys(&self, first_batch: Option<BatchNumber>) -> [JobFingerprint; 3] {
+        [self.copy, self.event, if first_batch.is_some() { self.unnamed } else { self.name }]
     }
 }
 
 impl PaidMatch {
-    /// Judges a job of a batch with `event`, from the rows at [`PaymentKeys::get_lookup_keys`].
+    /// Judges a job from its [`DeclaredEvent::first_batch`] and the rows at
+    /// [`PaymentKeys::get_lookup_keys`].
     pub fn classify_job(
-        event: Option<&BatchEvent>,
+        first_batch: Option<BatchNumber>,
         [copy_row, event_row, name_row]: [Option<JobId>; 3],
     ) -> Option<Self> {
         let duplicate_row = copy_row.or(event_row);
-        let ambiguous_row = name_row.filter(|_| !matches!(event, Some(BatchEvent::Named(_))));
+        let ambiguous_row =
+            name_row.filter(|job| first_batch.is_none_or(|batch| job.batch > batch));
         let paid_job = duplicate_row.or(ambiguous_row)?;
         Some(Self { paid_job, is_ambiguous: duplicate_row.is_none() })
     }
@@ -151,7 +166,8 @@ impl JobSpec {
         let copy = create_fingerprint("paid job copy", &(version_4, self.program, payout));
         let default_event = BatchEvent::RetryOf(batch);
         let event = create_fingerprint("paid job event", &(name, event.unwrap_or(&default_event)));
-        PaymentKeys { version_4, copy, name, event }
+        let unnamed = create_fingerprint("paid job without event", &name);
+        PaymentKeys { version_4, copy, name, unnamed, event }
     }
 }
 

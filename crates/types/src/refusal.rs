@@ -106,6 +106,8 @@ wire_types! {
         JobAborted(JobId),
         #[error("an executor cannot claim for an account that verifies the job (S1)")]
         VerifierExecutor,
+        #[error("the event of batch {0} was declared after this declaration was signed")]
+        NewerDeclaration(BatchNumber),
     }
 }
 

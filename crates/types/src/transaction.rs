@@ -118,8 +118,8 @@ wire_types! {
             timestamp_s: u64,
             observed_height: Height,
         },
-        /// Sets the event of the account's batch, while that is still `previous`.
-        DeclareEvent { batch: BatchNumber, event: BatchEvent, previous: Option<BatchEvent> },
+        /// Sets the event of the account's batch, unless it has a declaration after `observed_height`.
+        DeclareEvent { batch: BatchNumber, event: BatchEvent, observed_height: Height },
         /// A validator holds its part of everything that was stored up to `height` (R11).
         ConfirmHandover { height: Height },
         /// A validator's standing approval of the set with `digest` needs no handover (R11).

@@ -72,7 +72,8 @@ pub enum BatchError {
          new event with --event NAME. To leave them unpaid, pass --retry-of with that batch. Give the \
          option to `batch submit`, or to `payment declare` if this batch is submitted (Python: event, \
          retry_of). For a retry, name the event of its original instead; if another attempt has paid, \
-         declare that batch a retry of the original too"
+         declare that batch a retry of the original too. If this batch already has a named event, \
+         give the option to `payment declare` for batch {paid_in_batch:?}, which has none"
     )]
     AmbiguousJobs { job_count: usize, job_id: String, paid_in_batch: String },
     #[error(

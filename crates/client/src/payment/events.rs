@@ -48,11 +48,9 @@ impl Client {
             return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 5 }).into());
         }
         let event = self.convert_declaration(signer.get_account(), declaration).await?;
-        let previous = self.get_row::<BatchEvents>(&batch).await?.value;
-        // `previous` does not show which batch a retry follows.
-        if matches!(event, BatchEvent::RetryOf(_)) || previous.as_ref() != Some(&event) {
-            self.write_event(signer, batch, event, previous).await?;
-        }
+        // Even an unchanged declaration is written: it invalidates every one that is still pending.
+        let observed_height = self.get_row::<BatchEvents>(&batch).await?.height;
+        self.submit_action(signer, Action::DeclareEvent { batch, event, observed_height }).await?;
         // A run has excluded the jobs that are still ambiguous. They were payable before that, so
         // each is verified or already accepted unverified.
         let is_ambiguous = |payment: &Payment| payment.state == PaymentState::Ambiguous;
@@ -74,14 +72,17 @@ impl Client {
             return Err(BatchError::UnsupportedEvent);
         }
         let event = self.convert_declaration(signer.get_account(), declaration).await?;
-        match self.get_row::<BatchEvents>(&batch).await?.value {
-            None => self.write_event(signer, batch, event, None).await,
-            Some(current) if current == self.resolve_event(&event).await? => Ok(()),
-            Some(_) => {
-                let name = self.fetch_batch(batch).await?.spec.name;
-                Err(BatchError::Conflict { name, field: "event" })
-            }
+        let mut current = self.get_row::<BatchEvents>(&batch).await?.value;
+        if current.is_none() {
+            // It replaces no declaration, but an earlier or concurrent call may have made the same.
+            let action = Action::DeclareEvent { batch, event: event.clone(), observed_height: 0 };
+            let Err(error) = self.submit_action(signer, action).await else { return Ok(()) };
+            current = Some(self.get_row::<BatchEvents>(&batch).await?.value.ok_or(error)?);
         }
+        if current.map(|row| row.event) == Some(self.resolve_event(&event).await?) {
+            return Ok(());
+        }
+        Err(BatchError::Conflict { name: self.fetch_batch(batch).await?.spec.name, field: "event" })
     }
 
     /// Refuses a new batch whose jobs will be ambiguous whatever their payouts.
@@ -114,7 +115,7 @@ impl Client {
         let rows = rows.chunks(1 + usize::from(event.is_some())).zip(&request.jobs);
         let candidates = Vec::from_iter(rows.filter_map(|(rows, job)| {
             let event_row = rows.get(1).copied().flatten();
-            let found = PaidMatch::classify_job(event.as_ref(), [None, event_row, rows[0]])?;
+            let found = PaidMatch::classify_job(None, [None, event_row, rows[0]])?;
             found.is_ambiguous.then_some((found.paid_job, job))
         }));
         let ids = Vec::from_iter(BTreeSet::from_iter(candidates.iter().map(|(id, _)| *id)));
@@ -145,27 +146,7 @@ impl Client {
     /// Returns what the ledger stores for `event`: a retry has the event of its original.
     async fn resolve_event(&self, event: &BatchEvent) -> Result<BatchEvent, BatchError> {
         let BatchEvent::RetryOf(original) = event else { return Ok(event.clone()) };
-        Ok(self.get_row::<BatchEvents>(original).await?.value.unwrap_or_else(|| event.clone()))
-    }
-
-    async fn write_event(
-        &self,
-        signer: &Signer,
-        batch: BatchNumber,
-        event: BatchEvent,
-        previous: Option<BatchEvent>,
-    ) -> Result<(), BatchError> {
-        let action = Action::DeclareEvent { batch, event: event.clone(), previous };
-        let outcome = self.submit_action(signer, action).await;
-        // An earlier or concurrent call may have declared the same event.
-        match outcome {
-            Err(error)
-                if self.get_row::<BatchEvents>(&batch).await?.value
-                    != Some(self.resolve_event(&event).await?) =>
-            {
-                Err(error.into())
-            }
-            _ => Ok(()),
-        }
+        let row = self.get_row::<BatchEvents>(original).await?.value;
+        Ok(row.map_or_else(|| event.clone(), |row| row.event))
     }
 }

@@ -3,7 +3,7 @@
 use super::{PaymentRecords, PaymentState};
 use crate::{Client, ClientError, decode_rows, query::WaitCondition};
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, Job, JobFingerprint, JobId, JobSpec, PaidMatch,
+    AccountId, BatchNumber, Job, JobFingerprint, JobId, JobSpec, PaidMatch,
     limits::MAX_QUERY_RANGE_COUNT,
     tables::{Batches, PaidJobs, Table},
 };
@@ -26,6 +26,10 @@ pub struct PaidJobLookup<'a> {
 }
 
 impl PaymentRecords {
+    fn get_first_batch(&self) -> Option<BatchNumber> {
+        self.event.as_ref()?.first_batch
+    }
+
     /// Returns whether a lookup can change the state of `job`. A run marks an ambiguous job like a
     /// duplicate, so since protocol version 5 only a lookup distinguishes them.
     pub fn needs_lookup(&self, id: JobId, job: &Job) -> bool {
@@ -44,10 +48,14 @@ impl PaymentRecords {
         jobs: impl Iterator<Item = (JobId, &'a JobSpec, &'a Job)>,
     ) -> PaidJobLookup<'a> {
         let mut lookup = PaidJobLookup { records: self, jobs: Vec::new(), keys: Vec::new() };
+        let (event, first_batch) =
+            (self.event.as_ref().map(|row| &row.event), self.get_first_batch());
         for (id, spec, job) in jobs.filter(|&(id, _, job)| self.needs_lookup(id, job)) {
-            let keys = spec.compute_payment_keys(job.get_payout(), id.batch, self.event.as_ref());
+            let keys = spec.compute_payment_keys(job.get_payout(), id.batch, event);
             match self.has_version_5 {
-                true => lookup.keys.extend(keys.get_lookup_keys().map(|key| (owner, key))),
+                true => {
+                    lookup.keys.extend(keys.get_lookup_keys(first_batch).map(|key| (owner, key)))
+                }
                 false => lookup.keys.push((owner, keys.version_4)),
             }
             lookup.jobs.push((id, job));
@@ -68,7 +76,7 @@ impl PaidJobLookup<'_> {
         rows: &[Option<JobId>],
         batch_names: &BTreeMap<BatchNumber, String>,
     ) -> HashMap<JobId, Withholding> {
-        let event = self.records.event.as_ref();
+        let first_batch = self.records.get_first_batch();
         let chunks = rows.chunks(if self.records.has_version_5 { 3 } else { 1 });
         let withheld = self.jobs.iter().zip(chunks).filter_map(|(&(id, job), rows)| {
             // A pending run has already indexed the job itself.
@@ -76,8 +84,10 @@ impl PaidJobLookup<'_> {
                 return None;
             }
             let excluded_for = self.records.derive_state(id, job).1;
-            let found =
-                PaidMatch::classify_job(event, rows.try_into().unwrap_or([rows[0], None, None]));
+            let found = PaidMatch::classify_job(
+                first_batch,
+                rows.try_into().unwrap_or([rows[0], None, None]),
+            );
             let (state, batch_name) = match found {
                 Some(PaidMatch { paid_job, is_ambiguous: true }) => {
                     (PaymentState::Ambiguous, &batch_names[&paid_job.batch])
@@ -86,9 +96,7 @@ impl PaidJobLookup<'_> {
                     (PaymentState::Duplicate, excluded_for.unwrap_or(&batch_names[&paid_job.batch]))
                 }
                 // A run excluded it without regard to the event. A declaration releases it.
-                None if matches!(event, Some(BatchEvent::Named(_))) => {
-                    (PaymentState::Ambiguous, excluded_for?)
-                }
+                None if first_batch.is_some() => (PaymentState::Ambiguous, excluded_for?),
                 None => return None,
             };
             Some((id, Withholding { state, paid_in_batch: batch_name.clone() }))

@@ -3,7 +3,7 @@
 use super::{Withholding, derive_identifier};
 use crate::{BatchError, Client, ClientError, batch::validate_complete, decode_rows};
 use gerdt_types::{
-    Amount, BatchEvent, BatchNumber, ChainId, Height, Job, JobId, JobSpec, PaymentControl,
+    Amount, BatchNumber, ChainId, DeclaredEvent, Height, Job, JobId, JobSpec, PaymentControl,
     PaymentExclusion, PaymentRun, TableRow,
     tables::{
         BatchEvents, DuplicatePayments, PaymentControls, PaymentRuns, Table, Version3PaymentRuns,
@@ -62,7 +62,7 @@ pub struct PaymentRecords {
     duplicates: HashMap<(JobId, Height), String>,
     pub(super) controls: HashMap<JobId, PaymentControl>,
     pub(crate) has_version_5: bool,
-    pub(crate) event: Option<BatchEvent>,
+    pub(crate) event: Option<DeclaredEvent>,
 }
 
 impl PaymentRecords {

@@ -317,6 +317,37 @@ async fn retries_follow_a_later_declaration_of_their_original() {
 }
 
 #[tokio::test]
+async fn a_declaration_of_the_inherited_event_ends_the_retry() {
+    let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+    let create_event = |name: &str| EventDeclaration::Event(name.into());
+    for request in [
+        create_night("monday", 0, Some(create_event("storm"))),
+        create_night("tuesday", 1, Some(EventDeclaration::RetryOf("monday".into()))),
+    ] {
+        exchange.settle_batch(&request).await.unwrap();
+    }
+    exchange.client.declare_event(&owner, 1, &create_event("storm")).await.unwrap();
+    exchange.client.declare_event(&owner, 0, &create_event("flood")).await.unwrap();
+    assert_eq!(exchange.export_counts("monday", "run").await, (2, 0));
+    assert_eq!(exchange.export_counts("tuesday", "run").await, (1, 1));
+}
+
+#[tokio::test]
+async fn a_repeated_declaration_invalidates_a_delayed_one() {
+    let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+    let (client, event) = (&exchange.client, EventDeclaration::Event("flood".into()));
+    exchange.settle_batch(&create_night("night", 0, Some(event.clone()))).await.unwrap();
+    let delayed = Action::DeclareEvent {
+        batch: 0,
+        event: BatchEvent::Named("misspelled".into()),
+        observed_height: client.fetch_height().await.unwrap(),
+    };
+    client.declare_event(&owner, 0, &event).await.unwrap();
+    let error = client.submit_action(&owner, delayed).await.unwrap_err();
+    assert_eq!(error.get_refusal(), Some(&Refusal::NewerDeclaration(0)));
+}
+
+#[tokio::test]
 async fn a_retry_is_no_duplicate_of_a_later_batch_with_another_event() {
     let storm = Some(EventDeclaration::Event("storm".into()));
     for (is_original_paid, later_event) in [(false, storm.clone()), (true, storm), (false, None)] {
@@ -324,7 +355,7 @@ async fn a_retry_is_no_duplicate_of_a_later_batch_with_another_event() {
         for request in [
             create_night("night", 0, None),
             create_night("retry", 1, Some(EventDeclaration::RetryOf("night".into()))),
-            create_night("later", 2, later_event),
+            create_night("later", 2, later_event.clone()),
         ] {
             exchange.settle_batch(&request).await.unwrap();
         }
@@ -338,7 +369,13 @@ async fn a_retry_is_no_duplicate_of_a_later_batch_with_another_event() {
         };
         assert_eq!(exchange.fetch_states(1).await[0], expected_state);
         let event = EventDeclaration::Event("flood".into());
-        exchange.client.declare_event(&create_signer(0), 0, &event).await.unwrap();
+        let result = exchange.client.declare_event(&create_signer(0), 0, &event).await;
+        assert_eq!(result.is_ok(), later_event.is_some(), "{result:?}");
+        if later_event.is_none() {
+            assert_eq!(exchange.fetch_states(1).await[0], PaymentState::Ambiguous);
+            let event = EventDeclaration::Event("storm".into());
+            exchange.client.declare_event(&create_signer(0), 2, &event).await.unwrap();
+        }
         assert_eq!(exchange.export_counts("retry", "run").await, expected_counts);
     }
 }

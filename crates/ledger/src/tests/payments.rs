@@ -83,7 +83,7 @@ impl TestChain {
     }
 
     fn declare_event(&mut self, batch: BatchNumber, event: BatchEvent) -> Result<(), Refusal> {
-        let action = Action::DeclareEvent { batch, event, previous: None };
+        let action = Action::DeclareEvent { batch, event, observed_height: 0 };
         self.submit_action(SUBMITTER, action).map(drop)
     }
 
@@ -144,7 +144,7 @@ fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
     chain.advance_blocks(1);
     assert_eq!(list_published(&chain), [true; 3]);
     assert_eq!(chain.list_rows::<DuplicatePayments>(&()), [((id, 0), "batch-1".into())]);
-    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER).len(), 4 * (BLOCK_JOB_COUNT + 1));
+    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER).len(), 5 * (BLOCK_JOB_COUNT + 1));
     let min_fee = chain.genesis.parameters.min_fee_per_kib.0;
     assert!(chain.get_account(SUBMITTER).fees_paid.0 >= min_fee * BLOCK_JOB_COUNT as u64 / 32);
     // A batch of one job pays for a whole turn.
@@ -265,7 +265,7 @@ fn a_late_declaration_covers_earlier_runs_and_replaces_no_newer_one() {
     chain.complete_observed_run(first);
     [first, retry].into_iter().for_each(|batch| chain.declare_event(batch, event.clone()).unwrap());
     let result = chain.declare_event(retry, BatchEvent::Named("april".into()));
-    assert_eq!(result, Err(Refusal::BatchConflict("batch-1".into())));
+    assert_eq!(result, Err(Refusal::NewerDeclaration(retry)));
     assert_eq!(chain.complete_observed_run(retry), [0, 1, 2, 3]);
 }
 
@@ -329,4 +329,44 @@ fn a_run_omits_what_became_payable_after_its_observed_height() {
     let paid_jobs = chain.list_rows::<PaidJobs>(&SUBMITTER);
     assert!(!paid_jobs.is_empty() && paid_jobs.iter().all(|(_, job)| job.index == 0));
     chain.decide_payment(id, PaymentDecision::Hold).unwrap();
+}
+
+#[test]
+fn a_declaration_changes_no_run_that_is_already_queued() {
+    let mut chain = create_chain(PROTOCOL_VERSION);
+    let [night, retry] =
+        [1, 2].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
+    chain.declare_event(retry, BatchEvent::RetryOf(night)).unwrap();
+    chain.complete_observed_run(night);
+    let (name, observed_height) = ("run".into(), chain.height);
+    let action = Action::RecordObservedRun { batch: retry, name, timestamp_s: 0, observed_height };
+    chain.submit_action(SUBMITTER, action).unwrap();
+    chain.declare_event(night, BatchEvent::Named("march".into())).unwrap();
+    chain.advance_blocks(2);
+    assert_eq!(chain.list_duplicate_indexes(retry), [0, 1, 2, 3]);
+}
+
+#[test]
+fn an_event_does_not_answer_for_a_newer_batch_without_one() {
+    let create_event = |name: &str| BatchEvent::Named(name.into());
+    for (answer, expected) in [
+        (None, &[0, 1, 2, 3][..]),
+        (Some(BatchEvent::RetryOf(0)), &[0, 1, 2, 3]),
+        (Some(create_event("april")), &[0]),
+    ] {
+        let mut chain = create_chain(PROTOCOL_VERSION);
+        let [night, undeclared, retry, next_night] = [1, 2, 3, 4]
+            .map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
+        chain.declare_event(night, create_event("march")).unwrap();
+        chain.declare_event(retry, create_event("march")).unwrap();
+        chain.declare_event(next_night, create_event("may")).unwrap();
+        assert_eq!(chain.complete_observed_run(undeclared), [0; 0]);
+        assert_eq!(chain.complete_observed_run(next_night), [0]);
+        answer
+            .clone()
+            .into_iter()
+            .for_each(|event| chain.declare_event(undeclared, event).unwrap());
+        assert_eq!(chain.complete_observed_run(retry), expected, "{answer:?}");
+        assert_eq!(chain.complete_observed_run(night), [0, 1, 2, 3], "{answer:?}");
+    }
 }

@@ -122,7 +122,7 @@ define_tables! {
     /// The `timestamp_ms` of each block that created a batch or settled a job, since version 4.
     BlockTimes = 47: Height => u64;
     /// The event that the owner of a batch has declared, since version 5.
-    BatchEvents = 48: BatchNumber => crate::BatchEvent;
+    BatchEvents = 48: BatchNumber => crate::DeclaredEvent;
 }
 
 define_tables! {
