@@ -7,8 +7,8 @@ an hour.
 
 **Cause.** `delta` over one hour saw no sample from before the outage.
 
-**Fix.** Both alerts also compare with the last sample that is over an hour old, up to 7 days back.
+**Fix.** Both alerts also compare with the last sample that is over an hour old, up to 30 days back.
 
-**Cost.** Prometheus reads 7 days of two series per worker.
+**Cost.** Prometheus reads 30 days of two series per worker.
 
 **Test.** "a loss during a long outage raises its alert for an hour" in `alerts.test.yml`.
