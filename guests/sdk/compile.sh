@@ -40,9 +40,8 @@ libraries=(-lm)
 
 case $machine_version/$compiler in
 2/gcc | 2/g++ | 2/gfortran)
-    plugin=$sdk_directory/plugin/$(uname -m)-gcc-$(riscv64-linux-gnu-gcc -dumpfullversion).so
-    [ -f "$plugin" ] || "$sdk_directory/plugin/build.sh" "$plugin"
-    command=("riscv64-linux-gnu-$compiler" "-fplugin=$plugin")
+    plugin=$("$sdk_directory/plugin/build.sh")
+    command=("riscv64-linux-gnu-$compiler" ${plugin:+"-fplugin=$plugin"})
     ;;
 2/clang)
     # By itself, clang may select the libraries of riscv64-unknown-elf-gcc.

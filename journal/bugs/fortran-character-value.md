@@ -6,7 +6,7 @@
 **Cause.** Fortran's `character` is unsigned, and the model's C `char` is signed. gcc for x86-64 extends the argument again in the callee, and gcc for RISC-V trusts the caller.
 
 **Fix.** The SDK's gcc plugin makes the receiver of every 8-bit or 16-bit parameter or result extend it again. That also covers a Fortran callback
-that C calls, and an `integer(2)` passed to an `unsigned short`. It replaces the list of libstdc++'s functions that return a `char`.
+that C calls, and an `integer(2)` passed to an `unsigned short`.
 
 **Cost.** Up to 2 instructions per such value, in calls that are not inlined.
 

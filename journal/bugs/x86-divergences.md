@@ -21,6 +21,7 @@ equal, and failing on them would refuse every clamp of `-0.0` at zero.
 
 **Cost.** Up to 4 instructions per division, conversion, or Fortran `min` or `max`, on the usual path: 0 to 9% more steps in seven
 of the floating-point benchmarks. A cast of a negative number to an
-unsigned type now fails the job; it gave 0, where x86-64 wraps around. The plugin is committed for one compiler, and any other needs its headers.
+unsigned type now fails the job; it gave 0, where x86-64 wraps around. The plugin needs two more packages. Without them a build warns instead of failing,
+so that an installation of release 0.4.0 keeps working.
 
 **Tests.** `invalid_arithmetic_fails_a_c_model`, `invalid_arithmetic_fails_a_fortran_model`, `gcc_evaluates_arguments_in_the_order_of_x86_64`.

@@ -72,11 +72,13 @@ function find_char_register(symbol) {
 }
 
 # The ABI extends a char to 64 bits by its type, which is signed in the model and unsigned in libstdc++.
-# The plugin extends what the model receives.
 function convert_chars(symbol,    register) {
     if (register = find_char_register(symbol))
         emit_code("andi " register "," register ",255")
     print line
+    if (symbol ~ /^_ZNK?(St9basic_iosI[cw]St11char_traitsI[cw]EE|St5ctypeIcE)6narrowE[cw]c$/ ||
+        symbol ~ /^_ZNK?St9basic_iosIcSt11char_traitsIcEE(5widenEc|4fillE[cv])$/)
+        emit_code("slli a0,a0,56; srai a0,a0,56")
 }
 
 function rewrite_line(    text, fields, symbol) {

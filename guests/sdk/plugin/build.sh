@@ -1,15 +1,21 @@
-#!/bin/sh
-# Compiles the plugin for this host's riscv64-linux-gnu-gcc: build.sh OUTPUT_FILE
-# The result for Debian 12 on x86-64 is committed, so that its users need no further package.
+#!/usr/bin/env bash
+# Prints the path of the plugin for riscv64-linux-gnu-gcc, which it first compiles unless the user's cache has it.
+# Without the packages for that, it prints only a warning.
 set -eu
-output=$(realpath "${1:?usage: build.sh OUTPUT_FILE}")
 cd "$(dirname "$0")"
 include_directory=$(riscv64-linux-gnu-gcc -print-file-name=plugin)/include
-if [ ! -d "$include_directory" ]; then
-    echo "error: the SDK's plugin needs the packages g++ and gcc-$(riscv64-linux-gnu-gcc -dumpversion)-plugin-dev-riscv64-linux-gnu" >&2
-    exit 1
+if [ ! -d "$include_directory" ] || ! command -v g++ > /dev/null; then
+    echo "warning: this build lacks the SDK's plugin, so its payouts can differ from x86-64's (docs/own-model.md);" \
+        "install g++ and gcc-$(riscv64-linux-gnu-gcc -dumpversion)-plugin-dev-riscv64-linux-gnu" >&2
+    exit
 fi
-g++ -O2 -Wall -Wextra -Werror -shared -fPIC -fno-rtti -fno-exceptions -s -isystem "$include_directory" plugin.cpp calls.cpp reads.cpp -o "$output.$$"
-chmod a-x "$output.$$"
-# Parallel builds of a model never load a partial file.
-mv "$output.$$" "$output"
+digest=$({ riscv64-linux-gnu-gcc --version && uname -m && cat ./* ../gerdt_machine.h; } | sha256sum | cut -c 1-32)
+user_cache_directory=~/.cache
+plugin=${XDG_CACHE_HOME:-$user_cache_directory}/gerdt/$digest.so
+if [ ! -f "$plugin" ]; then
+    mkdir -p "$(dirname "$plugin")"
+    g++ -O2 -Wall -Wextra -shared -fPIC -fno-rtti -fno-exceptions -isystem "$include_directory" ./*.cpp -o "$plugin.$$"
+    # Parallel builds of a model never load a partial file.
+    mv "$plugin.$$" "$plugin"
+fi
+echo "$plugin"

@@ -6,7 +6,7 @@ use std::process::Command;
 use gerdt_engine::Engine;
 use gerdt_vm::{AbsentBytes, Status, Trap};
 
-use crate::guests::{GUESTS_DIRECTORY, build_file, compile_guest, run_guest};
+use crate::guests::{GUESTS_DIRECTORY, compile_guest, run_guest};
 
 const FORTRAN_SOURCES: [&str; 3] = ["-Werror", "tests/arithmetic.f90", "tests/convert_to_char.c"];
 
@@ -208,13 +208,6 @@ fn narrow_values_pass_between_fortran_and_c_as_on_x86_64() {
             "{option}"
         );
     }
-}
-
-#[test]
-#[ignore = "needs g++ and gcc-12-plugin-dev-riscv64-linux-gnu"]
-fn committed_plugin_equals_its_source() {
-    let plugin = build_file(&mut Command::new(format!("{GUESTS_DIRECTORY}/sdk/plugin/build.sh")));
-    assert!(plugin == include_bytes!("../../../../guests/sdk/plugin/x86_64-gcc-12.2.0.so"));
 }
 
 #[test]
