@@ -17,12 +17,12 @@ no longer suspends a live executor, so one that gets the job again keeps its pro
 - Holding every penalty. An owner could have them all burned by its own watcher's claim.
 - Charging the owner. Hoarders could then drain it.
 
-**Cost.** Hoarders that win every lease of a job without a verifier, and end with a late claim, look exactly like honest executors of a
-slow job. They now delay it by 30 hours for the fees of their registrations, where they paid about 8.40. Hoarders that lose a lease pay
-one penalty per job and day instead of one per lease. A job whose watcher releases its slot stores 5 more bytes.
+**Cost.** Hoarders that lose a lease pay one penalty per job and day instead of one per lease. A job whose watcher releases its slot
+stores 6 more bytes. The first version also [made a long stall cheap](held-penalties-cheapen-stall.md).
 
 **Still open** (`endless-jobs-fine-executors`). Only a worker can witness a job's time, and the owner can be that worker. So it can get one
-penalty burned per job. After a day each expiry is charged again, because hoarding would otherwise be free without bound (P6).
+penalty burned per job. After a day, or an hour without a verifier, each expiry is charged again, because hoarding would otherwise be free
+without bound (P6). Holding those penalties until a claim does not help: an abort would have to refund honest executors and hoarders alike.
 
 **Tests**, in the ledger's `scheduling_attacks`: `a_running_executor_pays_no_penalty_for_the_owners_estimate`,
 `an_endless_job_costs_running_executors_no_penalty`, `a_held_penalty_is_burned_only_if_another_worker_executes_the_job_on_time` and

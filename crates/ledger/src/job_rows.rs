@@ -152,6 +152,9 @@ impl Ledger<'_> {
             let height = late.lease.deadline_height.max(min_height);
             visit(lease_queue, height, TimerEvent::LateLease(index));
         }
+        if let Some(height) = self.find_opening_height(state) {
+            visit(TimerQueue::Lateness, height, TimerEvent::Opening);
+        }
         if let Some(settlement) = &record.settlement {
             if state.review.is_none() && !state.has_late_executor() {
                 let height = match state.has_open_run() {

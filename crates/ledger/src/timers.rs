@@ -47,6 +47,8 @@ pub enum TimerEvent {
     Pruning,
     /// The late lease with this index has expired (S4).
     LateLease(u8),
+    /// A late watcher may make the first claim (C5).
+    Opening,
 }
 
 /// The timers that share a bitmap: the index of their queue, and their height, batch and event.
@@ -190,6 +192,7 @@ impl Ledger<'_> {
                 work_count = self.mark_lease_late(&mut job, run_index.into())?
             }
             TimerEvent::LateLease(index) => self.expire_late_lease(&mut job, index.into())?,
+            TimerEvent::Opening => self.open_claims(&mut job),
             TimerEvent::Challenge(index) => self.fire_challenge_timer(&mut job, index)?,
             TimerEvent::JobReplay => self.request_job_replay(&mut job),
             TimerEvent::Review => {

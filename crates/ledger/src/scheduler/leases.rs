@@ -337,6 +337,7 @@ impl Ledger<'_> {
                 let mut job = ledger.load_job(id)?;
                 match is_watcher {
                     true => {
+                        job.restore_late_lease(worker);
                         ledger.record_execution(&mut job, worker);
                         release_watcher_slot(&mut job, worker)
                     }
@@ -382,7 +383,6 @@ impl Ledger<'_> {
 }
 
 fn release_watcher_slot(job: &mut JobEntry, worker: WorkerId) {
-    job.restore_late_lease(worker);
     for run in &mut job.state.runs {
         if let RunStage::Assigned(assignment) = &mut run.stage {
             assignment.occupies_slot &= assignment.worker != worker;

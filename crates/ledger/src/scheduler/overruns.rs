@@ -4,10 +4,14 @@
 //! executor waits for the job's first claim.
 
 use super::{Assignment, LateLease, RunStage};
-use crate::job::JobEntry;
+use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::{AccountId, Amount, Height, WorkerId};
+
+/// Without a verifier, only a price limits hoarding (P6). So the expiry of a lease of at least this
+/// multiple of `base_lease_blocks` is charged at once. Five doublings bring any lease to it (S3).
+const MAX_UNVERIFIED_GRACE_FACTOR: u64 = 64;
 
 /// What a job's leases have shown about its declared time.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -16,6 +20,8 @@ pub struct OverrunState {
     is_time_confirmed: bool,
     /// Whether the latest executor may be continuing the execution of an expired lease.
     is_resumed: bool,
+    /// The time of the first watcher that has executed the job after its lease was late.
+    watcher_run_blocks: Option<u64>,
     /// The height from which expiries are charged at once.
     grace_end_height: Option<Height>,
     /// The penalty for the first expiry. It stays among its account's bonded funds.
@@ -29,9 +35,9 @@ impl Ledger<'_> {
         job.state.overrun.0.get_or_insert_default()
     }
 
-    /// Returns whether `job` is so long that a second exclusive lease would be a long delay.
-    fn is_long_job(&self, job: &JobEntry) -> bool {
-        let run_blocks = job.state.get_schedule().run_ms / self.rules.block_interval_ms;
+    /// Returns whether a job is so long that a second exclusive lease would be a long delay.
+    fn is_long_job(&self, state: &JobState) -> bool {
+        let run_blocks = state.get_schedule().run_ms / self.rules.block_interval_ms;
         run_blocks > self.rules.base_lease_blocks
     }
 
@@ -40,18 +46,25 @@ impl Ledger<'_> {
         if self.protocol_version < 5 || job.state.leader.is_some() || job.record.has_ended() {
             return;
         }
-        let run_index = job.state.runs.iter().position(|run| {
-            matches!(run.stage, RunStage::Assigned(Assignment { deadline_height, .. })
-                if run.stage.get_slot_owner() == Some(worker) && self.height <= deadline_height)
-        });
-        let is_confirmed = match run_index {
-            // An ordinary job's claim must not change its stored state.
-            Some(0) => job.state.overrun.0.is_some_and(|state| !state.is_resumed),
-            index => index.is_some(),
+        let assignment =
+            job.state.runs.iter().enumerate().find_map(|(index, run)| match run.stage {
+                RunStage::Assigned(assignment) if run.stage.get_slot_owner() == Some(worker) => {
+                    Some((index, assignment))
+                }
+                _ => None,
+            });
+        let Some((run_index, Assignment { height, deadline_height, .. })) = assignment else {
+            return;
         };
-        if is_confirmed {
+        let is_on_time = self.height <= deadline_height;
+        // An ordinary job's claim must not change its stored state.
+        let is_witness =
+            run_index > 0 || job.state.overrun.0.is_some_and(|state| !state.is_resumed);
+        if is_on_time && is_witness {
             self.get_overrun_state(job).is_time_confirmed = true;
             self.open_hoarded_job(job);
+        } else if run_index > 0 {
+            self.get_overrun_state(job).watcher_run_blocks.get_or_insert(self.height - height);
         }
     }
 
@@ -62,23 +75,46 @@ impl Ledger<'_> {
         }
     }
 
-    /// Lets a verifier that has executed a long job on time claim it once its executor is late (C5).
+    /// Lets the verifiers of a long job claim it once its executor is late, if one has executed it on
+    /// time, or if all would start too late to overtake an honest executor (C5).
     pub(super) fn open_hoarded_job(&self, job: &mut JobEntry) {
-        if job.state.overrun.0.is_some_and(|state| state.is_time_confirmed)
-            && job.state.has_late_executor()
-            && self.is_long_job(job)
+        let (state, runs) = (&job.state, job.state.get_verifier_runs());
+        let is_confirmed = state.overrun.0.is_some_and(|state| state.is_time_confirmed);
+        let are_verifiers_queued = !runs.is_empty()
+            && runs.iter().all(|run| run.stage == RunStage::Queued)
+            && state.list_late_leases().iter().all(|late| late.run_index == 0);
+        if self.protocol_version >= 5
+            && (is_confirmed || are_verifiers_queued)
+            && state.has_late_executor()
+            && self.is_long_job(state)
         {
             self.open_claims(job);
         }
     }
 
+    /// Returns the height at which a long job's late executor is also late by the time that a late
+    /// watcher has needed, so that the watcher may claim (C5).
+    pub fn find_opening_height(&self, state: &JobState) -> Option<Height> {
+        let run_blocks = state.overrun.0?.watcher_run_blocks?;
+        let late = state.list_late_leases().iter().find(|late| late.run_index == 0)?;
+        let late_blocks = self.get_base_late_blocks() + run_blocks + run_blocks / 4;
+        (!state.is_claimable && self.is_long_job(state))
+            .then_some(late.lease.start_height + late_blocks)
+    }
+
     /// Holds or waives the penalty for `late`, which is a live executor's lease that has expired on
-    /// a job without a standing trace. Returns false if the job's grace period has ended.
+    /// a job without a standing trace. Returns false if it must be charged at once.
     pub(super) fn defer_lease_penalty(
         &mut self,
         job: &mut JobEntry,
         late: &LateLease,
     ) -> Result<bool> {
+        let lease_blocks = late.lease.deadline_height - late.lease.start_height;
+        if job.state.get_verifier_runs().is_empty()
+            && lease_blocks >= MAX_UNVERIFIED_GRACE_FACTOR * self.rules.base_lease_blocks
+        {
+            return Ok(false);
+        }
         let (account, penalty) =
             (late.lease.account, self.compute_penalty(job, late.reserved_bond));
         let (state, mut held) = (self.get_overrun_state(job), Amount::ZERO);

@@ -212,6 +212,17 @@ fn a_run_of_release_0_4_0_leaves_a_tagged_payout_to_the_next_run() {
     assert_ne!(chain.list_rows::<PaidJobs>(&SUBMITTER), []);
 }
 
+/// Only version 3 gives these bits a payout. Release 0.4.0 counts such a job as failed.
+#[test]
+fn a_run_of_version_4_neither_indexes_nor_moves_a_tagged_payout() {
+    let mut chain = create_chain(4);
+    let batch = chain.insert_batch(SUBMITTER, &create_specs(0..1), 0x4744_5433_7fff_ffff);
+    chain.advance_blocks(1);
+    chain.complete_run(batch, "run");
+    assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER), []);
+    assert_eq!(chain.list_rows::<PaymentControls>(&batch), []);
+}
+
 #[test]
 fn release_0_3_0_cannot_decode_the_payments_of_a_batch_with_a_version_4_run() {
     const VERSION_3_DECISION_COUNT: u8 = 3;

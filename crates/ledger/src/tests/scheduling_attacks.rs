@@ -572,6 +572,11 @@ fn measure_claim_height(start_blocks: u64, run_blocks: u64) -> Height {
     chain.apply_action(WATCHER, create_registration(Role::Watcher, 1, 1));
     chain.advance_blocks(run_blocks);
     chain.apply_action(WATCHER, Action::ReleaseSlots { jobs: vec![JOB] });
+    wait_for_verifier_claim(&mut chain)
+}
+
+/// Returns the height at which the ledger admits the verifier's claim.
+fn wait_for_verifier_claim(chain: &mut TestChain) -> Height {
     while chain.submit_action(WATCHER, create_claim(JOB, &create_night_trace(5))).is_err() {
         assert!(chain.height < 10 * JOB_BLOCKS, "the job is never open to the verifier");
         chain.advance_blocks(50);
@@ -600,19 +605,76 @@ fn hoarders_that_hold_the_claim_lane_delay_a_punctual_verifier_by_under_10_minut
     chain.apply_action(WATCHER, create_claim(JOB, &create_night_trace(5)));
 }
 
-/// The executors may be as slow as the verifier, and are then the second party to execute the job.
+/// The verifier has no watcher, and executes the job by other means.
 #[test]
-fn a_job_that_overruns_for_its_verifier_too_stays_exclusive_for_two_leases() {
-    assert!(measure_claim_height(0, JOB_BLOCKS * 3 / 2) > JOB_BLOCKS * 5 / 2);
+fn two_hoarders_delay_a_verifier_without_a_lease_by_under_10_minutes() {
+    let (mut chain, program) = create_chain(2, 64);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[WATCHER], JOB_RATE);
+    chain.advance_blocks(JOB_BLOCKS);
+    assert!(wait_for_verifier_claim(&mut chain) - JOB_BLOCKS < HOUR_BLOCKS / 6);
 }
 
-/// Until then they could claim the job late, like honest executors of a slow one, and pay nothing.
+/// The executors may be as slow as the verifier, so they get the margin of S3 on its time.
 #[test]
-fn hoarders_that_win_every_lease_of_a_job_without_a_verifier_pay_after_30_hours() {
+fn two_hoarders_delay_a_late_verifier_by_a_quarter_of_its_time() {
+    for run_blocks in [JOB_BLOCKS * 13 / 10, JOB_BLOCKS * 3 / 2] {
+        let delay_blocks = measure_claim_height(0, run_blocks) - run_blocks - run_blocks / 4;
+        assert!((75..=150).contains(&delay_blocks), "{delay_blocks} blocks beyond the quarter");
+    }
+}
+
+/// P6. Without a verifier, only a price limits the delay.
+#[test]
+fn hoarders_that_win_every_lease_of_a_job_without_a_verifier_pay_for_each() {
     let (mut chain, program) = create_chain(4, 64);
     chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], JOB_RATE);
-    run_executors(&mut chain, 1, 30 * HOUR_BLOCKS);
-    assert_eq!(sum_penalties(&chain), Amount::ZERO);
-    run_executors(&mut chain, 1, HOUR_BLOCKS / 2);
-    assert_eq!(sum_penalties(&chain).0, 2 * chain.get_terms().execution_fee.0);
+    let penalty = 2 * chain.get_terms().execution_fee.0;
+    run_executors(&mut chain, 1, 7 * HOUR_BLOCKS / 4);
+    assert_eq!(sum_penalties(&chain).0, penalty);
+    run_executors(&mut chain, 1, 113 * HOUR_BLOCKS / 4);
+    assert!(sum_penalties(&chain).0 >= 7 * penalty, "{}", sum_penalties(&chain));
+}
+
+#[test]
+fn hoarders_of_a_short_job_without_a_verifier_pay_within_two_hours() {
+    let (mut chain, program) = create_chain(4, 64);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], Some(1 << 46));
+    run_executors(&mut chain, 1, 2 * HOUR_BLOCKS);
+    assert!(sum_penalties(&chain) >= Amount::from_units(1));
+}
+
+/// Returns the penalties of four executors that need `run_blocks` for a job with `rate`.
+fn measure_overrun_penalties(
+    verifiers: &[AccountId],
+    rate: Option<u64>,
+    run_blocks: u64,
+) -> Amount {
+    let (mut chain, program) = create_chain(4, 64);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), verifiers, rate);
+    while chain.get_job().claim_count == 0 {
+        run_executors(&mut chain, 1, 50);
+        for executor in (1..=4).map(get_sybil) {
+            let is_finished = |task: &Task| matches!(task, Task::Execute { assigned_height, .. } if assigned_height + run_blocks <= chain.height);
+            if chain.list_tasks(executor).iter().any(is_finished) {
+                chain.apply_action(executor, create_claim(JOB, &create_night_trace(5)));
+            }
+        }
+    }
+    sum_penalties(&chain)
+}
+
+#[test]
+fn a_job_that_has_a_verifier_or_takes_an_hour_costs_no_penalty_at_any_declared_rate() {
+    for rate in [1, 3, 10, 100, 10_000].map(|factor| JOB_RATE.map(|rate| factor * rate)) {
+        assert_eq!(measure_overrun_penalties(&[], rate, HOUR_BLOCKS), Amount::ZERO);
+        assert_eq!(measure_overrun_penalties(&[WATCHER], rate, 2 * HOUR_BLOCKS), Amount::ZERO);
+    }
+}
+
+/// Its executors send the same transactions as hoarders that claim after two hours.
+#[test]
+#[should_panic(expected = "known issue unverified-overrun-fines-executors")]
+fn a_job_without_a_verifier_that_takes_two_hours_instead_of_20_minutes_costs_no_penalty() {
+    let penalties = measure_overrun_penalties(&[], JOB_RATE, 2 * HOUR_BLOCKS);
+    assert_eq!(penalties, Amount::ZERO, "known issue unverified-overrun-fines-executors");
 }
