@@ -79,7 +79,7 @@ impl Client {
         &self,
         signer: &Signer,
         batch: BatchNumber,
-        is_selected: fn(&Payment) -> bool,
+        is_selected: impl Fn(&Payment) -> bool,
         decision: PaymentDecision,
     ) -> Result<DecisionSummary, BatchError> {
         self.submit_barrier(signer).await?;

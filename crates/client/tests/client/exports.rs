@@ -9,6 +9,7 @@ use gerdt_formats::{
     ExportError, ExportRequest, ExportSummary, PaymentFormat, PayoutUnit, export_payments,
 };
 use gerdt_types::{tables::*, *};
+use gerdt_vm::assembler::*;
 use std::{
     fs,
     sync::{
@@ -291,6 +292,65 @@ async fn a_yen_chain_of_version_3_exports_only_with_the_unit() {
             "{text}"
         );
     }
+}
+
+/// Returns a chain of version 3 with two payable batches, whose second jobs are copies.
+async fn start_version_3_copies() -> Exchange {
+    let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;
+    for request in [create_night("night", 0, None), create_night("retry", 1, None)] {
+        exchange.settle_batch(&request).await.unwrap();
+    }
+    exchange
+}
+
+#[tokio::test]
+async fn a_run_of_version_3_holds_the_copy_of_a_paid_job() {
+    let exchange = start_version_3_copies().await;
+    assert_eq!(exchange.export_counts("retry", "run").await.0, 2);
+    assert_eq!(exchange.export_counts("night", "run").await.0, 1);
+    assert_eq!(exchange.fetch_states(0).await, [PaymentState::Exported, PaymentState::Held]);
+}
+
+#[tokio::test]
+async fn a_run_of_version_3_holds_a_loss_that_settled_at_the_limit() {
+    let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;
+    let code = [vec![addi(A1, ZERO, -1)], store_payout(A1), exit_program(0)].concat();
+    let mut request = BatchRequest { programs: vec![build_elf(&code, &[])], ..create_request(2) };
+    request.jobs.iter_mut().for_each(|job| job.program = hash_program(&request.programs[0]));
+    exchange.settle_batch(&request).await.unwrap();
+    assert_eq!(exchange.client.fetch_payments(0).await.unwrap()[0].payout, request.jobs[0].limit);
+    assert_eq!(exchange.export_counts("night", "run").await.0, 0);
+}
+
+/// Each export has made its checks before the other's run is in a block.
+#[tokio::test]
+#[should_panic(expected = "known issue version-3-run-races")]
+async fn concurrent_runs_of_version_3_pay_a_job_once() {
+    let exchange = start_version_3_copies().await;
+    let chain = &exchange.network.chain;
+    chain.lock().is_stopped = true;
+    let delay_runs = async {
+        let mut runs = std::collections::BTreeMap::new();
+        while runs.len() < 2 {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            let mut chain = chain.lock();
+            for transaction in std::mem::take(&mut chain.mempool) {
+                match transaction.body.action {
+                    Action::RecordPaymentRun { batch, .. } => _ = runs.insert(batch, transaction),
+                    _ => chain.mempool.push(transaction),
+                }
+            }
+            chain.produce_block();
+        }
+        let mut chain = chain.lock();
+        (chain.mempool, chain.is_stopped) = (runs.into_values().collect(), false);
+    };
+    let (first, second, ()) = tokio::join!(
+        exchange.export_counts("night", "run"),
+        exchange.export_counts("retry", "run"),
+        delay_runs
+    );
+    assert_eq!(first.0 + second.0, 3, "known issue version-3-run-races");
 }
 
 #[tokio::test]
