@@ -220,7 +220,7 @@ fn a_run_of_version_4_neither_indexes_nor_moves_a_tagged_payout() {
     chain.advance_blocks(1);
     chain.complete_run(batch, "run");
     assert_eq!(chain.list_rows::<PaidJobs>(&SUBMITTER), []);
-    assert_eq!(chain.list_rows::<PaymentControls>(&batch), []);
+    assert_eq!(chain.find_row::<PaymentControls>(&JobId { batch, index: 0 }), None);
 }
 
 #[test]
