@@ -165,6 +165,15 @@ impl Client {
         STALE_PROBE_COUNT.max(self.get_validators().get_max_faulty_count() + 1)
     }
 
+    /// Adopts the greatest height that other validators prove, unless a reply that lags by more than
+    /// `max_lag_blocks` already counts as stale.
+    pub async fn enforce_max_lag(&self, max_lag_blocks: u64) -> Result<(), ClientError> {
+        if max_lag_blocks < MAX_LAG_BLOCKS.into() {
+            self.find_height_above(self.get_height()).await?;
+        }
+        Ok(())
+    }
+
     /// Returns whether another validator proves a height above `threshold`, and if so adopts it.
     pub(crate) async fn find_height_above(&self, threshold: Height) -> Result<bool, ClientError> {
         self.cross_check_height(threshold, self.get_full_probe_count(), CONFIRMATION_TIMEOUT).await

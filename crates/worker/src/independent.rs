@@ -158,9 +158,12 @@ pub async fn run_independent_watcher(
     }
 }
 
+fn get_poll_blocks(client: &Client) -> u64 {
+    client.get_genesis().parameters.base_window_blocks.div_ceil(POLLS_PER_WINDOW)
+}
+
 fn create_poll_interval(client: &Client) -> Interval {
-    let rules = &client.get_genesis().parameters;
-    let poll_ms = rules.base_window_blocks.div_ceil(POLLS_PER_WINDOW) * rules.block_interval_ms;
+    let poll_ms = get_poll_blocks(client) * client.get_genesis().parameters.block_interval_ms;
     let mut polls = interval(Duration::from_millis(poll_ms.max(1)));
     polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
     polls

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc::UnboundedSender, watch};
 
 use super::traces::TraceStore;
 use super::windows::fetch_closing_jobs;
-use super::{JobSelection, Verdict, create_poll_interval};
+use super::{JobSelection, Verdict, create_poll_interval, get_poll_blocks};
 use crate::requests::skip_outage;
 
 /// A selected job, with what an earlier process has saved about it.
@@ -71,6 +71,16 @@ impl JobFinder {
         tokio::select! {
             result = self.poll_batches(&sender) => result,
             result = self.poll_windows(&sender, closing_jobs) => result,
+            result = self.poll_heights() => result,
+        }
+    }
+
+    /// A short window could close before the replies of a lagging validator count as stale.
+    async fn poll_heights(&self) -> Result<Infallible, ClientError> {
+        let mut polls = create_poll_interval(&self.client);
+        loop {
+            polls.tick().await;
+            skip_outage(self.client.enforce_max_lag(get_poll_blocks(&self.client)).await)?;
         }
     }
 

@@ -6,7 +6,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_types::tables::{Accounts, ActiveProtocolVersion, Claims, Table};
-use gerdt_types::{AccountId, Action, Amount, Height, JobId, JobTerms, Parameters};
+use gerdt_types::{Account, AccountId, Action, Amount, Height, JobId, JobTerms, Parameters};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -42,7 +42,8 @@ pub(super) struct DueJob {
 /// Decides which extensions this watcher pays for.
 struct ExtensionBudget {
     core_count: u64,
-    max_balance: Amount,
+    /// The account's `fees_paid` when this process first read it.
+    initial_fees: Option<Amount>,
 }
 
 impl ExtensionBudget {
@@ -52,7 +53,7 @@ impl ExtensionBudget {
         &mut self,
         Backlog { max_bond, pending_bonds, mut due_jobs }: Backlog,
         rules: &Parameters,
-        balance: Amount,
+        Account { balance, bonded, fees_paid, .. }: Account,
     ) -> Vec<Action> {
         due_jobs.sort_by_key(|job| (Reverse(job.limit), job.id));
         let (mut lies, mut unexecuted_jobs): (Vec<_>, Vec<_>) =
@@ -62,8 +63,9 @@ impl ExtensionBudget {
             unexecuted_jobs.truncate(self.core_count as usize);
         }
         // The reserve for challenges has a limit, or one job with a large bond would stop all extensions.
-        self.max_balance = self.max_balance.max(balance);
-        let mut reserve = max_bond.0.min(self.max_balance.0 / 2);
+        // It falls with a withdrawal, but not with what the extensions have cost.
+        let new_fees = fees_paid.0.saturating_sub(self.initial_fees.get_or_insert(fees_paid).0);
+        let mut reserve = max_bond.0.min((balance + bonded).0.saturating_add(new_fees) / 2);
         let bonds = pending_bonds.values().map(|bond| bond.0).fold(0, u64::saturating_add);
         let required = bonds.saturating_add(bonds / FEE_MARGIN_DIVISOR);
         if required <= balance.0 {
@@ -108,7 +110,7 @@ impl ExtensionBudget {
             BTreeSet::from_iter(due_ids.filter(|id| !backlog.pending_bonds.contains_key(id)));
         let actions = match version.value.unwrap_or(client.get_genesis().protocol_version) {
             ..5 => Vec::new(),
-            _ => self.plan_extensions(backlog, &rules, record.value.unwrap_or_default().balance),
+            _ => self.plan_extensions(backlog, &rules, record.value.unwrap_or_default()),
         };
         actions.iter().filter_map(Action::get_job).for_each(|id| _ = skipped_ids.remove(&id));
         Ok((actions, skipped_ids.len()))
@@ -123,7 +125,7 @@ pub(super) async fn repeat_extensions(
     mut backlogs: watch::Receiver<Backlog>,
 ) {
     let (mut budget, mut last_counts) =
-        (ExtensionBudget { core_count, max_balance: Amount::ZERO }, (0, 0));
+        (ExtensionBudget { core_count, initial_fees: None }, (0, 0));
     loop {
         let (backlog, resend_time) =
             (backlogs.borrow_and_update().clone(), Instant::now() + RESEND_INTERVAL);
@@ -193,13 +195,24 @@ mod tests {
                 pending_bonds: pending_bonds.into_iter().collect(),
                 due_jobs: due_jobs.clone(),
             };
-            let mut budget = ExtensionBudget { core_count, max_balance: Amount(1000) };
+            let mut budget = ExtensionBudget { core_count, initial_fees: Some(Amount::ZERO) };
             // A first extension costs 10.
             let rules =
                 Parameters { watch_cores, min_bond: Amount(2560), ..Parameters::for_devnet() };
-            let actions = budget.plan_extensions(backlog, &rules, Amount(balance));
+            let (balance, fees_paid) = (Amount(balance), Amount(1000 - balance));
+            let account = Account { balance, fees_paid, ..Account::default() };
+            let actions = budget.plan_extensions(backlog, &rules, account);
             let indexes = actions.iter().map(|action| action.get_job().unwrap().index);
             assert_eq!(Vec::from_iter(indexes), expected);
+        }
+
+        // A withdrawal lowers the reserve.
+        let backlog = Backlog { max_bond: Amount(99_999), due_jobs, ..Backlog::default() };
+        let mut budget = ExtensionBudget { core_count: 64, initial_fees: None };
+        for balance in [100_000, 40_000].map(Amount) {
+            let account = Account { balance, ..Account::default() };
+            let actions = budget.plan_extensions(backlog.clone(), &Parameters::default(), account);
+            assert_eq!(actions.len(), 3);
         }
     }
 }

@@ -349,6 +349,29 @@ async fn a_lie_is_challenged_while_the_owners_other_rows_are_still_being_read() 
     }
 }
 
+#[tokio::test]
+async fn a_primary_validator_that_lags_by_less_than_a_stale_reply_hides_no_lie() {
+    let fixture = Fixture::start().await;
+    fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
+    fixture.apply_actions(OWNER, []);
+    let (chain, height) = (&fixture.network.chain, fixture.network.chain.lock().get_height());
+    // The replies stay at `height`, and their timestamps stay recent.
+    fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        let timestamp_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let headers = vec![Header { timestamp_ms, ..chain.states[height as usize].0.clone() }];
+        let keys = create_consensus_keys(VALIDATOR_COUNT);
+        let finality = certificate::FinalityProof::sign(&chain.genesis, headers, &keys);
+        encode(&api::QueryReply { finality, ..chain.create_reply(height, query) })
+    })));
+    chain.lock().faults[0] = Fault::Unavailable;
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    chain.lock().faults[0] = Fault::None;
+    fixture.claim_payout(JOB, 7);
+    fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
+    assert_eq!(fixture.get_job(JOB).status, JobStatus::Disputed);
+}
+
 #[derive(Clone, Default)]
 struct LogBuffer(Arc<Mutex<Vec<u8>>>);
 
