@@ -3,7 +3,7 @@
 use crate::support::{TestNetwork, wait_until};
 use gerdt_client::files;
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
-use gerdt_types::tables::{Accounts, ExecutionCounts, Jobs, Workers};
+use gerdt_types::tables::{Accounts, Batches, ExecutionCounts, Jobs, Programs, Workers};
 use gerdt_types::{AccountId, Amount, PublicKey};
 use gerdt_worker::WorkerConfig;
 
@@ -89,8 +89,6 @@ async fn a_batch_that_cannot_close_within_a_day_needs_a_confirmation() {
     let network =
         TestNetwork::start(DevnetOptions { executor_count: 0, ..Default::default() }).await;
     let client = network.devnet.create_client().unwrap();
-    let owner = network.devnet.load_submitter().unwrap().get_account();
-    let fetch_account = async || client.get_row::<Accounts>(&owner).await.unwrap().value;
     let command = "batch submit jobs.csv --batch-id night";
     for (job_count, rate, expected) in [
         (3000, "1e9", &["for 1.1 days", "watch_cores = 64", "a cap of 5.00e8"][..]),
@@ -100,13 +98,13 @@ async fn a_batch_that_cannot_close_within_a_day_needs_a_confirmation() {
         let header = "job_id,beneficiary,limit,steps,kernel,result_bytes\n".to_owned();
         std::fs::write(network.get_file_path("jobs.csv"), header + &String::from_iter(rows))
             .unwrap();
-        let account = fetch_account().await;
         let command = format!("{command} --rate {rate}");
         let output = network.create_command(&command).output().await.unwrap();
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success(), "{message}");
         assert!(expected.iter().all(|text| message.contains(text)), "{message}");
-        assert_eq!(fetch_account().await, account);
+        assert!(client.scan_rows::<Programs>(&()).await.unwrap().value.is_empty());
+        assert!(client.scan_rows::<Batches>(&()).await.unwrap().value.is_empty());
     }
     network.run_command(&format!("{command} --rate 1e7 --allow-late-close")).await;
     // The batch exists, so a repetition needs no confirmation.
