@@ -97,7 +97,8 @@ impl Ledger<'_> {
     ) -> Result<()> {
         let mut account = self.get_row::<Accounts>(id)?.unwrap_or_default();
         update(&mut account);
-        if self.protocol_version >= 5 && account.slashed.min(account.balance) > Amount::ZERO {
+        let has_loss = account.slashed.max(account.penalties) > Amount::ZERO;
+        if self.protocol_version >= 5 && has_loss && account.balance > Amount::ZERO {
             self.slashed_accounts.insert(*id);
         }
         self.put_row::<Accounts>(id, &account);

@@ -93,6 +93,10 @@ impl Ledger<'_> {
         }
         let may_claim = job.state.is_claimable || job.is_run_owner(Pool::Executors, account);
         require_condition(may_claim, Refusal::NotLeaseHolder)?;
+        // A certificate refutes every trace of another machine version, so this comes first.
+        if matches!(reference, TraceReference::Full(_)) && self.is_outdated_trace(id, &trace)? {
+            return self.plan_outdated_claim(account, id, &trace);
+        }
         if !job.state.certificates.is_empty()
             && let Some(segment_index) = job.state.find_refuted_segment(&TraceHashes::new(&trace))
         {

@@ -1,5 +1,5 @@
 //! The bond of a confirmation that its verifier could not fund (S8): a lien on the account while
-//! the claim stands, and a debt once it is eliminated.
+//! the claim stands, and a debt once it is eliminated. An unfunded held penalty (S9) uses both too.
 
 use crate::accounts::add_to_total;
 use crate::job::JobEntry;
@@ -21,12 +21,28 @@ impl Ledger<'_> {
     /// Adds the bond of `job` to the lien on the account of `claim`, or removes it, unless `claim`
     /// has posted that bond.
     pub fn update_lien(&mut self, job: &JobEntry, claim: &Claim, is_standing: bool) -> Result<()> {
-        let missing = u128::from((job.state.terms.bond - claim.bond).0);
-        if missing > 0 {
-            let old = self.get_row::<Liens>(&claim.account)?.unwrap_or(0);
-            let new = if is_standing { old + missing } else { old - missing };
-            self.set_row::<Liens>(&claim.account, (new > 0).then_some(&new));
+        let missing = job.state.terms.bond - claim.bond;
+        match is_standing {
+            true => self.change_lien(&claim.account, Amount::ZERO, missing),
+            false => self.change_lien(&claim.account, missing, Amount::ZERO),
         }
+    }
+
+    /// Changes one part of the lien on `account` from `old` to `new`.
+    pub fn change_lien(&mut self, account: &AccountId, old: Amount, new: Amount) -> Result<()> {
+        if old != new {
+            let lien = self.get_row::<Liens>(account)?.unwrap_or(0);
+            let lien = lien - u128::from(old.0) + u128::from(new.0);
+            self.set_row::<Liens>(account, (lien > 0).then_some(&lien));
+        }
+        Ok(())
+    }
+
+    /// The caller adds `amount` to the losses of `account`, which starts the collection.
+    pub fn add_debt(&mut self, account: &AccountId, amount: Amount) -> Result<()> {
+        let mut debt = self.get_row::<Debts>(account)?.unwrap_or_default();
+        add_to_total(&mut debt, amount);
+        self.put_row::<Debts>(account, &debt);
         Ok(())
     }
 
@@ -42,9 +58,7 @@ impl Ledger<'_> {
         self.change_bond(&id, Amount::ZERO, claim.bond)?;
         let shortfall = bond - claim.bond;
         if shortfall > Amount::ZERO {
-            let mut debt = self.get_row::<Debts>(&id)?.unwrap_or_default();
-            add_to_total(&mut debt, shortfall);
-            self.put_row::<Debts>(&id, &debt);
+            self.add_debt(&id, shortfall)?;
             self.record_penalty(id, job.id, |penalty| penalty.slashed_bond += shortfall)?;
             self.update_account(&id, |account| add_to_total(&mut account.slashed, shortfall))?;
         }

@@ -5,7 +5,7 @@ use gerdt_types::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_LIFETIME_BLOCKS
 use gerdt_types::tables::{Accounts, Authorizations, Receipts};
 use gerdt_types::{
     Action, Amount, Block, Changes, Expiry, Genesis, Hash, Height, Lane, Receipt, Refusal, Role,
-    StateRead, TraceReference, Transaction, TransactionBody, get_encoded_length, validate_range,
+    StateRead, Transaction, TransactionBody, get_encoded_length, validate_range,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -228,13 +228,7 @@ impl Ledger<'_> {
             }
             Action::ReleaseSlots { ref jobs } => self.plan_slot_release(body.signer, jobs),
             Action::Claim { job, ref trace, shards } => {
-                let plan = self.plan_claim(account, body.signer, job, trace, shards)?;
-                match trace {
-                    TraceReference::Full(trace) if self.is_outdated_trace(job, trace)? => {
-                        self.plan_outdated_claim(account, job, trace)
-                    }
-                    _ => Ok(plan),
-                }
+                self.plan_claim(account, body.signer, job, trace, shards)
             }
             Action::ExtendWindow { job, deadline_height } => {
                 self.plan_extension(account, job, deadline_height)

@@ -60,7 +60,7 @@ pub enum EntryKind {
     UnrecordedIn,
     UnrecordedOut,
     Escrow,
-    /// The part of the slashed bonds that is not paid yet (S8).
+    /// The part of the slashed bonds and penalties that is not paid yet (S8).
     Debt,
     TotalEarnings,
     TotalFees,

@@ -24,8 +24,17 @@ pub struct OverrunState {
     watcher_run_blocks: Option<u64>,
     /// The height from which expiries are charged at once.
     grace_end_height: Option<Height>,
-    /// The penalty for the first expiry. It stays among its account's bonded funds.
-    pub held_penalty: Option<(AccountId, Amount)>,
+    pub held_penalty: Option<HeldPenalty>,
+}
+
+/// The penalty for a job's first expiry.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct HeldPenalty {
+    pub account: AccountId,
+    pub amount: Amount,
+    /// Whether it stays among the account's bonded funds. Otherwise it is a lien (S8), because the
+    /// account needs all its funds for the lease that would end it.
+    pub is_bonded: bool,
 }
 
 impl Ledger<'_> {
@@ -115,30 +124,42 @@ impl Ledger<'_> {
         {
             return Ok(false);
         }
-        let (account, penalty) =
-            (late.lease.account, self.compute_penalty(job, late.reserved_bond));
-        let (state, mut held) = (self.get_overrun_state(job), Amount::ZERO);
+        let (account, amount) = (late.lease.account, self.compute_penalty(job, late.reserved_bond));
+        let (state, mut bonded) = (self.get_overrun_state(job), Amount::ZERO);
         match state.grace_end_height {
             Some(end_height) if self.height >= end_height => return Ok(false),
             Some(_) => {}
             None => {
-                held = penalty;
-                state.held_penalty = Some((account, held));
+                let is_bonded = self.get_unreserved_balance(&account)? >= amount;
+                match is_bonded {
+                    true => bonded = amount,
+                    false => self.change_lien(&account, Amount::ZERO, amount)?,
+                }
+                state.held_penalty = Some(HeldPenalty { account, amount, is_bonded });
                 state.grace_end_height = Some(self.height + self.rules.verification_blocks);
             }
         }
-        self.change_bond(&account, late.reserved_bond, held).map(|()| true)
+        self.change_bond(&account, late.reserved_bond, bonded).map(|()| true)
     }
 
     /// Ends the held penalty of `job`, which has just been claimed, or aborted if not `is_claimed`.
     pub fn resolve_held_penalty(&mut self, job: &mut JobEntry, is_claimed: bool) -> Result<()> {
         let Some(state) = &mut job.state.overrun.0 else { return Ok(()) };
-        match state.held_penalty.take() {
-            Some((account, penalty)) if is_claimed && state.is_time_confirmed => {
-                self.burn_lease_penalty(account, job.id, penalty)
+        let Some(HeldPenalty { account, amount, is_bonded }) = state.held_penalty.take() else {
+            return Ok(());
+        };
+        if !is_bonded {
+            self.change_lien(&account, amount, Amount::ZERO)?;
+        }
+        match (is_claimed && state.is_time_confirmed, is_bonded) {
+            (true, true) => self.burn_lease_penalty(account, job.id, amount),
+            (true, false) => {
+                self.add_debt(&account, amount)?;
+                self.record_penalty(account, job.id, |record| record.expired_lease += amount)?;
+                self.update_account(&account, |account| account.penalties += amount)
             }
-            Some((account, penalty)) => self.change_bond(&account, penalty, Amount::ZERO),
-            None => Ok(()),
+            (false, true) => self.change_bond(&account, amount, Amount::ZERO),
+            (false, false) => Ok(()),
         }
     }
 }

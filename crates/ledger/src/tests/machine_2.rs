@@ -228,3 +228,24 @@ fn a_watcher_of_version_2_can_challenge_a_job_of_version_3() {
         assert_eq!(account.fees_paid, price + Amount(1));
     }
 }
+
+/// The first claim has the right outcome, and the second one the right checkpoints.
+#[test]
+fn a_certificate_does_not_refute_the_challenge_of_a_watcher_of_version_2() {
+    let code = [vec![addi(A1, A1, 1); 3000], exit_program(0)].concat();
+    let (mut chain, truth) = start_job(&code, MachineVersion::V3);
+    let [mut decoy_trace, mut false_trace] = [(); 2].map(|()| chain.create_trace(&truth));
+    decoy_trace.checkpoints[0].0[0] ^= 1;
+    false_trace.terminal_state.payout += 1;
+    chain.apply_action(EXECUTOR, create_claim(JOB, &decoy_trace));
+    chain.apply_action(SUBMITTER, create_claim(JOB, &false_trace));
+    chain.advance_blocks(chain.get_terms().game_blocks + 1);
+    assert!(matches!(chain.list_replay_targets()[..], [ReplayTarget::Segment { .. }]));
+    chain.serve_replays(&truth);
+    chain.advance_blocks(1);
+    assert_eq!(chain.get_job_state(JOB).get_leading_digest(), Some(false_trace.compute_digest()));
+    let outdated_trace = chain.create_trace(&start_job(&code, MachineVersion::V2).1);
+    chain.apply_action(WATCHER, create_claim(JOB, &outdated_trace));
+    chain.serve_replays(&truth);
+    chain.assert_settles_to(&truth);
+}

@@ -485,6 +485,47 @@ fn a_held_penalty_is_burned_only_if_another_worker_executes_the_job_on_time() {
     }
 }
 
+/// Like [`create_expired_lease`], but the executor has only 0.50 beside its deposit and the bond.
+fn create_expired_lease_without_funds() -> TestChain {
+    let (mut chain, program) = create_chain(1, 64);
+    let (executor, rate) = (get_sybil(1), JOB_RATE.map(|rate| 10 * rate));
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], rate);
+    chain.advance_blocks(1);
+    let amount = chain.get_account(executor).balance - Amount(50);
+    chain.apply_action(executor, Action::Transfer { recipient: OUTSIDER, amount });
+    run_executors(&mut chain, 1, 2000);
+    assert_eq!(chain.get_job_state(JOB).runs[0].expiry_count, 1);
+    chain.assert_invariants();
+    chain
+}
+
+#[test]
+fn a_held_penalty_does_not_take_the_bond_of_the_next_lease() {
+    let mut chain = create_expired_lease_without_funds();
+    run_executors(&mut chain, 0, 4 * JOB_BLOCKS);
+    assert_eq!(chain.get_job().status, JobStatus::Final);
+    assert_no_loss(&chain, get_sybil(1));
+    chain.assert_invariants();
+}
+
+#[test]
+fn a_hoarder_without_free_funds_pays_its_held_penalty_from_its_bond() {
+    let (mut chain, hoarder) = (create_expired_lease_without_funds(), get_sybil(1));
+    let transfer = Action::Transfer { recipient: OUTSIDER, amount: Amount(1) };
+    assert!(chain.submit_action(hoarder, transfer).is_err());
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    while chain.list_tasks(EXECUTOR).is_empty() {
+        chain.advance_blocks(1);
+    }
+    let burned = chain.get_row::<ChainStates>(&()).burned;
+    chain.apply_action(EXECUTOR, create_claim(JOB, &create_night_trace(5)));
+    chain.assert_invariants();
+    chain.apply_action(hoarder, Action::ReleaseSlots { jobs: vec![JOB] });
+    chain.assert_invariants();
+    assert_eq!(chain.get_account(hoarder).penalties, Amount::from_units(1));
+    assert_eq!(chain.get_row::<ChainStates>(&()).burned - burned, Amount::from_units(1));
+}
+
 #[test]
 fn an_abort_returns_a_held_penalty() {
     let mut chain = create_expired_lease(&[]);

@@ -149,7 +149,7 @@ impl Simulation {
             let is_penalty_held = |index| {
                 let state = self.chain.find_job_state(get_job_id(index));
                 let penalty = state.and_then(|state| state.overrun.0?.held_penalty);
-                penalty.is_some_and(|(account, _)| account == EXECUTOR)
+                penalty.is_some_and(|penalty| penalty.account == EXECUTOR)
             };
             if penalties.iter().any(|((_, _, job), _)| job.batch == HONEST_BATCH)
                 || (0..JOB_COUNT).any(is_penalty_held)

@@ -205,7 +205,7 @@ define_tables! {
     Version5Heights = 89: () => Height;
     /// The commitment for machine version 3 of each RV64GC program that is prepared for it (C1).
     Machine3Programs = 120: Hash => gerdt_vm::ProgramCommitment;
-    /// The part of its slashed bonds that each account has not paid yet (S8).
+    /// The part of its slashed bonds and penalties that each account has not paid yet (S8).
     Debts = 127: AccountId => Amount;
 }
 

@@ -175,9 +175,11 @@ impl TestChain {
             assert_eq!(self.list_rows::<AccountDeposits>(&()), Vec::from_iter(deposits));
         }
         for (id, state) in self.list_job_states() {
-            if let Some((account, penalty)) = state.overrun.0.and_then(|state| state.held_penalty) {
+            if let Some(penalty) = state.overrun.0.and_then(|state| state.held_penalty) {
                 assert!(unsettled.contains(&id) && state.leader.is_none());
-                *expected.entry(account).or_default() += penalty;
+                if penalty.is_bonded {
+                    *expected.entry(penalty.account).or_default() += penalty.amount;
+                }
             }
             let (Some(schedule), Some(lease)) = (state.schedule.0, self.get_row::<Jobs>(&id).lease)
             else {
@@ -213,10 +215,16 @@ impl TestChain {
                 }
             }
         }
+        for (_, state) in self.list_job_states() {
+            let penalty = state.overrun.0.and_then(|state| state.held_penalty);
+            if let Some(penalty) = penalty.filter(|penalty| !penalty.is_bonded) {
+                *expected.entry(penalty.account).or_default() += u128::from(penalty.amount.0);
+            }
+        }
         assert_eq!(self.list_rows::<Liens>(&()), Vec::from_iter(expected));
         for (id, debt) in self.list_rows::<Debts>(&()) {
             let account = self.get_account(id);
-            assert!(account.balance == Amount::ZERO && debt <= account.slashed);
+            assert!(account.balance == Amount::ZERO && debt <= account.slashed + account.penalties);
         }
     }
 
