@@ -317,6 +317,27 @@ async fn a_watcher_stores_a_badly_encoded_result_again() {
 }
 
 #[tokio::test]
+async fn a_bad_encoding_with_too_few_shards_does_not_keep_the_repair_incomplete() {
+    let mut network = TestNetwork::create(create_options()).await;
+    network.devnet.set_behavior("executor-0", &json!({ "result_policy": "corrupt" })).unwrap();
+    network.devnet.start_network().await.unwrap();
+    network.submit_jobs("night", 1, STEP_COUNT).await;
+    network.wait_until_stored().await;
+    // Whichever validators got a shard of the bad encoding, at most one remains that is running.
+    for name in ["validator-0", "validator-1"] {
+        network.restart_without_files(name, "shards");
+        network.wait_for_component(name, "results", "complete; 1 shards held").await;
+    }
+    network
+        .devnet
+        .kill_nodes(|node| ["validator-0", "validator-3"].contains(&&*node.name))
+        .unwrap();
+    network.devnet.start_nodes(|node| node.name == "validator-0").unwrap();
+    let expected = "complete; 1 shards held, 0 missing, 0 repaired, 1 badly encoded";
+    network.wait_for_component("validator-0", "results", expected).await;
+}
+
+#[tokio::test]
 async fn a_result_without_a_verifier_counts_as_stored_only_if_it_decodes() {
     for (result_policy, is_decodable) in [("corrupt", false), ("honest", true)] {
         let mut network = TestNetwork::create(create_options()).await;

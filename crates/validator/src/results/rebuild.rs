@@ -3,8 +3,10 @@
 use super::{Holders, Service};
 use futures::{Stream, StreamExt, stream, stream::FuturesUnordered};
 use gerdt_client::DownloadError;
-use gerdt_types::storage::{EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT};
-use gerdt_types::tables::Encodings;
+use gerdt_types::storage::{
+    EncodingNumber, MAX_DOWNLOAD_BYTES, MAX_DOWNLOAD_COUNT, ResultEncoding,
+};
+use gerdt_types::tables::{Encodings, JobEncodings};
 use gerdt_types::{StorageError, TableRead, TableRow};
 use std::sync::Arc;
 use tokio::time::{Duration, Instant, sleep_until};
@@ -83,6 +85,33 @@ fn take_batch(
     Ok(batch)
 }
 
+/// Downloads the result of encoding `number` from its job's other stored encodings. Its bytes either
+/// rebuild `encoding` or prove it bad, however few of its own shards are left.
+async fn download_from_other_encodings(
+    service: &Service,
+    holders: &Holders,
+    (number, encoding): (EncodingNumber, &ResultEncoding),
+) -> Result<Option<Vec<u8>>, StorageError> {
+    let (state, mut rows) = (service.node.get_executed_state(), Vec::new());
+    for ((_, other_number), ()) in state.scan_rows::<JobEncodings>(&encoding.job, usize::MAX)? {
+        let is_alternative = |other: &ResultEncoding| {
+            other_number != number
+                && other.stored_height.is_some()
+                && (other.result_root, other.result_bytes)
+                    == (encoding.result_root, encoding.result_bytes)
+        };
+        let other = state.get_row::<Encodings>(&other_number)?.filter(is_alternative);
+        rows.extend(other.map(|other| (other_number, other)));
+    }
+    drop(state);
+    for row in rows {
+        if let Some(Ok(result)) = holders.endpoints.download_results(&[row]).await.pop() {
+            return Ok(Some(result));
+        }
+    }
+    Ok(None)
+}
+
 async fn rebuild_batch(
     service: &Arc<Service>,
     holders: &Holders,
@@ -90,8 +119,14 @@ async fn rebuild_batch(
 ) -> anyhow::Result<BatchOutcomes> {
     let (results, mut outcomes) = (holders.endpoints.download_results(&batch).await, Vec::new());
     let (shards, position) = (&service.shards, holders.position);
-    for ((number, encoding), result) in batch.iter().zip(results) {
+    for ((number, encoding), mut result) in batch.iter().zip(results) {
         let number = *number;
+        if let Err(DownloadError::TooFewShards { .. }) = result
+            && let Some(bytes) =
+                download_from_other_encodings(service, holders, (number, encoding)).await?
+        {
+            result = Ok(bytes);
+        }
         let outcome = match result {
             Ok(result) if shards.accept_result(position, (number, encoding), &result)? => Ok(()),
             Ok(_) | Err(DownloadError::BadEncoding) => {
