@@ -40,6 +40,7 @@ mod pacer;
 mod peer_channel;
 mod peer_set;
 pub mod runtime;
+mod segmented_socket;
 pub mod simulation;
 mod stall_monitor;
 mod status;

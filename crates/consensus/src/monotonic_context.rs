@@ -4,6 +4,7 @@
 //! context reads from the wall clock.
 
 use crate::runtime::WallClock;
+use crate::segmented_socket::Segmented;
 use crate::wrapped_context::{Interceptor, WrappedContext};
 use commonware_runtime::{BlobVersion, Error, Network, Resolver, SinkOf, Storage, StreamOf, tokio};
 use commonware_utils::SystemTimeExt;
@@ -61,14 +62,15 @@ impl Storage for TokioContext {
 }
 
 impl Network for TokioContext {
-    type Listener = <tokio::Context as Network>::Listener;
+    type Listener = Segmented<<tokio::Context as Network>::Listener>;
 
     async fn bind(&self, address: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(address).await
+        self.inner.bind(address).await.map(Segmented)
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        self.inner.dial(address).await
+        let (sink, stream) = self.inner.dial(address).await?;
+        Ok((Segmented(sink), Segmented(stream)))
     }
 }
 
