@@ -9,7 +9,6 @@
 **Fix.** Readings older than 5 s count only if the recent ones are no quorum. Accepting any timestamp after a stall was rejected, because a
 faulty leader could then choose the ledger's date.
 
-**Limit.** With more than f wrong clocks, a peer that is connected to only some validators can still split their medians. That follows from
-the code and was not run.
+**Limit.** A peer that is connected to only some validators [also split their medians](partial-link-splits-network-time.md).
 
 **Test.** `the_clock_of_a_stopped_validator_does_not_split_the_median_after_a_restart`.

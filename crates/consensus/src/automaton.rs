@@ -55,8 +55,15 @@ impl<A: Application> BlockRules<A> {
         let parent = ancestors.last()?.header.clone();
         let Payload { state, drained, transactions } =
             self.build_payload(&context, ancestors.clone()).await?;
+        let failed_view_count = view.round.view().get().saturating_sub(view.parent.0.get() + 1);
+        let now_ms = self.shared.peer_clocks.get_proposal_time_ms(
+            &self.committee,
+            &context,
+            parent.timestamp_ms,
+            failed_view_count,
+        );
         let header = Header {
-            timestamp_ms: choose_timestamp(parent.timestamp_ms, self.get_network_time_ms(&context)),
+            timestamp_ms: choose_timestamp(parent.timestamp_ms, now_ms),
             state,
             drained,
             transactions_hash: compute_transactions_hash(&transactions),
@@ -119,8 +126,12 @@ impl<A: Application> BlockRules<A> {
             return Some(false);
         }
         // Other validators may have another network time, so this is only a reason to abstain.
-        let (now_ms, parent_ms) = (self.get_network_time_ms(&context), parent.header.timestamp_ms);
-        if !is_timestamp_acceptable(header.timestamp_ms, parent_ms, now_ms) {
+        let now_ms = self.shared.peer_clocks.get_nearest_time_ms(
+            &self.committee,
+            &context,
+            header.timestamp_ms,
+        );
+        if !is_timestamp_acceptable(header.timestamp_ms, parent.header.timestamp_ms, now_ms) {
             let Header { height, proposer, timestamp_ms, .. } = header;
             warn!(
                 height,

@@ -9,7 +9,7 @@ use commonware_utils::SystemTimeExt;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
-/// A validator votes only for a timestamp within this distance of its network time.
+/// A validator votes only for a timestamp within this distance of the central times.
 const MAX_TIMESTAMP_ERROR_MS: u64 = 60_000;
 /// Within this distance of the median the local clock is used, because it has no network delay.
 const MAX_LOCAL_ERROR_MS: u64 = 1000;
@@ -37,12 +37,54 @@ impl PeerClocks {
         self.readings.lock().insert(peer, ClockReading { unix_time_ms, arrival_ms });
     }
 
-    /// Returns the network time in Unix milliseconds. Without readings from a quorum of
-    /// `committee`, this validator included, that is the local wall time.
+    /// Returns the network time in Unix milliseconds.
+    pub fn get_network_time_ms(&self, committee: &Committee, clock: &impl WallClock) -> u64 {
+        let (times_ms, local_ms) =
+            (self.list_central_times_ms(committee, clock), clock.get_unix_time_ms());
+        let median_ms = times_ms[times_ms.len() / 2];
+        if median_ms.abs_diff(local_ms) > MAX_LOCAL_ERROR_MS { median_ms } else { local_ms }
+    }
+
+    /// Returns the time for a leader's block: the network time, unless views have failed since the
+    /// parent. The first round of leaders then continues from `parent_ms`, which a quorum has
+    /// accepted, and each further round tries the next central time.
+    pub fn get_proposal_time_ms(
+        &self,
+        committee: &Committee,
+        clock: &impl WallClock,
+        parent_ms: u64,
+        failed_view_count: u64,
+    ) -> u64 {
+        let network_ms = self.get_network_time_ms(committee, clock);
+        let times_ms = self.list_central_times_ms(committee, clock);
+        let time_ms = match failed_view_count as usize / committee.validators.0.len() {
+            _ if failed_view_count == 0 => None,
+            0 => times_ms.iter().min_by_key(|time_ms| time_ms.abs_diff(parent_ms)),
+            round_count => times_ms.get((round_count - 1) % times_ms.len()),
+        };
+        let is_distinct = |time_ms: &u64| time_ms.abs_diff(network_ms) > MAX_TIMESTAMP_ERROR_MS / 2;
+        time_ms.copied().filter(is_distinct).unwrap_or(network_ms)
+    }
+
+    /// Returns the time within the range of the central times that is nearest to `timestamp_ms`.
+    pub fn get_nearest_time_ms(
+        &self,
+        committee: &Committee,
+        clock: &impl WallClock,
+        timestamp_ms: u64,
+    ) -> u64 {
+        let times_ms = self.list_central_times_ms(committee, clock);
+        timestamp_ms.clamp(times_ms[0], times_ms[times_ms.len() - 1])
+    }
+
+    /// Returns the clocks of `committee` without the f lowest and the f highest, ascending, or only
+    /// the local wall time without readings from a quorum, this validator included. Validators with
+    /// different peers have different medians, but the median of a connected quorum is among the
+    /// central times of each of its members.
     ///
     /// Old readings count only if the recent ones are no quorum: a restarted validator lacks them,
     /// and would compute another median.
-    pub fn get_network_time_ms(&self, committee: &Committee, clock: &impl WallClock) -> u64 {
+    fn list_central_times_ms(&self, committee: &Committee, clock: &impl WallClock) -> Vec<u64> {
         let (local_ms, monotonic_ms) = (clock.get_unix_time_ms(), clock.current().epoch_millis());
         let readings = self.readings.lock();
         let list_times_ms = |max_age_ms| {
@@ -57,11 +99,11 @@ impl PeerClocks {
         let mut candidates = [MAX_READING_AGE_MS, u64::MAX].into_iter().map(list_times_ms);
         let quorum_count = committee.validators.get_quorum_count();
         let Some(mut times_ms) = candidates.find(|times_ms| times_ms.len() >= quorum_count) else {
-            return local_ms;
+            return vec![local_ms];
         };
         times_ms.sort_unstable();
-        let median_ms = times_ms[times_ms.len() / 2];
-        if median_ms.abs_diff(local_ms) > MAX_LOCAL_ERROR_MS { median_ms } else { local_ms }
+        let faulty_count = committee.validators.get_max_faulty_count();
+        times_ms[faulty_count..times_ms.len() - faulty_count].to_vec()
     }
 }
 

@@ -86,3 +86,43 @@ fn the_clock_of_a_stopped_validator_does_not_split_the_median_after_a_restart() 
         assert_eq!(list_reported_offsets_s(cluster)[..3], [0, 0, HOUR_MS / 1000]);
     });
 }
+
+/// Runs validators with the given clock offsets in hours and partition masks, and expects blocks
+/// among those whose mask has the lowest bit.
+fn assert_connected_quorum_progresses(seed: u64, nodes: &'static [(i64, u32)]) {
+    run_cluster(seed, create_genesis(nodes.len() as u8, 1000), async move |cluster| {
+        for (node, (hour_count, _)) in cluster.nodes.iter().zip(nodes) {
+            node.host.set_clock_offset_ms(hour_count * HOUR_MS);
+        }
+        cluster.wait_for_blocks(5).await;
+        for (node, &(_, mask)) in cluster.nodes.iter().zip(nodes) {
+            node.host.set_partition_mask(mask);
+        }
+        // The readings of disconnected peers expire.
+        cluster.sleep_ms(10_000).await;
+        let min_height = cluster.get_max_height() + 3;
+        cluster.wait_until(|| cluster.nodes[0].get_height() >= min_height).await;
+    });
+}
+
+#[test]
+fn a_wrong_clock_that_reaches_one_member_of_a_quorum_does_not_halt_it() {
+    assert_connected_quorum_progresses(6, &[(0, 0b01), (0, 0b01), (1, 0b11), (1, 0b10)]);
+}
+
+#[test]
+fn a_quorum_finds_a_common_time_although_no_member_has_it_as_its_median() {
+    let nodes = &[
+        (-3, 0b011),
+        (-2, 0b011),
+        (-1, 0b011),
+        (0, 0b011),
+        (1, 0b101),
+        (2, 0b101),
+        (3, 0b101),
+        (9, 0b010),
+        (-9, 0b100),
+        (-9, 0b100),
+    ];
+    assert_connected_quorum_progresses(7, nodes);
+}
