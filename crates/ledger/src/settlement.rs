@@ -45,6 +45,7 @@ impl Ledger<'_> {
             job.record.last_elimination_height = Some(self.height);
             job.record.defender = self.find_oldest_claim(job.id, trace_digest)?;
         }
+        self.resolve_held_penalty(job, false)?;
         let run_claims = self.find_run_claims(job, trace_digest)?;
         let is_self_verified =
             job.state.schedule.0.as_ref().is_some_and(|schedule| schedule.is_self_verified);

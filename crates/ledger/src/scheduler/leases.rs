@@ -164,6 +164,7 @@ impl Ledger<'_> {
         let (lease, reserved_bond) = match run.pool {
             Pool::Executors => {
                 self.count_failed_lease(job);
+                self.record_late_executor(job, worker)?;
                 let reserved_bond = std::mem::take(&mut job.state.get_schedule_mut().reserved_bond);
                 (job.record.lease.expect("an executor's assignment has a lease"), reserved_bond)
             }

@@ -7,6 +7,7 @@ use super::{Assignment, LateLease, RunStage};
 use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use gerdt_types::tables::Workers;
 use gerdt_types::{AccountId, Amount, Height, WorkerId};
 
 /// Without a verifier, only a price limits hoarding (P6). So the expiry of a lease of at least this
@@ -111,6 +112,21 @@ impl Ledger<'_> {
             .then_some(late.lease.start_height + late_blocks)
     }
 
+    /// Starts the grace period of a short job whose late executor `id` has prefetched other jobs.
+    /// Those may be overrunning, so a worker with an idle core is no evidence against it.
+    pub(super) fn record_late_executor(&self, job: &mut JobEntry, id: WorkerId) -> Result<()> {
+        if self.protocol_version >= 5
+            && job.state.get_schedule().run_ms <= self.rules.compute_prefetch_ms()
+        {
+            let worker = self.get_existing_row::<Workers>(&id)?;
+            if worker.used_slot_count > worker.core_count {
+                let end_height = self.height + self.rules.verification_blocks;
+                self.get_overrun_state(job).grace_end_height.get_or_insert(end_height);
+            }
+        }
+        Ok(())
+    }
+
     /// Holds or waives the penalty for `late`, which is a live executor's lease that has expired on
     /// a job without a standing trace. Returns false if it must be charged at once.
     pub(super) fn defer_lease_penalty(
@@ -142,7 +158,7 @@ impl Ledger<'_> {
         self.change_bond(&account, late.reserved_bond, bonded).map(|()| true)
     }
 
-    /// Ends the held penalty of `job`, which has just been claimed, or aborted if not `is_claimed`.
+    /// Ends the held penalty of `job`, which has just been claimed, or has ended if not `is_claimed`.
     pub fn resolve_held_penalty(&mut self, job: &mut JobEntry, is_claimed: bool) -> Result<()> {
         let Some(state) = &mut job.state.overrun.0 else { return Ok(()) };
         let Some(HeldPenalty { account, amount, is_bonded }) = state.held_penalty.take() else {

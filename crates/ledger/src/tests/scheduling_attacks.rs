@@ -526,6 +526,55 @@ fn a_hoarder_without_free_funds_pays_its_held_penalty_from_its_bond() {
     assert_eq!(chain.get_row::<ChainStates>(&()).burned - burned, Amount::from_units(1));
 }
 
+/// A segment's certificate eliminates both claims while the whole replay is running.
+#[test]
+fn a_whole_replay_returns_a_held_penalty() {
+    let (mut chain, program) = create_chain(0, 64);
+    let (executor, rate) = (WATCHER, JOB_RATE.map(|rate| 10 * rate));
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 1), &[], rate);
+    chain.advance_blocks(1);
+    chain.apply_action(EXECUTOR, create_claim(JOB, &create_night_trace(7)));
+    chain.apply_action(OUTSIDER, create_claim(JOB, &create_night_trace(9)));
+    chain.advance_blocks(chain.get_terms().game_blocks + 1);
+    let [ReplayTarget::Segment { segment_index, start_hash }] = chain.list_replay_targets()[..]
+    else {
+        panic!("expected one segment replay")
+    };
+    for _ in 0..limits::MAX_EXTENSION_COUNT {
+        let deadline_height = chain.get_job().window_deadline_height.unwrap();
+        chain.apply_action(OUTSIDER, Action::ExtendWindow { job: JOB, deadline_height });
+    }
+    let truth = create_night_trace(5);
+    let end_hash = truth.get_end_hash(segment_index as usize);
+    let statement = ReplayStatement::Segment { job: JOB, segment_index, start_hash, end_hash };
+    chain.certify_statement(&statement);
+    chain.apply_action(executor, create_registration(Role::Executor, 1, 1));
+    run_executors(&mut chain, 1, 2000);
+    assert!(chain.get_job_state(JOB).overrun.0.unwrap().held_penalty.is_some());
+
+    let (trace_digest, terminal_state) = (truth.compute_digest(), truth.terminal_state.into());
+    chain.certify_statement(&ReplayStatement::Job { job: JOB, trace_digest, terminal_state });
+    assert!(chain.get_job_state(JOB).overrun.0.unwrap().held_penalty.is_none());
+    chain.assert_invariants();
+}
+
+/// The jobs are declared as 15 ms and take 20 s. The executor's only core has prefetched them all,
+/// and the verifier's idle cores run each within the fixed part of its lease.
+#[test]
+fn an_executor_pays_no_penalty_for_a_backlog_of_jobs_that_overrun() {
+    let (mut chain, program) = create_chain(1, 64);
+    chain.submit_rated_batch(SUBMITTER, &create_night(program, 12), &[WATCHER], Some(1 << 46));
+    run_executors(&mut chain, 1, 350);
+    assert_eq!(chain.get_job_state(JOB).runs[0].expiry_count, 1);
+    chain.apply_action(WATCHER, create_registration(Role::Watcher, 16, 16));
+    chain.advance_blocks(50);
+    for index in 0..12 {
+        chain.apply_action(WATCHER, create_claim(get_job_id(index), &create_night_trace(5)));
+    }
+    assert_eq!(chain.get_account(get_sybil(1)).penalties, Amount::ZERO);
+}
+
 #[test]
 fn an_abort_returns_a_held_penalty() {
     let mut chain = create_expired_lease(&[]);
