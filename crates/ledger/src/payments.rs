@@ -2,11 +2,11 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::run_checks::{CheckedRuns, TURN_JOB_COUNT};
-use crate::schema::{BatchRetries, EventFirstBatches};
+use crate::schema::BatchRetries;
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
-    BatchEvents, DuplicatePayments, Jobs, PaymentControls, PaymentCutoffs, PaymentRuns,
-    PendingPaymentRuns, Version3PaymentRuns,
+    BatchEvents, DuplicatePayments, EventFirstBatches, Jobs, PaymentControls, PaymentCutoffs,
+    PaymentRuns, PendingPaymentRuns, Version3PaymentRuns,
 };
 use gerdt_types::{
     AccountId, BatchEvent, BatchNumber, DeclaredEvent, Height, JobId, MAX_RUN_TIMESTAMP_S,
@@ -153,9 +153,13 @@ impl Ledger<'_> {
             if let BatchEvent::RetryOf(original) = declaration {
                 ledger.put_row::<BatchRetries>(&(*original, batch), &());
             }
-            let first_batch = ledger.update_first_batch(owner, &event, &batches)?;
             let (declaration, height) = (declaration.clone(), ledger.height);
-            let declared = DeclaredEvent { declaration, height, event, first_batch };
+            let declared = DeclaredEvent { declaration, height, event };
+            if let Some(key) = declared.get_event_key(owner) {
+                let previous = ledger.get_row::<EventFirstBatches>(&key)?;
+                let first_batch = batches.iter().copied().chain(previous).fold(batch, u32::min);
+                ledger.put_row::<EventFirstBatches>(&key, &first_batch);
+            }
             ledger.put_row::<BatchEvents>(&batch, &declared);
             for retry in &batches[1..] {
                 let DeclaredEvent { declaration, height, .. } =
@@ -182,20 +186,6 @@ impl Ledger<'_> {
             visited_count += 1;
         }
         Ok(batches)
-    }
-
-    /// Adds `batches` to `event`, and returns its [`DeclaredEvent::first_batch`].
-    fn update_first_batch(
-        &mut self,
-        owner: AccountId,
-        event: &BatchEvent,
-        batches: &[BatchNumber],
-    ) -> Result<Option<BatchNumber>> {
-        let BatchEvent::Named(name) = event else { return Ok(None) };
-        let key = (owner, hash_name(name));
-        let previous = self.get_row::<EventFirstBatches>(&key)?;
-        let first_batch = batches.iter().copied().chain(previous).min();
-        Ok(first_batch.inspect(|batch| self.put_row::<EventFirstBatches>(&key, batch)))
     }
 
     /// Returns the `end_height` of the latest run of `batch`.

@@ -5,15 +5,16 @@
 //! [`PaidJobs`]. Owners take turns. See `journal/duplicate-payments.md`.
 
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::{RunCheckEvents, RunCheckQueues, RunChecks};
+use crate::schema::{DisplacedPaidJobs, RunCheckEvents, RunCheckQueues, RunChecks};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
-    BatchEvents, Batches, DuplicatePayments, JobSpecs, Jobs, PaidJobs, PaymentControls,
-    PaymentCutoffs, PaymentRuns, PendingPaymentRuns, Table,
+    BatchEvents, Batches, DuplicatePayments, EventFirstBatches, JobSpecs, Jobs, PaidJobs,
+    PaymentControls, PaymentCutoffs, PaymentRuns, PendingPaymentRuns, Table,
 };
 use gerdt_types::{
-    AccountId, BatchNumber, DeclaredEvent, Height, Job, JobId, KeyRange, PaidMatch, PaymentControl,
-    PaymentDecision, PaymentKeys, PaymentRun, StateRead, TableRead, TableRow, hash_name,
+    AccountId, BatchEvent, BatchNumber, Height, Job, JobFingerprint, JobId, KeyRange, PaidMatch,
+    PaymentControl, PaymentDecision, PaymentKeys, PaymentRun, StateRead, TableRead, TableRow,
+    hash_name,
 };
 
 /// The jobs that one owner's turn visits.
@@ -43,6 +44,14 @@ pub struct RunCheck {
     next_job: JobId,
 }
 
+/// The event of a check's batch.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct CheckedEvent {
+    event: BatchEvent,
+    /// The row of [`EventFirstBatches`], if `event` is named.
+    first_batch: Option<BatchNumber>,
+}
+
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct RunCheckQueue {
     /// The number of checks ever queued.
@@ -63,7 +72,11 @@ impl Ledger<'_> {
         self.put_row::<RunChecks>(&(owner, queue.check_count), &check);
         // A later declaration indexes its event behind this check, so it must not affect this one.
         if let Some(declared) = self.get_row::<BatchEvents>(&batch)? {
-            self.put_row::<RunCheckEvents>(&(owner, queue.check_count), &declared);
+            let key = declared.get_event_key(owner);
+            let first_batch =
+                key.map(|key| self.get_existing_row::<EventFirstBatches>(&key)).transpose()?;
+            let row = CheckedEvent { event: declared.event, first_batch };
+            self.put_row::<RunCheckEvents>(&(owner, queue.check_count), &row);
         }
         queue.check_count += 1;
         self.put_row::<RunCheckQueues>(&(), &queue);
@@ -122,7 +135,7 @@ impl Ledger<'_> {
         &mut self,
         owner: AccountId,
         check: &mut RunCheck,
-        declared: Option<&DeclaredEvent>,
+        declared: Option<&CheckedEvent>,
     ) -> Result<bool> {
         let range = get_key_range::<Jobs>(&check.next_job, &(check.next_job.batch + 1));
         let mut input_bytes = 0;
@@ -143,7 +156,7 @@ impl Ledger<'_> {
         &mut self,
         owner: AccountId,
         runs: &CheckedRuns,
-        declared: Option<&DeclaredEvent>,
+        declared: Option<&CheckedEvent>,
         id: JobId,
         job: &Job,
     ) -> Result<usize> {
@@ -213,17 +226,46 @@ impl Ledger<'_> {
         keys: PaymentKeys,
         has_named_event: bool,
     ) -> Result<()> {
-        let all_keys = [keys.version_4, keys.copy, keys.name, keys.event, keys.unnamed];
+        let all_keys = [keys.version_4, keys.copy, keys.name, keys.event];
         for &key in &all_keys[..if self.protocol_version >= 5 { all_keys.len() } else { 1 }] {
             let paid_job = self.get_row::<PaidJobs>(&(owner, key))?;
-            let holds_newest = key == keys.name || key == keys.unnamed;
-            if key == keys.unnamed && has_named_event {
-                if paid_job == Some(id) {
-                    self.delete_row::<PaidJobs>(&(owner, key));
-                }
-            } else if paid_job.is_none_or(|paid_job| holds_newest && paid_job.batch < id.batch) {
+            if paid_job.is_none_or(|paid_job| key == keys.name && paid_job.batch < id.batch) {
                 self.put_row::<PaidJobs>(&(owner, key), &id);
             }
+        }
+        match (self.protocol_version, has_named_event) {
+            (..5, _) => Ok(()),
+            (_, true) => self.remove_unnamed_payment((owner, keys.unnamed), id),
+            (_, false) => self.add_unnamed_payment((owner, keys.unnamed), id),
+        }
+    }
+
+    fn add_unnamed_payment(&mut self, key: (AccountId, JobFingerprint), id: JobId) -> Result<()> {
+        let previous = self.get_row::<PaidJobs>(&key)?.unwrap_or(id);
+        self.put_row::<PaidJobs>(&key, &previous.max(id));
+        if previous != id {
+            let displaced = previous.min(id);
+            self.put_row::<DisplacedPaidJobs>(&(key, !displaced.batch), &displaced);
+        }
+        Ok(())
+    }
+
+    fn remove_unnamed_payment(
+        &mut self,
+        key: (AccountId, JobFingerprint),
+        id: JobId,
+    ) -> Result<()> {
+        let newest = self.get_row::<PaidJobs>(&key)?;
+        if newest == Some(id) {
+            match self.get_first_row::<DisplacedPaidJobs>(&key)? {
+                Some((displaced_key, displaced)) => {
+                    self.delete_row::<DisplacedPaidJobs>(&displaced_key);
+                    self.put_row::<PaidJobs>(&key, &displaced);
+                }
+                None => self.delete_row::<PaidJobs>(&key),
+            }
+        } else if newest > Some(id) {
+            self.delete_row::<DisplacedPaidJobs>(&(key, !id.batch));
         }
         Ok(())
     }

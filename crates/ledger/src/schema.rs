@@ -66,12 +66,13 @@ define_tables! {
     /// The pending checks of payment runs by owner, oldest first.
     RunChecks = 161: (AccountId, u64) => crate::run_checks::RunCheck;
     RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
-    /// Since version 5, the oldest batch of each named event, by owner and hash of the name.
-    EventFirstBatches = 163: (AccountId, Hash) => BatchNumber;
+    /// Since version 5, the paid jobs that a newer batch has displaced from their `unnamed` row of
+    /// `PaidJobs`. The last part of the key is the complement of the batch, so the newest is first.
+    DisplacedPaidJobs = 163: ((AccountId, gerdt_types::JobFingerprint), u32) => JobId;
     /// By original, the batches whose latest declaration is `RetryOf`.
     BatchRetries = 164: (BatchNumber, BatchNumber) => ();
     /// The event that the batch of a row of `RunChecks` had when the check was queued.
-    RunCheckEvents = 165: (AccountId, u64) => gerdt_types::DeclaredEvent;
+    RunCheckEvents = 165: (AccountId, u64) => crate::run_checks::CheckedEvent;
     /// The first height under the rules of protocol version 3, if a block activated them. Only
     /// release 0.3.0 writes it.
     Version3Heights = 200: () => Height;

@@ -5,7 +5,10 @@
 //! job's [`PaymentControl`] once a run covers it, so every payment belongs to exactly one run.
 //! Before it publishes a run, the ledger excludes the jobs that another batch of the owner has paid.
 
-use crate::{Amount, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, Settlement, hash_value};
+use crate::{
+    AccountId, Amount, BatchNumber, Hash, Height, Job, JobId, JobSpec, JobStatus, Settlement,
+    hash_name, hash_value,
+};
 
 /// Equal for the copies of one job in an owner's batches. See [`JobSpec::compute_fingerprint`].
 pub type JobFingerprint = [u8; 16];
@@ -63,8 +66,6 @@ wire_types! {
         pub height: Height,
         /// `declaration`, or the event of a retry's original if that has one.
         pub event: BatchEvent,
-        /// The oldest batch of a named `event`. The name answers for no newer batch that lacks one.
-        pub first_batch: Option<BatchNumber>,
     }
 
     /// Why no run can cover a job at present.
@@ -95,6 +96,14 @@ pub struct PaidMatch {
     pub is_ambiguous: bool,
 }
 
+impl DeclaredEvent {
+    /// Returns the key of a named event in `EventFirstBatches`.
+    pub fn get_event_key(&self, owner: AccountId) -> Option<(AccountId, Hash)> {
+        let BatchEvent::Named(name) = &self.event else { return None };
+        Some((owner, hash_name(name)))
+    }
+}
+
 impl PaymentKeys {
     /// Returns the keys of the rows that [`PaidMatch::classify_job`] takes.
     pub fn get_lookup_keys(&self, first_batch: Option<BatchNumber>) -> [JobFingerprint; 3] {
@@ -103,7 +112,7 @@ impl PaymentKeys {
 }
 
 impl PaidMatch {
-    /// Judges a job from its [`DeclaredEvent::first_batch`] and the rows at
+    /// Judges a job from the first batch of its named event and the rows at
     /// [`PaymentKeys::get_lookup_keys`].
     pub fn classify_job(
         first_batch: Option<BatchNumber>,

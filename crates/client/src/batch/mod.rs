@@ -73,7 +73,7 @@ pub enum BatchError {
          option to `batch submit`, or to `payment declare` if this batch is submitted (Python: event, \
          retry_of). For a retry, name the event of its original instead; if another attempt has paid, \
          declare that batch a retry of the original too. If this batch already has a named event, \
-         give the option to `payment declare` for batch {paid_in_batch:?}, which has none"
+         declare batch {paid_in_batch:?} unless it has one too, and then repeat this batch's declaration"
     )]
     AmbiguousJobs { job_count: usize, job_id: String, paid_in_batch: String },
     #[error(

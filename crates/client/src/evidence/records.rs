@@ -17,7 +17,10 @@ use gerdt_types::{
 };
 use gerdt_types::{
     JobStatus,
-    tables::{ActiveProtocolVersion, BatchEvents, ExecutionCounts, PaidJobs, Version4Heights},
+    tables::{
+        ActiveProtocolVersion, BatchEvents, EventFirstBatches, ExecutionCounts, PaidJobs,
+        Version4Heights,
+    },
 };
 use gerdt_vm::{DataCommitment, SharedData};
 use serde::Serialize;
@@ -165,6 +168,9 @@ pub(super) async fn read_records(
         let version = source.get_rows::<ActiveProtocolVersion>(&[()]).await?.remove(0);
         records.has_version_5 = version.unwrap_or(genesis.protocol_version) >= 5;
         records.event = source.get_rows::<BatchEvents>(&[number]).await?.remove(0);
+        if let Some(key) = records.event.as_ref().and_then(|row| row.get_event_key(owner)) {
+            records.first_batch = source.get_rows::<EventFirstBatches>(&[key]).await?.remove(0);
+        }
         let lookup = records.create_lookup(owner, rows.clone());
         let paid_jobs = source.get_rows::<PaidJobs>(&lookup.keys).await?;
         let numbers = PaidJobLookup::list_batches(&paid_jobs);

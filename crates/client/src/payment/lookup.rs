@@ -26,10 +26,6 @@ pub struct PaidJobLookup<'a> {
 }
 
 impl PaymentRecords {
-    fn get_first_batch(&self) -> Option<BatchNumber> {
-        self.event.as_ref()?.first_batch
-    }
-
     /// Returns whether a lookup can change the state of `job`. A run marks an ambiguous job like a
     /// duplicate, so since protocol version 5 only a lookup distinguishes them.
     pub fn needs_lookup(&self, id: JobId, job: &Job) -> bool {
@@ -48,8 +44,7 @@ impl PaymentRecords {
         jobs: impl Iterator<Item = (JobId, &'a JobSpec, &'a Job)>,
     ) -> PaidJobLookup<'a> {
         let mut lookup = PaidJobLookup { records: self, jobs: Vec::new(), keys: Vec::new() };
-        let (event, first_batch) =
-            (self.event.as_ref().map(|row| &row.event), self.get_first_batch());
+        let (event, first_batch) = (self.event.as_ref().map(|row| &row.event), self.first_batch);
         for (id, spec, job) in jobs.filter(|&(id, _, job)| self.needs_lookup(id, job)) {
             let keys = spec.compute_payment_keys(job.get_payout(), id.batch, event);
             match self.has_version_5 {
@@ -76,7 +71,7 @@ impl PaidJobLookup<'_> {
         rows: &[Option<JobId>],
         batch_names: &BTreeMap<BatchNumber, String>,
     ) -> HashMap<JobId, Withholding> {
-        let first_batch = self.records.get_first_batch();
+        let first_batch = self.records.first_batch;
         let chunks = rows.chunks(if self.records.has_version_5 { 3 } else { 1 });
         let withheld = self.jobs.iter().zip(chunks).filter_map(|(&(id, job), rows)| {
             // A pending run has already indexed the job itself.

@@ -6,7 +6,8 @@ use gerdt_types::{
     Amount, BatchNumber, ChainId, DeclaredEvent, Height, Job, JobId, JobSpec, PaymentControl,
     PaymentExclusion, PaymentRun, TableRow,
     tables::{
-        BatchEvents, DuplicatePayments, PaymentControls, PaymentRuns, Table, Version3PaymentRuns,
+        BatchEvents, Batches, DuplicatePayments, EventFirstBatches, PaymentControls, PaymentRuns,
+        Table, Version3PaymentRuns,
     },
 };
 use serde::Serialize;
@@ -63,6 +64,8 @@ pub struct PaymentRecords {
     pub(super) controls: HashMap<JobId, PaymentControl>,
     pub(crate) has_version_5: bool,
     pub(crate) event: Option<DeclaredEvent>,
+    /// The row of [`EventFirstBatches`], if `event` is named.
+    pub(crate) first_batch: Option<BatchNumber>,
 }
 
 impl PaymentRecords {
@@ -83,6 +86,7 @@ impl PaymentRecords {
             controls,
             has_version_5: false,
             event: None,
+            first_batch: None,
         }
     }
 
@@ -209,7 +213,14 @@ impl Client {
             duplicates.value,
             controls.value,
         );
-        Ok(PaymentRecords { has_version_5, event: event.value, ..records })
+        let (event, mut first_batch) = (event.value, None);
+        if let Some(declared) = &event {
+            let owner = self.get_required_row::<Batches>(&batch).await?.owner;
+            if let Some(key) = declared.get_event_key(owner) {
+                first_batch = Some(self.get_required_row::<EventFirstBatches>(&key).await?);
+            }
+        }
+        Ok(PaymentRecords { has_version_5, event, first_batch, ..records })
     }
 }
 

@@ -393,6 +393,30 @@ async fn a_declaration_of_the_inherited_event_ends_the_retry() {
 }
 
 #[tokio::test]
+async fn an_older_batch_that_joins_an_event_protects_its_other_batches() {
+    let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+    let event = EventDeclaration::Event("flood".into());
+    for (name, input, event) in [("night", 0, None), ("b", 1, None), ("c", 2, Some(event.clone()))]
+    {
+        exchange.settle_batch(&create_night(name, input, event)).await.unwrap();
+    }
+    exchange.client.declare_event(&owner, 0, &event).await.unwrap();
+    assert_eq!(exchange.export_counts("b", "run").await, (2, 0));
+    assert_eq!(exchange.fetch_states(2).await[0], PaymentState::Ambiguous);
+    // The ledger withholds the job too, and the remedy of the error releases it.
+    let (name, observed_height) = ("unchecked".into(), Height::MAX);
+    let action = Action::RecordObservedRun { batch: 2, name, timestamp_s: 0, observed_height };
+    exchange.client.submit_action(&owner, action).await.unwrap();
+    let error = exchange.export_run(&exchange.create_export("c", "run")).await.unwrap_err();
+    assert!(error.to_string().contains("then repeat this batch's declaration"), "{error}");
+    for (batch, name) in [(1, "storm"), (2, "flood")] {
+        let event = EventDeclaration::Event(name.into());
+        exchange.client.declare_event(&owner, batch, &event).await.unwrap();
+    }
+    assert_eq!(exchange.export_counts("c", "run").await, (1, 1));
+}
+
+#[tokio::test]
 async fn a_repeated_declaration_invalidates_a_delayed_one() {
     let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
     let (client, event) = (&exchange.client, EventDeclaration::Event("flood".into()));

@@ -381,3 +381,31 @@ fn an_event_does_not_answer_for_a_newer_batch_without_one() {
         assert_eq!(chain.complete_observed_run(night), [0, 1, 2, 3], "{answer:?}");
     }
 }
+
+#[test]
+fn a_job_is_ambiguous_until_every_newer_payer_has_an_event() {
+    let create_event = |name: &str| BatchEvent::Named(name.into());
+    for (declared_batches, expected) in [
+        (&[3][..], &[0, 1, 2, 3][..]),
+        (&[3, 2], &[0, 1, 2, 3]),
+        (&[1, 3], &[0, 1, 2, 3]),
+        (&[2, 3, 1], &[0]),
+    ] {
+        let mut chain = create_chain(PROTOCOL_VERSION);
+        let [night, ..] = [1, 2, 3, 4]
+            .map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
+        for batch in [2, 1, 3] {
+            for index in 0..4 {
+                let decision = PaymentDecision::ReleaseDuplicate;
+                chain.decide_payment(JobId { batch, index }, decision).unwrap();
+            }
+            chain.advance_blocks(1);
+            assert_eq!(chain.complete_observed_run(batch), [0; 0]);
+        }
+        chain.declare_event(night, create_event("march")).unwrap();
+        for &batch in declared_batches {
+            chain.declare_event(batch, create_event(&format!("event-{batch}"))).unwrap();
+        }
+        assert_eq!(chain.complete_observed_run(night), expected, "{declared_batches:?}");
+    }
+}
