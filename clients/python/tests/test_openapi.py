@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import jsonschema
 import openapi_spec_validator
 import pytest
-from conftest import REPOSITORY, TIMEOUT_S
+from conftest import REPOSITORY, TIMEOUT_S, create_job
 
 HASH = "11" * 32
 SIGNATURE = "22" * 64
@@ -107,7 +107,16 @@ def test_document_lists_every_route(document):
 
 @pytest.mark.parametrize("path", EXCHANGES)
 def test_exchange_matches_document(devnet, document, path):
-    body, expected_status = EXCHANGES[path]
+    check_exchange(devnet, document, path, *EXCHANGES[path])
+
+
+def test_shard_download_matches_document(devnet, client, document):
+    client.submit_batch("shards", [create_job(result_bytes=1000)])
+    client.wait_for_batch("shards", include_results=True, timeout_s=TIMEOUT_S)
+    check_exchange(devnet, document, "/v1/shards/download", [0], 200)
+
+
+def check_exchange(devnet, document, path, body, expected_status):
     operation = document["paths"][path]["get" if body is None else "post"]
     if body is not None:
         validate_body(document, operation["requestBody"], body)

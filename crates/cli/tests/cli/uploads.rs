@@ -80,11 +80,19 @@ impl TestNetwork {
 
 #[tokio::test]
 async fn an_executor_keeps_its_fee_while_validators_refuse_uploads() {
+    assert_fee_survives_refused_uploads(create_network(4).await).await;
+}
+
+#[tokio::test]
+async fn an_executor_uploads_overdue_results_once_validators_accept_them() {
     let mut network = create_network(4).await;
+    network.devnet.set_behavior("watcher-0", &json!({ "result_policy": "withhold" })).unwrap();
+    assert_fee_survives_refused_uploads(network).await;
+}
+
+async fn assert_fee_survives_refused_uploads(mut network: TestNetwork) {
     let honest_names = ["validator-1", "validator-2", "validator-3"];
     network.devnet.set_behavior("validator-0", &json!({ "discards_uploads": true })).unwrap();
-    // The results become overdue, and only the executor may upload them then.
-    network.devnet.set_behavior("watcher-0", &json!({ "result_policy": "withhold" })).unwrap();
     honest_names.iter().for_each(|name| network.set_min_free_disk(name, u32::MAX));
     network.devnet.start_network().await.unwrap();
     network.submit_results(&[2_000_000; 4]).await;

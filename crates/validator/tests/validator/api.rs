@@ -126,6 +126,13 @@ async fn an_error_reply_is_short_however_long_the_request() {
         assert!(reply.len() < 1024, "{} bytes", reply.len());
         assert!(reply.contains(expected), "{reply}");
     }
+
+    // The server closes the connection with unread bytes, so a reset can overtake its reply.
+    let url = cluster.get_url(0, &format!("/{}", "x".repeat(50_000)));
+    match cluster.http.post(url).send().await {
+        Ok(reply) => assert_eq!((reply.status().as_u16(), reply.content_length()), (431, Some(0))),
+        Err(error) => assert!(!error.is_connect() && !error.is_timeout(), "{error:?}"),
+    }
 }
 
 #[tokio::test]

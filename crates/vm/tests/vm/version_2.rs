@@ -130,6 +130,10 @@ fn an_exported_state_has_the_extension_and_fits_only_its_version() {
     let leaf_bytes = (((16 + 32 + 1) << 20) + (256 << 10)) / 256 * 260;
     let expected = encode_state(3, &cpu).len() as u64 + leaf_bytes;
     assert_eq!(compute_max_state_bytes(MachineVersion::V3, MEMORY_BYTES), expected);
+    let mut old_cpu = cpu.clone();
+    old_cpu.get_extension().file_ends = None;
+    let expected = encode_state(2, &old_cpu).len() as u64 + leaf_bytes;
+    assert_eq!(compute_max_state_bytes(MachineVersion::V2, MEMORY_BYTES), expected);
     let result = receiver.import_state(&encode_state(3, &Cpu { extension: None, ..cpu }));
     assert_eq!(result, Err(StateError::UnsupportedVersion(1)));
     let result = create_machine(&code).import_state(&encode_state(1, machine.get_cpu()));

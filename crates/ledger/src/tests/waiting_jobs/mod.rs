@@ -247,6 +247,15 @@ fn a_false_confirmation_from_an_empty_account_loses_a_whole_bond() {
     assert_eq!(fleet.chain.list_rows::<Debts>(&()), []);
 }
 
+#[test]
+#[should_panic(expected = "known issue unbonded-confirmation-is-free")]
+fn a_false_confirmation_from_an_abandoned_account_leaves_no_debt() {
+    let mut fleet = create_false_confirmation(0);
+    settle_right_payout(&mut fleet);
+    let debts = fleet.chain.list_rows::<Debts>(&());
+    assert_eq!(debts, [], "known issue unbonded-confirmation-is-free");
+}
+
 /// The verifier's funds are in its executor's deposit, and return before or after the elimination.
 #[test]
 fn a_verifier_cannot_withdraw_returning_funds_after_a_false_confirmation() {
