@@ -78,6 +78,17 @@ impl NumberStyle {
         self.has_decimal_comma || !self.has_decimal_point || self.separator != b','
     }
 
+    /// Returns whether `text`, a day and a month, may be a number that a spreadsheet has rewritten.
+    /// Such a spreadsheet keeps `1000.00` as text, so a decimal point does not exclude it.
+    fn may_be_rewritten_date(self, text: &str) -> bool {
+        // The default format pads the day, as in `03.jul` and `13. Jul`.
+        text.starts_with('0')
+            || text.find(". ") == Some(2)
+            || self.has_decimal_comma
+            || self.separator == b';'
+            || (self.separator != b',' && !self.has_decimal_point)
+    }
+
     fn may_have_point_groups(self) -> bool {
         self.separator == b';' && !self.has_decimal_point
     }
@@ -121,7 +132,9 @@ pub(crate) fn validate_input(text: &str, style: NumberStyle) -> Result<(), Damag
         return Err(Damage::Rounded);
     }
     let may_have_point_dates = style.has_decimal_comma || style.may_have_point_groups();
-    if DAY_AND_MONTH.is_match(text) || (may_have_point_dates && DATE_WITH_YEAR.is_match(text)) {
+    if (DAY_AND_MONTH.is_match(text) && style.may_be_rewritten_date(text))
+        || (may_have_point_dates && DATE_WITH_YEAR.is_match(text))
+    {
         return Err(Damage::Date);
     }
     // No spreadsheet localizes the numbers inside JSON.

@@ -6,6 +6,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use regex::bytes::Regex;
 use serde::Serialize;
 use std::{
+    collections::HashMap,
     fmt::Display,
     io::{self, Read, Write},
     sync::LazyLock,
@@ -26,9 +27,14 @@ static LABELLED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
         .expect("valid pattern")
 });
 
-/// Capitalized text without digits, such as `Flood jobs`.
-static CAPITALIZED_WORDS: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"^\p{Lu}\p{Ll}\D*$").expect("valid pattern"));
+/// A date, a version, or a year that is not also a round amount.
+static TITLE_VALUE: LazyLock<Regex> = LazyLock::new(|| {
+    let date = r"[0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4}";
+    Regex::new(&format!("^(?:{date}|v[0-9]+|(?:19|20)(?:[0-9][1-9]|[1-46-9]0))$"))
+        .expect("valid pattern")
+});
+const ROW_ABOVE_HEADER: &str =
+    "the row is above the header; move the header to the top, or delete the row if it is a title";
 
 /// Space for the largest input in hexadecimal, and for columns that are ignored.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -190,33 +196,56 @@ impl TableRow<'_> {
         Some(CellPosition { line: self.line, column: index + 1, name })
     }
 
-    /// Rejects a record above the header that is not a title. One that lacks a required value and
-    /// has words for its id is a title, unless the table `has_word_ids`.
-    fn validate_title(&self, schema: &Schema, has_word_ids: bool) -> Result<(), TableError> {
+    /// Rejects a record above the header that could be a row. Returns the pattern of its id if it is
+    /// a title only as long as no row's id has that pattern.
+    fn validate_title(&self, schema: &Schema) -> Result<Option<String>, TableError> {
         self.validate_quotes(schema, 0)?;
         let cells = Vec::from_iter(self.record.iter());
         let text = cells.join(&self.separator);
-        let is_sentence = !self.has_all_columns(cells.len()) && has_spaced_separators(&cells);
-        let is_damaged_row = !is_sentence
-            && Self::resembles_row(&cells)
-            && (has_word_ids || !self.has_word_id(schema));
-        let is_row = is_damaged_row
-            || (SEPARATORS.into_iter())
-                .any(|separator| self.has_required_values(schema, &split_cells(&text, separator)));
-        if is_row && !LABELLED_AMOUNT.is_match(&text) {
-            return Err(self.create_row_error(
-                "the row is above the header; move the header to the top, or delete the row if it \
-                 is a title",
-            ));
+        if LABELLED_AMOUNT.is_match(&text) {
+            return Ok(None);
         }
-        Ok(())
+        let is_sentence = !self.has_all_columns(cells.len()) && has_spaced_separators(&cells);
+        let is_incomplete_row = !is_sentence && Self::resembles_row(&cells);
+        let is_whole_row = (SEPARATORS.into_iter())
+            .any(|separator| self.has_required_values(schema, &split_cells(&text, separator)));
+        if is_whole_row || (is_incomplete_row && !self.resembles_title(schema)) {
+            return Err(self.create_row_error(ROW_ABOVE_HEADER));
+        }
+        Ok(is_incomplete_row.then(|| self.compute_id_pattern(schema)))
     }
 
-    /// Returns whether the first required column, which identifies a row, holds capitalized words.
-    fn has_word_id(&self, schema: &Schema) -> bool {
-        let position = self.find_position(schema.required[0]);
-        let cell = position.and_then(|position| self.record.get(position.column - 1));
-        cell.is_some_and(|cell| CAPITALIZED_WORDS.is_match(cell.trim_ascii()))
+    /// Returns whether the required columns hold words for the id, a [`TITLE_VALUE`] and no `limit`,
+    /// as in `Q1 flood,Rhine,2027`.
+    fn resembles_title(&self, schema: &Schema) -> bool {
+        let (id, limit) = (self.get_bytes(schema.required[0]), self.get_bytes("limit"));
+        let has_limit =
+            resembles_number(&String::from_utf8_lossy(limit)) && !TITLE_VALUE.is_match(limit);
+        let mut values = schema.required.iter().skip(1).take(MIN_ROW_CELL_COUNT - 1);
+        (id.contains(&b' ') || !id.iter().any(u8::is_ascii_digit))
+            && !has_limit
+            && values.any(|name| TITLE_VALUE.is_match(self.get_bytes(name)))
+    }
+
+    /// Reduces each run of digits, capitals or other letters in the first required column to one
+    /// character: `Night 12` gives `Aa 0`.
+    fn compute_id_pattern(&self, schema: &Schema) -> String {
+        let id = String::from_utf8_lossy(self.get_bytes(schema.required[0]));
+        let mut classes = Vec::from_iter(id.chars().map(|character| match character {
+            _ if character.is_numeric() => '0',
+            _ if character.is_uppercase() => 'A',
+            _ if character.is_alphabetic() => 'a',
+            _ => character,
+        }));
+        classes.dedup();
+        String::from_iter(classes)
+    }
+
+    /// Like [`Self::get_text`], for a record that may be short or in another encoding.
+    fn get_bytes(&self, name: &str) -> &[u8] {
+        let cell =
+            self.find_position(name).and_then(|position| self.record.get(position.column - 1));
+        cell.unwrap_or_default().trim_ascii()
     }
 
     /// Rejects a record that spans more than `max_row_count` lines which look like whole rows.
@@ -327,13 +356,7 @@ pub(crate) fn read_table(
 
     let mut reader = create_reader(prefix.chain(input).chain(&b"\n\n"[..]), separator);
     let (mut record, mut columns, mut first_row_length) = (ByteRecord::new(), Vec::new(), None);
-    let (mut titles, mut has_word_ids) = (Vec::new(), false);
-    let validate_titles = |titles: &[(u64, ByteRecord)], columns: &[Column], has_word_ids| {
-        titles.iter().try_for_each(|(line, record)| {
-            TableRow { line: *line, separator, columns, record }
-                .validate_title(schema, has_word_ids)
-        })
-    };
+    let (mut titles, mut title_lines_by_pattern) = (Vec::new(), HashMap::new());
     while reader.read_byte_record(&mut record).map_err(io::Error::from)? {
         // The record's own position precedes the empty lines above it, so count back from its end.
         let newline_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
@@ -344,7 +367,12 @@ pub(crate) fn read_table(
                 columns = schema
                     .parse_header(&record)
                     .map_err(|reason| TableError::Header { line, reason })?;
-                validate_titles(&titles, &columns, has_word_ids)?;
+                for &(line, ref record) in &titles {
+                    let title = TableRow { line, separator, columns: &columns, record };
+                    if let Some(pattern) = title.validate_title(schema)? {
+                        title_lines_by_pattern.entry(pattern).or_insert(line);
+                    }
+                }
                 TableRow { line, separator, columns: &columns, record: &record }
                     .validate_quotes(schema, 0)?;
             } else {
@@ -358,9 +386,10 @@ pub(crate) fn read_table(
             }
             row.validate_quotes(schema, 1)?;
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
-            if !has_word_ids && row.has_word_id(schema) {
-                has_word_ids = true;
-                validate_titles(&titles, &columns, has_word_ids)?;
+            if !title_lines_by_pattern.is_empty()
+                && let Some(&line) = title_lines_by_pattern.get(&row.compute_id_pattern(schema))
+            {
+                return Err(TableError::Row { line, reason: ROW_ABOVE_HEADER.into() });
             }
             visit_row(&row)?;
         }

@@ -329,18 +329,64 @@ fn an_input_that_became_a_date_is_refused() {
 
 #[test]
 fn a_title_with_three_cells_and_a_number_is_accepted() {
-    for title in ["Flood,Rhine,2027,,", "Night,2027-01-08,Jobs,2"] {
-        assert_eq!(count_program_jobs(&format!("{title}\n{PROGRAM_HEADER}\na,p,9,9,5")), Ok(1));
+    for title in [
+        "Flood,Rhine,2027,,",
+        "Night,2027-01-08,Jobs,2",
+        "FLOOD,Rhine,2027",
+        "Q1 flood,Rhine,2027",
+        "Night 12,Rhine,2027",
+        "# exported,2027,v2",
+        "Report date:,08.01.2027,,Version,3",
+    ] {
+        let actual = count_program_jobs(&format!("{title}\n{PROGRAM_HEADER}\na,p,9,9,5"));
+        assert_eq!(actual, Ok(1), "{title}");
     }
 }
 
 #[test]
 fn a_title_that_may_be_a_job_is_refused() {
-    for (title, id) in
-        [("Flood,Rhine,2027,9", "a"), ("Flood,Rhine,2027", "Storm"), ("Job-1,p,9", "a")]
-    {
+    for (title, id) in [
+        ("Flood,Rhine,2027,9", "a"),
+        ("Flood,Rhine,2027", "Storm"),
+        ("Job-1,p,9", "a"),
+        ("Cologne,p,1000.00", "a"),
+        ("Cologne,p,2000,,5", "a"),
+        ("Cologne,p,,9,2027-01-08", "a"),
+        ("Cologne,,9,2027", "a"),
+        ("Cologne,2027,€ 5", "a"),
+        ("7f3a,p,2027", "a"),
+        ("Night 12,p,2027", "Night 3"),
+    ] {
         let error =
             count_program_jobs(&format!("{title}\n{PROGRAM_HEADER}\nb,p,9,9,5\n{id},p,9,9,5"));
         assert!(error.unwrap_err().starts_with("line 1: the row is above the header"), "{title}");
+    }
+}
+
+#[test]
+fn a_day_and_month_is_accepted_only_if_no_spreadsheet_wrote_it() {
+    let is_accepted = |separator: &str, limit: &str, input: &str| {
+        let header = PROGRAM_HEADER.replace(',', separator);
+        let row = ["a", "p", limit, "9", input].join(separator);
+        count_program_jobs(&format!("{header}\n{row}")).is_ok()
+    };
+    for (separator, limit, expected) in [
+        (",", "9.00", true),
+        (",", "9", true),
+        ("\t", "9.00", true),
+        ("\t", "9", false),
+        (";", "9.00", false),
+        (";", "9,00", false),
+    ] {
+        for input in ["1.I", "2.II", "12.V", "1. Mai", "17.des"] {
+            assert_eq!(
+                is_accepted(separator, limit, input),
+                expected,
+                "{separator}{limit} {input}"
+            );
+        }
+        for input in ["03.jul", "13. Jul"] {
+            assert!(!is_accepted(separator, limit, input), "{separator}{limit} {input}");
+        }
     }
 }
