@@ -23,7 +23,10 @@ const MAX_REPLY_BYTES: usize = 1 << 20;
 /// A send of this size shares the client's upload window, unless it has claims or moves.
 const MIN_WINDOWED_BYTES: usize = 16 << 10;
 /// Exceeds the latency to which the window can overshoot, because copies would share the uplink.
+/// It doubles with each copy that gets no reply in time.
 const WINDOWED_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// The copies of a windowed send that each reply starts.
+const COPIES_PER_REPLY: usize = 2;
 
 /// What validators said about one transaction. It is a hint, not a receipt.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -64,7 +67,8 @@ impl Client {
     /// `attempt` counts the earlier sends of these transactions. Attempt 0 goes to the primary
     /// validator, or for claims and moves to three fixed validators. Attempt k goes to 10^k
     /// validators, so repeated calls reach all of them (T3). If none of those replies within a
-    /// second, or three for bulk data, the fan-out widens within this call.
+    /// second, the fan-out widens within this call. On a slow uplink, attempt k of bulk data may
+    /// reach only k + 1 validators.
     pub async fn send_transactions(
         &self,
         transactions: &[Transaction],
@@ -80,43 +84,112 @@ impl Client {
         attempt: u32,
         is_redundant: bool,
     ) -> Vec<Delivery> {
-        let is_windowed =
-            !has_job(transactions) && get_encoded_length(&transactions) >= MIN_WINDOWED_BYTES;
-        let (permit, hedge_delay) = match is_windowed {
-            true => (Some(self.shared.bulk_window.acquire_permit().await), WINDOWED_HEDGE_DELAY),
-            false => (None, HEDGE_DELAY),
-        };
         let requests = self.encode_requests(transactions, MAX_BLOCK_BYTES / 2);
         let mut deliveries = vec![Delivery::default(); transactions.len()];
+        let is_windowed =
+            !has_job(transactions) && get_encoded_length(&transactions) >= MIN_WINDOWED_BYTES;
+        let permit = match is_windowed {
+            true => Some(self.shared.bulk_window.acquire_permit().await),
+            false => None,
+        };
         let (targets, mut target_count) = self.choose_targets(transactions, attempt);
         if is_redundant {
             target_count = target_count.max(JOB_TARGET_COUNT);
         }
         let mut targets = targets.into_iter();
-        let mut tasks = FuturesUnordered::new();
-        let (start, mut latency) = (Instant::now(), None);
-        while latency.is_none() && (targets.len() > 0 || !tasks.is_empty()) {
+        let Some(permit) = permit else {
+            self.send_at_once(&requests, targets, target_count, &mut deliveries).await;
+            return deliveries;
+        };
+        let start = Instant::now();
+        if let Some(admissions) = self.send_first_copy(&requests, &mut targets).await {
+            let latency = start.elapsed();
+            record_admissions(&mut deliveries, admissions);
+            let targets = targets.take(target_count - 1);
+            self.send_further_copies(&requests, targets, attempt as usize, start, &mut deliveries)
+                .await;
+            // A Byzantine primary validator could otherwise keep the window at its minimum.
+            if !permit.record_latency(latency) {
+                self.shared.transport.rotate_primary_validator();
+            }
+        }
+        deliveries
+    }
+
+    /// Sends to `target_count` of `targets`, and to twice as many more while none replies.
+    async fn send_at_once(
+        &self,
+        requests: &Arc<[Request]>,
+        mut targets: impl ExactSizeIterator<Item = RpcUrl>,
+        mut target_count: usize,
+        deliveries: &mut [Delivery],
+    ) {
+        let (mut tasks, mut has_reply) = (FuturesUnordered::new(), false);
+        while !has_reply && (targets.len() > 0 || !tasks.is_empty()) {
             let urls = targets.by_ref().take(target_count);
             tasks.extend(urls.map(|url| self.start_delivery(url, requests.clone())));
-            let round_start = Instant::now();
-            let mut deadline = round_start + hedge_delay;
+            let deadline = Instant::now() + HEDGE_DELAY;
             while let Ok(Some(result)) = timeout_at(deadline, tasks.next()).await {
                 if let Some(admissions) = result {
-                    record_admissions(&mut deliveries, admissions);
-                    latency.get_or_insert(start.elapsed());
-                    deadline = round_start + HEDGE_DELAY;
+                    record_admissions(deliveries, admissions);
+                    has_reply = true;
                 }
             }
-            if latency.is_none() && target_count == 1 {
+            if !has_reply && target_count == 1 {
                 self.shared.transport.rotate_primary_validator();
             }
             target_count = target_count.saturating_mul(2);
         }
-        // A Byzantine primary validator could otherwise keep the window at its minimum.
-        if permit.zip(latency).is_some_and(|(permit, latency)| !permit.record_latency(latency)) {
-            self.shared.transport.rotate_primary_validator();
+    }
+
+    /// Adds one of `targets` at a time until one replies, and then cancels the other copies.
+    async fn send_first_copy(
+        &self,
+        requests: &Arc<[Request]>,
+        targets: &mut impl Iterator<Item = RpcUrl>,
+    ) -> Option<Vec<Admission>> {
+        let deadline = Instant::now() + self.compute_delivery_timeout(requests);
+        let (mut copies, mut hedge_delay) = (FuturesUnordered::new(), WINDOWED_HEDGE_DELAY);
+        let mut is_primary = true;
+        while Instant::now() < deadline {
+            copies
+                .extend(targets.next().map(|url| self.clone().deliver_copy(url, requests.clone())));
+            match timeout(hedge_delay, copies.next()).await {
+                Ok(None) => break,
+                Ok(Some(Some(admissions))) => return Some(admissions),
+                Ok(Some(None)) => {}
+                Err(_) => hedge_delay *= 2,
+            }
+            if std::mem::take(&mut is_primary) {
+                self.shared.transport.rotate_primary_validator();
+            }
         }
-        deliveries
+        None
+    }
+
+    /// Sends to at least `min_count` of `targets`. Each reply starts further copies, so that they
+    /// cannot outrun the uplink: for [`HEDGE_DELAY`] from `start`, or while a transaction has only refusals.
+    async fn send_further_copies(
+        &self,
+        requests: &Arc<[Request]>,
+        mut targets: impl Iterator<Item = RpcUrl>,
+        mut min_count: usize,
+        start: Instant,
+        deliveries: &mut [Delivery],
+    ) {
+        let (mut tasks, mut deadline) = (FuturesUnordered::new(), start + HEDGE_DELAY);
+        loop {
+            let is_refused =
+                |delivery: &Delivery| delivery.pending_count == 0 && !delivery.refusals.is_empty();
+            if deliveries.iter().any(is_refused) {
+                deadline = Instant::now() + HEDGE_DELAY;
+            }
+            let count = if Instant::now() < deadline { COPIES_PER_REPLY } else { 0 };
+            let urls = targets.by_ref().take(count.max(std::mem::take(&mut min_count)));
+            tasks.extend(urls.map(|url| self.start_delivery(url, requests.clone())));
+            let Ok(Some(result)) = timeout_at(deadline, tasks.next()).await else { return };
+            record_admissions(deliveries, result.unwrap_or_default());
+        }
     }
 
     /// Returns every URL in order of use, and how many of them `attempt` starts with.
@@ -158,10 +231,17 @@ impl Client {
         url: RpcUrl,
         requests: Arc<[Request]>,
     ) -> impl Future<Output = Option<Vec<Admission>>> + use<> {
+        tokio::spawn(self.clone().deliver_copy(url, requests)).map(|result| result.ok()?)
+    }
+
+    async fn deliver_copy(self, url: RpcUrl, requests: Arc<[Request]>) -> Option<Vec<Admission>> {
+        let duration = self.compute_delivery_timeout(&requests);
+        timeout(duration, self.post_requests(url, requests)).await.ok()?.ok()
+    }
+
+    fn compute_delivery_timeout(&self, requests: &[Request]) -> Duration {
         let size_bytes = requests.iter().map(|request| request.body.len()).sum();
-        let duration = compute_upload_timeout(self.shared.timeout, size_bytes);
-        let delivery = timeout(duration, self.clone().post_requests(url, requests));
-        tokio::spawn(delivery).map(|result| result.ok()?.ok()?.ok())
+        compute_upload_timeout(self.shared.timeout, size_bytes)
     }
 
     async fn post_requests(

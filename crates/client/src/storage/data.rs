@@ -1,7 +1,10 @@
 //! Upload and download of shared data files (R7).
 
-use super::{StorageClient, TransferError, transfer::compute_chunk_seed};
-use crate::{Client, Signer, upload_window::UploadWindow};
+use super::{
+    StorageClient, TransferError,
+    transfer::{REQUEST_TIMEOUT, compute_chunk_seed},
+};
+use crate::{Client, ReplyError, Signer, upload_window::UploadWindow};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use gerdt_types::storage::{
@@ -10,12 +13,16 @@ use gerdt_types::storage::{
 use gerdt_types::tables::{DataFiles, DataUploads};
 use gerdt_types::{Action, Refusal, encode};
 use gerdt_vm::{DataCommitment, SharedData};
+use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const CONCURRENT_CHUNK_COUNT: usize = 8;
 /// Twice this, to which the upload window can overshoot, is well below a request's timeout.
 const TARGET_CHUNK_LATENCY: Duration = Duration::from_secs(4);
+/// A slow uplink and a silent validator look alike, so a chunk's attempts cycle through this many
+/// timeouts, each twice the one before. The longest suffices for 70 kbit/s.
+const TIMEOUT_COUNT: usize = 4;
 /// With f validators discarding uploads, a file misses every honest one with probability 3^-11.
 const MAX_ROUND_COUNT: usize = 12;
 /// The time that validators get to copy chunks from each other before the next round.
@@ -42,11 +49,12 @@ impl Client {
         }
         let (storage, min_height) = (self.create_storage_client(), self.get_height());
         let window = UploadWindow::new(CONCURRENT_CHUNK_COUNT, TARGET_CHUNK_LATENCY);
+        let last_latency = Mutex::new(Duration::ZERO);
         for round in 0..MAX_ROUND_COUNT {
             let chunks =
                 manifest.list_chunks().into_iter().zip(data.get_bytes().chunks(DATA_CHUNK_BYTES));
             let uploads = Vec::from_iter(chunks.map(|((id, _), bytes)| {
-                storage.upload_chunk(id, bytes, min_height, round, &window)
+                storage.upload_chunk(id, bytes, min_height, round, &window, &last_latency)
             }));
             let outcome = stream::iter(uploads)
                 .buffer_unordered(CONCURRENT_CHUNK_COUNT)
@@ -95,7 +103,8 @@ impl Client {
 
 impl StorageClient {
     /// Offers a chunk to validators, from the one of rank `round` on, until one accepts it. After
-    /// round 0 all chunks of a file use the same order.
+    /// round 0 all chunks of a file use the same order. The first timeout allows for twice the
+    /// `last_latency`, which is that of the latest accepted chunk.
     async fn upload_chunk(
         &self,
         id: ChunkId,
@@ -103,19 +112,32 @@ impl StorageClient {
         min_height: u64,
         round: usize,
         window: &UploadWindow,
+        last_latency: &Mutex<Duration>,
     ) -> Result<(), TransferError> {
         let permit = window.acquire_permit().await;
         let body = Bytes::from(encode(&ChunkUpload { min_height, id, bytes: bytes.to_vec() }));
         let seed_id = if round == 0 { id } else { ChunkId { index: 0, ..id } };
         let order = self.rank_validators(compute_chunk_seed(seed_id));
+        let timeouts = (0..TIMEOUT_COUNT).map(|exponent| REQUEST_TIMEOUT * (1 << exponent));
+        let min_timeout = 2 * *last_latency.lock();
+        let short_count = timeouts.clone().filter(|&timeout| timeout < min_timeout).count();
+        let mut timeouts = timeouts.cycle().skip(short_count.min(TIMEOUT_COUNT - 1)).peekable();
         let mut outcome = Ok(());
-        for rank in round..round + order.len() {
-            let start = Instant::now();
-            outcome =
-                self.post_upload(order[rank % order.len()], CHUNK_UPLOAD_PATH, body.clone()).await;
-            if outcome.is_ok() {
-                permit.record_latency(start.elapsed());
-                break;
+        for attempt in 0..order.len().max(TIMEOUT_COUNT) {
+            let (index, start) = (order[(round + attempt) % order.len()], Instant::now());
+            let timeout = *timeouts.peek().expect("the cycle has no end");
+            let request =
+                self.post_with_timeout(index, CHUNK_UPLOAD_PATH, body.clone(), 0, timeout);
+            outcome = request.await.map(drop);
+            match outcome {
+                Ok(()) => {
+                    *last_latency.lock() = start.elapsed();
+                    permit.record_latency(start.elapsed());
+                    break;
+                }
+                Err(ReplyError::Timeout) => _ = timeouts.next(),
+                Err(_) if attempt + 1 >= order.len() => break,
+                Err(_) => {}
             }
         }
         outcome.map_err(|reason| TransferError::ChunkRefused { index: id.index, reason })

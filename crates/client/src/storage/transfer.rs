@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, interval_at};
 
 /// The idle timeout of a request, for each [`TIMEOUT_UNIT_BYTES`] that it or its reply carries.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const TIMEOUT_UNIT_BYTES: usize = 4 << 20;
 /// After each such interval a download asks further validators, in case some are frozen.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,7 +29,10 @@ const MAX_ERROR_BYTES: usize = 4096;
 /// Why an encoding did not yield its result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DownloadError {
-    #[error("the validators served {valid_count} valid shards, but {required_count} are required")]
+    #[error(
+        "the validators served {valid_count} valid shards, but {required_count} are required{}",
+        if *.have_all_replied { "" } else { "; some holders were unreachable, so try again later" }
+    )]
     TooFewShards { valid_count: usize, required_count: usize, have_all_replied: bool },
     #[error("the stored shards do not decode to result_root")]
     BadEncoding,
@@ -82,9 +85,20 @@ impl StorageClient {
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
         let unit_count = ((body.len() + max_bytes) / TIMEOUT_UNIT_BYTES).max(1) as u32;
+        self.post_with_timeout(index, path, body, max_bytes, REQUEST_TIMEOUT * unit_count).await
+    }
+
+    pub(super) async fn post_with_timeout(
+        &self,
+        index: usize,
+        path: &str,
+        body: Bytes,
+        max_bytes: usize,
+        idle_timeout: Duration,
+    ) -> Result<Vec<u8>, ReplyError> {
         let request =
             self.client.post_bytes(&self.urls[index], path, body, max_bytes + MAX_ERROR_BYTES);
-        run_with_idle_timeout(REQUEST_TIMEOUT * unit_count, request)
+        run_with_idle_timeout(idle_timeout, request)
             .await
             .map_err(|_| self.record_timeout(index))?
     }

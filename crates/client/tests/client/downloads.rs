@@ -1,7 +1,7 @@
 //! Downloads from the storage endpoints.
 
 use crate::mock::{create_genesis, run_with_timeout};
-use gerdt_client::{Client, ClientOptions, StorageClient};
+use gerdt_client::{Client, ClientOptions, DownloadError, StorageClient};
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
 use gerdt_types::{Hash, encode};
 use tokio::net::TcpListener;
@@ -33,4 +33,13 @@ fn name_lookups_use_no_blocking_thread_of_the_runtime() {
     let (_sender, receiver) = std::sync::mpsc::channel::<()>();
     runtime.spawn_blocking(move || receiver.recv());
     assert!(runtime.block_on(is_chunk_accepted("localhost", vec![0])));
+}
+
+#[test]
+fn too_few_shards_are_blamed_on_unreachable_holders_only_if_some_did_not_reply() {
+    for have_all_replied in [false, true] {
+        let error =
+            DownloadError::TooFewShards { valid_count: 1, required_count: 2, have_all_replied };
+        assert_eq!(error.to_string().contains("unreachable"), !have_all_replied, "{error}");
+    }
 }

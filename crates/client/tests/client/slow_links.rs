@@ -1,9 +1,13 @@
 //! Transfers that take longer than the hedge delay or the timeout, but never stall.
 
 use crate::mock::*;
-use gerdt_client::{Client, ClientOptions, StorageClient};
+use axum::{
+    body::Bytes,
+    http::{StatusCode, Uri},
+};
+use gerdt_client::{Client, ClientOptions, ReplyError, StorageClient, TransferError};
 use gerdt_types::api::{Admission, Submission};
-use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
+use gerdt_types::storage::{CHUNK_UPLOAD_PATH, ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
 use gerdt_types::{
     Hash, decode, encode,
     tables::{Accounts, Table},
@@ -41,6 +45,13 @@ async fn start_proxy(url: &str, bytes_per_s: usize) -> String {
         }
     });
     proxy_url
+}
+
+async fn start_server(routes: axum::Router) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    url
 }
 
 async fn create_slow_client(network: &Network) -> Client {
@@ -110,15 +121,13 @@ async fn concurrent_bulk_sends_do_not_flood_a_shared_uplink_with_copies() {
     let (link, request_count) =
         (Arc::new(tokio::sync::Mutex::new(())), Arc::new(AtomicUsize::new(0)));
     let counter = request_count.clone();
-    let routes = axum::Router::new().fallback(async move |body: axum::body::Bytes| {
+    let routes = axum::Router::new().fallback(async move |body: Bytes| {
         counter.fetch_add(1, Relaxed);
         let _transfer = link.lock().await;
         tokio::time::sleep(Duration::from_millis(150)).await;
         encode(&vec![Admission::Pending; decode::<Submission>(&body).unwrap().transactions.len()])
     });
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let validator_urls = vec![format!("http://{}", listener.local_addr().unwrap()); 4];
-    tokio::spawn(axum::serve(listener, routes).into_future());
+    let validator_urls = vec![start_server(routes).await; 4];
     let client =
         Client::new(create_genesis(), ClientOptions { validator_urls, ..Default::default() })
             .unwrap();
@@ -128,4 +137,63 @@ async fn concurrent_bulk_sends_do_not_flood_a_shared_uplink_with_copies() {
     let request_count = request_count.load(Relaxed);
     assert!(request_count < 2 * SEND_COUNT, "{request_count} requests");
     assert!(deliveries.iter().flatten().all(|delivery| delivery.pending_count > 0));
+}
+
+/// Returns a client with 100 URLs of a server that admits everything after `latency`, and the
+/// server's request count.
+async fn create_counted_client(latency: Duration) -> (Client, Arc<AtomicUsize>) {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    let routes = axum::Router::new().fallback(async move |body: Bytes| {
+        counter.fetch_add(1, Relaxed);
+        tokio::time::sleep(latency).await;
+        encode(&vec![Admission::Pending; decode::<Submission>(&body).unwrap().transactions.len()])
+    });
+    let options = ClientOptions {
+        validator_urls: vec![start_server(routes).await; 100],
+        ..Default::default()
+    };
+    (Client::new(create_genesis(), options).unwrap(), request_count)
+}
+
+#[tokio::test]
+async fn a_slow_bulk_send_is_not_copied_to_many_validators() {
+    for (latency_s, attempt) in [(2, 2), (7, 0)] {
+        let (client, request_count) = create_counted_client(Duration::from_secs(latency_s)).await;
+        let transactions = vec![client.sign_action(&create_signer(0), TRANSFER); 200];
+        assert!(client.send_transactions(&transactions, attempt).await[0].pending_count > 0);
+        assert!(request_count.load(Relaxed) <= 4, "attempt {attempt}: {request_count:?} requests");
+    }
+}
+
+#[tokio::test]
+async fn each_bulk_resend_reaches_more_validators_on_a_slow_uplink() {
+    let (client, request_count) = create_counted_client(Duration::from_secs(2)).await;
+    let transactions = vec![client.sign_action(&create_signer(0), TRANSFER); 200];
+    client.send_transactions(&transactions, 5).await;
+    run_with_timeout(async {
+        while request_count.load(Relaxed) <= 5 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_data_chunk_gets_a_reply_that_takes_longer_than_the_first_timeout() {
+    let network = Network::start().await;
+    let (forwarder, url) = (network.create_client(), network.urls[0].clone());
+    let routes = axum::Router::new().fallback(async move |uri: Uri, body: Bytes| {
+        if uri.path() == CHUNK_UPLOAD_PATH {
+            tokio::time::sleep(Duration::from_secs(16)).await;
+            return Err(StatusCode::INSUFFICIENT_STORAGE);
+        }
+        Ok(forwarder.post_bytes(&url, uri.path(), body, usize::MAX).await.unwrap())
+    });
+    let validator_urls = vec![start_server(routes).await];
+    let client = network.create_client_with(ClientOptions { validator_urls, ..Default::default() });
+    let data = gerdt_vm::SharedData::new(vec![7; 100]).unwrap();
+    let error = client.upload_data(&create_signer(0), &data).await.unwrap_err();
+    let TransferError::ChunkRefused { reason, .. } = error else { panic!("{error}") };
+    assert!(matches!(reason, ReplyError::Status { status: 507, .. }), "{reason}");
 }
