@@ -10,6 +10,8 @@
 
 DEFINE_DIVISION(__divti3)
 DEFINE_DIVISION(__modti3)
+DEFINE_DIVISION(__udivti3)
+DEFINE_DIVISION(__umodti3)
 
 #define DEFINE_CONVERSION(name, type)              \
     long __real_##name(type value);                \

@@ -17,15 +17,14 @@ fi
 # Results equal those of a native x86-64 build, which has a signed char and does not contract to FMA.
 options=(-O2 -ffp-contract=off -fno-pie -ffunction-sections -I "$sdk_directory")
 if [ "$compiler" = gfortran ]; then options+=("-specs=$sdk_directory/fortran.specs"); else options+=(-fsigned-char); fi
-# These checks and assembler/rewrite.awk fail a job where x86-64 would stop, or compute another number.
-options+=(-B "$sdk_directory/assembler" "-fsanitize=integer-divide-by-zero,float-cast-overflow"
-    -fsanitize-undefined-trap-on-error)
+# The checks of assembler/rewrite.awk, the plugin and the sanitizers fail a job where x86-64 would stop, or compute another number.
+options+=(-B "$sdk_directory/assembler" -fsanitize-undefined-trap-on-error)
 # An operation moves into the branch that uses it, so that no check fails on a value that merge discards.
 if [ "$compiler" = gfortran ]; then options+=(--param=sink-frequency-threshold=100); fi
 if [ "$compiler" = clang ]; then
     # Keep constants where the engine can fold them, and keep conditions as branches.
     options+=(-mllvm -disable-machine-licm -mllvm -disable-constant-hoisting -mllvm -jump-is-expensive=false)
-    options+=(-fno-integrated-as -ffixed-x31)
+    options+=(-fno-integrated-as -ffixed-x31 -fsanitize=integer-divide-by-zero)
     # The check of signbit that gcc gets from the plugin.
     [ -n "$GERDT_ALLOWS_NAN" ] || options+=("-D__builtin_signbit(x)=__extension__({ __auto_type __operand = (x); \
         __builtin_isnan(__operand) ? (__builtin_trap(), 0) : __builtin_signbit(__operand); })")
@@ -35,9 +34,10 @@ else
     options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants -ffixed-t6)
 fi
 sources=("$sdk_directory"/{memory,bits,arithmetic,division}.c)
-link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{__{div,mod}ti3,{l,ll}{round,rint}{,f,l}})
+link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{__{,u}{div,mod}ti3,{l,ll}{round,rint}{,f,l}})
 libraries=(-lm)
 
+plugin=
 case $machine_version/$compiler in
 2/gcc | 2/g++ | 2/gfortran)
     plugin=$("$sdk_directory/plugin/build.sh")
@@ -61,6 +61,8 @@ case $machine_version/$compiler in
     exit 2
     ;;
 esac
+# gcc's sanitizers change the order in which operands are evaluated, so the plugin checks casts where it can.
+[ -n "$plugin" ] || options+=(-fsanitize=float-cast-overflow)
 if [ "$machine_version" = 1 ]; then
     export GERDT_ASSEMBLER=riscv64-unknown-elf-as
     options+=(-march=rv64im -mabi=lp64 -mcmodel=medlow)

@@ -26,10 +26,13 @@ int main(void) {
     PRINT_IF_NAMED(remainder, left % right);
     PRINT_IF_NAMED(remainder_unsigned, (unsigned)left % (unsigned)right);
     PRINT_IF_NAMED(divide_wide, ((__int128)left << 64) / right >> 64);
+    PRINT_IF_NAMED(divide_wide_unsigned, ((unsigned __int128)left << 64) / right >> 64);
     PRINT_IF_NAMED(ldiv, ldiv(left, right).quot);
     PRINT_IF_NAMED(int, (int)number);
     PRINT_IF_NAMED(unsigned, (unsigned)number);
     PRINT_IF_NAMED(long, (long)(float)number);
+    PRINT_IF_NAMED(floor, floor(number));
+    PRINT_IF_NAMED(ceilf, ceilf(number));
     PRINT_IF_NAMED(lround, lround(number));
     PRINT_IF_NAMED(llrintf, llrintf(number));
     PRINT_IF_NAMED(fmax, fmax(number, right));

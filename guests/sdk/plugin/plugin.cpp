@@ -10,12 +10,15 @@ int (*gimplify_language_expression)(tree *, gimple_seq *, gimple_seq *);
 
 // The language's hook runs first, and evaluates the arguments whose order its standard defines.
 int gimplify_expression(tree *expression, gimple_seq *prefix, gimple_seq *suffix) {
-    tree call = *expression;
+    tree original = *expression;
     int status = gimplify_language_expression(expression, prefix, suffix);
-    if ((status != GS_OK && status != GS_UNHANDLED) || *expression != call || TREE_CODE(call) != CALL_EXPR)
+    if ((status != GS_OK && status != GS_UNHANDLED) || *expression != original)
         return status;
-    record_callee(call);
-    return prepare_call(call, prefix) ? status : GS_ERROR;
+    check_cast(original, prefix);
+    if (TREE_CODE(original) != CALL_EXPR)
+        return status;
+    record_callee(original);
+    return prepare_call(original, prefix) ? status : GS_ERROR;
 }
 
 const pass_data PASS_DATA = {GIMPLE_PASS, "gerdt", OPTGROUP_NONE, TV_NONE, PROP_ssa | PROP_cfg, 0, 0, 0, TODO_update_ssa};

@@ -27,6 +27,9 @@
 bool prepare_call(tree call, gimple_seq *prefix);
 void extend_narrow_values(function *body);
 
+// casts.cpp
+void check_cast(tree expression, gimple_seq *prefix);
+
 // reads.cpp
 void record_callee(tree call);
 void check_data_loads(function *body);

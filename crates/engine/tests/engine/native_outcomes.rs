@@ -67,6 +67,9 @@ fn invalid_arithmetic_fails_a_c_model() {
         "remainder -7 -1",
         "remainder_unsigned 2147483648 -1",
         "divide_wide 9 2",
+        "divide_wide_unsigned 9 2",
+        "floor -2.5 0",
+        "ceilf -2.5 0",
         "ldiv -9 2",
         "int 2147483647.9 0",
         "int -2147483648.9 0",
@@ -102,6 +105,9 @@ fn invalid_arithmetic_fails_a_c_model() {
             "remainder 1 0",
             "remainder_unsigned 1 0",
             "divide_wide 1 0",
+            "divide_wide_unsigned 1 0",
+            "floor nan 0",
+            "ceilf 1e19 0",
             "ldiv 1 0",
             "int nan 0",
             "int 2147483648 0",
@@ -187,6 +193,28 @@ fn gcc_evaluates_arguments_in_the_order_of_x86_64() {
         let elf = compile_guest("gerdt-c++", &[option, "tests/argument_order.cpp"]);
         assert_eq!(run_model(&elf, "").as_ref(), Ok(&expected), "{option}");
     }
+}
+
+#[test]
+#[ignore = "needs clang, g++ and g++-riscv64-linux-gnu"]
+fn checks_of_divisions_and_casts_keep_the_order_of_operands() {
+    for compiler in ["gerdt-cc", "gerdt-c++", "gerdt-clang"] {
+        for option in ["-O0", "-O2"] {
+            let elf = compile_guest(compiler, &[option, "tests/operand_order.c"]);
+            // x86-64 evaluates the left operand first in both expressions.
+            assert_eq!(run_model(&elf, "").unwrap(), "LL", "{compiler} {option}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-unknown-elf"]
+#[should_panic(expected = "known issue order-differs-without-plugin")]
+fn the_check_of_a_cast_keeps_the_order_of_operands_without_the_plugin() {
+    let elf = compile_guest("gerdt-cc", &["--machine", "1", "tests/operand_order.c"]);
+    let actual = run_model(&elf, "").unwrap();
+    assert!(actual.starts_with('L'), "the check of the division changed the order");
+    assert_eq!(actual, "LL", "known issue order-differs-without-plugin");
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# The SDK's checks reordered operands
+
+- **Found by:** The tester of models, a model.
+- **Symptom:** `read_integer() - read_integer() / count` and `read_integer() - (long)read_real()` read the right operand first, and paid 0.00 for
+  75,000.00. A regression of [x86-divergences](x86-divergences.md).
+- **Cause:** gcc's sanitizers wrap a division or a cast in a comma expression, which the front end moves before the other operand.
+- **Fix:** gcc gets neither option. `rewrite.awk` already checked every division instruction, and `arithmetic.c` now checks unsigned 128-bit divisions too.
+  The plugin inserts the sanitizer's check of a cast during gimplification, when the order is fixed. clang keeps both options.
+- **Open, as order-differs-without-plugin:** gcc without the plugin, as for machine version 1, keeps the sanitizer for casts, because an unchecked cast of a NaN
+  is the worse bug. Such a build already evaluates arguments in another order.
+- **Cost:** None.
+- **Tests:** `checks_of_divisions_and_casts_keep_the_order_of_operands`, `invalid_arithmetic_fails_a_c_model` and, expected to fail,
+  `the_check_of_a_cast_keeps_the_order_of_operands_without_the_plugin`.
