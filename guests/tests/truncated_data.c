@@ -18,6 +18,15 @@ double get_element(const double *elements, long index);
 
 __attribute__((noipa)) static double get_second(struct pair pair) { return pair.values[1]; }
 
+/* Optimization removes the last comparison, which changes nothing. */
+static void read_optional_values(FILE *file, long count) {
+    for (long position = 0; position < count; position++)
+        if (fscanf(file, "%lf", &values[position]) != 1)
+            return;
+    if (fscanf(file, "%lf", &values[count]) != 1)
+        return;
+}
+
 static double read_element(const char *method, long index) {
     FILE *file = fopen("data", "r");
     const double *elements = gerdt_get_data();
@@ -44,6 +53,12 @@ static double read_element(const char *method, long index) {
         memcpy(values, elements, byte_count);
     if (!strcmp(method, "fread"))
         fread(values, sizeof *values, index + 1, file);
+    if (!strcmp(method, "unused")) {
+        int count = fread(values, sizeof *values, index + 1, file);
+        (void)count;
+    }
+    if (!strcmp(method, "optional"))
+        read_optional_values(file, index);
     if (!strcmp(method, "read"))
         read(fileno(file), values, byte_count);
     if (!strcmp(method, "pread"))

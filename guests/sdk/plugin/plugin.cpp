@@ -21,16 +21,14 @@ int gimplify_expression(tree *expression, gimple_seq *prefix, gimple_seq *suffix
     return prepare_call(original, prefix) ? status : GS_ERROR;
 }
 
-const pass_data PASS_DATA = {GIMPLE_PASS, "gerdt", OPTGROUP_NONE, TV_NONE, PROP_ssa | PROP_cfg, 0, 0, 0, TODO_update_ssa};
+struct Pass : gimple_opt_pass {
+    void (*process_body)(function *);
 
-// Runs after the optimizations, so that it prevents none.
-struct FinalPass : gimple_opt_pass {
-    FinalPass() : gimple_opt_pass(PASS_DATA, g) {}
+    Pass(void (*process_body)(function *), unsigned finish_flags)
+        : gimple_opt_pass({GIMPLE_PASS, "*gerdt", OPTGROUP_NONE, TV_NONE, 0, 0, 0, 0, finish_flags}, g), process_body(process_body) {}
 
     unsigned execute(function *body) override {
-        extend_narrow_values(body);
-        check_discarded_reads(body);
-        check_data_loads(body);
+        process_body(body);
         return 0;
     }
 };
@@ -42,7 +40,15 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
         return 1;
     gimplify_language_expression = lang_hooks.gimplify_expr;
     lang_hooks.gimplify_expr = gimplify_expression;
-    register_pass_info pass = {new FinalPass, "optimized", 1, PASS_POS_INSERT_BEFORE};
-    register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, NULL, &pass);
+    register_pass_info passes[] = {
+        {new Pass(record_discarded_reads, 0), "cfg", 1, PASS_POS_INSERT_BEFORE},
+        // Here every function's callees are recorded, and no wrapper of _FORTIFY_SOURCE is inlined yet.
+        {new Pass(check_discarded_reads, TODO_update_ssa), "ssa", 1, PASS_POS_INSERT_AFTER},
+        // These run after the optimizations, so that they prevent none.
+        {new Pass(extend_narrow_values, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},
+        {new Pass(check_data_loads, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},
+    };
+    for (register_pass_info &pass : passes)
+        register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, NULL, &pass);
     return 0;
 }

@@ -33,4 +33,5 @@ void check_cast(tree expression, gimple_seq *prefix);
 // reads.cpp
 void record_callee(tree call);
 void check_data_loads(function *body);
+void record_discarded_reads(function *body);
 void check_discarded_reads(function *body);

@@ -11,6 +11,8 @@ const int PAGE_SHIFT = 12;
 bool maps_data = getenv("GERDT_MAPS_DATA");
 // Whether it can notice a short read without the read's result.
 bool queries_file_position;
+// The reads whose result the source discards.
+auto_vec<location_t> discarded_read_locations;
 
 bool is_listed(const char *name, std::initializer_list<const char *> names) {
     for (const char *listed_name : names)
@@ -19,11 +21,10 @@ bool is_listed(const char *name, std::initializer_list<const char *> names) {
     return false;
 }
 
-// Returns the standard name of the C library's function that `call` reads with, if nothing uses its result.
-const char *find_discarded_read(gcall *call) {
-    tree callee = gimple_call_fndecl(call), result = gimple_call_lhs(call);
-    if (!callee || !DECL_EXTERNAL(callee) || !in_system_header_at(DECL_SOURCE_LOCATION(callee)) ||
-        (result && (TREE_CODE(result) != SSA_NAME || !has_zero_uses(result))))
+// Returns the standard name of the C library's function that `statement` reads with, if any.
+const char *find_read_function(gimple *statement) {
+    tree callee = is_gimple_call(statement) ? gimple_call_fndecl(statement) : NULL_TREE;
+    if (!callee || !DECL_EXTERNAL(callee) || !in_system_header_at(DECL_SOURCE_LOCATION(callee)))
         return NULL;
     const char *symbol = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
     symbol += *symbol == '*';
@@ -31,6 +32,25 @@ const char *find_discarded_read(gcall *call) {
            : is_listed(symbol, {"pread", "pread64"})                           ? "pread"
            : is_listed(symbol, {"fgets", "fread", "read"})                     ? symbol
                                                                                : NULL;
+}
+
+tree match_operand(tree *operand, int *, void *value) { return *operand == value ? *operand : NULL_TREE; }
+
+// Whether a statement of `body` uses `value`, other than to copy it through `max_copy_count` variables to an unused one.
+bool is_used(gimple_seq body, tree value, int max_copy_count = 2) {
+    if (!value)
+        return false;
+    if (max_copy_count < 0 || !is_gimple_reg(value))
+        return true;
+    for (gimple *statement = body; statement; statement = statement->next) {
+        tree result = gimple_get_lhs(statement);
+        bool is_copy = gimple_assign_single_p(statement) || gimple_assign_cast_p(statement);
+        for (unsigned index = result == value; !is_gimple_debug(statement) && index < gimple_num_ops(statement); index++)
+            if (walk_tree(gimple_op_ptr(statement, index), match_operand, value, NULL) &&
+                (!is_copy || is_used(body, result, max_copy_count - 1)))
+                return true;
+    }
+    return false;
 }
 
 // Declares a function of absent_bytes.c.
@@ -150,6 +170,13 @@ void check_data_loads(function *body) {
     mark_virtual_operands_for_renaming(body);
 }
 
+// Optimization removes a comparison that changes nothing, so this examines the statements before any.
+void record_discarded_reads(function *body) {
+    for (gimple *statement = body->gimple_body; statement; statement = statement->next)
+        if (find_read_function(statement) && !is_used(body->gimple_body, gimple_call_lhs(statement)))
+            discarded_read_locations.safe_push(LOCATION_LOCUS(gimple_location(statement)));
+}
+
 // Redirects each read whose result the model discards to the function of absent_bytes.c that checks it.
 void check_discarded_reads(function *body) {
     if (queries_file_position)
@@ -157,10 +184,12 @@ void check_discarded_reads(function *body) {
     basic_block block;
     FOR_EACH_BB_FN(block, body)
         for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position)) {
-            gcall *call = dyn_cast<gcall *>(gsi_stmt(position));
-            if (const char *name = call ? find_discarded_read(call) : NULL) {
-                const char *checked_name = ACONCAT(("gerdt_checked_", name, NULL));
-                gimple_call_set_fndecl(call, declare_function(checked_name, gimple_call_fntype(call)));
+            gimple *call = gsi_stmt(position);
+            const char *name = find_read_function(call);
+            if (name && discarded_read_locations.contains(LOCATION_LOCUS(gimple_location(call)))) {
+                tree callee = declare_function(ACONCAT(("gerdt_checked_", name, NULL)), gimple_call_fntype(call));
+                TREE_NOTHROW(callee) = TREE_NOTHROW(gimple_call_fndecl(call));
+                gimple_call_set_fndecl(call, callee);
                 update_stmt(call);
             }
         }

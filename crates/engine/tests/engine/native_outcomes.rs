@@ -310,7 +310,9 @@ fn compile_reader(option: &str) -> Vec<u8> {
 /// Runs the program of [`compile_reader`] on 500 elements of 3, in binary or as text.
 fn read_element(elf: &[u8], method: &str, index: usize) -> Result<String, Status> {
     let data = match method {
-        "fscanf" | "fgets" | "text" | "terminator" => ["3"; 500].join("\n").into_bytes(),
+        "fscanf" | "fgets" | "text" | "terminator" | "optional" => {
+            ["3"; 500].join("\n").into_bytes()
+        }
         _ => 3f64.to_le_bytes().repeat(500),
     };
     run_model_with_data(elf, &format!("{method} {index}"), &data)
@@ -319,7 +321,7 @@ fn read_element(elf: &[u8], method: &str, index: usize) -> Result<String, Status
 const ABSENT_DATA: AbsentBytes = AbsentBytes::Data { offset: 4096 };
 
 fn assert_absent_element_fails(methods: &[&str]) {
-    for option in ["-O0", "-O2", "-O3"] {
+    for option in ["-O0", "-O2", "-O3", "-D_FORTIFY_SOURCE=2"] {
         let elf = compile_reader(option);
         for method in methods {
             assert_eq!(read_element(&elf, method, 499).as_deref(), Ok("3"), "{option} {method}");
@@ -338,7 +340,7 @@ fn a_load_of_absent_bytes_in_the_last_page_fails_the_job() {
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
 fn a_short_read_whose_result_the_model_discards_fails_the_job() {
-    assert_absent_element_fails(&["fread", "read", "pread", "fscanf", "fgets"]);
+    assert_absent_element_fails(&["fread", "unused", "read", "pread", "fscanf", "fgets"]);
 }
 
 #[test]
@@ -348,6 +350,7 @@ fn a_model_may_read_until_the_end_of_the_data_file() {
     for method in ["count", "text", "terminator"] {
         assert_eq!(read_element(&elf, method, 0).as_deref(), Ok("3"), "{method}");
     }
+    assert_eq!(read_element(&elf, "optional", 500).as_deref(), Ok("0"));
     let elf = compile_reader("-DCALLS_FEOF");
     assert_eq!(read_element(&elf, "fread", 500).as_deref(), Ok("-1"));
 }
