@@ -37,10 +37,12 @@ sources=("$sdk_directory"/{memory,bits,arithmetic,division}.c)
 link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{__{,u}{div,mod}ti3,{l,ll}{round,rint}{,f,l}})
 libraries=(-lm)
 
+object_directory=$(mktemp -d)
+trap 'rm -r "$object_directory"' EXIT
 plugin=
 case $machine_version/$compiler in
 2/gcc | 2/g++ | 2/gfortran)
-    plugin=$("$sdk_directory/plugin/build.sh")
+    plugin=$("$sdk_directory/plugin/build.sh" "$object_directory")
     command=("riscv64-linux-gnu-$compiler" ${plugin:+"-fplugin=$plugin"})
     ;;
 2/clang)
@@ -80,8 +82,6 @@ else
 fi
 
 # The SDK's sources are compiled apart, so that the model's language and options do not apply to them.
-object_directory=$(mktemp -d)
-trap 'rm -r "$object_directory"' EXIT
 # g++ would compile them as C++, even with -x c.
 (cd "$object_directory" && unset GERDT_MAPS_DATA && "${command[@]/%g++/gcc}" "${options[@]}" -c "${sources[@]}")
 # division.c follows the model's archives, whose members the linker takes only for undefined symbols.

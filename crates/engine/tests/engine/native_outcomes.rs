@@ -218,6 +218,22 @@ fn the_check_of_a_cast_keeps_the_order_of_operands_without_the_plugin() {
 }
 
 #[test]
+#[ignore = "needs g++ and gcc-riscv64-linux-gnu"]
+fn a_build_has_the_plugin_without_a_writable_cache() {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    let mut compiler = Command::new(format!("{GUESTS_DIRECTORY}/sdk/gerdt-cc"));
+    compiler.args(["tests/operand_order.c", "-o"]).arg(&path).current_dir(GUESTS_DIRECTORY);
+    compiler.envs([
+        ("HOME", "/dev/null"),
+        ("XDG_CACHE_HOME", "relative"),
+        ("CPATH", "/usr/riscv64-linux-gnu/include"),
+        ("LIBRARY_PATH", "/usr/riscv64-linux-gnu/lib"),
+    ]);
+    assert!(compiler.status().unwrap().success());
+    assert_eq!(run_model(&fs::read(path).unwrap(), "").unwrap(), "LL");
+}
+
+#[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
 fn narrow_values_pass_between_fortran_and_c_as_on_x86_64() {
     for option in ["-O0", "-O2"] {
