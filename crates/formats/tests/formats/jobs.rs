@@ -390,3 +390,18 @@ fn a_day_and_month_is_accepted_only_if_no_spreadsheet_wrote_it() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue incomplete-job-passes-as-title")]
+fn an_incomplete_job_that_resembles_a_title_is_refused() {
+    let result = count_program_jobs(&format!("Cologne,p,2027\n{PROGRAM_HEADER}\nj-1,p,9,9,5"));
+    assert!(result.is_err(), "known issue incomplete-job-passes-as-title");
+}
+
+#[test]
+#[should_panic(expected = "known issue reformatted-input-passes")]
+fn an_input_whose_digits_are_grouped_by_one_plain_space_is_refused() {
+    let header = PROGRAM_HEADER.replace(',', ";");
+    let result = count_program_jobs(&format!("{header}\na;p;9,00;9;12 500"));
+    assert!(result.is_err(), "known issue reformatted-input-passes");
+}
