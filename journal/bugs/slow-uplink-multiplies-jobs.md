@@ -11,3 +11,7 @@ further copies, for one second or while a transaction has only refusals.
 **Cost.** Redundant copies start one round trip later. If replies take over a second, resend k reaches k + 1 validators instead of 10^k.
 
 **Tests.** `slow_links::a_slow_bulk_send_is_not_copied_to_many_validators`, `slow_links::each_bulk_resend_reaches_more_validators_on_a_slow_uplink`.
+
+**Open: small-sends-fill-slow-uplink.** A send below 16 KiB still doubles its fan-out every second. With 100 URLs, a program of 5 KiB stalled three of five
+submissions at 128 kbit/s, and failed one at 64 kbit/s. Both rates work with 4 URLs. Pacing such sends too was not tried: it would slow the failover of most writes.
+`slow_links::a_slow_small_send_is_not_copied_to_many_validators` is expected to fail.
