@@ -88,11 +88,14 @@ fi
 mv "$object_directory"/division.{o,obj}
 # The others precede --defsym, which refers to their symbols.
 for object in "$object_directory"/*.o; do link_options=(-Xlinker "$object" "${link_options[@]}"); done
-# A source that maps the data file may pass the pointer to the others, so the plugin checks the loads of all.
-for argument; do
-    case $argument in
-    *.c | *.cc | *.cpp | *.cxx) if grep -qsE '\b(gerdt_get_data|mmap) *\(' -- "$argument"; then export GERDT_MAPS_DATA=1; fi ;;
-    esac
-done
-# Link-time optimization would hide from rewrite.awk the language of a function, and which object defines it.
-"${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto -Xlinker "$object_directory/division.obj" "${libraries[@]}"
+
+build_model() {
+    # Link-time optimization would hide from rewrite.awk the language of a function, and which object defines it.
+    "${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto -Xlinker "$object_directory/division.obj" "${libraries[@]}"
+}
+
+# A source that maps the data file may pass the pointer to the others, so these are compiled again with checked loads.
+# Standard input can be read only once.
+for argument; do if [ "$argument" = - ]; then export GERDT_MAPS_DATA=1; fi; done
+GERDT_REPORT_DIRECTORY=$object_directory build_model "$@"
+if [ -e "$object_directory/checked" ] && [ -e "$object_directory/unchecked" ]; then GERDT_MAPS_DATA=1 build_model "$@" -w; fi

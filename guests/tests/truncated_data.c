@@ -35,6 +35,8 @@ static double read_element(const char *method, long index) {
         return elements[index];
     if (!strcmp(method, "mmap"))
         return get_element(mmap(NULL, sizeof values, PROT_READ, MAP_PRIVATE, fileno(file), 0), index);
+    if (!strcmp(method, "writable"))
+        return get_element(mmap(NULL, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE, fileno(file), 0), index);
     if (!strcmp(method, "struct"))
         return get_second(*(const struct pair *)(elements + index - 1));
     if (!strcmp(method, "loop")) {

@@ -20,6 +20,7 @@ buffer is the program's own zeroed array. So the bug stays open for a binary tha
 **The compiler sees the difference.** The SDK's gcc plugin redirects a read whose result is unused to a function that fails the job if the data file ended first.
 Two valid idioms are exempt: a source file that calls `feof` or `ftell`, and a text that is read into a larger buffer. `-Werror=unused-result` was rejected,
 because it refuses every model that ignores a result, even with a complete file. clang and C++ streams, whose state is a field and no result, are not covered.
+For streams, a rule like that for `feof` may work, and is untried.
 
 **Cost.** These fail although they run on Linux: a probe far past the end of the file, and a rebuilt model that discards the count of a binary read into a larger buffer.
 

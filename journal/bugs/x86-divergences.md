@@ -5,8 +5,8 @@
 
 **Cause.** RISC-V defines results where x86-64 traps or defines other ones, and the languages leave the choice open.
 
-**Fix.** The first three fail the job with `ebreak`. In C and C++ the compiler's `float-cast-overflow` check covers casts. gfortran has no such
-check, and gcc's check of divisions omits the smallest integer by -1, so the SDK's `rewrite.awk` checks divisions in all languages, and
+**Fix.** The first three fail the job with `ebreak`. In C and C++ the compiler's `float-cast-overflow` check covers casts, which
+[the plugin inserts](sanitizer-reorders-operands.md) for gcc. The SDK's `rewrite.awk` checks divisions in all languages, and
 Fortran's conversions, `min` and `max`. `division.c` and `arithmetic.c` do so for `div`, 128-bit divisions, `lround` and `lrint`. Checking C's casts in the assembly was rejected,
 because compilers may execute a conversion before the condition that guards it. In Fortran that can fail a valid job, visibly.
 

@@ -23,7 +23,8 @@ Only sources that can see the file are checked: checking all added 0 to 63% more
 The first checks read the file's length and address, so the sample demanded a data file of models that use none.
 
 **Still open** for a program that the plugin has not checked. It reads the zeros that Linux guarantees for a mapping, so its outcome is the native one, and only the
-sample examines it. RV64IM programs and batches of version 2 have only the sample for whole pages too. Two designs in the machine were rejected without being built:
+sample examines it. RV64IM programs and batches of version 2 have only the sample for whole pages too. For clang,
+`-fsanitize-coverage=func,trace-loads` could call a check at each load, which is untried. Two designs in the machine are possible, and were rejected for their cost without being built:
 - Leaving the last page unmapped. Translated code loses its registers at a fault, so a table below 4 KiB would run wholly in the interpreter.
 - A second view of the file that ends at a page boundary. Its start must stay aligned, which leaves up to 16 zeros after the file and 4,080 before it, and every
   worker would hold another copy. Existing programs and `mmap` could not use it.

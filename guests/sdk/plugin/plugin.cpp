@@ -50,5 +50,6 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
     };
     for (register_pass_info &pass : passes)
         register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, NULL, &pass);
+    register_callback(plugin->base_name, PLUGIN_FINISH_UNIT, report_load_checks, NULL);
     return 0;
 }

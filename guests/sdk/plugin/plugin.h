@@ -32,6 +32,7 @@ void check_cast(tree expression, gimple_seq *prefix);
 
 // reads.cpp
 void record_callee(tree call);
+void report_load_checks(void *event_data, void *user_data);
 void check_data_loads(function *body);
 void record_discarded_reads(function *body);
 void check_discarded_reads(function *body);

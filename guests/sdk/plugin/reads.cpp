@@ -21,13 +21,18 @@ bool is_listed(const char *name, std::initializer_list<const char *> names) {
     return false;
 }
 
+// Returns the linker's name of the external `function`, which `asm` or Fortran's `bind` may have set.
+const char *get_symbol(tree function) {
+    const char *symbol = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(function));
+    return symbol + (*symbol == '*');
+}
+
 // Returns the standard name of the C library's function that `statement` reads with, if any.
 const char *find_read_function(gimple *statement) {
     tree callee = is_gimple_call(statement) ? gimple_call_fndecl(statement) : NULL_TREE;
     if (!callee || !DECL_EXTERNAL(callee) || !in_system_header_at(DECL_SOURCE_LOCATION(callee)))
         return NULL;
-    const char *symbol = IDENTIFIER_POINTER(DECL_ASSEMBLER_NAME(callee));
-    symbol += *symbol == '*';
+    const char *symbol = get_symbol(callee);
     return is_listed(symbol, {"fscanf", "__isoc99_fscanf", "__isoc23_fscanf"}) ? "fscanf"
            : is_listed(symbol, {"pread", "pread64"})                           ? "pread"
            : is_listed(symbol, {"fgets", "fread", "read"})                     ? symbol
@@ -145,8 +150,15 @@ void insert_check(const Load &load, tree data_end, tree fail_function) {
 void record_callee(tree call) {
     tree callee = get_callee_fndecl(call);
     const char *name = callee && DECL_NAME(callee) ? IDENTIFIER_POINTER(DECL_NAME(callee)) : "";
-    maps_data |= is_listed(name, {"gerdt_get_data", "mmap", "mmap64"});
+    maps_data |= !strcmp(name, "gerdt_get_data") || (*name && DECL_EXTERNAL(callee) && is_listed(get_symbol(callee), {"mmap", "mmap64"}));
     queries_file_position |= is_listed(name, {"feof", "feof_unlocked", "ftell", "ftello"});
+}
+
+// Tells compile.sh whether this translation unit's loads are checked.
+void report_load_checks(void *, void *) {
+    const char *directory = getenv("GERDT_REPORT_DIRECTORY");
+    if (FILE *file = directory ? fopen(ACONCAT((directory, maps_data ? "/checked" : "/unchecked", NULL)), "w") : NULL)
+        fclose(file);
 }
 
 // Page protection is too coarse for the rest of the data file's last page.

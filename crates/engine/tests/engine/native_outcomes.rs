@@ -370,3 +370,33 @@ fn a_model_may_read_until_the_end_of_the_data_file() {
     let elf = compile_reader("-DCALLS_FEOF");
     assert_eq!(read_element(&elf, "fread", 500).as_deref(), Ok("-1"));
 }
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn a_mapping_under_another_name_is_checked_in_every_source() {
+    let elf = compile_guest("gerdt-fortran", &["tests/get_element.c", "tests/mapped_data.f90"]);
+    let data = 3f64.to_le_bytes().repeat(500);
+    assert_eq!(run_model_with_data(&elf, "499", &data).as_deref(), Ok("3.0\\n"));
+    let expected = Err(Status::Trapped(ABSENT_DATA.to_trap()));
+    assert_eq!(run_model_with_data(&elf, "500", &data), expected);
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue truncation-checks-miss-sdk-builds")]
+fn a_load_of_absent_bytes_from_a_writable_mapping_fails_the_job() {
+    let elf = compile_reader("-O2");
+    assert_eq!(read_element(&elf, "writable", 499).as_deref(), Ok("3"));
+    let actual = read_element(&elf, "writable", 500);
+    assert!(actual.is_err(), "known issue truncation-checks-miss-sdk-builds");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue truncation-checks-miss-sdk-builds")]
+fn a_discarded_short_read_of_binary_data_without_control_bytes_fails_the_job() {
+    let (elf, data) = (compile_reader("-O2"), [200; 4000]);
+    assert!(run_model_with_data(&elf, "fread 499", &data).is_ok());
+    let actual = run_model_with_data(&elf, "fread 500", &data);
+    assert!(actual.is_err(), "known issue truncation-checks-miss-sdk-builds");
+}
