@@ -1,4 +1,4 @@
-/* The libraries' conversions to integers and 128-bit divisions, with the checks that a model's own code gets. */
+/* The libraries' conversions to integers, 128-bit divisions and copysign, with the checks that a model's own code gets. */
 
 #define DEFINE_DIVISION(name)                                     \
     __int128 __real_##name(__int128 dividend, __int128 divisor);  \
@@ -27,3 +27,7 @@ DEFINE_CONVERSIONS(lround)
 DEFINE_CONVERSIONS(llround)
 DEFINE_CONVERSIONS(lrint)
 DEFINE_CONVERSIONS(llrint)
+
+/* rewrite.awk checks the instructions of these. */
+double __wrap_copysign(double magnitude, double sign) { return __builtin_copysign(magnitude, sign); }
+float __wrap_copysignf(float magnitude, float sign) { return __builtin_copysignf(magnitude, sign); }

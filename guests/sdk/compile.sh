@@ -50,6 +50,9 @@ case $machine_version/$compiler in
     gcc_directory=$(dirname "$(riscv64-linux-gnu-gcc -print-libgcc-file-name)")
     command=(clang --target=riscv64-linux-gnu -Qunused-arguments --sysroot=/usr/riscv64-linux-gnu
         -B "$gcc_directory" -L "$gcc_directory" --ld-path="$(command -v riscv64-linux-gnu-ld)")
+    # clang would execute the checked instruction before the condition that guards it, but not a call.
+    options+=(-fno-builtin-copysign{,f})
+    link_options+=("-Wl,--wrap=copysign"{,f})
     ;;
 1/gcc) command=(riscv64-unknown-elf-gcc --specs=picolibc.specs --picolibc-buildtype=release -nostartfiles) ;;
 1/clang)

@@ -15,6 +15,13 @@ static long read_integer(void) {
 
 __attribute__((noinline)) static long subtract(long left, long right) { return left - right; }
 
+__attribute__((noinline)) static double sum_trends(const volatile long *step, double trend) {
+    double sum = 0;
+    for (long index = 0; index < 3; index++)
+        sum += *step > 0 && !isnan(trend) ? copysign(1, trend) : *step;
+    return sum;
+}
+
 int main(void) {
     char name[32], left_text[32];
     if (scanf("%31s %31s", name, left_text) != 2)
@@ -38,6 +45,7 @@ int main(void) {
     PRINT_IF_NAMED(fmax, fmax(number, right));
     PRINT_IF_NAMED(copysign, copysign(2, number / right));
     PRINT_IF_NAMED(copysign_nan, isnan(copysign(number * 3, number)) != 0);
+    PRINT_IF_NAMED(copysign_guarded, sum_trends(&right, number));
     PRINT_IF_NAMED(signbit, signbit(number / right) != 0);
     PRINT_IF_NAMED(signbit_float, signbit((float)number) != 0);
     PRINT_IF_NAMED(sign_of_bits, ((union { double value; long bits; }){number / right}).bits < 0);

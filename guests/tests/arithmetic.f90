@@ -6,6 +6,7 @@ end function
 
 program arithmetic
     use iso_c_binding
+    use ieee_arithmetic
     implicit none
     interface
         integer function convert_to_char(code) bind(c)
@@ -54,6 +55,10 @@ program arithmetic
     case ('result'); print '(i0)', ichar(narrow_to_char(right))
     case ('callback'); print '(i0)', call_with_char(c_funloc(get_code), right)
     case ('merge_scalar'); print '(f0.1)', merge(1d0, min(max(right - left, 0d0), 9d0), isnan(left))
+    case ('merge_floor'); print '(i0)', sum(merge(1, floor([left, 2.5d0]), ieee_is_nan([left, 2.5d0])))
+    case ('is_negative'); print '(l1)', ieee_is_negative(left)
+    case ('copy_sign'); print '(f0.1)', ieee_copy_sign(2.0, left/right)
+    case ('copy_sign_nan'); print '(l1)', ieee_is_nan(ieee_copy_sign(3*left, left))
     case ('merge_used'); print '(f0.1)', merge(1d0, max(left, 0d0), right > 0)
     case ('overwrite'); block
         real(8), volatile :: depths(2)

@@ -35,19 +35,44 @@ bool evaluate_in_reverse(tree call, gimple_seq *prefix) {
     return true;
 }
 
-bool needs_nan_check(tree call) {
-    static const char *allows_nan = getenv("GERDT_ALLOWS_NAN");
-    return !(allows_nan && *allows_nan) &&
-           (is_builtin_call(call, BUILT_IN_SIGNBIT) || is_builtin_call(call, BUILT_IN_SIGNBITF) ||
-            is_builtin_call(call, BUILT_IN_SIGNBITL));
+bool is_signbit_call(tree expression) {
+    return is_builtin_call(expression, BUILT_IN_SIGNBIT) || is_builtin_call(expression, BUILT_IN_SIGNBITF) ||
+           is_builtin_call(expression, BUILT_IN_SIGNBITL);
 }
 
-// The sign of a NaN depends on the processor.
-void trap_on_nan(tree &operand, gimple_seq *prefix) {
+// gfortran expands ieee_copy_sign(x, y) to copysign(x, signbit(y) != 0 ? -1 : 1). Returns that signbit, if `call` has one.
+tree find_copied_signbit(tree call) {
+    if (!is_builtin_call(call, BUILT_IN_COPYSIGN) && !is_builtin_call(call, BUILT_IN_COPYSIGNF) &&
+        !is_builtin_call(call, BUILT_IN_COPYSIGNL))
+        return NULL_TREE;
+    tree sign = CALL_EXPR_ARG(call, 1), condition = TREE_CODE(sign) == COND_EXPR ? COND_EXPR_COND(sign) : NULL_TREE;
+    return condition && COMPARISON_CLASS_P(condition) && is_signbit_call(TREE_OPERAND(condition, 0)) ? TREE_OPERAND(condition, 0) : NULL_TREE;
+}
+
+// Evaluates `operand` into a variable, and returns the condition that it is a NaN.
+tree create_nan_test(tree &operand, gimple_seq *prefix) {
     operand = get_initialized_tmp_var(operand, prefix, NULL, false);
-    tree is_nan = fold_build2(UNORDERED_EXPR, boolean_type_node, operand, operand);
+    return fold_build2(UNORDERED_EXPR, boolean_type_node, operand, operand);
+}
+
+void insert_trap(tree condition, gimple_seq *prefix) {
     tree trap = build_call_expr(builtin_decl_explicit(BUILT_IN_TRAP), 0);
-    gimplify_and_add(build3(COND_EXPR, void_type_node, is_nan, trap, NULL_TREE), prefix);
+    gimplify_and_add(build3(COND_EXPR, void_type_node, condition, trap, NULL_TREE), prefix);
+}
+
+// The sign of a NaN depends on the processor. Fortran's other use of signbit, ieee_is_negative, is false for every NaN.
+void check_nan_sign(tree call, gimple_seq *prefix) {
+    static const char *allows_nan = getenv("GERDT_ALLOWS_NAN");
+    if (allows_nan && *allows_nan)
+        return;
+    if (!lang_GNU_Fortran()) {
+        if (is_signbit_call(call))
+            insert_trap(create_nan_test(CALL_EXPR_ARG(call, 0), prefix), prefix);
+    } else if (tree signbit_call = find_copied_signbit(call)) {
+        tree is_nan_sign = create_nan_test(CALL_EXPR_ARG(signbit_call, 0), prefix);
+        tree is_number = invert_truthvalue(create_nan_test(CALL_EXPR_ARG(call, 0), prefix));
+        insert_trap(build2(TRUTH_ANDIF_EXPR, boolean_type_node, is_nan_sign, is_number), prefix);
+    }
 }
 
 bool is_narrow_integer(tree value) {
@@ -98,8 +123,7 @@ void extend_result(gimple_stmt_iterator position) {
 
 // Appends to `prefix` what precedes `call`. Returns false on an error.
 bool prepare_call(tree call, gimple_seq *prefix) {
-    if (needs_nan_check(call))
-        trap_on_nan(CALL_EXPR_ARG(call, 0), prefix);
+    check_nan_sign(call, prefix);
     return !depends_on_argument_order(call) || evaluate_in_reverse(call, prefix);
 }
 

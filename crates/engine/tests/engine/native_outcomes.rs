@@ -80,6 +80,8 @@ fn invalid_arithmetic_fails_a_c_model() {
         "fmax nan 3",
         "copysign -1 3",
         "copysign_nan nan 0",
+        "copysign_guarded nan 2",
+        "copysign_guarded -5 2",
         "signbit -0 1",
         "signbit 1 0",
         "signbit_float -inf 0",
@@ -136,6 +138,10 @@ fn invalid_arithmetic_fails_a_fortran_model() {
         ("max 2.5 1", "2.5"),
         ("min inf 1", "1.0"),
         ("sign -1 3", "-2.0"),
+        ("is_negative -1 0", "T"),
+        ("is_negative nan 0", "F"),
+        ("copy_sign -1 3", "-2.0"),
+        ("copy_sign_nan nan 0", "T"),
         ("divide_wide 3 2", "40"),
     ] {
         assert_eq!(run_model(&elf, input), Ok(format!("{expected}\\n")), "{input}");
@@ -152,6 +158,7 @@ fn invalid_arithmetic_fails_a_fortran_model() {
         "max nan 0",
         "min nan 0",
         "sign 0 0",
+        "copy_sign 0 0",
         "divide_wide 3 0",
     ];
     assert_failed_checks(&elf, &invalid_inputs);
@@ -297,6 +304,7 @@ fn a_nan_that_merge_discards_needs_no_option() {
     for option in ["-O1", "-O2", "-O3"] {
         let elf = compile_guest("gerdt-fortran", &[&[option], &FORTRAN_SOURCES[..]].concat());
         assert_eq!(run_model(&elf, "merge nan 0").as_deref(), Ok("3.0\\n"), "{option}");
+        assert_eq!(run_model(&elf, "merge_floor nan 0").as_deref(), Ok("3\\n"), "{option}");
         assert_eq!(run_model(&elf, "merge_scalar nan 0").as_deref(), Ok("1.0\\n"), "{option}");
         assert_eq!(run_model(&elf, "merge_used nan 1").as_deref(), Ok("1.0\\n"), "{option}");
         assert_failed_checks(&elf, &["merge_used nan 0"]);
@@ -308,6 +316,15 @@ fn a_nan_that_merge_discards_needs_no_option() {
 #[should_panic(expected = "known issue fortran-overwritten-nan-fails")]
 fn a_nan_that_is_stored_and_overwritten_needs_no_option() {
     let actual = run_model(&compile_guest("gerdt-fortran", &FORTRAN_SOURCES), "overwrite nan 0");
+    assert_eq!(actual.as_deref(), Ok("3.0\\n"), "known issue fortran-overwritten-nan-fails");
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue fortran-overwritten-nan-fails")]
+fn a_nan_that_merge_discards_needs_no_option_in_a_debug_build() {
+    let elf = compile_guest("gerdt-fortran", &[&["-Og"], &FORTRAN_SOURCES[..]].concat());
+    let actual = run_model(&elf, "merge nan 0");
     assert_eq!(actual.as_deref(), Ok("3.0\\n"), "known issue fortran-overwritten-nan-fails");
 }
 
