@@ -41,6 +41,8 @@ program arithmetic
     case ('remainder'); print '(i0)', mod(int(left), right)
     case ('int'); print '(i0)', int(left)
     case ('long'); print '(i0)', int(real(left), 8)
+    case ('floor_wide'); print '(i0)', floor(left, 16)
+    case ('int_quad'); print '(i0)', int(real(left, 16)/3)
     case ('floor'); print '(i0)', floor(left)
     case ('nint'); print '(i0)', nint(left)
     case ('max'); print '(f0.1)', max(left, real(right, 8))

@@ -1,4 +1,4 @@
-// Fails a job whose C or C++ code converts a floating-point value that the integer type cannot hold.
+// Fails a job that converts a floating-point value that the integer type cannot hold.
 // -fsanitize=float-cast-overflow inserts the same check, but makes gcc evaluate the cast before the other operand.
 #include "plugin.h"
 
@@ -25,8 +25,12 @@ tree *find_converted_operand(tree expression) {
 // Appends to `prefix` the check of `expression`, if it is such a conversion.
 void check_cast(tree expression, gimple_seq *prefix) {
     tree *operand = find_converted_operand(expression);
-    // rewrite.awk checks Fortran's conversions. Later passes gimplify too, and cannot take a branch.
-    if (!operand || !SCALAR_FLOAT_TYPE_P(TREE_TYPE(*operand)) || lang_GNU_Fortran() || (cfun->curr_properties & PROP_gimple_any))
+    // Later passes gimplify too, and cannot take a branch.
+    if (!operand || !SCALAR_FLOAT_TYPE_P(TREE_TYPE(*operand)) || (cfun->curr_properties & PROP_gimple_any))
+        return;
+    // rewrite.awk checks Fortran's conversion instructions, after they have moved below the mask of a merge.
+    bool is_instruction = TYPE_PRECISION(TREE_TYPE(*operand)) <= 64 && TYPE_PRECISION(TREE_TYPE(expression)) <= 64;
+    if (lang_GNU_Fortran() && is_instruction)
         return;
     *operand = get_initialized_tmp_var(*operand, prefix, NULL, false);
     if (tree check = ubsan_instrument_float_cast(input_location, TREE_TYPE(expression), *operand))
