@@ -5,9 +5,11 @@ use crate::ledger::{
     Ledger, Plan, PlanError, PlanResult, Result, get_key_range, require_condition,
 };
 use crate::schema::UnallocatedLimits;
-use gerdt_types::limits::{MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_VERIFIER_COUNT};
+use gerdt_types::limits::{
+    MAX_BATCH_JOB_COUNT, MAX_RULE_ENTRY_COUNT, MAX_SMALL_INPUT_BYTES, MAX_VERIFIER_COUNT,
+};
 use gerdt_types::tables::{
-    BatchNames, Batches, DataFiles, DeclaredRates, JobNames, JobSpecs, Jobs,
+    BatchNames, Batches, DataFiles, DeclaredRates, JobHeaders, JobNames, JobSpecs, Jobs,
     SubmitterAuthorizations, Table,
 };
 use gerdt_types::{
@@ -132,6 +134,10 @@ impl Ledger<'_> {
                 let id = JobId { batch: number, index };
                 ledger.put_row::<JobNames>(&(number, name_hash), &index);
                 ledger.put_row::<JobSpecs>(&id, spec);
+                if ledger.protocol_version >= 5 && spec.input.len() > MAX_SMALL_INPUT_BYTES {
+                    ledger
+                        .put_row::<JobHeaders>(&id, &JobSpec { input: Vec::new(), ..spec.clone() });
+                }
                 ledger.create_job(id, state)?;
             }
             batch.added_count += specs.len() as u32;

@@ -19,6 +19,8 @@ pub const MAX_TRANSACTION_LIFETIME_BLOCKS: u64 = 4096;
 pub const RECEIPT_RETENTION_BLOCKS: u64 = 4096;
 /// UTF-8 size of a batch name, job name or beneficiary reference.
 pub const MAX_NAME_BYTES: usize = 128;
+/// A job with a larger input also has a row in [`crate::tables::JobHeaders`].
+pub const MAX_SMALL_INPUT_BYTES: usize = 512;
 /// Jobs in one batch.
 pub const MAX_BATCH_JOB_COUNT: u32 = 1_000_000;
 /// Steps of one job: about a day of one core.

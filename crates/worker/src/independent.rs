@@ -18,9 +18,7 @@ use std::{ops::Bound, sync::Arc, time::Duration};
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{Claims, Jobs, Table};
-use gerdt_types::{
-    AccountId, Claim, Hash, Height, JobId, JobSpec, JobTerms, KeyRange, Role, Trace,
-};
+use gerdt_types::{AccountId, Claim, Hash, Height, JobId, JobTerms, KeyRange, Role, Trace};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -29,7 +27,7 @@ use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
 use crate::requests::skip_outage;
 use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
 use discovery::{Discovery, JobFinder, SelectedJob};
-use executions::ExecutionQueue;
+use executions::{ExecutionQueue, PartialSpec};
 use extensions::{Backlog, DueJob, repeat_extensions};
 use traces::TraceStore;
 
@@ -81,7 +79,7 @@ enum Verdict {
 }
 
 struct WatchedJob {
-    spec: Arc<JobSpec>,
+    spec: PartialSpec,
     terms: JobTerms,
     /// Present while the job is queued for a core or has one.
     execution: Option<DropGuard>,
@@ -280,12 +278,13 @@ impl Watcher {
                 backlog.due_jobs.push(DueJob {
                     id: *id,
                     deadline_height,
-                    limit: job.spec.limit,
+                    limit: job.spec.fields.limit,
                     terms: job.terms,
                     earlier_count: count - 1,
                 });
-            } else {
-                backlog.max_bond = backlog.max_bond.max(job.terms.bond);
+            } else if job.claim_sender.is_none() {
+                backlog.max_replay_share =
+                    backlog.max_replay_share.max(Some(job.terms.replay_share));
             }
         }
         self.backlog.send_replace(backlog);
@@ -305,7 +304,7 @@ impl Watcher {
                 job.claim_sender.iter().for_each(AbortOnDropHandle::abort);
             } else if job.claim_sender.is_none() && claims.iter().any(|(_, claim)| is_wrong(claim))
             {
-                tracing::warn!(job = %id, name = job.spec.name, "a standing trace differs; claiming");
+                tracing::warn!(job = %id, name = job.spec.fields.name, "a standing trace differs; claiming");
                 let (client, signer) = (self.client.clone(), self.signer.clone());
                 let deadline_height = job.deadline_height.subscribe();
                 let sender =
@@ -329,11 +328,11 @@ impl Watcher {
         match new_verdict.or(job.saved_verdict) {
             Some(Verdict::Confirmed) => self.settled.confirmed_count += 1,
             Some(Verdict::Contradicted) => {
-                tracing::error!(job = %id, name = job.spec.name, "the job settled on another trace");
+                tracing::error!(job = %id, name = job.spec.fields.name, "the job settled on another trace");
                 self.settled.contradicted_count += 1;
             }
             None => {
-                tracing::warn!(job = %id, name = job.spec.name, "the job settled before its check");
+                tracing::warn!(job = %id, name = job.spec.fields.name, "the job settled before its check");
                 self.settled.missed_count += 1;
             }
         }
@@ -356,7 +355,7 @@ impl Watcher {
 impl From<SelectedJob> for WatchedJob {
     fn from(SelectedJob { spec, terms, trace, verdict }: SelectedJob) -> Self {
         Self {
-            spec: spec.into(),
+            spec,
             terms,
             execution: None,
             trace,

@@ -206,6 +206,9 @@ define_tables! {
     SuspensionCounts = 88: WorkerId => u64;
     /// The first height under protocol version 5, if a block activated it.
     Version5Heights = 89: () => Height;
+    /// Since version 5, [`JobSpecs`] with an empty `input`, for each job whose input is larger than
+    /// [`limits::MAX_SMALL_INPUT_BYTES`] (C1).
+    JobHeaders = 90: JobId => JobSpec;
     /// The commitment for machine version 3 of each RV64GC program that is prepared for it (C1).
     Machine3Programs = 120: Hash => gerdt_vm::ProgramCommitment;
     /// The part of its slashed bonds and penalties that each account has not paid yet (S8).

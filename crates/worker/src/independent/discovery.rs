@@ -1,24 +1,30 @@
 //! Finds the selected jobs. It is a task of its own, because an owner decides how much it reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
+use std::{convert::Infallible, ops::Range};
 
 use gerdt_client::{Client, ClientError, decode_rows};
-use gerdt_types::tables::{BatchNames, Batches, DeclaredRates, JobSpecs, ProgramCaps, Table};
+use gerdt_types::tables::{
+    BatchNames, Batches, DeclaredRates, JobHeaders, JobSpecs, ProgramCaps, Table,
+};
 use gerdt_types::{
     Batch, BatchNumber, JobId, JobSpec, JobTerms, KeyRange, ProgramRates, Row, Trace,
 };
 use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, watch};
 
+use super::executions::PartialSpec;
 use super::traces::TraceStore;
 use super::windows::fetch_closing_jobs;
 use super::{JobSelection, Verdict, create_poll_interval, get_poll_blocks};
 use crate::requests::skip_outage;
 
+/// Consecutive job indexes of one batch.
+type JobRange = (BatchNumber, Range<u32>);
+
 /// A selected job, with what an earlier process has saved about it.
 pub(super) struct SelectedJob {
-    pub spec: JobSpec,
+    pub spec: PartialSpec,
     /// Under the current rules, which may have changed since its admission.
     pub terms: JobTerms,
     pub trace: Option<Trace>,
@@ -125,12 +131,16 @@ impl JobFinder {
 
     /// A batch with a saved trace may have settled while no process ran, so it is selected too.
     async fn select_existing_batches(&self) -> Result<(), ClientError> {
-        let names = self.client.scan_rows::<BatchNames>(&self.selection.owner).await?.value;
-        let numbers = Vec::from_iter(names.into_iter().map(|(_, number)| number));
+        let names = self.client.scan_rows::<BatchNames>(&self.selection.owner).await?;
+        let numbers = Vec::from_iter(names.value.into_iter().map(|(_, number)| number));
         let batches = self.client.get_rows::<Batches>(&numbers).await?.value;
         let (batch_ids, saved_numbers) = (&self.selection.batch_ids, self.traces.list_batches());
         let mut progress = self.progress.lock();
         for (number, batch) in numbers.into_iter().zip(batches) {
+            // Earlier pages of `names` may lack lower numbers, so the first poll reads this batch.
+            if batch.as_ref().is_some_and(|batch| batch.created_height > names.height) {
+                continue;
+            }
             progress.next_number = progress.next_number.max(number + 1);
             if batch.is_some_and(|Batch { spec, settled_count, .. }| match batch_ids.is_empty() {
                 true => settled_count < spec.job_count || saved_numbers.contains(&number),
@@ -169,7 +179,7 @@ impl JobFinder {
             (numbers.map(Batches::get_prefix_range).chain([new_range]).collect(), *next_number)
         };
         let rows = self.client.read_ranges(ranges).await?.value.concat();
-        let (batches, mut spec_ranges) = (self.select_batches(&rows)?, Vec::new());
+        let (batches, mut job_ranges) = (self.select_batches(&rows)?, Vec::new());
         let last_number = rows.last().map(Batches::decode_row).transpose()?.map(|row| row.0);
         {
             let mut progress = self.progress.lock();
@@ -177,12 +187,12 @@ impl JobFinder {
             for (&number, batch) in &batches {
                 let indexes = &progress.open_batches[&number];
                 if indexes.len() < batch.added_count as usize {
-                    let ranges = list_unread_ranges(number, indexes, batch.spec.job_count);
-                    spec_ranges.extend(ranges.map(|range| (number, range)));
+                    let ranges = list_gaps(0..batch.spec.job_count, indexes.iter().copied());
+                    job_ranges.extend(ranges.map(|range| (number, range)));
                 }
             }
         }
-        let jobs = self.read_jobs(&batches, spec_ranges).await?;
+        let jobs = self.read_jobs(&batches, job_ranges).await?;
         let mut progress = self.progress.lock();
         for (number, batch) in batches {
             if progress.open_batches[&number].len() == batch.spec.job_count as usize {
@@ -209,26 +219,49 @@ impl JobFinder {
         let batches =
             self.select_batches(&self.client.read_ranges(ranges).await?.value.concat())?;
         ids.retain(|id| batches.contains_key(&id.batch));
-        self.read_jobs(
-            &batches,
-            Vec::from_iter(ids.iter().map(|id| (id.batch, JobSpecs::get_prefix_range(id)))),
-        )
-        .await
+        let job_ranges = ids.iter().map(|id| (id.batch, id.index..id.index + 1)).collect();
+        self.read_jobs(&batches, job_ranges).await
     }
 
-    /// Returns the selected jobs in `spec_ranges`, which lie in `batches`, that are still unread.
+    /// Returns the jobs in `job_ranges`, without downloading a large input.
+    async fn read_specs(
+        &self,
+        job_ranges: Vec<JobRange>,
+    ) -> Result<BTreeMap<JobId, PartialSpec>, ClientError> {
+        let key_ranges = job_ranges.iter().map(encode_job_range::<JobHeaders>).collect();
+        let header_rows = self.client.read_ranges(key_ranges).await?.value;
+        let (mut specs, mut key_ranges) = (BTreeMap::new(), Vec::new());
+        for ((batch, indexes), rows) in job_ranges.into_iter().zip(header_rows) {
+            let headers = decode_rows::<JobHeaders>(&rows)?;
+            let gaps = list_gaps(indexes, headers.iter().map(|(id, _)| id.index));
+            key_ranges.extend(gaps.map(|gap| encode_job_range::<JobSpecs>(&(batch, gap))));
+            specs.extend(headers.into_iter().map(|(id, spec)| (id, PartialSpec::new(spec, false))));
+        }
+        let rows =
+            decode_rows::<JobSpecs>(&self.client.read_ranges(key_ranges).await?.value.concat())?;
+        specs.extend(rows.into_iter().map(|(id, spec)| (id, PartialSpec::new(spec, true))));
+        Ok(specs)
+    }
+
+    /// Returns the selected jobs in `job_ranges`, which lie in `batches`, that are still unread.
     async fn read_jobs(
         &self,
         batches: &BTreeMap<BatchNumber, Batch>,
-        spec_ranges: Vec<(BatchNumber, KeyRange)>,
+        job_ranges: Vec<JobRange>,
     ) -> Result<Vec<(JobId, SelectedJob)>, ClientError> {
-        if spec_ranges.is_empty() {
+        if job_ranges.is_empty() {
             return Ok(Vec::new());
         }
-        let (numbers, spec_ranges): (BTreeSet<_>, Vec<_>) = spec_ranges.into_iter().unzip();
-        let rate_ranges = numbers.iter().map(DeclaredRates::get_prefix_range).collect();
-        let (spec_rows, rate_rows, caps, rules) = tokio::try_join!(
-            self.client.read_ranges(spec_ranges),
+        let (specs, beneficiaries) =
+            (self.read_specs(job_ranges).await?, &self.selection.beneficiaries);
+        let is_selected =
+            |spec: &JobSpec| beneficiaries.is_empty() || beneficiaries.contains(&spec.beneficiary);
+        // A batch can declare rates for many more programs than its selected jobs use.
+        let selected_specs = specs.iter().filter(|(_, spec)| is_selected(&spec.fields));
+        let rate_keys =
+            BTreeSet::from_iter(selected_specs.map(|(id, spec)| (id.batch, spec.fields.program)));
+        let rate_ranges = rate_keys.iter().map(DeclaredRates::get_prefix_range).collect();
+        let (rate_rows, caps, rules) = tokio::try_join!(
             self.client.read_ranges(rate_ranges),
             self.client.scan_rows::<ProgramCaps>(&()),
             self.client.fetch_parameters(),
@@ -237,20 +270,20 @@ impl JobFinder {
         let caps = BTreeMap::from_iter(caps.value);
         let quorum_count = self.client.get_validators().get_quorum_count();
         let (mut jobs, mut verdicts) = (Vec::new(), BTreeMap::new());
-        for (id, spec) in decode_rows::<JobSpecs>(&spec_rows.value.concat())? {
+        for (id, spec) in specs {
             let open_batches = &mut self.progress.lock().open_batches;
             if !open_batches.get_mut(&id.batch).is_some_and(|indexes| indexes.insert(id.index)) {
                 continue;
             }
-            let beneficiaries = &self.selection.beneficiaries;
-            if beneficiaries.is_empty() || beneficiaries.contains(&spec.beneficiary) {
+            let fields = &spec.fields;
+            if is_selected(fields) {
                 let rates = ProgramRates {
-                    declared: rates.get(&(id.batch, spec.program)).copied(),
-                    cap: caps.get(&spec.program).copied(),
+                    declared: rates.get(&(id.batch, fields.program)).copied(),
+                    cap: caps.get(&fields.program).copied(),
                 };
-                let terms = rules.compute_job_terms(quorum_count, &spec, rates);
+                let terms = rules.compute_job_terms(quorum_count, fields, rates);
                 let trace =
-                    self.traces.load_trace(id, &spec, batches[&id.batch].spec.machine_version);
+                    self.traces.load_trace(id, fields, batches[&id.batch].spec.machine_version);
                 let load_verdicts = || self.traces.load_verdicts(id.batch);
                 let verdict =
                     verdicts.entry(id.batch).or_insert_with(load_verdicts).remove(&id.index);
@@ -263,15 +296,17 @@ impl JobFinder {
     }
 }
 
-/// Returns the specifications of `batch` below `job_count` that are not among `read_indexes`.
-fn list_unread_ranges(
-    batch: BatchNumber,
-    read_indexes: &BTreeSet<u32>,
-    job_count: u32,
-) -> impl Iterator<Item = KeyRange> {
-    let encode_key = move |index| JobSpecs::encode_key(&JobId { batch, index });
-    let starts = [0].into_iter().chain(read_indexes.iter().map(|index| index + 1));
-    let gaps = starts.zip(read_indexes.iter().copied().chain([job_count]));
-    gaps.filter(|(start, end)| start < end)
-        .map(move |(start, end)| KeyRange { start: encode_key(start), end: Some(encode_key(end)) })
+/// Returns the parts of `range` between `excluded_indexes`, which ascend and lie in it.
+fn list_gaps(
+    range: Range<u32>,
+    excluded_indexes: impl Iterator<Item = u32> + Clone,
+) -> impl Iterator<Item = Range<u32>> {
+    let starts = [range.start].into_iter().chain(excluded_indexes.clone().map(|index| index + 1));
+    let gaps = starts.zip(excluded_indexes.chain([range.end])).map(|(start, end)| start..end);
+    gaps.filter(|gap| !gap.is_empty())
+}
+
+fn encode_job_range<T: Table<Key = JobId>>((batch, indexes): &JobRange) -> KeyRange {
+    let encode_key = |index| T::encode_key(&JobId { batch: *batch, index });
+    KeyRange { start: encode_key(indexes.start), end: Some(encode_key(indexes.end)) }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::{StreamExt, future::ready};
 use gerdt_engine::{EngineError, Execution, Priority};
-use gerdt_types::{JobId, JobSpec, Trace};
+use gerdt_types::{JobId, JobSpec, Trace, tables::JobSpecs};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -15,8 +15,22 @@ use crate::{WorkerError, WorkerRuntime};
 /// A job whose execution has ended, with its trace unless the attempt has failed.
 type ExecutionResult = (JobId, Option<Trace>);
 
+/// A job's specification. A large input is downloaded only for the execution, so that the job's
+/// window can be extended before it arrives.
+#[derive(Clone)]
+pub(super) struct PartialSpec {
+    pub fields: Arc<JobSpec>,
+    has_input: bool,
+}
+
+impl PartialSpec {
+    pub fn new(fields: JobSpec, has_input: bool) -> Self {
+        Self { fields: fields.into(), has_input }
+    }
+}
+
 pub(super) struct ExecutionQueue {
-    jobs: UnboundedSender<(JobId, Arc<JobSpec>, CancellationToken)>,
+    jobs: UnboundedSender<(JobId, PartialSpec, CancellationToken)>,
     results: UnboundedReceiver<ExecutionResult>,
     _task: AbortOnDropHandle<()>,
 }
@@ -24,12 +38,12 @@ pub(super) struct ExecutionQueue {
 impl ExecutionQueue {
     pub fn start(runtime: Arc<WorkerRuntime>, traces: TraceStore, core_count: usize) -> Self {
         let ((jobs, job_receiver), (result_sender, results)) = (unbounded(), unbounded());
-        let run_job = move |(id, spec, token): (JobId, Arc<JobSpec>, CancellationToken)| {
+        let run_job = move |(id, spec, token): (JobId, PartialSpec, CancellationToken)| {
             let (runtime, traces) = (runtime.clone(), traces.clone());
             token.run_until_cancelled_owned(async move {
                 let result = execute_job(&runtime, id, &spec).await;
                 match &result {
-                    Ok(trace) => traces.save_trace(id, &spec, trace),
+                    Ok(trace) => traces.save_trace(id, &spec.fields, trace),
                     Err(error) => tracing::warn!(job = %id, %error, "execution failed; retrying"),
                 }
                 (id, result.ok())
@@ -41,7 +55,7 @@ impl ExecutionQueue {
     }
 
     /// Queues one attempt, so that a job that keeps failing holds no core. Dropping the guard cancels it.
-    pub fn push_job(&self, id: JobId, spec: Arc<JobSpec>) -> DropGuard {
+    pub fn push_job(&self, id: JobId, spec: PartialSpec) -> DropGuard {
         let token = CancellationToken::new();
         self.jobs.unbounded_send((id, spec, token.clone())).expect("the execution task panicked");
         token.drop_guard()
@@ -55,8 +69,13 @@ impl ExecutionQueue {
 async fn execute_job(
     runtime: &WorkerRuntime,
     id: JobId,
-    spec: &JobSpec,
+    spec: &PartialSpec,
 ) -> Result<Trace, WorkerError> {
+    let spec = match spec.has_input {
+        true => &*spec.fields,
+        false => &(runtime.client.get_row::<JobSpecs>(&id).await?.value)
+            .expect("the ledger keeps the specification of every job"),
+    };
     Ok(compute_trace(&runtime.pool, runtime.load_execution(id, spec).await?).await?)
 }
 

@@ -19,9 +19,8 @@ const FEE_MARGIN_DIVISOR: u64 = 64;
 /// What the selected jobs that are not settled need from this watcher's funds.
 #[derive(Clone, Default)]
 pub(super) struct Backlog {
-    /// The largest bond among the jobs that are not due. A due job's own bond needs no reserve,
-    /// because its extensions reach the replay for no more than that.
-    pub max_bond: Amount,
+    /// The largest replay share among the jobs that are neither due nor challenged by this watcher.
+    pub max_replay_share: Option<Amount>,
     /// The bonds of the challenges that are not on the ledger yet.
     pub pending_bonds: BTreeMap<JobId, Amount>,
     /// The jobs that are unexecuted or have such a challenge, with a claim and at most
@@ -51,9 +50,9 @@ impl ExtensionBudget {
     /// jobs, each for the highest limits first.
     fn plan_extensions(
         &mut self,
-        Backlog { max_bond, pending_bonds, mut due_jobs }: Backlog,
+        Backlog { max_replay_share, pending_bonds, mut due_jobs }: Backlog,
         rules: &Parameters,
-        Account { balance, bonded, fees_paid, .. }: Account,
+        Account { balance, fees_paid, .. }: Account,
     ) -> Vec<Action> {
         due_jobs.sort_by_key(|job| (Reverse(job.limit), job.id));
         let (mut lies, mut unexecuted_jobs): (Vec<_>, Vec<_>) =
@@ -62,10 +61,13 @@ impl ExtensionBudget {
         if self.core_count < rules.watch_cores {
             unexecuted_jobs.truncate(self.core_count as usize);
         }
-        // The reserve for challenges has a limit, or one job with a large bond would stop all extensions.
-        // It falls with a withdrawal, but not with what the extensions have cost.
+        // The reserve pays for all extensions of one later lie, whatever its bond. It has a limit, or one
+        // long job would stop all others'. That falls with a withdrawal or a bond, but not with fees.
+        let full_price = max_replay_share.map_or(Amount::ZERO, |share| {
+            JobTerms::compute_full_extension_price(rules.min_bond, share)
+        });
         let new_fees = fees_paid.0.saturating_sub(self.initial_fees.get_or_insert(fees_paid).0);
-        let mut reserve = max_bond.0.min((balance + bonded).0.saturating_add(new_fees) / 2);
+        let mut reserve = full_price.0.min(balance.0.saturating_add(new_fees) / 2);
         let bonds = pending_bonds.values().map(|bond| bond.0).fold(0, u64::saturating_add);
         let required = bonds.saturating_add(bonds / FEE_MARGIN_DIVISOR);
         if required <= balance.0 {
@@ -175,42 +177,45 @@ mod tests {
             let terms = JobTerms { replay_share: Amount::ZERO, ..terms };
             DueJob { id, deadline_height: 9, limit, terms, earlier_count: 0 }
         }));
-        for (core_count, watch_cores, max_bond, pending_bond, balance, expected) in [
-            (2, 2, 100, None, 1000, &[2, 1, 0][..]),
-            (4, 64, 100, None, 1000, &[2, 1, 0]),
-            (2, 64, 100, None, 1000, &[2, 1]),
-            (1, 64, 100, None, 1000, &[2]),
-            (2, 2, 100, None, 120, &[2, 1]),
-            (2, 2, 100, None, 100, &[]),
-            (2, 2, 999, None, 1000, &[2, 1, 0]),
-            (2, 2, 999, None, 510, &[2]),
-            (2, 2, 100, Some(640), 1000, &[2, 1]),
-            (2, 2, 100, Some(640), 660, &[2]),
-            (1, 64, 100, Some(640), 640, &[0, 2]),
-            (2, 2, 100, Some(640), 10, &[0]),
+        for (core_count, watch_cores, replay_share, pending_bond, balance, expected) in [
+            (2, 2, Some(0), None, 10_000, &[2, 1, 0][..]),
+            (4, 64, Some(0), None, 10_000, &[2, 1, 0]),
+            (2, 64, Some(0), None, 10_000, &[2, 1]),
+            (1, 64, Some(0), None, 10_000, &[2]),
+            (2, 2, Some(0), None, 2580, &[2, 1]),
+            (2, 2, Some(0), None, 2560, &[]),
+            (2, 2, None, None, 20, &[2, 1]),
+            (2, 2, Some(9999), None, 10_000, &[2, 1, 0]),
+            (2, 2, Some(9999), None, 5010, &[2]),
+            (2, 2, Some(0), Some(6400), 10_000, &[2, 1]),
+            (2, 2, Some(0), Some(6400), 6510, &[2]),
+            (1, 64, Some(0), Some(6400), 6400, &[0, 2]),
+            (2, 2, Some(0), Some(6400), 10, &[0]),
         ] {
             let pending_bonds = pending_bond.map(|bond| (due_jobs[0].id, Amount(bond)));
             let backlog = Backlog {
-                max_bond: Amount(max_bond),
+                max_replay_share: replay_share.map(Amount),
                 pending_bonds: pending_bonds.into_iter().collect(),
                 due_jobs: due_jobs.clone(),
             };
             let mut budget = ExtensionBudget { core_count, initial_fees: Some(Amount::ZERO) };
-            // A first extension costs 10.
+            // A first extension costs 10, and all of a job's cost 2560.
             let rules =
                 Parameters { watch_cores, min_bond: Amount(2560), ..Parameters::for_devnet() };
-            let (balance, fees_paid) = (Amount(balance), Amount(1000 - balance));
+            let (balance, fees_paid) = (Amount(balance), Amount(10_000 - balance));
             let account = Account { balance, fees_paid, ..Account::default() };
             let actions = budget.plan_extensions(backlog, &rules, account);
             let indexes = actions.iter().map(|action| action.get_job().unwrap().index);
             assert_eq!(Vec::from_iter(indexes), expected);
         }
 
-        // A withdrawal lowers the reserve.
-        let backlog = Backlog { max_bond: Amount(99_999), due_jobs, ..Backlog::default() };
+        // A withdrawal or a bond lowers the reserve.
+        let backlog =
+            Backlog { max_replay_share: Some(Amount(99_999)), due_jobs, ..Backlog::default() };
         let mut budget = ExtensionBudget { core_count: 64, initial_fees: None };
         for balance in [100_000, 40_000].map(Amount) {
-            let account = Account { balance, ..Account::default() };
+            let account =
+                Account { balance, bonded: Amount(100_000) - balance, ..Account::default() };
             let actions = budget.plan_extensions(backlog.clone(), &Parameters::default(), account);
             assert_eq!(actions.len(), 3);
         }

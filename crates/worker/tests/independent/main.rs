@@ -4,6 +4,7 @@
 #[path = "../../../client/tests/client/mock.rs"]
 mod mock;
 
+mod decoys;
 mod leases;
 
 use gerdt_client::files;
@@ -71,6 +72,11 @@ fn create_batch_actions(batch: BatchNumber, jobs: &[JobSpec]) -> Vec<Action> {
     [Action::CreateBatch(spec)].into_iter().chain(additions).collect()
 }
 
+fn create_upload(bytes: Vec<u8>) -> (Hash, Action) {
+    let program = hash_program(&bytes);
+    (program, Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes })
+}
+
 impl Fixture {
     /// Starts a chain with an executor and a program that pays 0.42.
     async fn start() -> Self {
@@ -86,9 +92,7 @@ impl Fixture {
         files::write_genesis(&directory.path().join("genesis.json"), &genesis).unwrap();
         files::write_key(&directory.path().join("key"), &create_signer(WATCHER).key).unwrap();
         let fixture = Self { network, directory, elf: elf.clone() };
-        let program = hash_program(&elf);
-        let upload = Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes: elf };
-        fixture.apply_actions(OWNER, [upload]);
+        fixture.apply_actions(OWNER, [create_upload(elf).1]);
         let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
         let action =
             Action::RegisterWorker { role, slot_count: 16, core_count: 16, machine_version };
@@ -128,7 +132,8 @@ impl Fixture {
 
     /// Makes the executor claim `payout`, of which 42 is right.
     fn claim_payout(&self, job: JobId, payout: u64) {
-        let (program, spec) = (Program::from_elf(&self.elf).unwrap(), self.create_spec(0, "a"));
+        let spec = self.network.chain.lock().get_state().get_row::<JobSpecs>(&job);
+        let (program, spec) = (Program::from_elf(&self.elf).unwrap(), spec.unwrap().unwrap());
         let mut machine = Machine::new(program.into(), &spec.to_machine_config(), None).unwrap();
         machine.run_until(spec.step_limit);
         let mut terminal_state = machine.get_terminal_state().unwrap();
@@ -136,6 +141,16 @@ impl Fixture {
         let trace = TraceReference::Full(Trace { checkpoints: vec![], terminal_state }.into());
         self.apply_actions(EXECUTOR, [Action::Claim { job, trace, shards: None }]);
         assert_eq!(self.get_job(job).claim_count, 1);
+    }
+
+    /// Makes every query fail that has a range for which `is_blocked` is true.
+    fn block_reads(&self, is_blocked: impl Fn(&KeyRange) -> bool + Send + Sync + 'static) {
+        self.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+            match query.ranges.iter().any(&is_blocked) {
+                true => Vec::new(),
+                false => encode(&chain.create_reply(chain.get_height(), query)),
+            }
+        })));
     }
 
     fn get_job(&self, id: JobId) -> Job {
@@ -251,15 +266,7 @@ async fn a_lie_that_became_final_during_a_restart_is_contradicted() {
 #[tokio::test]
 async fn the_window_of_a_claimed_job_is_extended_until_the_job_is_executed() {
     let fixture = Fixture::start().await;
-    let is_blocked =
-        |query: &api::Query| query.ranges.iter().any(|range| range.start[0] == Programs::ID);
-    fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
-        if is_blocked(query) {
-            Vec::new()
-        } else {
-            encode(&chain.create_reply(chain.get_height(), query))
-        }
-    })));
+    fixture.block_reads(|range| range.start[0] == Programs::ID);
     fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
     let _watcher = fixture.start_watcher(&[]).await;
     fixture.claim_payout(JOB, 7);
@@ -335,12 +342,7 @@ async fn a_lie_is_challenged_while_the_owners_other_rows_are_still_being_read() 
         let _watcher = fixture.start_watcher(&[]).await;
         // No read that includes the row of batch 1 ever ends.
         let decoy_key = [table_id, 0, 0, 0, 1, 0, 0, 0, 0];
-        fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
-            match query.ranges.iter().any(|range| range.contains(&decoy_key)) {
-                true => Vec::new(),
-                false => encode(&chain.create_reply(chain.get_height(), query)),
-            }
-        })));
+        fixture.block_reads(move |range| range.contains(&decoy_key));
         let decoy_actions = create_batch_actions(1, &[fixture.create_spec(0, "other")]);
         fixture.apply_actions(OWNER, [new_actions, &decoy_actions].concat());
         fixture.claim_payout(JOB, 7);
