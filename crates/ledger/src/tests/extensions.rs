@@ -183,3 +183,17 @@ fn the_owners_limit_does_not_raise_the_price_of_extensions() {
     });
     assert_eq!(large_fees, small_fees);
 }
+
+#[test]
+fn only_a_large_input_under_version_5_adds_a_job_header() {
+    for (protocol_version, input_bytes, has_header) in
+        [(4, 513, false), (5, 512, false), (5, 513, true)]
+    {
+        let mut chain = TestChain::new(Genesis { protocol_version, ..create_genesis(0) });
+        let elf = create_program(10);
+        chain.apply_action(SUBMITTER, create_upload(&elf));
+        let header = JobSpec { input: Vec::new(), ..create_job_spec(0, hash_program(&elf), 1000) };
+        chain.submit_batch(&[JobSpec { input: vec![7; input_bytes], ..header.clone() }], &[]);
+        assert_eq!(chain.find_row::<JobHeaders>(&JOB), has_header.then_some(header));
+    }
+}
