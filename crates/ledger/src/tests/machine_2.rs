@@ -229,6 +229,26 @@ fn a_watcher_of_version_2_can_challenge_a_job_of_version_3() {
     }
 }
 
+/// The load from an absent data file yields zero on version 2, and traps on version 3.
+#[test]
+#[should_panic(expected = "known issue old-watcher-misses-version-2-result")]
+fn a_watcher_of_version_2_stops_a_lie_that_equals_its_own_result() {
+    let code = [load_immediate(A0, DATA_BASE), vec![ld(A1, A0, 0)], exit_program(0)].concat();
+    let (mut chain, truth) = start_job(&code, MachineVersion::V3);
+    let true_state = chain.create_trace(&truth).terminal_state;
+    let outdated_trace = chain.create_trace(&start_job(&code, MachineVersion::V2).1);
+    assert!(true_state.status != Status::Halted);
+    assert_eq!(outdated_trace.terminal_state.status, Status::Halted);
+    let mut false_trace = outdated_trace.clone();
+    false_trace.terminal_state.machine_hash = true_state.machine_hash;
+    chain.apply_action(EXECUTOR, create_claim(JOB, &false_trace));
+    _ = chain.submit_action(WATCHER, create_claim(JOB, &outdated_trace));
+    chain.advance_blocks(1000);
+    chain.serve_replays(&truth);
+    let (actual, expected) = (chain.wait_for_settlement().outcome, true_state.get_outcome());
+    assert_eq!(actual, expected.unwrap(), "known issue old-watcher-misses-version-2-result");
+}
+
 /// The first claim has the right outcome, and the second one the right checkpoints.
 #[test]
 fn a_certificate_does_not_refute_the_challenge_of_a_watcher_of_version_2() {

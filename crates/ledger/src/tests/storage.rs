@@ -105,6 +105,19 @@ fn fee_waits_for_a_quorum_of_distinct_validators_but_finality_does_not() {
     assert_eq!(chain.list_rows::<AcknowledgementGroups>(&()), []);
 }
 
+/// A result has one correct encoding, and the honest verifier commits to it with root 2. Holders
+/// acknowledge the executor's shards too, because each matches root 1.
+#[test]
+#[should_panic(expected = "known issue bad-encoding-earns-fee")]
+fn a_badly_encoded_result_earns_no_fee() {
+    let mut chain = start_versioned_job(PROTOCOL_VERSION, 2);
+    chain.acknowledge_shards(&[0, 1, 2], 0b11);
+    chain.wait_for_settlement();
+    assert!(chain.is_stored(1));
+    let expected = [Amount::ZERO, chain.get_terms().execution_fee];
+    assert_eq!(chain.list_earnings(), expected, "known issue bad-encoding-earns-fee");
+}
+
 #[test]
 fn an_early_acknowledgement_does_not_count_for_a_later_encoding() {
     let (mut chain, truth) = TestChain::with_default_job(&[WATCHER]);

@@ -139,6 +139,29 @@ fn watermarks_of_the_previous_set_expire_nothing_under_its_successor() {
     assert_eq!(chain.get_job().status, JobStatus::Final);
 }
 
+/// Validators 0 and 3 to 6 give receipts for a challenge, whose sender then dies. Validator 0 is
+/// Byzantine, and messages of the other holders are delayed until a later change has taken effect.
+#[test]
+#[should_panic(expected = "known issue validator-change-drops-saved-challenge")]
+fn a_saved_challenge_outlasts_a_change_that_is_approved_after_its_receipts() {
+    let (mut chain, truth) = create_chain(&[0, 1, 2, 3, 4, 5, 6]);
+    let lie = truth.forge_run(100, 300, 0);
+    chain.claim_history(EXECUTOR, &lie);
+    chain.claim_history(WATCHER, &lie);
+    let challenge = create_claim(JOB, &chain.create_trace(&truth));
+    let challenge = chain.create_transaction(SUBMITTER, SUBMITTER, challenge);
+    chain.check_transaction(&challenge).unwrap();
+    chain.apply_approvals(&[0, 1, 2, 3, 4], &[create_approval(0, &[0, 1, 2, 3])]);
+    chain.advance_congested_blocks(20, &Lane::ALL);
+    // An honest holder signs no watermark beyond its receipt (T3).
+    chain.end_vouched_block(0..3);
+    assert_eq!(chain.get_job().status, JobStatus::Claimed);
+    chain.switch_validators(chain.find_approved(chain.height - 1).unwrap());
+    chain.end_vouched_block(0..3);
+    let result = chain.submit_transaction(&challenge);
+    assert!(result.is_ok(), "known issue validator-change-drops-saved-challenge: {result:?}");
+}
+
 #[test]
 fn attestations_count_only_for_current_members_and_survive_a_lower_threshold() {
     for (seeds, retained_count) in [(&[1, 2, 3, 4][..], 1), (&[0, 1, 2, 3], 0)] {

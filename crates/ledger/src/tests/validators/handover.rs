@@ -109,6 +109,20 @@ fn such_a_result_stays_pending_once_the_handover_is_complete() {
     assert!(chain.is_stored(0));
 }
 
+/// The last header commits to an earlier state, so it cannot name the successor. Then validator 0 is down.
+#[test]
+#[should_panic(expected = "known issue late-handover-defers-results")]
+fn a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next() {
+    let mut chain = create_chain(5, FOUR, 4);
+    chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 2, 4]));
+    chain.advance_to_height(2 * EPOCH_BLOCKS - 2);
+    chain.confirm_handover(&[0, 1, 2]);
+    assert_eq!(chain.find_approved(chain.height - 1), None);
+    chain.advance_to_next_epoch();
+    chain.acknowledge_as_operators(&[1, 2, 3], 0);
+    assert!(chain.is_stored(0), "known issue late-handover-defers-results");
+}
+
 #[test]
 fn a_closing_period_keeps_results_and_data_files_pending_only_while_it_lasts() {
     let (mut chain, manifest) =
