@@ -6,7 +6,10 @@ use gerdt_types::storage::ResultEncoding;
 use gerdt_types::tables::{Encodings, JobEncodings, Jobs, KeyPart, Table};
 use gerdt_types::{BatchNumber, JobId, JobStatus, KeyRange, TableRow};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
+
+/// A validator has memory for only a few downloads of large results at once.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Client {
     /// Downloads the result of the final `job` and checks it against its `result_root`.
@@ -38,7 +41,8 @@ impl Client {
         &self,
         encodings: &[TableRow<Encodings>],
     ) -> Vec<Result<Vec<u8>, DownloadError>> {
-        let (storage, holders) = (self.create_storage_client(), self.get_validators().0);
+        let storage = self.create_storage_client().with_busy_timeout(BUSY_TIMEOUT);
+        let holders = self.get_validators().0;
         let results = storage.download_results(encodings).await;
         let has_url_per_holder = storage.urls.len() >= holders.len();
         let is_incomplete = results.iter().any(|result| match result {
@@ -53,7 +57,7 @@ impl Client {
             return results;
         }
         let storage = StorageClient::new(self.clone(), [&storage.urls[..], &new_urls].concat());
-        storage.download_results(encodings).await
+        storage.with_busy_timeout(BUSY_TIMEOUT).download_results(encodings).await
     }
 
     /// Counts the jobs of `batch` by the storage state of their results.

@@ -43,6 +43,8 @@ pub enum DownloadError {
 pub struct StorageClient {
     pub(super) client: Client,
     pub(super) urls: Arc<[String]>,
+    /// For how long an incomplete download asks again those validators that reply 503.
+    busy_timeout: Duration,
 }
 
 impl Client {
@@ -55,7 +57,12 @@ impl Client {
 impl StorageClient {
     /// `urls` must not be empty.
     pub fn new(client: Client, urls: Vec<String>) -> Self {
-        Self { client, urls: urls.into() }
+        Self { client, urls: urls.into(), busy_timeout: Duration::ZERO }
+    }
+
+    /// Makes downloads wait for busy validators, for a caller that does not repeat them itself.
+    pub fn with_busy_timeout(self, busy_timeout: Duration) -> Self {
+        Self { busy_timeout, ..self }
     }
 
     /// Returns the validator indexes in a pseudorandom order that depends only on `seed`, except
@@ -214,6 +221,7 @@ impl StorageClient {
         let counter = &ByteCounter::default();
         let (mut requests, mut hedge_count) = (FuturesUnordered::new(), 0);
         let mut unanswered_indexes = BTreeSet::new();
+        let (mut busy_indexes, busy_deadline) = (Vec::new(), Instant::now() + self.busy_timeout);
         // A validator can delay a reply of any size by at most `REQUEST_TIMEOUT` without a hedge.
         let min_bytes = MIN_UNHEDGED_BYTES
             .max(max_bytes / REQUEST_TIMEOUT.div_duration_f64(HEDGE_INTERVAL) as usize);
@@ -232,10 +240,19 @@ impl StorageClient {
                     continue;
                 }
             };
-            let Some((index, reply)) = completion else { return };
+            let Some((index, reply)) = completion else {
+                if busy_indexes.is_empty() || Instant::now() >= busy_deadline {
+                    return;
+                }
+                tokio::time::sleep(HEDGE_INTERVAL.mul_f64(rand::random())).await;
+                hedge_timer.reset();
+                (order, hedge_count) = (std::mem::take(&mut busy_indexes).into_iter(), 0);
+                continue;
+            };
             unanswered_indexes.remove(&index);
             match reply {
                 Ok(reply) => missing_count = consume_reply(&reply),
+                Err(ReplyError::Status { status: 503, .. }) => busy_indexes.push(index),
                 Err(error) => tracing::debug!(path, %error, "a download request failed"),
             }
         }

@@ -4,6 +4,8 @@ use crate::mock::{create_genesis, run_with_timeout};
 use gerdt_client::{Client, ClientOptions, DownloadError, StorageClient};
 use gerdt_types::storage::{ChunkId, DATA_CHUNK_BYTES, hash_stored_bytes};
 use gerdt_types::{Hash, encode};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 
 /// Serves `chunk` on this machine under the name `host`, and returns whether a client accepts it.
@@ -23,6 +25,28 @@ async fn is_chunk_accepted(host: &str, chunk: Vec<u8>) -> bool {
 async fn an_oversized_chunk_is_rejected_although_its_hash_matches() {
     assert!(is_chunk_accepted("127.0.0.1", vec![0; DATA_CHUNK_BYTES]).await);
     assert!(!is_chunk_accepted("127.0.0.1", vec![0; DATA_CHUNK_BYTES + 1]).await);
+}
+
+#[tokio::test]
+async fn a_download_waits_for_a_busy_validator_until_its_timeout() {
+    for (busy_count, timeout_s, expected) in [(2, 60, Some(vec![7])), (usize::MAX, 1, None)] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let request_count = Arc::new(AtomicUsize::new(0));
+        let routes = axum::Router::new().fallback(async move || {
+            match request_count.fetch_add(1, Ordering::Relaxed) < busy_count {
+                true => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+                false => Ok(encode(&vec![7u8])),
+            }
+        });
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
+        let storage =
+            StorageClient::new(client, vec![url]).with_busy_timeout(Duration::from_secs(timeout_s));
+        let (id, hash) =
+            (ChunkId { manifest_id: Hash([0; 32]), index: 0 }, hash_stored_bytes(&[7]));
+        assert_eq!(run_with_timeout(storage.download_chunk(id, hash, true)).await, expected);
+    }
 }
 
 /// A lookup on a blocking thread would delay the disk, and the shutdown of the runtime.

@@ -70,7 +70,13 @@ fn a_client_follows_changes_in_order_and_rejects_former_validators() {
         let unknown_set = |index| FinalityError::UnknownValidatorSet { index, latest_index: 0 };
         assert_eq!(verifier.verify(&proof), Err(unknown_set(2)));
         assert_eq!(verifier.add_change(changes[1].clone()), Err(unknown_set(1)));
-        changes.iter().for_each(|change| verifier.add_change(change.clone()).unwrap());
+        let mut padded_change = changes[0].clone();
+        let parent_hash = padded_change.headers[0].parent;
+        let parent = cluster.get_chain().into_iter().find(|row| row.compute_hash() == parent_hash);
+        padded_change.headers.insert(0, parent.unwrap());
+        verifier.add_change(padded_change).unwrap();
+        verifier.add_change(changes[1].clone()).unwrap();
+        assert_eq!(verifier.get_changes(), changes, "the verifier keeps the padding of a proof");
         assert!(verifier.verify(&proof).is_ok() && verifier.verify(&early_proof).is_ok());
         for stale_change in [changes[0].clone(), early_proof] {
             let result = verifier.add_change(stale_change);

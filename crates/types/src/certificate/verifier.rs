@@ -91,12 +91,14 @@ impl FinalityVerifier {
 
     /// Adopts the [`Header::next_validators`] of `proof`, which the latest known set must have
     /// finalized.
-    pub fn add_change(&mut self, proof: FinalityProof) -> Result<(), FinalityError> {
+    pub fn add_change(&mut self, mut proof: FinalityProof) -> Result<(), FinalityError> {
         let header = self.verify(&proof)?;
         let validators = (header.next_validators.as_ref())
             .filter(|_| header.validator_set_index as usize == self.changes.len())
             .ok_or(FinalityError::NotNextChange { height: header.height })?;
         self.sets.push(VerifiedSet::new(header.epoch.saturating_add(1), validators)?);
+        // Anyone can prepend ancestors, which prove nothing more.
+        proof.headers = proof.headers.split_off(proof.headers.len() - 1);
         self.changes.push(proof);
         Ok(())
     }
