@@ -152,7 +152,9 @@ impl Download {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sync::offers::OfferTable;
     use gerdt_types::StateCommitment;
+    use std::collections::VecDeque;
 
     const PART_COUNT: usize = 4000;
     const TICK: Duration = Duration::from_millis(100);
@@ -227,5 +229,54 @@ mod tests {
     fn lost_and_late_replies_from_the_only_peer_are_tolerated() {
         let mut replies = [None, Some((150, true)), Some((1, true))].into_iter().cycle();
         assert!(simulate_download(1, |_| replies.next().unwrap()) > REQUEST_TIMEOUT);
+    }
+
+    /// Downloads 24 parts of 512 KiB from 3 peers that share `bits_per_second` equally. Each peer
+    /// repeats its offer at every tick, in the queue of its parts. Returns the time at which fewer
+    /// than f+1 offers remain, which restarts a sync, or `None` if the download completes first.
+    fn find_restart_time(bits_per_second: u32) -> Option<Duration> {
+        let state = StateCommitment { height: 1, root: Hash([0; 32]) };
+        let offer = Offer { state, size_bytes: 0, manifest_hashes: vec![state.root; 24] };
+        let (mut download, mut offers) = (Download::new(offer.clone()), OfferTable::default());
+        let part_duration = Duration::from_secs(3 * 8 * (512 << 10)) / bits_per_second;
+        // Each peer's replies with their arrival times. A reply without a `PartId` is an offer.
+        let mut queues: BTreeMap<_, VecDeque<(SystemTime, Option<PartId>)>> =
+            (0..3).map(|index| (PublicKey([index; 32]), VecDeque::new())).collect();
+        for tick in 0..10_000 {
+            let now = SystemTime::UNIX_EPOCH + TICK * tick;
+            for (&peer, queue) in &mut queues {
+                queue.push_back((queue.back().map_or(now, |(time, _)| *time), None));
+                for (_, part) in queue.drain(..queue.partition_point(|(time, _)| *time <= now)) {
+                    match part {
+                        None => offers.record_offers(peer, vec![offer.clone()], now),
+                        Some(id) if download.start_import(peer, id).is_some() => {
+                            download.finish_import(peer, id, ImportOutcome::Chunk { size_bytes: 1 })
+                        }
+                        Some(_) => {}
+                    }
+                }
+            }
+            if download.is_complete() {
+                return None;
+            }
+            offers.remove_stale_offers(now, |_| true);
+            let peers = offers.list_peers(&offer);
+            if peers.len() < 2 {
+                return Some(TICK * tick);
+            }
+            for (peer, id) in download.plan_requests(&peers, now) {
+                let queue = queues.get_mut(&peer).unwrap();
+                let start_time = queue.back().map_or(now, |(time, _)| *time);
+                queue.push_back((start_time + part_duration, Some(id)));
+            }
+        }
+        panic!("the download did not finish");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue slow-rejoin-restarts-sync")]
+    fn offers_stay_valid_while_parts_fill_a_slow_link() {
+        assert_eq!(find_restart_time(10_000_000), None);
+        assert_eq!(find_restart_time(1_000_000), None, "known issue slow-rejoin-restarts-sync");
     }
 }
