@@ -1,7 +1,31 @@
 # Rewrites a compiler's assembly where RISC-V would silently compute another result than x86-64, and no compiler option
-# prevents it. The inserted code uses t6, which compile.sh reserves. Handwritten and inline assembly stay unchanged.
+# prevents it. Handwritten and inline assembly stay unchanged.
+# The inserted code's TEMP is t6, which compile.sh reserves. clang 14 ignores that, so in a file that uses t6, TEMP is
+# a register that is saved below the stack pointer. No signal handler can overwrite it there.
 
-function emit_code(instructions) { print "\t" instructions }
+# Returns a temporary register that `instructions` do not name.
+function find_unnamed_register(instructions,    number) {
+    number = 6
+    while (instructions ~ ("[ \t,]t" number))
+        number--
+    return "t" number
+}
+
+function emit_code(instructions) {
+    if (uses_t6 && !saved_register && instructions ~ /TEMP/) {
+        saved_register = find_unnamed_register(line)
+        print "\tsd " saved_register ",-8(sp)"
+    }
+    gsub(/TEMP/, saved_register ? saved_register : "t6", instructions)
+    print "\t" instructions
+}
+
+# `base` holds the stack pointer at which the register was saved.
+function restore_register(base) {
+    if (saved_register)
+        print "\tld " saved_register ",-8(" base ")"
+    saved_register = ""
+}
 
 # Returns a new local label.
 function create_label() { return ".Lgerdt" (++label_count) }
@@ -10,12 +34,12 @@ function create_label() { return ".Lgerdt" (++label_count) }
 function check_division(dividend, divisor,    suffix, label) {
     suffix = opcode ~ /w$/ ? "w" : ""
     label = create_label()
-    emit_code("addi" suffix " t6," divisor ",0; bnez t6," label "; ebreak; " label ":")
+    emit_code("addi" suffix " TEMP," divisor ",0; bnez TEMP," label "; ebreak; " label ":")
     if (opcode !~ /u/) {
         label = create_label()
-        emit_code("addi" suffix " t6," divisor ",1; bnez t6," label)
-        emit_code("slli t6," dividend "," (suffix ? 33 : 1) "; bnez t6," label)
-        emit_code("addi" suffix " t6," dividend ",0; beqz t6," label "; ebreak; " label ":")
+        emit_code("addi" suffix " TEMP," divisor ",1; bnez TEMP," label)
+        emit_code("slli TEMP," dividend "," (suffix ? 33 : 1) "; bnez TEMP," label)
+        emit_code("addi" suffix " TEMP," dividend ",0; beqz TEMP," label "; ebreak; " label ":")
     }
     print line
 }
@@ -26,11 +50,11 @@ function check_conversion(result,    suffix, bound_label, label) {
     bound_label = create_label()
     label = create_label()
     print line
-    emit_code("addi" suffix " t6," result ",1; blt t6," result "," bound_label)
-    emit_code("addi" suffix " t6," result ",-1; blt t6," result "," label)
-    emit_code(bound_label ": fsflags t6,zero")
+    emit_code("addi" suffix " TEMP," result ",1; blt TEMP," result "," bound_label)
+    emit_code("addi" suffix " TEMP," result ",-1; blt TEMP," result "," label)
+    emit_code(bound_label ": fsflags TEMP,zero")
     print line
-    emit_code("fsflags t6,t6; andi t6,t6,16; beqz t6," label "; ebreak; " label ":")
+    emit_code("fsflags TEMP,TEMP; andi TEMP,TEMP,16; beqz TEMP," label "; ebreak; " label ":")
 }
 
 # Fortran's min and max of a NaN, and the sign of a computed NaN, depend on the processor.
@@ -38,24 +62,31 @@ function check_not_nan(register,    label) {
     if (ENVIRON["GERDT_ALLOWS_NAN"])
         return
     label = create_label()
-    emit_code("feq" substr(opcode, length(opcode) - 1) " t6," register "," register "; bnez t6," label "; ebreak; " label ":")
+    emit_code("feq" substr(opcode, length(opcode) - 1) " TEMP," register "," register "; bnez TEMP," label "; ebreak; " label ":")
 }
 
 # If `magnitude` is a NaN, so is the result on every processor.
 function check_sign_copy(magnitude, sign,    label) {
     label = create_label()
-    emit_code("feq" substr(opcode, length(opcode) - 1) " t6," magnitude "," magnitude "; beqz t6," label)
+    emit_code("feq" substr(opcode, length(opcode) - 1) " TEMP," magnitude "," magnitude "; beqz TEMP," label)
     check_not_nan(sign)
     emit_code(label ":")
     print line
 }
 
 # A frame of 16 MiB or more faults in the gap below the stack, and a smaller one is probed. So none skips the gap.
-function check_frame(    label) {
+function check_frame(    label, size) {
     label = create_label()
-    emit_code("mv t6,sp")
+    emit_code("mv TEMP,sp")
+    size = uses_t6 ? find_unnamed_register(line " " saved_register) : "TEMP"
+    if (uses_t6)
+        emit_code("sd " size ",-16(sp)")
     print line
-    emit_code("sub t6,t6,sp; srai t6,t6,24; blez t6," label "; li sp,0x7a000000; " label ": sd zero,-8(sp)")
+    emit_code("sub " size ",TEMP,sp; srai " size "," size ",24; blez " size "," label "; li sp,0x7a000000; " label ":")
+    if (uses_t6)
+        emit_code("ld " size ",-16(TEMP)")
+    restore_register(saved_register)
+    emit_code("sd zero,-8(sp)")
 }
 
 # Returns the register of the char parameter whose upper bits the libstdc++ function `symbol` depends on, if any.
@@ -107,10 +138,12 @@ function rewrite_line(    text, fields, symbol) {
         emit_code("ebreak")
     else
         print line
+    restore_register("sp")
 }
 
 { lines[NR] = $0 }
 $1 ~ /:$/ { labels[$1] }
+/[ \t,(]t6/ { uses_t6 = 1 }
 $1 == ".ident" { is_compiled = 1 }
 $1 == ".file" && $2 ~ /^"/ { is_fortran = tolower($0) ~ /\.f([0-9][0-9]|or|pp|tn)?"$/ }
 

@@ -178,8 +178,12 @@ fn c_sources_of_a_fortran_model_have_a_signed_char() {
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
 fn no_frame_skips_the_gap_below_the_stack() {
-    for compiler in ["gerdt-cc", "gerdt-clang"] {
-        let elf = compile_guest(compiler, &["tests/stack.c"]);
+    // The macro makes the assembly name t6, so that the checks save their registers.
+    let uses_t6 = r#"-Dmain=unused(void) { __asm__("mv t6,t6"); return 0; } int main"#;
+    for (compiler, option) in
+        [("gerdt-cc", "-O2"), ("gerdt-clang", "-O2"), ("gerdt-clang", uses_t6)]
+    {
+        let elf = compile_guest(compiler, &[option, "tests/stack.c"]);
         assert!(run_model(&elf, "16000000 1").is_ok());
         // These frames end in the heap, and modulo 2^32 in the stack.
         for input in ["2050000000 1", "4295000000 1"] {
@@ -242,6 +246,16 @@ fn a_build_has_the_plugin_without_a_writable_cache() {
     ]);
     assert!(compiler.status().unwrap().success());
     assert_eq!(run_model(&fs::read(path).unwrap(), "").unwrap(), "LL");
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn checks_preserve_every_register_of_the_model() {
+    let expected = run_native("cc", "tests/registers.c", &[""]).remove(0);
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        let elf = compile_guest(compiler, &["tests/registers.c"]);
+        assert_eq!(run_model(&elf, "").as_ref(), Ok(&expected), "{compiler}");
+    }
 }
 
 #[test]
