@@ -151,7 +151,12 @@ impl Command {
             Self::Validator(command) => command.run(context),
             Self::Executor(command) => block_on(command.run(context, Role::Executor)),
             Self::Watcher(command) => block_on(command.run(context, Role::Watcher)),
-            Self::Watch(arguments) => block_on(arguments.run(context)),
+            // On one thread, the files and memory mappings of many short jobs delay every poll.
+            Self::Watch(arguments) => tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(watch::RUNTIME_THREAD_COUNT)
+                .enable_all()
+                .build()?
+                .block_on(arguments.run(context)),
             Self::Key(command) => command.run(context),
             Self::Genesis(command) => command.run(context),
             Self::ValidatorSet(command) => block_on(command.run(context)),

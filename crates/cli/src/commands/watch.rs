@@ -10,6 +10,9 @@ use gerdt_worker::{Coverage, JobSelection, RETRY_DELAY, run_independent_watcher,
 use std::io::{self, Write};
 use tokio::sync::{oneshot, watch};
 
+/// One each for discovery, the start of executions, extensions and the connections.
+pub const RUNTIME_THREAD_COUNT: usize = 4;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The account that submits the batches
