@@ -147,7 +147,7 @@ impl Ledger<'_> {
             self.review_shard_tallies()?;
             return self.review_data_tallies();
         }
-        if self.rules.is_closing_height(self.height)
+        if self.rules.is_completion_height(self.height)
             && let Some(handover) = self.get_row::<Handovers>(&())?
             && !handover.is_complete
             && self.has_enough_confirmations(&handover)?

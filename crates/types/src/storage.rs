@@ -341,8 +341,23 @@ impl Parameters {
 
     /// Returns whether `height` is in the closing period of its epoch (R11).
     pub fn is_closing_height(&self, height: Height) -> bool {
-        let length = self.epoch_length_blocks;
-        height % length >= length - MAX_CLOSING_BLOCKS.min(length / 2)
+        self.is_in_last_blocks(height, self.get_closing_blocks())
+    }
+
+    /// Returns whether a handover can complete at `height` (R11). The last eighth of the closing
+    /// period is excluded, because the epoch's last header may commit to a state before it (V3).
+    pub fn is_completion_height(&self, height: Height) -> bool {
+        self.is_closing_height(height)
+            && !self.is_in_last_blocks(height, self.get_closing_blocks() / 8)
+    }
+
+    fn get_closing_blocks(&self) -> u64 {
+        MAX_CLOSING_BLOCKS.min(self.epoch_length_blocks / 2)
+    }
+
+    /// Returns whether `height` is one of the last `block_count` heights of its epoch.
+    fn is_in_last_blocks(&self, height: Height, block_count: u64) -> bool {
+        height % self.epoch_length_blocks >= self.epoch_length_blocks - block_count
     }
 
     /// Returns the fee for registering a data file of `length_bytes` (R7).

@@ -111,7 +111,6 @@ fn such_a_result_stays_pending_once_the_handover_is_complete() {
 
 /// The last header commits to an earlier state, so it cannot name the successor. Then validator 0 is down.
 #[test]
-#[should_panic(expected = "known issue late-handover-defers-results")]
 fn a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next() {
     let mut chain = create_chain(5, FOUR, 4);
     chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 2, 4]));
@@ -120,7 +119,23 @@ fn a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next() {
     assert_eq!(chain.find_approved(chain.height - 1), None);
     chain.advance_to_next_epoch();
     chain.acknowledge_as_operators(&[1, 2, 3], 0);
-    assert!(chain.is_stored(0), "known issue late-handover-defers-results");
+    assert!(chain.is_stored(0));
+    chain.confirm_handover(&[0, 1, 2]);
+    assert!(chain.advance_to_next_epoch());
+}
+
+#[test]
+fn no_handover_completes_in_the_last_32_blocks_of_a_long_epoch() {
+    for (approval_height, expected) in [(567, 567), (568, 944), (599, 944)] {
+        let mut genesis = Genesis { validators: create_set(FOUR), ..create_genesis(0) };
+        genesis.parameters.epoch_length_blocks = 600;
+        genesis.balances.extend(FOUR.iter().map(|&seed| (get_operator(seed), INITIAL_BALANCE)));
+        let mut chain = TestChain::new(genesis);
+        chain.advance_to_height(approval_height);
+        chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 2, 4]));
+        chain.advance_to_height(expected + 1);
+        assert_eq!(chain.get_row::<ValidatorChanges>(&0).height, expected);
+    }
 }
 
 #[test]

@@ -1,0 +1,12 @@
+# A late handover kept results pending for a whole epoch
+
+- **Found by:** The tester of validators, a model.
+- **Symptom:** With one remaining validator down, results stayed `upload pending` until the switch, 90 blocks later at an epoch of 120. Nothing was lost.
+- **Cause:** A handover could complete in an epoch's last blocks, after the state that the last header commits to. The switch then came an epoch later,
+  and until then the complete handover kept everything pending that too few remaining validators held.
+- **Fix:** No handover completes in the last eighth of the closing period, 32 blocks by default (R11). That is twice the execution lag at which a validator
+  stops voting. A later one stays open, so results are stored and void its confirmations as usual.
+- **Rejected:** Voiding a complete handover at a boundary without a switch. Consensus relies on an approved set never being deleted (V3).
+- **Cost:** Confirmations in those blocks that would have reached the last header now delay the change by an epoch.
+- **Limit:** Consensus does not bound a header's lag. If the last header lags by more than those blocks, the delay returns.
+- **Tests:** `a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next`, `no_handover_completes_in_the_last_32_blocks_of_a_long_epoch`.
