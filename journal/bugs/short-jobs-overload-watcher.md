@@ -9,7 +9,7 @@ Its polls were 35 s apart, its reads timed out, and none of the extensions that 
 it ran, or waited for the process's memory map, the disk or a core. The pages of a poll skip no job (`the_pages_of_a_huge_selection_omit_no_job`).
 
 **Partial fix.** `gerdt watch` runs those tasks on separate threads. In one run under similar load it then missed no job and
-challenged the lie, but paid about 4,400 for extensions. No test covers that.
+challenged the lie, but paid 5,563 for extensions. No test covers that.
 
 **Open.** The poll still writes each verdict and deletes each trace itself, so a slow disk delays its challenges. Those writes need their own
 queue. A short job's window also closes soon from its claim on, so each page of a poll includes all such jobs.
