@@ -294,6 +294,25 @@ async fn a_yen_chain_of_version_3_exports_only_with_the_unit() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue repeated-export-changes-unit")]
+async fn a_repeated_yen_export_with_another_unit_has_no_other_amounts() {
+    let genesis = Genesis { protocol_version: 3, currency: "JPY".into(), ..create_genesis() };
+    let (exchange, mut request) = (Exchange::start(genesis).await, create_request(1));
+    request.jobs[0].limit = Amount::from_units(1000);
+    create_partial_batch(&exchange.client, &request, &[0]).await;
+    run_with_timeout(exchange.settle_jobs(0, &request, &[0])).await;
+    let mut export = exchange.create_export("night", "run");
+    export.payout_unit = Some(PayoutUnit::Minor);
+    let expected = exchange.export_run(&export).await.unwrap().total;
+    fs::remove_file(&export.output_path).unwrap();
+    export.payout_unit = Some(PayoutUnit::Hundredths);
+    // A refusal is correct too.
+    if let Ok(repeat) = exchange.export_run(&export).await {
+        assert_eq!(repeat.total, expected, "known issue repeated-export-changes-unit");
+    }
+}
+
 /// Returns a chain of version 3 with two payable batches, whose second jobs are copies.
 async fn start_version_3_copies() -> Exchange {
     let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;

@@ -1,6 +1,6 @@
 //! The status during partitions, and the recovery from them and over slow links.
 
-use crate::cluster::{create_genesis, run_cluster};
+use crate::cluster::{Cluster, create_genesis, run_cluster};
 use gerdt_consensus::VotingState;
 use gerdt_types::limits::MAX_BLOCK_BYTES;
 use std::time::Duration;
@@ -78,23 +78,38 @@ fn timeouts_return_to_normal_within_20_fast_blocks() {
     });
 }
 
+/// Restarts node 0 after it has missed 34 full blocks, with two peers that each send `bits_per_s`.
+async fn restart_behind_full_blocks(cluster: &mut Cluster, bits_per_s: u64) {
+    cluster.nodes[0].host.kill_process();
+    for (block_bytes, block_count) in [(MAX_BLOCK_BYTES, 34), (0, 4)] {
+        cluster.nodes.iter().for_each(|node| node.application.0.lock().block_bytes = block_bytes);
+        cluster.wait_for_blocks(block_count).await;
+    }
+    cluster.nodes[1].host.kill_process();
+    cluster.nodes.iter().for_each(|node| node.host.set_upload_rate(bits_per_s));
+    cluster.nodes[0].restart();
+}
+
 #[test]
 fn full_blocks_are_fetched_once_over_a_slow_link() {
     run_cluster(4, create_genesis(4, 1000), async |cluster| {
-        cluster.nodes[0].host.kill_process();
-        for (block_bytes, block_count) in [(MAX_BLOCK_BYTES, 34), (0, 4)] {
-            cluster
-                .nodes
-                .iter()
-                .for_each(|node| node.application.0.lock().block_bytes = block_bytes);
-            cluster.wait_for_blocks(block_count).await;
-        }
-        // The two remaining peers need 15 s to send those blocks.
-        cluster.nodes[1].host.kill_process();
-        cluster.nodes.iter().for_each(|node| node.host.set_upload_rate(10_000_000));
-        cluster.nodes[0].restart();
+        // The peers need 15 s to send the blocks.
+        restart_behind_full_blocks(cluster, 10_000_000).await;
         let duration_ms = cluster.measure_blocks_ms(3).await;
         assert!(duration_ms < 40_000, "{duration_ms} ms");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue slow-link-repeats-block-requests")]
+fn full_blocks_are_fetched_once_at_2_mbit_per_s() {
+    run_cluster(4, create_genesis(4, 1000), async |cluster| {
+        // The peers need 150 s to send the blocks.
+        restart_behind_full_blocks(cluster, 1_000_000).await;
+        let height = cluster.get_max_height();
+        let has_blocks = || cluster.nodes[0].get_height() >= height;
+        let is_met = cluster.simulation.wait_until(Duration::from_secs(400), has_blocks).await;
+        assert!(is_met, "known issue slow-link-repeats-block-requests");
     });
 }
 

@@ -6,7 +6,7 @@ use std::process::Command;
 use gerdt_engine::Engine;
 use gerdt_vm::{AbsentBytes, Status, Trap};
 
-use crate::guests::{GUESTS_DIRECTORY, compile_guest, run_guest};
+use crate::guests::{GUESTS_DIRECTORY, build_file, compile_guest, run_guest};
 
 const FORTRAN_SOURCES: [&str; 3] = ["-Werror", "tests/arithmetic.f90", "tests/convert_to_char.c"];
 
@@ -39,6 +39,12 @@ fn run_native(compiler: &str, source: &str, inputs: &[&str]) -> Vec<String> {
     inputs.iter().map(run_input).collect()
 }
 
+/// Returns the outputs of the SDK's build and the host's build of the C++ file `source`.
+fn run_both_builds(source: &str, input: &str) -> (String, String) {
+    let actual = run_model(&compile_guest("gerdt-c++", &[source]), input).unwrap();
+    (actual, run_native("clang++", source, &[input]).remove(0))
+}
+
 fn assert_failed_checks(elf: &[u8], inputs: &[&str]) {
     for input in inputs {
         assert_eq!(run_model(elf, input), Err(Status::Trapped(Trap::Breakpoint)), "{input}");
@@ -53,6 +59,14 @@ fn every_char_passes_through_the_libraries_as_on_x86_64() {
         let actual = run_model(&compile_guest("gerdt-c++", &[option, "tests/chars.cpp"]), "");
         assert_eq!(actual.as_ref(), Ok(&expected), "{option}");
     }
+}
+
+#[test]
+#[ignore = "needs clang and g++-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue indirect-char-differs")]
+fn a_char_passes_through_a_member_function_pointer_as_on_x86_64() {
+    let (actual, expected) = run_both_builds("tests/char_calls.cpp", "");
+    assert_eq!(actual, expected, "known issue indirect-char-differs");
 }
 
 #[test]
@@ -197,6 +211,18 @@ fn no_frame_skips_the_gap_below_the_stack() {
 }
 
 #[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue stock-frame-skips-stack-guard")]
+fn no_frame_skips_the_gap_below_the_stack_without_the_sdk() {
+    let mut compiler = Command::new("riscv64-linux-gnu-gcc");
+    let elf = build_file(compiler.args(["-O2", "-static", "-Isdk", "tests/stack.c", "-o"]));
+    assert!(run_model(&elf, "16000000 1").is_ok());
+    // This frame ends in the heap.
+    let actual = run_model(&elf, "2050000000 1");
+    assert!(actual.is_err(), "known issue stock-frame-skips-stack-guard");
+}
+
+#[test]
 #[ignore = "needs g++ and g++-riscv64-linux-gnu"]
 fn gcc_evaluates_arguments_in_the_order_of_x86_64() {
     let actual =
@@ -306,6 +332,22 @@ fn a_model_may_define_div_in_an_object_or_an_archive() {
 fn standard_engines_give_the_streams_of_x86_64() {
     let expected = run_native("clang++", "tests/random.cpp", &[""]).remove(0);
     assert_eq!(run_model(&compile_guest("gerdt-c++", &["tests/random.cpp"]), ""), Ok(expected));
+}
+
+#[test]
+#[ignore = "needs clang and g++-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue random-draw-count-differs")]
+fn a_long_double_takes_as_many_draws_as_on_x86_64() {
+    let (actual, expected) = run_both_builds("tests/random_draws.cpp", "long_double");
+    assert_eq!(actual, expected, "known issue random-draw-count-differs");
+}
+
+#[test]
+#[ignore = "needs clang and g++-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue random-draw-count-differs")]
+fn a_custom_engine_gives_the_stream_of_x86_64() {
+    let (actual, expected) = run_both_builds("tests/random_draws.cpp", "custom_engine");
+    assert_eq!(actual, expected, "known issue random-draw-count-differs");
 }
 
 #[test]

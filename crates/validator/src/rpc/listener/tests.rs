@@ -32,6 +32,43 @@ async fn a_host_that_opens_too_many_connections_displaces_only_its_own() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue connection-flood-evicts-challenge")]
+async fn a_request_that_waits_for_a_thread_survives_connections_from_its_address() {
+    use crate::rpc::fairness::{WorkKind, WorkQueues};
+    const MAX_CONNECTION_COUNT: usize = 4;
+    let queues = Arc::new(WorkQueues::new(NonZeroUsize::MIN));
+    let (thread_release, blocker) = oneshot::channel::<()>();
+    let blocker_quota = SourceQuota::new(NonZeroUsize::MIN);
+    let block_thread = move || Ok(blocker.blocking_recv());
+    let mut busy_thread =
+        Box::pin(queues.run_task(WorkKind::ClaimAdmission, &blocker_quota, block_thread));
+    assert!(futures::poll!(&mut busy_thread).is_pending());
+    let (arrival_sender, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+    let route_queues = queues.clone();
+    let admit_challenge = async move |axum::Extension::<Arc<SourceQuota>>(quota)| {
+        arrival_sender.send(()).unwrap();
+        route_queues.run_task(WorkKind::ClaimAdmission, &quota, || Ok(())).await
+    };
+    let router = Router::new().route("/challenge", axum::routing::get(admit_challenge));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve_connections(listener, router, MAX_CONNECTION_COUNT, NonZeroUsize::MIN));
+    let mut challenge = TcpStream::connect(address).await.unwrap();
+    challenge.write_all(b"GET /challenge HTTP/1.1\r\n\r\n").await.unwrap();
+    arrivals.recv().await.unwrap();
+    let mut flood = Vec::new();
+    for _ in 0..MAX_CONNECTION_COUNT {
+        flood.push(TcpStream::connect(address).await.unwrap());
+        assert!(is_served(flood.last_mut().unwrap()).await);
+    }
+    drop(thread_release);
+    let mut status_line = [0; 12];
+    let result = challenge.read_exact(&mut status_line).await;
+    assert!(result.is_ok(), "known issue connection-flood-evicts-challenge");
+    assert_eq!(&status_line, b"HTTP/1.1 200");
+}
+
+#[tokio::test]
 async fn an_unread_reply_loses_its_memory_and_its_connection_to_another_address() {
     use crate::rpc::{MemoryBudget, decode_request};
     const BUDGET_BYTES: usize = 32 << 20;
