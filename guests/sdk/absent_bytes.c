@@ -47,25 +47,28 @@ static void check_count(int descriptor, const uint8_t *bytes, size_t byte_count,
 }
 
 size_t gerdt_checked_fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {
-    size_t expected_count = element_bytes * element_count;
-    check_count(fileno(file), buffer, fread(buffer, 1, expected_count, file), expected_count);
-    return 0;
+    size_t expected_count = element_bytes * element_count, byte_count = fread(buffer, 1, expected_count, file);
+    check_count(fileno(file), buffer, byte_count, expected_count);
+    return element_bytes ? byte_count / element_bytes : 0;
 }
 
 ssize_t gerdt_checked_read(int descriptor, void *buffer, size_t byte_count) {
-    check_count(descriptor, buffer, read(descriptor, buffer, byte_count), byte_count);
-    return 0;
+    ssize_t result = read(descriptor, buffer, byte_count);
+    check_count(descriptor, buffer, result, byte_count);
+    return result;
 }
 
 ssize_t gerdt_checked_pread(int descriptor, void *buffer, size_t byte_count, off_t offset) {
-    check_count(descriptor, buffer, pread(descriptor, buffer, byte_count, offset), byte_count);
-    return 0;
+    ssize_t result = pread(descriptor, buffer, byte_count, offset);
+    check_count(descriptor, buffer, result, byte_count);
+    return result;
 }
 
 char *gerdt_checked_fgets(char *buffer, int capacity, FILE *file) {
-    if (!fgets(buffer, capacity, file) && feof(file))
+    char *line = fgets(buffer, capacity, file);
+    if (!line && feof(file))
         fail_if_data(fileno(file));
-    return NULL;
+    return line;
 }
 
 /* Returns the number of values that `format` assigns from the file. */
@@ -89,5 +92,5 @@ int gerdt_checked_fscanf(FILE *file, const char *format, ...) {
     va_end(arguments);
     if (feof(file) && (count == EOF ? 0 : count) < count_assignments(format))
         fail_if_data(fileno(file));
-    return 0;
+    return count;
 }

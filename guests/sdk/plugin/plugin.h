@@ -10,6 +10,8 @@
 #include "gimple-walk.h"
 #include "gimplify.h"
 #include "gimplify-me.h"
+#include "stringpool.h"
+#include "attribs.h"
 #include "builtins.h"
 #include "calls.h"
 #include "cfgloop.h"

@@ -6,13 +6,13 @@
 namespace {
 
 const int PAGE_SHIFT = 12;
+// Marks the function type of a call statement whose result the source discards. Copies of the statement keep it.
+const char DISCARDED_ATTRIBUTE[] = "gerdt discarded";
 
 // Whether this translation unit obtains a pointer to the data file, or may receive one.
 bool maps_data = getenv("GERDT_MAPS_DATA");
 // Whether it can notice a short read without the read's result.
 bool queries_file_position;
-// The reads whose result the source discards.
-auto_vec<location_t> discarded_read_locations;
 
 bool is_listed(const char *name, std::initializer_list<const char *> names) {
     for (const char *listed_name : names)
@@ -41,6 +41,16 @@ const char *find_read_function(gimple *statement) {
 
 tree match_operand(tree *operand, int *, void *value) { return *operand == value ? *operand : NULL_TREE; }
 
+// An OpenMP statement holds its loop bounds and clauses outside its operands.
+bool is_used_by_openmp(gimple *statement, tree value) {
+    walk_stmt_info state = {};
+    state.info = value;
+    walk_tree_fn match_value = [](tree *operand, int *, void *state) {
+        return match_operand(operand, NULL, static_cast<walk_stmt_info *>(state)->info);
+    };
+    return is_gimple_omp(statement) && walk_gimple_op(statement, match_value, &state);
+}
+
 // Whether a statement of `body` uses `value`, other than to copy it through `max_copy_count` variables to an unused one.
 bool is_used(gimple_seq body, tree value, int max_copy_count = 2) {
     if (!value)
@@ -48,6 +58,8 @@ bool is_used(gimple_seq body, tree value, int max_copy_count = 2) {
     if (max_copy_count < 0 || !is_gimple_reg(value))
         return true;
     for (gimple *statement = body; statement; statement = statement->next) {
+        if (is_used_by_openmp(statement, value))
+            return true;
         tree result = gimple_get_lhs(statement);
         bool is_copy = gimple_assign_single_p(statement) || gimple_assign_cast_p(statement);
         for (unsigned index = result == value; !is_gimple_debug(statement) && index < gimple_num_ops(statement); index++)
@@ -185,8 +197,11 @@ void check_data_loads(function *body) {
 // Optimization removes a comparison that changes nothing, so this examines the statements before any.
 void record_discarded_reads(function *body) {
     for (gimple *statement = body->gimple_body; statement; statement = statement->next)
-        if (find_read_function(statement) && !is_used(body->gimple_body, gimple_call_lhs(statement)))
-            discarded_read_locations.safe_push(LOCATION_LOCUS(gimple_location(statement)));
+        if (find_read_function(statement) && !is_used(body->gimple_body, gimple_call_lhs(statement))) {
+            tree type = build_variant_type_copy(gimple_call_fntype(statement));
+            TYPE_ATTRIBUTES(type) = tree_cons(get_identifier(DISCARDED_ATTRIBUTE), NULL_TREE, TYPE_ATTRIBUTES(type));
+            gimple_call_set_fntype(as_a<gcall *>(statement), type);
+        }
 }
 
 // Redirects each read whose result the model discards to the function of absent_bytes.c that checks it.
@@ -198,7 +213,7 @@ void check_discarded_reads(function *body) {
         for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position)) {
             gimple *call = gsi_stmt(position);
             const char *name = find_read_function(call);
-            if (name && discarded_read_locations.contains(LOCATION_LOCUS(gimple_location(call)))) {
+            if (name && lookup_attribute(DISCARDED_ATTRIBUTE, TYPE_ATTRIBUTES(gimple_call_fntype(call)))) {
                 tree callee = declare_function(ACONCAT(("gerdt_checked_", name, NULL)), gimple_call_fntype(call));
                 TREE_NOTHROW(callee) = TREE_NOTHROW(gimple_call_fndecl(call));
                 gimple_call_set_fndecl(call, callee);

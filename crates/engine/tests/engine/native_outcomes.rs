@@ -449,6 +449,40 @@ fn a_model_may_read_until_the_end_of_the_data_file() {
 }
 
 #[test]
+#[ignore = "needs g++-riscv64-linux-gnu"]
+fn a_read_returns_its_count_to_an_openmp_loop_or_a_template() {
+    let data = 3f64.to_le_bytes().repeat(500);
+    for option in ["-O0", "-O2"] {
+        let elf = compile_guest("gerdt-c++", &[option, "-fopenmp", "tests/used_reads.cpp"]);
+        for method in ["simd", "for", "template"] {
+            for capacity in [500, 1000] {
+                let actual = run_model_with_data(&elf, &format!("{method} {capacity}"), &data);
+                assert_eq!(actual.as_deref(), Ok("1500"), "{option} {method} {capacity}");
+            }
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_read_returns_its_count_beside_a_discarded_read_in_a_long_line() {
+    // gcc records no column above 4,096.
+    let padding = " ".repeat(5000);
+    let text = format!(
+        r#"#include <stdio.h>
+        char bytes[9];
+        int main(void) {{
+            FILE *file = fopen("data", "r");
+            {padding} fread(bytes, 1, 1, file); printf("%zu", fread(bytes, 1, 9, file));
+        }}"#
+    );
+    let source = tempfile::NamedTempFile::with_suffix(".c").unwrap();
+    fs::write(&source, text).unwrap();
+    let elf = compile_guest("gerdt-cc", &[source.path().to_str().unwrap()]);
+    assert_eq!(run_model_with_data(&elf, "", b"12345").as_deref(), Ok("4"));
+}
+
+#[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
 fn a_mapping_under_another_name_is_checked_in_every_source() {
     let elf = compile_guest("gerdt-fortran", &["tests/get_element.c", "tests/mapped_data.f90"]);
