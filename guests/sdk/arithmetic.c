@@ -28,6 +28,14 @@ DEFINE_CONVERSIONS(llround)
 DEFINE_CONVERSIONS(lrint)
 DEFINE_CONVERSIONS(llrint)
 
-/* rewrite.awk checks the instructions of these. */
-double __wrap_copysign(double magnitude, double sign) { return __builtin_copysign(magnitude, sign); }
-float __wrap_copysignf(float magnitude, float sign) { return __builtin_copysignf(magnitude, sign); }
+#define DEFINE_SIGN_COPY(name, type)                              \
+    type __real_##name(type magnitude, type sign);                \
+    type __wrap_##name(type magnitude, type sign) {               \
+        if (__builtin_isnan(sign) && !__builtin_isnan(magnitude)) \
+            __builtin_trap();                                     \
+        return __real_##name(magnitude, sign);                    \
+    }
+
+DEFINE_SIGN_COPY(copysign, double)
+DEFINE_SIGN_COPY(copysignf, float)
+DEFINE_SIGN_COPY(copysignl, long double)

@@ -20,18 +20,21 @@ if [ "$compiler" = gfortran ]; then options+=("-specs=$sdk_directory/fortran.spe
 # The checks of assembler/rewrite.awk, the plugin and the sanitizers fail a job where x86-64 would stop, or compute another number.
 options+=(-B "$sdk_directory/assembler" -fsanitize-undefined-trap-on-error)
 # An operation moves into the branch that uses it, so that no check fails on a value that merge discards.
-if [ "$compiler" = gfortran ]; then options+=(--param=sink-frequency-threshold=100); fi
+# Nor does a conversion move out of a loop, before the condition that guards it.
+if [ "$compiler" = gfortran ]; then options+=(--param=sink-frequency-threshold=100 -fno-tree-loop-im); fi
 if [ "$compiler" = clang ]; then
     # Keep constants where the engine can fold them, and keep conditions as branches.
     options+=(-mllvm -disable-machine-licm -mllvm -disable-constant-hoisting -mllvm -jump-is-expensive=false)
     options+=(-fno-integrated-as -ffixed-x31 -fsanitize=integer-divide-by-zero)
-    # The check of signbit that gcc gets from the plugin.
-    [ -n "$GERDT_ALLOWS_NAN" ] || options+=("-D__builtin_signbit(x)=__extension__({ __auto_type __operand = (x); \
+    # The check of signbit that gcc gets from the plugin. Without volatile, clang can turn it into an unguarded copysign.
+    [ -n "$GERDT_ALLOWS_NAN" ] || options+=("-D__builtin_signbit(x)=__extension__({ volatile __auto_type __operand = (x); \
         __builtin_isnan(__operand) ? (__builtin_trap(), 0) : __builtin_signbit(__operand); })")
 else
     # The tuning model has fast unaligned accesses, like the engine. Scheduling before register
     # allocation and hoisting constants out of loops would use more registers than x86-64 has.
     options+=(-mno-strict-align -mtune=thead-c906 -fno-schedule-insns -fno-move-loop-invariants -ffixed-t6)
+    # Without errno, nint and lround are checked instructions, which if-conversion would execute unconditionally.
+    case "$compiler $*" in gfortran* | *-fno-math-errno* | *-ffast-math* | *-Ofast*) options+=(-fno-if-conversion{,2}) ;; esac
 fi
 sources=("$sdk_directory"/{memory,bits,arithmetic,division}.c)
 link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{__{,u}{div,mod}ti3,{l,ll}{round,rint}{,f,l}})
@@ -51,8 +54,7 @@ case $machine_version/$compiler in
     command=(clang --target=riscv64-linux-gnu -Qunused-arguments --sysroot=/usr/riscv64-linux-gnu
         -B "$gcc_directory" -L "$gcc_directory" --ld-path="$(command -v riscv64-linux-gnu-ld)")
     # clang would execute the checked instruction before the condition that guards it, but not a call.
-    options+=(-fno-builtin-copysign{,f})
-    link_options+=("-Wl,--wrap=copysign"{,f})
+    options+=(-fno-builtin-copysign{,f,l} -fno-builtin-{floor,ceil,round,{l,ll}{round,rint}}{,f})
     ;;
 1/gcc) command=(riscv64-unknown-elf-gcc --specs=picolibc.specs --picolibc-buildtype=release -nostartfiles) ;;
 1/clang)
@@ -80,6 +82,7 @@ else
     link_options+=("-Wl,--wrap="{localeconv,{i,l}logb{,f,l}} "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})
+    [ -n "$GERDT_ALLOWS_NAN" ] || link_options+=("-Wl,--wrap=copysign"{,f,l})
     # libgfortran calls these through weak references once OpenMP has linked any part of the thread library.
     if [ "$compiler" = gfortran ]; then link_options+=("-Wl,-u,pthread_"{mutex_{init,destroy,trylock},cond_{init,destroy,wait,broadcast}}); fi
 fi
@@ -94,11 +97,13 @@ for object in "$object_directory"/*.o; do link_options=(-Xlinker "$object" "${li
 
 build_model() {
     # Link-time optimization would hide from rewrite.awk the language of a function, and which object defines it.
-    "${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto -Xlinker "$object_directory/division.obj" "${libraries[@]}"
+    # The toolchain has no library for the sanitizer's reports, so a failed check always traps.
+    "${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto -fsanitize-undefined-trap-on-error \
+        -Xlinker "$object_directory/division.obj" "${libraries[@]}"
 }
 
 # A source that maps the data file may pass the pointer to the others, so these are compiled again with checked loads.
-# Standard input can be read only once.
-for argument; do if [ "$argument" = - ]; then export GERDT_MAPS_DATA=1; fi; done
+# Standard input and pipes can be read only once.
+for argument; do if [ "$argument" = - ] || [ -p "$argument" ]; then export GERDT_MAPS_DATA=1; fi; done
 GERDT_REPORT_DIRECTORY=$object_directory build_model "$@"
 if [ -e "$object_directory/checked" ] && [ -e "$object_directory/unchecked" ]; then GERDT_MAPS_DATA=1 build_model "$@" -w; fi

@@ -22,6 +22,21 @@ __attribute__((noinline)) static double sum_trends(const volatile long *step, do
     return sum;
 }
 
+/* `value` is loop-invariant, and is evaluated only if `*step` is positive. */
+#define DEFINE_GUARDED_SUM(name, value)                                                          \
+    __attribute__((noinline)) long name(const volatile long *step, long count, double number) {  \
+        long sum = 0;                                                                            \
+        for (long index = 0; index < count; index++)                                             \
+            if (*step > 0)                                                                       \
+                sum += value;                                                                    \
+        return sum;                                                                              \
+    }
+
+DEFINE_GUARDED_SUM(sum_rounded, (long)floor(number) + (long)ceil(number) + (long)round(number) + lround(number) + lrint(number))
+DEFINE_GUARDED_SUM(sum_signs, (signbit(number) ? -2.0 : 2.0) > *step)
+
+__attribute__((noinline)) long round_if_positive(double number) { return number > 0 ? lround(number) : 0; }
+
 int main(void) {
     char name[32], left_text[32];
     if (scanf("%31s %31s", name, left_text) != 2)
@@ -46,6 +61,11 @@ int main(void) {
     PRINT_IF_NAMED(copysign, copysign(2, number / right));
     PRINT_IF_NAMED(copysign_nan, isnan(copysign(number * 3, number)) != 0);
     PRINT_IF_NAMED(copysign_guarded, sum_trends(&right, number));
+    PRINT_IF_NAMED(copysignl, copysignl(2, (long double)number / right));
+    PRINT_IF_NAMED(copysignl_nan, isnan(copysignl(number * 3, number)) != 0);
+    PRINT_IF_NAMED(rounded_guarded, sum_rounded(&right, strlen(name), number));
+    PRINT_IF_NAMED(signbit_guarded, sum_signs(&right, strlen(name), number));
+    PRINT_IF_NAMED(lround_guarded, round_if_positive(number));
     PRINT_IF_NAMED(signbit, signbit(number / right) != 0);
     PRINT_IF_NAMED(signbit_float, signbit((float)number) != 0);
     PRINT_IF_NAMED(sign_of_bits, ((union { double value; long bits; }){number / right}).bits < 0);

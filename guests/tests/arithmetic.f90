@@ -4,6 +4,14 @@ integer function get_code(byte) bind(c)
     get_code = ichar(byte)
 end function
 
+subroutine add_if_positive(counts, weights, length, number)
+    integer :: length, counts(length), weights(length), index
+    real(8) :: number
+    do index = 1, length
+        if (weights(index) > 0) counts(index) = counts(index) + int(number)*length
+    end do
+end subroutine
+
 program arithmetic
     use iso_c_binding
     use ieee_arithmetic
@@ -62,6 +70,25 @@ program arithmetic
     case ('copy_sign'); print '(f0.1)', ieee_copy_sign(2.0, left/right)
     case ('copy_sign_nan'); print '(l1)', ieee_is_nan(ieee_copy_sign(3*left, left))
     case ('merge_used'); print '(f0.1)', merge(1d0, max(left, 0d0), right > 0)
+    case ('sign_quad'); print '(f0.1)', sign(2.0_16, real(left, 16)/right)
+    case ('merge_sign_quad'); print '(f0.1)', merge(1.0_16, sign(2.0_16, real(left, 16)), isnan(left))
+    case ('nint_guarded'); block
+        integer(8) :: rounded
+        rounded = 0
+        if (left > 0) rounded = nint(left, 8)
+        print '(i0)', rounded + 0
+    end block
+    case ('int_guarded', 'where_floor'); block
+        integer :: index, counts(len_trim(name)), weights(len_trim(name))
+        counts = 1
+        weights = [(right*index, index=1, size(counts))]
+        if (name == 'where_floor') then
+            where (weights > 0) counts = floor(left)
+        else
+            call add_if_positive(counts, weights, size(counts), left)
+        end if
+        print '(i0)', sum(counts)
+    end block
     case ('overwrite'); block
         real(8), volatile :: depths(2)
         depths = max([left, 2d0], 0d0)

@@ -18,8 +18,8 @@ store its low byte. `signed_char.c` replaces the virtual functions of `std::ctyp
 **Wrong guesses.** The first version missed `ctype<wchar_t>::do_widen`, which the test showed. It also showed that `g++ -x c` compiles
 all but the first `.c` file as C++, so `gerdt-c++` had never linked the SDK's `feenableexcept`. gcc now compiles the SDK's sources.
 
-**Not covered.** A model's own locale facets with separators above 127, and a call through a pointer to one of the library's member functions.
-Only the latter has been reproduced: a `numpunct` facet with the separator 160 parsed a number as on x86-64.
+**Not covered.** A model's own locale facets with separators above 127. No difference has been reproduced: a `numpunct` facet with the separator 160
+parsed a number as on x86-64. Calls through pointers have [their own fix](indirect-char-differs.md).
 
 **Cost.** One instruction per call. The SDK ignores `-flto`, which would hide whether a symbol is the model's own.
 

@@ -112,6 +112,25 @@ function convert_chars(symbol,    register) {
         emit_code("slli a0,a0,56; srai a0,a0,56")
 }
 
+# Replaces the address of such a function with that of a thunk, so that a call through a pointer converts the char too.
+function redirect_address(    symbol) {
+    symbol = match(line, /[ \t,(]_Z[A-Za-z0-9_]+/) ? substr(line, RSTART + 1, RLENGTH - 1) : ""
+    if (symbol && find_char_register(symbol) && !((symbol ":") in labels)) {
+        if (!has_thunk[symbol]++)
+            thunks[++thunk_count] = symbol
+        sub(symbol, "gerdt_thunk" symbol, line)
+    }
+    print line
+}
+
+# The linker keeps one thunk per function, so pointers from all objects compare equal.
+function emit_thunk(symbol,    name) {
+    name = "gerdt_thunk" symbol
+    print "\t.section .text." name ",\"axG\",@progbits," name ",comdat; .align 1; .weak " name "; " name ":"
+    line = "\ttail " symbol
+    convert_chars(symbol)
+}
+
 function rewrite_line(    text, fields, symbol) {
     text = line
     sub(/^[ \t]+/, "", text)
@@ -133,6 +152,8 @@ function rewrite_line(    text, fields, symbol) {
         check_frame()
     else if (opcode ~ /^(call|tail)$/ && !((symbol ":") in labels))
         convert_chars(symbol)
+    else if (opcode ~ /^(lui|addi|l?la|\.dword|\.quad)$/)
+        redirect_address()
     # clang's trap.
     else if (opcode == "unimp")
         emit_code("ebreak")
@@ -157,4 +178,6 @@ END {
         else
             print line
     }
+    for (thunk_index = 1; thunk_index <= thunk_count; thunk_index++)
+        emit_thunk(thunks[thunk_index])
 }

@@ -3,6 +3,8 @@
 
 namespace {
 
+const bool allows_nan = getenv("GERDT_ALLOWS_NAN") && *getenv("GERDT_ALLOWS_NAN");
+
 bool is_builtin_call(tree expression, built_in_function function) {
     tree callee = TREE_CODE(expression) == CALL_EXPR ? get_callee_fndecl(expression) : NULL_TREE;
     return callee && fndecl_built_in_p(callee, function);
@@ -62,8 +64,7 @@ void insert_trap(tree condition, gimple_seq *prefix) {
 
 // The sign of a NaN depends on the processor. Fortran's other use of signbit, ieee_is_negative, is false for every NaN.
 void check_nan_sign(tree call, gimple_seq *prefix) {
-    static const char *allows_nan = getenv("GERDT_ALLOWS_NAN");
-    if (allows_nan && *allows_nan)
+    if (allows_nan)
         return;
     if (!lang_GNU_Fortran()) {
         if (is_signbit_call(call))
@@ -125,6 +126,25 @@ void extend_result(gimple_stmt_iterator position) {
 bool prepare_call(tree call, gimple_seq *prefix) {
     check_nan_sign(call, prefix);
     return !depends_on_argument_order(call) || evaluate_in_reverse(call, prefix);
+}
+
+// gcc copies the sign of a 128-bit real with integer instructions, which rewrite.awk cannot recognize.
+// This calls the library's copysignl instead, which arithmetic.c checks.
+void check_wide_sign_copies(function *body) {
+    if (allows_nan)
+        return;
+    basic_block block;
+    FOR_EACH_BB_FN(block, body)
+        for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position))
+            for (built_in_function function : {BUILT_IN_COPYSIGNL, BUILT_IN_COPYSIGNF128, BUILT_IN_COPYSIGNF64X}) {
+                gimple *call = gsi_stmt(position);
+                if (gimple_call_builtin_p(call, function)) {
+                    tree callee = declare_function("copysignl", gimple_call_fntype(call));
+                    TREE_READONLY(callee) = true;
+                    gimple_call_set_fndecl(call, callee);
+                    update_stmt(call);
+                }
+            }
 }
 
 // On RISC-V, the receiver of an 8-bit or 16-bit value trusts the sender's extension, although Fortran, C and the libraries

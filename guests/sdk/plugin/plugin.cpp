@@ -35,6 +35,13 @@ struct Pass : gimple_opt_pass {
 
 } // namespace
 
+// Declares an external C function that is not a builtin.
+tree declare_function(const char *name, tree type) {
+    tree declaration = build_fn_decl(name, type);
+    SET_DECL_ASSEMBLER_NAME(declaration, DECL_NAME(declaration));
+    return declaration;
+}
+
 int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
     if (strcmp(version->basever, gcc_version.basever))
         return 1;
@@ -46,6 +53,7 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
         {new Pass(check_discarded_reads, TODO_update_ssa), "ssa", 1, PASS_POS_INSERT_AFTER},
         // These run after the optimizations, so that they prevent none.
         {new Pass(extend_narrow_values, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},
+        {new Pass(check_wide_sign_copies, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},
         {new Pass(check_data_loads, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},
     };
     for (register_pass_info &pass : passes)

@@ -25,8 +25,12 @@
 #include "tree-pass.h"
 #include "tree-ssa-address.h"
 
+// plugin.cpp
+tree declare_function(const char *name, tree type);
+
 // calls.cpp
 bool prepare_call(tree call, gimple_seq *prefix);
+void check_wide_sign_copies(function *body);
 void extend_narrow_values(function *body);
 
 // casts.cpp

@@ -70,13 +70,6 @@ bool is_used(gimple_seq body, tree value, int max_copy_count = 2) {
     return false;
 }
 
-// Declares a function of absent_bytes.c.
-tree declare_function(const char *name, tree type) {
-    tree declaration = build_fn_decl(name, type);
-    SET_DECL_ASSEMBLER_NAME(declaration, DECL_NAME(declaration));
-    return declaration;
-}
-
 tree declare_data_end() {
     tree name = get_identifier("gerdt_data_end");
     if (varpool_node *node = varpool_node::get_for_asmname(name))

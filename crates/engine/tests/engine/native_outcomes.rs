@@ -63,10 +63,9 @@ fn every_char_passes_through_the_libraries_as_on_x86_64() {
 
 #[test]
 #[ignore = "needs clang and g++-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue indirect-char-differs")]
 fn a_char_passes_through_a_member_function_pointer_as_on_x86_64() {
     let (actual, expected) = run_both_builds("tests/char_calls.cpp", "");
-    assert_eq!(actual, expected, "known issue indirect-char-differs");
+    assert_eq!(actual, expected);
 }
 
 #[test]
@@ -336,18 +335,16 @@ fn standard_engines_give_the_streams_of_x86_64() {
 
 #[test]
 #[ignore = "needs clang and g++-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue random-draw-count-differs")]
 fn a_long_double_takes_as_many_draws_as_on_x86_64() {
     let (actual, expected) = run_both_builds("tests/random_draws.cpp", "long_double");
-    assert_eq!(actual, expected, "known issue random-draw-count-differs");
+    assert_eq!(actual, expected);
 }
 
 #[test]
 #[ignore = "needs clang and g++-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue random-draw-count-differs")]
 fn a_custom_engine_gives_the_stream_of_x86_64() {
     let (actual, expected) = run_both_builds("tests/random_draws.cpp", "custom_engine");
-    assert_eq!(actual, expected, "known issue random-draw-count-differs");
+    assert_eq!(actual, expected);
 }
 
 #[test]
@@ -386,6 +383,84 @@ fn a_nan_that_merge_discards_needs_no_option_in_a_debug_build() {
     let elf = compile_guest("gerdt-fortran", &[&["-Og"], &FORTRAN_SOURCES[..]].concat());
     let actual = run_model(&elf, "merge nan 0");
     assert_eq!(actual.as_deref(), Ok("3.0\\n"), "known issue fortran-overwritten-nan-fails");
+}
+
+#[test]
+#[ignore = "needs clang and gfortran-riscv64-linux-gnu"]
+fn copying_the_sign_of_a_nan_fails_in_every_precision() {
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        for option in ["-O0", "-O2", "-fno-builtin"] {
+            let elf = compile_guest(compiler, &[option, "tests/arithmetic.c"]);
+            assert_eq!(run_model(&elf, "copysignl -1 3").as_deref(), Ok("-2\\n"));
+            assert_eq!(run_model(&elf, "copysignl_nan nan 0").as_deref(), Ok("1\\n"));
+            assert_failed_checks(&elf, &["copysign 0 0", "copysignl 0 0"]);
+        }
+        let elf = compile_guest(compiler, &["--allow-nan", "tests/arithmetic.c"]);
+        assert_eq!(run_model(&elf, "copysignl nan 1").as_deref(), Ok("2\\n"), "{compiler}");
+    }
+    let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
+    assert_eq!(run_model(&elf, "sign_quad -1 3").as_deref(), Ok("-2.0\\n"));
+    assert_eq!(run_model(&elf, "merge_sign_quad nan 0").as_deref(), Ok("1.0\\n"));
+    assert_failed_checks(&elf, &["sign_quad 0 0"]);
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn a_guarded_conversion_of_a_nan_does_not_fail_a_c_model() {
+    let inputs = [
+        "rounded_guarded nan 0",
+        "rounded_guarded -2.5 1",
+        "signbit_guarded nan 0",
+        "signbit_guarded 3 1",
+        "lround_guarded nan 0",
+        "lround_guarded 2.5 0",
+    ];
+    let expected = run_native("cc", "tests/arithmetic.c", &inputs);
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        for option in ["-O2", "-fno-math-errno"] {
+            let elf = compile_guest(compiler, &[option, "tests/arithmetic.c"]);
+            for (input, expected) in inputs.iter().zip(&expected) {
+                let actual = run_model(&elf, input);
+                assert_eq!(actual.as_ref(), Ok(expected), "{compiler} {option}: {input}");
+            }
+            let invalid_inputs =
+                ["rounded_guarded nan 1", "signbit_guarded nan 1", "lround_guarded inf 0"];
+            assert_failed_checks(&elf, &invalid_inputs);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn a_guarded_conversion_of_a_nan_does_not_fail_a_fortran_model() {
+    for option in ["-O1", "-O2", "-O3"] {
+        let elf = compile_guest("gerdt-fortran", &[&[option], &FORTRAN_SOURCES[..]].concat());
+        let actual =
+            ["int_guarded nan 0", "nint_guarded nan 0"].map(|input| run_model(&elf, input));
+        assert_eq!(actual, [Ok("11\\n".into()), Ok("0\\n".into())], "{option}");
+        assert_failed_checks(&elf, &["int_guarded nan 1", "nint_guarded inf 0"]);
+    }
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue masked-scalar-nan-fails")]
+fn a_scalar_nan_that_where_masks_everywhere_does_not_fail_the_job() {
+    let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
+    assert_eq!(run_model(&elf, "where_floor 2.5 1").as_deref(), Ok("22\\n"));
+    let actual = run_model(&elf, "where_floor nan 0");
+    assert_eq!(actual.as_deref(), Ok("11\\n"), "known issue masked-scalar-nan-fails");
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn casts_are_checked_if_the_model_disables_sanitizer_traps() {
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        let arguments = ["-fno-sanitize-undefined-trap-on-error", "tests/arithmetic.c"];
+        let elf = compile_guest(compiler, &arguments);
+        assert_eq!(run_model(&elf, "int 2.5 0").as_deref(), Ok("2\\n"), "{compiler}");
+        assert_failed_checks(&elf, &["int nan 0"]);
+    }
 }
 
 #[test]
@@ -480,6 +555,20 @@ fn a_read_returns_its_count_beside_a_discarded_read_in_a_long_line() {
     fs::write(&source, text).unwrap();
     let elf = compile_guest("gerdt-cc", &[source.path().to_str().unwrap()]);
     assert_eq!(run_model_with_data(&elf, "", b"12345").as_deref(), Ok("4"));
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_piped_source_is_checked_beside_one_that_maps_the_data_file() {
+    for script in [
+        r#"sdk/gerdt-cc tests/truncated_data.c -x c <(cat tests/get_element.c) -o "$0""#,
+        r#"cat tests/get_element.c | sdk/gerdt-cc tests/truncated_data.c -x c /dev/stdin -o "$0""#,
+    ] {
+        let elf = build_file(Command::new("bash").args(["-c", script]));
+        assert_eq!(read_element(&elf, "mmap", 499).as_deref(), Ok("3"), "{script}");
+        let expected = Err(Status::Trapped(ABSENT_DATA.to_trap()));
+        assert_eq!(read_element(&elf, "mmap", 500), expected, "{script}");
+    }
 }
 
 #[test]
