@@ -9,6 +9,7 @@ mod challenges;
 mod discovery;
 mod executions;
 mod extensions;
+mod trace_writer;
 mod traces;
 mod windows;
 
@@ -29,6 +30,7 @@ use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
 use discovery::{Discovery, JobFinder, SelectedJob};
 use executions::{ExecutionQueue, PartialSpec};
 use extensions::{Backlog, DueJob, repeat_extensions};
+use trace_writer::{TraceWriter, WriteStatus};
 use traces::TraceStore;
 
 /// Polls within the shortest window, so that most of it remains for the challenge.
@@ -57,7 +59,7 @@ pub struct JobSelection {
 pub struct Coverage {
     /// Not yet read since their admission.
     pub queued_count: usize,
-    /// Not yet executed here.
+    /// Not yet executed here, or its trace is not yet saved.
     pub backlog_count: usize,
     /// Executed here and unsettled, with no standing trace that differs.
     pub checked_count: usize,
@@ -84,6 +86,8 @@ struct WatchedJob {
     /// Present while the job is queued for a core or has one.
     execution: Option<DropGuard>,
     trace: Option<Trace>,
+    /// Present if this process has computed `trace`.
+    trace_write: Option<WriteStatus>,
     /// What an earlier process has found, if the job had settled by then.
     saved_verdict: Option<Verdict>,
     /// Whether a trace stood at the latest poll, if there was one.
@@ -95,6 +99,12 @@ struct WatchedJob {
     compared_count: u32,
     /// Repeats this watcher's claim until the ledger has it.
     claim_sender: Option<AbortOnDropHandle<()>>,
+}
+
+impl WatchedJob {
+    fn has_unsaved_trace(&self) -> bool {
+        self.trace_write.as_ref().is_some_and(WriteStatus::is_pending)
+    }
 }
 
 struct Watcher {
@@ -109,7 +119,7 @@ struct Watcher {
     closing_jobs: watch::Receiver<BTreeSet<JobId>>,
     executions: ExecutionQueue,
     backlog: watch::Sender<Backlog>,
-    traces: TraceStore,
+    traces: TraceWriter,
     settled: Coverage,
 }
 
@@ -124,9 +134,10 @@ pub async fn run_independent_watcher(
     let (signer, runtime) = (config.load_signer()?, config.create_runtime(Role::Watcher)?);
     gerdt_engine::run_self_test(config.engine)?;
     let client = runtime.client.clone();
-    let traces = TraceStore::open(&config.data_dir, client.get_chain_id(), config.engine)?;
+    let store = TraceStore::open(&config.data_dir, client.get_chain_id(), config.engine)?;
+    let traces = TraceWriter::start(store.clone());
     let (sender, discoveries) = mpsc::unbounded_channel();
-    let finder = JobFinder::new(client.clone(), selection, traces.clone());
+    let finder = JobFinder::new(client.clone(), selection, store, traces.clone());
     let (closing_job_sender, closing_jobs) = watch::channel(BTreeSet::new());
     let finder = tokio::spawn(finder.run_polls(sender, closing_job_sender));
     let (shared_signer, (backlog, backlogs)) =
@@ -195,6 +206,7 @@ impl Watcher {
                 on_change(&coverage);
             }
             if is_complete && self.jobs.is_empty() {
+                self.traces.flush_queue().await;
                 return Ok(coverage);
             }
         }
@@ -222,9 +234,12 @@ impl Watcher {
         });
         let rows = self.client.read_ranges(ranges.collect()).await?;
         (self.height, self.page_start) = (rows.height, next_page_start);
-        while let Some((id, trace)) = self.executions.pop_result() {
+        while let Some((id, output)) = self.executions.pop_result() {
             match self.jobs.get_mut(&id) {
-                Some(job) => (job.execution, job.trace) = (None, trace),
+                Some(job) => {
+                    job.execution = None;
+                    (job.trace, job.trace_write) = output.unzip();
+                }
                 None => self.traces.delete_trace(id),
             }
         }
@@ -317,6 +332,11 @@ impl Watcher {
 
     fn record_settlement(&mut self, id: JobId, final_digest: Hash) {
         let Some(job) = self.jobs.remove(&id) else { return };
+        // A restart derives an unwritten verdict from the saved trace, so none is counted before that.
+        if job.has_unsaved_trace() {
+            self.jobs.insert(id, WatchedJob { claim_sender: None, ..job });
+            return;
+        }
         let new_verdict = job.trace.map(|trace| match trace.compute_digest() == final_digest {
             true => Verdict::Confirmed,
             false => Verdict::Contradicted,
@@ -343,6 +363,7 @@ impl Watcher {
         for job in self.jobs.values() {
             *match job {
                 WatchedJob { claim_sender: Some(_), .. } => &mut coverage.challenged_count,
+                _ if job.has_unsaved_trace() => &mut coverage.backlog_count,
                 WatchedJob { trace: Some(_), .. } => &mut coverage.checked_count,
                 WatchedJob { execution: Some(_), .. } => &mut coverage.backlog_count,
                 _ => &mut coverage.queued_count,
@@ -359,6 +380,7 @@ impl From<SelectedJob> for WatchedJob {
             terms,
             execution: None,
             trace,
+            trace_write: None,
             saved_verdict: verdict,
             has_claim: None,
             deadline_height: watch::Sender::new(None),

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, watch};
 
 use super::executions::PartialSpec;
+use super::trace_writer::TraceWriter;
 use super::traces::TraceStore;
 use super::windows::fetch_closing_jobs;
 use super::{JobSelection, Verdict, create_poll_interval, get_poll_blocks};
@@ -31,6 +32,12 @@ pub(super) struct SelectedJob {
     pub verdict: Option<Verdict>,
 }
 
+/// What earlier processes have saved about some jobs.
+struct SavedState {
+    traces: BTreeMap<JobId, Trace>,
+    verdicts: BTreeMap<BatchNumber, BTreeMap<u32, Verdict>>,
+}
+
 /// The result of one poll.
 pub(super) struct Discovery {
     pub jobs: Vec<(JobId, SelectedJob)>,
@@ -42,6 +49,10 @@ pub(super) struct JobFinder {
     client: Client,
     selection: JobSelection,
     traces: TraceStore,
+    writer: TraceWriter,
+    /// The traces and verdict files of earlier processes. No other job needs a file operation.
+    saved_jobs: BTreeSet<JobId>,
+    verdict_batches: BTreeSet<BatchNumber>,
     progress: Mutex<ReadProgress>,
 }
 
@@ -63,8 +74,22 @@ impl ReadProgress {
 }
 
 impl JobFinder {
-    pub fn new(client: Client, selection: JobSelection, traces: TraceStore) -> Self {
-        Self { client, selection, traces, progress: Mutex::default() }
+    pub fn new(
+        client: Client,
+        selection: JobSelection,
+        traces: TraceStore,
+        writer: TraceWriter,
+    ) -> Self {
+        let (saved_jobs, verdict_batches) = (traces.list_jobs(), traces.list_verdict_batches());
+        Self {
+            client,
+            selection,
+            traces,
+            writer,
+            saved_jobs,
+            verdict_batches,
+            progress: Mutex::default(),
+        }
     }
 
     /// Sends the result of the first poll and of each that finds something, and publishes the jobs
@@ -134,7 +159,8 @@ impl JobFinder {
         let names = self.client.scan_rows::<BatchNames>(&self.selection.owner).await?;
         let numbers = Vec::from_iter(names.value.into_iter().map(|(_, number)| number));
         let batches = self.client.get_rows::<Batches>(&numbers).await?.value;
-        let (batch_ids, saved_numbers) = (&self.selection.batch_ids, self.traces.list_batches());
+        let batch_ids = &self.selection.batch_ids;
+        let saved_numbers = BTreeSet::from_iter(self.saved_jobs.iter().map(|id| id.batch));
         let mut progress = self.progress.lock();
         for (number, batch) in numbers.into_iter().zip(batches) {
             // Earlier pages of `names` may lack lower numbers, so the first poll reads this batch.
@@ -269,7 +295,9 @@ impl JobFinder {
         let rates = BTreeMap::from_iter(decode_rows::<DeclaredRates>(&rate_rows.value.concat())?);
         let caps = BTreeMap::from_iter(caps.value);
         let quorum_count = self.client.get_validators().get_quorum_count();
-        let (mut jobs, mut verdicts) = (Vec::new(), BTreeMap::new());
+        let selected_specs = specs.iter().filter(|(_, spec)| is_selected(&spec.fields));
+        let mut saved = self.load_saved_state(batches, selected_specs.collect()).await;
+        let mut jobs = Vec::new();
         for (id, spec) in specs {
             let open_batches = &mut self.progress.lock().open_batches;
             if !open_batches.get_mut(&id.batch).is_some_and(|indexes| indexes.insert(id.index)) {
@@ -282,17 +310,40 @@ impl JobFinder {
                     cap: caps.get(&fields.program).copied(),
                 };
                 let terms = rules.compute_job_terms(quorum_count, fields, rates);
-                let trace =
-                    self.traces.load_trace(id, fields, batches[&id.batch].spec.machine_version);
-                let load_verdicts = || self.traces.load_verdicts(id.batch);
-                let verdict =
-                    verdicts.entry(id.batch).or_insert_with(load_verdicts).remove(&id.index);
+                let trace = saved.traces.remove(&id);
+                let verdict = saved
+                    .verdicts
+                    .get_mut(&id.batch)
+                    .and_then(|verdicts| verdicts.remove(&id.index));
                 jobs.push((id, SelectedJob { spec, terms, trace, verdict }));
-            } else {
-                self.traces.delete_trace(id);
+            } else if self.saved_jobs.contains(&id) {
+                self.writer.delete_trace(id);
             }
         }
         Ok(jobs)
+    }
+
+    /// Reads the files of `specs`, which lie in `batches`, without blocking the other polls.
+    async fn load_saved_state(
+        &self,
+        batches: &BTreeMap<BatchNumber, Batch>,
+        specs: Vec<(&JobId, &PartialSpec)>,
+    ) -> SavedState {
+        let numbers = BTreeSet::from_iter(specs.iter().map(|(id, _)| id.batch));
+        let (store, numbers) = (self.traces.clone(), &numbers & &self.verdict_batches);
+        let saved_specs = specs.into_iter().filter(|(id, _)| self.saved_jobs.contains(id));
+        let jobs =
+            Vec::from_iter(saved_specs.map(|(&id, spec)| {
+                (id, spec.fields.clone(), batches[&id.batch].spec.machine_version)
+            }));
+        let task = tokio::task::spawn_blocking(move || {
+            let traces = (jobs.into_iter()).filter_map(|(id, spec, version)| {
+                Some((id, store.load_trace(id, &spec, version)?))
+            });
+            let verdicts = numbers.into_iter().map(|number| (number, store.load_verdicts(number)));
+            SavedState { traces: traces.collect(), verdicts: verdicts.collect() }
+        });
+        task.await.expect("the task that loads saved traces panicked")
     }
 }
 

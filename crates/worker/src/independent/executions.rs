@@ -9,11 +9,11 @@ use gerdt_types::{JobId, JobSpec, Trace, tables::JobSpecs};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::traces::TraceStore;
+use super::trace_writer::{TraceWriter, WriteStatus};
 use crate::{WorkerError, WorkerRuntime};
 
 /// A job whose execution has ended, with its trace unless the attempt has failed.
-type ExecutionResult = (JobId, Option<Trace>);
+type ExecutionResult = (JobId, Option<(Trace, WriteStatus)>);
 
 /// A job's specification. A large input is downloaded only for the execution, so that the job's
 /// window can be extended before it arrives.
@@ -36,17 +36,21 @@ pub(super) struct ExecutionQueue {
 }
 
 impl ExecutionQueue {
-    pub fn start(runtime: Arc<WorkerRuntime>, traces: TraceStore, core_count: usize) -> Self {
+    pub fn start(runtime: Arc<WorkerRuntime>, traces: TraceWriter, core_count: usize) -> Self {
         let ((jobs, job_receiver), (result_sender, results)) = (unbounded(), unbounded());
         let run_job = move |(id, spec, token): (JobId, PartialSpec, CancellationToken)| {
             let (runtime, traces) = (runtime.clone(), traces.clone());
             token.run_until_cancelled_owned(async move {
                 let result = execute_job(&runtime, id, &spec).await;
-                match &result {
-                    Ok(trace) => traces.save_trace(id, &spec.fields, trace),
-                    Err(error) => tracing::warn!(job = %id, %error, "execution failed; retrying"),
-                }
-                (id, result.ok())
+                let trace = result.inspect_err(
+                    |error| tracing::warn!(job = %id, %error, "execution failed; retrying"),
+                );
+                (
+                    id,
+                    trace
+                        .ok()
+                        .map(|trace| (trace.clone(), traces.save_trace(id, spec.fields, trace))),
+                )
             })
         };
         let executions = job_receiver.map(run_job).buffer_unordered(core_count).filter_map(ready);

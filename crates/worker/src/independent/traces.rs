@@ -84,21 +84,31 @@ impl TraceStore {
         String::from_utf8_lossy(&bytes).lines().filter_map(parse_line).collect()
     }
 
-    /// Returns the batches that have a saved trace.
-    pub fn list_batches(&self) -> BTreeSet<BatchNumber> {
-        self.list_files().map(|(batch, _)| batch).collect()
+    /// Returns the jobs that have a saved trace.
+    pub fn list_jobs(&self) -> BTreeSet<JobId> {
+        self.list_files().map(|(job, _)| job).collect()
+    }
+
+    /// Returns the batches that have a file of verdicts.
+    pub fn list_verdict_batches(&self) -> BTreeSet<BatchNumber> {
+        let entries = fs::read_dir(&self.verdict_directory).into_iter().flatten().flatten();
+        let parse_batch =
+            |entry: fs::DirEntry| entry.file_name().to_str()?.rsplit_once('-')?.1.parse().ok();
+        entries.filter_map(parse_batch).collect()
     }
 
     /// Deletes the traces of every batch for which `is_selected` is false.
     pub fn retain_batches(&self, is_selected: impl Fn(BatchNumber) -> bool) {
-        for (_, path) in self.list_files().filter(|(batch, _)| !is_selected(*batch)) {
+        for (_, path) in self.list_files().filter(|(job, _)| !is_selected(job.batch)) {
             let _ = fs::remove_file(path);
         }
     }
 
-    fn list_files(&self) -> impl Iterator<Item = (BatchNumber, PathBuf)> {
+    fn list_files(&self) -> impl Iterator<Item = (JobId, PathBuf)> {
         fs::read_dir(&self.directory).into_iter().flatten().flatten().filter_map(|entry| {
-            Some((entry.file_name().to_str()?.split_once('-')?.0.parse().ok()?, entry.path()))
+            let name = entry.file_name();
+            let (batch, index) = name.to_str()?.split_once('-')?;
+            Some((JobId { batch: batch.parse().ok()?, index: index.parse().ok()? }, entry.path()))
         })
     }
 

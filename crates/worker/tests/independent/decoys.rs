@@ -127,26 +127,3 @@ async fn batches_that_are_created_during_the_first_scan_are_found() {
     let coverage = fixture.start_watcher(&[]).await.wait_for_coverage(|_| true).await;
     assert_eq!(coverage.backlog_count + coverage.checked_count, 40);
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "known issue short-jobs-overload-watcher")]
-async fn the_verdict_on_another_job_does_not_delay_a_challenge() {
-    let fixture = Fixture::start().await;
-    fixture.submit_batches(0..1, 2, SELECTED_BENEFICIARY);
-    let mut watcher = fixture.start_watcher(&[]).await;
-    watcher.wait_for_coverage(|coverage| coverage.checked_count == 2).await;
-    // A FIFO without a reader stands for the file operations of thousands of settlements.
-    let chain_id = fixture.network.chain.lock().genesis.compute_chain_id();
-    let path = fixture.directory.path().join(format!("data/verdicts/{chain_id}-0"));
-    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
-    fixture.claim_payout(DECOY, 42);
-    fixture.settle_job(DECOY);
-    fixture.claim_payout(JOB, 7);
-    let challenge = fixture.include_next(|action| matches!(action, Action::Claim { .. }));
-    // The blocked thread may be the one that drives the runtime's timers.
-    std::thread::sleep(Duration::from_secs(3));
-    let is_challenged = futures::FutureExt::now_or_never(challenge).is_some();
-    let _reader = std::fs::File::options().read(true).write(true).open(&path).unwrap();
-    std::fs::remove_file(&path).unwrap();
-    assert!(is_challenged, "known issue short-jobs-overload-watcher: no challenge was sent");
-}

@@ -6,6 +6,7 @@ mod mock;
 
 mod decoys;
 mod leases;
+mod slow_disk;
 
 use gerdt_client::files;
 use gerdt_types::tables::{JobSpecs, Jobs, Programs, Table};

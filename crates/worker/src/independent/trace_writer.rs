@@ -1,0 +1,64 @@
+//! Applies the changes to a [`TraceStore`] in order on a thread of its own, so that a slow disk
+//! delays no execution, poll or challenge.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+
+use gerdt_types::{JobId, JobSpec, Trace};
+use tokio::sync::oneshot;
+
+use super::{Verdict, traces::TraceStore};
+
+type Operation = Box<dyn FnOnce(&TraceStore) + Send>;
+
+/// Clones share the queue, and the thread exits after the last one is dropped.
+#[derive(Clone)]
+pub(super) struct TraceWriter(mpsc::Sender<Operation>);
+
+/// The progress of one [`TraceWriter::save_trace`].
+#[derive(Clone, Default)]
+pub(super) struct WriteStatus(Arc<AtomicBool>);
+
+impl WriteStatus {
+    /// Whether the write has neither succeeded nor failed yet.
+    pub fn is_pending(&self) -> bool {
+        !self.0.load(Ordering::Acquire)
+    }
+}
+
+impl TraceWriter {
+    pub fn start(store: TraceStore) -> Self {
+        let (sender, operations) = mpsc::channel::<Operation>();
+        std::thread::spawn(move || operations.into_iter().for_each(|operation| operation(&store)));
+        Self(sender)
+    }
+
+    pub fn save_trace(&self, job: JobId, spec: Arc<JobSpec>, trace: Trace) -> WriteStatus {
+        let status = WriteStatus::default();
+        let is_finished = status.0.clone();
+        self.push_operation(move |store| {
+            store.save_trace(job, &spec, &trace);
+            is_finished.store(true, Ordering::Release);
+        });
+        status
+    }
+
+    pub fn delete_trace(&self, job: JobId) {
+        self.push_operation(move |store| store.delete_trace(job));
+    }
+
+    pub fn replace_trace(&self, job: JobId, verdict: Verdict) {
+        self.push_operation(move |store| store.replace_trace(job, verdict));
+    }
+
+    /// Waits for all earlier operations.
+    pub async fn flush_queue(&self) {
+        let (sender, receiver) = oneshot::channel();
+        self.push_operation(move |_| _ = sender.send(()));
+        receiver.await.expect("the trace writer's thread panicked");
+    }
+
+    fn push_operation(&self, operation: impl FnOnce(&TraceStore) + Send + 'static) {
+        self.0.send(Box::new(operation)).expect("the trace writer's thread panicked");
+    }
+}
