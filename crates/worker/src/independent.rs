@@ -23,12 +23,12 @@ use gerdt_types::{AccountId, Claim, Hash, Height, JobId, JobTerms, KeyRange, Rol
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior, interval};
-use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::requests::skip_outage;
 use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
 use discovery::{Discovery, JobFinder, SelectedJob};
-use executions::{ExecutionQueue, PartialSpec};
+use executions::{ExecutionGuard, ExecutionQueue, PartialSpec};
 use extensions::{Backlog, DueJob, repeat_extensions};
 use trace_writer::{TraceWriter, WriteStatus};
 use traces::TraceStore;
@@ -83,8 +83,9 @@ enum Verdict {
 struct WatchedJob {
     spec: PartialSpec,
     terms: JobTerms,
+    checking_time: Duration,
     /// Present while the job is queued for a core or has one.
-    execution: Option<DropGuard>,
+    execution: Option<ExecutionGuard>,
     trace: Option<Trace>,
     /// Present if this process has computed `trace`.
     trace_write: Option<WriteStatus>,
@@ -102,6 +103,14 @@ struct WatchedJob {
 }
 
 impl WatchedJob {
+    /// Returns the height at which the job's window assumes its execution to start (C6).
+    fn compute_start_height(&self) -> Height {
+        self.deadline_height
+            .borrow()
+            .unwrap_or(Height::MAX)
+            .saturating_sub(self.terms.window_blocks)
+    }
+
     fn has_unsaved_trace(&self) -> bool {
         self.trace_write.as_ref().is_some_and(WriteStatus::is_pending)
     }
@@ -255,23 +264,36 @@ impl Watcher {
                 self.traces.delete_trace(id);
             } else if job.execution.is_none() && job.trace.is_none() {
                 // Within one block, only the deadlines show the order of admission.
-                let deadline_height = record.window_deadline_height.unwrap_or(Height::MAX);
-                let start_height = deadline_height.saturating_sub(job.terms.window_blocks);
-                new_jobs.insert((record.added_height, start_height, id));
+                new_jobs.insert((record.added_height, job.compute_start_height(), id));
             } else if job.trace.is_some() && job.compared_count < record.claim_count {
                 changed_ids.push(id);
             }
         }
         for (_, _, id) in new_jobs {
             let job = self.jobs.get_mut(&id).expect("the loop above found the job");
-            job.execution = Some(self.executions.push_job(id, job.spec.clone()));
+            job.execution = Some(self.executions.push_job(id, job.spec.clone(), job.checking_time));
         }
+        self.update_late_jobs();
         self.update_backlog();
         if !changed_ids.is_empty() {
             self.compare_claims(changed_ids).await?;
             self.update_backlog();
         }
         Ok(())
+    }
+
+    fn update_late_jobs(&self) {
+        let mut late_jobs = BTreeMap::new();
+        for (id, job) in &self.jobs {
+            let Some(execution) = &job.execution else { continue };
+            let (has_claim, start_height) =
+                (job.has_claim == Some(true), job.compute_start_height());
+            execution.set_has_claim(has_claim);
+            if has_claim && start_height <= self.height {
+                late_jobs.insert((start_height, id), execution);
+            }
+        }
+        self.executions.set_late_jobs(late_jobs.into_values());
     }
 
     /// An extension needs as long as a challenge to reach the validators: `base_window_blocks`.
@@ -374,10 +396,11 @@ impl Watcher {
 }
 
 impl From<SelectedJob> for WatchedJob {
-    fn from(SelectedJob { spec, terms, trace, verdict }: SelectedJob) -> Self {
+    fn from(SelectedJob { spec, terms, checking_time, trace, verdict }: SelectedJob) -> Self {
         Self {
             spec,
             terms,
+            checking_time,
             execution: None,
             trace,
             trace_write: None,

@@ -1,7 +1,7 @@
 //! Finds the selected jobs. It is a task of its own, because an owner decides how much it reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{convert::Infallible, ops::Range};
+use std::{convert::Infallible, ops::Range, time::Duration};
 
 use gerdt_client::{Client, ClientError, decode_rows};
 use gerdt_types::tables::{
@@ -28,6 +28,8 @@ pub(super) struct SelectedJob {
     pub spec: PartialSpec,
     /// Under the current rules, which may have changed since its admission.
     pub terms: JobTerms,
+    /// Its expected steps at the capped rate (C9).
+    pub checking_time: Duration,
     pub trace: Option<Trace>,
     pub verdict: Option<Verdict>,
 }
@@ -310,12 +312,15 @@ impl JobFinder {
                     cap: caps.get(&fields.program).copied(),
                 };
                 let terms = rules.compute_job_terms(quorum_count, fields, rates);
+                let checking_blocks = terms.window_blocks - rules.base_window_blocks;
+                let checking_time =
+                    Duration::from_millis(checking_blocks.saturating_mul(rules.block_interval_ms));
                 let trace = saved.traces.remove(&id);
                 let verdict = saved
                     .verdicts
                     .get_mut(&id.batch)
                     .and_then(|verdicts| verdicts.remove(&id.index));
-                jobs.push((id, SelectedJob { spec, terms, trace, verdict }));
+                jobs.push((id, SelectedJob { spec, terms, checking_time, trace, verdict }));
             } else if self.saved_jobs.contains(&id) {
                 self.writer.delete_trace(id);
             }

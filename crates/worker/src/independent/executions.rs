@@ -1,12 +1,14 @@
 //! Executes the queued jobs in order, ahead of every game, and without waiting for a poll.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
-use futures::{StreamExt, future::ready};
-use gerdt_engine::{EngineError, Execution, Priority};
+use gerdt_engine::{Cancellation, ComputePool, EngineError, Execution, Priority};
 use gerdt_types::{JobId, JobSpec, Trace, tables::JobSpecs};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio::{sync::watch, time::timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::trace_writer::{TraceWriter, WriteStatus};
@@ -29,8 +31,46 @@ impl PartialSpec {
     }
 }
 
+/// One attempt to execute a job.
+struct Attempt {
+    id: JobId,
+    spec: PartialSpec,
+    /// What the windows of later jobs allow for this one (C9).
+    checking_time: Duration,
+    has_claim: AtomicBool,
+    is_started: AtomicBool,
+    /// Ends the attempt, also during a download.
+    token: CancellationToken,
+    /// Pauses and cancels its run.
+    cancellation: Cancellation,
+}
+
+impl Attempt {
+    /// Returns true for only the first caller.
+    fn try_start(&self) -> bool {
+        !self.is_started.swap(true, Relaxed)
+    }
+}
+
+/// Cancels an attempt when it is dropped.
+pub(super) struct ExecutionGuard(Arc<Attempt>);
+
+impl ExecutionGuard {
+    pub fn set_has_claim(&self, has_claim: bool) {
+        self.0.has_claim.store(has_claim, Relaxed);
+    }
+}
+
+impl Drop for ExecutionGuard {
+    fn drop(&mut self) {
+        self.0.token.cancel();
+        self.0.cancellation.cancel();
+    }
+}
+
 pub(super) struct ExecutionQueue {
-    jobs: UnboundedSender<(JobId, PartialSpec, CancellationToken)>,
+    jobs: UnboundedSender<Arc<Attempt>>,
+    late_jobs: watch::Sender<Vec<Arc<Attempt>>>,
     results: UnboundedReceiver<ExecutionResult>,
     _task: AbortOnDropHandle<()>,
 }
@@ -38,31 +78,45 @@ pub(super) struct ExecutionQueue {
 impl ExecutionQueue {
     pub fn start(runtime: Arc<WorkerRuntime>, traces: TraceWriter, core_count: usize) -> Self {
         let ((jobs, job_receiver), (result_sender, results)) = (unbounded(), unbounded());
-        let run_job = move |(id, spec, token): (JobId, PartialSpec, CancellationToken)| {
-            let (runtime, traces) = (runtime.clone(), traces.clone());
-            token.run_until_cancelled_owned(async move {
-                let result = execute_job(&runtime, id, &spec).await;
-                let trace = result.inspect_err(
-                    |error| tracing::warn!(job = %id, %error, "execution failed; retrying"),
-                );
-                (
-                    id,
-                    trace
-                        .ok()
-                        .map(|trace| (trace.clone(), traces.save_trace(id, spec.fields, trace))),
-                )
-            })
+        let late_jobs = watch::Sender::default();
+        let runner = JobRunner {
+            runtime,
+            traces,
+            late_pool: ComputePool::new(core_count.try_into().expect("core_count is positive")),
+            late_jobs: late_jobs.subscribe(),
+            result_sender,
         };
-        let executions = job_receiver.map(run_job).buffer_unordered(core_count).filter_map(ready);
-        let task = async { _ = executions.map(Ok).forward(result_sender).await };
-        Self { jobs, results, _task: AbortOnDropHandle::new(tokio::spawn(task)) }
+        let task = async move {
+            job_receiver.for_each_concurrent(core_count, |job| runner.run_on_core(job)).await
+        };
+        Self { jobs, late_jobs, results, _task: AbortOnDropHandle::new(tokio::spawn(task)) }
     }
 
-    /// Queues one attempt, so that a job that keeps failing holds no core. Dropping the guard cancels it.
-    pub fn push_job(&self, id: JobId, spec: PartialSpec) -> DropGuard {
-        let token = CancellationToken::new();
-        self.jobs.unbounded_send((id, spec, token.clone())).expect("the execution task panicked");
-        token.drop_guard()
+    /// Queues one attempt, so that a job that keeps failing holds no core.
+    pub fn push_job(
+        &self,
+        id: JobId,
+        spec: PartialSpec,
+        checking_time: Duration,
+    ) -> ExecutionGuard {
+        let (has_claim, is_started, token, cancellation) = Default::default();
+        let job = Arc::new(Attempt {
+            id,
+            spec,
+            checking_time,
+            has_claim,
+            is_started,
+            token,
+            cancellation,
+        });
+        self.jobs.unbounded_send(job.clone()).expect("the execution task panicked");
+        ExecutionGuard(job)
+    }
+
+    /// Replaces the *late* jobs: those that are claimed, and whose windows assume that they have
+    /// started. It also applies every earlier [`ExecutionGuard::set_has_claim`].
+    pub fn set_late_jobs<'a>(&self, jobs: impl Iterator<Item = &'a ExecutionGuard>) {
+        self.late_jobs.send_replace(jobs.map(|job| job.0.clone()).collect());
     }
 
     pub fn pop_result(&mut self) -> Option<ExecutionResult> {
@@ -70,26 +124,103 @@ impl ExecutionQueue {
     }
 }
 
+struct JobRunner {
+    runtime: Arc<WorkerRuntime>,
+    traces: TraceWriter,
+    /// Runs the late jobs, because a paused job keeps its thread in the runtime's pool.
+    late_pool: ComputePool,
+    late_jobs: watch::Receiver<Vec<Arc<Attempt>>>,
+    result_sender: UnboundedSender<ExecutionResult>,
+}
+
+impl JobRunner {
+    /// Runs `job`. While it is unclaimed and past its checking time, it pauses for one late job at a
+    /// time, so a core has at most two jobs in memory and repeats no work.
+    async fn run_on_core(&self, job: Arc<Attempt>) {
+        if !job.try_start() {
+            return;
+        }
+        let mut run = pin!(self.run_attempt(&job, &self.runtime.pool));
+        if timeout(job.checking_time, &mut run).await.is_ok() {
+            return;
+        }
+        let mut late_jobs = self.late_jobs.clone();
+        loop {
+            let late_job = tokio::select! {
+                biased;
+                () = &mut run => return,
+                Some(late_job) = self.wait_for_late_job(&job) => late_job,
+            };
+            let mut late_run = pin!(self.run_attempt(&late_job, &self.late_pool));
+            loop {
+                let [running_job, paused_job] =
+                    if job.has_claim.load(Relaxed) { [&job, &late_job] } else { [&late_job, &job] };
+                paused_job.cancellation.pause();
+                running_job.cancellation.resume();
+                // Both are polled, because they may share a download.
+                tokio::select! {
+                    () = &mut run => {
+                        late_job.cancellation.resume();
+                        return late_run.await;
+                    }
+                    () = &mut late_run => break job.cancellation.resume(),
+                    Ok(()) = late_jobs.changed() => {}
+                }
+            }
+        }
+    }
+
+    /// Takes the first late job that has not started, as soon as `running_job` is unclaimed.
+    async fn wait_for_late_job(&self, running_job: &Attempt) -> Option<Arc<Attempt>> {
+        let mut late_jobs = self.late_jobs.clone();
+        loop {
+            if !running_job.has_claim.load(Relaxed)
+                && let Some(job) = late_jobs.borrow().iter().find(|job| job.try_start())
+            {
+                return Some(job.clone());
+            }
+            late_jobs.changed().await.ok()?;
+        }
+    }
+
+    async fn run_attempt(&self, job: &Attempt, pool: &ComputePool) {
+        let result = job.token.run_until_cancelled(execute_job(&self.runtime, job, pool)).await;
+        let output = match result.filter(|_| !job.token.is_cancelled()) {
+            None => return,
+            Some(Ok(trace)) => Some((
+                trace.clone(),
+                self.traces.save_trace(job.id, job.spec.fields.clone(), trace),
+            )),
+            Some(Err(error)) => {
+                tracing::warn!(job = %job.id, %error, "execution failed; retrying");
+                None
+            }
+        };
+        _ = self.result_sender.unbounded_send((job.id, output));
+    }
+}
+
 async fn execute_job(
     runtime: &WorkerRuntime,
-    id: JobId,
-    spec: &PartialSpec,
+    Attempt { id, spec, cancellation, .. }: &Attempt,
+    pool: &ComputePool,
 ) -> Result<Trace, WorkerError> {
     let spec = match spec.has_input {
         true => &*spec.fields,
-        false => &(runtime.client.get_row::<JobSpecs>(&id).await?.value)
+        false => &(runtime.client.get_row::<JobSpecs>(id).await?.value)
             .expect("the ledger keeps the specification of every job"),
     };
-    Ok(compute_trace(&runtime.pool, runtime.load_execution(id, spec).await?).await?)
+    Ok(compute_trace(pool, runtime.load_execution(*id, spec).await?, cancellation.clone()).await?)
 }
 
 /// Pauses games and start states. A late move only escalates (D4), but a late trace misses a window.
 async fn compute_trace(
-    pool: &gerdt_engine::ComputePool,
+    pool: &ComputePool,
     execution: Execution,
+    cancellation: Cancellation,
 ) -> Result<Trace, EngineError> {
     let priority = Priority::Immediate([0; 3]);
-    Ok(pool.run_work(priority, move |token| execution.compute_trace(token)).await?.trace)
+    Ok(pool.run_work(priority, move |_| execution.compute_trace(&cancellation)).await?.trace)
 }
 
 #[cfg(test)]
@@ -97,7 +228,7 @@ mod tests {
     use std::num::NonZeroUsize;
 
     use gerdt_engine::workloads::Workload;
-    use gerdt_engine::{ComputePool, Engine, JobDefinition, LoadedProgram, SnapshotCache};
+    use gerdt_engine::{Engine, JobDefinition, LoadedProgram, SnapshotCache};
     use gerdt_types::Amount;
 
     use super::*;
@@ -121,7 +252,7 @@ mod tests {
             _ = pool.run_work(priority, move |token| disputed.compute_trace(token).is_ok()) => {
                 panic!("the move has delayed the execution")
             }
-            result = compute_trace(&pool, unchecked) => assert!(result.is_ok()),
+            result = compute_trace(&pool, unchecked, Cancellation::default()) => assert!(result.is_ok()),
         }
     }
 }

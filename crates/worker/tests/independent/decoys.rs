@@ -65,33 +65,6 @@ async fn a_posted_bond_is_not_reserved_again() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue slow-jobs-drain-watcher")]
-async fn an_unclaimed_slow_job_costs_no_extension_of_a_fast_one() {
-    let mut genesis = create_genesis();
-    genesis.parameters.steps_per_block = 1 << 40;
-    let fixture = Fixture::start_with_genesis(genesis).await;
-    let (program, upload) = create_upload(build_elf(&[jal(ZERO, 0)], &[]));
-    fixture.apply_actions(OWNER, [upload]);
-    let spec = fixture.create_spec(0, SELECTED_BENEFICIARY);
-    let slow_spec = JobSpec { program, step_limit: 1 << 42, ..spec.clone() };
-    let fast_spec = JobSpec { name: "fast".into(), ..spec };
-    fixture.apply_actions(OWNER, create_batch_actions(0, &[slow_spec, fast_spec]));
-    let mut watcher = fixture.start_watcher(&[]).await;
-    fixture.claim_payout(DECOY, 42);
-    let chain = &fixture.network.chain;
-    let deadline_height = fixture.get_job(DECOY).window_deadline_height.unwrap();
-    while chain.lock().get_height() + 1 < deadline_height {
-        chain.lock().produce_block();
-    }
-    tokio::select! {
-        _ = watcher.wait_for_coverage(|coverage| coverage.checked_count == 1) => {}
-        () = fixture.include_next(|action| matches!(action, Action::ExtendWindow { .. })) => {
-            panic!("known issue slow-jobs-drain-watcher: the watcher has paid for the fast job")
-        }
-    }
-}
-
-#[tokio::test]
 async fn the_pages_of_a_huge_selection_omit_no_job() {
     const JOB_COUNT: u32 = 9000;
     let fixture = Fixture::start().await;

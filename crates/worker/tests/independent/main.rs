@@ -7,6 +7,7 @@ mod mock;
 mod decoys;
 mod leases;
 mod slow_disk;
+mod slow_jobs;
 
 use gerdt_client::files;
 use gerdt_types::tables::{JobSpecs, Jobs, Programs, Table};
