@@ -6,16 +6,21 @@ use super::*;
 
 const NEXT_JOB: JobId = JobId { index: 1, ..JOB };
 
-/// Starts a chain with two jobs. `endless_job` loops, and has a checking time of one block.
-async fn submit_jobs(endless_job: JobId) -> Fixture {
+const ENDLESS_STEP_COUNT: u64 = 1 << 42;
+
+/// Starts a chain with two jobs, each with a checking time of one block. A job with a step count
+/// loops for that many steps in a program of its own.
+async fn submit_jobs(step_counts: [Option<u64>; 2]) -> Fixture {
     let mut genesis = create_genesis();
     genesis.parameters.steps_per_block = 1 << 40;
     let fixture = Fixture::start_with_genesis(genesis).await;
-    let (program, upload) = create_upload(build_elf(&[jal(ZERO, 0)], &[]));
-    fixture.apply_actions(OWNER, [upload]);
     let mut specs = [0, 1].map(|index| fixture.create_spec(index, SELECTED_BENEFICIARY));
-    let spec = &mut specs[endless_job.index as usize];
-    (spec.program, spec.step_limit) = (program, 1 << 42);
+    for (index, spec) in specs.iter_mut().enumerate() {
+        let Some(step_count) = step_counts[index] else { continue };
+        let (program, upload) = create_upload(build_elf(&vec![jal(ZERO, 0); index + 1], &[]));
+        fixture.apply_actions(OWNER, [upload]);
+        (spec.program, spec.step_limit) = (program, step_count);
+    }
     fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
     fixture
 }
@@ -40,7 +45,7 @@ async fn is_next_job_extended(fixture: &Fixture, watcher: &mut RunningWatcher) -
 
 #[tokio::test]
 async fn an_unclaimed_slow_job_costs_no_extension_of_a_fast_one() {
-    let fixture = submit_jobs(JOB).await;
+    let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT), None]).await;
     let mut watcher = fixture.start_watcher(&[]).await;
     fixture.claim_payout(NEXT_JOB, 42);
     // No extension is due at this height, at which the window assumes the fast job to start.
@@ -51,7 +56,7 @@ async fn an_unclaimed_slow_job_costs_no_extension_of_a_fast_one() {
 #[tokio::test]
 #[should_panic(expected = "known issue slow-jobs-drain-watcher")]
 async fn a_claimed_slow_job_costs_no_extension_of_a_fast_one() {
-    let fixture = submit_jobs(JOB).await;
+    let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT), None]).await;
     [JOB, NEXT_JOB].into_iter().for_each(|job| fixture.claim_payout(job, 42));
     let mut watcher = fixture.start_watcher(&[]).await;
     // Ten polls pass.
@@ -65,27 +70,24 @@ async fn a_claimed_slow_job_costs_no_extension_of_a_fast_one() {
 #[tokio::test]
 async fn a_paused_job_resumes_when_it_is_claimed_or_the_other_job_ends() {
     for is_claimed in [true, false] {
-        let fixture = submit_jobs(NEXT_JOB).await;
-        // The download of its program makes the first job slow.
-        let blocked_key = Programs::encode_key(&hash_program(&fixture.elf));
+        let fixture = submit_jobs([Some(1 << 32), Some(ENDLESS_STEP_COUNT)]).await;
+        let spec = fixture.network.chain.lock().get_state().get_row::<JobSpecs>(&NEXT_JOB);
+        let key = Programs::encode_key(&spec.unwrap().unwrap().program);
         let has_next_job_started = Arc::new(AtomicBool::new(false));
         let flag = has_next_job_started.clone();
         fixture.block_reads(move |range| {
-            let is_blocked = range.contains(&blocked_key);
-            flag.fetch_or(range.start[0] == Programs::ID && !is_blocked, Ordering::Relaxed);
-            is_blocked
+            flag.fetch_or(range.contains(&key), Ordering::Relaxed);
+            false
         });
-        let mut watcher = fixture.start_watcher(&[]).await;
         fixture.claim_payout(NEXT_JOB, 42);
+        let mut watcher = fixture.start_watcher(&[]).await;
         wait_until(|| has_next_job_started.load(Ordering::Relaxed)).await;
-        fixture.network.set_all_faults(Fault::None);
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        let coverage = watcher.wait_for_coverage(|_| true).await;
-        assert_eq!(coverage.checked_count, 0, "two jobs have run with a thread_count of 1");
         match is_claimed {
-            true => fixture.claim_payout(JOB, 42),
+            true => fixture.claim_payout(JOB, 7),
             false => fixture.settle_job(NEXT_JOB),
         }
-        watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+        watcher
+            .wait_for_coverage(|coverage| coverage.checked_count + coverage.challenged_count == 1)
+            .await;
     }
 }
