@@ -178,25 +178,6 @@ async fn independent_watcher_waits_out_an_outage_at_its_start() {
 }
 
 #[tokio::test]
-async fn independent_watcher_has_a_thread_for_each_task_besides_its_poll() {
-    let options = DevnetOptions { executor_count: 1, watcher_count: 0, ..Default::default() };
-    let network = TestNetwork::create(options).await;
-    let owner = network.devnet.load_submitter().unwrap().get_account();
-    let mut command = network.create_command(&format!("watch --owner {owner} --config"));
-    command.arg(network.devnet.get_node("executor-0").unwrap().get_config_path());
-    let watcher = command.stderr(Stdio::null()).spawn().unwrap();
-    let process = procfs::process::Process::new(watcher.id().unwrap() as i32).unwrap();
-    wait_until(
-        "discovery, executions, extensions and connections have a thread each",
-        async || {
-            let threads = process.tasks().unwrap().filter_map(|task| task.ok()?.stat().ok());
-            threads.filter(|thread| thread.comm.starts_with("tokio-")).count() >= 4
-        },
-    )
-    .await;
-}
-
-#[tokio::test]
 async fn owner_statement_reconciles_through_a_night_and_an_issuance() {
     let options = DevnetOptions { lying_executor_count: 1, ..Default::default() };
     let network = TestNetwork::start(options).await;

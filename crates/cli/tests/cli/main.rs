@@ -36,3 +36,4 @@ mod uploads;
 mod validator_set;
 mod version_skew;
 mod vm;
+mod watch_threads;
