@@ -1,6 +1,7 @@
 //! No operation on a trace or verdict file delays a challenge. A FIFO blocks until it is opened.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
@@ -54,7 +55,8 @@ fn block_file(path: PathBuf) -> BlockedFile {
 async fn assert_lie_is_challenged(fixture: &Fixture, file: &BlockedFile) {
     fixture.claim_payout(JOB, 7);
     fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
-    assert!(file.path.exists(), "the challenge has waited for {}", file.path.display());
+    let is_blocked = file.path.metadata().is_ok_and(|metadata| metadata.file_type().is_fifo());
+    assert!(is_blocked, "the challenge has waited for {}", file.path.display());
     assert_eq!(fixture.get_job(JOB).status, JobStatus::Disputed);
 }
 
