@@ -1,17 +1,17 @@
-# Many short jobs overload a watcher (open)
+# Many short jobs overloaded a watcher
 
 **Found by** the script of [fast-jobs-drain-watcher](fast-jobs-drain-watcher.md), and traced by a model.
 
-**Symptom.** On an overloaded machine, at about 700 jobs a second, a watcher missed thousands of 120,000 jobs. In two runs a later lie became final.
-Its polls were 35 s apart, its reads timed out, and none of the extensions that it logged reached the ledger.
+**Symptom.** On an overloaded machine, at about 700 jobs a second, a watcher missed thousands of 120,000 jobs, and a later lie became final.
+With 10 ms for each operation on a trace or verdict file, 3,000 jobs sufficed.
 
-**Cause.** One thread ran discovery, polls, extensions, the start of each execution and every file operation. In samples it was almost never idle:
-it ran, or waited for the process's memory map, the disk or a core. The pages of a poll skip no job (`the_pages_of_a_huge_selection_omit_no_job`).
+**Cause.** One thread ran discovery, polls, extensions and the start of each execution. For each job, discovery looked for a saved trace,
+the execution saved one, and the poll replaced it with a verdict. The pages of a poll skip no job (`the_pages_of_a_huge_selection_omit_no_job`).
 
-**Partial fix.** `gerdt watch` runs those tasks on separate threads. In one run under similar load it then missed no job and
-challenged the lie, but paid 5,563 for extensions. No test covers that.
+**Fix.** Those tasks have separate threads, and one more applies all writes in order. Discovery reads only the files that existed at the start.
+A job is counted as checked or settled only once its trace is saved, so a restart can derive every verdict that was counted but not written.
 
-**Open.** The poll still writes each verdict and deletes each trace itself, so a slow disk delays its challenges. Those writes need their own
-queue. A short job's window also closes soon from its claim on, so each page of a poll includes all such jobs.
+**Cost.** A count can lag by one more poll, and by the disk's backlog, whose traces stay in memory. The client still writes each new height
+to `data_dir` before it returns a reply, which does not grow with the jobs. A watcher that cannot execute the jobs at their rate still pays extensions.
 
-**Test.** `the_verdict_on_another_job_does_not_delay_a_challenge`, expected to fail.
+**Tests.** The worker's `slow_disk` module, and `independent_watcher_has_a_thread_for_each_task_besides_its_poll`.
