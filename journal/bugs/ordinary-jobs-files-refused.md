@@ -9,5 +9,5 @@
   the pattern of no id in the file.
 - **Failed attempt:** Judging by a capitalized first cell alone refused `FLOOD,Rhine,2027`, and skipped the incomplete job `Cologne,p,1000.00`.
 - **Still refused:** The input `3.2 15 045` has two readings, and so has a title such as `Total,2,2000.00`. The error names the line and the remedy.
-- **Cost:** An incomplete job above the header is skipped if it reads like such a title, as `Cologne,p,2027` does among ids like `j-1`.
+- **Cost:** An incomplete job above the header [can be skipped](incomplete-job-passes-as-title.md) if it reads like such a title.
 - **Tests:** `text_that_only_resembles_damage_is_accepted`, `a_title_with_three_cells_and_a_number_is_accepted`, `a_title_that_may_be_a_job_is_refused`.

@@ -53,6 +53,15 @@ static OTHER_GROUPS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!(r"(?:^|[^\w.])(-?[1-9][0-9]{{0,2}}(?:{groups}))\b")).expect("valid pattern")
 });
 define_pattern!(SPACE_GROUPS, r"-?[1-9][0-9]{0,2}(?: [0-9]{3})+(?:[.,][0-9]+)?");
+// One number in a format that groups digits by spaces, which shows only from 1000 on.
+define_pattern!(SPACE_FORMAT, r"-?[0-9]{1,3}(?: [0-9]{3})*(?:[.,][0-9]+)?(?:\p{Zs}?\p{Sc})?");
+define_pattern!(LEADING_SPACE_GROUP, r"-?[1-9][0-9]{0,2} [0-9]{3}.*");
+define_pattern!(PLAIN_NUMBER, r"-?[0-9]+(?:\.[0-9]+)?");
+// A day and a month, or a month and a year, in any language.
+define_pattern!(
+    DATE_SHAPE,
+    r"[0-3]?[0-9](?:\. ?|-)[\p{L}\p{M}]{3,9}\.?|[\p{L}\p{M}]{3,9}(?:\. ?|[- ])[0-9]{2}"
+);
 
 /// What a file's numeric columns and separator show about the locale of its numbers.
 #[derive(Clone, Copy, Default)]
@@ -61,6 +70,27 @@ pub(crate) struct NumberStyle {
     has_decimal_comma: bool,
     has_decimal_point: bool,
     has_space_groups: bool,
+}
+
+/// What the text cells of the `input` column show about each other.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct InputStyle {
+    has_plain_number: bool,
+    /// Some cell is no number in [`SPACE_FORMAT`], so spaces separate values.
+    has_other_format: bool,
+    /// Some cell is neither a number nor has the shape of a date.
+    has_free_text: bool,
+}
+
+impl InputStyle {
+    pub fn record_input(&mut self, text: &str) {
+        if !text.is_empty() {
+            let is_number = PLAIN_NUMBER.is_match(text);
+            self.has_plain_number |= is_number;
+            self.has_other_format |= !SPACE_FORMAT.is_match(text);
+            self.has_free_text |= !is_number && !DATE_SHAPE.is_match(text);
+        }
+    }
 }
 
 impl NumberStyle {
@@ -109,7 +139,7 @@ pub(crate) enum Damage {
     Date,
     #[error(
         "{0} may have a decimal comma or digit groups, but the program receives the text unchanged; \
-         write numbers like 1234.5, put a space after a comma between two numbers, or use hex:DIGITS"
+         write numbers like 1234.5, separate two numbers by two spaces or by a comma and a space, or use hex:DIGITS"
     )]
     LocalizedNumber(String),
 }
@@ -126,14 +156,20 @@ pub(crate) fn validate_id(text: &str) -> Result<(), Damage> {
 }
 
 /// Rejects a job's `input` that a program in the C locale could misread.
-pub(crate) fn validate_input(text: &str, style: NumberStyle) -> Result<(), Damage> {
+pub(crate) fn validate_input(
+    text: &str,
+    style: NumberStyle,
+    inputs: InputStyle,
+) -> Result<(), Damage> {
     validate_value(text)?;
     if parse_integer(text) == Err(NumberError::Rounded) {
         return Err(Damage::Rounded);
     }
     let may_have_point_dates = style.has_decimal_comma || style.may_have_point_groups();
+    let is_numeric_column = inputs.has_plain_number && !inputs.has_free_text;
     if (DAY_AND_MONTH.is_match(text) && style.may_be_rewritten_date(text))
         || (may_have_point_dates && DATE_WITH_YEAR.is_match(text))
+        || (may_have_point_dates && is_numeric_column && DATE_SHAPE.is_match(text))
     {
         return Err(Damage::Date);
     }
@@ -153,8 +189,11 @@ pub(crate) fn validate_input(text: &str, style: NumberStyle) -> Result<(), Damag
             || ((style.has_decimal_comma || (is_single && style.may_have_point_groups()))
                 && POINT_GROUPS.is_match(number))
     };
-    let is_whole_cell =
-        NON_ASCII_NUMBER.is_match(text) || (style.has_space_groups && SPACE_GROUPS.is_match(text));
+    let may_have_space_groups =
+        !inputs.has_other_format && (inputs.has_plain_number || may_have_point_dates);
+    let is_whole_cell = NON_ASCII_NUMBER.is_match(text)
+        || (style.has_space_groups && SPACE_GROUPS.is_match(text))
+        || (may_have_space_groups && LEADING_SPACE_GROUP.is_match(text));
     let number = (numbers.iter().copied().find(is_localized))
         .or_else(|| Some(OTHER_GROUPS.captures(text)?.get(1)?.as_str()))
         .or(is_whole_cell.then_some(text));

@@ -1,7 +1,7 @@
 //! `jobs.csv`: one job per row.
 
 use crate::{
-    damage::{NumberStyle, RoundedIds, find_rounded_ids, validate_id, validate_input},
+    damage::{InputStyle, NumberStyle, RoundedIds, find_rounded_ids, validate_id, validate_input},
     number::{parse_amount, parse_integer, parse_point_amount},
     table::{Schema, TableError, TableRow, read_table},
 };
@@ -78,6 +78,7 @@ pub fn read_chain_jobs(
     let schema = if program.is_some() { &PROGRAM_SCHEMA } else { &WORKLOAD_SCHEMA };
     let (mut jobs, mut lines_by_name) = (Vec::<JobSpec>::new(), HashMap::new());
     let (mut style, mut text_inputs) = (NumberStyle::default(), Vec::new());
+    let mut input_style = InputStyle::default();
     let result = read_table(input, schema, |row| {
         let job = parse_job(row, program.as_ref(), has_default_kernel)?;
         if let Some(line) = lines_by_name.insert(job.name.clone(), row.line) {
@@ -93,7 +94,9 @@ pub fn read_chain_jobs(
             for name in PROGRAM_NUMBER_COLUMNS {
                 style.record_number(row.get_text(name)?, row.separator);
             }
-            if !row.get_text("input")?.starts_with(HEX_PREFIX) {
+            let text = row.get_text("input")?;
+            if !text.starts_with(HEX_PREFIX) {
+                input_style.record_input(text);
                 text_inputs.push((jobs.len(), position));
             }
         }
@@ -108,7 +111,7 @@ pub fn read_chain_jobs(
     })?;
     for (index, position) in text_inputs {
         let text = String::from_utf8_lossy(&jobs[index].input);
-        validate_input(&text, style)
+        validate_input(&text, style, input_style)
             .map_err(|damage| position.create_value_error(&text, damage))?;
     }
     if !allows_zeroed_ids {

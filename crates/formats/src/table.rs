@@ -27,11 +27,18 @@ static LABELLED_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
         .expect("valid pattern")
 });
 
-/// A date, a version, or a year that is not also a round amount.
+/// A date, a period, a version, or a year that is not also a round amount.
 static TITLE_VALUE: LazyLock<Regex> = LazyLock::new(|| {
-    let date = r"[0-9]{4}-[0-9]{2}-[0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4}";
-    Regex::new(&format!("^(?:{date}|v[0-9]+|(?:19|20)(?:[0-9][1-9]|[1-46-9]0))$"))
-        .expect("valid pattern")
+    let (day, year, mark) = ("[0-3]?[0-9]", "(?:19|20)?[0-9]{2}", r"(?:[-/]|\. ?)");
+    let dates = [
+        format!("[0-9]{{4}}{mark}{day}{mark}{day}"),
+        format!("{day}{mark}{day}{mark}{year}"),
+        format!(r"{day}(?:{mark}| )\p{{L}}{{3,}}(?:{mark}| ){year}"),
+        format!(r"\p{{L}}{{3,}}\.? {day},? {year}"),
+    ];
+    let (date, time) = (dates.join("|"), "(?:[ T][0-9]{1,2}:[0-9]{2}[-+0-9:. A-Z]*)?");
+    let period = r"Q[1-4]|(?:FY ?|\p{L}{3,}\.? )?(?:19|20)(?:[0-9][1-9]|[1-46-9]0)";
+    Regex::new(&format!("^(?:(?:{date}){time}|{period}|v[0-9][0-9.]*)$")).expect("valid pattern")
 });
 const ROW_ABOVE_HEADER: &str =
     "the row is above the header; move the header to the top, or delete the row if it is a title";
@@ -71,6 +78,14 @@ enum Column {
     Ignored,
     /// It has no heading, so its cells must be empty.
     Unnamed,
+}
+
+/// A resemblance to a data row that makes a record above the header a row too.
+#[derive(PartialEq, Eq, Hash)]
+enum RowPattern {
+    Id(String),
+    Reference(String),
+    IdAndReference(String, String),
 }
 
 /// A non-empty data row.
@@ -196,14 +211,14 @@ impl TableRow<'_> {
         Some(CellPosition { line: self.line, column: index + 1, name })
     }
 
-    /// Rejects a record above the header that could be a row. Returns the pattern of its id if it is
-    /// a title only as long as no row's id has that pattern.
-    fn validate_title(&self, schema: &Schema) -> Result<Option<String>, TableError> {
+    /// Rejects a record above the header that could be a row. Otherwise it is a title as long as
+    /// no row has one of the returned patterns.
+    fn validate_title(&self, schema: &Schema) -> Result<Vec<RowPattern>, TableError> {
         self.validate_quotes(schema, 0)?;
         let cells = Vec::from_iter(self.record.iter());
         let text = cells.join(&self.separator);
         if LABELLED_AMOUNT.is_match(&text) {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let is_sentence = !self.has_all_columns(cells.len()) && has_spaced_separators(&cells);
         let is_incomplete_row = !is_sentence && Self::resembles_row(&cells);
@@ -212,7 +227,27 @@ impl TableRow<'_> {
         if is_whole_row || (is_incomplete_row && !self.resembles_title(schema)) {
             return Err(self.create_row_error(ROW_ABOVE_HEADER));
         }
-        Ok(is_incomplete_row.then(|| self.compute_id_pattern(schema)))
+        let [id, reference, both] = self.compute_patterns(schema);
+        let has_reference = !self.get_bytes(schema.required[1]).is_empty();
+        Ok(match (is_incomplete_row, has_reference) {
+            (true, true) => vec![id, reference],
+            (true, false) => vec![id],
+            (false, true) => vec![both],
+            (false, false) => Vec::new(),
+        })
+    }
+
+    /// The reference is the second required column with its digits masked, so `policy-17` resembles
+    /// `policy-5`. A reference without letters keeps its length.
+    fn compute_patterns(&self, schema: &Schema) -> [RowPattern; 3] {
+        let text = String::from_utf8_lossy(self.get_bytes(schema.required[1]));
+        let mut characters = Vec::from_iter(text.replace(char::is_numeric, "0").chars());
+        if text.contains(char::is_alphabetic) {
+            characters.dedup_by(|next, previous| [*next, *previous] == ['0'; 2]);
+        }
+        let (id, reference) = (self.compute_id_pattern(schema), String::from_iter(characters));
+        let both = RowPattern::IdAndReference(id.clone(), reference.clone());
+        [RowPattern::Id(id), RowPattern::Reference(reference), both]
     }
 
     /// Returns whether the required columns hold words for the id, a [`TITLE_VALUE`] and no `limit`,
@@ -369,7 +404,7 @@ pub(crate) fn read_table(
                     .map_err(|reason| TableError::Header { line, reason })?;
                 for &(line, ref record) in &titles {
                     let title = TableRow { line, separator, columns: &columns, record };
-                    if let Some(pattern) = title.validate_title(schema)? {
+                    for pattern in title.validate_title(schema)? {
                         title_lines_by_pattern.entry(pattern).or_insert(line);
                     }
                 }
@@ -387,7 +422,8 @@ pub(crate) fn read_table(
             row.validate_quotes(schema, 1)?;
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
             if !title_lines_by_pattern.is_empty()
-                && let Some(&line) = title_lines_by_pattern.get(&row.compute_id_pattern(schema))
+                && let Some(&line) = (row.compute_patterns(schema).iter())
+                    .find_map(|pattern| title_lines_by_pattern.get(pattern))
             {
                 return Err(TableError::Row { line, reason: ROW_ABOVE_HEADER.into() });
             }

@@ -392,16 +392,96 @@ fn a_day_and_month_is_accepted_only_if_no_spreadsheet_wrote_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue incomplete-job-passes-as-title")]
 fn an_incomplete_job_that_resembles_a_title_is_refused() {
     let result = count_program_jobs(&format!("Cologne,p,2027\n{PROGRAM_HEADER}\nj-1,p,9,9,5"));
+    assert!(result.is_err());
+    let count_jobs = |title: &str| {
+        count_program_jobs(&format!("{title}\n{PROGRAM_HEADER}\nj-1,P17,9,9,5\nj-2,100234,9,9,5"))
+    };
+    for row in ["Cologne,P5,2027", "Cologne,100777,2027,,5", "j-0,P5,,,", "j-0,P5,open,open,x"] {
+        let expected = "line 1: the row is above the header";
+        assert!(count_jobs(row).is_err_and(|error| error.starts_with(expected)), "{row}");
+    }
+    for title in ["Flood,Q1,2027", "Night,12,2027", "Beneficiary:,P17,,,", "j-1,to j-2"] {
+        assert_eq!(count_jobs(title), Ok(2), "{title}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue incomplete-job-passes-as-title")]
+fn an_incomplete_job_that_resembles_no_other_row_is_refused() {
+    let result = count_program_jobs(&format!("Cologne,q,2027\n{PROGRAM_HEADER}\nj-1,p,9,9,5"));
     assert!(result.is_err(), "known issue incomplete-job-passes-as-title");
 }
 
 #[test]
-#[should_panic(expected = "known issue reformatted-input-passes")]
+fn a_title_is_accepted_with_any_common_date_format() {
+    for date in [
+        "08.01.27",
+        "1/8/27",
+        "08-01-2027",
+        "2027/01/08",
+        "8. 1. 2027",
+        "8 January 2027",
+        "8. März 2027",
+        "08-Jan-27",
+        "\"January 8, 2027\"",
+        "2027-01-08 12:30",
+        "2027-01-08T12:30:00+01:00",
+        "1/8/2027 9:30 PM",
+        "January 2027",
+        "Q1",
+        "FY2027",
+        "v1.2",
+    ] {
+        let text = format!("Report date:,{date},,Version,3\n{PROGRAM_HEADER}\na,p,9,9,5");
+        assert_eq!(count_program_jobs(&text), Ok(1), "{date}");
+    }
+}
+
+#[test]
 fn an_input_whose_digits_are_grouped_by_one_plain_space_is_refused() {
     let header = PROGRAM_HEADER.replace(',', ";");
     let result = count_program_jobs(&format!("{header}\na;p;9,00;9;12 500"));
-    assert!(result.is_err(), "known issue reformatted-input-passes");
+    assert!(result.is_err());
+    for (separator, limit, inputs, expected) in [
+        (";", "9", ["12 500", "1 250 500 €"], false),
+        (",", "9.00", ["12 500", "900"], false),
+        (";", "9,00", ["12 500", "12 50"], true),
+        (";", "9,00", ["12 500", "3.2 500"], true),
+        (";", "9,00", ["12 500", "12500"], true),
+        (";", "9,00", ["12  500", "13  500"], true),
+        (";", "9.00", ["3 250", "4 100"], true),
+    ] {
+        assert_eq!(accepts_inputs(separator, limit, &inputs), expected, "{inputs:?}");
+    }
+}
+
+fn accepts_inputs(separator: &str, limit: &str, inputs: &[&str]) -> bool {
+    let rows =
+        inputs.iter().enumerate().map(|(index, input)| format!("\nj{index};p;{limit};9;{input}"));
+    let text = PROGRAM_HEADER.replace(',', ";") + &String::from_iter(rows);
+    let result = count_program_jobs(&text.replace(';', separator));
+    result.inspect_err(|error| assert!(error.contains("column 5 (input)"), "{error}")).is_ok()
+}
+
+#[test]
+fn a_date_of_any_language_among_numeric_inputs_is_refused() {
+    for date in ["03.čvc", "3.heinä", "03.júl", "03.srp", "maalis.75", "bře 75", "03-Ιουλ"]
+    {
+        assert!(!accepts_inputs(";", "9,00", &["45.6", date]), "{date}");
+        assert!(accepts_inputs(";", "9,00", &["45.6", date, "north bank"]), "{date}");
+        assert!(accepts_inputs(",", "9.00", &["45.6", date]), "{date}");
+    }
+    for input in ["zone 7", "45 cm", "12 mm"] {
+        assert!(accepts_inputs(";", "9,00", &["45.6", input]), "{input}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue reformatted-input-passes")]
+fn a_column_that_has_only_rewritten_inputs_is_refused() {
+    let is_accepted = accepts_inputs(",", "9", &["12 500", "13 750"])
+        || accepts_inputs(";", "9,00", &["03.čvc", "04.úno"]);
+    assert!(!is_accepted, "known issue reformatted-input-passes");
 }
