@@ -78,6 +78,48 @@ async fn executor_deposits_earns_drains_and_withdraws() {
 }
 
 #[tokio::test]
+async fn a_lien_is_shown_and_a_withdrawal_leaves_it_in_the_balance() {
+    // No window closes during the test, so every confirmation stands.
+    let parameters = gerdt_types::Parameters {
+        base_window_blocks: 20_000,
+        verification_blocks: 40_000,
+        ..gerdt_types::Parameters::for_devnet()
+    };
+    let options = DevnetOptions { watcher_count: 0, parameters, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let [account, _] = network.create_worker_keys().await;
+    let owner = network.devnet.load_submitter().unwrap().get_account();
+    network.run_command(&format!("account authorize-submitter {owner} {BOND_CONFIG}")).await;
+    let path = network.get_file_path("client.toml");
+    let config = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, format!("verifiers = [\"{account}\"]\n{config}")).unwrap();
+    let mut command = network.create_command("watcher run --config worker/worker.toml");
+    let _watcher = command.stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the watcher is registered", async || {
+        network.run_command(&format!("account workers {account}")).await.contains("watcher,active")
+    })
+    .await;
+
+    // The account covers 19 bonds of 2,600.00.
+    network.submit_jobs("night", 20, 100_000).await;
+    let (client, id) = (network.devnet.create_client().unwrap(), account.parse().unwrap());
+    wait_until("the last confirmation has a lien", async || {
+        client.get_row::<gerdt_ledger::Liens>(&id).await.unwrap().value.is_some()
+    })
+    .await;
+    network.run_command(&format!("bond deposit 5000 {BOND_KEY} --transfer-id second")).await;
+    network.run_command(&format!("bond withdraw {BOND_KEY} --transfer-id all")).await;
+    let funds: Value = network.run_json(&format!("account show {account}")).await;
+    assert_eq!([&funds["balance"], &funds["lien"], &funds["debt"]], ["2600.00", "2600.00", "0.00"]);
+    for command in ["bond withdraw", "bond withdraw 100"] {
+        let message = network
+            .run_failing_command(&format!("{command} {BOND_KEY} --transfer-id excess"))
+            .await;
+        assert!(message.contains("a lien of 2600.00"), "{message}");
+    }
+}
+
+#[tokio::test]
 async fn independent_watcher_defends_only_its_beneficiary() {
     let parameters =
         gerdt_types::Parameters { base_window_blocks: 60, ..gerdt_types::Parameters::for_devnet() };

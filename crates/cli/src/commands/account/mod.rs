@@ -1,5 +1,6 @@
 //! `gerdt account`
 
+mod funds;
 mod issuance;
 mod statement;
 mod transfer;

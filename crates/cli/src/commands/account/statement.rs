@@ -1,11 +1,12 @@
 //! `gerdt account show` and `gerdt account statement`
 
+use super::funds::{Funds, fetch_funds};
 use crate::{context::Context, output::warn_without_quorum};
 use anyhow::Result;
 use gerdt_client::{Client, Verified};
 use gerdt_formats::write_csv;
-use gerdt_types::tables::{Accounts, SubmitterAuthorizations};
-use gerdt_types::{Account, AccountId, Height, Statement};
+use gerdt_types::tables::SubmitterAuthorizations;
+use gerdt_types::{AccountId, Height, Statement};
 use serde::Serialize;
 
 const COLUMNS: [&str; 5] = ["height", "kind", "amount", "reference", "counterparty"];
@@ -15,25 +16,27 @@ struct AccountView {
     account: AccountId,
     height: Height,
     #[serde(flatten)]
-    funds: Account,
+    funds: Funds,
     authorized_submitters: Vec<AccountId>,
 }
 
 pub async fn print_account(context: &Context, client: &Client, account: AccountId) -> Result<()> {
-    let Verified { height, value } = client.get_row::<Accounts>(&account).await?;
+    let Verified { height, value: funds } = fetch_funds(client, account).await?;
     let rows = client.scan_rows::<SubmitterAuthorizations>(&account).await?.value;
     let authorized_submitters = rows.into_iter().map(|((_, submitter), ())| submitter).collect();
-    let view =
-        AccountView { account, height, funds: value.unwrap_or_default(), authorized_submitters };
+    let view = AccountView { account, height, funds, authorized_submitters };
     context.print_data(&view, |stdout| {
         writeln!(stdout, "account     {account}\nheight      {height}")?;
+        let Funds { record, lien, debt } = &view.funds;
         for (label, amount) in [
-            ("balance", view.funds.balance),
-            ("bonded", view.funds.bonded),
-            ("earnings", view.funds.earnings),
-            ("fees paid", view.funds.fees_paid),
-            ("penalties", view.funds.penalties),
-            ("slashed", view.funds.slashed),
+            ("balance", record.balance),
+            ("bonded", record.bonded),
+            ("earnings", record.earnings),
+            ("fees paid", record.fees_paid),
+            ("penalties", record.penalties),
+            ("slashed", record.slashed),
+            ("lien", *lien),
+            ("debt", *debt),
         ] {
             writeln!(stdout, "{label:<11} {amount} {}", client.get_genesis().currency)?;
         }
