@@ -2,7 +2,7 @@
 
 use super::{EvidenceError, ModelSummary, transcript::PageSource, validate_equal};
 use crate::{
-    BatchError, Payment, PaymentExport, Verified,
+    BatchError, Payment, PaymentExport, PaymentState, Verified,
     payment::{PaidJobLookup, PaymentRecords},
 };
 use crate::{ReportRow, SubmissionState, batch::ExecutionRecords};
@@ -116,6 +116,10 @@ pub(super) async fn read_records(
     batch_id: &str,
     format_version: u32,
 ) -> Result<BatchEvidence, EvidenceError> {
+    if format_version == 2 && genesis.protocol_version >= 5 {
+        let reason = "format version 2 cannot hold this batch's records of protocol version 5";
+        return Err(EvidenceError::Inconsistent(reason.into()));
+    }
     let (number, batch) = read_settled_batch(source, owner, batch_id).await?;
     // A run covers payments from the block that records it, but is published only after its check.
     let mut checked_height = None;
@@ -180,7 +184,12 @@ pub(super) async fn read_records(
         validate_equal("the number of paying batches", names.len(), numbers.len())?;
         withheld = lookup.resolve_rows(&paid_jobs, &names);
     }
-    let payments = records.derive_payments(chain_id, rows, &withheld);
+    let mut payments = records.derive_payments(chain_id, rows, &withheld);
+    for payment in &mut payments {
+        if format_version < 3 && payment.state == PaymentState::Payable {
+            payment.state = PaymentState::Unexported;
+        }
+    }
     let submission_state =
         SubmissionState::classify_batch(&batch, jobs.iter().map(|(spec, job)| (spec, job)));
     let count_jobs =

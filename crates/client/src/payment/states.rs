@@ -33,6 +33,8 @@ pub enum PaymentState {
     /// Another batch has paid a job with its id and beneficiary, but with other content. No new
     /// run is recorded until the owner declares whether its batch is a retry or a new event.
     Ambiguous,
+    /// Payable unless another batch has paid the job, which evidence of format 1 or 2 does not show.
+    Unexported,
 }
 
 /// The payment of one job.

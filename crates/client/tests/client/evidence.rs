@@ -112,6 +112,33 @@ async fn a_bundle_cannot_hide_a_run_by_naming_format_1() {
     assert!(payments.unwrap_err().to_string().contains("format version 1 cannot hold"));
 }
 
+/// Format 2 lacks the owner's paid jobs, so it cannot tell a payable job from a duplicate.
+#[tokio::test]
+async fn a_bundle_that_names_format_2_proves_no_job_payable() {
+    const FORMAT_3_REPLY_INDEXES: std::ops::Range<usize> = 13..16;
+    for protocol_version in [4, 5] {
+        let genesis = Genesis { protocol_version, ..create_genesis() };
+        let network = Network::start_with_genesis(genesis.clone()).await;
+        let (client, release) = (network.create_client(), PaymentDecision::ReleaseUnverified);
+        settle_batch(&client).await;
+        client.control_payments(&create_signer(0), 0, &[1], release, u64::MAX).await.unwrap();
+        let mut bundle: Bundle = decode(&export_bundle(&client).await.unwrap()).unwrap();
+        let get_state = |bundle: &Bundle| {
+            verify_evidence(&encode(bundle), &genesis)
+                .map(|row| serde_json::json!(row.payments[1].state))
+        };
+        assert_eq!(get_state(&bundle).unwrap(), "payable");
+        bundle.0.1 = 2;
+        bundle.2.drain(FORMAT_3_REPLY_INDEXES);
+        if protocol_version == 4 {
+            assert_eq!(get_state(&bundle).unwrap(), "unexported");
+        } else {
+            let error = get_state(&bundle).unwrap_err().to_string();
+            assert!(error.contains("format version 2 cannot hold"), "{error}");
+        }
+    }
+}
+
 /// The ledger publishes 8 runs a block, and a run covers payments from the block that records it.
 #[tokio::test]
 async fn a_bundle_has_every_run_that_was_recorded_by_its_height() {
