@@ -6,7 +6,7 @@
   new runs.
 - **Fix:** Every export on such a chain needs `--payout-unit`, and converts the payouts to the currency's minor unit.
   `evidence verify` takes the same option.
-- **Cost:** The ledger does not record the unit, so a repeat with another unit gives other amounts. Python's
+- **Cost:** A repeat with another unit [gave other amounts](repeated-export-changes-unit.md). Python's
   `verify_evidence` has no such argument.
 - **Test:** `a_yen_chain_of_version_3_exports_only_with_the_unit`,
   `payouts_are_rounded_to_the_minor_unit_and_capped_at_the_limit`.

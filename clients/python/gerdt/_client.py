@@ -179,6 +179,7 @@ class Client:
         debtor: str | None = None,
         execution_date: date | None = None,
         payout_unit: Literal["hundredths", "minor"] | None = None,
+        replace_payout_unit: bool = False,
         dry_run: bool = False,
     ) -> ExportSummary:
         """Record a payment run on the ledger and write its file.
@@ -197,6 +198,8 @@ class Client:
             execution_date: For `pain001`. The default is the UTC date of the run.
             payout_unit: What the program's payout counts, on a chain of release 0.3.0 in a
                 currency without two decimals.
+            replace_payout_unit: Replace the `payout_unit` of the run's earlier exports. Use it
+                only if their file was not sent.
             dry_run: Make every check and write a preview, but record no run.
         """
         request = {
@@ -208,12 +211,13 @@ class Client:
             "debtor": debtor,
             "execution_date": execution_date and execution_date.isoformat(),
             "payout_unit": payout_unit,
+            "replaces_payout_unit": replace_payout_unit,
             "is_dry_run": dry_run,
         }
         reply = self._native.export_payments(json.dumps(request, default=os.fspath))
         summary = decode_json(reply)
-        if summary["ambiguity"] is not None:
-            warnings.warn(summary["ambiguity"], stacklevel=2)
+        for reason in filter(None, [summary["ambiguity"], summary["hold_reason"]]):
+            warnings.warn(reason, stacklevel=2)
         return create_record(ExportSummary, summary)
 
     def declare_event(

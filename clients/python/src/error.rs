@@ -63,6 +63,7 @@ impl From<BatchError> for Error {
             MissingResults { .. } => Self::new::<UnavailableError>(error),
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
+            | EventConflict(_)
             | Withdrawn { .. }
             | AmbiguousJobs { .. }
             | UnsupportedEvent
@@ -118,7 +119,7 @@ impl From<ExportError> for Error {
             | RejectedPayments(_)
             | Unit(_)
             | PastDate { .. } => Self::new::<InvalidInputError>(error),
-            NoPayableJob => Self::new::<NotReadyError>(error),
+            NoPayableJob | OnlyCopies(_) => Self::new::<NotReadyError>(error),
             EmptyRun(_) | Unconfirmed(BatchError::Write(WriteError::Refused(_))) => {
                 Self::new::<RefusedError>(error)
             }

@@ -4,10 +4,11 @@
 use crate::{
     BankAccount, BankDetails, MissingAccount, Notice, PaymentFile, PayoutUnit, RejectedPayments,
     SchemeViolation, UnitConversion, UnitError, output::PaymentOutput, scheme::validate_party,
+    unit_record::UnitRecord,
 };
 use gerdt_client::{
-    BatchError, Client, ClientConfig, ClientError, PaymentExport, PaymentState, RecordedRun,
-    SubmissionState, files::FileError, validate_complete, validate_unambiguous,
+    BatchError, Client, ClientConfig, ClientError, Payment, PaymentExport, PaymentState,
+    RecordedRun, SubmissionState, files::FileError, validate_complete, validate_unambiguous,
 };
 use gerdt_types::{BatchNumber, Height, Job, JobSpec, PaymentRun, Refusal, validate_name};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
@@ -36,6 +37,8 @@ pub struct ExportRequest {
     pub execution_date: Option<Date>,
     /// Only for a chain whose amounts are not in the minor unit of its currency.
     pub payout_unit: Option<PayoutUnit>,
+    /// Replace the `payout_unit` that the ledger has recorded for the run.
+    pub replaces_payout_unit: bool,
     /// Write a preview and record nothing.
     pub is_dry_run: bool,
 }
@@ -67,6 +70,8 @@ pub struct ExportSummary {
     pub ambiguous_count: usize,
     /// What to do about them.
     pub ambiguity: Option<String>,
+    /// Names the copies of paid jobs among the held ones, before protocol version 4.
+    pub hold_reason: Option<String>,
     pub submission_state: SubmissionState,
     /// The batch's other runs that have a payment.
     pub other_run_ids: BTreeSet<String>,
@@ -96,6 +101,8 @@ pub enum ExportError {
     Unrecorded(Box<ExportError>),
     #[error("no payment is ready and pain.001 requires one; `gerdt payment list` shows why")]
     NoPayableJob,
+    #[error("no payment is ready and pain.001 requires one; {0}")]
+    OnlyCopies(String),
     #[error("run {0:?} has no payment and pain.001 requires one; there is nothing to send")]
     EmptyRun(String),
     #[error(transparent)]
@@ -119,7 +126,7 @@ impl ExportError {
         Self::Unrecorded(Box::new(cause.into()))
     }
 
-    fn from_unwritten(cause: impl Into<Self>) -> Self {
+    pub(crate) fn from_unwritten(cause: impl Into<Self>) -> Self {
         Self::Unwritten(Box::new(cause.into()))
     }
 }
@@ -137,7 +144,8 @@ pub async fn export_payments(
     let exporter = Exporter::new(client, request, bank_details.as_ref())?;
     let output = PaymentOutput::open(&request.output_path)?;
 
-    let batch = client.find_batch(config.resolve_batch_owner()?, batch_id).await?;
+    let owner = config.resolve_batch_owner()?;
+    let batch = client.find_batch(owner, batch_id).await?;
     let mut jobs = Vec::new();
     let mut run = client.fetch_payment_run(batch, run_id).await?;
     let mut is_repeat = true;
@@ -164,7 +172,13 @@ pub async fn export_payments(
     let run = run.expect("the run was found or recorded");
     let export = client.fetch_payment_export(batch, run, &mut jobs).await;
     let mut export = export.map_err(ExportError::from_unwritten)?;
+    let result = client.mark_version_3_copies(batch, &mut export.other_payments).await;
+    result.map_err(ExportError::from_unwritten)?;
     exporter.conversion.convert_payments(&mut export.payments, &jobs);
+    let unit_record = UnitRecord::new(client, owner, request, &export.message_id);
+    if let Some(record) = &unit_record {
+        record.find_next_revision().await?;
+    }
     // A concurrent run can take every payment. Repeating the export would never help then.
     if *format == PaymentFormat::Pain001 && export.payments.is_empty() {
         return Err(ExportError::EmptyRun(run_id.clone()));
@@ -172,6 +186,10 @@ pub async fn export_payments(
     let content = exporter.render_file(&export, true).map_err(ExportError::from_unwritten)?;
     let summary = exporter.create_summary(batch, export, &jobs, is_repeat).await;
     let summary = summary.map_err(ExportError::from_unwritten)?;
+    if let Some(record) = unit_record.filter(|_| !request.is_preview()) {
+        output.validate_content(&content).map_err(ExportError::from_unwritten)?;
+        record.save_unit(config).await?;
+    }
     output.commit(&content).map_err(ExportError::from_unwritten)?;
     Ok(summary)
 }
@@ -208,7 +226,8 @@ impl<'a> Exporter<'a> {
         jobs: &mut Vec<(JobSpec, Job)>,
     ) -> Result<PaymentExport, BatchError> {
         validate_complete(&self.client.fetch_batch(batch).await?)?;
-        let payments = self.client.fetch_payments_with_jobs(batch, jobs).await?;
+        let mut payments = self.client.fetch_payments_with_jobs(batch, jobs).await?;
+        self.client.mark_version_3_copies(batch, &mut payments).await?;
         let (mut payments, other_payments) =
             payments.into_iter().partition(|payment| payment.state == PaymentState::Payable);
         self.conversion.convert_payments(&mut payments, jobs);
@@ -239,7 +258,8 @@ impl<'a> Exporter<'a> {
     ) -> Result<Vec<u8>, ExportError> {
         let Self { client, request, bank_details, debtor, conversion } = *self;
         if request.format == PaymentFormat::Pain001 && export.payments.is_empty() {
-            return Err(ExportError::NoPayableJob);
+            let reason = describe_held_copies(&export.other_payments);
+            return Err(reason.map_or(ExportError::NoPayableJob, ExportError::OnlyCopies));
         }
         let notice = match is_recorded && !request.is_preview() {
             true => client.get_genesis().is_test_network.then_some(Notice::TestNetwork),
@@ -281,6 +301,7 @@ impl<'a> Exporter<'a> {
             duplicate_count: count_jobs(PaymentState::Duplicate),
             ambiguous_count: count_jobs(PaymentState::Ambiguous),
             ambiguity: validate_unambiguous(others).err().map(|error| error.to_string()),
+            hold_reason: describe_held_copies(others),
             submission_state: SubmissionState::classify_batch(&batch, jobs),
             other_run_ids: others.iter().filter_map(|payment| payment.run_id.clone()).collect(),
             run_id: export.run.name,
@@ -288,6 +309,18 @@ impl<'a> Exporter<'a> {
             currency: export.currency,
         })
     }
+}
+
+/// Describes the jobs that [`Client::mark_version_3_copies`] has marked.
+fn describe_held_copies(payments: &[Payment]) -> Option<String> {
+    let held = payments.iter().filter(|payment| payment.state == PaymentState::Held);
+    let mut copies = held.filter_map(|row| Some((&row.job_id, row.paid_in_batch.as_ref()?)));
+    let (job_id, batch_id) = copies.next()?;
+    Some(format!(
+        "a run holds {} job(s) that are copies of paid jobs; batch {batch_id:?} has paid {job_id:?}. To \
+         pay one again, release it with --duplicate once protocol version 4 is active",
+        1 + copies.count()
+    ))
 }
 
 impl ExportRequest {

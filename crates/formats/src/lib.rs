@@ -18,6 +18,7 @@ mod sample;
 mod scheme;
 mod table;
 mod unit;
+mod unit_record;
 mod validation;
 
 pub use bank::{Address, BankAccount, BankDetails, MissingAccount};

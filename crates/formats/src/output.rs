@@ -27,6 +27,16 @@ impl<'a> PaymentOutput<'a> {
         if self.is_occupied { Err(create_conflict_error(self.path)) } else { Ok(()) }
     }
 
+    /// Checks that no existing file stops [`Self::commit`] of `content`.
+    pub fn validate_content(&self, content: &[u8]) -> Result<(), FileError> {
+        match read_existing(self.path)? {
+            Some(existing) if existing != content && !is_replaceable(&existing) => {
+                Err(create_conflict_error(self.path))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn commit(self, content: &[u8]) -> Result<(), FileError> {
         let Self { path, file, .. } = self;
         let has_replaceable_file = || {

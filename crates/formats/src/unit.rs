@@ -17,7 +17,7 @@ pub enum PayoutUnit {
     Minor,
 }
 
-/// The unit of the payouts is missing, or does not apply.
+/// The unit of the payouts is missing, does not apply, or is not that of the run.
 #[derive(Debug, thiserror::Error)]
 pub enum UnitError {
     #[error(
@@ -27,6 +27,14 @@ pub enum UnitError {
     Missing(String),
     #[error("this chain stores the minor unit of {0}, so it takes no payout unit")]
     Unexpected(String),
+    #[error(
+        "run {0:?} was exported with the other --payout-unit, so this file would have other amounts. If \
+         that unit was wrong and its file was not sent, pass --replace-payout-unit (Python: \
+         replace_payout_unit)"
+    )]
+    Conflict(String),
+    #[error("recording the payout unit of run {0:?} needs the key of the batch's owner")]
+    MissingOwnerKey(String),
     #[error(transparent)]
     Currency(#[from] CurrencyError),
 }

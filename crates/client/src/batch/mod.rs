@@ -63,6 +63,11 @@ pub enum BatchError {
     #[error("batch {name:?} already exists with different {field}; choose another batch id")]
     Conflict { name: String, field: &'static str },
     #[error(
+        "batch {0:?} already exists with another --event or --retry-of (Python: event, retry_of); omit \
+         the option to keep its declaration, or replace that with `payment declare`"
+    )]
+    EventConflict(String),
+    #[error(
         "batch {name:?} was {cause}, so some of its jobs will never run; choose another batch id"
     )]
     Withdrawn { name: String, cause: &'static str },

@@ -222,6 +222,9 @@ impl Client {
                 let number = number?;
                 self.validate_existing_batch(number, &self.fetch_batch(number).await?, spec)
                     .await?;
+                if let Some(declaration) = &request.event {
+                    self.find_undeclared_event(account, number, declaration).await?;
+                }
                 Ok(None)
             }
         }

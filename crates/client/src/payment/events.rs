@@ -68,21 +68,31 @@ impl Client {
         batch: BatchNumber,
         declaration: &EventDeclaration,
     ) -> Result<(), BatchError> {
+        let find_event = || self.find_undeclared_event(signer.get_account(), batch, declaration);
+        let Some(event) = find_event().await? else { return Ok(()) };
+        // It replaces no declaration, but an earlier or concurrent call may have made the same.
+        let action = Action::DeclareEvent { batch, event, observed_height: 0 };
+        let Err(error) = self.submit_action(signer, action).await else { return Ok(()) };
+        find_event().await?.map_or(Ok(()), |_| Err(error.into()))
+    }
+
+    /// Returns what a submission has yet to declare for `batch`, and fails if the batch has another
+    /// declaration. An equal event is not enough, because only a retry follows its original.
+    pub(crate) async fn find_undeclared_event(
+        &self,
+        owner: AccountId,
+        batch: BatchNumber,
+        declaration: &EventDeclaration,
+    ) -> Result<Option<BatchEvent>, BatchError> {
         if !self.is_version_5_active().await? {
             return Err(BatchError::UnsupportedEvent);
         }
-        let event = self.convert_declaration(signer.get_account(), declaration).await?;
-        let mut current = self.get_row::<BatchEvents>(&batch).await?.value;
-        if current.is_none() {
-            // It replaces no declaration, but an earlier or concurrent call may have made the same.
-            let action = Action::DeclareEvent { batch, event: event.clone(), observed_height: 0 };
-            let Err(error) = self.submit_action(signer, action).await else { return Ok(()) };
-            current = Some(self.get_row::<BatchEvents>(&batch).await?.value.ok_or(error)?);
+        let event = self.convert_declaration(owner, declaration).await?;
+        match self.get_row::<BatchEvents>(&batch).await?.value {
+            None => Ok(Some(event)),
+            Some(row) if row.declaration == event => Ok(None),
+            Some(_) => Err(BatchError::EventConflict(self.fetch_batch(batch).await?.spec.name)),
         }
-        if current.map(|row| row.event) == Some(self.resolve_event(&event).await?) {
-            return Ok(());
-        }
-        Err(BatchError::Conflict { name: self.fetch_batch(batch).await?.spec.name, field: "event" })
     }
 
     /// Refuses a new batch whose jobs will be ambiguous whatever their payouts.

@@ -78,6 +78,7 @@ impl Exchange {
             debtor: None,
             execution_date: None,
             payout_unit: None,
+            replaces_payout_unit: false,
             is_dry_run: false,
         }
     }
@@ -294,23 +295,59 @@ async fn a_yen_chain_of_version_3_exports_only_with_the_unit() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue repeated-export-changes-unit")]
-async fn a_repeated_yen_export_with_another_unit_has_no_other_amounts() {
+/// Returns a yen chain of version 3 with one payable job, whose payout is 42.
+async fn start_yen_exchange() -> Exchange {
     let genesis = Genesis { protocol_version: 3, currency: "JPY".into(), ..create_genesis() };
     let (exchange, mut request) = (Exchange::start(genesis).await, create_request(1));
     request.jobs[0].limit = Amount::from_units(1000);
     create_partial_batch(&exchange.client, &request, &[0]).await;
     run_with_timeout(exchange.settle_jobs(0, &request, &[0])).await;
+    exchange
+}
+
+#[tokio::test]
+async fn a_repeated_yen_export_with_another_unit_has_no_other_amounts() {
+    let exchange = start_yen_exchange().await;
     let mut export = exchange.create_export("night", "run");
     export.payout_unit = Some(PayoutUnit::Minor);
     let expected = exchange.export_run(&export).await.unwrap().total;
     fs::remove_file(&export.output_path).unwrap();
     export.payout_unit = Some(PayoutUnit::Hundredths);
-    // A refusal is correct too.
-    if let Ok(repeat) = exchange.export_run(&export).await {
-        assert_eq!(repeat.total, expected, "known issue repeated-export-changes-unit");
+    for is_dry_run in [true, false] {
+        let result = exchange.export_run(&ExportRequest { is_dry_run, ..export.clone() }).await;
+        assert!(is_unit_conflict(&result) && !export.output_path.exists(), "{result:?}");
     }
+    let replacement = ExportRequest { replaces_payout_unit: true, ..export.clone() };
+    export.payout_unit = Some(PayoutUnit::Minor);
+    // Neither a preview nor a replacement that cannot write its file changes the unit.
+    exchange.export_run(&ExportRequest { is_dry_run: true, ..replacement.clone() }).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(exchange.export_run(&export).await.unwrap().total, expected);
+        exchange.export_run(&replacement).await.unwrap_err();
+    }
+    fs::remove_file(&export.output_path).unwrap();
+    assert_eq!(exchange.export_run(&replacement).await.unwrap().total, "0");
+    assert!(is_unit_conflict(&exchange.export_run(&export).await));
+}
+
+fn is_unit_conflict(result: &Result<ExportSummary, ExportError>) -> bool {
+    matches!(result, Err(ExportError::Unit(gerdt_formats::UnitError::Conflict(_))))
+}
+
+#[tokio::test]
+async fn only_one_of_concurrent_yen_exports_with_different_units_writes_a_file() {
+    let exchange = start_yen_exchange().await;
+    // As release 0.3.0 does, which records no unit.
+    exchange.client.record_payment_run(&create_signer(0), 0, "run").await.unwrap();
+    let exports = [PayoutUnit::Minor, PayoutUnit::Hundredths].map(|unit| ExportRequest {
+        payout_unit: Some(unit),
+        output_path: exchange.directory.path().join(format!("{unit:?}")),
+        ..exchange.create_export("night", "run")
+    });
+    let results = tokio::join!(exchange.export_run(&exports[0]), exchange.export_run(&exports[1]));
+    let conflicts = [&results.0, &results.1].map(is_unit_conflict);
+    assert_ne!(conflicts[0], conflicts[1], "{results:?}");
+    assert_eq!(exports.map(|export| !export.output_path.exists()), conflicts);
 }
 
 /// Returns a chain of version 3 with two payable batches, whose second jobs are copies.
@@ -328,6 +365,30 @@ async fn a_run_of_version_3_holds_the_copy_of_a_paid_job() {
     assert_eq!(exchange.export_counts("retry", "run").await.0, 2);
     assert_eq!(exchange.export_counts("night", "run").await.0, 1);
     assert_eq!(exchange.fetch_states(0).await, [PaymentState::Exported, PaymentState::Held]);
+}
+
+#[tokio::test]
+async fn a_preview_of_version_3_omits_the_copies_that_the_run_holds() {
+    let exchange = start_version_3_copies().await;
+    exchange.export_counts("retry", "run").await;
+    for is_dry_run in [true, false, false] {
+        let export = ExportRequest { is_dry_run, ..exchange.create_export("night", "run") };
+        let summary = exchange.export_run(&export).await.unwrap();
+        assert_eq!((summary.payment_count, summary.held_count), (1, 1));
+        assert!(summary.hold_reason.unwrap().contains(r#"batch "retry" has paid "job-1""#));
+    }
+}
+
+#[tokio::test]
+async fn pain001_of_only_copies_records_no_run_of_version_3() {
+    let exchange = Exchange::start(Genesis { protocol_version: 3, ..create_genesis() }).await;
+    for name in ["night", "copy"] {
+        exchange.settle_batch(&create_night(name, 0, None)).await.unwrap();
+    }
+    exchange.export_counts("copy", "run").await;
+    let error = exchange.export_run(&exchange.create_bank_export()).await.unwrap_err().to_string();
+    assert_eq!(exchange.network.create_client().fetch_payment_run(0, "run").await, Ok(None));
+    assert!(error.starts_with("no run was recorded") && error.contains("\"copy\""), "{error}");
 }
 
 #[tokio::test]
@@ -491,4 +552,48 @@ async fn a_submission_whose_event_cannot_be_recorded_creates_no_batch() {
     assert!(error.contains("protocol version 5"), "{error}");
     let result = exchange.client.find_batch(create_signer(0).get_account(), "night").await;
     assert!(matches!(result, Err(BatchError::UnknownBatch { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_plan_compares_the_event_of_a_saved_batch() {
+    let create_event = |name: &str| Some(EventDeclaration::Event(name.into()));
+    for (protocol_version, saved_event, event, is_valid) in [
+        (5, create_event("flood"), create_event("storm"), false),
+        (5, None, Some(EventDeclaration::RetryOf("unknown".into())), false),
+        (4, None, create_event("flood"), false),
+        (5, create_event("flood"), create_event("flood"), true),
+        (5, create_event("flood"), None, true),
+        (5, None, create_event("flood"), true),
+    ] {
+        let exchange = Exchange::start(Genesis { protocol_version, ..create_genesis() }).await;
+        let (client, owner) = (&exchange.client, create_signer(0));
+        client.submit_batch(&owner, &create_night("night", 0, saved_event), drop).await.unwrap();
+        let request = create_night("night", 0, event);
+        let actual = client.plan_batch(owner.get_account(), &request, None).await.map(drop);
+        assert_eq!(actual, client.submit_batch(&owner, &request, drop).await.map(drop));
+        assert_eq!(actual.is_ok(), is_valid, "{actual:?}");
+    }
+}
+
+/// Only a retry follows the later declarations of its original, so an equal event is not enough.
+#[tokio::test]
+async fn a_repeated_submission_succeeds_only_if_the_batch_is_the_stated_retry() {
+    let event = Some(EventDeclaration::Event("flood".into()));
+    for saved_event in [None, event.clone()] {
+        let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+        let (client, expected) = (&exchange.client, saved_event.is_none());
+        for request in [create_night("night", 0, event.clone()), create_night("b", 1, saved_event)]
+        {
+            client.submit_batch(&owner, &request, drop).await.unwrap();
+        }
+        let declaration = EventDeclaration::RetryOf("night".into());
+        let retry = create_night("b", 1, Some(declaration.clone()));
+        let result = client.submit_batch(&owner, &retry, drop).await;
+        let row = client.get_row::<BatchEvents>(&1).await.unwrap().value.unwrap();
+        assert_eq!([result.is_ok(), row.declaration == BatchEvent::RetryOf(0)], [expected; 2]);
+
+        client.declare_event(&owner, 1, &declaration).await.unwrap();
+        client.declare_event(&owner, 0, &EventDeclaration::Event("storm".into())).await.unwrap();
+        client.submit_batch(&owner, &retry, drop).await.unwrap();
+    }
 }

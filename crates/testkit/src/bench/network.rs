@@ -144,6 +144,7 @@ impl BenchNetwork {
             debtor: None,
             execution_date: None,
             payout_unit: None,
+            replaces_payout_unit: false,
             is_dry_run: false,
         };
         let config = ClientConfig::load(&self.devnet.get_client_config_path())?;

@@ -34,6 +34,9 @@ pub struct Arguments {
     /// What the program's payout counts, on a chain of release 0.3.0 in a currency without two decimals
     #[arg(long, value_name = "UNIT")]
     payout_unit: Option<PayoutUnit>,
+    /// Replace the --payout-unit of the run's earlier exports; only if their file was not sent
+    #[arg(long, requires = "payout_unit")]
+    replace_payout_unit: bool,
     /// Make every check and write a preview that cannot be paid, but record no run
     #[arg(long)]
     dry_run: bool,
@@ -55,6 +58,7 @@ impl Arguments {
             debtor: self.debtor,
             execution_date: self.execution_date,
             payout_unit: self.payout_unit,
+            replaces_payout_unit: self.replace_payout_unit,
             is_dry_run: self.dry_run,
         };
         let config = context.load_client_config()?;
@@ -65,6 +69,9 @@ impl Arguments {
         }
         context
             .print_data(&summary, |stdout| write_summary(stdout, &summary, &request.output_path))?;
+        if let Some(reason) = &summary.hold_reason {
+            print_message(format_args!("warning: {reason}"));
+        }
         match summary.ambiguity {
             Some(reason) if summary.is_repeat => print_message(format_args!("warning: {reason}")),
             Some(reason) => {

@@ -31,6 +31,7 @@ impl RecordingClient {
             debtor: Some(DEBTOR.into()),
             execution_date: None,
             payout_unit: None,
+            replaces_payout_unit: false,
             is_dry_run: false,
         };
         let config = ClientConfig { batch_owner: Some(owner.get_account()), ..Default::default() };
