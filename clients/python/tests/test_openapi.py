@@ -96,7 +96,8 @@ def test_document_is_valid_openapi(document):
 
 def test_document_lists_every_route(document):
     def read_sources(crate):
-        return "".join(path.read_text() for path in REPOSITORY.glob(f"crates/{crate}/src/**/*.rs"))
+        paths = REPOSITORY.glob(f"crates/{crate}/src/**/*.rs")
+        return "".join(path.read_text() for path in paths if path.name != "tests.rs")
 
     # An axum router cannot list its routes.
     source = read_sources("validator")
