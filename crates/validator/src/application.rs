@@ -5,7 +5,7 @@
 
 use crate::Node;
 use crate::mempool::Selection;
-use crate::upgrade::{ActivationSchedule, is_activation_supported};
+use crate::upgrade::{ActivationSchedule, has_only_active_actions, is_activation_supported};
 use futures::future::join_all;
 use gerdt_consensus::runtime::run_blocking;
 use gerdt_consensus::{Application, Payload, Runtime};
@@ -67,11 +67,14 @@ impl<E: Runtime> Application for LedgerApplication<E> {
         Some(payload)
     }
 
-    /// The ledger skips transactions that the state refuses, so only signatures need a check here.
+    /// The ledger skips transactions that the state refuses, so this checks only versions and signatures.
     async fn verify(&self, block: Arc<Block>, ancestors: Vec<Arc<Block>>) -> bool {
         let state = block.header.state;
         let is_parent_state = ancestors.last().is_some_and(|parent| parent.header.state == state);
-        if !is_activation_supported(&block) || !self.verify_block_signatures(block.clone()).await {
+        if !is_activation_supported(&block)
+            || !has_only_active_actions(&self.node, &block, &ancestors)
+            || !self.verify_block_signatures(block.clone()).await
+        {
             return false;
         }
         self.start_speculation(ancestors.iter().cloned().chain([block]).collect());

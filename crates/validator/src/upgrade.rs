@@ -8,6 +8,7 @@ use gerdt_consensus::Payload;
 use gerdt_types::{
     Action, Block, Header, PROTOCOL_VERSION, Transaction, validate_protocol_version,
 };
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// A failed attempt costs every validator a view timeout, so only one proposal in this many is one.
@@ -57,4 +58,26 @@ pub(crate) fn is_activation_supported(block: &Block) -> bool {
         tracing::warn!(block.header.proposer, "refusing an activation block: {error}");
     };
     validity.inspect_err(log_refusal).is_ok()
+}
+
+/// Returns whether the version after `ancestors` has every action of `block`. The ledger would
+/// refuse a later one, but the release of that version could not decode the block.
+pub(crate) fn has_only_active_actions(
+    node: &Node,
+    block: &Block,
+    ancestors: &[Arc<Block>],
+) -> bool {
+    let Some(executed_version) = load_active_version(node) else { return false };
+    let activated_versions = ancestors.iter().filter_map(|block| block.find_activated_version());
+    let active_version = activated_versions.fold(executed_version, u32::max);
+    let is_valid = (block.transactions.iter())
+        .all(|transaction| transaction.body.action.get_min_protocol_version() <= active_version);
+    if !is_valid {
+        tracing::warn!(
+            block.header.proposer,
+            active_version,
+            "refusing a block with an action of a later protocol version"
+        );
+    }
+    is_valid
 }

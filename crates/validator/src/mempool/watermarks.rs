@@ -117,8 +117,11 @@ impl Mempool {
         let is_valid = matches!(body.action, Action::Watermark(_))
             && body.signer.verify_digest(&id, &transaction.signature);
         if is_valid && !self.hooks.is_censored(&transaction, Lane::General) {
-            let Contents { state, watermarks, .. } = &mut *self.contents.lock();
-            watermarks.pending.insert(body.signer, (state.get_height(), id, transaction));
+            let Contents { state, pool, watermarks, .. } = &mut *self.contents.lock();
+            // A lagging leader includes it unchecked, and under version 3 that block gets no vote.
+            if pool.has_watermarks {
+                watermarks.pending.insert(body.signer, (state.get_height(), id, transaction));
+            }
         }
         is_valid
     }

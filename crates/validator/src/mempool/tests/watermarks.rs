@@ -215,3 +215,16 @@ fn claims_that_expire_at_once_cannot_overflow_the_claim_lane() {
         assert_eq!(chain.compute_end_heights()[Lane::Claim as usize], expected_height);
     }
 }
+
+#[test]
+fn a_lagging_leader_proposes_no_watermark_under_version_3() {
+    for (protocol_version, expected_count) in [(3, 0), (4, 1)] {
+        let chain = TestChain::with_version(protocol_version);
+        let watermark = Watermark { set_index: 0, final_height: 0, end_heights: [1; 4] };
+        let transaction = sign_action(&chain.genesis, 0, 0, Action::Watermark(watermark));
+        assert!(chain.get_mempool().admit_watermark(transaction));
+        let ancestors = [chain.create_block(Vec::new())];
+        let selection = chain.get_mempool().select_unchecked_transactions(&ancestors, 0).unwrap();
+        assert_eq!(selection.transactions.len(), expected_count);
+    }
+}
