@@ -14,7 +14,6 @@ that both sets share suffice, because they are a quorum of the successor (V2).
 **Cost.** Two reads for each saved challenge. Between an approval and the switch, one crashed validator can keep the watcher from
 reporting a challenge as saved; it repeats the challenge in any case.
 
-**Limit.** A change that is approved after the receipts, and takes effect before any leader has included the challenge, still needs a
-live sender or receipts from all validators. T4 says so.
+A change that is approved after the receipts has [its own fix](validator-change-drops-saved-challenge.md).
 
 **Test.** `receipts_need_a_quorum_of_the_approved_successor_too`.

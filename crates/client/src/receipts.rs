@@ -1,5 +1,6 @@
 //! Checks that a challenge is in time before any block holds it (T4).
 
+use crate::query::WaitCondition;
 use crate::{Client, ClientError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -44,10 +45,27 @@ impl Client {
             heights.get(validators.get_quorum_count() - 1).copied()
         };
         let mut height = find_quorum_height(&self.get_validators())?;
-        for validators in self.fetch_deadline_validators().await.ok()? {
-            height = height.max(find_quorum_height(&validators)?);
+        loop {
+            let checked_height = height;
+            self.wait_for_parent_state(checked_height).await?;
+            for validators in self.fetch_deadline_validators().await.ok()? {
+                height = height.max(find_quorum_height(&validators)?);
+            }
+            if height == checked_height {
+                return Some(height);
+            }
         }
-        Some(height)
+    }
+
+    /// Makes later reads show every approval below `height`. The handover of such a change does not
+    /// wait for receipts of that height (T4).
+    async fn wait_for_parent_state(&self, height: Height) -> Option<()> {
+        let parent_height = height.saturating_sub(1);
+        if self.get_height() < parent_height {
+            let condition = WaitCondition::BlockAfter(parent_height - 1, RECEIPT_TIMEOUT);
+            self.query_page(&[], condition).await.ok()?;
+        }
+        (self.get_height() >= parent_height).then_some(())
     }
 
     /// Returns the sets under which a deadline may expire: the active one and its approved successor.

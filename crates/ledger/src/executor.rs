@@ -125,7 +125,7 @@ impl<'a> BlockExecutor<'a> {
             ledger.adopt_validators(validators)?;
         }
         ledger.update_shard_holders()?;
-        ledger.advance_handover()?;
+        ledger.advance_handover(&inclusion_heights)?;
         ledger.fire_result_timers()?;
         ledger.expire_data_uploads()?;
         ledger.expire_program_uploads()?;

@@ -1,4 +1,5 @@
-//! Delays an approved validator change until the validators that stay hold what is stored (R11).
+//! Delays an approved validator change until the validators that stay hold what is stored (R11),
+//! and no challenge that the current ones have saved before it waits for a block (T4).
 //!
 //! Something that is stored with too few of their acknowledgements voids their confirmations. Under
 //! load that would go on for ever, so in the closing period of an epoch it stays pending instead.
@@ -11,8 +12,8 @@ use gerdt_types::tables::{
     ValidatorApprovals, ValidatorChanges,
 };
 use gerdt_types::{
-    ApprovedValidators, Hash, Height, PublicKey, Refusal, StateRead, TableRead, ValidatorIndex,
-    ValidatorSet, hash_value,
+    ApprovedValidators, Hash, Height, InclusionHeights, Lane, PublicKey, Refusal, StateRead,
+    TableRead, ValidatorIndex, ValidatorSet, hash_value,
 };
 use std::collections::BTreeSet;
 
@@ -37,6 +38,7 @@ impl Ledger<'_> {
                 kept_indexes,
                 height: self.height,
                 confirmed_indexes: BTreeSet::new(),
+                awaited_lane: Some((Lane::Challenge, self.height)),
                 is_complete: false,
             };
             self.put_row::<Handovers>(&(), &handover);
@@ -96,15 +98,36 @@ impl Ledger<'_> {
         require_condition(is_open, Refusal::ApprovalsClosed { set_index })?;
         let plan = Plan::new(move |ledger| {
             ledger.put_row::<HandoverWaivers>(&signer, &digest);
-            if let Some(handover) = ledger.get_row::<Handovers>(&())?
-                && ledger.has_approval_quorum::<HandoverWaivers>(handover.digest)?
-            {
-                ledger.commit_change()?;
-                ledger.delete_handover();
-            }
-            Ok(())
+            ledger.commit_waived_change()
         });
         Ok(Plan { conflict_key: Some(hash_value("approval slot", &signer)), ..plan })
+    }
+
+    /// A waiver covers only stored bytes. Any quorum that makes blocks can also sign watermarks.
+    fn commit_waived_change(&mut self) -> Result<()> {
+        if let Some(handover) = self.get_row::<Handovers>(&())?
+            && handover.awaited_lane.is_none()
+            && self.has_approval_quorum::<HandoverWaivers>(handover.digest)?
+        {
+            self.commit_change()?;
+            self.delete_handover();
+        }
+        Ok(())
+    }
+
+    /// Awaits the `challenge` lane and then the `dispute` lane, because a saved challenge moves to
+    /// the latter when another one of its job is included.
+    fn advance_awaited_lane(&mut self, inclusion_heights: &InclusionHeights) -> Result<()> {
+        if let Some(mut handover) = self.get_row::<Handovers>(&())?
+            && let Some((lane, height)) = handover.awaited_lane
+            && inclusion_heights[lane as usize] > height
+        {
+            handover.awaited_lane =
+                (lane == Lane::Challenge).then_some((Lane::Dispute, self.height));
+            self.put_row::<Handovers>(&(), &handover);
+            self.commit_waived_change()?;
+        }
+        Ok(())
     }
 
     /// Lets the next epoch boundary switch to the successor (V3).
@@ -137,10 +160,12 @@ impl Ledger<'_> {
 
     /// Ends a block. A closing period may complete the handover, and the block after it stores
     /// what it has kept pending.
-    pub fn advance_handover(&mut self) -> Result<()> {
+    pub fn advance_handover(&mut self, inclusion_heights: &InclusionHeights) -> Result<()> {
         if self.protocol_version < 5 {
             return Ok(());
-        } else if self.height.is_multiple_of(self.rules.epoch_length_blocks)
+        }
+        self.advance_awaited_lane(inclusion_heights)?;
+        if self.height.is_multiple_of(self.rules.epoch_length_blocks)
             && self.has_row::<DeferredTallies>(&())?
         {
             self.delete_row::<DeferredTallies>(&());
@@ -150,6 +175,7 @@ impl Ledger<'_> {
         if self.rules.is_completion_height(self.height)
             && let Some(handover) = self.get_row::<Handovers>(&())?
             && !handover.is_complete
+            && handover.awaited_lane.is_none()
             && self.has_enough_confirmations(&handover)?
         {
             self.put_row::<Handovers>(&(), &Handover { is_complete: true, ..handover });

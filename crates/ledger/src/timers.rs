@@ -4,8 +4,10 @@ use crate::ledger::{Ledger, Result, get_key_range};
 use crate::schema::Timers;
 use crate::v3::timers::Version3Timers;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::tables::Table;
-use gerdt_types::{BatchNumber, ClaimIndex, Height, InclusionHeights, JobId, Lane, StateRead};
+use gerdt_types::tables::{Handovers, Table};
+use gerdt_types::{
+    BatchNumber, ClaimIndex, Height, InclusionHeights, JobId, Lane, StateRead, TableRead,
+};
 
 /// The timers, reviewed claims or pruned rows after which a queue waits for the next block.
 const QUEUE_BUDGET: usize = 4096;
@@ -118,7 +120,9 @@ pub fn has_deadline_between(
             return Ok(true);
         }
     }
-    Ok(false)
+    let awaited_lane = state.get_row::<Handovers>(&())?.and_then(|handover| handover.awaited_lane);
+    Ok(awaited_lane
+        .is_some_and(|(lane, height)| (old[lane as usize]..new[lane as usize]).contains(&height)))
 }
 
 impl Ledger<'_> {

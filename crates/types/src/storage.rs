@@ -4,7 +4,7 @@
 //! checked against it, so the storage endpoints need no signature and accept any sender.
 
 use crate::{AccountId, Amount, Hash, Height, JobId, PublicKey, WorkerId, hash_value};
-use crate::{Batch, Genesis, Job, JobSpec, Parameters, ValidatorIndex, limited_list};
+use crate::{Batch, Genesis, Job, JobSpec, Lane, Parameters, ValidatorIndex, limited_list};
 use gerdt_vm::{DataCommitment, SharedData};
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -103,7 +103,7 @@ wire_types! {
         pub rpc_url: String,
     }
 
-    /// The evidence that stored results and data files survive an approved validator change (R11).
+    /// The evidence that results, data files and saved challenges survive a validator change (R11).
     pub struct Handover {
         /// The digest of the successor.
         pub digest: Hash,
@@ -115,6 +115,9 @@ wire_types! {
         pub height: Height,
         /// Those that hold their part of everything that was stored up to `height`.
         pub confirmed_indexes: BTreeSet<ValidatorIndex>,
+        /// A lane and the height that its inclusion height has yet to exceed. Absent once every
+        /// challenge that was saved before the approval is included or invalid (T4).
+        pub awaited_lane: Option<(Lane, Height)>,
         /// Whether the change takes effect at the next epoch boundary.
         pub is_complete: bool,
     }

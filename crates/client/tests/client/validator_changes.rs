@@ -104,6 +104,20 @@ async fn receipts_need_a_quorum_of_the_approved_successor_too() {
     assert!(has_receipts_without(0).await);
 }
 
+/// An older state could hide an approval, whose handover does not wait for later receipts.
+#[tokio::test]
+async fn receipts_count_only_with_a_state_as_recent_as_they_are() {
+    let network = Network::start().await;
+    let client = network.create_client();
+    let challenge = client.sign_action(&create_signer(0), TRANSFER);
+    let stale_height = client.fetch_height().await.unwrap();
+    (0..3).for_each(|_| network.chain.lock().produce_block());
+    network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        encode(&chain.create_reply(stale_height, query))
+    })));
+    assert_eq!(client.fetch_receipt_height(&challenge).await, None);
+}
+
 #[tokio::test]
 async fn retired_keys_cannot_replace_the_stored_changes() {
     for has_old_file in [false, true] {

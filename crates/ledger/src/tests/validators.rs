@@ -6,6 +6,9 @@ use super::support::*;
 use crate::{apply_block, find_approved_validators};
 use gerdt_types::certificate::ConsensusKey;
 
+/// The blocks that a handover waits for the watermarks of its two lanes (V1).
+const WATERMARK_BLOCKS: u64 = 4;
+
 fn get_operator(seed: u8) -> PublicKey {
     SecretKey::from_seed([seed; 32]).get_public_key()
 }
@@ -42,7 +45,7 @@ impl TestChain {
 
     /// Ends a block of the closing period, in which a handover of nothing completes (R11).
     fn complete_handover(&mut self) {
-        self.advance_to_height((self.height | 1) + 1);
+        self.advance_to_height(((self.height + WATERMARK_BLOCKS) | 1) + 1);
     }
 
     fn end_epoch(&mut self, seeds: &[u8]) {
@@ -139,11 +142,8 @@ fn watermarks_of_the_previous_set_expire_nothing_under_its_successor() {
     assert_eq!(chain.get_job().status, JobStatus::Final);
 }
 
-/// Validators 0 and 3 to 6 give receipts for a challenge, whose sender then dies. Validator 0 is
-/// Byzantine, and messages of the other holders are delayed until a later change has taken effect.
-#[test]
-#[should_panic(expected = "known issue validator-change-drops-saved-challenge")]
-fn a_saved_challenge_outlasts_a_change_that_is_approved_after_its_receipts() {
+/// Returns a chain of seven validators on which a lie stands, the right trace, and its challenge.
+fn create_chain_with_lie() -> (TestChain, History, Transaction) {
     let (mut chain, truth) = create_chain(&[0, 1, 2, 3, 4, 5, 6]);
     let lie = truth.forge_run(100, 300, 0);
     chain.claim_history(EXECUTOR, &lie);
@@ -151,15 +151,53 @@ fn a_saved_challenge_outlasts_a_change_that_is_approved_after_its_receipts() {
     let challenge = create_claim(JOB, &chain.create_trace(&truth));
     let challenge = chain.create_transaction(SUBMITTER, SUBMITTER, challenge);
     chain.check_transaction(&challenge).unwrap();
+    (chain, truth, challenge)
+}
+
+/// Validators 0 and 3 to 6 give receipts for a challenge, whose sender then dies. Validator 0 is
+/// Byzantine, and messages of the other holders are delayed while a change is approved.
+#[test]
+fn a_saved_challenge_outlasts_a_change_that_is_approved_after_its_receipts() {
+    let next = create_set(&[0, 1, 2, 3]);
+    let waiver = Action::WaiveHandover { digest: next.compute_digest() };
+    let approvals = [create_approval(0, &[0, 1, 2, 3]), waiver];
+    for approvals in [&approvals[..1], &approvals] {
+        let (mut chain, _, challenge) = create_chain_with_lie();
+        chain.apply_approvals(&[0, 1, 2, 3, 4], approvals);
+        for _ in 0..2 {
+            chain.advance_congested_blocks(20, &Lane::ALL);
+            // An honest holder signs no watermark beyond its receipt (T3).
+            chain.end_vouched_block(0..3);
+        }
+        assert_eq!(chain.get_job().status, JobStatus::Claimed);
+        if let Some(validators) = chain.find_approved(chain.height - 1) {
+            chain.switch_validators(validators);
+        }
+        chain.end_vouched_block(0..3);
+        chain.submit_transaction(&challenge).unwrap();
+
+        // Validators 5 and 6 stay down.
+        (0..4).for_each(|_| chain.end_vouched_block(0..5));
+        assert_eq!(chain.find_approved(Height::MAX).as_ref(), Some(&next));
+    }
+}
+
+/// The holders vouch for the `dispute` lane, until a sybil's challenge moves theirs into it. Then they
+/// vouch for the `challenge` lane.
+#[test]
+fn a_saved_challenge_that_changes_its_lane_still_delays_a_change() {
+    let (mut chain, truth, challenge) = create_chain_with_lie();
     chain.apply_approvals(&[0, 1, 2, 3, 4], &[create_approval(0, &[0, 1, 2, 3])]);
-    chain.advance_congested_blocks(20, &Lane::ALL);
-    // An honest holder signs no watermark beyond its receipt (T3).
-    chain.end_vouched_block(0..3);
-    assert_eq!(chain.get_job().status, JobStatus::Claimed);
-    chain.switch_validators(chain.find_approved(chain.height - 1).unwrap());
-    chain.end_vouched_block(0..3);
-    let result = chain.submit_transaction(&challenge);
-    assert!(result.is_ok(), "known issue validator-change-drops-saved-challenge: {result:?}");
+    chain.advance_congested_blocks(20, &[Lane::Challenge]);
+    let watermarks = chain.create_watermarks(0..7, Lane::ALL.map(|lane| lane != Lane::Challenge));
+    chain.end_block_with(watermarks);
+    chain.claim_history(get_operator(9), &truth.forge_run(200, 300, 0));
+    assert_eq!(chain.check_transaction(&challenge).unwrap().lane, Lane::Dispute);
+    chain.advance_congested_blocks(20, &[Lane::Dispute]);
+    assert_eq!(chain.find_approved(Height::MAX), None);
+    chain.submit_transaction(&challenge).unwrap();
+    chain.advance_blocks(2);
+    assert_eq!(chain.find_approved(Height::MAX), Some(create_set(&[0, 1, 2, 3])));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The handover of stored results and data files before a validator change (R11).
 
-use super::{create_approval, create_set, get_operator};
+use super::{WATERMARK_BLOCKS, create_approval, create_set, get_operator};
 use crate::tests::storage::create_manifest;
 use crate::tests::support::*;
 use gerdt_types::storage::EncodingNumber;
@@ -126,12 +126,12 @@ fn a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next() {
 
 #[test]
 fn no_handover_completes_in_the_last_32_blocks_of_a_long_epoch() {
-    for (approval_height, expected) in [(567, 567), (568, 944), (599, 944)] {
+    for (ready_height, expected) in [(567, 567), (568, 944), (599, 944)] {
         let mut genesis = Genesis { validators: create_set(FOUR), ..create_genesis(0) };
         genesis.parameters.epoch_length_blocks = 600;
         genesis.balances.extend(FOUR.iter().map(|&seed| (get_operator(seed), INITIAL_BALANCE)));
         let mut chain = TestChain::new(genesis);
-        chain.advance_to_height(approval_height);
+        chain.advance_to_height(ready_height - WATERMARK_BLOCKS);
         chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 2, 4]));
         chain.advance_to_height(expected + 1);
         assert_eq!(chain.get_row::<ValidatorChanges>(&0).height, expected);
