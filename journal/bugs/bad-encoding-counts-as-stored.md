@@ -12,8 +12,14 @@ a reader waits for that verifier's encoding.
 A result that fails, or that four attempts cannot download, counts as missing. `job show` does the same for its job, and says
 `not stored: the shards do not encode the result`. Decoding alone would pass an encoding of which only some shards are wrong.
 
-Having f+1 validators decode each result before its fee is paid was rejected: at 100 validators it multiplies the night's traffic by 12.
-So the ledger still pays the fee, and the monitor's gauge still counts the result as stored.
+**Still open** (`bad-encoding-earns-fee`). The ledger pays the fee, and the monitor's gauge counts the result as stored.
+
+**Rejected.**
+
+- Having f+1 validators decode each result before its fee is paid. At 100 validators it multiplies the night's traffic by 12.
+- Paying the verifier if its stored encoding differs from the executor's. With that rule `a_badly_encoded_result_earns_no_fee` passed.
+  But the ledger sees the same transactions if the verifier's encoding is the bad one, so a verifier could take every honest fee.
+  A fix needs validators to decode both encodings and attest the right one.
 
 **Cost.** For such a batch, the wait downloads all results once, and needs to reach f+1 validators.
 

@@ -16,6 +16,8 @@ that claim at that time. So any rule that prices the stall fines them too, as re
 **Rejected.**
 
 - A shorter grace period for all jobs. It fines overruns of jobs whose verifier already bounds the delay.
+- Holding a job's first penalty however long its lease. Hoarders then paid nothing in 105 minutes instead of 1.20, and the executors of a job
+  that takes two hours instead of 20 minutes were still fined.
 - A replay by the validators after some leases. Any endless job would then occupy them for free.
 
 **Tests**, in the ledger's `scheduling_attacks`: `hoarders_that_win_every_lease_of_a_job_without_a_verifier_pay_for_each`,

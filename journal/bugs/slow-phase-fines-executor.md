@@ -16,6 +16,8 @@ no longer suspends a live executor, so one that gets the job again keeps its pro
 - Refunding only the executor that later claims. Another one gets the doubled lease and finishes, so the first stays fined.
 - Holding every penalty. An owner could have them all burned by its own watcher's claim.
 - Charging the owner. Hoarders could then drain it.
+- Refunding the held penalty of every job with a verifier. The owner's own watcher then got nobody fined, but a proven hoarder paid nothing
+  either (`a_held_penalty_is_burned_only_if_another_worker_executes_the_job_on_time`). An owner evades any rule about its own account with a second one.
 
 **Cost.** Hoarders that lose a lease pay one penalty per job and day instead of one per lease. A job whose watcher releases its slot
 stores 6 more bytes. The first version also [made a long stall cheap](held-penalties-cheapen-stall.md).

@@ -12,8 +12,12 @@ lacks becomes a debt, which takes every later credit. A debtor gets no further l
 
 Debts are collected between transactions. Collecting at each credit would take a lease's refund before the same claim posts it as its bond.
 
-**Rejected.** Requiring funds of one bond anywhere in the account. A verifier that has withdrawn its funds would again hold up the
-owner's smaller jobs ([unfunded-claims-block-verifier](unfunded-claims-block-verifier.md)).
+**Rejected.**
+
+- Requiring funds of one bond anywhere in the account. A verifier that has withdrawn its funds would again hold up the owner's smaller
+  jobs ([unfunded-claims-block-verifier](unfunded-claims-block-verifier.md)).
+- Requiring only `min_bond` in the balance and bonds of a verifier other than the owner. With that rule,
+  `owners_whose_funds_are_all_in_escrow_verify_each_others_batches` deadlocked.
 
 **Limit.** An account that owns nothing and is abandoned never pays its debt. The honest parties share only the part that the balance
 covered, beside the bond of the trace's first claim.

@@ -184,6 +184,19 @@ fn accounts_that_execute_each_others_batches_verify_their_own() {
     });
 }
 
+#[test]
+fn owners_whose_funds_are_all_in_escrow_verify_each_others_batches() {
+    assert_stall_ends(2, |version| {
+        let mut fleet = Fleet::new(version, &[1000; 2]);
+        fleet.start_worker(EXECUTOR, Role::Executor, 1, 1);
+        for (owner, verifier) in ACCOUNTS.into_iter().zip(ACCOUNTS.into_iter().rev()) {
+            fleet.start_worker(verifier, Role::Watcher, 1, 1);
+            fleet.submit_batch(owner, &[SMALL_BOND], &[verifier], 1);
+        }
+        fleet
+    });
+}
+
 /// Returns a fleet in which [`EXECUTOR`] has lied about [`JOB`], which `verifiers` check.
 fn create_false_claim(balances: &[u64], verifiers: &[AccountId]) -> Fleet {
     let mut fleet = Fleet::new(5, balances);
