@@ -8,6 +8,17 @@
 
 **Fix.** A request leaves the limit when it enters a work queue. The connection limit still bounds the queued ones.
 
-**Limit.** More than 8,192 connections from the watcher's address still close its oldest ones. Keyless requests of one address cannot be told apart.
+**The connection limit** had the same fault: over 8,192 connections from the watcher's address closed the one with its challenge.
+Now a claim that awaits admission is exempt, for up to half of its address's connections. Anyone can forge a claim, so the first task of
+a request admits one transaction. Beyond that half, requests whose first transaction failed are closed first, and those that await their first task last.
+Under 4,500 new connections a second with forged claims, 20 of 20 single claims and 16 of 20 batches from the same address got their reply.
+Before, 1 of the 40 did.
 
-**Test.** `a_request_that_waits_for_a_thread_survives_a_flood_from_its_address`.
+**Rejected.** Admitting a request after its connection has closed leaves the queue without a bound. Accepting more slowly delays all addresses.
+
+**Cost.** A submission of several claims queues once more, and one of several challenges syncs once more.
+
+**Limit.** A flood that outruns one signature check per request still closes some claims of its address. Reads have no exemption.
+
+**Tests.** `a_request_that_waits_for_a_thread_survives_a_flood_from_its_address`, `a_request_that_waits_for_a_thread_survives_connections_from_its_address`,
+`a_flood_of_forged_claims_evicts_neither_valid_claims_nor_a_new_connection`.

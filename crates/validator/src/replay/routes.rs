@@ -75,7 +75,7 @@ async fn handle_chunk(
 ) -> Result<Response, ApiError> {
     let mut reservation = endpoint.budget.create_reservation();
     let (chunk, encoding) = decode_request(request, &mut reservation).await?;
-    let permit = endpoint.threads.clone().acquire_owned().await;
+    let permit = reservation.run_evictable_wait(endpoint.threads.clone().acquire_owned()).await?;
     let accept_chunk = move || {
         let _permit = permit;
         (endpoint.accept_chunk(&chunk), reservation)

@@ -164,22 +164,28 @@ mod tests {
         assert_eq!(result.err().map(|error| error.0), Some(StatusCode::SERVICE_UNAVAILABLE));
     }
 
-    /// With their read buffers, 7,700 such bodies and full budgets take a validator above 1 GiB.
+    /// A body stays in memory until its connection is closed.
     #[tokio::test]
-    #[should_panic(expected = "known issue api-requests-exceed-validator-memory")]
     async fn the_budget_covers_many_small_bodies() {
+        use crate::rpc::connections::{ConnectionTable, MAX_UNCOUNTED_BYTES};
         const BUDGET_BYTES: usize = 1 << 20;
-        let (budget, mut bodies) = (MemoryBudget::new(BUDGET_BYTES), Vec::new());
-        for _ in 0..8192 {
-            let (body, mut reservation) = (vec![0; UNMETERED_BYTES], budget.create_reservation());
-            let Ok(buffer) = read_body(body.into(), &mut reservation, MAX_REQUEST_BYTES).await
-            else {
-                continue;
-            };
-            bodies.push((buffer.capacity(), reservation));
+        let (budget, table) = (MemoryBudget::new(BUDGET_BYTES), ConnectionTable::default());
+        let (source, mut bodies) = ([127, 0, 0, 1].into(), Vec::new());
+        let sizes = [[MAX_UNCOUNTED_BYTES; 5632].as_slice(), &[UNMETERED_BYTES; 8192]].concat();
+        for (number, size_bytes) in (0..).zip(sizes) {
+            let (disconnection, thread_count) =
+                (CancellationToken::new(), std::num::NonZeroUsize::MIN);
+            let (connection, _) =
+                table.add_connection(source, number, disconnection.clone(), thread_count);
+            let requester = Requester { source: Some(source), disconnection, connection };
+            let mut reservation = budget.create_reservation_for(requester);
+            let buffer = read_body(vec![0; size_bytes].into(), &mut reservation, MAX_REQUEST_BYTES);
+            bodies.push((buffer.await.unwrap().capacity(), reservation));
         }
+        bodies.retain(|(_, reservation)| !reservation.requester.disconnection.is_cancelled());
         let size_bytes: usize = bodies.iter().map(|body| body.0).sum();
-        assert!(size_bytes <= 128 << 20, "known issue api-requests-exceed-validator-memory");
+        assert!(size_bytes <= 128 << 20, "{size_bytes}");
+        assert_eq!(bodies.len(), 8192);
     }
 
     /// Holds a reply of `size_bytes` until the returned token closes its connection.
@@ -189,7 +195,11 @@ mod tests {
         size_bytes: usize,
     ) -> Result<CancellationToken, ApiError> {
         let (source, disconnection) = ([127, 0, 0, host_number].into(), CancellationToken::new());
-        let requester = Requester { source: Some(source), disconnection: disconnection.clone() };
+        let requester = Requester {
+            source: Some(source),
+            disconnection: disconnection.clone(),
+            ..Default::default()
+        };
         let (value, reservation) =
             (vec![0u8; size_bytes - 4], budget.create_reservation_for(requester));
         let response = Encoding::Binary.create_response(&value, reservation).await?;

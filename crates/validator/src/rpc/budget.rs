@@ -1,6 +1,7 @@
 //! Memory for large bodies, and its division among source addresses.
 
 use super::ApiError;
+use super::connections::{BufferSlot, Connection, MAX_UNCOUNTED_BYTES};
 use futures::future::join;
 use gerdt_types::api::UNMETERED_BYTES;
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ pub struct Requester {
     pub source: Option<IpAddr>,
     /// Cancelling it closes the connection.
     pub disconnection: CancellationToken,
+    pub connection: Connection,
 }
 
 /// Memory that all connections share for large bodies.
@@ -26,7 +28,7 @@ pub struct Requester {
 pub struct MemoryBudget {
     free_bytes: Arc<Semaphore>,
     /// The metered bodies whose clients decide how long they stay, oldest first: those that are
-    /// still arriving, wait for a height, or are replies.
+    /// still arriving, wait for a height or a thread, or are replies.
     evictable_bodies: Arc<Mutex<BTreeMap<u64, BodyEntry>>>,
 }
 
@@ -51,6 +53,7 @@ pub struct Reservation {
     pub(super) requester: Requester,
     budget: MemoryBudget,
     number: u64,
+    buffer_slot: Option<BufferSlot>,
 }
 
 impl MemoryBudget {
@@ -71,6 +74,7 @@ impl MemoryBudget {
             requester,
             budget: self.clone(),
             number: NEXT_NUMBER.fetch_add(1, Ordering::Relaxed),
+            buffer_slot: None,
         }
     }
 
@@ -111,6 +115,11 @@ impl MemoryBudget {
 impl Reservation {
     /// Makes the reservation cover `size_bytes`, and returns false if the budget is exhausted.
     pub fn try_resize(&mut self, size_bytes: usize) -> bool {
+        if size_bytes <= MAX_UNCOUNTED_BYTES {
+            self.buffer_slot = None;
+        } else if self.buffer_slot.is_none() {
+            self.buffer_slot = Some(self.requester.connection.acquire_buffer_slot());
+        }
         let (required, held) =
             (size_bytes.saturating_sub(UNMETERED_BYTES), self.permit.num_permits());
         if required <= held {
@@ -167,7 +176,7 @@ impl Reservation {
         self.budget.evictable_bodies.lock().remove(&self.number);
     }
 
-    /// Awaits `wait`, whose duration the client chooses, unless another body claims the memory.
+    /// Awaits `wait`, whose duration clients control, unless another body claims the memory.
     pub async fn run_evictable_wait<T>(
         &self,
         wait: impl Future<Output = T>,
@@ -176,7 +185,8 @@ impl Reservation {
         self.allow_eviction(&eviction);
         let output = eviction.run_until_cancelled(wait).await;
         self.forbid_eviction();
-        output.ok_or_else(create_overload_error)
+        // The evicting body waits for this memory even if `wait` has ended meanwhile.
+        output.filter(|_| !eviction.is_cancelled()).ok_or_else(create_overload_error)
     }
 }
 

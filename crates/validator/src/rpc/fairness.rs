@@ -5,6 +5,7 @@
 //! wait for a few of its tasks however many it sends.
 
 use super::ApiError;
+use super::connections::{ClaimStage, advance_claim_stage};
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -116,6 +117,9 @@ impl WorkQueues {
         // The queue is first-in, first-out, so evicting the oldest request would let a flood from a
         // watcher's address evict its challenge just before its turn.
         let _ = REQUEST_NUMBER.try_with(|number| quota.requests.lock().remove(number));
+        if matches!(kind, WorkKind::ClaimAdmission) {
+            advance_claim_stage(ClaimStage::FirstTask);
+        }
         let _position = quota.queue_positions[kind as usize].acquire().await;
         // The task owns the permit, because it outlives a request that is cancelled.
         let permit = self.0[kind as usize].clone().acquire_owned().await;

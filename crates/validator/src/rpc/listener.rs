@@ -3,6 +3,7 @@
 //! A new connection is always accepted. If it had to wait, one host that held every connection
 //! could keep challenges out of the mempools while their windows close.
 
+use super::connections::{ConnectionTable, MAX_UNCOUNTED_BYTES};
 use super::{budget::Requester, fairness::SourceQuota};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, serve::Listener};
@@ -16,10 +17,9 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
-use std::{cmp::Reverse, convert::Infallible, num::NonZeroUsize, sync::Arc, time::Duration};
-use tokio::{net::TcpListener, sync::oneshot, task::JoinSet, time::timeout};
+use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::Duration};
+use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{either::Either, sync::CancellationToken};
@@ -31,54 +31,9 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The limit on a connection's read buffer, and so on a request's headers.
 const MAX_BUFFER_BYTES: usize = 16 << 10;
-/// A connection keeps the read buffer that a large body has grown. If it was accepted beyond this
-/// count, it closes after such a request.
+/// A connection keeps the read buffer that a large head or body has grown. If it was accepted
+/// beyond this count, it closes after such a request.
 const MAX_BULK_CONNECTION_COUNT: usize = 512;
-
-struct Source {
-    quota: Arc<SourceQuota>,
-    /// By sequence number. Dropping a sender closes its connection.
-    connections: BTreeMap<u64, oneshot::Sender<()>>,
-}
-
-/// The sources that have open connections.
-#[derive(Default)]
-struct ConnectionTable(HashMap<IpAddr, Source>);
-
-impl ConnectionTable {
-    fn add_connection(
-        &mut self,
-        source: IpAddr,
-        number: u64,
-        thread_count: NonZeroUsize,
-    ) -> (Arc<SourceQuota>, oneshot::Receiver<()>) {
-        let (sender, eviction) = oneshot::channel();
-        let Source { quota, connections } = self.0.entry(source).or_insert_with(|| Source {
-            quota: SourceQuota::new(thread_count).into(),
-            connections: BTreeMap::new(),
-        });
-        connections.insert(number, sender);
-        (quota.clone(), eviction)
-    }
-
-    fn remove_connection(&mut self, source: IpAddr, number: u64) {
-        let Some(Source { connections, .. }) = self.0.get_mut(&source) else { return };
-        connections.remove(&number);
-        if connections.is_empty() {
-            self.0.remove(&source);
-        }
-    }
-
-    /// Closes the oldest connection of the source that has the most.
-    fn evict_connection(&mut self) {
-        let candidates = self.0.iter().filter_map(|(source, Source { connections, .. })| {
-            Some((connections.len(), Reverse(*connections.keys().next()?), *source))
-        });
-        if let Some((_, Reverse(number), source)) = candidates.max() {
-            self.remove_connection(source, number);
-        }
-    }
-}
 
 /// Returns an IPv4 `address`, or the /64 prefix of an IPv6 one: a host controls all of that prefix.
 fn get_source(address: IpAddr) -> IpAddr {
@@ -97,11 +52,17 @@ async fn route_request(
 ) -> Result<Response, Infallible> {
     let is_small =
         request.body().size_hint().upper().is_some_and(|size| size <= UNMETERED_BYTES as u64);
+    let connection = requester.connection.clone();
+    let header_sizes =
+        request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    let head_bytes = request.uri().to_string().len() + header_sizes.sum::<usize>();
+    let head_slot = (head_bytes > MAX_UNCOUNTED_BYTES).then(|| connection.acquire_buffer_slot());
     request.extensions_mut().insert(requester);
     request.extensions_mut().insert(quota.clone());
-    let reply = quota.run_request(TowerToHyperService::new(router).call(request)).await;
+    let reply = quota.run_request(TowerToHyperService::new(router).call(request));
+    let reply = connection.run_request(reply).await;
     let mut response = reply.unwrap_or_else(|error| Ok(error.into_response()))?;
-    if !is_small && !may_keep_buffer {
+    if (!is_small || head_slot.is_some()) && !may_keep_buffer {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
@@ -125,7 +86,7 @@ pub(super) async fn serve_streams(
     max_connection_count: usize,
     thread_count: NonZeroUsize,
 ) {
-    let (mut table, mut tasks) = (ConnectionTable::default(), JoinSet::new());
+    let (table, mut tasks) = (ConnectionTable::default(), JoinSet::new());
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
@@ -134,25 +95,32 @@ pub(super) async fn serve_streams(
     for number in 0.. {
         let (stream, address) = Listener::accept(&mut listener).await;
         while let Some(result) = tasks.try_join_next() {
-            let (source, number) = result.expect("a connection task must not panic");
-            table.remove_connection(source, number);
+            match result {
+                // The runtime is shutting down.
+                Err(error) if error.is_cancelled() => return,
+                result => {
+                    table.remove_connection(result.expect("a connection task must not panic"))
+                }
+            }
         }
         if tasks.len() >= max_connection_count {
             table.evict_connection();
             // Waiting for a descriptor to be closed keeps their number bounded.
-            if let Some(Ok((source, number))) = tasks.join_next().await {
-                table.remove_connection(source, number);
+            if let Some(Ok(number)) = tasks.join_next().await {
+                table.remove_connection(number);
             }
         }
         let source = get_source(address.ip());
-        let (quota, eviction) = table.add_connection(source, number, thread_count);
+        let disconnection = CancellationToken::new();
+        let (connection, quota) =
+            table.add_connection(source, number, disconnection.clone(), thread_count);
         // This fails only if the client has already disconnected.
         let _ = stream.set_nodelay(true);
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let (router, may_keep_buffer) = (router.clone(), tasks.len() < MAX_BULK_CONNECTION_COUNT);
-        let disconnection = CancellationToken::new();
-        let requester = Requester { source: Some(source), disconnection: disconnection.clone() };
+        let requester =
+            Requester { source: Some(source), disconnection: disconnection.clone(), connection };
         let service = service_fn(move |request| {
             route_request(
                 router.clone(),
@@ -177,10 +145,9 @@ pub(super) async fn serve_streams(
                 result = connection => if let Err(error) = result {
                     tracing::debug!(%error, "an HTTP connection failed");
                 },
-                _ = eviction => tracing::debug!(%address, "an HTTP connection was evicted"),
-                () = disconnection.cancelled() => tracing::debug!(%address, "a reply was evicted"),
+                () = disconnection.cancelled() => tracing::debug!(%address, "an HTTP connection was evicted"),
             }
-            (source, number)
+            number
         });
     }
 }

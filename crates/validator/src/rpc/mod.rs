@@ -3,6 +3,7 @@
 mod body;
 mod body_timeout;
 mod budget;
+mod connections;
 mod error;
 mod fairness;
 mod listener;

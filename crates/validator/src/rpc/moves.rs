@@ -46,7 +46,8 @@ async fn handle_messages(
             false => Err(ApiError::from_bad_request(Refusal::InvalidSignature)),
         }
     };
-    api.queues.run_task(WorkKind::Relay, &quota, accept_messages).await
+    let acceptance = api.queues.run_task(WorkKind::Relay, &quota, accept_messages);
+    reservation.run_evictable_wait(acceptance).await?
 }
 
 async fn handle_mailbox_query(

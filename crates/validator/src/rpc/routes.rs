@@ -3,6 +3,7 @@
 use super::ApiError;
 use super::body::{Encoding, UNMETERED_BYTES, decode_request};
 use super::budget::{EvictionScope, MemoryBudget, Requester, Reservation};
+use super::connections::{ClaimStage, advance_claim_stage};
 use super::fairness::{SourceQuota, WorkKind, WorkQueues};
 use crate::Node;
 use crate::bootstrap::{adopt_changes, select_change_page};
@@ -11,8 +12,8 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use gerdt_types::api::{
-    NodeStatus, QUERY_PATH, Query, RECEIPT_PATH, STATUS_PATH, Submission, TRANSACTIONS_PATH,
-    VALIDATOR_CHANGES_PATH, VALIDATOR_CHANGES_UPLOAD_PATH,
+    Admission, NodeStatus, QUERY_PATH, Query, RECEIPT_PATH, STATUS_PATH, Submission,
+    TRANSACTIONS_PATH, VALIDATOR_CHANGES_PATH, VALIDATOR_CHANGES_UPLOAD_PATH,
 };
 use gerdt_types::limits::{
     MAX_KEY_BYTES, MAX_QUERY_BYTES, MAX_QUERY_RANGE_COUNT, MAX_QUERY_WAIT_MS,
@@ -95,7 +96,8 @@ async fn handle_change_upload(
     let (changes, encoding) = decode_request(request, &mut reservation).await?;
     let adopt_upload =
         move || adopt_changes(node.get_consensus(), changes).map_err(ApiError::from_bad_request);
-    let known_count = api.queues.run_task(WorkKind::LargeProof, &quota, adopt_upload).await?;
+    let adoption = api.queues.run_task(WorkKind::LargeProof, &quota, adopt_upload);
+    let known_count = reservation.run_evictable_wait(adoption).await??;
     encoding.create_response(&known_count, reservation).await
 }
 
@@ -127,12 +129,14 @@ async fn handle_query(
     let query = Arc::new(query);
     request_reservation.run_evictable_wait(wait_for_query(&api, query.clone())).await?;
     let requester = &request_reservation.requester;
-    let prove_page =
-        |limit_bytes| prove_query(&api, &quota, requester, &query, encoding, limit_bytes);
-    if let Some(response) = prove_page(SMALL_PROOF_BYTES).await? {
+    let prove_page = |limit_bytes| {
+        let proof = prove_query(&api, &quota, requester, &query, encoding, limit_bytes);
+        request_reservation.run_evictable_wait(proof)
+    };
+    if let Some(response) = prove_page(SMALL_PROOF_BYTES).await?? {
         return Ok(response);
     }
-    let response = prove_page(MAX_QUERY_BYTES).await?;
+    let response = prove_page(MAX_QUERY_BYTES).await??;
     Ok(response.expect("a reply of the maximum size is never discarded"))
 }
 
@@ -208,11 +212,20 @@ async fn handle_submission(
     let mut admissions = Vec::with_capacity(transactions.len());
     let mut transactions = transactions.into_iter();
     while transactions.len() > 0 {
-        let (node, chunk) =
-            (api.node.clone(), transactions.by_ref().take(ADMISSION_CHUNK_SIZE).collect());
+        // One transaction shows cheaply whether the connection deserves to outlast a flood.
+        let is_first_task = has_claim && admissions.is_empty();
+        let chunk_size = if is_first_task { 1 } else { ADMISSION_CHUNK_SIZE };
+        let (node, chunk) = (api.node.clone(), transactions.by_ref().take(chunk_size).collect());
         let admit_chunk =
             move || node.submit_transactions(chunk).map_err(ApiError::from_unavailable);
-        admissions.extend(api.queues.run_task(kind, &quota, admit_chunk).await?);
+        let admission = api.queues.run_task(kind, &quota, admit_chunk);
+        admissions.extend(reservation.run_evictable_wait(admission).await??);
+        if is_first_task {
+            advance_claim_stage(match admissions[0] {
+                Admission::Pending => ClaimStage::AfterValidTransaction,
+                _ => ClaimStage::AfterOtherTransaction,
+            });
+        }
     }
     encoding.create_response(&admissions, reservation).await
 }
@@ -224,6 +237,8 @@ async fn handle_receipt(
 ) -> Result<Response, ApiError> {
     let (mut reservation, node) = (api.request_budget.create_reservation(), api.node.clone());
     let (id, encoding) = decode_request(request, &mut reservation).await?;
+    // The identifier has a fixed size, whatever the padding of its body.
+    reservation.try_resize(0);
     let sign_receipt = move || node.sign_receipt(&id).map_err(ApiError::from_unavailable);
     let receipt = api.queues.run_task(WorkKind::ClaimAdmission, &quota, sign_receipt).await?;
     encoding.create_response(&receipt, reservation).await

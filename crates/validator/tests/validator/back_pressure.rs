@@ -334,3 +334,33 @@ async fn large_waiting_queries_keep_neither_memory_nor_buffers_beyond_their_budg
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submissions_that_wait_for_a_thread_leave_memory_for_another_address() {
+    let cluster = Cluster::start(&[None]).await;
+    let [valid, other] = [0, 1].map(|index| sign_transfer(&cluster.genesis, index, 0, Amount(1)));
+    let transactions = vec![Transaction { signature: other.signature, ..valid }; 1024];
+    let body = encode(&Submission { transactions, min_height: 0 });
+    let is_full = Cell::new(false);
+    let send_flood = async || loop {
+        let response = read_response(send_request(&cluster, 2, TRANSACTIONS_PATH, &body).await);
+        if response.await.contains("overloaded") {
+            is_full.set(true);
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    let send_others = async {
+        wait_until("the flood fills the budget", async || is_full.get()).await;
+        for _ in 0..10 {
+            let stream = send_request(&cluster, 3, TRANSACTIONS_PATH, &vec![0; 1 << 20]).await;
+            // The body is malformed, which the validator finds only if it has memory for it.
+            let response = read_response(stream).await;
+            assert!(response.starts_with("HTTP/1.1 400"), "{response}");
+        }
+    };
+    let sender_count = (36 << 20) / (body.len() - UNMETERED_BYTES);
+    tokio::select! {
+        _ = join_all((0..sender_count).map(|_| send_flood())) => unreachable!("the flood never ends"),
+        () = send_others => {}
+    }
+}

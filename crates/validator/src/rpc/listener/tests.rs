@@ -1,6 +1,7 @@
 use super::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::oneshot;
 
 async fn is_served(stream: &mut TcpStream) -> bool {
     let _ = stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await;
@@ -32,7 +33,6 @@ async fn a_host_that_opens_too_many_connections_displaces_only_its_own() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue connection-flood-evicts-challenge")]
 async fn a_request_that_waits_for_a_thread_survives_connections_from_its_address() {
     use crate::rpc::fairness::{WorkKind, WorkQueues};
     const MAX_CONNECTION_COUNT: usize = 4;
@@ -63,8 +63,7 @@ async fn a_request_that_waits_for_a_thread_survives_connections_from_its_address
     }
     drop(thread_release);
     let mut status_line = [0; 12];
-    let result = challenge.read_exact(&mut status_line).await;
-    assert!(result.is_ok(), "known issue connection-flood-evicts-challenge");
+    challenge.read_exact(&mut status_line).await.unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 200");
 }
 

@@ -1,0 +1,245 @@
+//! The open connections, and which of them to close at a limit.
+//!
+//! The source with the most loses the one whose request or idle period is the oldest. A claim that awaits
+//! admission is exempt, because in a first-in, first-out queue the oldest request is the next to be served.
+
+use super::fairness::SourceQuota;
+use parking_lot::Mutex;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
+use std::{cmp::Reverse, net::IpAddr, num::NonZeroUsize, time::Instant};
+use tokio_util::sync::CancellationToken;
+
+/// A request head, or a body in either direction, above this size needs a [`BufferSlot`].
+pub(super) const MAX_UNCOUNTED_BYTES: usize = 4 << 10;
+/// The connections that hold a [`BufferSlot`]: one for each of 2,048 workers, and 512 more. With it,
+/// the unmetered parts of 8,192 bodies total 122 MiB.
+pub(super) const MAX_BUFFERING_CONNECTION_COUNT: usize = 2560;
+
+tokio::task_local! {
+    static CURRENT_CONNECTION: Connection;
+}
+
+/// How far the admission of a request with claims has come. Later stages are evicted first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ClaimStage {
+    /// It costs at most one signature, whatever the request's size.
+    FirstTask,
+    AfterValidTransaction,
+    AfterOtherTransaction,
+}
+
+/// Advances the current request to `stage`, unless it has passed that.
+pub(super) fn advance_claim_stage(stage: ClaimStage) {
+    let _ = CURRENT_CONNECTION.try_with(|connection| {
+        connection.update_entry(|entry| entry.claim_stage = entry.claim_stage.max(Some(stage)));
+    });
+}
+
+struct Entry {
+    source: IpAddr,
+    disconnection: CancellationToken,
+    /// The start of the current request or idle period.
+    start_time: Instant,
+    claim_stage: Option<ClaimStage>,
+    buffer_count: usize,
+}
+
+/// The sequence numbers of one source's connections.
+#[derive(Default)]
+struct SourceConnections {
+    with_claim: BTreeSet<(ClaimStage, Instant, u64)>,
+    without_claim: BTreeSet<(Instant, u64)>,
+}
+
+#[derive(Default)]
+struct EvictionOrder {
+    sources: HashMap<IpAddr, SourceConnections>,
+    connection_count: usize,
+}
+
+impl EvictionOrder {
+    fn insert_entry(&mut self, number: u64, entry: &Entry) {
+        let connections = self.sources.entry(entry.source).or_default();
+        self.connection_count += usize::from(match entry.claim_stage {
+            Some(stage) => connections.with_claim.insert((stage, entry.start_time, number)),
+            None => connections.without_claim.insert((entry.start_time, number)),
+        });
+    }
+
+    fn remove_entry(&mut self, number: u64, entry: &Entry) {
+        let Some(connections) = self.sources.get_mut(&entry.source) else { return };
+        self.connection_count -= usize::from(match entry.claim_stage {
+            Some(stage) => connections.with_claim.remove(&(stage, entry.start_time, number)),
+            None => connections.without_claim.remove(&(entry.start_time, number)),
+        });
+        if connections.with_claim.is_empty() && connections.without_claim.is_empty() {
+            self.sources.remove(&entry.source);
+        }
+    }
+
+    /// Claims exempt only half of a source's connections. Forged ones would otherwise get each new
+    /// connection closed before its request has arrived.
+    fn select_connection(&self) -> Option<u64> {
+        let candidates = self.sources.values().filter_map(|connections| {
+            let SourceConnections { with_claim, without_claim } = connections;
+            let has_claim = with_claim.len() > without_claim.len();
+            let (start_time, number) = match has_claim {
+                true => with_claim.last().map(|&(_, start_time, number)| (start_time, number))?,
+                false => *without_claim.first()?,
+            };
+            Some((with_claim.len() + without_claim.len(), !has_claim, Reverse(start_time), number))
+        });
+        candidates.max().map(|(.., number)| number)
+    }
+}
+
+#[derive(Default)]
+struct TableState {
+    entries: HashMap<u64, Entry>,
+    quotas: HashMap<IpAddr, Arc<SourceQuota>>,
+    open: EvictionOrder,
+    buffering: EvictionOrder,
+}
+
+impl TableState {
+    fn insert_entry(&mut self, number: u64, entry: Entry) {
+        self.open.insert_entry(number, &entry);
+        if entry.buffer_count > 0 {
+            if self.buffering.connection_count >= MAX_BUFFERING_CONNECTION_COUNT
+                && let Some(evicted_number) = self.buffering.select_connection()
+            {
+                self.close_connection(evicted_number);
+            }
+            self.buffering.insert_entry(number, &entry);
+        }
+        self.entries.insert(number, entry);
+    }
+
+    fn take_entry(&mut self, number: u64) -> Option<Entry> {
+        let entry = self.entries.remove(&number)?;
+        self.open.remove_entry(number, &entry);
+        self.buffering.remove_entry(number, &entry);
+        Some(entry)
+    }
+
+    fn close_connection(&mut self, number: u64) {
+        let Some(entry) = self.take_entry(number) else { return };
+        entry.disconnection.cancel();
+        if !self.open.sources.contains_key(&entry.source) {
+            self.quotas.remove(&entry.source);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ConnectionTable(Arc<Mutex<TableState>>);
+
+impl ConnectionTable {
+    /// Adds the connection `number`, whose eviction cancels `disconnection`.
+    pub fn add_connection(
+        &self,
+        source: IpAddr,
+        number: u64,
+        disconnection: CancellationToken,
+        thread_count: NonZeroUsize,
+    ) -> (Connection, Arc<SourceQuota>) {
+        let mut state = self.0.lock();
+        let entry = Entry {
+            source,
+            disconnection,
+            start_time: Instant::now(),
+            claim_stage: None,
+            buffer_count: 0,
+        };
+        state.insert_entry(number, entry);
+        let create_quota = || SourceQuota::new(thread_count).into();
+        let quota = state.quotas.entry(source).or_insert_with(create_quota).clone();
+        (Connection { table: Arc::downgrade(&self.0), number }, quota)
+    }
+
+    pub fn remove_connection(&self, number: u64) {
+        self.0.lock().close_connection(number);
+    }
+
+    pub fn evict_connection(&self) {
+        let mut state = self.0.lock();
+        if let Some(number) = state.open.select_connection() {
+            state.close_connection(number);
+        }
+    }
+}
+
+/// A handle of an entry of a [`ConnectionTable`]. The default one has no entry.
+#[derive(Clone, Default)]
+pub struct Connection {
+    table: Weak<Mutex<TableState>>,
+    number: u64,
+}
+
+impl Connection {
+    /// Runs `request` as the one to which [`advance_claim_stage`] applies.
+    pub(super) async fn run_request<T>(&self, request: impl Future<Output = T>) -> T {
+        let restart_entry = |entry: &mut Entry| {
+            (entry.start_time, entry.claim_stage) = (Instant::now(), None);
+        };
+        self.update_entry(restart_entry);
+        let output = CURRENT_CONNECTION.scope(self.clone(), request).await;
+        self.update_entry(restart_entry);
+        output
+    }
+
+    /// Beyond [`MAX_BUFFERING_CONNECTION_COUNT`], this closes another connection.
+    pub(super) fn acquire_buffer_slot(&self) -> BufferSlot {
+        self.update_entry(|entry| entry.buffer_count += 1);
+        BufferSlot(self.clone())
+    }
+
+    fn update_entry(&self, update: impl FnOnce(&mut Entry)) {
+        let Some(table) = self.table.upgrade() else { return };
+        let mut state = table.lock();
+        if let Some(mut entry) = state.take_entry(self.number) {
+            update(&mut entry);
+            state.insert_entry(self.number, entry);
+        }
+    }
+}
+
+/// Counts its connection toward [`MAX_BUFFERING_CONNECTION_COUNT`] until it is dropped.
+pub(super) struct BufferSlot(Connection);
+
+impl Drop for BufferSlot {
+    fn drop(&mut self) {
+        self.0.update_entry(|entry| entry.buffer_count -= 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ClaimStage::*;
+    use super::*;
+
+    #[test]
+    fn a_flood_of_forged_claims_evicts_neither_valid_claims_nor_a_new_connection() {
+        let (table, mut disconnections) = (ConnectionTable::default(), Vec::new());
+        let forged_stages = [Some(AfterOtherTransaction); 20];
+        let valid_stages = [Some(FirstTask), Some(AfterValidTransaction), None];
+        for (number, stage) in
+            (0..).zip([&forged_stages[..], &valid_stages, &forged_stages].concat())
+        {
+            if number >= 8 {
+                table.evict_connection();
+            }
+            let (source, disconnection) = ([127, 0, 0, 1].into(), CancellationToken::new());
+            disconnections.push(disconnection.clone());
+            let (connection, _) =
+                table.add_connection(source, number, disconnection, NonZeroUsize::MIN);
+            connection.update_entry(|entry| entry.claim_stage = stage);
+        }
+        assert!(!disconnections[20..23].iter().any(CancellationToken::is_cancelled));
+        assert_eq!(disconnections.iter().filter(|token| !token.is_cancelled()).count(), 8);
+        (0..disconnections.len() as u64).for_each(|number| table.remove_connection(number));
+        let state = table.0.lock();
+        assert!(state.quotas.is_empty() && state.open.sources.is_empty());
+    }
+}
