@@ -7,8 +7,8 @@ source. It was not shown on real processes.
 
 **Cause.** The library's timeout applies to each call, not to a lack of progress. The simulated sockets have no timeout.
 
-**Fix.** Real sockets split each write and read into segments of 256 KiB.
+**Fix.** Real sockets split each write and read into segments of 32 KiB, so that many connections can share a slow link.
 
-**Cost.** One more copy of a larger message, and a peer keeps its connection at 140 kbit/s.
+**Cost.** One more copy of a larger message, and a peer keeps its connection at 18 kbit/s.
 
 **Test.** `a_transfer_that_outlasts_the_timeout_arrives_whole`.

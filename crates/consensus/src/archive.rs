@@ -94,14 +94,15 @@ pub(crate) async fn start_archive<E: Runtime>(
         strategy: Sequential,
     };
     let (broadcast, buffer) = buffered::Engine::new(context.child("broadcast"), broadcast_config);
-    broadcast.start(create_block_relay(config.shared, config.block_channel));
+    broadcast.start(create_block_relay(config.shared.clone(), config.block_channel));
 
     let resolver_config = marshal::resolver::p2p::Config {
         public_key: local_key,
         peer_provider: config.peers,
         blocker: config.oracle,
         mailbox_size: MAILBOX_SIZE,
-        fetch_timeout: NZDuration!(MAX_FETCH_DURATION),
+        // The wrapper of the channel ends each request earlier.
+        fetch_timeout: NZDuration!(MAX_FETCH_DURATION + FETCH_TIMEOUT),
         fetch_retry_delay: FETCH_RETRY_DELAY,
         priority_requests: true,
         priority_responses: false,
@@ -109,7 +110,11 @@ pub(crate) async fn start_archive<E: Runtime>(
     let resolver = marshal::resolver::p2p::init(
         context.child("backfill"),
         resolver_config,
-        add_request_timeouts(context.child("request_timeouts"), config.request_channel),
+        add_request_timeouts(
+            context.child("request_timeouts"),
+            config.shared,
+            config.request_channel,
+        ),
     );
     Ok((marshal, actor.start(config.delivery_queue, buffer, resolver)))
 }

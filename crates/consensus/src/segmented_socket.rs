@@ -6,7 +6,8 @@
 use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
 use std::{io, net::SocketAddr};
 
-const SEGMENT_BYTES: usize = 256 << 10;
+/// A connection needs 18 kbit/s, so 50 busy ones can share 1 Mbit/s.
+const SEGMENT_BYTES: usize = 32 << 10;
 
 /// A listener, or one direction of a connection.
 pub struct Segmented<T>(pub(crate) T);
@@ -55,11 +56,11 @@ mod tests {
     use crate::runtime::SOCKET_TIMEOUT;
     use bytes::BytesMut;
 
-    /// A loopback link of 0.5 Mbit/s with the library's timeout for each call.
+    /// A loopback link of 20 kbit/s with the library's timeout for each call.
     struct SlowLink(BytesMut);
 
     fn check_transfer_time(size_bytes: usize) -> Result<(), Error> {
-        let is_in_time = size_bytes as u64 * 8 <= 500_000 * SOCKET_TIMEOUT.as_secs();
+        let is_in_time = size_bytes as u64 * 8 <= 20_000 * SOCKET_TIMEOUT.as_secs();
         is_in_time.then_some(()).ok_or(Error::Timeout)
     }
 

@@ -101,7 +101,6 @@ fn full_blocks_are_fetched_once_over_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "known issue slow-link-repeats-block-requests")]
 fn full_blocks_are_fetched_once_at_2_mbit_per_s() {
     run_cluster(4, create_genesis(4, 1000), async |cluster| {
         // The peers need 150 s to send the blocks.
@@ -109,7 +108,7 @@ fn full_blocks_are_fetched_once_at_2_mbit_per_s() {
         let height = cluster.get_max_height();
         let has_blocks = || cluster.nodes[0].get_height() >= height;
         let is_met = cluster.simulation.wait_until(Duration::from_secs(400), has_blocks).await;
-        assert!(is_met, "known issue slow-link-repeats-block-requests");
+        assert!(is_met, "node 0 is at height {}", cluster.nodes[0].get_height());
     });
 }
 

@@ -182,7 +182,7 @@ impl SyncClient {
                 message = self.replies.receive(), if importer.has_capacity() => {
                     if let Some(part) = self.receive_reply(message, context.current())
                         && part.height == height
-                        && let Some(commitment) = download.start_import(part.peer, part.id)
+                        && let Some(commitment) = download.start_import(part.peer, part.id, context.current())
                     {
                         importer.push_part(part.peer, part.id, commitment, part.bytes);
                     }
@@ -243,11 +243,11 @@ impl SyncClient {
         validators.get_max_faulty_count() + 1
     }
 
-    /// Returns whether execution has reached `offer`, or honest peers may have replaced it.
+    /// Returns whether execution has reached `offer`, or the peers have replaced it.
     fn is_obsolete(&mut self, offer: &Offer, now: SystemTime) -> bool {
         let required_count = self.refresh_offers(now);
         self.get_executed_height() >= offer.state.height
-            || self.offers.list_peers(offer).len() < required_count
+            || self.offers.is_replaced(offer, required_count)
     }
 
     fn report_progress(&self, download: &Download) {

@@ -2,11 +2,12 @@
 //!
 //! Each peer has its own few request slots, so a fast peer serves many parts and a silent one only
 //! blocks its own slots. A part that stays unanswered is also requested from another peer.
+//! A peer has one slot, and one more for each recent reply, so that a slow link queues few parts.
 
 use super::{Offer, PartId};
 use gerdt_store::ChunkDescriptor;
 use gerdt_types::{Hash, PublicKey};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, SystemTime};
 
 /// The request slots that the peers share. Each peer has at least one.
@@ -15,7 +16,8 @@ const TOTAL_SLOT_COUNT: usize = 64;
 const MAX_SLOTS_PER_PEER: usize = 7;
 /// After this time a part may be requested from one more peer.
 const DUPLICATE_REQUEST_DELAY: Duration = Duration::from_secs(1);
-/// After this time a request is considered lost and frees its slot. A later reply still counts.
+/// After this time without a reply to it or an earlier one, a request is considered lost and frees
+/// its slot. A later reply still counts.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const BYTES_PER_MEGABYTE: u64 = 1_000_000;
 
@@ -33,6 +35,31 @@ pub(super) enum ImportOutcome {
     Chunk { size_bytes: u64 },
 }
 
+#[derive(Default)]
+struct PeerRequests {
+    /// The unanswered requests with their expiry times, in the order of sending.
+    pending: Vec<(PartId, SystemTime)>,
+    /// The times of the latest replies, newest first.
+    reply_times: VecDeque<SystemTime>,
+}
+
+impl PeerRequests {
+    fn find_index(&self, id: PartId) -> Option<usize> {
+        self.pending.iter().position(|(pending_id, _)| *pending_id == id)
+    }
+
+    fn record_reply(&mut self, id: PartId, now: SystemTime) {
+        self.reply_times.push_front(now);
+        self.reply_times.truncate(MAX_SLOTS_PER_PEER - 1);
+        if let Some(index) = self.find_index(id) {
+            self.pending.remove(index);
+            self.pending[index..]
+                .iter_mut()
+                .for_each(|(_, expiry)| *expiry = now + REQUEST_TIMEOUT);
+        }
+    }
+}
+
 pub(super) struct Download {
     pub offer: Offer,
     pub fetched_bytes: u64,
@@ -43,8 +70,7 @@ pub(super) struct Download {
     schedule: BTreeSet<(SystemTime, PartId)>,
     /// The parts that have arrived and have no [`ImportOutcome`] yet.
     importing_count: usize,
-    /// Each peer's unanswered requests, with their expiry times.
-    requests: BTreeMap<PublicKey, BTreeMap<PartId, SystemTime>>,
+    requests: BTreeMap<PublicKey, PeerRequests>,
     /// The peers that sent an invalid part.
     excluded_peers: BTreeSet<PublicKey>,
 }
@@ -78,14 +104,17 @@ impl Download {
         peers: &[PublicKey],
         now: SystemTime,
     ) -> Vec<(PublicKey, PartId)> {
-        let slot_count = TOTAL_SLOT_COUNT.div_ceil(peers.len().max(1)).min(MAX_SLOTS_PER_PEER);
+        let max_slot_count = TOTAL_SLOT_COUNT.div_ceil(peers.len().max(1));
         let mut planned = Vec::new();
         for peer in peers.iter().filter(|peer| !self.excluded_peers.contains(peer)) {
             let requests = self.requests.entry(*peer).or_default();
-            requests.retain(|_, expiry| *expiry > now);
-            while requests.len() < slot_count {
+            requests.pending.retain(|(_, expiry)| *expiry > now);
+            requests.reply_times.retain(|time| *time + REQUEST_TIMEOUT > now);
+            while requests.pending.len() < max_slot_count.min(1 + requests.reply_times.len()) {
                 let mut due_parts = self.schedule.iter().take_while(|(time, _)| *time <= now);
-                let Some(&(time, id)) = due_parts.find(|(_, id)| !requests.contains_key(id)) else {
+                let Some(&(time, id)) =
+                    due_parts.find(|(_, id)| requests.find_index(*id).is_none())
+                else {
                     break;
                 };
                 // A peer keeps an old state only once it is asked for a part. If silent peers were
@@ -95,7 +124,7 @@ impl Download {
                 self.schedule.remove(&(time, id));
                 self.schedule.insert((next_time, id));
                 self.missing_parts.entry(id).and_modify(|(_, time)| *time = next_time);
-                requests.insert(id, now + REQUEST_TIMEOUT);
+                requests.pending.push((id, now + REQUEST_TIMEOUT));
                 planned.push((*peer, id));
             }
         }
@@ -104,11 +133,16 @@ impl Download {
 
     /// Records a reply. If the part is needed, returns what to check it against; the caller must
     /// then call [`Self::finish_import`].
-    pub fn start_import(&mut self, peer: PublicKey, id: PartId) -> Option<PartCommitment> {
+    pub fn start_import(
+        &mut self,
+        peer: PublicKey,
+        id: PartId,
+        now: SystemTime,
+    ) -> Option<PartCommitment> {
         if self.excluded_peers.contains(&peer) {
             return None;
         }
-        self.requests.get_mut(&peer)?.remove(&id);
+        self.requests.get_mut(&peer)?.record_reply(id, now);
         let (commitment, time) = self.missing_parts.remove(&id)?;
         self.schedule.remove(&(time, id));
         self.importing_count += 1;
@@ -154,7 +188,6 @@ mod tests {
     use super::*;
     use crate::sync::offers::OfferTable;
     use gerdt_types::StateCommitment;
-    use std::collections::VecDeque;
 
     const PART_COUNT: usize = 4000;
     const TICK: Duration = Duration::from_millis(100);
@@ -173,8 +206,9 @@ mod tests {
         let peers: Vec<_> = (0..peer_count).map(|index| PublicKey([index; 32])).collect();
         let mut replies: BTreeMap<u32, Vec<_>> = BTreeMap::new();
         for tick in 0..100_000 {
+            let now = SystemTime::UNIX_EPOCH + TICK * tick;
             for (peer, id, is_valid) in replies.remove(&tick).unwrap_or_default() {
-                let Some(commitment) = download.start_import(peer, id) else { continue };
+                let Some(commitment) = download.start_import(peer, id, now) else { continue };
                 let outcome = if is_valid {
                     ImportOutcome::Chunk { size_bytes: 1 }
                 } else {
@@ -186,7 +220,7 @@ mod tests {
                 assert_eq!(download.fetched_bytes, PART_COUNT as u64);
                 return TICK * tick;
             }
-            for (peer, id) in download.plan_requests(&peers, SystemTime::UNIX_EPOCH + TICK * tick) {
+            for (peer, id) in download.plan_requests(&peers, now) {
                 if let Some((delay, is_valid)) = create_reply(peer.0[0]) {
                     replies.entry(tick + delay).or_default().push((peer, id, is_valid));
                 }
@@ -232,9 +266,9 @@ mod tests {
     }
 
     /// Downloads 24 parts of 512 KiB from 3 peers that share `bits_per_second` equally. Each peer
-    /// repeats its offer at every tick, in the queue of its parts. Returns the time at which fewer
-    /// than f+1 offers remain, which restarts a sync, or `None` if the download completes first.
-    fn find_restart_time(bits_per_second: u32) -> Option<Duration> {
+    /// repeats its offer at every tick, in the queue of its parts. Returns the duration, or `None` if
+    /// the sync restarts.
+    fn measure_slow_download(bits_per_second: u32) -> Option<Duration> {
         let state = StateCommitment { height: 1, root: Hash([0; 32]) };
         let offer = Offer { state, size_bytes: 0, manifest_hashes: vec![state.root; 24] };
         let (mut download, mut offers) = (Download::new(offer.clone()), OfferTable::default());
@@ -249,7 +283,7 @@ mod tests {
                 for (_, part) in queue.drain(..queue.partition_point(|(time, _)| *time <= now)) {
                     match part {
                         None => offers.record_offers(peer, vec![offer.clone()], now),
-                        Some(id) if download.start_import(peer, id).is_some() => {
+                        Some(id) if download.start_import(peer, id, now).is_some() => {
                             download.finish_import(peer, id, ImportOutcome::Chunk { size_bytes: 1 })
                         }
                         Some(_) => {}
@@ -257,12 +291,12 @@ mod tests {
                 }
             }
             if download.is_complete() {
-                return None;
+                return Some(TICK * tick);
             }
             offers.remove_stale_offers(now, |_| true);
             let peers = offers.list_peers(&offer);
-            if peers.len() < 2 {
-                return Some(TICK * tick);
+            if offers.is_replaced(&offer, 2) {
+                return None;
             }
             for (peer, id) in download.plan_requests(&peers, now) {
                 let queue = queues.get_mut(&peer).unwrap();
@@ -274,9 +308,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue slow-rejoin-restarts-sync")]
-    fn offers_stay_valid_while_parts_fill_a_slow_link() {
-        assert_eq!(find_restart_time(10_000_000), None);
-        assert_eq!(find_restart_time(1_000_000), None, "known issue slow-rejoin-restarts-sync");
+    fn a_download_over_a_slow_link_neither_restarts_nor_repeats_many_parts() {
+        for bits_per_second in [10_000_000, 1_000_000, 250_000] {
+            let min_duration = Duration::from_secs(24 * 8 * (512 << 10)) / bits_per_second;
+            let duration =
+                measure_slow_download(bits_per_second).expect("the sync must not restart");
+            assert!(duration < min_duration * 5 / 4, "{bits_per_second} bit/s: {duration:?}");
+        }
     }
 }

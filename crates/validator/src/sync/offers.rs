@@ -49,6 +49,13 @@ impl OfferTable {
             .collect()
     }
 
+    /// Returns whether `offer` has lost its `required_count` peers and another has them. Silence alone
+    /// ends no download: on a slow link the offers wait behind its parts.
+    pub fn is_replaced(&self, offer: &Offer, required_count: usize) -> bool {
+        self.list_peers(offer).len() < required_count
+            && self.select_offer(0, required_count).is_some()
+    }
+
     /// Returns whether a newer offer has over an eighth more peers than `offer`.
     pub fn has_better_offer(&self, offer: &Offer) -> bool {
         let peer_count = self.list_peers(offer).len();
