@@ -12,6 +12,6 @@ further copies, for one second or while a transaction has only refusals.
 
 **Tests.** `slow_links::a_slow_bulk_send_is_not_copied_to_many_validators`, `slow_links::each_bulk_resend_reaches_more_validators_on_a_slow_uplink`.
 
-**Open: small-sends-fill-slow-uplink.** A send below 16 KiB still doubles its fan-out every second. With 100 URLs, a program of 5 KiB stalled three of five
-submissions at 128 kbit/s, and failed one at 64 kbit/s. Both rates work with 4 URLs. Pacing such sends too was not tried: it would slow the failover of most writes.
-`slow_links::a_slow_small_send_is_not_copied_to_many_validators` is expected to fail.
+**Small sends.** A send below 16 KiB still doubled its fan-out every second. With 100 URLs, a program of 5 KiB stalled three of five
+submissions at 128 kbit/s. Now it is paced too if its copies for all validators exceed 64 KiB, unless it has claims or moves. It then fails over to one
+validator a second, and more slowly once its copies total 16 KiB. Test: `slow_links::a_slow_small_send_is_not_copied_to_many_validators`.

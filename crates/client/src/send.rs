@@ -22,6 +22,9 @@ const JOB_TARGET_COUNT: usize = 3;
 const MAX_REPLY_BYTES: usize = 1 << 20;
 /// A send of this size shares the client's upload window, unless it has claims or moves.
 const MIN_WINDOWED_BYTES: usize = 16 << 10;
+/// A smaller send is paced like a windowed one if its copies for all validators exceed this size,
+/// which takes 8 s at 64 kbit/s.
+const MAX_UNPACED_TOTAL_BYTES: usize = 64 << 10;
 /// Exceeds the latency to which the window can overshoot, because copies would share the uplink.
 /// It doubles with each copy that gets no reply in time.
 const WINDOWED_HEDGE_DELAY: Duration = Duration::from_secs(3);
@@ -86,8 +89,8 @@ impl Client {
     ) -> Vec<Delivery> {
         let requests = self.encode_requests(transactions, MAX_BLOCK_BYTES / 2);
         let mut deliveries = vec![Delivery::default(); transactions.len()];
-        let is_windowed =
-            !has_job(transactions) && get_encoded_length(&transactions) >= MIN_WINDOWED_BYTES;
+        let size_bytes = get_encoded_length(&transactions);
+        let is_windowed = !has_job(transactions) && size_bytes >= MIN_WINDOWED_BYTES;
         let permit = match is_windowed {
             true => Some(self.shared.bulk_window.acquire_permit().await),
             false => None,
@@ -97,10 +100,11 @@ impl Client {
             target_count = target_count.max(JOB_TARGET_COUNT);
         }
         let mut targets = targets.into_iter();
-        let Some(permit) = permit else {
+        let is_small = !is_windowed && size_bytes * targets.len() <= MAX_UNPACED_TOTAL_BYTES;
+        if is_small || has_job(transactions) {
             self.send_at_once(&requests, targets, target_count, &mut deliveries).await;
             return deliveries;
-        };
+        }
         let start = Instant::now();
         if let Some(admissions) = self.send_first_copy(&requests, &mut targets).await {
             let latency = start.elapsed();
@@ -109,7 +113,7 @@ impl Client {
             self.send_further_copies(&requests, targets, attempt as usize, start, &mut deliveries)
                 .await;
             // A Byzantine primary validator could otherwise keep the window at its minimum.
-            if !permit.record_latency(latency) {
+            if permit.is_some_and(|permit| !permit.record_latency(latency)) {
                 self.shared.transport.rotate_primary_validator();
             }
         }
@@ -143,6 +147,7 @@ impl Client {
     }
 
     /// Adds one of `targets` at a time until one replies, and then cancels the other copies.
+    /// Copies that total at most [`MIN_WINDOWED_BYTES`] start [`HEDGE_DELAY`] apart.
     async fn send_first_copy(
         &self,
         requests: &Arc<[Request]>,
@@ -150,14 +155,17 @@ impl Client {
     ) -> Option<Vec<Admission>> {
         let deadline = Instant::now() + self.compute_delivery_timeout(requests);
         let (mut copies, mut hedge_delay) = (FuturesUnordered::new(), WINDOWED_HEDGE_DELAY);
+        let size_bytes: usize = requests.iter().map(|request| request.body.len()).sum();
         let mut is_primary = true;
         while Instant::now() < deadline {
             copies
                 .extend(targets.next().map(|url| self.clone().deliver_copy(url, requests.clone())));
-            match timeout(hedge_delay, copies.next()).await {
+            let is_small = (copies.len() + 1) * size_bytes <= MIN_WINDOWED_BYTES;
+            match timeout(if is_small { HEDGE_DELAY } else { hedge_delay }, copies.next()).await {
                 Ok(None) => break,
                 Ok(Some(Some(admissions))) => return Some(admissions),
                 Ok(Some(None)) => {}
+                Err(_) if is_small => {}
                 Err(_) => hedge_delay *= 2,
             }
             if std::mem::take(&mut is_primary) {

@@ -199,10 +199,9 @@ async fn a_data_chunk_gets_a_reply_that_takes_longer_than_the_first_timeout() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue small-sends-fill-slow-uplink")]
 async fn a_slow_small_send_is_not_copied_to_many_validators() {
     let (client, request_count) = create_counted_client(Duration::from_secs(7)).await;
     let transactions = vec![client.sign_action(&create_signer(0), TRANSFER); 30];
     client.send_transactions(&transactions, 0).await;
-    assert!(request_count.load(Relaxed) <= 4, "known issue small-sends-fill-slow-uplink");
+    assert!(request_count.load(Relaxed) <= 4, "{request_count:?} requests");
 }
