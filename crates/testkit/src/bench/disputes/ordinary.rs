@@ -135,7 +135,7 @@ impl<'a> OrdinaryJobs<'a> {
             ReportRow { job_id: format_job_name(index), ..self.get_template(index).1.clone() }
         }));
         violations.check_batch(self.network, self.batch, &expected_rows).await?;
-        let rows = self.client.fetch_jobs(self.batch).await?.value.into_iter();
+        let rows = self.network.client.fetch_jobs(self.batch).await?.value.into_iter();
         Ok(self.arrival_times_s.iter().copied().zip(rows.map(|(_, job)| job)).collect())
     }
 
