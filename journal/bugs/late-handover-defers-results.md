@@ -9,4 +9,5 @@
 - **Rejected:** Voiding a complete handover at a boundary without a switch. Consensus relies on an approved set never being deleted (V3).
 - **Cost:** Confirmations in those blocks that would have reached the last header now delay the change by an epoch.
 - **Limit:** Consensus does not bound a header's lag. If the last header lags by more than those blocks, the delay returns.
+  `a_last_header_that_misses_a_complete_handover_defers_no_result` is expected to fail. A fix needs a new rule for an epoch's last header, and was not tried.
 - **Tests:** `a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next`, `no_handover_completes_in_the_last_32_blocks_of_a_long_epoch`.

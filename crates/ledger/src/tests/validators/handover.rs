@@ -124,6 +124,18 @@ fn a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next() {
     assert!(chain.advance_to_next_epoch());
 }
 
+/// The last header commits to a state before the completion, so it names no successor. Then validator 0 is down.
+#[test]
+#[should_panic(expected = "known issue lagging-header-defers-results")]
+fn a_last_header_that_misses_a_complete_handover_defers_no_result() {
+    let mut chain = create_chain(5, FOUR, 4);
+    chain.apply_as_operators(&[0, 1, 2], create_approval(0, &[0, 1, 2, 4]));
+    chain.confirm_handover(&[0, 1, 2]);
+    assert!(chain.advance_to_next_epoch());
+    chain.acknowledge_as_operators(&[1, 2, 3], 0);
+    assert!(chain.is_stored(0), "known issue lagging-header-defers-results");
+}
+
 #[test]
 fn no_handover_completes_in_the_last_32_blocks_of_a_long_epoch() {
     for (ready_height, expected) in [(567, 567), (568, 944), (599, 944)] {
