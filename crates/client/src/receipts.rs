@@ -4,6 +4,7 @@ use crate::query::WaitCondition;
 use crate::{Client, ClientError};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use gerdt_types::limits::RECEIPT_MARGIN_BLOCKS;
 use gerdt_types::tables::{ActiveValidators, HandoverValidators, ValidatorChanges};
 use gerdt_types::{
     Height, PendingReceipt, Transaction, ValidatorSet, api::RECEIPT_PATH, decode, encode,
@@ -47,7 +48,7 @@ impl Client {
         let mut height = find_quorum_height(&self.get_validators())?;
         loop {
             let checked_height = height;
-            self.wait_for_parent_state(checked_height).await?;
+            self.wait_for_recent_state(checked_height).await?;
             for validators in self.fetch_deadline_validators().await.ok()? {
                 height = height.max(find_quorum_height(&validators)?);
             }
@@ -57,15 +58,14 @@ impl Client {
         }
     }
 
-    /// Makes later reads show every approval below `height`. The handover of such a change does not
-    /// wait for receipts of that height (T4).
-    async fn wait_for_parent_state(&self, height: Height) -> Option<()> {
-        let parent_height = height.saturating_sub(1);
-        if self.get_height() < parent_height {
-            let condition = WaitCondition::BlockAfter(parent_height - 1, RECEIPT_TIMEOUT);
+    /// Makes later reads show every change whose handover does not wait for receipts of `height` (V1).
+    async fn wait_for_recent_state(&self, height: Height) -> Option<()> {
+        let min_height = height.saturating_sub(RECEIPT_MARGIN_BLOCKS + 1);
+        if self.get_height() < min_height {
+            let condition = WaitCondition::BlockAfter(min_height - 1, RECEIPT_TIMEOUT);
             self.query_page(&[], condition).await.ok()?;
         }
-        (self.get_height() >= parent_height).then_some(())
+        (self.get_height() >= min_height).then_some(())
     }
 
     /// Returns the sets under which a deadline may expire: the active one and its approved successor.

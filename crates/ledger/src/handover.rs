@@ -6,6 +6,7 @@
 
 use crate::ledger::{Ledger, Plan, PlanResult, Result, require_condition};
 use crate::schema::DeferredTallies;
+use gerdt_types::limits::RECEIPT_MARGIN_BLOCKS;
 use gerdt_types::storage::{Handover, can_survive_faults};
 use gerdt_types::tables::{
     DataFiles, Encodings, HandoverValidators, HandoverWaivers, Handovers, Table,
@@ -38,7 +39,7 @@ impl Ledger<'_> {
                 kept_indexes,
                 height: self.height,
                 confirmed_indexes: BTreeSet::new(),
-                awaited_lane: Some((Lane::Challenge, self.height)),
+                awaited_lane: Some((Lane::Challenge, self.height + RECEIPT_MARGIN_BLOCKS)),
                 is_complete: false,
             };
             self.put_row::<Handovers>(&(), &handover);

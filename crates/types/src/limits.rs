@@ -27,6 +27,9 @@ pub const MAX_BATCH_JOB_COUNT: u32 = 1_000_000;
 pub const MAX_STEP_LIMIT: u64 = 1 << 46;
 /// Extensions of one job's window, of which the last requests a whole replay (C10).
 pub const MAX_EXTENSION_COUNT: u8 = 16;
+/// A handover also waits for receipts up to this far above its start (V1). The certified state, in
+/// which a client would see that start, lags the executed one, also when the chain has halted.
+pub const RECEIPT_MARGIN_BLOCKS: u64 = 4;
 /// An extension adds this multiple of `base_window_blocks`.
 pub const EXTENSION_WINDOW_FACTOR: u64 = 2;
 /// Chunks in which one program is uploaded.

@@ -106,16 +106,19 @@ async fn receipts_need_a_quorum_of_the_approved_successor_too() {
 
 /// An older state could hide an approval, whose handover does not wait for later receipts.
 #[tokio::test]
-async fn receipts_count_only_with_a_state_as_recent_as_they_are() {
+async fn receipts_count_only_with_a_recent_state() {
     let network = Network::start().await;
+    network.chain.lock().is_stopped = true;
     let client = network.create_client();
     let challenge = client.sign_action(&create_signer(0), TRANSFER);
-    let stale_height = client.fetch_height().await.unwrap();
-    (0..3).for_each(|_| network.chain.lock().produce_block());
+    let stale_height = network.chain.lock().get_height();
     network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
         encode(&chain.create_reply(stale_height, query))
     })));
-    assert_eq!(client.fetch_receipt_height(&challenge).await, None);
+    for (block_count, expected) in [(4, Some(stale_height + 5)), (1, None)] {
+        (0..block_count).for_each(|_| network.chain.lock().produce_block());
+        assert_eq!(client.fetch_receipt_height(&challenge).await, expected);
+    }
 }
 
 #[tokio::test]

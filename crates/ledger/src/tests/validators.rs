@@ -7,7 +7,7 @@ use crate::{apply_block, find_approved_validators};
 use gerdt_types::certificate::ConsensusKey;
 
 /// The blocks that a handover waits for the watermarks of its two lanes (V1).
-const WATERMARK_BLOCKS: u64 = 4;
+const WATERMARK_BLOCKS: u64 = gerdt_types::limits::RECEIPT_MARGIN_BLOCKS + 4;
 
 fn get_operator(seed: u8) -> PublicKey {
     SecretKey::from_seed([seed; 32]).get_public_key()
