@@ -79,6 +79,12 @@ class JobTable:
     retry_of: str | None = None
     machine_version: int | None = None
 
+    def __post_init__(self) -> None:
+        for name, bit_count in [("rate", 64), ("machine_version", 32)]:
+            value = getattr(self, name)
+            if isinstance(value, int) and not 0 <= value < 1 << bit_count:
+                raise InvalidInputError(f"{name}: {value} is out of range")
+
 
 def validate_event(event: str | None, retry_of: str | None) -> None:
     if event is not None and retry_of is not None:

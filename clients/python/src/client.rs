@@ -2,7 +2,9 @@
 
 use crate::error::{Error, InvalidInputError, WaitTimeoutError};
 use crate::runtime::{Runtime, load_amount_format, run_computation};
-use gerdt_client::{BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer};
+use gerdt_client::{
+    BatchPlan, BatchRequest, Client, ClientConfig, ClientError, EventDeclaration, Signer,
+};
 use gerdt_formats::{
     JobList, ProgramOptions, SampleOptions, TableError, choose_rates, export_payments,
     read_chain_jobs, validate_sample,
@@ -64,6 +66,21 @@ impl Context {
             Ok((signer, request, data))
         };
         run_computation(create_request).await
+    }
+
+    /// Returns the result of [`Self::prepare_submission`], and a plan unless the batch exists.
+    async fn plan_submission(
+        &self,
+        name: String,
+        table: JobTable,
+    ) -> Result<(Signer, BatchRequest, Option<Arc<SharedData>>, Option<BatchPlan>), Error> {
+        let has_stated_rate = table.rate.is_some();
+        let (signer, request, data) = self.prepare_submission(name, table).await?;
+        let plan = self.client.plan_batch(signer.get_account(), &request, data.as_deref()).await?;
+        if plan.is_none() && has_stated_rate {
+            self.client.validate_saved_rates(signer.get_account(), &request).await?;
+        }
+        Ok((signer, request, data, plan))
     }
 
     async fn prepare_write(&self, batch_id: &str) -> Result<(Signer, BatchNumber), Error> {
@@ -146,9 +163,8 @@ impl NativeClient {
     fn plan_batch(&self, py: Python<'_>, batch_id: String, table: JobTable) -> PyResult<String> {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
-            let (signer, request, data) = context.prepare_submission(batch_id, table).await?;
-            let plan = context.client.plan_batch(signer.get_account(), &request, data.as_deref());
-            Ok(encode_json(&plan.await?))
+            let (.., plan) = context.plan_submission(batch_id, table).await?;
+            Ok(encode_json(&plan))
         })
     }
 
@@ -156,8 +172,7 @@ impl NativeClient {
         let context = self.context.clone();
         self.runtime.run_future(py, async move {
             let (client, allows_late_close) = (&context.client, table.allow_late_close);
-            let (signer, request, data) = context.prepare_submission(batch_id, table).await?;
-            let plan = client.plan_batch(signer.get_account(), &request, data.as_deref()).await?;
+            let (signer, request, data, plan) = context.plan_submission(batch_id, table).await?;
             if let Some(plan) = plan.filter(|_| !allows_late_close) {
                 plan.validate_close()?;
             }

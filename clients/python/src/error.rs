@@ -64,6 +64,7 @@ impl From<BatchError> for Error {
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
             | EventConflict(_)
+            | OptionConflict { .. }
             | Withdrawn { .. }
             | AmbiguousJobs { .. }
             | UnsupportedEvent

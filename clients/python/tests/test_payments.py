@@ -134,3 +134,19 @@ def test_complete_batch_has_no_job_to_cancel(client):
     client.submit_batch("complete", [create_job()])
     batch = client.cancel_batch("complete")
     assert (batch.cancelled_count, batch.remaining_count, batch.placeholder_count) == (0, 1, 0)
+
+
+def test_invalid_or_conflicting_option_has_its_error_class(client, tmp_path):
+    jobs = [create_job(job_id="options")]
+    for rate in [1_000_000, 1_000_000, None]:
+        client.submit_batch("options", jobs, rate=rate)
+    for submit_jobs in [client.plan_batch, client.submit_batch]:
+        with pytest.raises(errors.RefusedError, match="rate 1000000"):
+            submit_jobs("options", jobs, rate=2_000_000)
+    for name in ["rate", "machine_version"]:
+        with pytest.raises(errors.InvalidInputError, match=name):
+            client.plan_batch("options", jobs, **{name: -1})
+    with pytest.raises(errors.InvalidInputError):
+        client.declare_event("options", event="flood\n")
+    with pytest.raises(errors.InvalidInputError):
+        client.export_payments("options", "a;-1", tmp_path / "run")

@@ -10,7 +10,9 @@ use gerdt_client::{
     BatchError, Client, ClientConfig, ClientError, Payment, PaymentExport, PaymentState,
     RecordedRun, SubmissionState, files::FileError, validate_complete, validate_unambiguous,
 };
-use gerdt_types::{BatchNumber, Height, Job, JobSpec, PaymentRun, Refusal, validate_name};
+use gerdt_types::{
+    BatchNumber, Height, Job, JobSpec, PaymentRun, Refusal, validate_csv_name, validate_name,
+};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, path::PathBuf};
@@ -48,6 +50,7 @@ pub struct ExportRequest {
 pub struct ExportSummary {
     pub run_id: String,
     pub message_id: String,
+    /// A height at which the ledger has the run, unless this is a preview.
     pub height: Height,
     /// See [`RecordedRun::is_repeat`].
     pub is_repeat: bool,
@@ -150,6 +153,8 @@ pub async fn export_payments(
     let mut run = client.fetch_payment_run(batch, run_id).await?;
     let mut is_repeat = true;
     if run.is_none() {
+        // A run of an earlier release may have such an id.
+        validate_csv_name(run_id).map_err(ExportError::InvalidRunId)?;
         let observed_height = client.get_height();
         let preview = exporter.fetch_preview(batch, &mut jobs).await?;
         // A concurrent export may have recorded the run, and so emptied the preview.
@@ -287,7 +292,7 @@ impl<'a> Exporter<'a> {
         let others = &export.other_payments;
         let count_jobs = |state| others.iter().filter(|payment| payment.state == state).count();
         Ok(ExportSummary {
-            height: export.run.end_height,
+            height: self.client.get_height(),
             is_repeat,
             is_preview: self.request.is_preview(),
             payment_count: export.payments.len(),

@@ -2,11 +2,18 @@
 
 use crate::Notice;
 use gerdt_client::files::{AtomicFile, FileError, get_parent_directory};
+use gerdt_types::hash_name;
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io,
-    path::Path,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
 };
+
+const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct PaymentOutput<'a> {
     path: &'a Path,
@@ -43,7 +50,7 @@ impl<'a> PaymentOutput<'a> {
             read_existing(path).map(|content| content.is_some_and(|bytes| is_replaceable(&bytes)))
         };
         // A rename is unconditional, so exports take turns from the last read until after it.
-        let lock = has_replaceable_file()?.then(|| lock_directory(path)).transpose()?;
+        let lock = has_replaceable_file()?.then(|| OutputLock::lock_output(path)).transpose()?;
         let result = match lock.is_some() && has_replaceable_file()? {
             true => file.commit(|output| output.write_all(content)),
             false => file.commit_new(content),
@@ -57,12 +64,47 @@ impl<'a> PaymentOutput<'a> {
     }
 }
 
-/// Locks the directory of `path` until the result is dropped.
-fn lock_directory(path: &Path) -> Result<File, FileError> {
-    let directory = File::open(get_parent_directory(path));
-    (directory.and_then(|directory| directory.lock().map(|()| directory))).map_err(|error| {
-        FileError::new(path, format!("cannot lock its directory ({error}); use a new path"))
-    })
+/// An exclusive lock on an output path. It has its own file, because another program may hold a
+/// lock on the directory or on the output.
+struct OutputLock {
+    lock_path: PathBuf,
+    _file: File,
+}
+
+impl OutputLock {
+    fn lock_output(path: &Path) -> Result<Self, FileError> {
+        // A hash fits the limit on a name's length. The file system may ignore letter case.
+        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        let lock_path =
+            get_parent_directory(path).join(format!(".gerdt-{}.lock", hash_name(&name)));
+        Self::lock_file(lock_path).map_err(|error| {
+            FileError::new(path, format!("cannot lock it ({error}); use a new path"))
+        })
+    }
+
+    fn lock_file(lock_path: PathBuf) -> io::Result<Self> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        while Instant::now() < deadline {
+            let file = File::options().append(true).create(true).open(&lock_path)?;
+            let inode = file.metadata()?.ino();
+            match file.try_lock() {
+                // The previous holder may have deleted the file since it was opened.
+                Ok(()) if fs::metadata(&lock_path).is_ok_and(|current| current.ino() == inode) => {
+                    return Ok(Self { lock_path, _file: file });
+                }
+                Ok(()) | Err(TryLockError::WouldBlock) => thread::sleep(LOCK_POLL_INTERVAL),
+                Err(TryLockError::Error(error)) => return Err(error),
+            }
+        }
+        Err(io::Error::other(format!("another export has held the lock for {LOCK_TIMEOUT:?}")))
+    }
+}
+
+impl Drop for OutputLock {
+    fn drop(&mut self) {
+        // A file that remains is unlocked, and the next export reuses it.
+        let _ = fs::remove_file(&self.lock_path);
+    }
 }
 
 fn read_existing(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
@@ -89,7 +131,19 @@ fn create_conflict_error(path: &Path) -> FileError {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::{sync::Barrier, thread};
+    use std::sync::Barrier;
+
+    #[test]
+    fn a_lock_on_the_directory_or_the_file_does_not_block_an_export() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("payments.csv");
+        let files = [File::open(&directory).unwrap(), File::create(&path).unwrap()];
+        files.iter().for_each(|file| file.lock().unwrap());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        thread::spawn(move || sender.send(PaymentOutput::open(&path).unwrap().commit(b"a")));
+        assert_eq!(receiver.recv_timeout(2 * LOCK_TIMEOUT), Ok(Ok(())));
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 1);
+    }
 
     #[test]
     fn only_one_of_concurrent_exports_replaces_an_empty_file() {

@@ -185,14 +185,18 @@ impl<'a> RunMatcher<'a> {
         BankDetails(accounts.collect())
     }
 
+    /// Returns whether release 0.3.0 can have written the file of the run.
+    fn is_version_3_run(&self, run_id: &str) -> bool {
+        let BatchEvidence { runs, version_3_run_count, .. } = self.evidence;
+        runs[..*version_3_run_count].iter().any(|(_, run)| run.name == run_id)
+    }
+
     /// Returns the notice that the file `text` of a run must have. Release 0.3.0 wrote none.
     fn get_expected_notice(&self, text: &str, run_id: &str) -> Option<Notice> {
-        let BatchEvidence { runs, version_3_run_count, is_test_network, .. } = self.evidence;
-        let is_version_3_run =
-            runs[..*version_3_run_count].iter().any(|(_, run)| run.name == run_id);
         let has_notice = Notice::find_in_file(text).is_some()
             || text.lines().next().is_some_and(|line| line.ends_with(NOTICE_COLUMN));
-        (*is_test_network && (has_notice || !is_version_3_run)).then_some(Notice::TestNetwork)
+        (self.evidence.is_test_network && (has_notice || !self.is_version_3_run(run_id)))
+            .then_some(Notice::TestNetwork)
     }
 
     /// Returns the run's id if all of its payments are matched.
@@ -249,6 +253,9 @@ fn reconcile_pain001(text: &str, matcher: &mut RunMatcher) -> Result<String, Mis
         matcher.match_payment(&payment_id, creditor.into_account()?)?;
     }
     let run_id = matcher.validate_complete()?;
+    if !matcher.is_version_3_run(&run_id) {
+        matcher.profile = Profile::Scheme;
+    }
     let export = matcher.evidence.create_export(&run_id).expect("a payment names this run");
     let (bank_details, debtor) = (matcher.take_accounts(), debtor.into_account()?);
     debtor.iter().try_for_each(|account| matcher.match_debtor(account))?;

@@ -40,8 +40,22 @@ static TITLE_VALUE: LazyLock<Regex> = LazyLock::new(|| {
     let period = r"Q[1-4]|(?:FY ?|\p{L}{3,}\.? )?(?:19|20)(?:[0-9][1-9]|[1-46-9]0)";
     Regex::new(&format!("^(?:(?:{date}){time}|{period}|v[0-9][0-9.]*)$")).expect("valid pattern")
 });
+/// Two cells and their separator that also read as one number with digit groups.
+static GROUPED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?$").expect("valid pattern")
+});
+/// Two cells and their separator that also read as one number with a decimal comma.
+static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^-?[0-9]+(?:[.\s][0-9]{3})*,[0-9]{1,2}$").expect("valid pattern")
+});
+/// A cell that can be the rest of an `input`, such as `-6.9`, `75 m` or `depth=2]`.
+static INPUT_SUFFIX: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:\w+[=:])?[-+]?[0-9]*\.?[0-9]+(?:[^-0-9./:]|$)").expect("valid pattern")
+});
 const ROW_ABOVE_HEADER: &str =
     "the row is above the header; move the header to the top, or delete the row if it is a title";
+const SPLIT_VALUE: &str = "the value may continue in the next cell, because every row has more cells \
+    than the header; quote values that contain the separator, or remove the trailing separators";
 
 /// Space for the largest input in hexadecimal, and for columns that are ignored.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -361,6 +375,34 @@ impl TableRow<'_> {
         };
         Err(self.create_row_error(reason))
     }
+
+    /// In a row that is longer than the header, returns a column whose value an unquoted separator
+    /// may have split. Without one, the row ends with a trailing separator.
+    fn find_split_column(&self, schema: &Schema) -> Option<&'static str> {
+        if self.record.len() <= self.columns.len() {
+            return None;
+        }
+        let cells = Vec::from_iter(self.record.iter());
+        let is_spaced = cells[1..].iter().all(|cell| cell.is_empty() || cell.starts_with(b" "));
+        // After a split, the value of each later required column is in the next cell.
+        let required = schema.required.iter().filter_map(|name| self.find_position(name));
+        let unshifted = required.filter(|position| {
+            let text = String::from_utf8_lossy(cells[position.column].trim_ascii());
+            text.is_empty() || (NUMBER_COLUMNS.contains(&position.name) && !resembles_number(&text))
+        });
+        let first_index = unshifted.map(|position| position.column - 1).max().unwrap_or(0);
+        self.columns.iter().enumerate().skip(first_index).rev().find_map(|(index, column)| {
+            let &Column::Known(name) = column else { return None };
+            let text = cells[index..index + 2].join(&self.separator);
+            let (text, suffix) = (text.trim_ascii(), cells[index + 1].trim_ascii());
+            let is_suffix_ignored = self.columns.get(index + 1) == Some(&Column::Ignored);
+            let is_split = GROUPED_NUMBER.is_match(text)
+                || (matches!(name, "limit" | "input") && DECIMAL_COMMA_NUMBER.is_match(text))
+                || (name == "input" && is_suffix_ignored && INPUT_SUFFIX.is_match(suffix))
+                || (!is_spaced && !suffix.is_empty() && cells[index + 1].starts_with(b" "));
+            is_split.then_some(name)
+        })
+    }
 }
 
 fn split_cells(line: &[u8], separator: u8) -> Vec<&[u8]> {
@@ -392,6 +434,8 @@ pub(crate) fn read_table(
     let mut reader = create_reader(prefix.chain(input).chain(&b"\n\n"[..]), separator);
     let (mut record, mut columns, mut first_row_length) = (ByteRecord::new(), Vec::new(), None);
     let (mut titles, mut title_lines_by_pattern) = (Vec::new(), HashMap::new());
+    // Rows that are longer than the header have one length, so either all are split or none is.
+    let mut split_error = None;
     while reader.read_byte_record(&mut record).map_err(io::Error::from)? {
         // The record's own position precedes the empty lines above it, so count back from its end.
         let newline_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
@@ -420,6 +464,13 @@ pub(crate) fn read_table(
                 return Err(row.create_row_error("a quote is not closed"));
             }
             row.validate_quotes(schema, 1)?;
+            match row.find_split_column(schema) {
+                None => split_error = None,
+                Some(name) if first_row_length.is_none() => {
+                    split_error = Some(row.create_cell_error(name, SPLIT_VALUE));
+                }
+                Some(_) => {}
+            }
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
             if !title_lines_by_pattern.is_empty()
                 && let Some(&line) = (row.compute_patterns(schema).iter())
@@ -430,7 +481,7 @@ pub(crate) fn read_table(
             visit_row(&row)?;
         }
     }
-    Ok(())
+    split_error.map_or(Ok(()), Err)
 }
 
 /// Writes `header` and `rows`, whose fields are in the header's order.

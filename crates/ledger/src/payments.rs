@@ -2,7 +2,7 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::run_checks::{CheckedRuns, TURN_JOB_COUNT};
-use crate::schema::BatchRetries;
+use crate::schema::{BatchRetries, EventChangeHeights};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
     BatchEvents, DuplicatePayments, EventFirstBatches, Jobs, PaymentControls, PaymentCutoffs,
@@ -42,6 +42,11 @@ impl Ledger<'_> {
             || self.has_row::<PendingPaymentRuns>(&key)?
             || self.has_row::<PaymentRuns>(&key)?;
         require_condition(!is_taken, Refusal::Duplicate)?;
+        // Under another event, the run could pay a job that its export has seen as a duplicate.
+        if let Some(observed_height) = observed_height {
+            let change_height = self.get_row::<EventChangeHeights>(&batch)?.unwrap_or_default();
+            require_condition(change_height <= observed_height, Refusal::NewerDeclaration(batch))?;
+        }
         let start_height = self.get_payment_cutoff(batch)?;
         let end_height = observed_height.map_or(self.height, |height| {
             height.saturating_add(1).min(self.height).max(start_height)
@@ -134,10 +139,11 @@ impl Ledger<'_> {
         )?;
         // What these batches have paid so far belongs to the event too.
         let batches = self.list_batch_with_retries(batch)?;
-        let (mut cutoffs, mut work_bytes) = (Vec::new(), 0);
+        let (mut changed_batches, mut cutoffs, mut work_bytes) = (Vec::new(), Vec::new(), 0);
         for &number in &batches {
             let has_event =
                 self.get_row::<BatchEvents>(&number)?.is_some_and(|row| row.event == event);
+            changed_batches.extend((!has_event).then_some(number));
             work_bytes += match self.get_row::<PaymentCutoffs>(&number)? {
                 Some(end_height) if !has_event => {
                     cutoffs.push((number, end_height));
@@ -166,6 +172,9 @@ impl Ledger<'_> {
                     ledger.get_existing_row::<BatchEvents>(retry)?;
                 let row = DeclaredEvent { declaration, height, ..declared.clone() };
                 ledger.put_row::<BatchEvents>(retry, &row);
+            }
+            for number in changed_batches {
+                ledger.put_row::<EventChangeHeights>(&number, &height);
             }
             cutoffs.into_iter().try_for_each(|(number, end_height)| {
                 ledger.queue_run_check(owner, number, CheckedRuns::Published { end_height })

@@ -106,7 +106,7 @@ wire_types! {
         JobAborted(JobId),
         #[error("an executor cannot claim for an account that verifies the job (S1)")]
         VerifierExecutor,
-        #[error("the event of batch {0} was declared after this declaration was signed")]
+        #[error("the event of batch {0} was declared after the height that this transaction has observed")]
         NewerDeclaration(BatchNumber),
     }
 }

@@ -68,6 +68,11 @@ pub enum BatchError {
     )]
     EventConflict(String),
     #[error(
+        "batch {name:?} already exists with {option} {saved}, not {requested}; omit the option to \
+         keep that, or choose another batch id"
+    )]
+    OptionConflict { name: String, option: &'static str, saved: u64, requested: u64 },
+    #[error(
         "batch {name:?} was {cause}, so some of its jobs will never run; choose another batch id"
     )]
     Withdrawn { name: String, cause: &'static str },

@@ -10,7 +10,7 @@ use gerdt_types::{
     hash_value,
     limits::{MAX_BATCH_JOB_COUNT, MAX_STEP_LIMIT, MAX_VERIFIER_COUNT},
     storage::DataManifest,
-    tables::{ActiveProtocolVersion, JobNames, Programs, SubmitterAuthorizations},
+    tables::{ActiveProtocolVersion, DeclaredRates, JobNames, Programs, SubmitterAuthorizations},
     validate_csv_name, validate_name, validate_range,
 };
 use gerdt_vm::{MachineVersion, SharedData};
@@ -68,9 +68,7 @@ impl BatchRequest {
         validate_name("batch id", &self.name)
             .and(validate_csv_name(&self.name))
             .map_err(|error| error.to_string())?;
-        if let Some(EventDeclaration::Event(name)) = &self.event {
-            validate_name("event", name).map_err(|error| error.to_string())?;
-        }
+        self.event.iter().try_for_each(EventDeclaration::validate_name)?;
         for job in &self.jobs {
             job.validate()
                 .and(job.validate_csv_names())
@@ -119,7 +117,7 @@ impl Client {
             result => result?,
         };
         let batch = self.fetch_batch(number).await?;
-        self.validate_existing_batch(number, &batch, &spec).await?;
+        self.validate_existing_batch(number, &batch, request, &spec).await?;
         if let Some(declaration) = &request.event {
             self.declare_submitted_event(signer, number, declaration).await?;
         }
@@ -220,8 +218,13 @@ impl Client {
             }
             number => {
                 let number = number?;
-                self.validate_existing_batch(number, &self.fetch_batch(number).await?, spec)
-                    .await?;
+                self.validate_existing_batch(
+                    number,
+                    &self.fetch_batch(number).await?,
+                    request,
+                    spec,
+                )
+                .await?;
                 if let Some(declaration) = &request.event {
                     self.find_undeclared_event(account, number, declaration).await?;
                 }
@@ -235,12 +238,31 @@ impl Client {
         &self,
         number: BatchNumber,
         batch: &Batch,
+        request: &BatchRequest,
         spec: &BatchSpec,
     ) -> Result<(), BatchError> {
         if batch.added_count > 0 {
             self.validate_not_withdrawn(number).await?;
         }
-        validate_same_spec(batch, spec)
+        validate_same_spec(batch, spec)?;
+        let saved = batch.spec.machine_version;
+        // The option does not apply to programs of version 1.
+        let requested = request.machine_version.filter(|_| saved > MachineVersion::V1 as u32);
+        validate_same_option(request, "machine version", saved.into(), requested.map(u64::from))
+    }
+
+    /// Checks that the existing batch of `request` has declared no other rate. Call it only for
+    /// rates that the owner has stated, because measured ones differ between attempts.
+    pub async fn validate_saved_rates(
+        &self,
+        owner: AccountId,
+        request: &BatchRequest,
+    ) -> Result<(), BatchError> {
+        let number = self.find_batch(owner, &request.name).await?;
+        for ((_, program), saved) in self.scan_rows::<DeclaredRates>(&number).await?.value {
+            validate_same_option(request, "rate", saved, request.rates.get(&program).copied())?;
+        }
+        Ok(())
     }
 
     /// Makes every check before `CreateBatch`, because a batch that cannot be completed would
@@ -338,6 +360,17 @@ impl Client {
 
 fn is_refused(error: &BatchError) -> bool {
     matches!(error, BatchError::Write(error) if error.get_refusal().is_some())
+}
+
+fn validate_same_option(
+    request: &BatchRequest,
+    option: &'static str,
+    saved: u64,
+    requested: Option<u64>,
+) -> Result<(), BatchError> {
+    requested.filter(|&value| value != saved).map_or(Ok(()), |requested| {
+        Err(BatchError::OptionConflict { name: request.name.clone(), option, saved, requested })
+    })
 }
 
 fn validate_same_spec(batch: &Batch, spec: &BatchSpec) -> Result<(), BatchError> {

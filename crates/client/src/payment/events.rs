@@ -23,6 +23,11 @@ impl EventDeclaration {
     pub fn from_options(event: Option<String>, retry_of: Option<String>) -> Option<Self> {
         event.map(Self::Event).or(retry_of.map(Self::RetryOf))
     }
+
+    pub(crate) fn validate_name(&self) -> Result<(), String> {
+        let Self::Event(name) = self else { return Ok(()) };
+        gerdt_types::validate_name("event", name).map_err(|error| error.to_string())
+    }
 }
 
 /// Fails if one of `payments` is [`PaymentState::Ambiguous`].
@@ -44,6 +49,7 @@ impl Client {
         batch: BatchNumber,
         declaration: &EventDeclaration,
     ) -> Result<Height, BatchError> {
+        declaration.validate_name().map_err(BatchError::InvalidBatch)?;
         if !self.is_version_5_active().await? {
             return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 5 }).into());
         }

@@ -597,3 +597,41 @@ async fn a_repeated_submission_succeeds_only_if_the_batch_is_the_stated_retry() 
         client.submit_batch(&owner, &retry, drop).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn an_export_reports_a_height_that_has_its_run() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_request(2)).await.unwrap();
+    let (chain, export) = (&exchange.network.chain, exchange.create_export("night", "run"));
+    chain.lock().is_stopped = true;
+    let delay_run = async {
+        loop {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            let mut chain = chain.lock();
+            let transactions = std::mem::take(&mut chain.mempool);
+            chain.produce_block();
+            if !transactions.is_empty() {
+                (chain.mempool, chain.is_stopped) = (transactions, false);
+                return chain.get_height();
+            }
+        }
+    };
+    let (summary, height_without_run) =
+        run_with_timeout(async { tokio::join!(exchange.export_run(&export), delay_run) }).await;
+    assert!(summary.unwrap().height > height_without_run);
+}
+
+#[tokio::test]
+async fn an_invalid_event_or_run_id_is_refused_locally() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_request(2)).await.unwrap();
+    let event = EventDeclaration::Event("flood\n".into());
+    let results = (
+        exchange.export_run(&exchange.create_export("night", "a;-1")).await,
+        exchange.client.declare_event(&create_signer(0), 0, &event).await,
+    );
+    assert!(
+        matches!(results, (Err(ExportError::InvalidRunId(_)), Err(BatchError::InvalidBatch(_)))),
+        "{results:?}"
+    );
+}

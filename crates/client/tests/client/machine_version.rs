@@ -76,3 +76,22 @@ async fn version_3_needs_protocol_version_5() {
         assert!(matches!(outcome, Err(BatchError::InvalidBatch(_))), "{outcome:?}");
     }
 }
+
+#[tokio::test]
+async fn a_repeated_submission_compares_the_requested_version() {
+    let network = Network::start_with_genesis(create_genesis()).await;
+    let (client, owner) = (network.create_client(), create_signer(0));
+    let programs = vec![build_extended_elf(&exit_program(0), &[7; 150_000])];
+    let mut request = BatchRequest { programs, ..create_request(1) };
+    request.jobs[0].program = hash_program(&request.programs[0]);
+    for (version, expected) in [(Some(2), true), (Some(3), false), (Some(2), true), (None, true)] {
+        request.machine_version = version;
+        let plan = client.plan_batch(owner.get_account(), &request, None).await;
+        let batch = client.submit_batch(&owner, &request, drop).await;
+        assert_eq!([plan.is_ok(), batch.is_ok()], [expected; 2], "{version:?}");
+        // The option does not apply to a program of version 1.
+        let other =
+            BatchRequest { name: "b".into(), machine_version: version, ..create_request(1) };
+        client.submit_batch(&owner, &other, drop).await.unwrap();
+    }
+}

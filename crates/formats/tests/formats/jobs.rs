@@ -485,3 +485,38 @@ fn a_column_that_has_only_rewritten_inputs_is_refused() {
         || accepts_inputs(";", "9,00", &["03.čvc", "04.úno"]);
     assert!(!is_accepted, "known issue reformatted-input-passes");
 }
+
+#[test]
+fn an_unquoted_separator_in_every_row_is_refused_and_a_trailing_one_is_not() {
+    let count_jobs = |columns: &str, rows: [&str; 2]| {
+        let header = format!("job_id,expected_steps,memory_bytes,{columns}");
+        count_program_jobs(&format!("{header}\na,,,{}\nb,,,{}\n", rows[0], rows[1]))
+    };
+    let limit_columns = "beneficiary,step_limit,input,limit,notes";
+    let input_columns = "beneficiary,limit,step_limit,input,notes";
+    for (columns, row, expected_column) in [
+        (limit_columns, "p,9,5,250,000.00,", "limit"),
+        (limit_columns, "p,9,5,1234,50,", "limit"),
+        ("beneficiary,step_limit,input,limit,notes,author", "p,9,5,250,000.00,,", "limit"),
+        ("beneficiary,step_limit,input,limit,notes,author,", "p,9,5,1,250,000.00,,,", "limit"),
+        ("beneficiary,step_limit,limit,input", "p,9,250,500,", "limit"),
+        ("beneficiary,limit,step_limit,input", "p,9.00,250,500,", "step_limit"),
+        (input_columns, "p,9.00,9,3,75,", "input"),
+        (input_columns, "p,9.00,9,50.9,-6.9,", "input"),
+        ("limit,step_limit,input,beneficiary,notes", "9.00,9,x,Acme, Ltd,", "beneficiary"),
+    ] {
+        let error = count_jobs(columns, [row; 2]).expect_err(row);
+        assert!(error.contains(&format!("({expected_column}): the value may continue")), "{error}");
+    }
+    for (columns, rows) in [
+        (limit_columns, ["p,9,5,250000.00,,"; 2]),
+        (limit_columns, ["p,9,5,250,urgent,"; 2]),
+        (limit_columns, ["p,9,5,250,100"; 2]),
+        (limit_columns, ["p,9,5,250,100,", "p,9,5,250,,"]),
+        (input_columns, ["p,9.00,9,3.75,2027-01-08,", "p,9.00,9,3.75,site 7,"]),
+        ("beneficiary,limit,step_limit,input", ["p,250000,1000000,375,"; 2]),
+        ("beneficiary,input,limit,step_limit", ["p,3,250,100,"; 2]),
+    ] {
+        assert_eq!(count_jobs(columns, rows), Ok(2), "{rows:?}");
+    }
+}

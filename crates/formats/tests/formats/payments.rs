@@ -175,6 +175,9 @@ fn pain001_of_release_0_3_0_reconciles() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, xml).unwrap();
     let details = BankDetails::from_csv(BANK_DETAILS.as_bytes()).unwrap();
+    // That release wrote no file of a later run.
+    reconcile_payments(&[file.path().into()], &evidence, Some(&details)).unwrap_err();
+    let evidence = BatchEvidence { version_3_run_count: 1, ..evidence };
     reconcile_payments(&[file.path().into()], &evidence, Some(&details)).unwrap();
 }
 
@@ -335,5 +338,13 @@ fn fuzzed_payment_files_are_refused_or_keep_their_amounts_and_accounts() {
                 }
             }
         });
+    }
+}
+
+#[test]
+fn bank_details_with_an_unquoted_separator_in_a_name_are_refused() {
+    for (cells, expected) in [("Acme, Ltd,", false), ("Acme,checked,", true)] {
+        let text = format!("beneficiary,iban,bic,name,notes\na,NL91ABNA0417164300,,{cells}");
+        assert_eq!(BankDetails::from_csv(text.as_bytes()).is_ok(), expected, "{cells}");
     }
 }

@@ -409,3 +409,39 @@ fn a_job_is_ambiguous_until_every_newer_payer_has_an_event() {
         assert_eq!(chain.complete_observed_run(night), expected, "{declared_batches:?}");
     }
 }
+
+#[test]
+fn a_run_is_refused_if_its_event_has_changed_since_its_observed_height() {
+    let create_event = |name: &str| BatchEvent::Named(name.into());
+    for (batch, name, is_refused) in [(1, "april", true), (0, "april", true), (0, "march", false)] {
+        let mut chain = create_chain(PROTOCOL_VERSION);
+        let [night, retry] =
+            [1, 2].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
+        chain.declare_event(night, create_event("march")).unwrap();
+        chain.declare_event(retry, BatchEvent::RetryOf(night)).unwrap();
+        let observed_height = chain.height;
+        chain.advance_blocks(1);
+        let action = Action::DeclareEvent { batch, event: create_event(name), observed_height };
+        chain.submit_action(SUBMITTER, action).unwrap();
+        let (batch, name) = (retry, "run".into());
+        let action = Action::RecordObservedRun { batch, name, timestamp_s: 0, observed_height };
+        let expected = is_refused.then_some(Refusal::NewerDeclaration(retry));
+        assert_eq!(chain.submit_action(SUBMITTER, action).err(), expected);
+        assert_eq!(chain.complete_observed_run(retry), [0; 0]);
+    }
+}
+
+#[test]
+fn a_batch_that_has_lost_its_named_event_makes_that_event_ambiguous() {
+    let mut chain = create_chain(PROTOCOL_VERSION);
+    let [night, undeclared, retry] =
+        [1, 2, 3].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
+    for batch in [night, retry] {
+        chain.declare_event(batch, BatchEvent::Named("march".into())).unwrap();
+    }
+    let (event, observed_height) = (BatchEvent::RetryOf(undeclared), chain.height);
+    let action = Action::DeclareEvent { batch: night, event, observed_height };
+    chain.submit_action(SUBMITTER, action).unwrap();
+    assert_eq!(chain.complete_observed_run(night), [0; 0]);
+    assert_eq!(chain.complete_observed_run(retry), [0, 1, 2, 3]);
+}

@@ -5,6 +5,8 @@ use gerdt_vm::MachineVersion;
 use jiff::{SignedDuration, Timestamp};
 use std::io::{self, Write};
 
+pub const VERSION_2_WARNING: &str = "warning: on machine version 2 a model can pay another amount than with `batch run-local`, for example if it reopens stdin or reads past its data file";
+
 pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> io::Result<()> {
     let FundsEstimate { total_limit, total_fees, max_bond, total_bond, .. } = plan.funds;
     let FundsEstimate { min_required, max_required, available, .. } = plan.funds;
@@ -41,10 +43,7 @@ pub fn write_plan(output: &mut dyn Write, plan: &BatchPlan, currency: &str) -> i
         writeln!(output, "warning: a close over a day away needs --allow-late-close")?;
     }
     if plan.machine_version == MachineVersion::V2 as u32 {
-        writeln!(
-            output,
-            "warning: on machine version 2 a model can pay another amount than with `batch run-local`, for example if it reopens stdin or reads past its data file"
-        )?;
+        writeln!(output, "{VERSION_2_WARNING}")?;
     }
     if plan.executor_core_count == 0 {
         writeln!(

@@ -1,6 +1,9 @@
 //! `gerdt batch submit`
 
-use super::{JobsFileArguments, parse_rate, plan::write_plan};
+use super::{
+    JobsFileArguments, parse_rate,
+    plan::{VERSION_2_WARNING, write_plan},
+};
 use crate::{
     commands::payment::EventArguments, context::Context, output::print_message, progress::Progress,
 };
@@ -8,6 +11,7 @@ use anyhow::{Result, bail};
 use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
 use gerdt_formats::{JobList, choose_rates};
 use gerdt_types::{AccountId, Amount, tables::Accounts};
+use gerdt_vm::MachineVersion;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -67,6 +71,9 @@ impl Arguments {
             }
             result => result?,
         };
+        if plan.is_none() && self.rate.is_some() {
+            client.validate_saved_rates(account, &request).await?;
+        }
         if self.dry_run {
             return context.print_data(&plan, |stdout| match &plan {
                 Some(plan) => write_plan(stdout, plan, &genesis.currency),
@@ -80,6 +87,7 @@ impl Arguments {
                 plan.validate_close()?;
             }
         }
+        let is_repeat = plan.is_none();
         let low_funds =
             plan.map(|plan| plan.funds).filter(|funds| funds.available < funds.max_required);
         if let Some(data) = data {
@@ -93,6 +101,9 @@ impl Arguments {
         let result =
             client.submit_batch(&signer, &request, move |count| progress.set_count(count.into()));
         let batch = result.await?;
+        if is_repeat && batch.machine_version == MachineVersion::V2 as u32 {
+            print_message(VERSION_2_WARNING);
+        }
         if let Some(FundsEstimate { bond, .. }) = low_funds {
             warn_without_bond(&client, account, bond).await;
         }
