@@ -39,6 +39,16 @@ async fn night_settles_over_https_and_an_unverified_validator_is_refused() {
         let error = run_failing_command(network.get_directory(), command).await;
         assert!(error.contains(expected), "{error}");
     }
+    for separator in [" ", "\\n", ""] {
+        network.write_file("joined.pem", &read_file("local.key").replace('\n', separator));
+        for (certificate, key) in [("local.crt", "joined.pem"), ("joined.pem", "local.key")] {
+            configure_tls(0, certificate, key);
+            let command = "validator run --config nodes/validator-0/config.toml";
+            let error = run_failing_command(network.get_directory(), command).await;
+            let reason = error.rsplit_once("joined.pem").unwrap().1.lines().next().unwrap();
+            assert!(!reason.contains('[') && reason.contains("line breaks"), "{error}");
+        }
+    }
     for (index, name) in ["local", "local", "local", "other"].into_iter().enumerate() {
         configure_tls(index, &format!("{name}.crt"), &format!("{name}.key"));
     }
@@ -101,4 +111,58 @@ async fn night_settles_over_https_and_an_unverified_validator_is_refused() {
     let submission = "batch submit jobs.csv --batch-id renewed";
     wait_until("the batch is saved", async || run_command(submission).await.is_ok()).await;
     run_command("batch wait renewed --timeout 120").await.unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs openssl"]
+async fn the_documented_self_signed_certificate_certifies_no_other_host() {
+    let mut network = crate::support::TestNetwork::create(Default::default()).await;
+    let directory = network.get_file_path("");
+    let run_script = |script: &str| {
+        let mut command = std::process::Command::new("sh");
+        let output = command.args(["-c", script]).current_dir(&directory).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    let mut blocks = include_str!("../../../../docs/deployment.md").split("```");
+    let script = blocks.find_map(|block| block.strip_prefix("sh\nopenssl req")).unwrap();
+    fs::create_dir(directory.join("validator")).unwrap();
+    let node = network.devnet.get_node("validator-0").unwrap().clone();
+    let table = "[tls]\ncertificate_file = '../../leaf.crt'\nkey_file = '../../leaf.key'\n";
+    fs::write(node.get_config_path(), fs::read_to_string(node.get_config_path()).unwrap() + table)
+        .unwrap();
+    let port = node.rpc_url.as_ref().unwrap().rsplit_once(':').unwrap().1;
+    for (root_host, host, leaf_name) in [
+        ("localhost", "localhost", None),
+        ("alpha.example", "localhost", Some("DNS:localhost")),
+        ("alpha.example", "127.0.0.1", Some("IP:127.0.0.1")),
+    ] {
+        run_script(&format!("openssl req{}", script.replace("alpha.example", root_host)));
+        run_script(&match leaf_name {
+            None => "cp validator/tls.crt leaf.crt && cp validator/tls.key leaf.key".into(),
+            Some(name) => format!(
+                "openssl req -x509 -newkey ed25519 -noenc -subj /CN=leaf -addext subjectAltName={name} \
+                 -addext basicConstraints=CA:FALSE -CA validator/tls.crt -CAkey validator/tls.key \
+                 -keyout leaf.key -out leaf.crt"
+            ),
+        });
+        network.devnet.start_nodes(|other| other.name == node.name).unwrap();
+        let mut command =
+            network.create_command(&format!("status --validator https://{host}:{port}"));
+        command
+            .env("SSL_CERT_FILE", directory.join("validator/tls.crt"))
+            .env_remove("SSL_CERT_DIR");
+        wait_until("the certificate is accepted or refused", async || {
+            let output = command.output().await.unwrap();
+            let is_refused = String::from_utf8_lossy(&output.stderr).contains("certificate");
+            // Without a quorum the command fails, but prints the validator's own report.
+            let is_accepted = !output.stdout.is_empty();
+            assert!(
+                if leaf_name.is_some() { !is_accepted } else { !is_refused },
+                "{leaf_name:?}: {output:?}"
+            );
+            is_accepted || is_refused
+        })
+        .await;
+        network.devnet.kill_nodes(|other| other.name == node.name).unwrap();
+    }
 }

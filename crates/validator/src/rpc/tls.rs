@@ -1,12 +1,12 @@
 //! The certificate of the HTTP API.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::{Ticketer, default_provider};
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem, pem::PemObject};
 
 /// The `[tls]` table of a validator's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,14 +24,16 @@ impl TlsConfig {
             (self.certificate_file.display(), self.key_file.display());
         let chain = CertificateDer::pem_file_iter(&self.certificate_file)
             .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+            .map_err(redact_pem_error)
             .with_context(|| format!("cannot read tls.certificate_file {certificate_path}"))?;
         ensure!(
             !chain.is_empty(),
             "tls.certificate_file {certificate_path} has no PEM certificate"
         );
-        let key = PrivateKeyDer::from_pem_file(&self.key_file).with_context(|| {
-            format!("cannot read a PEM private key from tls.key_file {key_path}")
-        })?;
+        let key =
+            PrivateKeyDer::from_pem_file(&self.key_file).map_err(redact_pem_error).with_context(
+                || format!("cannot read a PEM private key from tls.key_file {key_path}"),
+            )?;
         let mut config = (ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
@@ -40,5 +42,13 @@ impl TlsConfig {
         // Thousands of workers reconnect after each idle period. The default cache resumes only 256.
         config.ticketer = Ticketer::new()?;
         Ok(Arc::new(config).into())
+    }
+}
+
+/// A syntax error holds bytes of the file, which can be a whole private key.
+fn redact_pem_error(error: pem::Error) -> anyhow::Error {
+    match error {
+        pem::Error::Io(_) | pem::Error::NoItemsFound => error.into(),
+        _ => anyhow!("expected a BEGIN line, base64 lines and an END line; check the line breaks"),
     }
 }
