@@ -14,7 +14,7 @@ use serde_json::Value;
 use std::{fs, process::Stdio};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
-    process::Child,
+    process::{Child, Command},
 };
 
 mod verdicts;
@@ -24,8 +24,15 @@ const HEADER: &str = "job_id,beneficiary,limit,steps,result_bytes\n";
 
 /// Returns the dashboard's process and URL.
 async fn start_dashboard(network: &TestNetwork, cutoff: &str) -> (Child, String) {
-    let arguments = format!("dashboard --listen 127.0.0.1:0 --cutoff {cutoff}");
-    let mut server = network.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
+    spawn_dashboard(create_dashboard_command(network, cutoff)).await
+}
+
+fn create_dashboard_command(network: &TestNetwork, cutoff: &str) -> Command {
+    network.create_command(&format!("dashboard --listen 127.0.0.1:0 --cutoff {cutoff}"))
+}
+
+async fn spawn_dashboard(mut command: Command) -> (Child, String) {
+    let mut server = command.stdout(Stdio::piped()).spawn().unwrap();
     let url = BufReader::new(server.stdout.take().unwrap()).lines().next_line().await.unwrap();
     (server, url.unwrap())
 }

@@ -3,6 +3,7 @@
 //! This process checks the proofs, aggregates and paginates. The browser receives totals and one
 //! page of jobs, so its work does not grow with the batch.
 
+mod clock;
 mod dispute;
 mod jobs;
 mod network;

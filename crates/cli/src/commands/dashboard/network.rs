@@ -1,5 +1,6 @@
 //! The quorum, the validators' health and the measured block rate.
 
+use super::clock::LedgerClock;
 use gerdt_client::{Client, NetworkStatus, ValidatorHealth};
 use gerdt_types::Height;
 use serde::{Serialize, Serializer};
@@ -26,6 +27,8 @@ pub struct NetworkView {
     #[serde(rename = "outage_s", serialize_with = "serialize_age")]
     pub progress_time: Instant,
     pub has_stalled_lane: bool,
+    #[serde(skip)]
+    pub clock: LedgerClock,
     quorum_count: usize,
     block_interval_s: Option<f64>,
     validators: Vec<ValidatorHealth>,
@@ -45,6 +48,7 @@ pub async fn start_polling(client: Client) -> watch::Receiver<NetworkView> {
         has_quorum: false,
         progress_time: Instant::now(),
         has_stalled_lane: false,
+        clock: LedgerClock::default(),
         quorum_count: 0,
         block_interval_s: None,
         validators: Vec::new(),
@@ -52,15 +56,25 @@ pub async fn start_polling(client: Client) -> watch::Receiver<NetworkView> {
     view.apply_status(&client, status, &mut samples);
     view.validators = client.probe_validators().await;
     let (sender, receiver) = watch::channel(view);
+    synchronize_clock(&client, &sender).await;
     tokio::spawn(poll_validators(client.clone(), sender.clone()));
     tokio::spawn(async move {
         loop {
             let status = client.fetch_status().await.ok();
             sender.send_modify(|view| view.apply_status(&client, status, &mut samples));
+            synchronize_clock(&client, &sender).await;
             tokio::time::sleep(STATUS_INTERVAL).await;
         }
     });
     receiver
+}
+
+async fn synchronize_clock(client: &Client, sender: &watch::Sender<NetworkView>) {
+    // Before the first verified status, the read would only repeat its timeout.
+    let has_status = sender.borrow().height > 0;
+    if has_status && let Ok(timestamp_s) = client.fetch_timestamp_s().await {
+        sender.send_modify(|view| view.clock.record_timestamp(timestamp_s, view.has_quorum));
+    }
 }
 
 async fn poll_validators(client: Client, sender: watch::Sender<NetworkView>) {

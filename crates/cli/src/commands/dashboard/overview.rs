@@ -21,6 +21,8 @@ pub struct Total {
 pub struct Overview {
     /// How long ago the ledger was known to be in this state.
     age_s: f64,
+    /// The Unix time of the projection, which replaces the browser's.
+    now_s: f64,
     job_count: u32,
     settled_count: usize,
     /// Jobs that are neither settled nor aborted, submitted or not.
@@ -45,7 +47,7 @@ impl Total {
 impl Overview {
     pub fn new(snapshot: &BatchSnapshot, network: &NetworkView, now_s: f64, cutoff: Time) -> Self {
         let get_time_s = |height| snapshot.block_times.get(&height).map(|ms| *ms as f64 / 1000.0);
-        let (mut overview, mut progress) = (Self::default(), Progress::default());
+        let (mut overview, mut progress) = (Self { now_s, ..Self::default() }, Progress::default());
         let (mut added_count, mut added_limit) = (0, Amount::ZERO);
         for view in snapshot.iter_jobs() {
             let (status, payout, limit) = (view.get_status(), view.get_payout(), view.spec.limit);
@@ -63,6 +65,7 @@ impl Overview {
             if let (PaymentState::Exported, Some(run_id)) = (view.payment, view.payment_source) {
                 overview.runs.entry(run_id.clone()).or_default().add_job(value);
             }
+            progress.has_failures |= view.job.has_failed();
             overview.fraud_count += usize::from(view.job.eliminated_claim_count > 0);
             if let Some(settlement) = &view.job.settlement {
                 overview.settled_count += 1;
@@ -98,8 +101,6 @@ impl Overview {
         progress.unsettled_count = overview.unsettled_count;
         progress.is_incomplete =
             matches!(snapshot.submission, SubmissionState::Cancelled | SubmissionState::Aborted);
-        progress.has_failures =
-            overview.totals.contains_key(&DisplayStatus::Ledger(JobStatus::Failed));
         progress.is_blocked = !overview.blockers.is_empty();
         overview.projection = Projection::new(&progress, now_s, cutoff);
         overview
@@ -127,7 +128,11 @@ impl Overview {
                     .push("The batch has no verifier, so its jobs will need a release.".to_owned());
             }
         }
-        if let Some(Total { count, .. }) = self.payments.get(&PaymentState::Unverified) {
+        let count = (snapshot.iter_jobs())
+            .filter(|view| view.get_status() == DisplayStatus::Unverified)
+            .filter(|view| matches!(view.payment, PaymentState::Unverified | PaymentState::Held))
+            .count();
+        if count > 0 {
             blockers
                 .push(format!("{count} unverified job(s) stay unpaid until they are released."));
         }

@@ -20,7 +20,7 @@ use gerdt_types::{
     tables::{BatchNames, Batches},
 };
 use serde_json::{Value, json};
-use std::{sync::Arc, time::SystemTime};
+use std::sync::Arc;
 use tokio::sync::watch;
 
 /// The path, media type and content of each file.
@@ -104,8 +104,7 @@ async fn get_overview(
 ) -> ApiResult<Overview> {
     let snapshot = dashboard.snapshots.fetch_snapshot(&dashboard.client, batch).await?;
     let network = dashboard.network.borrow().clone();
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-    Ok(Json(Overview::new(&snapshot, &network, now_s, dashboard.cutoff)))
+    Ok(Json(Overview::new(&snapshot, &network, network.clock.get_time_s(), dashboard.cutoff)))
 }
 
 async fn list_jobs(

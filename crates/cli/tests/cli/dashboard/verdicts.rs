@@ -1,6 +1,6 @@
 //! The dashboard is green only if the night is.
 
-use super::{format_cutoff, start_dashboard};
+use super::{create_dashboard_command, format_cutoff, spawn_dashboard, start_dashboard};
 use crate::browser::Browser;
 use crate::disputes::UNREACHED_BLOCKS;
 use crate::support::{TestNetwork, wait_until};
@@ -159,4 +159,72 @@ async fn without_validators_the_verdict_is_unknown_and_then_missed() {
     assert_eq!(browser.get_text("#verdict").await, "unknown");
     browser.run_script("body", "const now = Date.now(); Date.now = () => now + 7200e3").await;
     browser.wait_for_text("#verdict", "cut-off missed").await;
+}
+
+#[tokio::test]
+async fn an_unverified_failure_is_blocked_while_held_and_failed_once_released() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    let text = "job_id,beneficiary,limit,step_limit,input\nshort,policy,5,100,9.5 1000 10\n";
+    std::fs::write(network.get_file_path("night.csv"), text).unwrap();
+    let program = include_bytes!("../../../../../guests/elf/flood.elf");
+    std::fs::write(network.get_file_path("flood.elf"), program).unwrap();
+    network
+        .run_command(
+            "batch submit night.csv --program flood.elf --batch-id night --no-verifier --no-data",
+        )
+        .await;
+    let client = network.devnet.create_client().unwrap();
+    let is_settled = async || client.fetch_batch(0).await.unwrap().settled_count == 1;
+    wait_until("the job settles", is_settled).await;
+    for (decision, expected) in [("hold", "blocked"), ("release --unverified", "jobs_failed")] {
+        network.run_command(&format!("payment {decision} night short")).await;
+        let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
+        assert_eq!(fetch_json(&url, "batches/0").await["projection"]["verdict"], expected);
+    }
+}
+
+/// Starts a network with a batch that never settles.
+async fn start_unsettled_batch() -> TestNetwork {
+    let parameters =
+        Parameters { base_window_blocks: UNREACHED_BLOCKS, ..Parameters::for_devnet() };
+    let options =
+        DevnetOptions { executor_count: 1, watcher_count: 1, parameters, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.submit_jobs("night", 1, 100_000).await;
+    network
+}
+
+#[tokio::test]
+async fn the_system_clock_does_not_decide_the_cutoff() {
+    let network = start_unsettled_batch().await;
+    let node = network.devnet.get_node("executor-0").unwrap();
+    node.enable_clock_offset().unwrap();
+    for (offset_s, delay_s) in [(86_400, 7200), (-86_400, 2)] {
+        node.set_clock_offset_s(offset_s).unwrap();
+        let mut command = create_dashboard_command(&network, &format_cutoff(delay_s));
+        node.add_clock_environment(command.as_std_mut());
+        let (_server, url) = spawn_dashboard(command).await;
+        wait_until(&format!("the verdict ignores a clock offset of {offset_s} s"), async || {
+            let overview = fetch_json(&url, "batches/0").await;
+            (overview["projection"]["verdict"] == "missed") == (offset_s < 0)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
+async fn the_clock_of_the_browser_does_not_decide_the_cutoff() {
+    let mut network = start_unsettled_batch().await;
+    let (_server, url) = start_dashboard(&network, &format_cutoff(7200)).await;
+    let browser = Browser::open_page(&url, &network.get_file_path("")).await;
+    browser.run_script("body", "const now = Date.now; Date.now = () => now() + 86400e3").await;
+    // The overview of this batch is fetched with the wrong clock.
+    network.submit_jobs("next", 2, 100_000).await;
+    browser.run_script("body", "location.hash = 'batch=next'").await;
+    browser.wait_for_text("#projection", "0 of 2 settled").await;
+    network.devnet.kill_nodes(|_| true).unwrap();
+    browser.wait_for_text("#age .error", "old").await;
+    assert_ne!(browser.get_text("#verdict").await, "cut-off missed");
 }

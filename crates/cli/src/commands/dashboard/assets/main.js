@@ -39,7 +39,8 @@ function renderAge() {
   const age = Math.max(0, Math.round((Date.now() - shown.timeMs) / 1000));
   const text = `data ${age < 120 ? `${age} s` : `${Math.floor(age / 60)} min`} old`;
   setChildren("age", createBadge(age > MAX_FRESH_AGE_S ? "error" : "", text));
-  renderVerdict(shown.overview, age > MAX_FRESH_AGE_S);
+  const { overview } = shown;
+  renderVerdict(overview, age > MAX_FRESH_AGE_S, overview.now_s - overview.age_s + age);
 }
 
 /** Removes every figure of the shown batch. */

@@ -138,10 +138,10 @@ function renderProjection(overview, formatValue) {
 }
 
 /** Stale data proves nothing about jobs that were unsettled, so it cannot keep them on time. */
-export function renderVerdict({ projection, unsettled_count }, isStale) {
+export function renderVerdict({ projection, unsettled_count }, isStale, nowS) {
   let { verdict } = projection;
   if (isStale && unsettled_count > 0 && projection.cutoff_s !== null) {
-    if (Date.now() / 1000 > projection.cutoff_s) verdict = "missed";
+    if (nowS > projection.cutoff_s) verdict = "missed";
     else if (VERDICT_BADGES[verdict][0] !== "error") verdict = "stale";
   }
   setChildren("verdict", createBadge(...VERDICT_BADGES[verdict]));
