@@ -45,3 +45,14 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 140m, exp_samples: [{value: 2}]}
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 200m}
+  - name: jobs missed before a first scrape or during a restart raise their alert for an hour
+    interval: 1m
+    input_series:
+      - {series: 'gerdt_watch_jobs{state="missed", instance="new"}', values: _x130 4x120}
+      - {series: 'gerdt_watch_jobs{state="missed", instance="long-outage"}', values: 0x10 _x120 4x120}
+      - {series: 'gerdt_watch_jobs{state="missed", instance="lower"}', values: 9x130 4x120}
+      - {series: 'gerdt_watch_jobs{state="missed", instance="equal"}', values: 4x125 stale _x3 4x120}
+      - {series: 'gerdt_watch_jobs{state="missed", instance="reset"}', values: 4x125 stale _x3 0x120}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 140m, exp_samples: [{value: 4}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 200m}

@@ -92,8 +92,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A lease of the worker's account expired}
 
+      # The gauge restarts with its process, so any value after a change or a gap can be of new jobs.
       - alert: GerdtWatchMissed
-        expr: delta(gerdt_watch_jobs{state="missed"}[1h]) > 0
+        expr: |
+          gerdt_watch_jobs{state="missed"} > 0 and (
+            changes(gerdt_watch_jobs{state="missed"}[1h]) > 0
+            or count_over_time(gerdt_watch_jobs{state="missed"}[1h:1m]) < 60
+          )
         labels: {severity: critical}
         annotations: {summary: A job settled before the independent watcher had executed it}
 

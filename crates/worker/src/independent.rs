@@ -9,17 +9,20 @@ mod challenges;
 mod discovery;
 mod executions;
 mod extensions;
+mod resume;
 mod trace_writer;
 mod traces;
 mod windows;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{ops::Bound, sync::Arc, time::Duration};
+use std::{ops::Bound, path::PathBuf, sync::Arc, time::Duration};
 
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{Claims, Jobs, Table};
-use gerdt_types::{AccountId, Claim, Hash, Height, JobId, JobTerms, KeyRange, Role, Trace};
+use gerdt_types::{
+    AccountId, BatchNumber, Claim, Hash, Height, JobId, JobTerms, KeyRange, Role, Trace,
+};
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Interval, MissedTickBehavior, interval};
@@ -27,9 +30,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::requests::skip_outage;
 use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
-use discovery::{Discovery, JobFinder, SelectedJob};
+use discovery::{Discovery, JobFinder, SelectedJob, UnreadBatches};
 use executions::{ExecutionGuard, ExecutionQueue, PartialSpec};
 use extensions::{Backlog, DueJob, repeat_extensions};
+use resume::ResumeState;
 use trace_writer::{TraceWriter, WriteStatus};
 use traces::TraceStore;
 
@@ -48,7 +52,7 @@ const GRACE_DIVISOR: u64 = POLLS_PER_WINDOW / 2;
 pub struct JobSelection {
     /// The account that submits the batches.
     pub owner: AccountId,
-    /// If empty: every batch that is unsettled at the start, has a saved trace or is created later.
+    /// If empty: every batch that is unsettled at the first start with `data_dir`, or created later.
     pub batch_ids: BTreeSet<String>,
     /// If empty: every beneficiary.
     pub beneficiaries: BTreeSet<String>,
@@ -130,6 +134,11 @@ struct Watcher {
     backlog: watch::Sender<Backlog>,
     traces: TraceWriter,
     settled: Coverage,
+    contradicted_batches: BTreeSet<BatchNumber>,
+    unread_batches: Option<UnreadBatches>,
+    resume_path: PathBuf,
+    /// What this process has last queued for `resume_path`.
+    resume_state: Option<ResumeState>,
 }
 
 /// Checks the jobs of `selection`, and passes each change of the coverage to `on_change`. It
@@ -146,7 +155,10 @@ pub async fn run_independent_watcher(
     let store = TraceStore::open(&config.data_dir, client.get_chain_id(), config.engine)?;
     let traces = TraceWriter::start(store.clone());
     let (sender, discoveries) = mpsc::unbounded_channel();
-    let finder = JobFinder::new(client.clone(), selection, store, traces.clone());
+    let resume_path =
+        config.data_dir.join(format!("progress-v1-{}-{}", client.get_chain_id(), selection.owner));
+    let resume_state = ResumeState::load_file(&resume_path);
+    let finder = JobFinder::new(client.clone(), selection, store, traces.clone(), resume_state);
     let (closing_job_sender, closing_jobs) = watch::channel(BTreeSet::new());
     let finder = tokio::spawn(finder.run_polls(sender, closing_job_sender));
     let (shared_signer, (backlog, backlogs)) =
@@ -165,6 +177,10 @@ pub async fn run_independent_watcher(
         executions: ExecutionQueue::start(runtime.clone(), traces.clone(), core_count),
         traces,
         settled: Coverage::default(),
+        contradicted_batches: BTreeSet::new(),
+        unread_batches: None,
+        resume_path,
+        resume_state: None,
     };
     tokio::select! {
         Err(error) = run_daemon(runtime, signer, None, HonestHooks, std::future::pending()) => Err(error),
@@ -206,10 +222,12 @@ impl Watcher {
             for discovery in new_discoveries {
                 self.jobs.extend(discovery.jobs.into_iter().map(|(id, job)| (id, job.into())));
                 is_complete = Some(discovery.is_complete);
+                self.unread_batches = discovery.unread_batches.or(self.unread_batches.take());
             }
             let Some(is_complete) = is_complete else { continue };
             has_next_page =
                 skip_outage(self.refresh_jobs().await)?.is_some() && self.page_start.is_some();
+            self.save_resume_state();
             let coverage = self.compute_coverage();
             if last_coverage.replace(coverage) != Some(coverage) {
                 on_change(&coverage);
@@ -218,6 +236,21 @@ impl Watcher {
                 self.traces.flush_queue().await;
                 return Ok(coverage);
             }
+        }
+    }
+
+    fn save_resume_state(&mut self) {
+        let Some(UnreadBatches { next_number, mut open_numbers }) = self.unread_batches.clone()
+        else {
+            return;
+        };
+        open_numbers.extend(self.jobs.keys().map(|id| id.batch));
+        let contradicted_batches = self.contradicted_batches.clone();
+        let state =
+            ResumeState { next_number, pending_batches: open_numbers, contradicted_batches };
+        if self.resume_state.as_ref() != Some(&state) {
+            self.traces.save_resume_state(self.resume_path.clone(), state.clone());
+            self.resume_state = Some(state);
         }
     }
 
@@ -372,6 +405,7 @@ impl Watcher {
             Some(Verdict::Contradicted) => {
                 tracing::error!(job = %id, name = job.spec.fields.name, "the job settled on another trace");
                 self.settled.contradicted_count += 1;
+                self.contradicted_batches.insert(id.batch);
             }
             None => {
                 tracing::warn!(job = %id, name = job.spec.fields.name, "the job settled before its check");

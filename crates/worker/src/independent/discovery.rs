@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, watch};
 
 use super::executions::PartialSpec;
+use super::resume::ResumeState;
 use super::trace_writer::TraceWriter;
 use super::traces::TraceStore;
 use super::windows::fetch_closing_jobs;
@@ -45,6 +46,15 @@ pub(super) struct Discovery {
     pub jobs: Vec<(JobId, SelectedJob)>,
     /// Whether batches are named, and all of their jobs have been read.
     pub is_complete: bool,
+    /// Absent from a poll of the closing windows, and if batches are named.
+    pub unread_batches: Option<UnreadBatches>,
+}
+
+/// The batches that may have jobs which no [`Discovery`] has reported.
+#[derive(Clone, PartialEq)]
+pub(super) struct UnreadBatches {
+    pub next_number: BatchNumber,
+    pub open_numbers: BTreeSet<BatchNumber>,
 }
 
 pub(super) struct JobFinder {
@@ -55,6 +65,7 @@ pub(super) struct JobFinder {
     /// The traces and verdict files of earlier processes. No other job needs a file operation.
     saved_jobs: BTreeSet<JobId>,
     verdict_batches: BTreeSet<BatchNumber>,
+    resume_state: Option<ResumeState>,
     progress: Mutex<ReadProgress>,
 }
 
@@ -81,6 +92,7 @@ impl JobFinder {
         selection: JobSelection,
         traces: TraceStore,
         writer: TraceWriter,
+        resume_state: Option<ResumeState>,
     ) -> Self {
         let (saved_jobs, verdict_batches) = (traces.list_jobs(), traces.list_verdict_batches());
         Self {
@@ -90,6 +102,7 @@ impl JobFinder {
             writer,
             saved_jobs,
             verdict_batches,
+            resume_state,
             progress: Mutex::default(),
         }
     }
@@ -125,11 +138,11 @@ impl JobFinder {
         while skip_outage(self.select_existing_batches().await)?.is_none() {
             polls.tick().await;
         }
-        let mut was_complete = None;
+        let mut last_state = None;
         loop {
             if let Some(discovery) = skip_outage(self.discover_jobs().await)?
-                && (was_complete.replace(discovery.is_complete) != Some(discovery.is_complete)
-                    || !discovery.jobs.is_empty())
+                && let state = (discovery.is_complete, discovery.unread_batches.clone())
+                && (last_state.replace(state.clone()) != Some(state) || !discovery.jobs.is_empty())
             {
                 _ = sender.send(discovery);
             }
@@ -151,12 +164,12 @@ impl JobFinder {
             closing_jobs.send_replace(ids.clone());
             let jobs = skip_outage(self.read_unread_jobs(ids).await)?.unwrap_or_default();
             if !jobs.is_empty() {
-                _ = sender.send(Discovery { jobs, is_complete: false });
+                _ = sender.send(Discovery { jobs, is_complete: false, unread_batches: None });
             }
         }
     }
 
-    /// A batch with a saved trace may have settled while no process ran, so it is selected too.
+    /// A batch may have settled while no process ran, so a saved trace or `resume_state` selects it too.
     async fn select_existing_batches(&self) -> Result<(), ClientError> {
         let names = self.client.scan_rows::<BatchNames>(&self.selection.owner).await?;
         let numbers = Vec::from_iter(names.value.into_iter().map(|(_, number)| number));
@@ -170,8 +183,13 @@ impl JobFinder {
                 continue;
             }
             progress.next_number = progress.next_number.max(number + 1);
+            let is_resumed = self.resume_state.as_ref().is_some_and(|state| {
+                state.includes_batch(number, self.verdict_batches.contains(&number))
+            });
             if batch.is_some_and(|Batch { spec, settled_count, .. }| match batch_ids.is_empty() {
-                true => settled_count < spec.job_count || saved_numbers.contains(&number),
+                true => {
+                    settled_count < spec.job_count || saved_numbers.contains(&number) || is_resumed
+                }
                 false => batch_ids.contains(&spec.name),
             }) {
                 progress.open_batches.entry(number).or_default();
@@ -230,7 +248,11 @@ impl JobFinder {
         }
         let named_count = self.selection.batch_ids.len();
         let is_complete = named_count > 0 && progress.complete_batch_count == named_count;
-        Ok(Discovery { jobs, is_complete })
+        let unread_batches = (named_count == 0).then(|| UnreadBatches {
+            next_number: progress.next_number,
+            open_numbers: progress.open_batches.keys().copied().collect(),
+        });
+        Ok(Discovery { jobs, is_complete, unread_batches })
     }
 
     /// Reads those of `ids` that are unread and belong to a selected batch.

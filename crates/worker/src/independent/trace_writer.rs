@@ -1,13 +1,14 @@
 //! Applies the changes to a [`TraceStore`] in order on a thread of its own, so that a slow disk
 //! delays no execution, poll or challenge.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 
 use gerdt_types::{JobId, JobSpec, Trace};
 use tokio::sync::oneshot;
 
-use super::{Verdict, traces::TraceStore};
+use super::{Verdict, resume::ResumeState, traces::TraceStore};
 
 type Operation = Box<dyn FnOnce(&TraceStore) + Send>;
 
@@ -49,6 +50,10 @@ impl TraceWriter {
 
     pub fn replace_trace(&self, job: JobId, verdict: Verdict) {
         self.push_operation(move |store| store.replace_trace(job, verdict));
+    }
+
+    pub fn save_resume_state(&self, path: PathBuf, state: ResumeState) {
+        self.push_operation(move |_| state.save_file(&path));
     }
 
     /// Waits for all earlier operations.

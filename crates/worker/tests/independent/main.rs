@@ -6,6 +6,7 @@ mod mock;
 
 mod decoys;
 mod leases;
+mod outages;
 mod slow_disk;
 mod slow_jobs;
 
