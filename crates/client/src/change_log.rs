@@ -3,7 +3,7 @@
 //! They identify that set, which its index does not: retired keys can certify another sequence of
 //! changes. They have their own file because earlier releases share the height file.
 
-use crate::files::{FileError, get_parent_directory};
+use crate::files::get_parent_directory;
 use borsh::BorshDeserialize;
 use gerdt_types::{ChainId, Hash, certificate::FinalityProof, encode, hash_value};
 use std::{
@@ -18,51 +18,35 @@ use std::{
 pub(crate) struct ChangeLog {
     pub path: PathBuf,
     chain_id: ChainId,
-    /// Absent until the chain has a change.
+    /// Absent until the chain has a change, and after a failed append.
     file: Option<File>,
-    creation_warning: Once,
+    write_warning: Once,
 }
 
 impl ChangeLog {
     pub fn new(height_path: &Path, chain_id: ChainId) -> Self {
         let path = height_path.with_added_extension("validators");
-        Self { path, chain_id, file: None, creation_warning: Once::new() }
+        Self { path, chain_id, file: None, write_warning: Once::new() }
     }
 
     /// Extends the first `stored_count` records with the rest of `changes`, and returns the records
-    /// that `changes` lacks. It fails if the two sequences diverge.
+    /// that `changes` lacks. It fails if the two sequences diverge. A failed write only closes the
+    /// file, and the next call repeats it.
     pub fn merge_changes(
         &mut self,
         stored_count: usize,
         changes: &[FinalityProof],
-    ) -> Result<Vec<FinalityProof>, FileError> {
+    ) -> io::Result<Vec<FinalityProof>> {
         let path = &self.path;
-        let file = match self.file.take().map_or_else(|| open_for_update(path), Ok) {
+        let mut file = match self.file.take().map_or_else(|| open_for_update(path), Ok) {
             Ok(file) => file,
             // Earlier releases required a writable height file, but no writable directory.
             Err(error) if !path.exists() => {
-                self.creation_warning.call_once(|| {
-                    tracing::warn!(?path, %error, "cannot store the validator set changes");
-                });
+                self.log_write_error(&error);
                 return Ok(Vec::new());
             }
-            Err(error) => return Err(FileError::new(path, error)),
+            Err(error) => return Err(error),
         };
-        let result = self.merge_records(&file, stored_count, changes);
-        self.file = Some(file);
-        result.map_err(|error| FileError::new(path, error))
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.file.is_some()
-    }
-
-    fn merge_records(
-        &self,
-        mut file: &File,
-        stored_count: usize,
-        changes: &[FinalityProof],
-    ) -> io::Result<Vec<FinalityProof>> {
         let mut bytes = Vec::new();
         file.rewind()?;
         file.read_to_end(&mut bytes)?;
@@ -81,15 +65,34 @@ impl ChangeLog {
             )));
         }
         if changes.len() <= stored.len() {
+            self.file = Some(file);
             return Ok(stored.split_off(changes.len()));
         }
-        let encode_record = |change| encode(&(change, self.compute_checksum(change)));
-        let records = Vec::from_iter(changes[stored.len()..].iter().flat_map(encode_record));
-        file.write_all_at(&records, end_offset as u64)?;
-        file.set_len((end_offset + records.len()) as u64)?;
-        file.sync_data()?;
-        File::open(get_parent_directory(&self.path))?.sync_all()?;
+        match self.write_records(&file, end_offset as u64, &changes[stored.len()..]) {
+            Ok(()) => self.file = Some(file),
+            Err(error) => self.log_write_error(&error),
+        }
         Ok(Vec::new())
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.file.is_some()
+    }
+
+    fn write_records(&self, file: &File, offset: u64, changes: &[FinalityProof]) -> io::Result<()> {
+        let encode_record = |change| encode(&(change, self.compute_checksum(change)));
+        let records = Vec::from_iter(changes.iter().flat_map(encode_record));
+        // After a failed write, the height file would count any obsolete record beyond `offset`.
+        file.set_len(offset)?;
+        file.write_all_at(&records, offset)?;
+        file.sync_data()?;
+        File::open(get_parent_directory(&self.path))?.sync_all()
+    }
+
+    fn log_write_error(&self, error: &io::Error) {
+        self.write_warning.call_once(|| {
+            tracing::warn!(path = ?self.path, %error, "cannot store the validator set changes");
+        });
     }
 
     /// Distinguishes a record from a torn write and from a record of another chain.

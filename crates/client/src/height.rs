@@ -12,7 +12,7 @@ use std::{
     fs::{File, TryLockError},
     io::{self, Read, Seek},
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -22,6 +22,8 @@ const MAX_FILE_BYTES: u64 = 512;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// How long [`Client::new`] blocks for the lock before it leaves the file to the first request.
 const INITIAL_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a client skips an optional height file after an I/O error.
+const IO_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// How far a reply shows the chain to have advanced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,7 +52,16 @@ pub(crate) struct HeightFloor {
 enum MergeError {
     /// Another process holds the lock of the file at this path.
     Locked(PathBuf),
+    /// A system call has failed.
+    Io(FileError),
     File(FileError),
+}
+
+impl MergeError {
+    fn new(path: &Path, error: io::Error) -> Self {
+        let variant = if error.raw_os_error().is_some() { Self::Io } else { Self::File };
+        variant(FileError::new(path, error))
+    }
 }
 
 impl From<FileError> for MergeError {
@@ -89,7 +100,7 @@ impl Client {
         let start = Instant::now();
         loop {
             match self.try_raise_floor(ChainPosition::default()) {
-                Err(MergeError::File(error)) => return Err(error),
+                Err(MergeError::Io(error) | MergeError::File(error)) => return Err(error),
                 Err(MergeError::Locked(_)) if start.elapsed() < INITIAL_LOCK_TIMEOUT => {
                     std::thread::sleep(LOCK_RETRY_DELAY);
                 }
@@ -109,7 +120,7 @@ impl Client {
         loop {
             match self.try_raise_floor(position) {
                 Ok(()) => return Ok(()),
-                Err(MergeError::File(error)) => return Err(error),
+                Err(MergeError::Io(error) | MergeError::File(error)) => return Err(error),
                 Err(MergeError::Locked(path)) if start.elapsed() >= timeout => {
                     let reason = format!(
                         "another process has held the file's lock for {timeout:?}; resume or end it"
@@ -125,8 +136,17 @@ impl Client {
         let floor = &self.shared.floor;
         let mut file = floor.file.as_ref().map(Mutex::lock);
         let mut position = floor.get_position().merge_with(position);
-        if let Some(file) = file.as_mut().filter(|file| !file.is_current(position)) {
-            position = self.update_verifier(|verifier| file.merge_position(position, verifier))?;
+        if let Some(file) = &mut file
+            && file.error_time.is_none_or(|time| time.elapsed() >= IO_RETRY_DELAY)
+            && !file.is_current(position)
+        {
+            match self.update_verifier(|verifier| file.merge_position(position, verifier)) {
+                Err(MergeError::Io(error)) if !file.is_required => {
+                    tracing::warn!(%error, "cannot store the verified height");
+                    file.error_time = Some(Instant::now());
+                }
+                result => position = result?,
+            }
         }
         floor.raise_to(position);
         Ok(())
@@ -138,6 +158,9 @@ pub(crate) struct HeightFile {
     path: PathBuf,
     chain_id: ChainId,
     syncs_writes: bool,
+    is_required: bool,
+    /// When the client last ignored an I/O error.
+    error_time: Option<Instant>,
     /// It stays open, so that a later lack of descriptors cannot stop the client.
     handle: File,
     change_log: ChangeLog,
@@ -148,13 +171,20 @@ pub(crate) struct HeightFile {
 }
 
 impl HeightFile {
-    pub fn open(path: PathBuf, chain_id: ChainId, syncs_writes: bool) -> Result<Self, FileError> {
+    pub fn open(
+        path: PathBuf,
+        chain_id: ChainId,
+        syncs_writes: bool,
+        is_required: bool,
+    ) -> Result<Self, FileError> {
         Ok(Self {
             handle: open_for_update(&path).map_err(|error| FileError::new(&path, error))?,
             change_log: ChangeLog::new(&path, chain_id),
             path,
             chain_id,
             syncs_writes,
+            is_required,
+            error_time: None,
             merged_position: None,
             logged_change_count: 0,
         })
@@ -177,18 +207,20 @@ impl HeightFile {
     ) -> Result<ChainPosition, MergeError> {
         self.handle.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => MergeError::Locked(self.path.clone()),
-            TryLockError::Error(error) => self.create_error(error).into(),
+            TryLockError::Error(error) => self.create_error(error),
         })?;
         let result = self.update_files(position, verifier.get_changes());
         // The slow steps follow the unlock, so that a paused process rarely holds the lock.
         self.handle.unlock().map_err(|error| self.create_error(error))?;
-        let (merged, new_changes) = result?;
-        if self.syncs_writes && self.merged_position != Some(merged) {
-            self.sync_file(merged).map_err(|error| self.create_error(error))?;
-        }
+        let (merged, new_changes, write_result) = result?;
         for change in new_changes {
             let result = verifier.add_change(change);
             result.map_err(|error| FileError::new(&self.change_log.path, error))?;
+        }
+        // A client that ignores this error still needs the stored changes.
+        write_result.map_err(|error| self.create_error(error))?;
+        if self.syncs_writes && self.merged_position != Some(merged) {
+            self.sync_file(merged).map_err(|error| self.create_error(error))?;
         }
         if self.change_log.is_open() {
             self.logged_change_count = merged.set_index.min(verifier.get_changes().len() as u32);
@@ -197,17 +229,19 @@ impl HeightFile {
         Ok(merged)
     }
 
-    /// Requires the lock. Returns the merged position, and the stored changes after `changes`.
+    /// Requires the lock. Returns the merged position, the stored changes after `changes`, and the
+    /// result of writing the position.
     fn update_files(
         &mut self,
         position: ChainPosition,
         changes: &[FinalityProof],
-    ) -> Result<(ChainPosition, Vec<FinalityProof>), FileError> {
+    ) -> Result<(ChainPosition, Vec<FinalityProof>, io::Result<()>), MergeError> {
         let (stored, mut text) = self.read_position().map_err(|error| self.create_error(error))?;
         let merged @ ChainPosition { height, set_index } = stored.merge_with(position);
         let mut new_changes = Vec::new();
         if self.logged_change_count.min(stored.set_index) < set_index {
-            new_changes = self.change_log.merge_changes(stored.set_index as usize, changes)?;
+            let result = self.change_log.merge_changes(stored.set_index as usize, changes);
+            new_changes = result.map_err(|error| MergeError::new(&self.change_log.path, error))?;
         }
         if merged != stored {
             // The line has a fixed length below one sector, so it is overwritten atomically.
@@ -215,8 +249,7 @@ impl HeightFile {
         }
         // Unchanged text is written too. If its last sync failed, it is only in the page cache, and
         // a sync alone would succeed without writing it.
-        self.handle.write_all_at(text.as_bytes(), 0).map_err(|error| self.create_error(error))?;
-        Ok((merged, new_changes))
+        Ok((merged, new_changes, self.handle.write_all_at(text.as_bytes(), 0)))
     }
 
     fn read_position(&self) -> io::Result<(ChainPosition, String)> {
@@ -237,8 +270,8 @@ impl HeightFile {
         Ok(())
     }
 
-    fn create_error(&self, error: io::Error) -> FileError {
-        FileError::new(&self.path, error)
+    fn create_error(&self, error: io::Error) -> MergeError {
+        MergeError::new(&self.path, error)
     }
 }
 

@@ -65,6 +65,8 @@ pub struct ClientOptions {
     pub height_file: Option<PathBuf>,
     /// Whether `height_file` also survives a power loss, at one disk sync per new height.
     pub syncs_height_file: bool,
+    /// Whether a call fails if the open `height_file` has an I/O error. Otherwise it logs a warning.
+    pub requires_height_file: bool,
     /// How long a call waits for a verified reply, or a write for the next block.
     pub timeout: Duration,
     /// Whether a read asks a starting or overloaded validator again, until `timeout`.
@@ -77,6 +79,7 @@ impl Default for ClientOptions {
             validator_urls: Vec::new(),
             height_file: None,
             syncs_height_file: true,
+            requires_height_file: true,
             timeout: Duration::from_secs(20),
             retries_refused_reads: false,
         }
@@ -112,6 +115,7 @@ impl Client {
             validator_urls,
             height_file,
             syncs_height_file,
+            requires_height_file,
             timeout,
             retries_refused_reads,
         } = options;
@@ -124,8 +128,9 @@ impl Client {
         }
         let certificates = finality::CertificateCache::new(&genesis)?;
         let chain_id = genesis.compute_chain_id();
-        let height_file =
-            height_file.map(|path| height::HeightFile::open(path, chain_id, syncs_height_file));
+        let height_file = height_file.map(|path| {
+            height::HeightFile::open(path, chain_id, syncs_height_file, requires_height_file)
+        });
         let shared = SharedState {
             transport: transport::Transport::new(&validator_urls, &genesis.validators)?,
             certificates: certificates.into(),

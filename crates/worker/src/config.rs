@@ -90,17 +90,23 @@ impl WorkerConfig {
         Ok(Signer { key, principal })
     }
 
-    pub(crate) fn create_runtime(&self, role: Role) -> Result<Arc<WorkerRuntime>, WorkerError> {
+    /// Creates `data_dir`, and returns the options of a client that resumes from its height file.
+    pub fn create_client_options(&self) -> Result<ClientOptions, FileError> {
         std::fs::create_dir_all(&self.data_dir)
             .map_err(|error| FileError::new(&self.data_dir, error))?;
-        let client_options = ClientOptions {
+        Ok(ClientOptions {
             validator_urls: self.validator_urls.clone(),
             height_file: Some(self.data_dir.join("height")),
             // A sync per block in each of 2,000 workers would saturate a disk, and an old height is
             // harmless: the ledger refuses an obsolete claim or move.
             syncs_height_file: false,
+            requires_height_file: false,
             ..ClientOptions::default()
-        };
+        })
+    }
+
+    pub(crate) fn create_runtime(&self, role: Role) -> Result<Arc<WorkerRuntime>, WorkerError> {
+        let client_options = self.create_client_options()?;
         let cache_mib = self.snapshot_cache_mib.unwrap_or(DEFAULT_SNAPSHOT_CACHE_MIB);
         let core_queue = CoreQueue::open_shared(role).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot open the core queue; jobs will not wait for a free core");

@@ -2,7 +2,8 @@
 
 use crate::metrics_server::MetricsServer;
 use anyhow::Result;
-use gerdt_client::{Client, ClientConfig, ClientError, decode_rows, files::read_key};
+use gerdt_client::files::{load_genesis, read_key};
+use gerdt_client::{Client, ClientError, ClientOptions, decode_rows};
 use gerdt_types::tables::{Accounts, Table, Workers};
 use gerdt_types::{Account, AccountId, PublicKey, TaskKey, Worker};
 use gerdt_validator::Metrics;
@@ -28,9 +29,9 @@ struct WorkerRows {
 
 impl WorkerReader {
     pub fn new(config: &WorkerConfig) -> Result<Self> {
-        let (genesis, validator_urls) = (config.genesis.clone(), config.validator_urls.clone());
-        let client =
-            ClientConfig { genesis, validator_urls, ..ClientConfig::default() }.create_client()?;
+        let options =
+            ClientOptions { retries_refused_reads: true, ..config.create_client_options()? };
+        let client = Client::new(load_genesis(&config.genesis)?, options)?;
         let signer = read_key(&config.key_file)?.get_public_key();
         Ok(Self { client, signer, account: config.account.unwrap_or(signer) })
     }

@@ -18,6 +18,9 @@ mod handover;
 mod https;
 mod junk_manifests;
 mod limits;
+#[allow(dead_code, reason = "the client's tests use the rest")]
+#[path = "../../../client/tests/client/mock.rs"]
+mod mock;
 mod monitoring;
 mod outage;
 mod output_faults;
@@ -36,4 +39,5 @@ mod uploads;
 mod validator_set;
 mod version_skew;
 mod vm;
+mod watch_restarts;
 mod watch_threads;

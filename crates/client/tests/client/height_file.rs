@@ -114,3 +114,26 @@ async fn a_held_lock_fails_a_read_at_its_timeout_and_blocks_no_timer() {
     thread.join().unwrap();
     assert!(client.fetch_height().await.unwrap() >= height);
 }
+
+#[tokio::test]
+async fn a_failed_append_of_changes_fails_no_read_and_is_repeated() {
+    let (network, (_directory, file)) = (start_network().await, create_file());
+    let log_path = file.path().with_added_extension("validators");
+    // The device reads as an empty file, but cannot be resized.
+    std::os::unix::fs::symlink("/dev/null", &log_path).unwrap();
+    let create_client = || network.create_client_with(create_options(file.path()));
+    let running = create_client();
+    running.fetch_height().await.unwrap();
+    create_client().fetch_height().await.unwrap();
+    assert_eq!(read_set_index(file.path()), 2);
+
+    fs::remove_file(log_path).unwrap();
+    running.fetch_height().await.unwrap();
+    assert_eq!(create_client().get_validator_changes().len(), 2);
+}
+
+#[test]
+fn a_failed_write_of_the_height_is_an_error_by_default() {
+    let error = load_height(create_genesis(), Path::new("/dev/full")).unwrap_err().to_string();
+    assert!(error.contains("No space left"), "{error}");
+}

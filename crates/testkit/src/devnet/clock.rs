@@ -21,7 +21,8 @@ impl Node {
         file.write_all_at(&offset_s.to_ne_bytes(), 0)
     }
 
-    pub(super) fn add_clock_environment(&self, command: &mut Command) {
+    /// Gives `command` the node's wall clock.
+    pub fn add_clock_environment(&self, command: &mut Command) {
         if self.get_file_path(LIBRARY_FILE).exists() {
             command.env("LD_PRELOAD", self.get_file_path(LIBRARY_FILE));
             command.env("GERDT_CLOCK_OFFSET_FILE", self.get_file_path(OFFSET_FILE));
