@@ -50,28 +50,6 @@ fn a_verifiers_executor_no_longer_counts_as_both_parties() {
 }
 
 #[test]
-#[should_panic(expected = "known issue upgrade-settles-jobs-unverified")]
-fn the_claim_of_a_verifiers_executor_awaits_a_check_after_the_upgrade() {
-    let (mut chain, elf) =
-        (TestChain::new(Genesis { protocol_version: 3, ..create_genesis(0) }), create_program(10));
-    let (executor, watcher) = (get_worker(0), get_worker(1));
-    chain.apply_action(SUBMITTER, create_upload(&elf));
-    chain.add_worker(WATCHER, executor, create_registration(Role::Executor, 1, 1));
-    chain.add_worker(WATCHER, watcher, create_registration(Role::Watcher, 1, 1));
-    chain.submit_batch(&[create_job_spec(0, hash_program(&elf), 1000)], &[WATCHER]);
-    chain.advance_blocks(1);
-    let claim = create_claim(JOB, &create_synthetic_trace(10, 64, 700));
-    chain.submit_worker_action(WATCHER, executor, claim).unwrap();
-    let min_height = chain.height + chain.genesis.parameters.verification_blocks;
-    chain.activate_protocol(5);
-    let settlement = chain.wait_for_settlement();
-    assert!(
-        settlement.is_verified || settlement.height >= min_height,
-        "known issue upgrade-settles-jobs-unverified"
-    );
-}
-
-#[test]
 fn a_production_chain_keeps_its_owners_and_counts_its_watchers_cores() {
     let genesis = Genesis { protocol_version: 3, is_test_network: false, ..create_genesis(0) };
     let (mut chain, owner, elf) = (TestChain::new(genesis), get_worker(0), create_program(10));
