@@ -237,6 +237,10 @@ impl StorageClient {
                 _ = hedge_timer.tick() => {
                     unanswered_indexes.iter().for_each(|&index| _ = self.record_timeout(index));
                     if counter.take_count() < min_bytes * unanswered_indexes.len() { hedge_count += 2 * missing_count - 1; }
+                    // The request to a frozen validator can outlast `busy_deadline`.
+                    if order.len() == 0 && Instant::now() < busy_deadline {
+                        order = std::mem::take(&mut busy_indexes).into_iter();
+                    }
                     continue;
                 }
             };

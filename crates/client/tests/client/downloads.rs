@@ -49,6 +49,28 @@ async fn a_download_waits_for_a_busy_validator_until_its_timeout() {
     }
 }
 
+#[tokio::test]
+async fn a_busy_validator_is_asked_again_while_another_is_frozen() {
+    let frozen_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let busy_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = [&frozen_listener, &busy_listener]
+        .map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let routes = axum::Router::new().fallback(async move || {
+        match request_count.fetch_add(1, Ordering::Relaxed) {
+            0 => Err(axum::http::StatusCode::SERVICE_UNAVAILABLE),
+            _ => Ok(encode(&vec![7u8])),
+        }
+    });
+    tokio::spawn(axum::serve(busy_listener, routes).into_future());
+    let client = Client::new(create_genesis(), ClientOptions::default()).unwrap();
+    // The request to the frozen validator times out after 15 s.
+    let storage =
+        StorageClient::new(client, urls.into()).with_busy_timeout(Duration::from_secs(14));
+    let (id, hash) = (ChunkId { manifest_id: Hash([0; 32]), index: 0 }, hash_stored_bytes(&[7]));
+    assert_eq!(run_with_timeout(storage.download_chunk(id, hash, true)).await, Some(vec![7]));
+}
+
 /// A lookup on a blocking thread would delay the disk, and the shutdown of the runtime.
 #[test]
 fn name_lookups_use_no_blocking_thread_of_the_runtime() {
