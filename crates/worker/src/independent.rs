@@ -5,10 +5,12 @@
 //! own. If it is late or lacks the bond, it extends the window (C10). The ordinary daemon runs beside it
 //! and plays the games of its claims on idle cores.
 
+mod budget;
 mod challenges;
 mod discovery;
 mod executions;
 mod extensions;
+mod inputs;
 mod resume;
 mod trace_writer;
 mod traces;
@@ -19,7 +21,7 @@ use std::{ops::Bound, path::PathBuf, sync::Arc, time::Duration};
 
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_types::limits::MAX_EXTENSION_COUNT;
-use gerdt_types::tables::{Claims, Jobs, Table};
+use gerdt_types::tables::{Jobs, Table};
 use gerdt_types::{
     AccountId, BatchNumber, Claim, Hash, Height, JobId, JobTerms, KeyRange, Role, Trace,
 };
@@ -30,9 +32,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::requests::skip_outage;
 use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
+use budget::{Backlog, BacklogJob, compute_claim_cost};
 use discovery::{Discovery, JobFinder, SelectedJob, UnreadBatches};
 use executions::{ExecutionGuard, ExecutionQueue, PartialSpec};
-use extensions::{Backlog, DueJob, repeat_extensions};
+use extensions::{ClaimPermissions, fetch_claims_and_account, repeat_extensions};
 use resume::ResumeState;
 use trace_writer::{TraceWriter, WriteStatus};
 use traces::TraceStore;
@@ -104,6 +107,8 @@ struct WatchedJob {
     compared_count: u32,
     /// Repeats this watcher's claim until the ledger has it.
     claim_sender: Option<AbortOnDropHandle<()>>,
+    /// False while the bond of that claim would take the funds of another lie.
+    claim_permission: watch::Sender<bool>,
 }
 
 impl WatchedJob {
@@ -113,6 +118,10 @@ impl WatchedJob {
             .borrow()
             .unwrap_or(Height::MAX)
             .saturating_sub(self.terms.window_blocks)
+    }
+
+    fn has_pending_claim(&self) -> bool {
+        self.claim_sender.as_ref().is_some_and(|sender| !sender.is_finished())
     }
 
     fn has_unsaved_trace(&self) -> bool {
@@ -131,7 +140,7 @@ struct Watcher {
     page_start: Option<JobId>,
     closing_jobs: watch::Receiver<BTreeSet<JobId>>,
     executions: ExecutionQueue,
-    backlog: watch::Sender<Backlog>,
+    backlog: watch::Sender<(Backlog, ClaimPermissions)>,
     traces: TraceWriter,
     settled: Coverage,
     contradicted_batches: BTreeSet<BatchNumber>,
@@ -162,7 +171,7 @@ pub async fn run_independent_watcher(
     let (closing_job_sender, closing_jobs) = watch::channel(BTreeSet::new());
     let finder = tokio::spawn(finder.run_polls(sender, closing_job_sender));
     let (shared_signer, (backlog, backlogs)) =
-        (Arc::new(signer.clone()), watch::channel(Backlog::default()));
+        (Arc::new(signer.clone()), watch::channel(Default::default()));
     let extender =
         repeat_extensions(client.clone(), shared_signer.clone(), core_count as u64, backlogs);
     let _extender = AbortOnDropHandle::new(tokio::spawn(extender));
@@ -290,9 +299,16 @@ impl Watcher {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
             job.has_claim = Some(record.defender.is_some());
             job.deadline_height.send_replace(record.window_deadline_height);
-            if let Some(settlement) = record.settlement {
+            // The saved trace of a settled job is verified by an execution attempt.
+            let is_verifying = record.settlement.is_some()
+                && job.trace.is_none()
+                && job.spec.has_unverified_trace();
+            if is_verifying {
+                job.has_claim = Some(false);
+            }
+            if let Some(settlement) = record.settlement.as_ref().filter(|_| !is_verifying) {
                 self.record_settlement(id, settlement.trace_digest);
-            } else if record.has_ended() {
+            } else if record.has_ended() && !is_verifying {
                 self.jobs.remove(&id);
                 self.traces.delete_trace(id);
             } else if job.execution.is_none() && job.trace.is_none() {
@@ -332,41 +348,41 @@ impl Watcher {
     /// An extension needs as long as a challenge to reach the validators: `base_window_blocks`.
     fn update_backlog(&mut self) {
         let base_window_blocks = self.client.get_genesis().parameters.base_window_blocks;
-        let mut backlog = Backlog::default();
-        for (id, job) in &mut self.jobs {
-            let is_pending = job.claim_sender.as_ref().is_some_and(|sender| !sender.is_finished());
-            backlog.pending_bonds.extend(is_pending.then_some((*id, job.terms.bond)));
+        let (mut backlog, mut permissions) = (Backlog::default(), ClaimPermissions::new());
+        for (&id, job) in &mut self.jobs {
+            let is_pending = job.has_pending_claim();
             let has_grace = !is_pending && job.due_heights.is_empty();
             let grace_blocks = if has_grace { base_window_blocks / GRACE_DIVISOR } else { 0 };
-            if (job.trace.is_none() || is_pending)
-                && job.has_claim == Some(true)
-                && let Some(deadline_height) = *job.deadline_height.borrow()
-                && deadline_height + grace_blocks <= self.height + base_window_blocks
-            {
-                job.due_heights.insert(deadline_height);
-                let count = job.due_heights.len().min(MAX_EXTENSION_COUNT.into()) as u8;
-                backlog.due_jobs.push(DueJob {
-                    id: *id,
-                    deadline_height,
-                    limit: job.spec.fields.limit,
-                    terms: job.terms,
-                    earlier_count: count - 1,
-                });
+            let due_height = job.deadline_height.borrow().filter(|deadline_height| {
+                (job.trace.is_none() || is_pending)
+                    && job.has_claim == Some(true)
+                    && deadline_height + grace_blocks <= self.height + base_window_blocks
+            });
+            job.due_heights.extend(due_height);
+            let earlier_count = job.due_heights.len() - usize::from(due_height.is_some());
+            let earlier_count = earlier_count.min(MAX_EXTENSION_COUNT.into()) as u8;
+            let (limit, terms) = (job.spec.fields.limit, job.terms);
+            let entry = BacklogJob { id, due_height, limit, terms, earlier_count };
+            if is_pending {
+                backlog.lies.push(entry);
+                permissions.insert(id, job.claim_permission.clone());
+            } else if due_height.is_some() {
+                backlog.unexecuted_jobs.push(entry);
             } else if job.claim_sender.is_none() {
-                backlog.max_replay_share =
-                    backlog.max_replay_share.max(Some(job.terms.replay_share));
+                backlog.max_replay_share = backlog.max_replay_share.max(Some(terms.replay_share));
             }
         }
-        self.backlog.send_replace(backlog);
+        self.backlog.send_replace((backlog, permissions));
     }
 
     /// A right leading trace is no reason to abstain, because its owner can lose on purpose (D3).
     async fn compare_claims(&mut self, ids: Vec<JobId>) -> Result<(), ClientError> {
-        let ranges = ids.iter().map(Claims::get_prefix_range).collect();
-        for (rows, id) in self.client.read_ranges(ranges).await?.value.iter().zip(ids) {
+        let (claim_lists, account) =
+            fetch_claims_and_account(&self.client, &ids, self.signer.get_account()).await?;
+        for (claims, id) in claim_lists.into_iter().zip(ids) {
             let job = self.jobs.get_mut(&id).expect("the caller found the job");
             let trace = job.trace.as_ref().expect("the caller found the trace");
-            let (claims, digest) = (decode_rows::<Claims>(rows)?, trace.compute_digest());
+            let digest = trace.compute_digest();
             job.compared_count = claims.len() as u32;
             let is_wrong =
                 |claim: &Claim| claim.eliminated_by.is_none() && claim.trace_digest != digest;
@@ -377,10 +393,23 @@ impl Watcher {
                 tracing::warn!(job = %id, name = job.spec.fields.name, "a standing trace differs; claiming");
                 let (client, signer) = (self.client.clone(), self.signer.clone());
                 let deadline_height = job.deadline_height.subscribe();
-                let sender =
-                    challenges::repeat_claim(client, signer, id, trace.clone(), deadline_height);
+                let (trace, permission) = (trace.clone(), job.claim_permission.subscribe());
+                let sender = challenges::repeat_claim(
+                    client,
+                    signer,
+                    id,
+                    trace,
+                    deadline_height,
+                    permission,
+                );
                 job.claim_sender = Some(AbortOnDropHandle::new(tokio::spawn(sender)));
             }
+        }
+        // No spending plan defers these claims, so they need not wait for one.
+        let lies = Vec::from_iter(self.jobs.values().filter(|job| job.has_pending_claim()));
+        let costs = lies.iter().map(|job| compute_claim_cost(&job.terms));
+        if lies.len() == 1 || costs.fold(0, u64::saturating_add) <= account.balance.0 {
+            lies.iter().for_each(|job| _ = job.claim_permission.send_replace(true));
         }
         Ok(())
     }
@@ -444,6 +473,7 @@ impl From<SelectedJob> for WatchedJob {
             due_heights: BTreeSet::new(),
             compared_count: 0,
             claim_sender: None,
+            claim_permission: watch::Sender::new(false),
         }
     }
 }

@@ -13,19 +13,20 @@ use crate::{requests::send_actions, view::CHALLENGE_ATTEMPT};
 pub(super) const RESEND_INTERVAL: Duration = Duration::from_millis(MAX_RESEND_INTERVAL_MS * 5 / 6);
 
 /// Sends the claim to every validator at the pace that T3 requires, until the task is aborted.
-/// `deadline_height` follows the job's window.
+/// `deadline_height` follows the job's window. Nothing is sent while `permission` is false.
 pub(super) async fn repeat_claim(
     client: Client,
     signer: Arc<Signer>,
     job: JobId,
     trace: Trace,
     deadline_height: watch::Receiver<Option<Height>>,
+    mut permission: watch::Receiver<bool>,
 ) {
     let action = Action::Claim { job, trace: TraceReference::Full(trace.into()), shards: None };
     let chain_id = client.get_chain_id();
     let claim = Transaction::sign(&chain_id, &signer.key, signer.principal, None, action.clone());
     let mut was_in_time = None;
-    loop {
+    while permission.wait_for(|&is_permitted| is_permitted).await.is_ok() {
         let send = async {
             send_actions(&client, &signer, vec![action.clone()], CHALLENGE_ATTEMPT).await;
             if was_in_time != Some(true)

@@ -5,7 +5,7 @@ use std::{convert::Infallible, ops::Range, time::Duration};
 
 use gerdt_client::{Client, ClientError, decode_rows};
 use gerdt_types::tables::{
-    BatchNames, Batches, DeclaredRates, JobHeaders, JobSpecs, ProgramCaps, Table,
+    BatchNames, Batches, DeclaredRates, JobHeaders, JobSpecs, Jobs, ProgramCaps, Table,
 };
 use gerdt_types::{
     Batch, BatchNumber, JobId, JobSpec, JobTerms, KeyRange, ProgramRates, Row, Trace,
@@ -238,6 +238,7 @@ impl JobFinder {
                 }
             }
         }
+        let job_ranges = self.read_admitted_ranges(&batches, job_ranges).await?;
         let jobs = self.read_jobs(&batches, job_ranges).await?;
         let mut progress = self.progress.lock();
         for (number, batch) in batches {
@@ -273,7 +274,33 @@ impl JobFinder {
         self.read_jobs(&batches, job_ranges).await
     }
 
-    /// Returns the jobs in `job_ranges`, without downloading a large input.
+    /// Returns the parts of `job_ranges`, which lie in `batches`, whose jobs are admitted.
+    async fn read_admitted_ranges(
+        &self,
+        batches: &BTreeMap<BatchNumber, Batch>,
+        job_ranges: Vec<JobRange>,
+    ) -> Result<Vec<JobRange>, ClientError> {
+        let (mut admitted_ranges, open_ranges): (Vec<_>, Vec<_>) = job_ranges
+            .into_iter()
+            .partition(|(number, _)| batches[number].added_count == batches[number].spec.job_count);
+        if open_ranges.is_empty() {
+            return Ok(admitted_ranges);
+        }
+        // Jobs are admitted in any order, so `added_count` is no bound on their indexes.
+        let key_ranges = open_ranges.iter().map(encode_job_range::<Jobs>).collect();
+        let rows = decode_rows::<Jobs>(&self.client.read_ranges(key_ranges).await?.value.concat())?;
+        let runs = rows.chunk_by(|(left, _), (right, _)| {
+            left.batch == right.batch && left.index + 1 == right.index
+        });
+        admitted_ranges.extend(runs.map(|run| {
+            let JobId { batch, index } = run[0].0;
+            (batch, index..index + run.len() as u32)
+        }));
+        Ok(admitted_ranges)
+    }
+
+    /// Returns the jobs in `job_ranges`, without downloading a large input. They must be admitted,
+    /// because only then does a missing header imply a small input.
     async fn read_specs(
         &self,
         job_ranges: Vec<JobRange>,
@@ -359,13 +386,18 @@ impl JobFinder {
         let numbers = BTreeSet::from_iter(specs.iter().map(|(id, _)| id.batch));
         let (store, numbers) = (self.traces.clone(), &numbers & &self.verdict_batches);
         let saved_specs = specs.into_iter().filter(|(id, _)| self.saved_jobs.contains(id));
-        let jobs =
-            Vec::from_iter(saved_specs.map(|(&id, spec)| {
-                (id, spec.fields.clone(), batches[&id.batch].spec.machine_version)
-            }));
+        let jobs = Vec::from_iter(
+            saved_specs
+                .map(|(&id, spec)| (id, spec.clone(), batches[&id.batch].spec.machine_version)),
+        );
         let task = tokio::task::spawn_blocking(move || {
             let traces = (jobs.into_iter()).filter_map(|(id, spec, version)| {
-                Some((id, store.load_trace(id, &spec, version)?))
+                let saved_trace = store.read_trace(id, version)?;
+                let trace = saved_trace.verify_checksum(&spec.fields);
+                if trace.is_none() && !spec.has_input && saved_trace.allows_format_1() {
+                    spec.set_unverified_trace(saved_trace);
+                }
+                Some((id, trace?))
             });
             let verdicts = numbers.into_iter().map(|number| (number, store.load_verdicts(number)));
             SavedState { traces: traces.collect(), verdicts: verdicts.collect() }

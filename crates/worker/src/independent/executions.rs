@@ -6,12 +6,15 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use gerdt_engine::{Cancellation, ComputePool, EngineError, Execution, Priority};
-use gerdt_types::{JobId, JobSpec, Trace, tables::JobSpecs};
+use gerdt_types::{JobId, JobSpec, Trace};
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::inputs::{InputQueue, QueuedInput};
 use super::trace_writer::{TraceWriter, WriteStatus};
+use super::traces::UnverifiedTrace;
 use crate::{WorkerError, WorkerRuntime};
 
 /// A job whose execution has ended, with its trace unless the attempt has failed.
@@ -22,12 +25,29 @@ type ExecutionResult = (JobId, Option<(Trace, WriteStatus)>);
 #[derive(Clone)]
 pub(super) struct PartialSpec {
     pub fields: Arc<JobSpec>,
-    has_input: bool,
+    pub has_input: bool,
+    /// A saved trace that only the input can verify. It is removed if its checksum differs.
+    unverified_trace: Arc<Mutex<Option<Box<UnverifiedTrace>>>>,
 }
 
 impl PartialSpec {
     pub fn new(fields: JobSpec, has_input: bool) -> Self {
-        Self { fields: fields.into(), has_input }
+        Self { fields: fields.into(), has_input, unverified_trace: Arc::default() }
+    }
+
+    pub fn set_unverified_trace(&self, trace: UnverifiedTrace) {
+        *self.unverified_trace.lock() = Some(trace.into());
+    }
+
+    pub fn has_unverified_trace(&self) -> bool {
+        self.unverified_trace.lock().is_some()
+    }
+
+    fn verify_saved_trace(&self, full_spec: &JobSpec) -> Option<Trace> {
+        let mut saved_trace = self.unverified_trace.lock();
+        let trace = saved_trace.as_ref()?.verify_checksum(full_spec);
+        saved_trace.take_if(|_| trace.is_none());
+        trace
     }
 }
 
@@ -35,6 +55,8 @@ impl PartialSpec {
 struct Attempt {
     id: JobId,
     spec: PartialSpec,
+    /// Present unless `spec` has the input.
+    input: Option<QueuedInput>,
     /// What the windows of later jobs allow for this one (C9).
     checking_time: Duration,
     has_claim: AtomicBool,
@@ -72,6 +94,7 @@ pub(super) struct ExecutionQueue {
     jobs: UnboundedSender<Arc<Attempt>>,
     late_jobs: watch::Sender<Vec<Arc<Attempt>>>,
     results: UnboundedReceiver<ExecutionResult>,
+    inputs: InputQueue,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -79,6 +102,7 @@ impl ExecutionQueue {
     pub fn start(runtime: Arc<WorkerRuntime>, traces: TraceWriter, core_count: usize) -> Self {
         let ((jobs, job_receiver), (result_sender, results)) = (unbounded(), unbounded());
         let late_jobs = watch::Sender::default();
+        let inputs = InputQueue::start(runtime.client.clone());
         let runner = JobRunner {
             runtime,
             traces,
@@ -89,7 +113,7 @@ impl ExecutionQueue {
         let task = async move {
             job_receiver.for_each_concurrent(core_count, |job| runner.run_on_core(job)).await
         };
-        Self { jobs, late_jobs, results, _task: AbortOnDropHandle::new(tokio::spawn(task)) }
+        Self { jobs, late_jobs, results, inputs, _task: AbortOnDropHandle::new(tokio::spawn(task)) }
     }
 
     /// Queues one attempt, so that a job that keeps failing holds no core.
@@ -102,6 +126,7 @@ impl ExecutionQueue {
         let (has_claim, is_started, token, cancellation) = Default::default();
         let job = Arc::new(Attempt {
             id,
+            input: (!spec.has_input).then(|| self.inputs.push_job(id)),
             spec,
             checking_time,
             has_claim,
@@ -202,15 +227,18 @@ impl JobRunner {
 
 async fn execute_job(
     runtime: &WorkerRuntime,
-    Attempt { id, spec, cancellation, .. }: &Attempt,
+    Attempt { id, spec, input, cancellation, .. }: &Attempt,
     pool: &ComputePool,
 ) -> Result<Trace, WorkerError> {
-    let spec = match spec.has_input {
-        true => &*spec.fields,
-        false => &(runtime.client.get_row::<JobSpecs>(id).await?.value)
-            .expect("the ledger keeps the specification of every job"),
+    let full_spec = match input {
+        None => &*spec.fields,
+        Some(input) => &input.fetch_spec(&runtime.client).await?,
     };
-    Ok(compute_trace(pool, runtime.load_execution(*id, spec).await?, cancellation.clone()).await?)
+    if let Some(trace) = spec.verify_saved_trace(full_spec) {
+        return Ok(trace);
+    }
+    let execution = runtime.load_execution(*id, full_spec).await?;
+    Ok(compute_trace(pool, execution, cancellation.clone()).await?)
 }
 
 /// Pauses games and start states. A late move only escalates (D4), but a late trace misses a window.

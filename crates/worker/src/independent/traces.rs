@@ -33,6 +33,27 @@ pub(super) struct TraceStore {
     engine: Engine,
 }
 
+/// The content of a trace file. In format 1, its checksum also covers a large input.
+pub(super) struct UnverifiedTrace {
+    store: TraceStore,
+    machine_version: u32,
+    checksum: Hash,
+    trace: Trace,
+}
+
+impl UnverifiedTrace {
+    pub fn allows_format_1(&self) -> bool {
+        self.machine_version < MachineVersion::V3 as u32
+    }
+
+    /// Returns the trace if it is undamaged and was saved for `spec`.
+    pub fn verify_checksum(&self, spec: &JobSpec) -> Option<Trace> {
+        let has_format = |tag| self.checksum == self.store.compute_checksum(tag, spec, &self.trace);
+        (has_format(FORMAT_TAG) || (self.allows_format_1() && has_format(FORMAT_1_TAG)))
+            .then(|| self.trace.clone())
+    }
+}
+
 impl TraceStore {
     pub fn open(data_dir: &Path, chain_id: ChainId, engine: Engine) -> Result<Self, FileError> {
         let [directory, verdict_directory] =
@@ -50,11 +71,9 @@ impl TraceStore {
         }
     }
 
-    pub fn load_trace(&self, job: JobId, spec: &JobSpec, machine_version: u32) -> Option<Trace> {
-        let (checksum, trace): (Hash, Trace) = decode(&fs::read(self.get_path(job)).ok()?).ok()?;
-        let has_format = |tag| checksum == self.compute_checksum(tag, spec, &trace);
-        let allows_format_1 = machine_version < MachineVersion::V3 as u32;
-        (has_format(FORMAT_TAG) || (allows_format_1 && has_format(FORMAT_1_TAG))).then_some(trace)
+    pub fn read_trace(&self, job: JobId, machine_version: u32) -> Option<UnverifiedTrace> {
+        let (checksum, trace) = decode(&fs::read(self.get_path(job)).ok()?).ok()?;
+        Some(UnverifiedTrace { store: self.clone(), machine_version, checksum, trace })
     }
 
     /// After an error, the next start finds the file again.
@@ -134,6 +153,12 @@ mod tests {
     use gerdt_types::Amount;
 
     use super::*;
+
+    impl TraceStore {
+        fn load_trace(&self, job: JobId, spec: &JobSpec, machine_version: u32) -> Option<Trace> {
+            self.read_trace(job, machine_version)?.verify_checksum(spec)
+        }
+    }
 
     #[test]
     fn a_trace_is_loaded_only_undamaged_and_for_its_chain_engine_and_job() {

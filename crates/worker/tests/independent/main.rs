@@ -5,8 +5,10 @@
 mod mock;
 
 mod decoys;
+mod inputs;
 mod leases;
 mod outages;
+mod reserves;
 mod slow_disk;
 mod slow_jobs;
 

@@ -1,0 +1,101 @@
+//! Jobs whose inputs are too large for their headers (C1).
+
+use std::sync::atomic::AtomicBool;
+
+use super::*;
+
+fn create_large_spec(fixture: &Fixture, index: u32, beneficiary: &str) -> JobSpec {
+    let input = vec![7; limits::MAX_SMALL_INPUT_BYTES + 1];
+    JobSpec { input, ..fixture.create_spec(index, beneficiary) }
+}
+
+#[tokio::test]
+async fn the_inputs_of_queued_jobs_share_requests() {
+    const JOB_COUNT: u32 = 1000;
+    let fixture = Fixture::start().await;
+    let specs =
+        (0..JOB_COUNT).map(|index| create_large_spec(&fixture, index, SELECTED_BENEFICIARY));
+    fixture.apply_actions(OWNER, create_batch_actions(0, &Vec::from_iter(specs)));
+    // The repetitions of a request have the same first key.
+    let first_keys = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+    let keys = first_keys.clone();
+    fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        let range = query.ranges.iter().find(|range| range.start[0] == JobSpecs::ID);
+        keys.lock().extend(range.map(|range| range.start.clone()));
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == JOB_COUNT as usize).await;
+    let request_count = first_keys.lock().len();
+    assert!(request_count < JOB_COUNT as usize / 4, "{request_count} requests");
+
+    let last_job = JobId { index: JOB_COUNT - 1, ..JOB };
+    fixture.apply_actions(OWNER, [Action::AbortJobs { batch: 0, first_index: 0, job_count: 500 }]);
+    fixture
+        .apply_actions(OWNER, [Action::AbortJobs { batch: 0, first_index: 500, job_count: 499 }]);
+    fixture.claim_payout(last_job, 42);
+    fixture.settle_job(last_job);
+    watcher.wait_for_coverage(|coverage| coverage.confirmed_count == 1).await;
+}
+
+#[tokio::test]
+async fn a_job_that_is_admitted_during_a_poll_is_read_without_its_input() {
+    let fixture = Fixture::start().await;
+    let specs =
+        [create_large_spec(&fixture, 0, "other"), fixture.create_spec(1, SELECTED_BENEFICIARY)];
+    let [large_addition, small_addition] = [0, 1].map(|first_index| Action::AddJobs {
+        batch: 0,
+        first_index,
+        jobs: vec![specs[first_index as usize].clone()],
+    });
+    fixture.apply_actions(OWNER, [create_batch_actions(0, &specs).remove(0), small_addition]);
+    let old_height = fixture.network.chain.lock().get_height();
+    fixture.apply_actions(OWNER, [large_addition]);
+    // The large job appears with the first read of specifications.
+    let (is_admitted, is_input_read) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
+    let flag = is_input_read.clone();
+    fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        for range in &query.ranges {
+            is_admitted.fetch_or(range.start[0] == JobSpecs::ID, Ordering::Relaxed);
+            flag.fetch_or(range.contains(&JobSpecs::encode_key(&JOB)), Ordering::Relaxed);
+        }
+        let is_new = is_admitted.load(Ordering::Relaxed);
+        encode(&chain.create_reply(if is_new { chain.get_height() } else { old_height }, query))
+    })));
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    assert!(!is_input_read.load(Ordering::Relaxed));
+}
+
+#[tokio::test]
+async fn a_trace_of_release_0_4_0_decides_a_settled_job_only_if_its_checksum_matches() {
+    let confirmed = Coverage { confirmed_count: 1, ..Coverage::default() };
+    let missed = Coverage { missed_count: 1, ..Coverage::default() };
+    let engine = WorkerConfig::default().engine.to_string();
+    for (engine, expected) in [(engine, confirmed), ("other".into(), missed)] {
+        let fixture = Fixture::start().await;
+        let spec = create_large_spec(&fixture, 0, SELECTED_BENEFICIARY);
+        let mut actions = create_batch_actions(0, std::slice::from_ref(&spec));
+        let Action::CreateBatch(batch) = &mut actions[0] else { unreachable!() };
+        batch.machine_version = 2;
+        fixture.apply_actions(OWNER, actions);
+        let mut watcher = fixture.start_watcher(&["night-0"]).await;
+        watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+        drop(watcher);
+
+        let path = fixture.directory.path().join("data/traces/0-0");
+        let (_, trace): (Hash, Trace) = decode(&std::fs::read(&path).unwrap()).unwrap();
+        let chain_id = fixture.network.chain.lock().genesis.compute_chain_id();
+        let checksum = hash_value("saved trace v1", &(chain_id, engine, &spec, &trace));
+        std::fs::write(path, encode(&(checksum, &trace))).unwrap();
+        let trace = TraceReference::Full(trace.into());
+        fixture.apply_actions(EXECUTOR, [Action::Claim { job: JOB, trace, shards: None }]);
+        assert_eq!(fixture.get_job(JOB).claim_count, 1);
+        fixture.settle_job(JOB);
+        // Without the program, only the saved trace can confirm the job.
+        fixture.block_reads(|range| range.start[0] == Programs::ID);
+        let mut watcher = fixture.start_watcher(&["night-0"]).await;
+        let is_settled = |coverage: &Coverage| [confirmed, missed].contains(coverage);
+        assert_eq!(watcher.wait_for_coverage(is_settled).await, expected);
+    }
+}

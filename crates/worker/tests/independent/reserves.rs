@@ -1,0 +1,39 @@
+//! A watcher whose funds suffice for the extensions of [`JOB`] must not spend them on [`OTHER_JOB`].
+
+use super::*;
+
+const OTHER_JOB: JobId = JobId { index: 1, ..JOB };
+
+/// Starts a chain on which the watcher has `balance_percent` percent of `min_bond`, and returns
+/// two jobs whose bonds are ten times `min_bond`.
+async fn start_chain(balance_percent: u64) -> (Fixture, [JobSpec; 2]) {
+    let mut genesis = create_genesis();
+    let Parameters { min_bond, limit_to_bond_ratio, .. } = genesis.parameters;
+    let balance = Amount(min_bond.0 * balance_percent / 100);
+    genesis.balances.insert(create_signer(WATCHER).get_account(), balance);
+    let fixture = Fixture::start_with_genesis(genesis).await;
+    let limit = Amount(9 * min_bond.0 * limit_to_bond_ratio);
+    let specs =
+        [0, 1].map(|index| JobSpec { limit, ..fixture.create_spec(index, SELECTED_BENEFICIARY) });
+    (fixture, specs)
+}
+
+#[tokio::test]
+async fn a_bond_waits_until_it_leaves_the_extensions_of_another_lie() {
+    let (fixture, specs) = start_chain(1050).await;
+    fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 2).await;
+    [JOB, OTHER_JOB].into_iter().for_each(|job| fixture.claim_payout(job, 7));
+    for _ in 0..3 {
+        watcher.wait_for_coverage(|coverage| coverage.challenged_count == 2).await;
+        fixture.include_extension().await;
+        assert_eq!([JOB, OTHER_JOB].map(|job| fixture.get_job(job).claim_count), [1, 1]);
+    }
+    let (recipient, amount) = (create_signer(WATCHER).get_account(), specs[0].limit);
+    let transfer = Action::NamedTransfer { name: "deposit".into(), recipient, amount };
+    fixture.apply_actions(OWNER, [transfer]);
+    while [JOB, OTHER_JOB].iter().any(|&job| fixture.get_job(job).claim_count == 1) {
+        fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
+    }
+}
