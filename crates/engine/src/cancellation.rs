@@ -21,6 +21,8 @@ struct SharedFlags {
 struct Flags {
     is_cancelled: bool,
     is_paused: bool,
+    /// The active runs that wait for a [`PriorityInheritanceMutex`] of this run.
+    waiter_count: usize,
 }
 
 impl Cancellation {
@@ -52,19 +54,37 @@ impl Cancellation {
     /// Blocks while paused, and fails if cancelled.
     pub(crate) fn ensure_active(&self) -> Result<(), EngineError> {
         let mut flags = self.0.flags.lock();
-        self.0.changed.wait_while(&mut flags, |flags| flags.is_paused && !flags.is_cancelled);
+        self.0.changed.wait_while(&mut flags, |flags| {
+            flags.is_paused && flags.waiter_count == 0 && !flags.is_cancelled
+        });
         if flags.is_cancelled { Err(EngineError::Cancelled) } else { Ok(()) }
     }
+}
 
-    /// Waits for `mutex`, which another run may hold for minutes, unless this run is cancelled.
-    pub(crate) fn lock_mutex<'a, T>(
+/// A mutex that a run may hold for minutes. While an active run waits for it, its owner ignores a
+/// pause, because the waiting run may have taken the owner's core.
+#[derive(Default)]
+pub(crate) struct PriorityInheritanceMutex<T> {
+    value: Mutex<T>,
+    /// The latest run that has locked `value`.
+    owner: Mutex<Cancellation>,
+}
+
+impl<T> PriorityInheritanceMutex<T> {
+    /// Waits for the value, unless `cancellation` is cancelled.
+    pub fn lock_value(
         &self,
-        mutex: &'a Mutex<T>,
-    ) -> Result<MutexGuard<'a, T>, EngineError> {
+        cancellation: &Cancellation,
+    ) -> Result<MutexGuard<'_, T>, EngineError> {
         const POLL_INTERVAL: Duration = Duration::from_millis(10);
         loop {
-            self.ensure_active()?;
-            if let Some(guard) = mutex.try_lock_for(POLL_INTERVAL) {
+            cancellation.ensure_active()?;
+            let owner = self.owner.lock().clone();
+            owner.update_flags(|flags| flags.waiter_count += 1);
+            let guard = self.value.try_lock_for(POLL_INTERVAL);
+            owner.update_flags(|flags| flags.waiter_count -= 1);
+            if let Some(guard) = guard {
+                *self.owner.lock() = cancellation.clone();
                 return Ok(guard);
             }
         }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 #[cfg(feature = "forgery")]
 use crate::Alteration;
+use crate::cancellation::PriorityInheritanceMutex;
 use crate::dissection::{MAX_LOGGED_STEPS, MAX_PARTIAL_SNAPSHOT_STEPS, list_nested_steps};
 use crate::instance::Instance;
 use crate::snapshot::CHUNK_BYTES;
@@ -67,14 +68,14 @@ struct Run {
 pub struct ExecutionCache {
     snapshots: CachePartition,
     /// Locked during the first run, so that concurrent callers share it.
-    trace: Mutex<Option<Trace>>,
+    trace: PriorityInheritanceMutex<Option<Trace>>,
     commitment_time: Mutex<Duration>,
 }
 
 impl ExecutionCache {
     pub fn new(config: &MachineConfig, cache: Arc<SnapshotCache>) -> Arc<Self> {
         let snapshots = CachePartition::new(cache, config.data);
-        Arc::new(Self { snapshots, trace: Mutex::default(), commitment_time: Mutex::default() })
+        Arc::new(Self { snapshots, trace: Default::default(), commitment_time: Mutex::default() })
     }
 
     /// Frees the snapshots. Later requests compute their states again.
@@ -258,7 +259,7 @@ impl Run {
         &self,
         cancellation: &Cancellation,
     ) -> Result<(Trace, Option<Instance>), EngineError> {
-        let mut known_trace = cancellation.lock_mutex(&self.cache.trace)?;
+        let mut known_trace = self.cache.trace.lock_value(cancellation)?;
         if let Some(trace) = &*known_trace {
             return Ok((trace.clone(), None));
         }

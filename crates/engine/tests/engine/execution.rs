@@ -102,6 +102,26 @@ fn cancellation_stops_a_long_job_within_the_cache_limit() {
 }
 
 #[test]
+fn a_paused_run_continues_while_an_active_run_waits_for_its_trace() {
+    let workload = Workload { kernel: Kernel::Montecarlo, steps: 1 << 31, ..Workload::default() };
+    let cache = Arc::new(SnapshotCache::new(1 << 30));
+    let execution = Execution::new(create_job(workload, 1 << 25), cache.clone()).unwrap();
+    let (paused, active) = (Cancellation::default(), Cancellation::default());
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        let thread = scope.spawn(|| execution.compute_trace(&paused).unwrap());
+        while cache.get_size_bytes() == 0 && !thread.is_finished() {
+            std::thread::yield_now();
+        }
+        paused.pause();
+        scope.spawn(|| sender.send(execution.compute_trace(&active).unwrap()).unwrap());
+        let output = receiver.recv_timeout(std::time::Duration::from_secs(120));
+        paused.resume();
+        assert_eq!(output.expect("the active run is deadlocked"), thread.join().unwrap());
+    });
+}
+
+#[test]
 fn a_cached_machine_keeps_its_data_file_only_if_the_cache_can_hold_it() {
     for (capacity_bytes, expected) in [(16 << 20, false), (256 << 20, true)] {
         let data = Arc::new(gerdt_vm::SharedData::new(vec![1; 16 << 20]).unwrap());
