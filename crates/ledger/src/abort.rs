@@ -47,7 +47,7 @@ impl Ledger<'_> {
         for late in std::mem::take(&mut job.state.get_schedule_mut().late_leases) {
             self.change_bond(&late.lease.account, late.reserved_bond, Amount::ZERO)?;
         }
-        self.resolve_held_penalty(&mut job, false)?;
+        self.resolve_held_penalty(&mut job, &[])?;
         let mut batch = self.get_existing_row::<Batches>(&id.batch)?;
         batch.settled_count += 1;
         batch.escrow -= escrow;

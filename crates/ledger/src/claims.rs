@@ -192,7 +192,7 @@ impl Ledger<'_> {
         job.record.claim_count += 1;
         job.record.first_claim_height.get_or_insert(self.height);
         self.record_execution(&mut job, claim.worker);
-        self.resolve_held_penalty(&mut job, true)?;
+        self.extend_superseded_leases(&mut job);
         self.end_account_leases(&mut job, claim.account)?;
         self.change_bond(&claim.account, Amount::ZERO, claim.bond)?;
         self.update_lien(&job, &claim, true)?;

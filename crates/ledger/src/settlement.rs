@@ -45,8 +45,9 @@ impl Ledger<'_> {
             job.record.last_elimination_height = Some(self.height);
             job.record.defender = self.find_oldest_claim(job.id, trace_digest)?;
         }
-        self.resolve_held_penalty(job, false)?;
         let run_claims = self.find_run_claims(job, trace_digest)?;
+        let candidates = Vec::from_iter(run_claims.iter().flatten().map(|(_, account)| *account));
+        self.resolve_held_penalty(job, &candidates)?;
         let is_self_verified =
             job.state.schedule.0.as_ref().is_some_and(|schedule| schedule.is_self_verified);
         let have_verifiers_agreed = run_claims.len() > 1 && !run_claims[1..].contains(&None);
@@ -65,7 +66,6 @@ impl Ledger<'_> {
         let (status, payout) = settle_outcome(&outcome, limit, self.protocol_version);
         job.record.status = status;
         let owner = self.release_escrow(job, limit, payout)?;
-        let candidates = run_claims.iter().flatten().map(|(_, account)| *account).collect();
         let fee = UnpaidFee { amount: job.state.terms.execution_fee, owner, candidates };
         let uploaders = self.settle_result(job.id, &outcome, fee)?;
         let height = self.height;

@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 const EXPIRY_FACTOR: u64 = 4;
 /// That time doubles with each expiry of a live worker, so that slow workers still finish the job.
 const MAX_DOUBLING_COUNT: u8 = 6;
-/// The same for a settled job (R8), whose retention dead watchers must not use up.
+/// The same for a settled job (R8) under version 4.
 const MAX_SETTLED_DOUBLING_COUNT: u8 = 1;
 /// An expired lease costs at least this multiple of its execution fee.
 const PENALTY_FEE_FACTOR: u64 = 2;
@@ -85,25 +85,19 @@ impl JobEntry {
             occupies_slot: true,
         });
     }
-
-    /// Returns the height at which a lease that is late at `late_height` expires.
-    fn compute_expiry_height(
-        &self,
-        run_index: usize,
-        height: Height,
-        late_height: Height,
-    ) -> Height {
-        let doubling_count =
-            self.state.runs[run_index].expiry_count.min(match self.record.settlement {
-                Some(_) => MAX_SETTLED_DOUBLING_COUNT,
-                None => MAX_DOUBLING_COUNT,
-            });
-        let factor = if is_planted!(LateLeaseExpires) { 1 } else { EXPIRY_FACTOR };
-        height + ((factor * (late_height - height)) << doubling_count)
-    }
 }
 
 impl Ledger<'_> {
+    /// Returns the time after which a lease expires, over the time after which it is late.
+    fn compute_expiry_factor(&self, job: &JobEntry, run_index: usize) -> u64 {
+        let max_doubling_count = match job.record.settlement {
+            Some(_) if self.protocol_version < 5 => MAX_SETTLED_DOUBLING_COUNT,
+            _ => MAX_DOUBLING_COUNT,
+        };
+        let factor = if is_planted!(LateLeaseExpires) { 1 } else { EXPIRY_FACTOR };
+        factor << job.state.runs[run_index].expiry_count.min(max_doubling_count)
+    }
+
     /// Returns the part of the time after which a lease is late that does not grow with its job.
     pub fn get_base_late_blocks(&self) -> u64 {
         self.rules.base_lease_blocks.div_ceil(2)
@@ -138,7 +132,8 @@ impl Ledger<'_> {
             job.extend_window(height + terms.window_blocks);
         }
         if run_index == 0 {
-            let deadline_height = job.compute_expiry_height(0, height, late_height);
+            let deadline_height =
+                height + self.compute_expiry_factor(&job, 0) * (late_height - height);
             job.record.lease =
                 Some(Lease { account, worker, start_height: height, deadline_height });
             job.state.runs[0].claim = None;
@@ -160,7 +155,8 @@ impl Ledger<'_> {
             return Ok(1);
         };
         job.state.runs[run_index].stage = RunStage::Queued;
-        let deadline_height = job.compute_expiry_height(run_index, height, deadline_height);
+        let deadline_height =
+            height + self.compute_expiry_factor(job, run_index) * (deadline_height - height);
         let (lease, reserved_bond) = match run.pool {
             Pool::Executors => {
                 self.count_failed_lease(job);
@@ -224,14 +220,18 @@ impl Ledger<'_> {
             && late.run_index == 0
             && job.state.leader.is_none()
             && !job.record.has_ended();
-        let late_height = start_height + (deadline_height - start_height) / EXPIRY_FACTOR;
-        let mut is_live = false;
+        // A lower bound, because another expiry may have doubled the factor since.
+        let factor = self.compute_expiry_factor(job, late.run_index.into());
+        let late_height = start_height + (deadline_height - start_height) / factor;
+        let (mut is_live, protocol_version) = (false, self.protocol_version);
         self.update_worker_state(id, |worker, state| {
             // A live worker has registered again since the lease became late.
             is_live = !worker.is_suspended;
-            if may_overrun {
+            if protocol_version >= 5 {
                 // Another lease may have suspended it since, and a draining one does not register.
                 is_live |= worker.last_lease_height > late_height || worker.slot_count == 0;
+            }
+            if may_overrun {
                 // It stays available, so it continues its execution if this block leases it the job again.
                 state.has_failed = true;
             } else {
@@ -273,6 +273,18 @@ impl Ledger<'_> {
             job.state.runs[0].stage = RunStage::Idle;
         }
         self.change_bond(&account, refund, Amount::ZERO)
+    }
+
+    /// Leaves the late executors of `job`, which is getting a standing trace, time to decline (S4).
+    pub fn extend_superseded_leases(&self, job: &mut JobEntry) {
+        if self.protocol_version < 5 || job.state.leader.is_some() {
+            return;
+        }
+        let min_height = self.height + self.get_base_late_blocks();
+        let late_leases = job.state.get_schedule_mut().late_leases.iter_mut();
+        for late in late_leases.filter(|late| late.run_index == 0) {
+            late.lease.deadline_height = late.lease.deadline_height.max(min_height);
+        }
     }
 
     /// Makes `lease`, whose holder has claimed first, the job's lease. A newer one ends.
@@ -340,7 +352,8 @@ impl Ledger<'_> {
                     true => {
                         job.restore_late_lease(worker);
                         ledger.record_execution(&mut job, worker);
-                        release_watcher_slot(&mut job, worker)
+                        release_watcher_slot(&mut job, worker);
+                        ledger.extend_released_lease(&mut job, record.account)?
                     }
                     false => ledger.decline_lease(&mut job, worker)?,
                 }

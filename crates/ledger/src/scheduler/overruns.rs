@@ -1,9 +1,9 @@
 //! Tells a job that overruns its declared time from one that its executor hoards (S9).
 //!
 //! The two look the same until another party has executed the job on time. So the penalty of a live
-//! executor waits for the job's first claim.
+//! executor waits for finality, which shows whether that party's trace was right.
 
-use super::{Assignment, LateLease, RunStage};
+use super::{Assignment, LateLease, Pool, RunStage};
 use crate::job::{JobEntry, JobState};
 use crate::ledger::{Ledger, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,8 +17,8 @@ const MAX_UNVERIFIED_GRACE_FACTOR: u64 = 64;
 /// What a job's leases have shown about its declared time.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct OverrunState {
-    /// Whether a worker has executed the job before its lease was late.
-    is_time_confirmed: bool,
+    /// The account of the first worker that has executed the job before its lease was late.
+    on_time_account: Option<AccountId>,
     /// Whether the latest executor may be continuing the execution of an expired lease.
     is_resumed: bool,
     /// The time of the first watcher that has executed the job after its lease was late.
@@ -36,6 +36,22 @@ pub struct HeldPenalty {
     /// Whether it stays among the account's bonded funds. Otherwise it is a lien (S8), because the
     /// account needs all its funds for the lease that would end it.
     pub is_bonded: bool,
+}
+
+impl JobEntry {
+    /// Returns the account that leases the run at `run_index`, unless its worker may have executed
+    /// the job under an earlier lease.
+    fn find_witness_account(&self, run_index: usize) -> Option<AccountId> {
+        let (run, state) = (&self.state.runs[run_index], self.state.overrun.0);
+        match run.pool {
+            // An ordinary job has no `state`, and its claim must not store one.
+            Pool::Executors => (!state?.is_resumed).then_some(self.record.lease?.account),
+            Pool::Watchers(verifier) => {
+                let has_late_answer = state.is_some_and(|state| state.watcher_run_blocks.is_some());
+                (run.expiry_count == 0 && !has_late_answer).then_some(verifier)
+            }
+        }
+    }
 }
 
 impl Ledger<'_> {
@@ -67,11 +83,8 @@ impl Ledger<'_> {
             return;
         };
         let is_on_time = self.height <= deadline_height;
-        // An ordinary job's claim must not change its stored state.
-        let is_witness =
-            run_index > 0 || job.state.overrun.0.is_some_and(|state| !state.is_resumed);
-        if is_on_time && is_witness {
-            self.get_overrun_state(job).is_time_confirmed = true;
+        if is_on_time && let Some(account) = job.find_witness_account(run_index) {
+            self.get_overrun_state(job).on_time_account.get_or_insert(account);
             self.open_hoarded_job(job);
         } else if run_index > 0 {
             self.get_overrun_state(job).watcher_run_blocks.get_or_insert(self.height - height);
@@ -89,7 +102,7 @@ impl Ledger<'_> {
     /// time, or if all would start too late to overtake an honest executor (C5).
     pub(super) fn open_hoarded_job(&self, job: &mut JobEntry) {
         let (state, runs) = (&job.state, job.state.get_verifier_runs());
-        let is_confirmed = state.overrun.0.is_some_and(|state| state.is_time_confirmed);
+        let is_confirmed = state.overrun.0.is_some_and(|state| state.on_time_account.is_some());
         let are_verifiers_queued = !runs.is_empty()
             && runs.iter().all(|run| run.stage == RunStage::Queued)
             && state.list_late_leases().iter().all(|late| late.run_index == 0);
@@ -158,8 +171,12 @@ impl Ledger<'_> {
         self.change_bond(&account, late.reserved_bond, bonded).map(|()| true)
     }
 
-    /// Ends the held penalty of `job`, which has just been claimed, or has ended if not `is_claimed`.
-    pub fn resolve_held_penalty(&mut self, job: &mut JobEntry, is_claimed: bool) -> Result<()> {
+    /// Ends the held penalty of `job`, which is ending. `accounts` have claimed its final trace.
+    pub fn resolve_held_penalty(
+        &mut self,
+        job: &mut JobEntry,
+        accounts: &[AccountId],
+    ) -> Result<()> {
         let Some(state) = &mut job.state.overrun.0 else { return Ok(()) };
         let Some(HeldPenalty { account, amount, is_bonded }) = state.held_penalty.take() else {
             return Ok(());
@@ -167,7 +184,8 @@ impl Ledger<'_> {
         if !is_bonded {
             self.change_lien(&account, amount, Amount::ZERO)?;
         }
-        match (is_claimed && state.is_time_confirmed, is_bonded) {
+        match (state.on_time_account.is_some_and(|witness| accounts.contains(&witness)), is_bonded)
+        {
             (true, true) => self.burn_lease_penalty(account, job.id, amount),
             (true, false) => {
                 self.add_debt(&account, amount)?;

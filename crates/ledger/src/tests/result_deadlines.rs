@@ -3,12 +3,12 @@
 use super::result_runs::{BAD_ROOT, GOOD_ROOT, RESULT_RETENTION_BLOCKS, Scenario};
 use super::support::{
     EXECUTOR, JOB, SUBMITTER, TestChain, WATCHER, create_claim, create_range_refusal,
-    create_shard_claim, get_validator, get_worker,
+    create_registration, create_shard_claim, get_validator, get_worker,
 };
 use crate::schema::{EncodingTimers, ReassignmentTimers, ResultDeadlines, ResultSweepCursor};
-use gerdt_types::tables::{Batches, Encodings, MissingShardReports, ResultRuns, Table};
+use gerdt_types::tables::{Batches, Encodings, MissingShardReports, ResultRuns, Table, Workers};
 use gerdt_types::{
-    Action, Amount, Hash, Height, Lane, PROTOCOL_VERSION, Refusal, ReplayTarget, Task,
+    Action, Amount, Hash, Height, Lane, PROTOCOL_VERSION, Refusal, ReplayTarget, Role, Task,
 };
 
 /// Three times `base_lease_blocks`.
@@ -174,6 +174,25 @@ fn the_deadline_doubles_while_a_watcher_claims_but_never_uploads() {
     scenario.assert_rows_expire();
     assert_eq!(scenario.chain.list_earnings(), [Amount::ZERO; 2]);
     assert!(scenario.chain.get_account(SUBMITTER).balance > balance, "the fee is not refunded");
+}
+
+#[test]
+fn the_lease_of_a_running_watcher_doubles_until_it_can_compute_the_result() {
+    const RUN_BLOCKS: u64 = 300;
+    let mut scenario = start_claimed_job(PROTOCOL_VERSION, GOOD_ROOT);
+    let (chain, watcher) = (&mut scenario.chain, get_worker(0));
+    let final_height = chain.wait_for_settlement().height;
+    wait_for_lease(chain, final_height);
+    while !matches!(chain.list_tasks(watcher)[..], [Task::Execute { assigned_height, .. }] if assigned_height + RUN_BLOCKS <= chain.height)
+    {
+        assert!(chain.height < 4 * RUN_BLOCKS, "no lease lasts for {RUN_BLOCKS} blocks");
+        if chain.get_row::<Workers>(&watcher).is_suspended {
+            let registration = create_registration(Role::Watcher, 1, 1);
+            chain.submit_worker_action(WATCHER, watcher, registration).unwrap();
+        }
+        chain.advance_blocks(1);
+    }
+    scenario.assert_watcher_stores(0, 0);
 }
 
 #[test]

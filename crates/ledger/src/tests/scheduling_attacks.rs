@@ -479,9 +479,107 @@ fn a_held_penalty_is_burned_only_if_another_worker_executes_the_job_on_time() {
             }
             chain.advance_blocks(run_blocks);
             chain.apply_action(account, create_claim(JOB, &create_night_trace(5)));
-            chain.assert_invariants();
+            settle_claimed_job(&mut chain);
             assert_eq!(chain.get_account(get_sybil(1)).penalties, expected);
         }
+    }
+}
+
+/// Lets the executors of [`JOB`] decline it and its verifier confirm it, and waits for finality.
+fn settle_claimed_job(chain: &mut TestChain) {
+    chain.assert_invariants();
+    for executor in (1..=4).map(get_sybil) {
+        if !chain.list_tasks(executor).is_empty() {
+            chain.apply_action(executor, Action::ReleaseSlots { jobs: vec![JOB] });
+        }
+    }
+    if chain.get_job_state(JOB).is_verifier(WATCHER) && chain.find_claim_index(WATCHER).is_none() {
+        chain.apply_action(WATCHER, create_claim(JOB, &create_night_trace(5)));
+    }
+    chain.advance_blocks(HOUR_BLOCKS);
+    assert!(chain.get_job().settlement.is_some());
+    chain.assert_invariants();
+}
+
+#[test]
+fn a_false_claim_that_is_on_time_burns_no_held_penalty() {
+    let mut chain = create_expired_lease(&[WATCHER]);
+    chain.apply_action(EXECUTOR, create_registration(Role::Executor, 1, 1));
+    while chain.list_tasks(EXECUTOR).is_empty() {
+        chain.advance_blocks(1);
+    }
+    let truth = create_night_trace(5);
+    chain.apply_action(EXECUTOR, create_claim(JOB, &create_night_trace(7)));
+    chain.apply_action(get_sybil(1), Action::ReleaseSlots { jobs: vec![JOB] });
+    chain.apply_action(WATCHER, create_claim(JOB, &truth));
+    chain.advance_blocks(chain.get_terms().game_blocks + 1);
+    let [ReplayTarget::Segment { segment_index, start_hash }] = chain.list_replay_targets()[..]
+    else {
+        panic!("expected one segment replay")
+    };
+    let end_hash = truth.get_end_hash(segment_index as usize);
+    let statement = ReplayStatement::Segment { job: JOB, segment_index, start_hash, end_hash };
+    chain.certify_statement(&statement);
+    settle_claimed_job(&mut chain);
+    assert_no_loss(&chain, get_sybil(1));
+}
+
+#[test]
+fn a_claim_just_before_an_expiry_leaves_the_executor_time_to_decline() {
+    for is_running in [true, false] {
+        let (mut chain, executor) = (create_expired_lease(&[WATCHER]), get_sybil(1));
+        let block_count = chain.get_job().lease.unwrap().deadline_height - chain.height - 1;
+        run_executors(&mut chain, 1, 1000);
+        chain.advance_blocks(block_count - 1000);
+        chain.apply_action(WATCHER, create_claim(JOB, &create_night_trace(5)));
+        chain.advance_blocks(if is_running { 20 } else { 100 });
+        settle_claimed_job(&mut chain);
+        let expected = Amount::from_units((!is_running).into());
+        assert_eq!(chain.get_account(executor).penalties, expected);
+    }
+}
+
+/// The watcher's first lease ends after a late release of its slot, or expires.
+#[test]
+fn a_watcher_that_answers_a_second_lease_from_its_cache_burns_no_held_penalty() {
+    for is_released in [true, false] {
+        let mut chain = create_expired_lease(&[WATCHER]);
+        let registration = create_registration(Role::Watcher, 1, 1);
+        chain.apply_action(WATCHER, registration.clone());
+        run_executors(&mut chain, 1, 1000);
+        match is_released {
+            true => chain.apply_action(WATCHER, Action::ReleaseSlots { jobs: vec![JOB] }),
+            false => chain.apply_action(WATCHER, registration.clone()),
+        };
+        while !chain.list_tasks(WATCHER).is_empty() {
+            chain.advance_blocks(1);
+        }
+        chain.apply_action(WATCHER, registration);
+        chain.advance_blocks(1);
+        assert_eq!(chain.list_tasks(WATCHER).len(), 1);
+        chain.apply_action(WATCHER, create_claim(JOB, &create_night_trace(5)));
+        settle_claimed_job(&mut chain);
+        assert_no_loss(&chain, get_sybil(1));
+    }
+}
+
+#[test]
+fn all_leases_of_a_running_watcher_that_expire_in_one_block_double() {
+    for is_running in [true, false] {
+        let (mut chain, program) = create_chain(0, 64);
+        let registration = create_registration(Role::Watcher, 12, 12);
+        chain.apply_action(WATCHER, registration.clone());
+        chain.submit_rated_batch(SUBMITTER, &create_night(program, 12), &[WATCHER], Some(1 << 46));
+        // The leases expire after about 300, 900 and 2,100 blocks.
+        for _ in 0..2500 {
+            chain.advance_blocks(1);
+            if is_running && chain.get_row::<Workers>(&WATCHER).is_suspended {
+                chain.apply_action(WATCHER, registration.clone());
+            }
+        }
+        let counts =
+            (0..12).map(|index| chain.get_job_state(get_job_id(index)).runs[1].expiry_count);
+        assert_eq!(Vec::from_iter(counts), [3 * u8::from(is_running); 12]);
     }
 }
 
@@ -519,9 +617,7 @@ fn a_hoarder_without_free_funds_pays_its_held_penalty_from_its_bond() {
     }
     let burned = chain.get_row::<ChainStates>(&()).burned;
     chain.apply_action(EXECUTOR, create_claim(JOB, &create_night_trace(5)));
-    chain.assert_invariants();
-    chain.apply_action(hoarder, Action::ReleaseSlots { jobs: vec![JOB] });
-    chain.assert_invariants();
+    settle_claimed_job(&mut chain);
     assert_eq!(chain.get_account(hoarder).penalties, Amount::from_units(1));
     assert_eq!(chain.get_row::<ChainStates>(&()).burned - burned, Amount::from_units(1));
 }
@@ -572,6 +668,9 @@ fn an_executor_pays_no_penalty_for_a_backlog_of_jobs_that_overrun() {
     for index in 0..12 {
         chain.apply_action(WATCHER, create_claim(get_job_id(index), &create_night_trace(5)));
     }
+    let jobs = (0..12).map(get_job_id).collect();
+    chain.apply_action(get_sybil(1), Action::ReleaseSlots { jobs });
+    settle_claimed_job(&mut chain);
     assert_eq!(chain.get_account(get_sybil(1)).penalties, Amount::ZERO);
 }
 
@@ -648,6 +747,7 @@ fn an_owner_that_confirms_its_own_declared_time_pays_more_than_the_executors() {
     chain.advance_blocks(1);
     let trace = create_synthetic_trace(100, chain.get_terms().stride, 0);
     chain.apply_action(OUTSIDER, create_claim(JOB, &trace));
+    settle_claimed_job(&mut chain);
     let (penalties, price) = (sum_penalties(&chain), chain.get_account(OUTSIDER).fees_paid);
     assert!(penalties <= Amount::from_units(1));
     assert!(penalties <= price, "known issue endless-jobs-fine-executors: {penalties} for {price}");

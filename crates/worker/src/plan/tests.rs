@@ -83,6 +83,30 @@ fn restarted_worker_claims_nothing_before_its_registration_is_accepted() {
 }
 
 #[test]
+fn watcher_releases_the_slot_of_an_unfunded_claim_and_repeats_the_claim() {
+    let (mut view, id) = (create_view([create_lease(1, true, None)]), create_task_id(0));
+    finish_execution(&mut view, 0);
+    get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(0));
+    view.unfunded_jobs.insert(id.0);
+    view.protocol_version = Some(4);
+    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Inclusion));
+
+    view.protocol_version = Some(5);
+    let action = Action::ReleaseSlots { jobs: vec![id.0] };
+    let release = Effect::Send { tasks: vec![id], action, attempt: RESEND_ATTEMPT };
+    assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![release]));
+
+    let task = Task::Execute {
+        assigned_height: 1,
+        is_claimable: true,
+        occupies_slot: false,
+        leading_trace: None,
+    };
+    view.replace_tasks([(id, task)]);
+    assert_eq!(plan_actions(&view), create_claim_plan(TraceReference::Full(create_trace()), 0));
+}
+
+#[test]
 fn suspended_worker_registers_once() {
     let mut view = create_view([]);
     assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::NoTasks));

@@ -176,7 +176,7 @@ impl TestChain {
         }
         for (id, state) in self.list_job_states() {
             if let Some(penalty) = state.overrun.0.and_then(|state| state.held_penalty) {
-                assert!(unsettled.contains(&id) && state.leader.is_none());
+                assert!(unsettled.contains(&id));
                 if penalty.is_bonded {
                     *expected.entry(penalty.account).or_default() += penalty.amount;
                 }
