@@ -165,8 +165,11 @@ impl Ledger<'_> {
                 (job.record.lease.expect("an executor's assignment has a lease"), reserved_bond)
             }
             Pool::Watchers(account) => {
-                if self.protocol_version >= 5 {
-                    self.reserve_missing_bond(&account, job, deadline_height)?;
+                let is_unfunded = self.protocol_version >= 5
+                    && self.reserve_missing_bond(&account, job, deadline_height)?;
+                // The watcher has answered, and repeated registrations would drain its account (S8).
+                if is_unfunded && !occupies_slot && run.expiry_count > 0 {
+                    return Ok(1);
                 }
                 (Lease { account, worker, start_height: height, deadline_height }, Amount::ZERO)
             }

@@ -366,6 +366,21 @@ fn a_watcher_that_releases_the_slot_of_an_unfunded_challenge_verifies_a_later_ba
     assert_eq!(fleet.chain.get_job().claim_count, 2);
 }
 
+/// Each suspension would cost its account the fee of a registration.
+#[test]
+fn a_watcher_that_keeps_releasing_an_unfunded_challenge_is_suspended_only_once_it_stops() {
+    let mut fleet = create_false_claim(&[700], &ACCOUNTS[..1]);
+    let watcher = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
+    for _ in 0..TIMEOUT_BLOCKS {
+        fleet.chain.advance_blocks(1);
+        assert!(!fleet.chain.get_row::<Workers>(&watcher).is_suspended);
+        let release = Action::ReleaseSlots { jobs: vec![JOB] };
+        _ = fleet.chain.submit_worker_action(ACCOUNTS[0], watcher, release);
+    }
+    fleet.chain.advance_blocks(TIMEOUT_BLOCKS);
+    assert!(fleet.chain.get_row::<Workers>(&watcher).is_suspended);
+}
+
 #[test]
 fn a_key_that_changes_its_role_or_account_gets_no_second_run_of_a_job() {
     for (account, role) in [(EXECUTOR, Role::Executor), (ACCOUNTS[0], Role::Watcher)] {
