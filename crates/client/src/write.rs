@@ -7,7 +7,7 @@ use gerdt_types::{
     api::MAX_RESEND_INTERVAL_MS,
     get_encoded_length,
     limits::{RECEIPT_RETENTION_BLOCKS, UNINDEXED_CLAIM_COUNT},
-    tables::{AccountClaims, Claims, Receipts, Table},
+    tables::{AccountClaims, Claims, Receipts, Table, Version4Heights},
 };
 use std::mem::discriminant;
 
@@ -315,11 +315,15 @@ impl Client {
     ) -> Result<Vec<Option<Claim>>, ClientError> {
         let (mut claims, mut indexes, mut keys) =
             (vec![None; pending.len()], Vec::new(), Vec::new());
+        let mut activation_height = None;
         for (index, (write, rows)) in pending.iter().zip(records).enumerate() {
             let [claim_rows, index_rows] = &rows[..] else { continue };
-            let account = write.transaction.body.get_account();
-            let mut first_claims = decode_rows::<Claims>(claim_rows)?.into_iter().map(|row| row.1);
-            claims[index] = first_claims.find(|claim| claim.account == account);
+            for (_, claim) in decode_rows::<Claims>(claim_rows)? {
+                if self.is_deciding_claim(&claim, write.transaction, &mut activation_height).await?
+                {
+                    claims[index] = Some(claim);
+                }
+            }
             if claims[index].is_none()
                 && let Some(((job, _), claim_index)) =
                     decode_rows::<AccountClaims>(index_rows)?.pop()
@@ -332,10 +336,35 @@ impl Client {
             for (index, claim) in
                 indexes.into_iter().zip(self.get_rows::<Claims>(&keys).await?.value)
             {
-                claims[index] = claim;
+                let transaction = pending[index].transaction;
+                if let Some(claim) = claim
+                    && self.is_deciding_claim(&claim, transaction, &mut activation_height).await?
+                {
+                    claims[index] = Some(claim);
+                }
             }
         }
         Ok(claims)
+    }
+
+    /// Returns whether `claim` is that of `transaction` or excludes it. A watcher's claim can follow
+    /// one that another worker of its account made under version 3 (C4). `activation_height`
+    /// caches the row of [`Version4Heights`].
+    async fn is_deciding_claim(
+        &self,
+        claim: &Claim,
+        Transaction { body, .. }: &Transaction,
+        activation_height: &mut Option<Height>,
+    ) -> Result<bool, ClientError> {
+        let is_same_account = claim.account == body.get_account();
+        if !is_same_account || claim.worker == body.signer {
+            return Ok(is_same_account);
+        }
+        if activation_height.is_none() {
+            *activation_height =
+                Some(self.get_row::<Version4Heights>(&()).await?.value.unwrap_or(0));
+        }
+        Ok(Some(claim.height) >= *activation_height)
     }
 }
 

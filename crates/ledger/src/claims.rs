@@ -71,7 +71,9 @@ impl Ledger<'_> {
             }
             result => result?,
         };
-        require_condition(!self.has_claimed(&job, account)?, Refusal::Duplicate)?;
+        if self.has_claimed(&job, account)? {
+            require_condition(self.is_awaited_watcher(&job, account, worker)?, Refusal::Duplicate)?;
+        }
         require_condition(!job.state.is_window_closed(), Refusal::WindowClosed)?;
         let (trace_digest, trace) = match reference {
             TraceReference::Full(trace) => {

@@ -2,7 +2,7 @@
 
 use crate::batches::{compute_trace, create_request, register_worker};
 use crate::mock::*;
-use gerdt_client::{BatchError, BatchRequest, WaitReason};
+use gerdt_client::{BatchError, BatchRequest, Signer, WaitReason};
 use gerdt_types::{tables::Workers, *};
 use gerdt_vm::assembler::{build_extended_elf, exit_program};
 use std::time::Duration;
@@ -122,4 +122,49 @@ async fn a_verifier_that_has_claimed_every_job_needs_no_watcher() {
         shortages.unwrap(),
         [WaitReason::NoWatcher { verifier: other_verifier.get_account() }]
     );
+}
+
+#[tokio::test]
+async fn a_version_3_claim_of_its_executor_does_not_decide_a_watchers_challenge() {
+    let network =
+        Network::start_with_genesis(Genesis { protocol_version: 3, ..create_genesis() }).await;
+    let (client, watcher) = (network.create_client(), create_signer(0));
+    let verifier = watcher.get_account();
+    let executor = Signer { principal: Some(verifier), ..create_signer(1) };
+    let authorization =
+        Action::AuthorizeWorker { worker: executor.key.get_public_key(), is_authorized: true };
+    client.submit_action(&watcher, authorization).await.unwrap();
+    register_worker(&client, &watcher, Role::Watcher).await;
+    register_worker(&client, &executor, Role::Executor).await;
+    let request = BatchRequest { verifiers: vec![verifier], ..create_request(1) };
+    client.submit_batch(&watcher, &request, drop).await.unwrap();
+    let sign_action = |signer: &Signer, action| {
+        Transaction::sign(&client.get_chain_id(), &signer.key, signer.principal, None, action)
+    };
+    let [lie, challenge] = [(&executor, 43), (&watcher, 42)].map(|(signer, payout)| {
+        let mut trace = compute_trace(&request);
+        trace.terminal_state.payout = payout;
+        let (job, trace) = (JobId { batch: 0, index: 0 }, TraceReference::Full(trace.into()));
+        sign_action(signer, Action::Claim { job, trace, shards: None })
+    });
+    client.submit_transactions(&[lie]).await.remove(0).unwrap();
+    {
+        let mut chain = network.chain.lock();
+        chain.produce_block();
+        let proposer =
+            create_signer(100 + ((chain.get_height() + 1) % VALIDATOR_COUNT as u64) as u8);
+        chain.mempool.push(sign_action(&proposer, Action::ActivateProtocol { version: 5 }));
+        chain.produce_block();
+        chain.is_stopped = true;
+    }
+    // The client first reads a state that has only the executor's claim.
+    let resume_chain = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let mut chain = network.chain.lock();
+        chain.mempool.clear();
+        chain.is_stopped = false;
+    };
+    let transactions = [challenge];
+    let (outcomes, ()) = tokio::join!(client.submit_transactions(&transactions), resume_chain);
+    assert!(outcomes[0].is_ok(), "{outcomes:?}");
 }

@@ -49,6 +49,65 @@ fn a_verifiers_executor_no_longer_counts_as_both_parties() {
     assert_eq!(chain.get_row::<ExecutionCounts>(&JOB), 1);
 }
 
+/// Upgrades to version 5 after an executor of the verifier `WATCHER` has claimed the job under
+/// version 3. Worker 0 is that executor, and worker 1 the verifier's watcher.
+fn upgrade_after_verifiers_execution() -> (TestChain, Action) {
+    let (mut chain, elf) =
+        (TestChain::new(Genesis { protocol_version: 3, ..create_genesis(0) }), create_program(10));
+    let (executor, watcher) = (get_worker(0), get_worker(1));
+    chain.apply_action(SUBMITTER, create_upload(&elf));
+    chain.add_worker(WATCHER, executor, create_registration(Role::Executor, 1, 1));
+    chain.add_worker(WATCHER, watcher, create_registration(Role::Watcher, 1, 1));
+    chain.submit_batch(&[create_job_spec(0, hash_program(&elf), 1000)], &[WATCHER]);
+    chain.advance_blocks(1);
+    let claim = create_claim(JOB, &create_synthetic_trace(10, 64, 700));
+    chain.submit_worker_action(WATCHER, executor, claim.clone()).unwrap();
+    chain.activate_protocol(5);
+    (chain, claim)
+}
+
+#[test]
+fn the_claim_of_a_verifiers_executor_awaits_a_check_after_the_upgrade() {
+    let (mut chain, _) = upgrade_after_verifiers_execution();
+    let claim_height = chain.get_job().first_claim_height.unwrap();
+    let min_height = claim_height + chain.genesis.parameters.verification_blocks;
+    chain.advance_to_height(min_height);
+    let settlement = chain.wait_for_settlement();
+    assert!(!settlement.is_verified && settlement.height >= min_height);
+    assert_eq!(chain.get_row::<ExecutionCounts>(&JOB), 1);
+}
+
+#[test]
+fn a_watcher_verifies_the_claim_of_its_accounts_executor_after_the_upgrade() {
+    let (mut chain, claim) = upgrade_after_verifiers_execution();
+    let (executor, watcher) = (get_worker(0), get_worker(1));
+    chain.advance_blocks(1);
+    assert!(matches!(chain.list_tasks(watcher)[..], [Task::Execute { .. }]));
+    let refusals = [executor, watcher, watcher]
+        .map(|worker| chain.submit_worker_action(WATCHER, worker, claim.clone()).err());
+    assert_eq!(refusals, [Some(Refusal::Duplicate), None, Some(Refusal::Duplicate)]);
+    assert!(chain.wait_for_settlement().is_verified);
+}
+
+#[test]
+fn a_watcher_refutes_the_claim_of_its_accounts_executor_after_the_upgrade() {
+    let (mut chain, _) = upgrade_after_verifiers_execution();
+    let genesis = Genesis { protocol_version: 3, ..create_genesis(0) };
+    let (_, truth) = TestChain::with_job(genesis, &create_program(10), &[WATCHER]);
+    let challenge = create_claim(JOB, &chain.create_trace(&truth));
+    chain.submit_worker_action(WATCHER, get_worker(1), challenge).unwrap();
+    assert_eq!(chain.get_job().status, JobStatus::Disputed);
+    for _ in 0..10 * chain.get_terms().game_blocks {
+        chain.serve_replays(&truth);
+        if chain.get_job().has_ended() {
+            break;
+        }
+        chain.advance_blocks(1);
+    }
+    assert!(chain.assert_settles_to(&truth).is_verified);
+    assert!(matches!(chain.list_eliminations()[..], [Some(_), None]));
+}
+
 #[test]
 fn a_production_chain_keeps_its_owners_and_counts_its_watchers_cores() {
     let genesis = Genesis { protocol_version: 3, is_test_network: false, ..create_genesis(0) };

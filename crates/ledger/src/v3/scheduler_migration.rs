@@ -3,10 +3,12 @@
 use super::scheduler::{AvailableWorkers, PoolOrder, QueuedJobs, QueuedPools};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
-use crate::scheduler::RunStage;
+use crate::scheduler::{Pool, RunStage};
 use crate::schema::JobStates;
 use gerdt_types::tables::{ActiveParameters, Batches, DefaultOwners, Table, WorkerStates, Workers};
-use gerdt_types::{JobId, Parameters, Role, StateRead, TableRead, Worker, WorkerState};
+use gerdt_types::{
+    AccountId, JobId, Parameters, Role, StateRead, TableRead, Worker, WorkerId, WorkerState,
+};
 
 /// The job states that are held in memory at a time.
 const PAGE_ROW_COUNT: usize = 4096;
@@ -46,7 +48,7 @@ impl Ledger<'_> {
                 if state.0.has_open_run()
                     || !self.get_existing_row::<gerdt_types::tables::Jobs>(&id)?.has_ended()
                 {
-                    self.migrate_job(id)?;
+                    self.migrate_job(id, target_version)?;
                 }
             }
         }
@@ -70,7 +72,7 @@ impl Ledger<'_> {
     }
 
     /// A lease becomes late when it would have expired, and locks no bond.
-    fn migrate_job(&mut self, id: JobId) -> Result<()> {
+    fn migrate_job(&mut self, id: JobId, target_version: u32) -> Result<()> {
         let mut job = self.load_job(id)?;
         if !job.record.has_ended() {
             let schedule = job.state.get_schedule();
@@ -78,13 +80,17 @@ impl Ledger<'_> {
             if job.state.leader.is_none() {
                 job.extend_window(self.height + job.state.terms.window_blocks);
             }
-            self.separate_executor_from_verifiers(&mut job)?;
+            self.separate_executor_from_verifiers(&mut job, target_version)?;
         }
         self.save_job(job)
     }
 
     /// Version 3 leased jobs to their verifiers' executors, whose claim counted as both parties'.
-    fn separate_executor_from_verifiers(&mut self, job: &mut JobEntry) -> Result<()> {
+    fn separate_executor_from_verifiers(
+        &mut self,
+        job: &mut JobEntry,
+        target_version: u32,
+    ) -> Result<()> {
         let Some(lease) = job.record.lease.filter(|lease| job.state.is_verifier(lease.account))
         else {
             return Ok(());
@@ -92,7 +98,16 @@ impl Ledger<'_> {
         match job.state.runs[0].claim {
             Some(index) => {
                 let is_self_verified = self.get_claim(job.id, index)?.worker == lease.worker;
-                job.state.get_schedule_mut().is_self_verified = is_self_verified;
+                if target_version < 5 {
+                    job.state.get_schedule_mut().is_self_verified = is_self_verified;
+                } else if is_self_verified {
+                    for run in &mut job.state.runs[1..] {
+                        run.claim.take_if(|claim| *claim == index);
+                    }
+                    job.record.checked_height = None;
+                    // The watcher's claim must not count as the lease holder's.
+                    job.record.lease = None;
+                }
             }
             None => {
                 // The lease never counted towards the worker's slots under version 4.
@@ -101,5 +116,21 @@ impl Ledger<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `worker` is a watcher of a verifier whose run of `job` has no claim. Its
+    /// `account` can have one only if the migration has taken that claim from the run (C4).
+    pub fn is_awaited_watcher(
+        &self,
+        job: &JobEntry,
+        account: AccountId,
+        worker: WorkerId,
+    ) -> Result<bool> {
+        let mut runs = job.state.get_verifier_runs().iter();
+        Ok(self.protocol_version >= 5
+            && runs.any(|run| run.pool == Pool::Watchers(account) && run.claim.is_none())
+            && self
+                .get_row::<Workers>(&worker)?
+                .is_some_and(|row| row.role == Role::Watcher && row.account == account))
     }
 }
