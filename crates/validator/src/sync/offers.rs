@@ -89,6 +89,23 @@ mod tests {
     }
 
     #[test]
+    fn an_offer_is_replaced_once_only_a_newer_one_has_the_required_peers() {
+        let mut table = OfferTable::default();
+        for (peer_index, heights, expected) in [
+            (0, &[64][..], false),
+            (1, &[64], false),
+            (0, &[72], false),
+            (2, &[64, 72], false),
+            (1, &[72], true),
+        ] {
+            let offers = heights.iter().copied().map(create_offer).collect();
+            table.record_offers(PublicKey([peer_index; 32]), offers, START);
+            let actual = table.is_replaced(&create_offer(64), 2);
+            assert_eq!(actual, expected, "peer {peer_index} offers {heights:?}");
+        }
+    }
+
+    #[test]
     fn a_newer_offer_is_better_only_with_more_peers() {
         let mut table = OfferTable::default();
         for index in 0..8 {

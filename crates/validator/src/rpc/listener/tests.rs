@@ -1,4 +1,5 @@
 use super::*;
+use crate::rpc::fairness::{WorkKind, WorkQueues};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
@@ -32,22 +33,20 @@ async fn a_host_that_opens_too_many_connections_displaces_only_its_own() {
     assert_eq!(actual, [true, false, false, false, true, true, true]);
 }
 
-#[tokio::test]
-async fn a_request_that_waits_for_a_thread_survives_connections_from_its_address() {
-    use crate::rpc::fairness::{WorkKind, WorkQueues};
+/// Returns whether a queued request of `kind` gets HTTP 200 after its address has exceeded the connection limit.
+async fn is_served_after_connection_flood(kind: WorkKind) -> bool {
     const MAX_CONNECTION_COUNT: usize = 4;
     let queues = Arc::new(WorkQueues::new(NonZeroUsize::MIN));
     let (thread_release, blocker) = oneshot::channel::<()>();
     let blocker_quota = SourceQuota::new(NonZeroUsize::MIN);
     let block_thread = move || Ok(blocker.blocking_recv());
-    let mut busy_thread =
-        Box::pin(queues.run_task(WorkKind::ClaimAdmission, &blocker_quota, block_thread));
+    let mut busy_thread = Box::pin(queues.run_task(kind, &blocker_quota, block_thread));
     assert!(futures::poll!(&mut busy_thread).is_pending());
     let (arrival_sender, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
     let route_queues = queues.clone();
     let admit_challenge = async move |axum::Extension::<Arc<SourceQuota>>(quota)| {
         arrival_sender.send(()).unwrap();
-        route_queues.run_task(WorkKind::ClaimAdmission, &quota, || Ok(())).await
+        route_queues.run_task(kind, &quota, || Ok(())).await
     };
     let router = Router::new().route("/challenge", axum::routing::get(admit_challenge));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -63,8 +62,19 @@ async fn a_request_that_waits_for_a_thread_survives_connections_from_its_address
     }
     drop(thread_release);
     let mut status_line = [0; 12];
-    challenge.read_exact(&mut status_line).await.unwrap();
-    assert_eq!(&status_line, b"HTTP/1.1 200");
+    challenge.read_exact(&mut status_line).await.is_ok() && &status_line == b"HTTP/1.1 200"
+}
+
+#[tokio::test]
+async fn a_request_that_waits_for_a_thread_survives_connections_from_its_address() {
+    assert!(is_served_after_connection_flood(WorkKind::ClaimAdmission).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue read-flood-finalizes-lie")]
+async fn a_queued_read_survives_connections_from_its_address() {
+    let is_served = is_served_after_connection_flood(WorkKind::SmallProof).await;
+    assert!(is_served, "known issue read-flood-finalizes-lie");
 }
 
 #[tokio::test]
