@@ -6,11 +6,11 @@ use crate::{context::Context, output::print_message, output::warn_without_quorum
 use anyhow::{Context as _, Result, ensure};
 use gerdt_client::{Client, Signer, decode_rows, files::read_key};
 use gerdt_types::tables::{
-    ActiveValidators, HandoverValidators, Handovers, ShardHolders, Table, ValidatorApprovals,
-    ValidatorChanges,
+    ActiveValidators, HandoverValidators, HandoverWaivers, Handovers, ShardHolders, Table,
+    ValidatorApprovals, ValidatorChanges,
 };
 use gerdt_types::{
-    Action, ApprovedValidators, ChainId, Hash, Height, PublicKey, Refusal, ValidatorInfo,
+    Action, ApprovedValidators, ChainId, Hash, Height, Lane, PublicKey, Refusal, ValidatorInfo,
     ValidatorSet, escape_text, is_unprintable, validate_name,
 };
 use serde::{Deserialize, Serialize};
@@ -93,7 +93,11 @@ struct Membership {
     approvals: BTreeMap<Hash, Vec<String>>,
     approved: Option<ApprovedValidators>,
     /// While `approved` awaits its handover, the remaining validators that have not confirmed it.
+    /// Empty once a quorum has waived the confirmations.
     handover_awaits: Option<Vec<String>>,
+    /// The lane whose watermarks the handover awaits.
+    handover_awaited_lane: Option<Lane>,
+    is_handover_waived: bool,
 }
 
 impl Command {
@@ -182,6 +186,7 @@ impl Membership {
             HandoverValidators::get_prefix_range(&()),
             Handovers::get_prefix_range(&()),
             ShardHolders::get_prefix_range(&()),
+            HandoverWaivers::get_prefix_range(&()),
         ];
         let reply = client.read_consistent_ranges(ranges, 2).await?;
         let (set_index, validators) = (decode_rows::<ActiveValidators>(&reply.value[0])?.pop())
@@ -190,13 +195,20 @@ impl Membership {
         let approvals = group_approvals(&validators, digests);
         let mut approved = client.get_row::<ValidatorChanges>(&set_index).await?.value;
         let mut handover_awaits = None;
+        let (mut handover_awaited_lane, mut is_handover_waived) = (None, false);
         if let (None, Some((_, handover))) =
             (&approved, decode_rows::<Handovers>(&reply.value[3])?.pop())
         {
             approved = decode_rows::<HandoverValidators>(&reply.value[2])?.pop().map(|row| row.1);
+            let waivers =
+                group_approvals(&validators, decode_rows::<HandoverWaivers>(&reply.value[5])?);
+            is_handover_waived =
+                waivers.get(&handover.digest).map_or(0, Vec::len) >= validators.get_quorum_count();
+            handover_awaited_lane = handover.awaited_lane.map(|(lane, _)| lane);
             let holders =
                 decode_rows::<ShardHolders>(&reply.value[4])?.into_iter().flat_map(|row| row.1);
-            let members = ((0..).zip(holders).filter(|row| handover.awaits_holder(row.0)))
+            let members = ((0..).zip(holders))
+                .filter(|row| !is_handover_waived && handover.awaits_holder(row.0))
                 .filter_map(|(_, holder)| validators.find_index(&holder.operator_key));
             handover_awaits =
                 Some(members.map(|index| validators.0[usize::from(index)].name.clone()).collect());
@@ -208,6 +220,8 @@ impl Membership {
             approvals,
             approved,
             handover_awaits,
+            handover_awaited_lane,
+            is_handover_waived,
         })
     }
 
@@ -297,8 +311,17 @@ impl Membership {
             let start_height = (height.max(&approved.height) + 2).next_multiple_of(epoch_length);
             writeln!(stdout, "approved    expected to take effect at height {start_height}")?;
             if let Some(names) = &self.handover_awaits {
-                let names = if names.is_empty() { "none".into() } else { names.join(", ") };
-                writeln!(stdout, "handover    can still delay the change; unconfirmed: {names}")?;
+                write!(stdout, "handover    can still delay the change; ")?;
+                if self.is_handover_waived {
+                    write!(stdout, "confirmations waived")?;
+                } else {
+                    let names = if names.is_empty() { "none".into() } else { names.join(", ") };
+                    write!(stdout, "unconfirmed: {names}")?;
+                }
+                if let Some(lane) = self.handover_awaited_lane {
+                    write!(stdout, "; awaits watermarks of the {} lane", lane.get_name())?;
+                }
+                writeln!(stdout)?;
             }
             self.write_difference(stdout, &approved.validators)
         })

@@ -2,6 +2,7 @@
 
 use crate::results::create_options;
 use crate::support::{TestNetwork, wait_until};
+use gerdt_testkit::adversary::{ValidatorBehavior, WatermarkPolicy};
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_types::Parameters;
 use gerdt_types::tables::{ActiveValidators, Handovers};
@@ -87,6 +88,32 @@ async fn a_quorum_can_waive_the_handover() {
     network.approve_change(&[0, 1, 2], " --allow-data-loss").await;
     wait_until("the change is active", async || {
         client.get_row::<ActiveValidators>(&()).await.is_ok_and(|row| row.value.is_some())
+    })
+    .await;
+}
+
+/// Validator 2 stays but is down, and validator 1 withholds the watermarks that a quorum then needs.
+#[tokio::test]
+async fn show_names_the_awaited_lane_and_no_validator_after_a_waiver() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let mut network = TestNetwork::create(options).await;
+    let behavior =
+        ValidatorBehavior { watermark_policy: WatermarkPolicy::Withheld, ..Default::default() };
+    network.devnet.set_behavior("validator-1", &behavior).unwrap();
+    network.devnet.start_network().await.unwrap();
+    network.devnet.kill_nodes(|node| node.name == "validator-2").unwrap();
+    let change = "--remove validator-0 --remove validator-1 --remove validator-3";
+    network.run_command(&format!("validator-set propose {change} --output change.json")).await;
+    network.approve_change(&[0, 1, 3], " --allow-data-loss").await;
+
+    wait_until("the handover awaits no confirmation", async || {
+        let status: Value = network.run_json("validator-set show").await;
+        status["handover_awaits"] == json!([]) && status["handover_awaited_lane"] == "challenge"
+    })
+    .await;
+    wait_until("the text names only the lane", async || {
+        let text = network.run_command("validator-set show").await;
+        text.contains("confirmations waived; awaits watermarks of the challenge lane")
     })
     .await;
 }
