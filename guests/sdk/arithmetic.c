@@ -1,4 +1,5 @@
-/* The libraries' conversions to integers, 128-bit divisions and copysign, with the checks that a model's own code gets. */
+/* The libraries' conversions to integers and 128-bit divisions, with the checks that a model's own code gets. */
+#include "gerdt_float_types.h"
 
 #define DEFINE_DIVISION(name)                                     \
     __int128 __real_##name(__int128 dividend, __int128 divisor);  \
@@ -20,22 +21,8 @@ DEFINE_DIVISION(__umodti3)
             __builtin_trap();                      \
         return __real_##name(value);               \
     }
-#define DEFINE_CONVERSIONS(name) \
-    DEFINE_CONVERSION(name, double) DEFINE_CONVERSION(name##f, float) DEFINE_CONVERSION(name##l, long double)
 
-DEFINE_CONVERSIONS(lround)
-DEFINE_CONVERSIONS(llround)
-DEFINE_CONVERSIONS(lrint)
-DEFINE_CONVERSIONS(llrint)
-
-#define DEFINE_SIGN_COPY(name, type)                              \
-    type __real_##name(type magnitude, type sign);                \
-    type __wrap_##name(type magnitude, type sign) {               \
-        if (__builtin_isnan(sign) && !__builtin_isnan(magnitude)) \
-            __builtin_trap();                                     \
-        return __real_##name(magnitude, sign);                    \
-    }
-
-DEFINE_SIGN_COPY(copysign, double)
-DEFINE_SIGN_COPY(copysignf, float)
-DEFINE_SIGN_COPY(copysignl, long double)
+FOR_EACH_FLOAT_TYPE(DEFINE_CONVERSION, lround)
+FOR_EACH_FLOAT_TYPE(DEFINE_CONVERSION, llround)
+FOR_EACH_FLOAT_TYPE(DEFINE_CONVERSION, lrint)
+FOR_EACH_FLOAT_TYPE(DEFINE_CONVERSION, llrint)

@@ -26,6 +26,9 @@ if [ "$compiler" = clang ]; then
     # Keep constants where the engine can fold them, and keep conditions as branches.
     options+=(-mllvm -disable-machine-licm -mllvm -disable-constant-hoisting -mllvm -jump-is-expensive=false)
     options+=(-fno-integrated-as -ffixed-x31 -fsanitize=integer-divide-by-zero)
+    # The GNU assembler rejects the label differences in clang's DWARF 5.
+    options+=(-fdebug-default-version=4)
+    set -- "${@/#-gdwarf-5/-gdwarf-4}"
     # The check of signbit that gcc gets from the plugin. Without volatile, clang can turn it into an unguarded copysign.
     [ -n "$GERDT_ALLOWS_NAN" ] || options+=("-D__builtin_signbit(x)=__extension__({ volatile __auto_type __operand = (x); \
         __builtin_isnan(__operand) ? (__builtin_trap(), 0) : __builtin_signbit(__operand); })")
@@ -82,7 +85,11 @@ else
     link_options+=("-Wl,--wrap="{localeconv,{i,l}logb{,f,l}} "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})
-    [ -n "$GERDT_ALLOWS_NAN" ] || link_options+=("-Wl,--wrap=copysign"{,f,l})
+    link_options+=("-Wl,--wrap="{{l,ll}{round,rint},{i,l}logb}f{32,32x,64,64x,128})
+    if [ -z "$GERDT_ALLOWS_NAN" ]; then
+        sources+=("$sdk_directory/copysign.c")
+        link_options+=("-Wl,--wrap=copysign"{,f,l,f{32,32x,64,64x,128}})
+    fi
     # libgfortran calls these through weak references once OpenMP has linked any part of the thread library.
     if [ "$compiler" = gfortran ]; then link_options+=("-Wl,-u,pthread_"{mutex_{init,destroy,trylock},cond_{init,destroy,wait,broadcast}}); fi
 fi
@@ -97,8 +104,9 @@ for object in "$object_directory"/*.o; do link_options=(-Xlinker "$object" "${li
 
 build_model() {
     # Link-time optimization would hide from rewrite.awk the language of a function, and which object defines it.
+    # rewrite.awk recognizes a compiler's output by its .ident directive.
     # The toolchain has no library for the sanitizer's reports, so a failed check always traps.
-    "${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto -fsanitize-undefined-trap-on-error \
+    "${command[@]}" "${options[@]}" "${link_options[@]}" "$@" -fno-lto -fident -fsanitize-undefined-trap-on-error \
         -Xlinker "$object_directory/division.obj" "${libraries[@]}"
 }
 

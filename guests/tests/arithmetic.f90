@@ -78,12 +78,19 @@ program arithmetic
         if (left > 0) rounded = nint(left, 8)
         print '(i0)', rounded + 0
     end block
-    case ('int_guarded', 'where_floor'); block
+    case ('pack_max'); block
+        real(8) :: depths(2)
+        depths = [left, 3d0]
+        print '(f0.1)', sum(pack(max(depths, 0d0), .not. isnan(depths)))
+    end block
+    case ('int_guarded', 'where_floor', 'section_floor'); block
         integer :: index, counts(len_trim(name)), weights(len_trim(name))
         counts = 1
         weights = [(right*index, index=1, size(counts))]
         if (name == 'where_floor') then
             where (weights > 0) counts = floor(left)
+        else if (name == 'section_floor') then
+            counts(1:right) = floor(left)
         else
             call add_if_positive(counts, weights, size(counts), left)
         end if

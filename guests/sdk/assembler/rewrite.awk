@@ -167,6 +167,8 @@ $1 ~ /:$/ { labels[$1] }
 /[ \t,(]t6/ { uses_t6 = 1 }
 $1 == ".ident" { is_compiled = 1 }
 $1 == ".file" && $2 ~ /^"/ { is_fortran = tolower($0) ~ /\.f([0-9][0-9]|or|pp|tn)?"$/ }
+# The plugin's marker follows every .file directive.
+$0 == "# gerdt: Fortran" { is_fortran = 1 }
 
 END {
     for (line_number = 1; line_number <= NR; line_number++) {

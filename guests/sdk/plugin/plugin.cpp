@@ -1,5 +1,6 @@
 #include "plugin.h"
 
+#include "output.h"
 #include "plugin-version.h"
 
 int plugin_is_GPL_compatible;
@@ -19,6 +20,12 @@ int gimplify_expression(tree *expression, gimple_seq *prefix, gimple_seq *suffix
         return status;
     record_callee(original);
     return prepare_call(original, prefix) ? status : GS_ERROR;
+}
+
+// check_cast leaves Fortran's conversions to rewrite.awk, which cannot infer the language from every file name.
+void emit_language_marker(void *, void *) {
+    if (asm_out_file && lang_GNU_Fortran())
+        fputs("# gerdt: Fortran\n", asm_out_file);
 }
 
 struct Pass : gimple_opt_pass {
@@ -59,5 +66,6 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
     for (register_pass_info &pass : passes)
         register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, NULL, &pass);
     register_callback(plugin->base_name, PLUGIN_FINISH_UNIT, report_load_checks, NULL);
+    register_callback(plugin->base_name, PLUGIN_FINISH_UNIT, emit_language_marker, NULL);
     return 0;
 }

@@ -452,6 +452,102 @@ fn a_scalar_nan_that_where_masks_everywhere_does_not_fail_the_job() {
     assert_eq!(actual.as_deref(), Ok("11\\n"), "known issue masked-scalar-nan-fails");
 }
 
+/// Each case is an input and its output. The first has a number where the second has an unused NaN.
+fn assert_nan_is_unused(elf: &[u8], number_case: (&str, &str), nan_case: (&str, &str)) {
+    assert_eq!(run_model(elf, number_case.0).as_deref(), Ok(number_case.1));
+    let actual = run_model(elf, nan_case.0);
+    assert_eq!(actual.as_deref(), Ok(nan_case.1), "known issue unused-nan-fails-job");
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue unused-nan-fails-job")]
+fn a_nan_that_pack_drops_does_not_fail_the_job() {
+    let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
+    assert_nan_is_unused(&elf, ("pack_max 2 0", "5.0\\n"), ("pack_max nan 0", "3.0\\n"));
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue unused-nan-fails-job")]
+fn a_nan_assigned_to_an_empty_section_does_not_fail_the_job() {
+    let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
+    assert_nan_is_unused(&elf, ("section_floor 2.5 1", "14\\n"), ("section_floor nan 0", "13\\n"));
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue unused-nan-fails-job")]
+fn a_guarded_roundeven_of_a_nan_does_not_fail_a_clang_build() {
+    let elf =
+        compile_guest("gerdt-clang", &["-DLOSS=(long)roundeven(depth)", "tests/guarded_loss.c"]);
+    assert_nan_is_unused(&elf, ("9 1 2.5", "118"), ("9 0 nan", "100"));
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue unused-nan-fails-job")]
+fn a_guarded_builtin_copysign_of_a_nan_does_not_fail_a_clang_build() {
+    let elf = compile_guest(
+        "gerdt-clang",
+        &["-DLOSS=__builtin_copysign(2, depth)", "tests/guarded_loss.c"],
+    );
+    assert_nan_is_unused(&elf, ("9 1 2.5", "118"), ("9 0 nan", "100"));
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn the_float_n_functions_are_checked() {
+    for (compiler, option) in
+        [("gerdt-cc", "-std=c11"), ("gerdt-cc", "-std=gnu11"), ("gerdt-clang", "-std=gnu11")]
+    {
+        let elf = compile_guest(compiler, &[option, "tests/float_n.c"]);
+        for suffix in ["f32", "f32x", "f64", "f64x", "f128"] {
+            for function in ["copysign", "lround", "llround", "lrint", "llrint"] {
+                let input = format!("{function}{suffix} -9 4");
+                assert_eq!(run_model(&elf, &input).as_deref(), Ok("-2"), "{compiler}: {input}");
+                assert_failed_checks(&elf, &[&format!("{function}{suffix} 0 0")]);
+            }
+            for (function, minimum) in [("ilogb", i32::MIN.into()), ("llogb", i64::MIN)] {
+                for (operands, expected) in [("8 1", 3), ("0 1", minimum), ("0 0", minimum)] {
+                    let input = format!("{function}{suffix} {operands}");
+                    assert_eq!(run_model(&elf, &input), Ok(expected.to_string()), "{input}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn allow_nan_links_without_section_garbage_collection() {
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        let arguments = ["--allow-nan", "-Wl,--no-gc-sections", "tests/arithmetic.c"];
+        let elf = compile_guest(compiler, &arguments);
+        assert_eq!(run_model(&elf, "copysignl nan 1").as_deref(), Ok("2\\n"), "{compiler}");
+    }
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn piped_fortran_is_checked() {
+    let script = r#"cat tests/arithmetic.f90 |
+        sdk/gerdt-fortran tests/convert_to_char.c -x f95 -ffree-form - -o "$0""#;
+    let elf = build_file(Command::new("bash").args(["-c", script]));
+    assert_eq!(run_model(&elf, "int_guarded nan 0").as_deref(), Ok("11\\n"));
+    assert_failed_checks(&elf, &["int_guarded nan 1", "merge_used nan 0"]);
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn a_model_built_with_fno_ident_is_checked() {
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        let elf = compile_guest(compiler, &["-fno-ident", "tests/arithmetic.c"]);
+        assert!(run_model(&elf, "divide -7 2").is_ok(), "{compiler}");
+        assert_failed_checks(&elf, &["divide 7 0"]);
+    }
+}
+
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
 fn casts_are_checked_if_the_model_disables_sanitizer_traps() {
@@ -469,6 +565,16 @@ fn casts_are_checked_if_the_model_disables_sanitizer_traps() {
 fn the_sign_bit_of_a_computed_nan_is_set_in_memory() {
     let actual = run_model(&compile_guest("gerdt-cc", &["tests/arithmetic.c"]), "sign_of_bits 0 0");
     assert_ne!(actual.as_deref(), Ok("0\\n"), "known issue nan-bits-differ");
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn clang_builds_a_checked_model_with_debug_information() {
+    for option in ["-g", "-gdwarf-5"] {
+        let elf = compile_guest("gerdt-clang", &[option, "tests/arithmetic.c"]);
+        assert_eq!(run_model(&elf, "int 2.5 0").as_deref(), Ok("2\\n"), "{option}");
+        assert_failed_checks(&elf, &["divide 7 0"]);
+    }
 }
 
 fn compile_reader(option: &str) -> Vec<u8> {
