@@ -8,4 +8,5 @@
 - **Fix:** The comparison includes the first batch. A batch that is declared under another name still leaves its former
   event, which is the purpose of that declaration.
 - **Cost:** The later batch needs `--retry-of`.
-- **Test:** `a_batch_that_has_lost_its_named_event_makes_that_event_ambiguous`.
+- **Replaced by:** [retry-declaration-pays-duplicate](retry-declaration-pays-duplicate.md), which refuses the declaration.
+- **Test:** `a_batch_cannot_lose_its_named_event`.

@@ -64,6 +64,8 @@ impl From<BatchError> for Error {
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
             | EventConflict(_)
+            | SplitNamedEvent(_)
+            | SplitUnnamedEvent(_)
             | OptionConflict { .. }
             | Withdrawn { .. }
             | AmbiguousJobs { .. }

@@ -100,6 +100,13 @@ impl Client {
         self.record_observed_run(signer, batch, run_id, Height::MAX).await
     }
 
+    /// Returns the `observed_height` of a new run, which is at least that of every release and
+    /// settlement that was final before this call. It costs one transaction.
+    pub async fn fetch_barrier_height(&self, signer: &Signer) -> Result<Height, BatchError> {
+        self.submit_barrier(signer).await?;
+        Ok(self.get_height())
+    }
+
     /// Like [`Client::record_payment_run`]. Since protocol version 5, the run omits the jobs that
     /// became payable after `observed_height`, which the caller has not checked.
     pub async fn record_observed_run(
@@ -152,6 +159,11 @@ impl Client {
         let currency = &self.get_genesis().currency;
         Ok(PaymentExport::new(self.get_chain_id(), currency, batch, run, payments))
     }
+}
+
+/// Returns the id of the owner's transfer to itself that records a revision of the payout unit of `batch`.
+pub fn format_unit_transfer_id(batch: BatchNumber, revision: u32) -> String {
+    format!("payout-unit-{batch}-{revision}")
 }
 
 fn derive_identifier(

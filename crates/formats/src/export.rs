@@ -149,13 +149,25 @@ pub async fn export_payments(
 
     let owner = config.resolve_batch_owner()?;
     let batch = client.find_batch(owner, batch_id).await?;
+    let unit_record = UnitRecord::new(client, owner, request, batch);
     let mut jobs = Vec::new();
     let mut run = client.fetch_payment_run(batch, run_id).await?;
     let mut is_repeat = true;
     if run.is_none() {
         // A run of an earlier release may have such an id.
         validate_csv_name(run_id).map_err(ExportError::InvalidRunId)?;
-        let observed_height = client.get_height();
+        // An export without a key can still find the run, if the first read was stale.
+        let can_record = !request.is_preview() && config.key_file.is_some();
+        let signer = can_record.then(|| config.load_signer()).transpose()?;
+        let observed_height = match &signer {
+            Some(signer) => {
+                client.fetch_barrier_height(signer).await.map_err(ExportError::Unconfirmed)?
+            }
+            None => client.get_height(),
+        };
+        if let Some(record) = &unit_record {
+            record.find_next_revision(ExportError::from_unrecorded).await?;
+        }
         let preview = exporter.fetch_preview(batch, &mut jobs).await?;
         // A concurrent export may have recorded the run, and so emptied the preview.
         run = client.fetch_payment_run(batch, run_id).await?;
@@ -168,7 +180,7 @@ pub async fn export_payments(
                 output.commit(&content)?;
                 return exporter.create_summary(batch, preview, &jobs, false).await;
             }
-            let signer = config.load_signer()?;
+            let signer = signer.map_or_else(|| config.load_signer(), Ok)?;
             let result = client.record_observed_run(&signer, batch, run_id, observed_height).await;
             let recorded: RecordedRun = result.map_err(ExportError::Unconfirmed)?;
             (run, is_repeat) = (Some(recorded.run), recorded.is_repeat);
@@ -180,9 +192,8 @@ pub async fn export_payments(
     let result = client.mark_version_3_copies(batch, &mut export.other_payments).await;
     result.map_err(ExportError::from_unwritten)?;
     exporter.conversion.convert_payments(&mut export.payments, &jobs);
-    let unit_record = UnitRecord::new(client, owner, request, &export.message_id);
     if let Some(record) = &unit_record {
-        record.find_next_revision().await?;
+        record.find_next_revision(ExportError::from_unwritten).await?;
     }
     // A concurrent run can take every payment. Repeating the export would never help then.
     if *format == PaymentFormat::Pain001 && export.payments.is_empty() {

@@ -17,7 +17,17 @@ pub enum PayoutUnit {
     Minor,
 }
 
-/// The unit of the payouts is missing, does not apply, or is not that of the run.
+impl PayoutUnit {
+    /// Returns the amount of the transfer that records this unit on the ledger.
+    pub(crate) fn get_transfer_amount(self) -> Amount {
+        match self {
+            Self::Hundredths => Amount(1),
+            Self::Minor => Amount(2),
+        }
+    }
+}
+
+/// The unit of the payouts is missing, does not apply, or is not that of the batch.
 #[derive(Debug, thiserror::Error)]
 pub enum UnitError {
     #[error(
@@ -28,11 +38,13 @@ pub enum UnitError {
     #[error("this chain stores the minor unit of {0}, so it takes no payout unit")]
     Unexpected(String),
     #[error(
-        "run {0:?} was exported with the other --payout-unit, so this file would have other amounts. If \
-         that unit was wrong and its file was not sent, pass --replace-payout-unit (Python: \
+        "batch {0:?} was exported with the other --payout-unit, so this file would have other amounts. If \
+         that unit was wrong and no file with it was sent, pass --replace-payout-unit (Python: \
          replace_payout_unit)"
     )]
     Conflict(String),
+    #[error("the evidence shows that batch {0:?} has the other --payout-unit")]
+    EvidenceConflict(String),
     #[error("recording the payout unit of run {0:?} needs the key of the batch's owner")]
     MissingOwnerKey(String),
     #[error(transparent)]
@@ -62,14 +74,20 @@ impl UnitConversion {
         Ok(Self { unit, format })
     }
 
-    /// Converts the payments of `evidence`, and counts again those of each run.
-    pub fn convert_evidence(&self, evidence: &mut BatchEvidence) {
+    /// Converts the payments of `evidence`, and counts again those of each run. It fails if
+    /// `evidence` has the record of another unit.
+    pub fn convert_evidence(&self, evidence: &mut BatchEvidence) -> Result<(), UnitError> {
+        let amount = self.unit.map(PayoutUnit::get_transfer_amount);
+        if evidence.unit_transfer_amount.is_some_and(|recorded| Some(recorded) != amount) {
+            return Err(UnitError::EvidenceConflict(evidence.summary.batch_id.clone()));
+        }
         self.convert_payments(&mut evidence.payments, &evidence.jobs);
         for run in &mut evidence.summary.runs {
             let payments = evidence.payments.iter();
             run.payment_count =
                 payments.filter(|row| row.run_id.as_ref() == Some(&run.run_id)).count();
         }
+        Ok(())
     }
 
     /// Converts `payments`, whose jobs are among `jobs`, and removes those that round to zero.

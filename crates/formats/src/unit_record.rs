@@ -1,44 +1,46 @@
-//! The payout unit of a run on the ledger, so that every export of the run has the same amounts.
+//! The payout unit of a batch on the ledger, so that all its exports and its evidence use one unit.
 //!
 //! The chains that need it may still run protocol version 3, whose only record of an owner's choice
 //! is a named transfer. So each revision of the unit is a transfer from the owner to itself, and the
 //! amount encodes the unit. The ledger applies one transfer per name, which orders concurrent exports.
 
-use crate::{ExportError, ExportRequest, PayoutUnit, UnitError};
-use gerdt_client::{BatchError, Client, ClientConfig, WriteError};
-use gerdt_types::{AccountId, Amount, Refusal};
+use crate::{ExportError, ExportRequest, UnitError};
+use gerdt_client::{
+    BatchError, Client, ClientConfig, ClientError, WriteError, format_unit_transfer_id,
+};
+use gerdt_types::{AccountId, Amount, BatchNumber, Refusal};
 
 pub(crate) struct UnitRecord<'a> {
     client: &'a Client,
     owner: AccountId,
     request: &'a ExportRequest,
-    message_id: String,
+    batch: BatchNumber,
     amount: Amount,
 }
 
 impl<'a> UnitRecord<'a> {
-    /// Returns `None` if `request` has no `payout_unit`. `message_id` is that of the run.
+    /// Returns `None` if `request` has no `payout_unit`.
     pub fn new(
         client: &'a Client,
         owner: AccountId,
         request: &'a ExportRequest,
-        message_id: &str,
+        batch: BatchNumber,
     ) -> Option<Self> {
-        let amount = match request.payout_unit? {
-            PayoutUnit::Hundredths => Amount(1),
-            PayoutUnit::Minor => Amount(2),
-        };
-        Some(Self { client, owner, request, message_id: message_id.to_owned(), amount })
+        let amount = request.payout_unit?.get_transfer_amount();
+        Some(Self { client, owner, request, batch, amount })
     }
 
     /// Returns the transfer id that would record the requested unit, or `None` if the latest revision
     /// has it. It fails if that has the other unit, unless the request replaces it.
-    pub async fn find_next_revision(&self) -> Result<Option<String>, ExportError> {
+    pub async fn find_next_revision(
+        &self,
+        wrap_read_error: fn(ClientError) -> ExportError,
+    ) -> Result<Option<String>, ExportError> {
         let (mut revision, mut latest_amount) = (0, None);
         let transfer_id = loop {
-            let transfer_id = format!("payout-unit-{}-{revision}", self.message_id);
+            let transfer_id = format_unit_transfer_id(self.batch, revision);
             let record = self.client.fetch_transfer(self.owner, &transfer_id).await;
-            match record.map_err(ExportError::from_unwritten)? {
+            match record.map_err(wrap_read_error)? {
                 Some(record) => (revision, latest_amount) = (revision + 1, Some(record.amount)),
                 None => break transfer_id,
             }
@@ -52,7 +54,9 @@ impl<'a> UnitRecord<'a> {
 
     /// Makes the requested unit the latest revision. Call it before a file is written.
     pub async fn save_unit(&self, config: &ClientConfig) -> Result<(), ExportError> {
-        let Some(transfer_id) = self.find_next_revision().await? else { return Ok(()) };
+        let Some(transfer_id) = self.find_next_revision(ExportError::from_unwritten).await? else {
+            return Ok(());
+        };
         let signer = config.key_file.as_ref().map(|_| config.load_signer()).transpose()?;
         let signer = (signer.filter(|signer| signer.get_account() == self.owner))
             .ok_or_else(|| UnitError::MissingOwnerKey(self.request.run_id.clone()))?;
@@ -66,6 +70,6 @@ impl<'a> UnitRecord<'a> {
     }
 
     fn create_conflict_error(&self) -> ExportError {
-        UnitError::Conflict(self.request.run_id.clone()).into()
+        UnitError::Conflict(self.request.batch_id.clone()).into()
     }
 }

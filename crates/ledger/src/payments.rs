@@ -116,6 +116,9 @@ impl Ledger<'_> {
 
     /// A retry takes the event of its original, and every later declaration of that one.
     /// `observed_height` keeps a declaration that arrives late from replacing a newer one.
+    ///
+    /// Only a new name for a named batch separates the batches of an event. Otherwise, an event
+    /// changes only at the first original of an unnamed one, which all its other batches follow.
     pub fn plan_event_declaration<'t>(
         &self,
         owner: AccountId,
@@ -137,8 +140,15 @@ impl Ledger<'_> {
             previous.as_ref().is_none_or(|row| row.height <= observed_height),
             Refusal::NewerDeclaration(batch),
         )?;
-        // What these batches have paid so far belongs to the event too.
         let batches = self.list_batch_with_retries(batch)?;
+        let is_consistent = previous.as_ref().is_none_or(|row| match declaration {
+            _ if row.event == BatchEvent::RetryOf(batch) => true,
+            BatchEvent::Named(_) => matches!(row.event, BatchEvent::Named(_)),
+            // A cycle would no longer follow the former original.
+            BatchEvent::RetryOf(original) => row.event == event && !batches.contains(original),
+        });
+        require_condition(is_consistent, Refusal::SplitEvent(batch))?;
+        // What these batches have paid so far belongs to the event too.
         let (mut changed_batches, mut cutoffs, mut work_bytes) = (Vec::new(), Vec::new(), 0);
         for &number in &batches {
             let has_event =

@@ -119,7 +119,6 @@ impl PaidMatch {
         [copy_row, event_row, name_row]: [Option<JobId>; 3],
     ) -> Option<Self> {
         let duplicate_row = copy_row.or(event_row);
-        // The first batch itself pays without a name if it has become a retry of an unnamed one.
         let ambiguous_row =
             name_row.filter(|job| first_batch.is_none_or(|batch| job.batch >= batch));
         let paid_job = duplicate_row.or(ambiguous_row)?;

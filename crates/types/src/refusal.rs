@@ -108,6 +108,8 @@ wire_types! {
         VerifierExecutor,
         #[error("the event of batch {0} was declared after the height that this transaction has observed")]
         NewerDeclaration(BatchNumber),
+        #[error("the declaration would separate batch {0} from the other batches of its event")]
+        SplitEvent(BatchNumber),
     }
 }
 

@@ -114,7 +114,7 @@ impl Command {
                 if payout_unit.is_some() {
                     let conversion =
                         UnitConversion::new(&load_genesis(&bundle.genesis)?, payout_unit)?;
-                    conversion.convert_evidence(&mut evidence);
+                    conversion.convert_evidence(&mut evidence)?;
                     format = conversion.format;
                 }
                 let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;

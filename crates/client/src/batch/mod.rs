@@ -68,6 +68,18 @@ pub enum BatchError {
     )]
     EventConflict(String),
     #[error(
+        "the batch belongs to event {0:?}, and could pay that event's jobs again under this --retry-of. \
+         If its original belongs to {0:?} too, declare that one with --event. If {0:?} is wrong, replace \
+         it with --event in every batch that it is wrong for (Python: event, retry_of)"
+    )]
+    SplitNamedEvent(String),
+    #[error(
+        "the batch is a retry of {0:?}, and could pay that batch's jobs again under this declaration. \
+         Declare {0:?} instead: its retries follow it. If the batch is no retry of it, give {0:?} its own \
+         --event, and then this batch another (Python: event)"
+    )]
+    SplitUnnamedEvent(String),
+    #[error(
         "batch {name:?} already exists with {option} {saved}, not {requested}; omit the option to \
          keep that, or choose another batch id"
     )]

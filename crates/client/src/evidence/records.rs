@@ -3,7 +3,7 @@
 use super::{EvidenceError, ModelSummary, transcript::PageSource, validate_equal};
 use crate::{
     BatchError, Payment, PaymentExport, PaymentState, Verified,
-    payment::{PaidJobLookup, PaymentRecords},
+    payment::{PaidJobLookup, PaymentRecords, format_unit_transfer_id},
 };
 use crate::{ReportRow, SubmissionState, batch::ExecutionRecords};
 use gerdt_types::{
@@ -19,7 +19,7 @@ use gerdt_types::{
     JobStatus,
     tables::{
         ActiveProtocolVersion, BatchEvents, EventFirstBatches, ExecutionCounts, PaidJobs,
-        Version4Heights,
+        Transfers, Version4Heights,
     },
 };
 use gerdt_vm::{DataCommitment, SharedData};
@@ -43,6 +43,8 @@ pub struct BatchEvidence {
     /// The first this many of `runs` are from before protocol version 4.
     pub version_3_run_count: usize,
     pub is_test_network: bool,
+    /// The amount of the latest transfer that records the batch's payout unit.
+    pub unit_transfer_amount: Option<Amount>,
     /// The claims that the ledger had not pruned at the export.
     pub claims: Vec<TableRow<Claims>>,
     /// The dispute events that the ledger had not pruned at the export.
@@ -214,6 +216,14 @@ pub(super) async fn read_records(
         models: ModelSummary::list_models(jobs.iter().map(|(spec, _)| spec)),
     };
     let programs = read_programs(source, &jobs).await?;
+    let mut unit_transfer_amount = None;
+    if format_version >= 3 && genesis.validate_minor_unit().is_err() {
+        for revision in 0.. {
+            let key = (owner, owner, hash_name(&format_unit_transfer_id(number, revision)));
+            let Some(record) = source.get_rows::<Transfers>(&[key]).await?.remove(0) else { break };
+            unit_transfer_amount = Some(record.amount);
+        }
+    }
     Ok(BatchEvidence {
         summary,
         jobs,
@@ -222,6 +232,7 @@ pub(super) async fn read_records(
         runs,
         version_3_run_count,
         is_test_network: genesis.is_test_network,
+        unit_transfer_amount,
         claims,
         events,
         machine_version: batch.spec.machine_version,

@@ -56,7 +56,20 @@ impl Client {
         let event = self.convert_declaration(signer.get_account(), declaration).await?;
         // Even an unchanged declaration is written: it invalidates every one that is still pending.
         let observed_height = self.get_row::<BatchEvents>(&batch).await?.height;
-        self.submit_action(signer, Action::DeclareEvent { batch, event, observed_height }).await?;
+        let action = Action::DeclareEvent { batch, event, observed_height };
+        let result = self.submit_action(signer, action).await;
+        if let Err(error) = &result
+            && let Some(Refusal::SplitEvent(_)) = error.get_confirmed_refusal()
+            && let Some(row) = self.get_row::<BatchEvents>(&batch).await?.value
+        {
+            return Err(match row.event {
+                BatchEvent::Named(name) => BatchError::SplitNamedEvent(name),
+                BatchEvent::RetryOf(original) => {
+                    BatchError::SplitUnnamedEvent(self.fetch_batch(original).await?.spec.name)
+                }
+            });
+        }
+        result?;
         // A run has excluded the jobs that are still ambiguous. They were payable before that, so
         // each is verified or already accepted unverified.
         let is_ambiguous = |payment: &Payment| payment.state == PaymentState::Ambiguous;

@@ -226,9 +226,11 @@ async fn an_export_finds_a_run_that_is_recorded_during_its_checks() {
     fs::remove_file(&export.output_path).unwrap();
     exchange.network.chain.lock().states[old_height as usize].0.timestamp_ms += DAY_MS;
     let is_current = AtomicBool::new(false);
+    let receipt_prefix = Receipts::get_prefix_range(&()).start;
     exchange.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
         if query.ranges.contains(&Batches::get_prefix_range(&0u32))
             || query.ranges.contains(&KeyRange::from_key(Batches::encode_key(&0)))
+            || query.ranges.iter().any(|range| range.start.starts_with(&receipt_prefix))
         {
             is_current.store(true, Ordering::Relaxed);
         }
@@ -440,7 +442,7 @@ async fn retries_follow_a_later_declaration_of_their_original() {
     for first_event in [None, Some(create_event("misspelled"))] {
         let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
         for request in [
-            create_night("night", 0, first_event),
+            create_night("night", 0, first_event.clone()),
             create_night("retry", 1, create_retry("night")),
             create_night("second-retry", 2, create_retry("retry")),
             create_night("unrelated", 3, create_retry("night")),
@@ -448,7 +450,15 @@ async fn retries_follow_a_later_declaration_of_their_original() {
             exchange.settle_batch(&request).await.unwrap();
         }
         assert_eq!(exchange.export_counts("second-retry", "run").await, (2, 0));
+        if first_event.is_none() {
+            let result = exchange.client.declare_event(&owner, 3, &create_event("storm")).await;
+            assert_eq!(result, Err(BatchError::SplitUnnamedEvent("night".into())));
+            exchange.client.declare_event(&owner, 0, &create_event("flood")).await.unwrap();
+        }
         exchange.client.declare_event(&owner, 3, &create_event("storm")).await.unwrap();
+        let result =
+            exchange.client.declare_event(&owner, 3, &create_retry("night").unwrap()).await;
+        assert_eq!(result, Err(BatchError::SplitNamedEvent("storm".into())));
         exchange.client.declare_event(&owner, 0, &create_event("flood")).await.unwrap();
         for (batch_id, expected) in [("night", (0, 2)), ("retry", (0, 2)), ("unrelated", (1, 1))] {
             assert_eq!(exchange.export_counts(batch_id, "run").await, expected, "{batch_id}");
@@ -608,7 +618,9 @@ async fn an_export_reports_a_height_that_has_its_run() {
         loop {
             tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             let mut chain = chain.lock();
-            let transactions = std::mem::take(&mut chain.mempool);
+            let transactions = Vec::from_iter(chain.mempool.extract_if(.., |transaction| {
+                matches!(transaction.body.action, Action::RecordObservedRun { .. })
+            }));
             chain.produce_block();
             if !transactions.is_empty() {
                 (chain.mempool, chain.is_stopped) = (transactions, false);
@@ -634,4 +646,52 @@ async fn an_invalid_event_or_run_id_is_refused_locally() {
         matches!(results, (Err(ExportError::InvalidRunId(_)), Err(BatchError::InvalidBatch(_)))),
         "{results:?}"
     );
+}
+
+#[tokio::test]
+async fn a_run_covers_a_release_that_a_stale_state_lacks() {
+    let exchange = Exchange::start(create_genesis()).await;
+    let (client, owner) = (&exchange.client, create_signer(0));
+    exchange.settle_batch(&create_request(2)).await.unwrap();
+    client.control_payments(&owner, 0, &[0], PaymentDecision::Hold, Height::MAX).await.unwrap();
+    let (stale_height, decision) = (client.get_height(), PaymentDecision::ReleaseUnverified);
+    client.control_payments(&owner, 0, &[0], decision, Height::MAX).await.unwrap();
+    exchange.network.set_all_faults(create_lag_until_receipt(stale_height));
+    assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
+}
+
+#[tokio::test]
+async fn the_recorded_payout_unit_binds_every_run_of_its_batch() {
+    let exchange = start_yen_exchange().await;
+    let [morning, noon] =
+        [("morning", PayoutUnit::Hundredths), ("noon", PayoutUnit::Minor)].map(|(run_id, unit)| {
+            ExportRequest { payout_unit: Some(unit), ..exchange.create_export("night", run_id) }
+        });
+    exchange.export_run(&morning).await.unwrap();
+    for is_dry_run in [true, false] {
+        let result = exchange.export_run(&ExportRequest { is_dry_run, ..noon.clone() }).await;
+        assert!(is_unit_conflict(&result) && !noon.output_path.exists(), "{result:?}");
+    }
+    assert_eq!(exchange.network.create_client().fetch_payment_run(0, "noon").await, Ok(None));
+}
+
+#[tokio::test]
+async fn evidence_takes_only_the_latest_payout_unit() {
+    let exchange = start_yen_exchange().await;
+    let (owner, genesis) = (create_signer(0).get_account(), exchange.client.get_genesis());
+    let units = [PayoutUnit::Minor, PayoutUnit::Hundredths].map(Some);
+    for payout_unit in units {
+        let export = exchange.create_export("night", "run");
+        let export = ExportRequest { payout_unit, replaces_payout_unit: true, ..export };
+        exchange.export_run(&export).await.unwrap();
+        fs::remove_file(&export.output_path).unwrap();
+        let bundle =
+            exchange.network.create_client().export_evidence(owner, "night").await.unwrap();
+        for unit in units {
+            let conversion = gerdt_formats::UnitConversion::new(genesis, unit).unwrap();
+            let result =
+                conversion.convert_evidence(&mut verify_evidence(&bundle, genesis).unwrap());
+            assert_eq!(result.is_ok(), unit == payout_unit, "{result:?}");
+        }
+    }
 }

@@ -432,7 +432,7 @@ fn a_run_is_refused_if_its_event_has_changed_since_its_observed_height() {
 }
 
 #[test]
-fn a_batch_that_has_lost_its_named_event_makes_that_event_ambiguous() {
+fn a_batch_cannot_lose_its_named_event() {
     let mut chain = create_chain(PROTOCOL_VERSION);
     let [night, undeclared, retry] =
         [1, 2, 3].map(|variant| chain.insert_batch(SUBMITTER, &create_changed_specs(variant), 5));
@@ -441,7 +441,73 @@ fn a_batch_that_has_lost_its_named_event_makes_that_event_ambiguous() {
     }
     let (event, observed_height) = (BatchEvent::RetryOf(undeclared), chain.height);
     let action = Action::DeclareEvent { batch: night, event, observed_height };
-    chain.submit_action(SUBMITTER, action).unwrap();
+    assert_eq!(chain.submit_action(SUBMITTER, action).err(), Some(Refusal::SplitEvent(night)));
     assert_eq!(chain.complete_observed_run(night), [0; 0]);
     assert_eq!(chain.complete_observed_run(retry), [0, 1, 2, 3]);
+}
+
+/// All batches hold a version of one job of one real event, so every declaration is true. The
+/// model knows only which batches and names the accepted declarations have connected.
+#[test]
+fn no_sequence_of_true_declarations_and_runs_pays_a_job_twice() {
+    const BATCH_COUNT: usize = 4;
+    for seed in 0..1500u32 {
+        let mut chain = create_chain(PROTOCOL_VERSION);
+        for variant in 0..BATCH_COUNT as u8 {
+            chain.insert_batch(SUBMITTER, &create_changed_specs(variant)[1..2], 5);
+        }
+        // The connected component of each batch, and then of each of the event's two names.
+        let mut components: [usize; BATCH_COUNT + 2] = std::array::from_fn(|index| index);
+        let (mut payers, mut history) = (Vec::<usize>::new(), Vec::new());
+        for step in 0..12u8 {
+            let [kind, index, other, ..] = hash_value("step", &(seed, step)).0.map(usize::from);
+            let (index, other) = (index % BATCH_COUNT, other % BATCH_COUNT);
+            let (batch, component) = (index as BatchNumber, components[index]);
+            let find_name = |index: usize| {
+                (BATCH_COUNT..components.len()).find(|&name| components[name] == components[index])
+            };
+            let (event, node) = match kind % 4 {
+                0 if payers.contains(&index) => continue,
+                0 => {
+                    history.push(format!("run {batch}"));
+                    let id = JobId { batch, index: 0 };
+                    chain.decide_payment(id, PaymentDecision::Release).unwrap();
+                    chain.advance_blocks(1);
+                    if chain.list_duplicate_indexes(batch) != chain.complete_observed_run(batch) {
+                        assert!(!payers.is_empty(), "an unpaid job is withheld: {history:?}");
+                        continue;
+                    }
+                    // A name states that other names, and older batches without one, are other events.
+                    let is_distinct = |&payer: &usize| {
+                        components[payer] != component
+                            && find_name(index).is_some()
+                            && (find_name(payer).is_some()
+                                || !components[..payer].contains(&component))
+                    };
+                    assert!(payers.iter().all(is_distinct), "paid twice: {history:?}");
+                    payers.push(index);
+                    continue;
+                }
+                1 => {
+                    // Another name for a named batch would state that its first one was false.
+                    let name = find_name(index).unwrap_or(BATCH_COUNT + other % 2);
+                    (BatchEvent::Named(format!("event-{name}")), name)
+                }
+                _ => (BatchEvent::RetryOf(other as BatchNumber), other),
+            };
+            let description = format!("declare {batch} {event:?}");
+            let action = Action::DeclareEvent { batch, event, observed_height: chain.height };
+            if chain.submit_action(SUBMITTER, action).is_ok() {
+                history.push(description);
+                components =
+                    components.map(|old| if old == component { components[node] } else { old });
+            } else {
+                let is_declared = chain.find_row::<BatchEvents>(&batch).is_some();
+                assert!(
+                    is_declared,
+                    "a first declaration is refused: {description} after {history:?}"
+                );
+            }
+        }
+    }
 }
