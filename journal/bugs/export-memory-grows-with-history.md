@@ -23,3 +23,5 @@ A real validator with the small limits gained little from 2,048: 285 MiB against
 night 3, probably because lagging execution holds more states. The indexing after an upgrade would take four times the blocks, so it was not kept.
 
 **To try.** Bound the memory of the held states, and measure a real validator with a year's rows.
+
+**Test.** `the_paid_job_rows_of_one_block_fit_a_validators_memory`, expected to fail. It counts rows, and measures no memory.

@@ -151,6 +151,30 @@ fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
     assert!(chain.get_account(WATCHER).fees_paid.0 >= min_fee * TURN_JOB_COUNT as u64 / 32);
 }
 
+/// A year's history is too large for a test, so this bounds the cause: the rows of one block.
+/// `journal/bugs/export-memory-grows-with-history.md` has the memory for each row count.
+#[test]
+#[should_panic(expected = "known issue export-memory-grows-with-history")]
+fn the_paid_job_rows_of_one_block_fit_a_validators_memory() {
+    const MAX_ROW_COUNT: usize = 10_240;
+    let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..4096));
+    for owner in [SUBMITTER, WATCHER] {
+        let batch = chain.insert_batch(owner, &specs, 5);
+        chain.record_run(batch, "run").unwrap();
+    }
+    let mut row_count = 0;
+    while !chain.list_rows::<PendingPaymentRuns>(&()).is_empty() {
+        chain.advance_blocks(1);
+        let added_count = chain.list_rows::<PaidJobs>(&()).len() - row_count;
+        assert!(
+            added_count <= MAX_ROW_COUNT,
+            "known issue export-memory-grows-with-history: one block added {added_count} rows"
+        );
+        row_count += added_count;
+    }
+    assert_eq!(row_count, 2 * 5 * specs.len());
+}
+
 #[test]
 fn only_a_duplicate_release_pays_a_job_again() {
     let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..1));
