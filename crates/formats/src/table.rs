@@ -6,7 +6,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use regex::bytes::Regex;
 use serde::Serialize;
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap, VecDeque},
     fmt::Display,
     io::{self, Read, Write},
     sync::LazyLock,
@@ -48,14 +48,25 @@ static GROUPED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^-?[0-9]+(?:[.\s][0-9]{3})*,[0-9]{1,2}$").expect("valid pattern")
 });
+/// A `limit`, a comma and a cell that can be its next digit group or its decimals, with any unit.
+static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
+    let suffix = r"(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+|\s*[^\s0-9]*)";
+    Regex::new(&format!(r"^[0-9]+(?:[.\s'’_][0-9]{{3}})*,[0-9]{{1,3}}{suffix}$"))
+        .expect("valid pattern")
+});
+/// A [`SPLIT_LIMIT`] that is unlikely to be two values: the second has a leading zero, or both are
+/// one grouped amount with decimals.
+static PROBABLE_SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r",0(?:0|[0-9]{2})|^[0-9]{1,3},[0-9]{3}\.").expect("valid pattern")
+});
 /// A cell that can be the rest of an `input`, such as `-6.9`, `75 m` or `depth=2]`.
 static INPUT_SUFFIX: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^(?:\w+[=:])?[-+]?[0-9]*\.?[0-9]+(?:[^-0-9./:]|$)").expect("valid pattern")
 });
 const ROW_ABOVE_HEADER: &str =
     "the row is above the header; move the header to the top, or delete the row if it is a title";
-const SPLIT_VALUE: &str = "the value may continue in the next cell, because every row has more cells \
-    than the header; quote values that contain the separator, or remove the trailing separators";
+const SPLIT_VALUE: &str = "the value may continue in the next cell, because the row has more cells \
+    than there are headings; quote the value, or remove the trailing separators";
 
 /// Space for the largest input in hexadecimal, and for columns that are ignored.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -231,12 +242,11 @@ impl TableRow<'_> {
         self.validate_quotes(schema, 0)?;
         let cells = Vec::from_iter(self.record.iter());
         let text = cells.join(&self.separator);
-        if LABELLED_AMOUNT.is_match(&text) {
-            return Ok(Vec::new());
-        }
-        let is_sentence = !self.has_all_columns(cells.len()) && has_spaced_separators(&cells);
+        let is_group_mark = |separator| separator == b',' && LABELLED_AMOUNT.is_match(&text);
+        let is_sentence = is_group_mark(self.separator)
+            || (!self.has_all_columns(cells.len()) && has_spaced_separators(&cells));
         let is_incomplete_row = !is_sentence && Self::resembles_row(&cells);
-        let is_whole_row = (SEPARATORS.into_iter())
+        let is_whole_row = (SEPARATORS.into_iter().filter(|&separator| !is_group_mark(separator)))
             .any(|separator| self.has_required_values(schema, &split_cells(&text, separator)));
         if is_whole_row || (is_incomplete_row && !self.resembles_title(schema)) {
             return Err(self.create_row_error(ROW_ABOVE_HEADER));
@@ -264,16 +274,18 @@ impl TableRow<'_> {
         [RowPattern::Id(id), RowPattern::Reference(reference), both]
     }
 
-    /// Returns whether the required columns hold words for the id, a [`TITLE_VALUE`] and no `limit`,
-    /// as in `Q1 flood,Rhine,2027`.
+    /// Returns whether the record has words for the id, no `limit`, and a [`TITLE_VALUE`] in a leading
+    /// or required column, as in `Q1 flood,Rhine,2027`.
     fn resembles_title(&self, schema: &Schema) -> bool {
         let (id, limit) = (self.get_bytes(schema.required[0]), self.get_bytes("limit"));
         let has_limit =
             resembles_number(&String::from_utf8_lossy(limit)) && !TITLE_VALUE.is_match(limit);
-        let mut values = schema.required.iter().skip(1).take(MIN_ROW_CELL_COUNT - 1);
+        let mut values = (schema.required[1..MIN_ROW_CELL_COUNT].iter())
+            .map(|name| self.get_bytes(name))
+            .chain(self.record.iter().take(MIN_ROW_CELL_COUNT).skip(1).map(<[u8]>::trim_ascii));
         (id.contains(&b' ') || !id.iter().any(u8::is_ascii_digit))
             && !has_limit
-            && values.any(|name| TITLE_VALUE.is_match(self.get_bytes(name)))
+            && values.any(|value| TITLE_VALUE.is_match(value))
     }
 
     /// Reduces each run of digits, capitals or other letters in the first required column to one
@@ -376,13 +388,15 @@ impl TableRow<'_> {
         Err(self.create_row_error(reason))
     }
 
-    /// In a row that is longer than the header, returns a column whose value an unquoted separator
-    /// may have split. Without one, the row ends with a trailing separator.
-    fn find_split_column(&self, schema: &Schema) -> Option<&'static str> {
-        if self.record.len() <= self.columns.len() {
+    /// In a row with more cells than headings, returns a column whose value an unquoted separator
+    /// may have split, and whether that is probable. Without one, the row ends with a trailing
+    /// separator. `source` is the row with its quotes.
+    fn find_split_column(&self, schema: &Schema, source: &[u8]) -> Option<(&'static str, bool)> {
+        if !self.has_all_columns(self.record.len() - 1) {
             return None;
         }
         let cells = Vec::from_iter(self.record.iter());
+        let quoted_flags = find_quoted_cells(&cells, source, self.separator);
         let is_spaced = cells[1..].iter().all(|cell| cell.is_empty() || cell.starts_with(b" "));
         // After a split, the value of each later required column is in the next cell.
         let required = schema.required.iter().filter_map(|name| self.find_position(name));
@@ -391,18 +405,67 @@ impl TableRow<'_> {
             text.is_empty() || (NUMBER_COLUMNS.contains(&position.name) && !resembles_number(&text))
         });
         let first_index = unshifted.map(|position| position.column - 1).max().unwrap_or(0);
-        self.columns.iter().enumerate().skip(first_index).rev().find_map(|(index, column)| {
+        let columns = self.columns.iter().enumerate().skip(first_index);
+        let splits = columns.filter_map(|(index, column)| {
             let &Column::Known(name) = column else { return None };
+            if quoted_flags[index] || quoted_flags[index + 1] || cells[index].starts_with(b"hex:") {
+                return None;
+            }
             let text = cells[index..index + 2].join(&self.separator);
             let (text, suffix) = (text.trim_ascii(), cells[index + 1].trim_ascii());
             let is_suffix_ignored = self.columns.get(index + 1) == Some(&Column::Ignored);
-            let is_split = GROUPED_NUMBER.is_match(text)
-                || (matches!(name, "limit" | "input") && DECIMAL_COMMA_NUMBER.is_match(text))
+            let is_split_limit =
+                name == "limit" && self.separator == b',' && SPLIT_LIMIT.is_match(text);
+            let is_split = is_split_limit
+                || GROUPED_NUMBER.is_match(text)
+                || (name == "input" && DECIMAL_COMMA_NUMBER.is_match(text))
                 || (name == "input" && is_suffix_ignored && INPUT_SUFFIX.is_match(suffix))
                 || (!is_spaced && !suffix.is_empty() && cells[index + 1].starts_with(b" "));
-            is_split.then_some(name)
-        })
+            is_split.then(|| (name, is_split_limit && PROBABLE_SPLIT_LIMIT.is_match(text)))
+        });
+        splits.max_by_key(|&(_, is_probable)| is_probable)
     }
+}
+
+/// Decides whether surplus cells come from split values or from trailing separators.
+#[derive(Default)]
+struct SplitDetector {
+    /// Of the rows of one length, either all are split or none is. The flag marks a probable split.
+    splits_by_length: BTreeMap<usize, Option<(TableError, bool)>>,
+}
+
+impl SplitDetector {
+    fn record_row(&mut self, row: &TableRow, schema: &Schema, source: &[u8]) {
+        let length = row.record.len();
+        let Some((name, is_probable)) = row.find_split_column(schema, source) else {
+            self.splits_by_length.insert(length, None);
+            return;
+        };
+        let split = (self.splits_by_length.entry(length))
+            .or_insert_with(|| Some((row.create_cell_error(name, SPLIT_VALUE), false)));
+        if let Some((_, has_probable_split)) = split {
+            *has_probable_split |= is_probable;
+        }
+    }
+
+    fn validate_rows(self, header_length: usize) -> Result<(), TableError> {
+        // A spreadsheet pads the header and all rows to one length.
+        let is_rectangular = self.splits_by_length.keys().eq([&header_length]);
+        let mut splits = self.splits_by_length.into_values().flatten();
+        let split = splits.find(|&(_, is_probable)| is_probable || !is_rectangular);
+        split.map_or(Ok(()), |(error, _)| Err(error))
+    }
+}
+
+/// Returns for each of `cells` whether it starts with a quote in `source`, the record's bytes.
+fn find_quoted_cells(cells: &[&[u8]], source: &[u8], separator: u8) -> Vec<bool> {
+    let empty_line_count = source.iter().take_while(|&&byte| byte == b'\n').count();
+    let mut parts = source[empty_line_count..].split(|&byte| byte == separator).peekable();
+    Vec::from_iter(cells.iter().map(|cell| {
+        let is_quoted = parts.peek().is_some_and(|part| part.starts_with(b"\""));
+        parts.nth(cell.iter().filter(|&&byte| byte == separator).count());
+        is_quoted
+    }))
 }
 
 fn split_cells(line: &[u8], separator: u8) -> Vec<&[u8]> {
@@ -431,12 +494,15 @@ pub(crate) fn read_table(
     let separator = SEPARATORS.into_iter().find(has_header);
     let separator = separator.ok_or_else(|| TableError::MissingHeader(schema.format_columns()))?;
 
-    let mut reader = create_reader(prefix.chain(input).chain(&b"\n\n"[..]), separator);
+    let input = prefix.chain(input).chain(&b"\n\n"[..]);
+    let mut reader = create_reader(RecordingReader { input, bytes: VecDeque::new() }, separator);
     let (mut record, mut columns, mut first_row_length) = (ByteRecord::new(), Vec::new(), None);
     let (mut titles, mut title_lines_by_pattern) = (Vec::new(), HashMap::new());
-    // Rows that are longer than the header have one length, so either all are split or none is.
-    let mut split_error = None;
+    let mut split_detector = SplitDetector::default();
     while reader.read_byte_record(&mut record).map_err(io::Error::from)? {
+        let byte_count =
+            reader.position().byte() - record.position().map_or(0, csv::Position::byte);
+        let source = Vec::from_iter(reader.get_mut().bytes.drain(..byte_count as usize));
         // The record's own position precedes the empty lines above it, so count back from its end.
         let newline_count = record.as_slice().iter().filter(|&&byte| byte == b'\n').count();
         let start_line = record.position().map_or(1, csv::Position::line);
@@ -464,13 +530,7 @@ pub(crate) fn read_table(
                 return Err(row.create_row_error("a quote is not closed"));
             }
             row.validate_quotes(schema, 1)?;
-            match row.find_split_column(schema) {
-                None => split_error = None,
-                Some(name) if first_row_length.is_none() => {
-                    split_error = Some(row.create_cell_error(name, SPLIT_VALUE));
-                }
-                Some(_) => {}
-            }
+            split_detector.record_row(&row, schema, &source);
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
             if !title_lines_by_pattern.is_empty()
                 && let Some(&line) = (row.compute_patterns(schema).iter())
@@ -481,7 +541,7 @@ pub(crate) fn read_table(
             visit_row(&row)?;
         }
     }
-    split_error.map_or(Ok(()), Err)
+    split_detector.validate_rows(columns.len())
 }
 
 /// Writes `header` and `rows`, whose fields are in the header's order.
@@ -506,6 +566,20 @@ pub fn write_csv(
 
 fn create_reader<R: Read>(input: R, separator: u8) -> csv::Reader<R> {
     ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(input)
+}
+
+/// Keeps the bytes that it has read, because the CSV reader does not report which cells had quotes.
+struct RecordingReader<R> {
+    input: R,
+    bytes: VecDeque<u8>,
+}
+
+impl<R: Read> Read for RecordingReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.input.read(buffer)?;
+        self.bytes.extend(&buffer[..byte_count]);
+        Ok(byte_count)
+    }
 }
 
 /// Converts CRLF and CR to LF, the only line ending that the CSV reader counts, and bounds each line.

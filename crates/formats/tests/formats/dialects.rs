@@ -1,0 +1,184 @@
+//! Generated jobs files give the jobs of the clean file. Only an ambiguous one may be refused.
+
+use gerdt_engine::workloads::Kernel;
+use gerdt_formats::{ProgramOptions, read_jobs};
+use gerdt_types::JobSpec;
+use rayon::prelude::*;
+
+const SEPARATORS: [&str; 4] = [",", ";", "\t", "|"];
+const LEADING_COLUMNS: &str = "job_id,beneficiary,step_limit,expected_steps,memory_bytes";
+/// Notations of the same two limits.
+const LIMITS: [[&str; 2]; 8] = [
+    ["250000.00", "1200000.00"],
+    ["250000", "1200000"],
+    ["250,000.00", "1200000.00"],
+    ["250,000.00", "1200000,00"],
+    ["250000.00", "1,200,000.00"],
+    ["250000,00", "1200000,0"],
+    ["250.000,00", "1 200 000,00"],
+    ["250'000,00", "1,20E+06"],
+];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Quoting {
+    Always,
+    Necessary,
+    /// Cells with a space, as in a template that quotes only its text columns.
+    Text,
+    Never,
+}
+
+#[derive(Clone, Copy)]
+struct Dialect {
+    separator: &'static str,
+    quoting: Quoting,
+    /// The numbers of trailing separators in the header and in the two rows.
+    trailing_counts: [usize; 3],
+}
+
+impl Dialect {
+    fn is_quoted(&self, cell: &str) -> bool {
+        match self.quoting {
+            Quoting::Always => true,
+            Quoting::Necessary => cell.contains(self.separator),
+            Quoting::Text => cell.contains(' '),
+            Quoting::Never => false,
+        }
+    }
+
+    fn format_file(&self, records: &[Vec<&str>; 3]) -> String {
+        String::from_iter(records.iter().zip(self.trailing_counts).map(|(cells, count)| {
+            let cells = Vec::from_iter(cells.iter().map(|&cell| {
+                if self.is_quoted(cell) { format!("\"{cell}\"") } else { cell.to_owned() }
+            }));
+            format!("{}{}\n", cells.join(self.separator), self.separator.repeat(count))
+        }))
+    }
+}
+
+fn list_dialects() -> Vec<Dialect> {
+    let mut dialects = Vec::new();
+    for separator in SEPARATORS {
+        for quoting in [Quoting::Always, Quoting::Necessary, Quoting::Text, Quoting::Never] {
+            for trailing_counts in [[0; 3], [2; 3], [0, 1, 1], [1, 0, 0], [3, 0, 0], [1, 2, 2]] {
+                dialects.push(Dialect { separator, quoting, trailing_counts });
+            }
+        }
+    }
+    dialects
+}
+
+fn parse_jobs(text: &str) -> Result<Vec<JobSpec>, String> {
+    let program = ProgramOptions::new(Kernel::Montecarlo.get_elf().to_vec(), None).unwrap();
+    let list = read_jobs(text.as_bytes(), Some(program));
+    list.map(|list| list.jobs).map_err(|error| error.to_string())
+}
+
+fn check_dialects(limits: [&str; 2], note: &str, is_input_last: bool) {
+    let mut records = [
+        Vec::from_iter(LEADING_COLUMNS.split(',').chain(["input", "limit", "notes"])),
+        vec!["j0", "p0", "1000000", "", "", "700000 1 0 1", limits[0], note],
+        vec!["j1", "p1", "1000000", "", "", "3.75 2", limits[1], note],
+    ];
+    if is_input_last {
+        records.iter_mut().for_each(|cells| cells.swap(5, 6));
+    }
+    let dialects = list_dialects();
+    let expected = parse_jobs(&dialects[0].format_file(&records)).unwrap();
+    assert_eq!(Vec::from_iter(expected.iter().map(|job| job.limit.0)), [25_000_000, 120_000_000]);
+    for dialect in dialects {
+        let [header_count, row_count, _] = dialect.trailing_counts;
+        let is_split = |cell: &&str| cell.contains(dialect.separator) && !dialect.is_quoted(cell);
+        let is_ambiguous = limits.iter().any(is_split)
+            || (row_count > header_count
+                && is_input_last
+                && note == "50667"
+                && !dialect.is_quoted(records[1][6]));
+        for title in ["", "Q1 flood,Rhine,2027\n\nRhine | Total: 1_450_000.00 EUR,,\r\n"] {
+            let title = title.replace(',', dialect.separator).replace('_', ",");
+            let text = title + &dialect.format_file(&records);
+            match parse_jobs(&text) {
+                Ok(jobs) => assert_eq!(jobs, expected, "{text}"),
+                Err(error) => {
+                    let names_cause = error.contains("separator") || error.contains("cells");
+                    assert!(is_ambiguous && names_cause, "{text}{error}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn every_dialect_gives_the_clean_result_unless_it_is_ambiguous() {
+    LIMITS.into_par_iter().for_each(|limits| {
+        for note in ["", "urgent", "50667"] {
+            for is_input_last in [false, true] {
+                check_dialects(limits, note, is_input_last);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_job_above_the_header_is_refused_if_it_ends_with_a_labelled_amount() {
+    for separator in SEPARATORS {
+        let text = format!("j0,p,9,,,5,9.00,NOTE\n{LEADING_COLUMNS},input,limit,notes\n");
+        let text = text.replace(',', separator).replace("NOTE", "Sum insured: 250,000 EUR");
+        let error = parse_jobs(&text).expect_err(&text);
+        assert!(error.starts_with("line 1: the row is above the header"), "{error}");
+    }
+}
+
+#[test]
+fn a_split_limit_with_a_currency_is_refused() {
+    for header_suffix in ["", ","] {
+        for limit in ["250,000.00 EUR", "250,000€", "250,000.-"] {
+            let text =
+                format!("{LEADING_COLUMNS},input,limit,notes{header_suffix}\nj,p,9,,,5,{limit},");
+            let error = parse_jobs(&text).expect_err(&text);
+            assert!(error.contains("(limit): the value may continue"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_quoted_or_hexadecimal_input_does_not_continue_in_the_next_cell() {
+    for cells in ["\"7 1\",50667", "7 1,\"50667\"", "hex:37,50667"] {
+        // The file is longer than the reader's buffer.
+        let rows = (0..2000).map(|index| format!("\r\n\nj{index},\"p, q\",9,,,9.00,{cells},"));
+        let text = format!("{LEADING_COLUMNS},limit,input,postcode{}", String::from_iter(rows));
+        assert_eq!(parse_jobs(&text).map(|jobs| jobs.len()), Ok(2000), "{cells}");
+    }
+}
+
+#[test]
+fn a_number_may_follow_the_limit_if_every_line_has_trailing_separators() {
+    for cells in ["5000,7", "5000,25", "5000,250", "250,100"] {
+        let text = format!("{LEADING_COLUMNS},input,limit,zone,\nj,p,9,,,5,{cells},");
+        assert_eq!(parse_jobs(&text).map(|jobs| jobs.len()), Ok(1), "{cells}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue padded-header-hides-split")]
+fn a_split_that_fills_the_unnamed_columns_of_every_row_is_refused() {
+    let text = format!("{LEADING_COLUMNS},input,limit,notes,\nj,p,9,,,5,1234,50,");
+    assert!(parse_jobs(&text).is_err(), "known issue padded-header-hides-split");
+}
+
+#[test]
+fn a_malformed_digit_group_hides_no_split() {
+    for limit in ["1200,000.00", "1200,500"] {
+        let rows = format!("a,p,9,,,5,250,000.00,\nb,p,9,,,5,{limit},");
+        let error = parse_jobs(&format!("{LEADING_COLUMNS},input,limit,notes\n{rows}"));
+        assert!(error.unwrap_err().contains("(limit): the value may continue"), "{limit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue split-remark-hides-split")]
+fn a_split_remark_hides_no_split_limit_of_another_row() {
+    let rows = "a,p,9,,,5,250,000.00,,\nb,p,9,,,5,900.00,north,bank,";
+    let result = parse_jobs(&format!("{LEADING_COLUMNS},input,limit,notes,author\n{rows}"));
+    assert!(result.is_err(), "known issue split-remark-hides-split");
+}
