@@ -1,11 +1,15 @@
 //! `gerdt watch` and its metrics resume from the height file in `data_dir`, but need not write it.
 
-use crate::mock::{Network, create_genesis, create_signer};
+use crate::mock::{Fault, Network, create_genesis, create_signer};
 use crate::monitoring::find_metrics_url;
 use crate::support::{create_command, wait_until};
 use gerdt_client::files::{write_genesis, write_key};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 use std::{fs, os::unix::fs::symlink, path::Path, process::Stdio};
 use tempfile::TempDir;
+use tokio::process::Command;
 
 /// Starts a chain whose validators have no URL of the genesis.
 async fn start_network() -> (Network, TempDir) {
@@ -16,15 +20,18 @@ async fn start_network() -> (Network, TempDir) {
     (network, directory)
 }
 
-async fn assert_watch_connects(directory: &Path, urls: &[String]) {
+fn create_watch_command(directory: &Path, urls: &[String]) -> Command {
     let config = format!(
         "genesis = 'genesis.json'\nkey_file = 'key'\ndata_dir = 'data'\nthread_count = 1\n\
          metrics_address = '127.0.0.1:0'\nvalidator_urls = {urls:?}"
     );
     fs::write(directory.join("watch.toml"), config).unwrap();
     let owner = create_signer(0).get_account();
-    let mut command =
-        create_command(directory, &format!("watch --owner {owner} --config watch.toml"));
+    create_command(directory, &format!("watch --owner {owner} --config watch.toml"))
+}
+
+async fn assert_watch_connects(directory: &Path, urls: &[String]) {
+    let mut command = create_watch_command(directory, urls);
     let create_output = |name| Stdio::from(fs::File::create(directory.join(name)).unwrap());
     let mut watcher =
         command.stdout(create_output("counts")).stderr(create_output("log")).spawn().unwrap();
@@ -59,4 +66,53 @@ async fn watch_follows_a_validator_change_although_its_writes_fail() {
         symlink(device, directory.path().join("data").join(name)).unwrap();
         assert_watch_connects(directory.path(), &network.urls).await;
     }
+}
+
+/// Returns the height in `data/height`, or 0 if it has none.
+fn read_stored_height(directory: &Path) -> u64 {
+    let text = fs::read_to_string(directory.join("data/height")).unwrap_or_default();
+    text.split(' ').nth(2).map_or(0, |height| height.parse().unwrap())
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue frozen-disk-stops-watch")]
+async fn watch_reads_while_a_write_of_the_height_file_blocks() {
+    let (network, directory) = start_network().await;
+    let (directory, library_path) = (directory.path(), directory.path().join("stall_writes.so"));
+    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/stall_writes.c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source_path, "-o"]).arg(&library_path);
+    assert!(compiler.status().await.unwrap().success());
+    let requested_height = Arc::new(AtomicU64::new(0));
+    let shared_height = requested_height.clone();
+    network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        shared_height.fetch_max(query.min_height, Ordering::Relaxed);
+        gerdt_types::encode(&chain.create_reply(chain.get_height(), query))
+    })));
+    let produce_block = || {
+        let mut chain = network.chain.lock();
+        chain.produce_block();
+        chain.get_height()
+    };
+    let mut command = create_watch_command(directory, &network.urls);
+    command.env("LD_PRELOAD", library_path).stdout(Stdio::null()).stderr(Stdio::null());
+    let _watcher = command.spawn().unwrap();
+    wait_until("a height is stored", async || read_stored_height(directory) > 0).await;
+
+    fs::write(directory.join("stall"), "").unwrap();
+    wait_until("a write blocks", async || {
+        produce_block();
+        directory.join("stalled").exists()
+    })
+    .await;
+    let (expected_height, start) = (produce_block() + 5, Instant::now());
+    while requested_height.load(Ordering::Relaxed) <= expected_height {
+        assert!(start.elapsed() < Duration::from_secs(30), "known issue frozen-disk-stops-watch");
+        produce_block();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+
+    fs::remove_file(directory.join("stall")).unwrap();
+    wait_until("the writes resume", async || read_stored_height(directory) >= expected_height)
+        .await;
 }
