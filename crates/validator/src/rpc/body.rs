@@ -103,6 +103,7 @@ async fn read_body(
 ) -> Result<Vec<u8>, ApiError> {
     let declared_bytes = max_bytes.min(body.size_hint().lower() as usize);
     let length_bytes = body.size_hint().upper().map_or(max_bytes, |_| declared_bytes);
+    let buffer_slot = reservation.wait_for_buffer_slot(declared_bytes).await;
     let mut received_bytes = 0;
     let chunks = body.into_data_stream().map(|chunk| {
         let chunk = chunk.map_err(ApiError::from_bad_request)?;
@@ -136,7 +137,7 @@ async fn read_body(
         }
         buffer.extend_from_slice(&chunk);
     }
-    drop(buffer);
+    drop((buffer, buffer_slot));
     reservation.forbid_eviction();
     reservation.try_resize(0);
     while chunks.try_next().await?.is_some() {}
@@ -147,6 +148,10 @@ async fn read_body(
 mod tests {
     use super::*;
     use crate::rpc::MemoryBudget;
+    use crate::rpc::connections::{
+        ConnectionTable, MAX_BUFFERING_CONNECTION_COUNT, MAX_UNCOUNTED_BYTES,
+    };
+    use std::{sync::Arc, time::Duration};
 
     #[tokio::test]
     async fn the_budget_covers_the_decoded_size_of_a_body() {
@@ -165,9 +170,8 @@ mod tests {
     }
 
     /// A body stays in memory until its connection is closed.
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn the_budget_covers_many_small_bodies() {
-        use crate::rpc::connections::{ConnectionTable, MAX_UNCOUNTED_BYTES};
         const BUDGET_BYTES: usize = 1 << 20;
         let (budget, table) = (MemoryBudget::new(BUDGET_BYTES), ConnectionTable::default());
         let (source, mut bodies) = ([127, 0, 0, 1].into(), Vec::new());
@@ -186,6 +190,47 @@ mod tests {
         let size_bytes: usize = bodies.iter().map(|body| body.0).sum();
         assert!(size_bytes <= 128 << 20, "{size_bytes}");
         assert_eq!(bodies.len(), 8192);
+    }
+
+    /// Reads a body of 30,000 bytes on the new connection `number`.
+    async fn upload_body(table: &ConnectionTable, source_index: u32, number: u32) -> Reservation {
+        let (source, disconnection) = (source_index.to_be_bytes().into(), CancellationToken::new());
+        let thread_count = std::num::NonZeroUsize::MIN;
+        let (connection, _) =
+            table.add_connection(source, number.into(), disconnection.clone(), thread_count);
+        let requester = Requester { source: Some(source), disconnection, connection };
+        let mut reservation = MemoryBudget::new(0).create_reservation_for(requester);
+        read_body(vec![0; 30_000].into(), &mut reservation, MAX_REQUEST_BYTES).await.unwrap();
+        reservation
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bodies_beyond_the_slot_limit_wait_for_those_in_progress() {
+        for source_count in [1, 2000] {
+            let table = Arc::new(ConnectionTable::default());
+            let uploads = tokio::task::JoinSet::from_iter((0..4000).map(|number| {
+                let table = table.clone();
+                async move {
+                    let reservation = upload_body(&table, number % source_count, number).await;
+                    tokio::time::sleep(Duration::from_millis(1500)).await;
+                    usize::from(reservation.requester.disconnection.is_cancelled())
+                }
+            }));
+            let eviction_count: usize = uploads.join_all().await.into_iter().sum();
+            assert_eq!(eviction_count, 0, "{source_count} sources");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_that_holds_every_slot_does_not_delay_another() {
+        let (table, mut reservations) = (ConnectionTable::default(), Vec::new());
+        for number in 0..MAX_BUFFERING_CONNECTION_COUNT as u32 {
+            reservations.push(upload_body(&table, 0, number).await);
+        }
+        let start = tokio::time::Instant::now();
+        upload_body(&table, 1, u32::MAX).await;
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        assert!(reservations[0].requester.disconnection.is_cancelled());
     }
 
     /// Holds a reply of `size_bytes` until the returned token closes its connection.
@@ -224,7 +269,6 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_body_times_out_only_without_progress() {
-        use std::time::Duration;
         // A period of 20 s must bring 256 KiB, a sixteenth of the limit.
         for (kib_per_s, chunk_count, expected) in
             [(16, 120, Ok(120)), (1, 19, Ok(19)), (1, 120, Err(20)), (12, 120, Err(20))]

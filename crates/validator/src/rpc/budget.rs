@@ -113,6 +113,14 @@ impl MemoryBudget {
 }
 
 impl Reservation {
+    /// Waits until the connection may buffer a body of `size_bytes`.
+    pub(super) async fn wait_for_buffer_slot(&self, size_bytes: usize) -> Option<BufferSlot> {
+        match size_bytes > MAX_UNCOUNTED_BYTES {
+            true => Some(self.requester.connection.wait_for_buffer_slot().await),
+            false => None,
+        }
+    }
+
     /// Makes the reservation cover `size_bytes`, and returns false if the budget is exhausted.
     pub fn try_resize(&mut self, size_bytes: usize) -> bool {
         if size_bytes <= MAX_UNCOUNTED_BYTES {

@@ -7,7 +7,9 @@ use super::fairness::SourceQuota;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
-use std::{cmp::Reverse, net::IpAddr, num::NonZeroUsize, time::Instant};
+use std::time::{Duration, Instant};
+use std::{cmp::Reverse, net::IpAddr, num::NonZeroUsize};
+use tokio::{sync::Notify, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 /// A request head, or a body in either direction, above this size needs a [`BufferSlot`].
@@ -15,6 +17,10 @@ pub(super) const MAX_UNCOUNTED_BYTES: usize = 4 << 10;
 /// The connections that hold a [`BufferSlot`]: one for each of 2,048 workers, and 512 more. With it,
 /// the unmetered parts of 8,192 bodies total 122 MiB.
 pub(super) const MAX_BUFFERING_CONNECTION_COUNT: usize = 2560;
+/// How long a body waits for a free [`BufferSlot`] before it closes another connection.
+const BUFFER_SLOT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A body does not wait if a source holds over this many [`BufferSlot`]s more than its own.
+const MAX_SLOT_COUNT_DIFFERENCE: usize = 4;
 
 tokio::task_local! {
     static CURRENT_CONNECTION: Connection;
@@ -36,10 +42,21 @@ pub(super) fn advance_claim_stage(stage: ClaimStage) {
     });
 }
 
+/// Moves the current request to the end of its source's eviction order, unless it has a [`ClaimStage`].
+pub(super) fn reset_request_age() {
+    let _ = CURRENT_CONNECTION.try_with(|connection| {
+        connection.update_entry(|entry| {
+            if entry.claim_stage.is_none() {
+                entry.start_time = Instant::now();
+            }
+        })
+    });
+}
+
 struct Entry {
     source: IpAddr,
     disconnection: CancellationToken,
-    /// The start of the current request or idle period.
+    /// The start of the current request, task or idle period.
     start_time: Instant,
     claim_stage: Option<ClaimStage>,
     buffer_count: usize,
@@ -50,6 +67,12 @@ struct Entry {
 struct SourceConnections {
     with_claim: BTreeSet<(ClaimStage, Instant, u64)>,
     without_claim: BTreeSet<(Instant, u64)>,
+}
+
+impl SourceConnections {
+    fn count_connections(&self) -> usize {
+        self.with_claim.len() + self.without_claim.len()
+    }
 }
 
 #[derive(Default)]
@@ -78,6 +101,12 @@ impl EvictionOrder {
         }
     }
 
+    fn has_larger_source(&self, source: IpAddr) -> bool {
+        let own_count = self.sources.get(&source).map_or(0, SourceConnections::count_connections);
+        let max_count = own_count + MAX_SLOT_COUNT_DIFFERENCE;
+        self.sources.values().any(|connections| connections.count_connections() > max_count)
+    }
+
     /// Claims exempt only half of a source's connections. Forged ones would otherwise get each new
     /// connection closed before its request has arrived.
     fn select_connection(&self) -> Option<u64> {
@@ -88,10 +117,17 @@ impl EvictionOrder {
                 true => with_claim.last().map(|&(_, start_time, number)| (start_time, number))?,
                 false => *without_claim.first()?,
             };
-            Some((with_claim.len() + without_claim.len(), !has_claim, Reverse(start_time), number))
+            Some((connections.count_connections(), !has_claim, Reverse(start_time), number))
         });
         candidates.max().map(|(.., number)| number)
     }
+}
+
+/// The bodies that wait for a [`BufferSlot`], in order of arrival.
+#[derive(Default)]
+struct SlotQueue {
+    head_lock: tokio::sync::Mutex<()>,
+    slot_release: Notify,
 }
 
 #[derive(Default)]
@@ -100,6 +136,7 @@ struct TableState {
     quotas: HashMap<IpAddr, Arc<SourceQuota>>,
     open: EvictionOrder,
     buffering: EvictionOrder,
+    slot_queue: Arc<SlotQueue>,
 }
 
 impl TableState {
@@ -195,6 +232,31 @@ impl Connection {
         BufferSlot(self.clone())
     }
 
+    /// Like [`Self::acquire_buffer_slot`], but first waits for a free slot. Otherwise the retry of each
+    /// closed upload would close another that is about to complete.
+    pub(super) async fn wait_for_buffer_slot(&self) -> BufferSlot {
+        let acquire_free_slot = async {
+            let table = self.table.upgrade()?;
+            let is_full =
+                || table.lock().buffering.connection_count >= MAX_BUFFERING_CONNECTION_COUNT;
+            let queue = table.lock().slot_queue.clone();
+            if is_full() || queue.head_lock.try_lock().is_err() {
+                let state = table.lock();
+                let entry = state.entries.get(&self.number)?;
+                if entry.buffer_count > 0 || state.buffering.has_larger_source(entry.source) {
+                    return None;
+                }
+            }
+            let _head_guard = queue.head_lock.lock().await;
+            while is_full() {
+                queue.slot_release.notified().await;
+            }
+            Some(self.acquire_buffer_slot())
+        };
+        let free_slot = timeout(BUFFER_SLOT_TIMEOUT, acquire_free_slot).await.ok().flatten();
+        free_slot.unwrap_or_else(|| self.acquire_buffer_slot())
+    }
+
     fn update_entry(&self, update: impl FnOnce(&mut Entry)) {
         let Some(table) = self.table.upgrade() else { return };
         let mut state = table.lock();
@@ -211,6 +273,9 @@ pub(super) struct BufferSlot(Connection);
 impl Drop for BufferSlot {
     fn drop(&mut self) {
         self.0.update_entry(|entry| entry.buffer_count -= 1);
+        if let Some(table) = self.0.table.upgrade() {
+            table.lock().slot_queue.slot_release.notify_one();
+        }
     }
 }
 

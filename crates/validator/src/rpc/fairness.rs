@@ -5,7 +5,7 @@
 //! wait for a few of its tasks however many it sends.
 
 use super::ApiError;
-use super::connections::{ClaimStage, advance_claim_stage};
+use super::connections::{ClaimStage, advance_claim_stage, reset_request_age};
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,7 +23,7 @@ tokio::task_local! {
     static REQUEST_NUMBER: u64;
 }
 
-/// The kinds of work that have their own threads.
+/// The kinds of work that have their own queues.
 #[derive(Clone, Copy)]
 pub enum WorkKind {
     /// The admission of claims, which race a deadline that a backlog here would not pause.
@@ -32,9 +32,12 @@ pub enum WorkKind {
     SmallProof,
     LargeProof,
     Relay,
+    /// A small proof of many ranges. It shares the threads of [`Self::SmallProof`] but has its own queue
+    /// positions, so that a backlog of either kind delays the other by only a few tasks.
+    WideProof,
 }
 
-/// Returns the number of threads of each [`WorkKind`].
+/// Returns the number of threads of each [`WorkKind`] that has its own.
 pub fn count_work_threads(thread_count: NonZeroUsize) -> [usize; 5] {
     let count = thread_count.get();
     [count, count, count, count.div_ceil(2), count]
@@ -51,6 +54,7 @@ pub struct SourceQuota {
     requests: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     next_request_number: AtomicU64,
     queue_positions: [Semaphore; 5],
+    wide_proof_positions: Semaphore,
 }
 
 /// An entry of [`SourceQuota::requests`], which dropping it removes.
@@ -68,6 +72,7 @@ impl SourceQuota {
             requests: Mutex::default(),
             next_request_number: AtomicU64::new(0),
             queue_positions: create_thread_permits(thread_count),
+            wide_proof_positions: Semaphore::new(thread_count.get()),
         }
     }
 
@@ -120,9 +125,15 @@ impl WorkQueues {
         if matches!(kind, WorkKind::ClaimAdmission) {
             advance_claim_stage(ClaimStage::FirstTask);
         }
-        let _position = quota.queue_positions[kind as usize].acquire().await;
+        let (positions, thread_kind) = match kind {
+            WorkKind::WideProof => (&quota.wide_proof_positions, WorkKind::SmallProof),
+            _ => (&quota.queue_positions[kind as usize], kind),
+        };
+        let _position = positions.acquire().await;
+        // As its address's oldest request, it would lose its connection while its task runs.
+        reset_request_age();
         // The task owns the permit, because it outlives a request that is cancelled.
-        let permit = self.0[kind as usize].clone().acquire_owned().await;
+        let permit = self.0[thread_kind as usize].clone().acquire_owned().await;
         let run_with_permit = move || {
             let _permit = permit;
             task()
@@ -170,6 +181,23 @@ mod tests {
         }
         drop(busy_thread);
         challenge.await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_backlog_of_wide_proofs_delays_a_small_one_of_its_address_by_one_task() {
+        let (quota, queues) =
+            (SourceQuota::new(NonZeroUsize::MIN), WorkQueues::new(NonZeroUsize::MIN));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let mut tasks = join_all([0, 0, 0, 0, 1].map(|kind_index| {
+            let (sender, kind) =
+                (sender.clone(), [WorkKind::WideProof, WorkKind::SmallProof][kind_index]);
+            queues.run_task(kind, &quota, move || Ok(sender.send(kind_index)))
+        }));
+        let busy_thread = queues.0[WorkKind::SmallProof as usize].acquire().await;
+        assert!((&mut tasks).now_or_never().is_none());
+        drop(busy_thread);
+        tasks.await;
+        assert_eq!(Vec::from_iter(receiver.try_iter()), [0, 1, 0, 0, 0]);
     }
 
     #[tokio::test]

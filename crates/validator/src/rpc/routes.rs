@@ -34,6 +34,7 @@ const ADMISSION_CHUNK_SIZE: usize = 64;
 const EXECUTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A larger reply is proven again on its own threads, so that bulk readers delay no worker.
 const SMALL_PROOF_BYTES: usize = 256 << 10;
+const MIN_WIDE_PROOF_RANGE_COUNT: usize = 16;
 /// Block execution looks up each range of each waiting query. A query's ranges beyond
 /// [`UNMETERED_RANGE_COUNT`] count toward this total.
 const MAX_WATCHED_RANGE_COUNT: usize = 32_768;
@@ -161,6 +162,11 @@ async fn prove_query(
     limit_bytes: usize,
 ) -> Result<Option<Response>, ApiError> {
     let (node, query, is_small) = (api.node.clone(), query.clone(), limit_bytes < MAX_QUERY_BYTES);
+    let kind = match is_small {
+        true if query.ranges.len() >= MIN_WIDE_PROOF_RANGE_COUNT => WorkKind::WideProof,
+        true => WorkKind::SmallProof,
+        false => WorkKind::LargeProof,
+    };
     let mut reservation = api.reply_budget.create_reservation_for(requester.clone());
     // It waits for memory on its thread, which bounds the replies that no reservation covers yet.
     let create_response = async move {
@@ -175,7 +181,6 @@ async fn prove_query(
         }
         encoding.create_response(&reply, reservation).await.map(Some)
     };
-    let kind = if is_small { WorkKind::SmallProof } else { WorkKind::LargeProof };
     api.queues.run_task(kind, quota, move || Handle::current().block_on(create_response)).await
 }
 

@@ -78,6 +78,28 @@ async fn a_queued_read_survives_connections_from_its_address() {
 }
 
 #[tokio::test]
+async fn a_read_whose_task_has_started_outlasts_a_newer_connection() {
+    let (table, queues) = (ConnectionTable::default(), WorkQueues::new(NonZeroUsize::MIN));
+    let disconnections = [(); 2].map(|()| CancellationToken::new());
+    let [(connection, quota), (newer_connection, _)] = [0, 1].map(|index| {
+        let disconnection = disconnections[index].clone();
+        table.add_connection([127, 0, 0, 1].into(), index as u64, disconnection, NonZeroUsize::MIN)
+    });
+    let read = async {
+        newer_connection.run_request(async {}).await;
+        // The start times must differ at any clock resolution.
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let evict_connection = move || {
+            table.evict_connection();
+            Ok(())
+        };
+        queues.run_task(WorkKind::SmallProof, &quota, evict_connection).await
+    };
+    connection.run_request(read).await.unwrap();
+    assert_eq!(disconnections.map(|token| token.is_cancelled()), [false, true]);
+}
+
+#[tokio::test]
 async fn an_unread_reply_loses_its_memory_and_its_connection_to_another_address() {
     use crate::rpc::{MemoryBudget, decode_request};
     const BUDGET_BYTES: usize = 32 << 20;
