@@ -617,6 +617,18 @@ fn a_hoarder_without_free_funds_pays_its_held_penalty_from_its_bond() {
     }
     let burned = chain.get_row::<ChainStates>(&()).burned;
     chain.apply_action(EXECUTOR, create_claim(JOB, &create_night_trace(5)));
+    chain.assert_invariants();
+    chain.apply_action(hoarder, Action::ReleaseSlots { jobs: vec![JOB] });
+    chain.assert_invariants();
+    // The decline has returned the bond. Only the lien of 1.00 is not transferable.
+    let balance = chain.get_account(hoarder).balance;
+    let [excessive_transfer, valid_transfer] = [99, 110].map(|remainder| Action::Transfer {
+        recipient: OUTSIDER,
+        amount: balance - Amount(remainder),
+    });
+    let result = chain.submit_action(hoarder, excessive_transfer);
+    assert!(matches!(result, Err(Refusal::InsufficientFunds { .. })), "{result:?}");
+    chain.clone().apply_action(hoarder, valid_transfer);
     settle_claimed_job(&mut chain);
     assert_eq!(chain.get_account(hoarder).penalties, Amount::from_units(1));
     assert_eq!(chain.get_row::<ChainStates>(&()).burned - burned, Amount::from_units(1));
@@ -671,6 +683,9 @@ fn an_executor_pays_no_penalty_for_a_backlog_of_jobs_that_overrun() {
     let jobs = (0..12).map(get_job_id).collect();
     chain.apply_action(get_sybil(1), Action::ReleaseSlots { jobs });
     settle_claimed_job(&mut chain);
+    for index in 0..12 {
+        assert!(chain.get_row::<Jobs>(&get_job_id(index)).settlement.is_some(), "job {index}");
+    }
     assert_eq!(chain.get_account(get_sybil(1)).penalties, Amount::ZERO);
 }
 
