@@ -28,9 +28,7 @@ enum Event {
     Activated(Result<(), ClientError>),
     FetchedSpecs(Result<Vec<(JobId, Arc<JobSpec>)>, ClientError>),
     FinishedTask(TaskId, TaskOutput),
-    Sent {
-        unfunded_jobs: Vec<JobId>,
-    },
+    Sent,
     DrainRequested,
 }
 
@@ -128,8 +126,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             }
             Event::Registered(result) => {
                 (self.view.is_registering, self.view.is_version_checked) = (false, true);
-                if let Some(Registration { height, machine_version, protocol_version }) = result? {
-                    self.view.protocol_version = Some(protocol_version);
+                if let Some(Registration { height, machine_version }) = result? {
                     self.view.registration_height = Some(height);
                     if machine_version < self.hooks.get_machine_version() {
                         let activation = wait_for_activation(&self.runtime.client, machine_version);
@@ -152,10 +149,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                     .entry(id)
                     .and_modify(|state| state.progress = Progress::Done(output));
             }
-            Event::Sent { unfunded_jobs } => {
-                self.view.active_send_count -= 1;
-                self.view.unfunded_jobs.extend(unfunded_jobs);
-            }
+            Event::Sent => self.view.active_send_count -= 1,
             Event::DrainRequested => self.view.is_draining = true,
         }
         Ok(())
@@ -215,7 +209,6 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
                 Effect::Send { tasks, action, attempt } => {
                     let record = self.view.create_send_record(attempt);
                     for id in tasks {
-                        self.view.unfunded_jobs.remove(&id.0);
                         self.view
                             .tasks
                             .entry(id)
@@ -227,8 +220,7 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
         }
         for (attempt, actions) in actions_by_attempt {
             self.view.active_send_count += 1;
-            let send = send_actions(client, signer, actions, attempt);
-            self.push_future(send.map(|unfunded_jobs| Event::Sent { unfunded_jobs }));
+            self.push_future(send_actions(client, signer, actions, attempt).map(|()| Event::Sent));
         }
     }
 

@@ -4,7 +4,7 @@
 //! from, and in that a watcher's job becomes claimable only after the lease holder's claim (C5).
 //! A challenge is not a separate decision: it is a claim whose trace differs from the leading one.
 
-use gerdt_types::{Action, JobId, Role, Task, TaskKey, TraceReference, limits::MAX_SLOT_COUNT};
+use gerdt_types::{Action, JobId, Role, Task, TraceReference, limits::MAX_SLOT_COUNT};
 
 use crate::task::get_lease_rank;
 use crate::view::{CHALLENGE_ATTEMPT, Progress, RESEND_ATTEMPT, TaskId, TaskState, View};
@@ -56,7 +56,6 @@ pub(crate) fn plan_actions(view: &View) -> WorkerPlan {
     effects.extend(view.tasks.iter().filter_map(|(&id, state)| plan_send(view, id, state)));
     effects.extend(view.needs_refresh().then_some(Effect::Refresh));
     effects.extend(plan_slot_release(view));
-    effects.extend(plan_unfunded_release(view));
     effects.extend(plan_decline(view));
     if !effects.is_empty() {
         return WorkerPlan::Act(effects);
@@ -193,25 +192,6 @@ fn plan_slot_release(view: &View) -> Option<Effect> {
     tasks.truncate(MAX_SLOT_COUNT as usize);
     let action = Action::ReleaseSlots { jobs: tasks.iter().map(|id| id.0).collect() };
     Some(Effect::Send { tasks, action, attempt })
-}
-
-/// Frees the slots of a watcher's jobs whose claims wait for a bond, so that they hold up no other
-/// job (S8). Under earlier protocol versions, that would only make it execute them again.
-fn plan_unfunded_release(view: &View) -> Option<Effect> {
-    let capacity = view.capacity.as_ref().filter(|capacity| capacity.role == Role::Watcher)?;
-    if view.unfunded_jobs.is_empty() || view.protocol_version < Some(5) {
-        return None;
-    }
-    let is_released =
-        |state: &TaskState| matches!(state.task, Task::Execute { occupies_slot: false, .. });
-    let released_count = view.tasks.values().filter(|state| is_released(state)).count() as u32;
-    let max_count =
-        (MAX_RELEASED_JOBS_PER_SLOT * capacity.slot_count).saturating_sub(released_count);
-    let tasks = (view.unfunded_jobs.iter().map(|&job| (job, TaskKey::Execute)))
-        .filter(|id| view.tasks.get(id).is_some_and(|state| !is_released(state)));
-    let tasks = Vec::from_iter(tasks.take(max_count.min(MAX_SLOT_COUNT) as usize));
-    let action = Action::ReleaseSlots { jobs: tasks.iter().map(|id| id.0).collect() };
-    (!tasks.is_empty()).then_some(Effect::Send { tasks, action, attempt: RESEND_ATTEMPT })
 }
 
 /// Ends an executor's unfinished leases of jobs that another party has claimed. That is free, while

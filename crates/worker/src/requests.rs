@@ -47,7 +47,6 @@ async fn submit_through_outages(
 pub(crate) struct Registration {
     pub height: Height,
     pub machine_version: u32,
-    pub protocol_version: u32,
 }
 
 /// Returns the registration, or `None` if it has to be tried again.
@@ -99,7 +98,7 @@ pub(crate) async fn register_worker(
     match result {
         Ok(height) => {
             tracing::info!(height, slot_count, machine_version, "registered");
-            Ok(Some(Registration { height, machine_version, protocol_version }))
+            Ok(Some(Registration { height, machine_version }))
         }
         Err(error) => {
             tracing::warn!(%error, "cannot register; retrying");
@@ -124,29 +123,17 @@ pub(crate) async fn fetch_specs(
 }
 
 /// Signs and sends idempotent `actions`. A refusal is unproven, so it is only logged.
-/// Returns the jobs whose claims were refused for lack of funds.
 pub(crate) async fn send_actions(
     client: &Client,
     signer: &Signer,
     actions: Vec<Action>,
     attempt: u32,
-) -> Vec<JobId> {
+) {
     let sign_action = |action| {
         Transaction::sign(&client.get_chain_id(), &signer.key, signer.principal, None, action)
     };
     let transactions = Vec::from_iter(actions.into_iter().map(sign_action));
-    let deliveries = client.send_transactions(&transactions, attempt).await;
-    log_refusals(&transactions, &deliveries, attempt);
-    let unfunded_jobs =
-        transactions.iter().zip(&deliveries).filter_map(|(transaction, delivery)| {
-            match (&transaction.body.action, delivery.pending_count, delivery.refusals.first()) {
-                (Action::Claim { job, .. }, 0, Some(Refusal::InsufficientFunds { .. })) => {
-                    Some(*job)
-                }
-                _ => None,
-            }
-        });
-    unfunded_jobs.collect()
+    log_refusals(&transactions, &client.send_transactions(&transactions, attempt).await, attempt);
 }
 
 fn log_refusals(transactions: &[Transaction], deliveries: &[Delivery], attempt: u32) {

@@ -51,8 +51,6 @@ pub(crate) struct View {
     pub specs: BTreeMap<JobId, Arc<JobSpec>>,
     /// The leases that an executor held while it was suspended, as it is when one becomes late (S4).
     late_leases: BTreeSet<TaskId>,
-    /// The jobs whose latest claim was refused for lack of funds.
-    pub unfunded_jobs: BTreeSet<JobId>,
     /// Calls to validators that have not returned, each with any number of transactions.
     pub active_send_count: usize,
     pub is_refreshing: bool,
@@ -65,8 +63,6 @@ pub(crate) struct View {
     pub is_version_checked: bool,
     /// The height of this process's latest accepted registration, unless that needs a renewal.
     pub registration_height: Option<Height>,
-    /// The protocol version at the latest accepted registration.
-    pub protocol_version: Option<u32>,
 }
 
 pub(crate) struct TaskState {
@@ -105,7 +101,6 @@ impl View {
             tasks: BTreeMap::new(),
             specs: BTreeMap::new(),
             late_leases: BTreeSet::new(),
-            unfunded_jobs: BTreeSet::new(),
             active_send_count: 0,
             is_refreshing: false,
             refresh_time: Instant::now(),
@@ -113,7 +108,6 @@ impl View {
             is_registering: false,
             is_version_checked: false,
             registration_height: None,
-            protocol_version: None,
         }
     }
 
@@ -133,7 +127,6 @@ impl View {
             self.specs.extend(old_specs.remove_entry(&id.0));
         }
         self.late_leases.retain(|id| self.tasks.contains_key(id));
-        self.unfunded_jobs.retain(|&job| self.tasks.contains_key(&(job, TaskKey::Execute)));
         if self.worker.as_ref().is_some_and(|row| row.role == Role::Executor && row.is_suspended) {
             self.late_leases.extend(self.tasks.keys().filter(|id| id.1 == TaskKey::Execute));
         }

@@ -1,6 +1,5 @@
 //! The funds from which an account's executors and watchers post bonds (S2, S8).
 
-use super::{Pool, RunStage};
 use crate::job::JobEntry;
 use crate::ledger::{Ledger, Result};
 use crate::schema::{AccountDeposits, VerifierReserves};
@@ -70,41 +69,15 @@ impl Ledger<'_> {
         Ok(is_missing)
     }
 
-    /// Returns the height by which the bonds that are now posted on jobs like `job` have returned.
-    fn estimate_refund_height(&self, job: &JobEntry) -> Height {
-        self.height + self.rules.base_lease_blocks + job.state.terms.window_blocks
-    }
-
-    /// Leaves time for its claim to the watcher of `verifier` that has just released the slot of a
-    /// claimable `job`. Without the bond, the run then waits like one whose lease has expired.
-    pub(super) fn extend_released_lease(
-        &mut self,
-        job: &mut JobEntry,
-        verifier: AccountId,
-    ) -> Result<()> {
-        if self.protocol_version < 5 || !job.state.is_claimable {
-            return Ok(());
-        }
-        let refund_height = self.estimate_refund_height(job);
-        let is_unfunded = self.reserve_missing_bond(&verifier, job, refund_height)?;
-        let min_height =
-            if is_unfunded { refund_height } else { self.height + self.get_base_late_blocks() };
-        let run_index = job.state.get_run_index(Pool::Watchers(verifier));
-        let run = &mut job.state.runs[run_index];
-        run.expiry_count = run.expiry_count.max(is_unfunded.into());
-        if let RunStage::Assigned(assignment) = &mut run.stage {
-            assignment.deadline_height = assignment.deadline_height.max(min_height);
-        }
-        Ok(())
-    }
-
     /// Returns whether a watcher would probably hold the run at `run_index` until it expires again,
     /// because its account cannot fund a challenge.
     pub fn defer_unfunded_run(&mut self, job: &JobEntry, run_index: usize) -> Result<bool> {
         let run = &job.state.runs[run_index];
         match run.pool {
-            Pool::Watchers(verifier) if run.expiry_count > 0 => {
-                self.reserve_missing_bond(&verifier, job, self.estimate_refund_height(job))
+            super::Pool::Watchers(verifier) if run.expiry_count > 0 => {
+                let end_height =
+                    self.height + self.rules.base_lease_blocks + job.state.terms.window_blocks;
+                self.reserve_missing_bond(&verifier, job, end_height)
             }
             _ => Ok(false),
         }

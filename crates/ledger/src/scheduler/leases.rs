@@ -165,11 +165,8 @@ impl Ledger<'_> {
                 (job.record.lease.expect("an executor's assignment has a lease"), reserved_bond)
             }
             Pool::Watchers(account) => {
-                let is_unfunded = self.protocol_version >= 5
-                    && self.reserve_missing_bond(&account, job, deadline_height)?;
-                // The watcher has answered, and repeated registrations would drain its account (S8).
-                if is_unfunded && !occupies_slot && run.expiry_count > 0 {
-                    return Ok(1);
+                if self.protocol_version >= 5 {
+                    self.reserve_missing_bond(&account, job, deadline_height)?;
                 }
                 (Lease { account, worker, start_height: height, deadline_height }, Amount::ZERO)
             }
@@ -355,8 +352,7 @@ impl Ledger<'_> {
                     true => {
                         job.restore_late_lease(worker);
                         ledger.record_execution(&mut job, worker);
-                        release_watcher_slot(&mut job, worker);
-                        ledger.extend_released_lease(&mut job, record.account)?
+                        release_watcher_slot(&mut job, worker)
                     }
                     false => ledger.decline_lease(&mut job, worker)?,
                 }

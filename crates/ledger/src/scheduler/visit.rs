@@ -21,8 +21,6 @@ pub const PASS_BUDGET: usize = 256;
 const POLLED_PASS_BUDGET: usize = 16;
 /// The budget over this is spent at the front of the queue.
 const FRONT_BUDGET_DIVISOR: usize = 4;
-/// Exceeds any share's load, so a share with only deferred jobs ranks behind all other shares.
-const DEFERRED_LOAD_MS: u64 = 1 << 62;
 
 /// Why no executor has leased a job of a batch since its latest lease.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -39,7 +37,7 @@ pub struct Visit {
     /// Created for the first job.
     workers: Option<Candidates>,
     pass_count: usize,
-    /// The jobs that are leased only if no share has another job left, in their order.
+    /// The jobs that are leased only if no other job is left, in their order.
     deferred_jobs: VecDeque<JobId>,
     /// The batch of the latest lease.
     leased_batch: Option<BatchNumber>,
@@ -61,11 +59,6 @@ impl ShareVisit for Visit {
 
     fn visit_next_job(&mut self, matching: &mut Matching) -> Result<bool> {
         let queued_id = self.queue.take_job(matching.ledger)?;
-        let has_only_deferred_jobs = queued_id.is_none() && !self.deferred_jobs.is_empty();
-        if has_only_deferred_jobs && self.extra_load_ms < DEFERRED_LOAD_MS {
-            self.extra_load_ms += DEFERRED_LOAD_MS;
-            return Ok(true);
-        }
         let Some(job_id) = queued_id.or_else(|| self.deferred_jobs.pop_front()) else {
             return self.end_queue(matching).map(|()| false);
         };

@@ -83,56 +83,6 @@ fn restarted_worker_claims_nothing_before_its_registration_is_accepted() {
 }
 
 #[test]
-fn watcher_releases_the_slot_of_an_unfunded_claim_and_repeats_the_claim() {
-    let (mut view, id) = (create_view([create_lease(1, true, None)]), create_task_id(0));
-    finish_execution(&mut view, 0);
-    get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(0));
-    view.unfunded_jobs.insert(id.0);
-    view.protocol_version = Some(4);
-    assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::Inclusion));
-
-    view.protocol_version = Some(5);
-    let action = Action::ReleaseSlots { jobs: vec![id.0] };
-    let release = Effect::Send { tasks: vec![id], action, attempt: RESEND_ATTEMPT };
-    assert_eq!(plan_actions(&view), WorkerPlan::Act(vec![release]));
-
-    let task = Task::Execute {
-        assigned_height: 1,
-        is_claimable: true,
-        occupies_slot: false,
-        leading_trace: None,
-    };
-    view.replace_tasks([(id, task)]);
-    assert_eq!(plan_actions(&view), create_claim_plan(TraceReference::Full(create_trace()), 0));
-}
-
-#[test]
-#[should_panic(expected = "known issue unfunded-claim-keeps-slot")]
-fn watcher_at_its_limit_of_released_jobs_releases_the_slot_of_an_unfunded_claim() {
-    let is_slot_released = |released_count: u32| {
-        let released = Task::Execute {
-            assigned_height: 1,
-            is_claimable: false,
-            occupies_slot: false,
-            leading_trace: None,
-        };
-        let released_tasks = vec![released; released_count as usize];
-        let mut view = create_view([vec![create_lease(1, true, None)], released_tasks].concat());
-        view.capacity = Some(Capacity { slot_count: 1, ..CAPACITY });
-        view.protocol_version = Some(5);
-        (0..=released_count).for_each(|index| finish_execution(&mut view, index));
-        get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(0));
-        let id = create_task_id(0);
-        view.unfunded_jobs.insert(id.0);
-        let action = Action::ReleaseSlots { jobs: vec![id.0] };
-        let release = Effect::Send { tasks: vec![id], action, attempt: RESEND_ATTEMPT };
-        matches!(plan_actions(&view), WorkerPlan::Act(effects) if effects.contains(&release))
-    };
-    assert!(is_slot_released(MAX_RELEASED_JOBS_PER_SLOT - 1));
-    assert!(is_slot_released(MAX_RELEASED_JOBS_PER_SLOT), "known issue unfunded-claim-keeps-slot");
-}
-
-#[test]
 fn suspended_worker_registers_once() {
     let mut view = create_view([]);
     assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::NoTasks));

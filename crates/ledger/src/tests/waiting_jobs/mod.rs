@@ -2,6 +2,7 @@
 
 mod fleet;
 mod simulation;
+mod unfunded_challenges;
 
 use super::support::*;
 use crate::scheduler::visit::PASS_BUDGET;
@@ -336,49 +337,6 @@ fn a_challenge_that_the_verifier_cannot_fund_holds_its_watcher_for_one_lease() {
     fleet.add_funds(ACCOUNTS[0], 500);
     fleet.run_blocks(TIMEOUT_BLOCKS);
     assert_eq!(fleet.count_settled_jobs(), 4);
-}
-
-/// Its owner has the lower key, which wins a tie of equal loads.
-#[test]
-fn an_unfunded_challenge_ranks_behind_the_jobs_of_other_owners() {
-    let mut fleet = create_false_claim(&[700], &ACCOUNTS[..1]);
-    fleet.start_worker(WATCHER, Role::Executor, 1, 1);
-    fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
-    fleet.submit_batch(EXECUTOR, &[SMALL_BOND; 3], &ACCOUNTS[..1], 1);
-    fleet.run_blocks(100);
-    assert_eq!(fleet.count_settled_jobs(), 3);
-}
-
-#[test]
-fn a_watcher_that_releases_the_slot_of_an_unfunded_challenge_verifies_a_later_batch_at_once() {
-    let mut fleet = create_false_claim(&[700], &ACCOUNTS[..1]);
-    fleet.start_worker(WATCHER, Role::Executor, 1, 1);
-    let watcher = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
-    fleet.run_blocks(TIMEOUT_BLOCKS);
-    let release = Action::ReleaseSlots { jobs: vec![JOB] };
-    fleet.chain.submit_worker_action(ACCOUNTS[0], watcher, release).unwrap();
-    fleet.run_blocks(5);
-    let batch = fleet.submit_batch(SUBMITTER, &[SMALL_BOND], &ACCOUNTS[..1], 1);
-    fleet.run_blocks(8);
-    assert_eq!(fleet.chain.get_row::<Jobs>(&JobId { batch, index: 0 }).claim_count, 2);
-    fleet.add_funds(ACCOUNTS[0], 1000);
-    fleet.answer_tasks();
-    assert_eq!(fleet.chain.get_job().claim_count, 2);
-}
-
-/// Each suspension would cost its account the fee of a registration.
-#[test]
-fn a_watcher_that_keeps_releasing_an_unfunded_challenge_is_suspended_only_once_it_stops() {
-    let mut fleet = create_false_claim(&[700], &ACCOUNTS[..1]);
-    let watcher = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1);
-    for _ in 0..TIMEOUT_BLOCKS {
-        fleet.chain.advance_blocks(1);
-        assert!(!fleet.chain.get_row::<Workers>(&watcher).is_suspended);
-        let release = Action::ReleaseSlots { jobs: vec![JOB] };
-        _ = fleet.chain.submit_worker_action(ACCOUNTS[0], watcher, release);
-    }
-    fleet.chain.advance_blocks(TIMEOUT_BLOCKS);
-    assert!(fleet.chain.get_row::<Workers>(&watcher).is_suspended);
 }
 
 #[test]
