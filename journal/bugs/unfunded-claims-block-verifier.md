@@ -15,7 +15,7 @@ challenge, its lease expires once. The job then goes behind the owner's others u
 - Releasing the slot in the worker. The job would be late, return to the front and be executed again, without end.
 - Moving every job with an expired lease to the back. After a watcher's restart, an honest job could wait there until its verification deadline.
 
-**Cost.** Each false claim that the verifier could not fund still held a slot: see [unfunded-challenge-blocks-other-owner](unfunded-challenge-blocks-other-owner.md).
+**Cost.** Each false claim that the verifier cannot fund still holds a slot: see [unfunded-challenge-blocks-other-owner](unfunded-challenge-blocks-other-owner.md).
 
 **Tests.** `waiting_jobs::a_verifier_without_one_batchs_bond_verifies_both_batches` and
 `a_challenge_that_the_verifier_cannot_fund_holds_its_watcher_for_one_lease`.
