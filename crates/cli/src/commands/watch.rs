@@ -79,10 +79,13 @@ impl Arguments {
         let record = client.get_row::<Accounts>(&account).await?.value.unwrap_or_default();
         let (funds, min_bond) =
             (record.balance + record.bonded, client.fetch_parameters().await?.min_bond);
-        ensure!(
-            funds >= min_bond,
-            "account {account} has {funds}, but a challenge needs at least {min_bond}"
-        );
+        if funds < min_bond {
+            let message =
+                format!("account {account} has {funds}, but a challenge needs at least {min_bond}");
+            // Extensions are fees, and a restart must resume those of a lie (C10).
+            ensure!(record.fees_paid >= min_bond - funds, message);
+            tracing::warn!("{message}");
+        }
         Ok(())
     }
 }

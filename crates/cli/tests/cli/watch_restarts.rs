@@ -4,6 +4,8 @@ use crate::mock::{Fault, Network, create_genesis, create_signer};
 use crate::monitoring::find_metrics_url;
 use crate::support::{create_command, wait_until};
 use gerdt_client::files::{write_genesis, write_key};
+use gerdt_types::{Action, Expiry, TableRead, Transaction, hash_program, tables::Accounts};
+use gerdt_vm::assembler::{build_elf, exit_program};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -115,4 +117,27 @@ async fn watch_reads_while_a_write_of_the_height_file_blocks() {
     fs::remove_file(directory.join("stall")).unwrap();
     wait_until("the writes resume", async || read_stored_height(directory) >= expected_height)
         .await;
+}
+
+#[tokio::test]
+async fn watch_restarts_after_fees_have_taken_its_balance_below_min_bond() {
+    let (mut genesis, signer) = (create_genesis(), create_signer(1));
+    let min_bond = genesis.parameters.min_bond;
+    genesis.balances.insert(signer.get_account(), min_bond);
+    let network = Network::start_with_genesis(genesis.clone()).await;
+    let directory = tempfile::tempdir().unwrap();
+    write_genesis(&directory.path().join("genesis.json"), &genesis).unwrap();
+    write_key(&directory.path().join("key"), &signer.key).unwrap();
+    {
+        let bytes = build_elf(&exit_program(0), &[]);
+        let program = hash_program(&bytes);
+        let action = Action::UploadProgram { program, chunk_index: 0, chunk_count: 1, bytes };
+        let (mut chain, chain_id) = (network.chain.lock(), genesis.compute_chain_id());
+        let expiry = Some(Expiry { height: chain.get_height() + 10, salt: 0 });
+        chain.mempool.push(Transaction::sign(&chain_id, &signer.key, None, expiry, action));
+        chain.produce_block();
+        let record = chain.get_state().get_row::<Accounts>(&signer.get_account()).unwrap().unwrap();
+        assert!(record.balance + record.bonded < min_bond);
+    }
+    assert_watch_connects(directory.path(), &network.urls).await;
 }
