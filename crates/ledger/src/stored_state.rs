@@ -34,6 +34,11 @@ impl RecordProgress {
 }
 
 impl StoredState {
+    /// Returns the number of extensions that all accounts have bought for the job (C10).
+    pub fn get_extension_count(&self) -> u8 {
+        self.0.admission.0.map_or(0, |terms| terms.extension_count)
+    }
+
     /// Returns whether this row yields `state` beside `record`, so that it can stay.
     pub fn implies_state(self, record: &Job, state: &JobState, late_blocks: u64) -> bool {
         // Only without a challenge is the leading trace that of the first claim.

@@ -35,7 +35,7 @@ use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
 use budget::{Backlog, BacklogJob, compute_claim_cost};
 use discovery::{Discovery, JobFinder, SelectedJob, UnreadBatches};
 use executions::{ExecutionGuard, ExecutionQueue, PartialSpec};
-use extensions::{ClaimPermissions, fetch_claims_and_account, repeat_extensions};
+use extensions::{ClaimPermissions, FundingState, fetch_funding_state, repeat_extensions};
 use resume::ResumeState;
 use trace_writer::{TraceWriter, WriteStatus};
 use traces::TraceStore;
@@ -377,8 +377,8 @@ impl Watcher {
 
     /// A right leading trace is no reason to abstain, because its owner can lose on purpose (D3).
     async fn compare_claims(&mut self, ids: Vec<JobId>) -> Result<(), ClientError> {
-        let (claim_lists, account) =
-            fetch_claims_and_account(&self.client, &ids, self.signer.get_account()).await?;
+        let FundingState { claim_lists, account, .. } =
+            fetch_funding_state(&self.client, &ids, &[], self.signer.get_account()).await?;
         for (claims, id) in claim_lists.into_iter().zip(ids) {
             let job = self.jobs.get_mut(&id).expect("the caller found the job");
             let trace = job.trace.as_ref().expect("the caller found the trace");

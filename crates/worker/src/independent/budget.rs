@@ -26,7 +26,7 @@ pub(super) struct BacklogJob {
     pub due_height: Option<Height>,
     pub limit: Amount,
     pub terms: JobTerms,
-    /// The earlier extensions that this process has seen.
+    /// The earlier extensions: the ledger's count if it was read, or those that this process has seen.
     pub earlier_count: u8,
 }
 
@@ -47,6 +47,15 @@ pub(super) struct SpendingPlan {
     /// The lies whose claims must not be sent, because another lie needs the funds.
     pub deferred_claims: BTreeSet<JobId>,
     pub extensions: Vec<Action>,
+}
+
+impl Backlog {
+    /// Puts the highest limits first.
+    pub fn sort_by_limit(&mut self) {
+        for jobs in [&mut self.lies, &mut self.unexecuted_jobs] {
+            jobs.sort_by_key(|job| (Reverse(job.limit), job.id));
+        }
+    }
 }
 
 impl BacklogJob {
@@ -84,9 +93,7 @@ impl Budget {
     /// 4. A reserve for all extensions of one later lie.
     /// 5. The next extension of each unexecuted job.
     pub fn plan_spending(&self, mut backlog: Backlog) -> SpendingPlan {
-        for jobs in [&mut backlog.lies, &mut backlog.unexecuted_jobs] {
-            jobs.sort_by_key(|job| (Reverse(job.limit), job.id));
-        }
+        backlog.sort_by_limit();
         let (mut funds, mut plan) = (self.balance, SpendingPlan::default());
         let compute_min_cost =
             |lie: &BacklogJob| compute_claim_cost(&lie.terms).min(self.compute_replay_cost(lie));

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
-use gerdt_ledger::ChainStates;
+use gerdt_ledger::{ChainStates, JobStates};
 use gerdt_types::tables::{Accounts, ActiveProtocolVersion, Claims, Table};
 use gerdt_types::{Account, AccountId, Action, Amount, JobId, Lane, TableRow};
 use tokio::sync::watch;
@@ -18,18 +18,37 @@ use crate::{requests::send_actions, view::CHALLENGE_ATTEMPT};
 /// Whether the claim on each lie of a [`Backlog`] may be sent.
 pub(super) type ClaimPermissions = BTreeMap<JobId, watch::Sender<bool>>;
 
-/// Returns the claims on each of `ids`, and a record of `account` that has paid its bonds among them.
-pub(super) async fn fetch_claims_and_account(
+/// Limits the unexecuted jobs whose extension counts one plan reads, so that a large backlog does
+/// not delay the extension of a lie.
+const MAX_COUNTED_JOB_COUNT: usize = 128;
+
+pub(super) struct FundingState {
+    pub claim_lists: Vec<Vec<TableRow<Claims>>>,
+    pub extension_counts: BTreeMap<JobId, u8>,
+    /// It has paid for its bonds in `claim_lists` and its extensions in `extension_counts`.
+    pub account: Account,
+}
+
+/// Reads the claims on each of `claimed_ids`, the extension counts of `counted_ids`, and `account`.
+pub(super) async fn fetch_funding_state(
     client: &Client,
-    ids: &[JobId],
+    claimed_ids: &[JobId],
+    counted_ids: &[JobId],
     account: AccountId,
-) -> Result<(Vec<Vec<TableRow<Claims>>>, Account), ClientError> {
-    let ranges = ids.iter().map(Claims::get_prefix_range);
+) -> Result<FundingState, ClientError> {
+    let ranges = counted_ids.iter().map(JobStates::get_prefix_range);
+    let ranges = ranges.chain(claimed_ids.iter().map(Claims::get_prefix_range));
     let ranges = ranges.chain([Accounts::get_prefix_range(&account)]).collect();
     let rows = client.read_ranges(ranges).await?.value;
-    let record = decode_rows::<Accounts>(&rows[ids.len()])?.pop().map(|row| row.1);
-    let claims = rows[..ids.len()].iter().map(|rows| decode_rows::<Claims>(rows));
-    Ok((claims.collect::<Result<_, _>>()?, record.unwrap_or_default()))
+    let (state_rows, rows) = rows.split_at(counted_ids.len());
+    let states = decode_rows::<JobStates>(&state_rows.concat())?;
+    let record = decode_rows::<Accounts>(&rows[claimed_ids.len()])?.pop().map(|row| row.1);
+    let claims = rows[..claimed_ids.len()].iter().map(|rows| decode_rows::<Claims>(rows));
+    Ok(FundingState {
+        claim_lists: claims.collect::<Result<_, _>>()?,
+        extension_counts: states.iter().map(|(id, row)| (*id, row.get_extension_count())).collect(),
+        account: record.unwrap_or_default(),
+    })
 }
 
 struct SpendingPlanner {
@@ -46,14 +65,23 @@ impl SpendingPlanner {
         mut backlog: Backlog,
     ) -> Result<SpendingPlan, ClientError> {
         let lie_ids = Vec::from_iter(backlog.lies.iter().map(|lie| lie.id));
-        let (version, rules, chain, (claims, Account { balance, fees_paid, .. })) = tokio::try_join!(
+        backlog.sort_by_limit();
+        let unexecuted_jobs = backlog.unexecuted_jobs.iter().take(MAX_COUNTED_JOB_COUNT);
+        let counted_ids =
+            Vec::from_iter(backlog.lies.iter().chain(unexecuted_jobs).map(|job| job.id));
+        let (version, rules, chain, funding) = tokio::try_join!(
             client.get_row::<ActiveProtocolVersion>(&()),
             client.fetch_parameters(),
             client.get_row::<ChainStates>(&()),
-            fetch_claims_and_account(client, &lie_ids, account),
+            fetch_funding_state(client, &lie_ids, &counted_ids, account),
         )?;
         if version.value.unwrap_or(client.get_genesis().protocol_version) < 5 {
             return Ok(SpendingPlan::default());
+        }
+        let (claims, Account { balance, fees_paid, .. }) = (funding.claim_lists, funding.account);
+        for job in backlog.lies.iter_mut().chain(&mut backlog.unexecuted_jobs) {
+            job.earlier_count =
+                *funding.extension_counts.get(&job.id).unwrap_or(&job.earlier_count);
         }
         // A challenge that is newer than the backlog has already lowered the balance.
         let own_claims = claims.iter().flatten().filter(|(_, claim)| claim.account == account);

@@ -37,3 +37,57 @@ async fn a_bond_waits_until_it_leaves_the_extensions_of_another_lie() {
         fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
     }
 }
+
+#[tokio::test]
+async fn a_restart_reserves_only_the_remaining_extensions() {
+    let (fixture, specs) = start_chain(206).await;
+    let (chain, jobs) = (&fixture.network.chain, [JOB, OTHER_JOB]);
+    fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
+    jobs.into_iter().for_each(|job| fixture.claim_payout(job, 7));
+    let get_deadline = |job| fixture.get_job(job).window_deadline_height.unwrap();
+    let create_extensions =
+        || jobs.map(|job| Action::ExtendWindow { job, deadline_height: get_deadline(job) });
+    // An earlier process has paid these.
+    for _ in 0..12 {
+        fixture.apply_actions(WATCHER, create_extensions());
+    }
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.challenged_count == 2).await;
+    for _ in 12..limits::MAX_EXTENSION_COUNT {
+        let (deadline_height, extensions) = (get_deadline(JOB), create_extensions());
+        while chain.lock().get_height() + 1 < deadline_height {
+            let mut chain = chain.lock();
+            chain.mempool.clear();
+            chain.produce_block();
+        }
+        let is_sent =
+            |action: &Action| chain.lock().mempool.iter().any(|sent| sent.body.action == *action);
+        wait_until(|| extensions.iter().all(is_sent)).await;
+        chain.lock().produce_block();
+    }
+    assert!(jobs.iter().all(|&job| fixture.get_job(job).first_challenge_height.is_some()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue bond-takes-reserve")]
+async fn a_bond_leaves_the_extensions_of_a_later_lie() {
+    let (fixture, specs) = start_chain(1050).await;
+    let chain = &fixture.network.chain;
+    fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
+    fixture.claim_payout(JOB, 7);
+    let deadline_height = fixture.get_job(JOB).window_deadline_height.unwrap();
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.challenged_count == 1).await;
+    while chain.lock().get_height() + 1 < deadline_height {
+        let mut chain = chain.lock();
+        chain.mempool.clear();
+        chain.produce_block();
+    }
+    fixture.include_next(|action| action.get_job() == Some(JOB)).await;
+    let (chain, account) = (chain.lock(), create_signer(WATCHER).get_account());
+    let balance = chain.get_state().get_row::<tables::Accounts>(&account).unwrap().unwrap().balance;
+    assert!(
+        balance >= chain.genesis.parameters.min_bond,
+        "known issue bond-takes-reserve: the balance {balance} is below the price of all extensions"
+    );
+}
