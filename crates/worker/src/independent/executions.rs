@@ -8,7 +8,8 @@ use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use gerdt_engine::{Cancellation, ComputePool, EngineError, Execution, Priority};
 use gerdt_types::{JobId, JobSpec, Trace};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::timeout};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -108,6 +109,7 @@ impl ExecutionQueue {
             traces,
             late_pool: ComputePool::new(core_count.try_into().expect("core_count is positive")),
             late_jobs: late_jobs.subscribe(),
+            cores: Semaphore::new(core_count),
             result_sender,
         };
         let task = async move {
@@ -155,13 +157,17 @@ struct JobRunner {
     /// Runs the late jobs, because a paused job keeps its thread in the runtime's pool.
     late_pool: ComputePool,
     late_jobs: watch::Receiver<Vec<Arc<Attempt>>>,
+    /// Each running job has one permit.
+    cores: Semaphore,
     result_sender: UnboundedSender<ExecutionResult>,
 }
 
 impl JobRunner {
     /// Runs `job`. While it is unclaimed and past its checking time, it pauses for one late job at a
-    /// time, so a core has at most two jobs in memory and repeats no work.
+    /// time, so a core has at most two jobs in memory and repeats no work. If `job` is then claimed,
+    /// the late job pauses until another core is free.
     async fn run_on_core(&self, job: Arc<Attempt>) {
+        let _core = self.cores.acquire().await;
         if !job.try_start() {
             return;
         }
@@ -177,18 +183,26 @@ impl JobRunner {
                 Some(late_job) = self.wait_for_late_job(&job) => late_job,
             };
             let mut late_run = pin!(self.run_attempt(&late_job, &self.late_pool));
+            let mut second_core = None;
             loop {
                 let [running_job, paused_job] =
                     if job.has_claim.load(Relaxed) { [&job, &late_job] } else { [&late_job, &job] };
-                paused_job.cancellation.pause();
+                match second_core {
+                    Some(_) => paused_job.cancellation.resume(),
+                    None => paused_job.cancellation.pause(),
+                }
                 running_job.cancellation.resume();
+                let needs_core = second_core.is_none() && job.has_claim.load(Relaxed);
                 // Both are polled, because they may share a download.
                 tokio::select! {
+                    biased;
                     () = &mut run => {
+                        drop(second_core);
                         late_job.cancellation.resume();
                         return late_run.await;
                     }
                     () = &mut late_run => break job.cancellation.resume(),
+                    Ok(core) = self.cores.acquire(), if needs_core => second_core = Some(core),
                     Ok(()) = late_jobs.changed() => {}
                 }
             }

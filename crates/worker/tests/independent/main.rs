@@ -190,6 +190,14 @@ impl Fixture {
 
     /// Starts a watcher with one core, and returns once it has read the ledger.
     async fn start_watcher(&self, batch_ids: &[&str]) -> RunningWatcher {
+        self.start_watcher_with_threads(batch_ids, 1).await
+    }
+
+    async fn start_watcher_with_threads(
+        &self,
+        batch_ids: &[&str],
+        thread_count: usize,
+    ) -> RunningWatcher {
         let [genesis, key_file, data_dir] =
             ["genesis.json", "key", "data"].map(|name| self.directory.path().join(name));
         let config = WorkerConfig {
@@ -197,7 +205,7 @@ impl Fixture {
             key_file,
             data_dir,
             validator_urls: self.network.urls.clone(),
-            thread_count: Some(std::num::NonZeroUsize::MIN),
+            thread_count: std::num::NonZeroUsize::new(thread_count),
             ..WorkerConfig::default()
         };
         let selection = JobSelection {

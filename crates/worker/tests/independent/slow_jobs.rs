@@ -8,13 +8,14 @@ const NEXT_JOB: JobId = JobId { index: 1, ..JOB };
 
 const ENDLESS_STEP_COUNT: u64 = 1 << 42;
 
-/// Starts a chain with two jobs, each with a checking time of one block. A job with a step count
+/// Starts a chain with `N` jobs, each with a checking time of one block. A job with a step count
 /// loops for that many steps in a program of its own.
-async fn submit_jobs(step_counts: [Option<u64>; 2]) -> Fixture {
+async fn submit_jobs<const N: usize>(step_counts: [Option<u64>; N]) -> Fixture {
     let mut genesis = create_genesis();
     genesis.parameters.steps_per_block = 1 << 40;
     let fixture = Fixture::start_with_genesis(genesis).await;
-    let mut specs = [0, 1].map(|index| fixture.create_spec(index, SELECTED_BENEFICIARY));
+    let mut specs: [_; N] =
+        std::array::from_fn(|index| fixture.create_spec(index as u32, SELECTED_BENEFICIARY));
     for (index, spec) in specs.iter_mut().enumerate() {
         let Some(step_count) = step_counts[index] else { continue };
         let (program, upload) = create_upload(build_elf(&vec![jal(ZERO, 0); index + 1], &[]));
@@ -71,14 +72,7 @@ async fn a_claimed_slow_job_costs_no_extension_of_a_fast_one() {
 async fn a_paused_job_resumes_when_it_is_claimed_or_the_other_job_ends() {
     for is_claimed in [true, false] {
         let fixture = submit_jobs([Some(1 << 32), Some(ENDLESS_STEP_COUNT)]).await;
-        let spec = fixture.network.chain.lock().get_state().get_row::<JobSpecs>(&NEXT_JOB);
-        let key = Programs::encode_key(&spec.unwrap().unwrap().program);
-        let has_next_job_started = Arc::new(AtomicBool::new(false));
-        let flag = has_next_job_started.clone();
-        fixture.block_reads(move |range| {
-            flag.fetch_or(range.contains(&key), Ordering::Relaxed);
-            false
-        });
+        let has_next_job_started = create_start_flag(&fixture, NEXT_JOB);
         fixture.claim_payout(NEXT_JOB, 42);
         let mut watcher = fixture.start_watcher(&[]).await;
         wait_until(|| has_next_job_started.load(Ordering::Relaxed)).await;
@@ -90,4 +84,31 @@ async fn a_paused_job_resumes_when_it_is_claimed_or_the_other_job_ends() {
             .wait_for_coverage(|coverage| coverage.checked_count + coverage.challenged_count == 1)
             .await;
     }
+}
+
+/// Returns a flag that is set when the program of `job` is read.
+fn create_start_flag(fixture: &Fixture, job: JobId) -> Arc<AtomicBool> {
+    let spec = fixture.network.chain.lock().get_state().get_row::<JobSpecs>(&job);
+    let key = Programs::encode_key(&spec.unwrap().unwrap().program);
+    let has_started = Arc::new(AtomicBool::new(false));
+    let flag = has_started.clone();
+    fixture.block_reads(move |range| {
+        flag.fetch_or(range.contains(&key), Ordering::Relaxed);
+        false
+    });
+    has_started
+}
+
+#[tokio::test]
+async fn a_paused_late_job_resumes_on_the_next_free_core() {
+    let late_job = JobId { index: 2, ..JOB };
+    let fixture = submit_jobs([ENDLESS_STEP_COUNT, ENDLESS_STEP_COUNT, 1 << 32].map(Some)).await;
+    let has_started = create_start_flag(&fixture, late_job);
+    [NEXT_JOB, late_job].into_iter().for_each(|job| fixture.claim_payout(job, 42));
+    let mut watcher = fixture.start_watcher_with_threads(&[], 2).await;
+    wait_until(|| has_started.load(Ordering::Relaxed)).await;
+    fixture.claim_payout(JOB, 42);
+    fixture.settle_job(NEXT_JOB);
+    assert!([JOB, late_job].iter().all(|&job| fixture.get_job(job).settlement.is_none()));
+    watcher.wait_for_coverage(|coverage| coverage.challenged_count == 1).await;
 }
