@@ -82,15 +82,13 @@ impl TraceStore {
     }
 
     /// Saves the `verdict` on a settled job, and only then deletes its trace.
-    pub fn replace_trace(&self, job: JobId, verdict: Verdict) {
+    pub fn replace_trace(&self, job: JobId, verdict: Verdict) -> std::io::Result<()> {
         // The leading line break ends a line that a full disk has truncated.
         let line = format!("\n{} {}", job.index, VERDICT_NAMES[verdict as usize].1);
         let path = self.get_verdict_path(job.batch);
-        let file = fs::File::options().append(true).create(true).open(path);
-        match file.and_then(|mut file| file.write_all(line.as_bytes())) {
-            Ok(()) => self.delete_trace(job),
-            Err(error) => tracing::warn!(%job, %error, "cannot save a verdict in data_dir"),
-        }
+        fs::File::options().append(true).create(true).open(path)?.write_all(line.as_bytes())?;
+        self.delete_trace(job);
+        Ok(())
     }
 
     /// Returns the verdicts on the jobs of `batch`, by index.
@@ -207,7 +205,8 @@ mod tests {
     fn a_truncated_verdict_costs_only_itself() {
         let directory = tempfile::tempdir().unwrap();
         let store = TraceStore::open(directory.path(), Hash([1; 32]), Engine::Translator).unwrap();
-        let save_verdict = |index, verdict| store.replace_trace(JobId { batch: 0, index }, verdict);
+        let save_verdict =
+            |index, verdict| store.replace_trace(JobId { batch: 0, index }, verdict).unwrap();
         save_verdict(10, Verdict::Confirmed);
         save_verdict(11, Verdict::Confirmed);
         let bytes = fs::read(store.get_verdict_path(0)).unwrap();

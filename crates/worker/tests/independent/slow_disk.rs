@@ -117,3 +117,21 @@ async fn loading_a_saved_trace_does_not_delay_a_challenge() {
     fixture.apply_actions(OWNER, actions[1..].to_vec());
     assert_lie_is_challenged(&fixture, &file).await;
 }
+
+#[tokio::test]
+async fn a_failed_write_of_a_verdict_is_repeated() {
+    let fixture = Fixture::start().await;
+    fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    let path = fixture.get_verdict_path(0);
+    fs::create_dir(&path).unwrap();
+    fixture.claim_payout(JOB, 42);
+    fixture.settle_job(JOB);
+    watcher.wait_for_coverage(|coverage| coverage.confirmed_count == 1).await;
+    // Writes are ordered, so a later saved trace shows that the verdict's write has failed.
+    fixture.submit_batches(1..2, 1, SELECTED_BENEFICIARY);
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    fs::remove_dir(&path).unwrap();
+    wait_until(|| fs::read(&path).is_ok_and(|bytes| bytes == b"\n0 confirmed")).await;
+}
