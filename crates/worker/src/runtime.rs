@@ -116,6 +116,16 @@ impl WorkerRuntime {
         spec: &JobSpec,
     ) -> Result<Execution, WorkerError> {
         let version = self.fetch_machine_version(job.batch).await?;
+        self.load_execution_on_version(job, spec, version).await
+    }
+
+    /// Like [`Self::load_execution`], but does not read the batch, whose machine is `version`.
+    pub(crate) async fn load_execution_on_version(
+        &self,
+        job: JobId,
+        spec: &JobSpec,
+        version: MachineVersion,
+    ) -> Result<Execution, WorkerError> {
         let definition = JobDefinition {
             program: self.load_program(spec.program, version).await?,
             config: spec.to_machine_config(),

@@ -10,6 +10,7 @@ use gerdt_types::tables::{
 use gerdt_types::{
     Batch, BatchNumber, JobId, JobSpec, JobTerms, KeyRange, ProgramRates, Row, Trace,
 };
+use gerdt_vm::MachineVersion;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc::UnboundedSender, watch};
 
@@ -303,8 +304,13 @@ impl JobFinder {
     /// because only then does a missing header imply a small input.
     async fn read_specs(
         &self,
+        batches: &BTreeMap<BatchNumber, Batch>,
         job_ranges: Vec<JobRange>,
     ) -> Result<BTreeMap<JobId, PartialSpec>, ClientError> {
+        let create_entry = |(id, spec): (JobId, JobSpec), has_input| {
+            let version = MachineVersion::for_batch(batches[&id.batch].spec.machine_version);
+            (id, PartialSpec::new(spec, has_input, version))
+        };
         let key_ranges = job_ranges.iter().map(encode_job_range::<JobHeaders>).collect();
         let header_rows = self.client.read_ranges(key_ranges).await?.value;
         let (mut specs, mut key_ranges) = (BTreeMap::new(), Vec::new());
@@ -312,11 +318,11 @@ impl JobFinder {
             let headers = decode_rows::<JobHeaders>(&rows)?;
             let gaps = list_gaps(indexes, headers.iter().map(|(id, _)| id.index));
             key_ranges.extend(gaps.map(|gap| encode_job_range::<JobSpecs>(&(batch, gap))));
-            specs.extend(headers.into_iter().map(|(id, spec)| (id, PartialSpec::new(spec, false))));
+            specs.extend(headers.into_iter().map(|row| create_entry(row, false)));
         }
         let rows =
             decode_rows::<JobSpecs>(&self.client.read_ranges(key_ranges).await?.value.concat())?;
-        specs.extend(rows.into_iter().map(|(id, spec)| (id, PartialSpec::new(spec, true))));
+        specs.extend(rows.into_iter().map(|row| create_entry(row, true)));
         Ok(specs)
     }
 
@@ -330,7 +336,7 @@ impl JobFinder {
             return Ok(Vec::new());
         }
         let (specs, beneficiaries) =
-            (self.read_specs(job_ranges).await?, &self.selection.beneficiaries);
+            (self.read_specs(batches, job_ranges).await?, &self.selection.beneficiaries);
         let is_selected =
             |spec: &JobSpec| beneficiaries.is_empty() || beneficiaries.contains(&spec.beneficiary);
         // A batch can declare rates for many more programs than its selected jobs use.

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use gerdt_engine::{Cancellation, ComputePool, EngineError, Execution, Priority};
 use gerdt_types::{JobId, JobSpec, Trace};
+use gerdt_vm::MachineVersion;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -27,13 +28,14 @@ type ExecutionResult = (JobId, Option<(Trace, WriteStatus)>);
 pub(super) struct PartialSpec {
     pub fields: Arc<JobSpec>,
     pub has_input: bool,
+    machine_version: MachineVersion,
     /// A saved trace that only the input can verify. It is removed if its checksum differs.
     unverified_trace: Arc<Mutex<Option<Box<UnverifiedTrace>>>>,
 }
 
 impl PartialSpec {
-    pub fn new(fields: JobSpec, has_input: bool) -> Self {
-        Self { fields: fields.into(), has_input, unverified_trace: Arc::default() }
+    pub fn new(fields: JobSpec, has_input: bool, machine_version: MachineVersion) -> Self {
+        Self { fields: fields.into(), has_input, machine_version, unverified_trace: Arc::default() }
     }
 
     pub fn set_unverified_trace(&self, trace: UnverifiedTrace) {
@@ -251,7 +253,7 @@ async fn execute_job(
     if let Some(trace) = spec.verify_saved_trace(full_spec) {
         return Ok(trace);
     }
-    let execution = runtime.load_execution(*id, full_spec).await?;
+    let execution = runtime.load_execution_on_version(*id, full_spec, spec.machine_version).await?;
     Ok(compute_trace(pool, execution, cancellation.clone()).await?)
 }
 

@@ -99,3 +99,13 @@ async fn a_trace_of_release_0_4_0_decides_a_settled_job_only_if_its_checksum_mat
         assert_eq!(watcher.wait_for_coverage(is_settled).await, expected);
     }
 }
+
+#[tokio::test]
+async fn an_execution_does_not_read_its_batch_again() {
+    let fixture = Fixture::start().await;
+    let mut watcher = fixture.start_watcher(&[]).await;
+    // Discovery reads from batch 0, and then from batch 2.
+    fixture.block_reads(|range| range.start == tables::Batches::encode_key(&1));
+    fixture.submit_batches(0..2, 1, SELECTED_BENEFICIARY);
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 2).await;
+}
