@@ -7,7 +7,7 @@ use std::sync::Arc;
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_ledger::{ChainStates, JobStates};
 use gerdt_types::tables::{Accounts, ActiveProtocolVersion, Claims, Table};
-use gerdt_types::{Account, AccountId, Action, Amount, JobId, Lane, TableRow};
+use gerdt_types::{Account, AccountId, Action, Amount, JobId, Lane, Parameters, TableRow};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
@@ -58,6 +58,24 @@ struct SpendingPlanner {
 }
 
 impl SpendingPlanner {
+    fn create_budget(
+        &mut self,
+        account: &Account,
+        rules: &Parameters,
+        surcharge: Amount,
+    ) -> Budget {
+        let &Account { balance, fees_paid, .. } = account;
+        Budget {
+            balance: balance.0,
+            new_fees: fees_paid.0.saturating_sub(self.initial_fees.get_or_insert(fees_paid).0),
+            min_bond: rules.min_bond,
+            // An extension is shorter than 1 KiB.
+            extension_fee: (rules.min_fee_per_kib + surcharge).0,
+            core_count: self.core_count,
+            watch_cores: rules.watch_cores,
+        }
+    }
+
     async fn fetch_plan(
         &mut self,
         client: &Client,
@@ -78,7 +96,7 @@ impl SpendingPlanner {
         if version.value.unwrap_or(client.get_genesis().protocol_version) < 5 {
             return Ok(SpendingPlan::default());
         }
-        let (claims, Account { balance, fees_paid, .. }) = (funding.claim_lists, funding.account);
+        let claims = funding.claim_lists;
         for job in backlog.lies.iter_mut().chain(&mut backlog.unexecuted_jobs) {
             job.earlier_count =
                 *funding.extension_counts.get(&job.id).unwrap_or(&job.earlier_count);
@@ -88,15 +106,7 @@ impl SpendingPlanner {
         let challenged_ids = BTreeSet::from_iter(own_claims.map(|((id, _), _)| id));
         backlog.lies.retain(|lie| !challenged_ids.contains(&lie.id));
         let surcharge = chain.value.unwrap_or_default().fee_surcharges[Lane::Challenge as usize];
-        let budget = Budget {
-            balance: balance.0,
-            new_fees: fees_paid.0.saturating_sub(self.initial_fees.get_or_insert(fees_paid).0),
-            min_bond: rules.min_bond,
-            // An extension is shorter than 1 KiB.
-            extension_fee: (rules.min_fee_per_kib + surcharge).0,
-            core_count: self.core_count,
-            watch_cores: rules.watch_cores,
-        };
+        let budget = self.create_budget(&funding.account, &rules, surcharge);
         Ok(budget.plan_spending(backlog))
     }
 }
@@ -147,5 +157,27 @@ fn log_counts((extended_count, skipped_count): (usize, usize)) {
             "cannot extend the windows of unchecked jobs: that needs protocol version 5, funds, \
              and a thread_count of at least watch_cores or the number of these jobs"
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_fees_exclude_bonds_withdrawals_and_earlier_fees() {
+        let mut planner = SpendingPlanner { core_count: 1, initial_fees: None };
+        for (balance, bonded, fees_paid, expected) in [
+            (100_000, 0, 500, 0),
+            (40_000, 60_000, 500, 0),
+            (10_000, 60_000, 500, 0),
+            (9970, 60_000, 530, 30),
+            (9960, 60_000, 540, 40),
+        ] {
+            let [balance, bonded, fees_paid] = [balance, bonded, fees_paid].map(Amount);
+            let account = Account { balance, bonded, fees_paid, ..Account::default() };
+            let budget = planner.create_budget(&account, &Parameters::default(), Amount::ZERO);
+            assert_eq!((budget.balance, budget.new_fees), (balance.0, expected));
+        }
     }
 }

@@ -52,12 +52,15 @@ fn block_file(path: PathBuf) -> BlockedFile {
     BlockedFile { path, _sender: sender }
 }
 
-async fn assert_lie_is_challenged(fixture: &Fixture, file: &BlockedFile) {
+/// Returns the time from the lie to its challenge.
+async fn assert_lie_is_challenged(fixture: &Fixture, file: &BlockedFile) -> Duration {
     fixture.claim_payout(JOB, 7);
+    let start_time = std::time::Instant::now();
     fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
     let is_blocked = file.path.metadata().is_ok_and(|metadata| metadata.file_type().is_fifo());
     assert!(is_blocked, "the challenge has waited for {}", file.path.display());
     assert_eq!(fixture.get_job(JOB).status, JobStatus::Disputed);
+    start_time.elapsed()
 }
 
 #[tokio::test]
@@ -69,7 +72,8 @@ async fn the_verdict_on_another_job_does_not_delay_a_challenge() {
     let file = block_file(fixture.get_verdict_path(0));
     fixture.claim_payout(OTHER_JOB, 42);
     fixture.settle_job(OTHER_JOB);
-    assert_lie_is_challenged(&fixture, &file).await;
+    let delay = assert_lie_is_challenged(&fixture, &file).await;
+    assert!(delay <= Duration::from_secs(3), "the challenge was sent after {delay:?}");
 
     // The verdict has been counted but is never written, as if the process were killed.
     watcher.wait_for_coverage(|coverage| coverage.confirmed_count == 1).await;

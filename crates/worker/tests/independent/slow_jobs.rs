@@ -33,6 +33,10 @@ async fn is_next_job_extended(fixture: &Fixture, watcher: &mut RunningWatcher) -
     while chain.lock().get_height() + 1 < deadline_height {
         chain.lock().produce_block();
     }
+    // Those blocks have included any extension that was sent earlier.
+    if fixture.get_job(NEXT_JOB).window_deadline_height != Some(deadline_height) {
+        return true;
+    }
     let check = async {
         watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
         // Five more polls pass.
