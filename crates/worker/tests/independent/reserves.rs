@@ -48,12 +48,12 @@ async fn a_restart_reserves_only_the_remaining_extensions() {
     let create_extensions =
         || jobs.map(|job| Action::ExtendWindow { job, deadline_height: get_deadline(job) });
     // An earlier process has paid these.
-    for _ in 0..12 {
+    for _ in 0..4 {
         fixture.apply_actions(WATCHER, create_extensions());
     }
     let mut watcher = fixture.start_watcher(&[]).await;
     watcher.wait_for_coverage(|coverage| coverage.challenged_count == 2).await;
-    for _ in 12..limits::MAX_EXTENSION_COUNT {
+    for _ in 4..limits::MAX_EXTENSION_COUNT {
         let (deadline_height, extensions) = (get_deadline(JOB), create_extensions());
         while chain.lock().get_height() + 1 < deadline_height {
             let mut chain = chain.lock();
