@@ -6,4 +6,11 @@
 
 **Cause.** Each reply with a new height wrote `data_dir/height` before it returned, under two mutexes that every other read needs.
 
+**Fix.** After a worker has loaded its height file, a thread does all I/O on it and holds neither mutex that a read needs. Commands and Python still store each height before they use it.
+
+**Cost.** One thread per client of a worker. A worker that is killed before the thread has stored a validator change restarts from the previous set.
+A foreign file or a diverging change fails a later read instead of the current one.
+
+**Limit.** A worker cannot start while the disk is stalled.
+
 **Test.** `watch_reads_while_a_write_of_the_height_file_blocks`.

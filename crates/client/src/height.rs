@@ -13,6 +13,7 @@ use std::{
     io::{self, Read, Seek},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock, mpsc},
     time::{Duration, Instant},
 };
 
@@ -46,6 +47,10 @@ pub(crate) struct HeightFloor {
     /// With the time at which it last advanced.
     position: Mutex<(ChainPosition, Instant)>,
     file: Option<Mutex<HeightFile>>,
+    /// Wakes the thread that does all I/O on an optional `file` after it has been loaded.
+    merge_requests: OnceLock<mpsc::SyncSender<()>>,
+    /// The result of that thread's last merge. It fails for a foreign file or a diverging change.
+    merge_result: Mutex<Result<(), FileError>>,
 }
 
 #[derive(Debug)]
@@ -73,7 +78,12 @@ impl From<FileError> for MergeError {
 impl HeightFloor {
     pub fn new(file: Option<HeightFile>) -> Self {
         let position = Mutex::new((ChainPosition::default(), Instant::now()));
-        Self { position, file: file.map(Mutex::new) }
+        Self {
+            position,
+            file: file.map(Mutex::new),
+            merge_requests: OnceLock::new(),
+            merge_result: Mutex::new(Ok(())),
+        }
     }
 
     pub fn get_position(&self) -> ChainPosition {
@@ -114,7 +124,7 @@ impl Client {
         self.raise_floor(ChainPosition::default()).await
     }
 
-    /// Stores `position` before the caller sees it.
+    /// Stores `position`. A required height file has it before the caller sees it.
     pub(crate) async fn raise_floor(&self, position: ChainPosition) -> Result<(), FileError> {
         let (start, timeout) = (Instant::now(), self.shared.timeout);
         loop {
@@ -134,21 +144,64 @@ impl Client {
 
     fn try_raise_floor(&self, position: ChainPosition) -> Result<(), MergeError> {
         let floor = &self.shared.floor;
+        if let Some(merge_requests) = floor.merge_requests.get() {
+            floor.raise_to(position);
+            // If the channel is full, the pending merge stores `position`.
+            merge_requests.try_send(()).ok();
+            return Ok(floor.merge_result.lock().clone()?);
+        }
         let mut file = floor.file.as_ref().map(Mutex::lock);
         let mut position = floor.get_position().merge_with(position);
         if let Some(file) = &mut file
-            && file.error_time.is_none_or(|time| time.elapsed() >= IO_RETRY_DELAY)
-            && !file.is_current(position)
+            && file.needs_merge(position)
         {
-            match self.update_verifier(|verifier| file.merge_position(position, verifier)) {
-                Err(MergeError::Io(error)) if !file.is_required => {
-                    tracing::warn!(%error, "cannot store the verified height");
-                    file.error_time = Some(Instant::now());
-                }
-                result => position = result?,
-            }
+            position = self.update_verifier(|verifier| file.merge_or_warn(position, verifier))?;
         }
         floor.raise_to(position);
+        if file.is_some_and(|file| !file.is_required) {
+            floor.merge_requests.get_or_init(|| self.spawn_merge_thread());
+        }
+        Ok(())
+    }
+
+    /// The thread ends after the last clone of the client is dropped.
+    fn spawn_merge_thread(&self) -> mpsc::SyncSender<()> {
+        let ((sender, receiver), shared) = (mpsc::sync_channel(1), Arc::downgrade(&self.shared));
+        std::thread::spawn(move || {
+            for shared in receiver.iter().map_while(|()| shared.upgrade()) {
+                let client = Client { shared };
+                let result = match client.merge_optional_file() {
+                    Ok(()) => Ok(()),
+                    Err(MergeError::Io(error) | MergeError::File(error)) => Err(error),
+                    // The next read repeats the request.
+                    Err(MergeError::Locked(_)) => continue,
+                };
+                *client.shared.floor.merge_result.lock() = result;
+            }
+        });
+        sender
+    }
+
+    /// Merges with a copy of the verifier, so that blocked I/O holds no mutex that a read needs.
+    fn merge_optional_file(&self) -> Result<(), MergeError> {
+        let floor = &self.shared.floor;
+        let (file, position) = (floor.file.as_ref().map(Mutex::lock), floor.get_position());
+        let Some(mut file) = file.filter(|file| file.needs_merge(position)) else { return Ok(()) };
+        let mut copy = self.update_verifier(|verifier| verifier.clone());
+        let position = file.merge_or_warn(position, &mut copy)?;
+        let is_prefix = self.update_verifier(|verifier| {
+            let is_prefix = copy.get_changes().starts_with(verifier.get_changes());
+            if is_prefix {
+                *verifier = copy;
+            }
+            is_prefix
+        });
+        if is_prefix {
+            floor.raise_to(position);
+        } else {
+            // A concurrent read has adopted changes. The next merge compares them with the log.
+            file.logged_change_count = 0;
+        }
         Ok(())
     }
 }
@@ -188,6 +241,27 @@ impl HeightFile {
             merged_position: None,
             logged_change_count: 0,
         })
+    }
+
+    fn needs_merge(&self, position: ChainPosition) -> bool {
+        self.error_time.is_none_or(|time| time.elapsed() >= IO_RETRY_DELAY)
+            && !self.is_current(position)
+    }
+
+    /// Calls [`Self::merge_position`], but returns `position` if an optional file has an I/O error.
+    fn merge_or_warn(
+        &mut self,
+        position: ChainPosition,
+        verifier: &mut FinalityVerifier,
+    ) -> Result<ChainPosition, MergeError> {
+        match self.merge_position(position, verifier) {
+            Err(MergeError::Io(error)) if !self.is_required => {
+                tracing::warn!(%error, "cannot store the verified height");
+                self.error_time = Some(Instant::now());
+                Ok(position)
+            }
+            result => result,
+        }
     }
 
     /// Returns whether merging `position` would change nothing. It needs no lock, because a torn

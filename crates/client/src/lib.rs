@@ -65,7 +65,8 @@ pub struct ClientOptions {
     pub height_file: Option<PathBuf>,
     /// Whether `height_file` also survives a power loss, at one disk sync per new height.
     pub syncs_height_file: bool,
-    /// Whether a call fails if the open `height_file` has an I/O error. Otherwise it logs a warning.
+    /// Whether a call waits for the open `height_file`, and fails if it has an I/O error. Otherwise a
+    /// background thread updates the file, and logs a warning.
     pub requires_height_file: bool,
     /// How long a call waits for a verified reply, or a write for the next block.
     pub timeout: Duration,

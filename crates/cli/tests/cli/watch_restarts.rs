@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, os::unix::fs::symlink, path::Path, process::Stdio};
 use tempfile::TempDir;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 
 /// Starts a chain whose validators have no URL of the genesis.
 async fn start_network() -> (Network, TempDir) {
@@ -32,7 +32,7 @@ fn create_watch_command(directory: &Path, urls: &[String]) -> Command {
     create_command(directory, &format!("watch --owner {owner} --config watch.toml"))
 }
 
-async fn assert_watch_connects(directory: &Path, urls: &[String]) {
+async fn assert_watch_connects(directory: &Path, urls: &[String]) -> Child {
     let mut command = create_watch_command(directory, urls);
     let create_output = |name| Stdio::from(fs::File::create(directory.join(name)).unwrap());
     let mut watcher =
@@ -49,13 +49,15 @@ async fn assert_watch_connects(directory: &Path, urls: &[String]) {
         metrics.contains("\ngerdt_worker_connected 1")
     })
     .await;
-    watcher.kill().await.unwrap();
+    watcher
 }
 
 #[tokio::test]
 async fn a_restarted_watch_needs_no_url_of_the_genesis() {
     let (network, directory) = start_network().await;
-    assert_watch_connects(directory.path(), &network.urls).await;
+    let mut watcher = assert_watch_connects(directory.path(), &network.urls).await;
+    wait_until("a height is stored", async || read_stored_height(directory.path()) > 0).await;
+    watcher.kill().await.unwrap();
     assert_watch_connects(directory.path(), &[]).await;
 }
 
@@ -77,7 +79,6 @@ fn read_stored_height(directory: &Path) -> u64 {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue frozen-disk-stops-watch")]
 async fn watch_reads_while_a_write_of_the_height_file_blocks() {
     let (network, directory) = start_network().await;
     let (directory, library_path) = (directory.path(), directory.path().join("stall_writes.so"));
@@ -109,7 +110,7 @@ async fn watch_reads_while_a_write_of_the_height_file_blocks() {
     .await;
     let (expected_height, start) = (produce_block() + 5, Instant::now());
     while requested_height.load(Ordering::Relaxed) <= expected_height {
-        assert!(start.elapsed() < Duration::from_secs(30), "known issue frozen-disk-stops-watch");
+        assert!(start.elapsed() < Duration::from_secs(30), "the watcher has stopped reading");
         produce_block();
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
