@@ -64,7 +64,7 @@ impl From<BatchError> for Error {
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
             | EventConflict(_)
-            | SplitNamedEvent(_)
+            | RetryConflict(_)
             | SplitUnnamedEvent(_)
             | OptionConflict { .. }
             | Withdrawn { .. }

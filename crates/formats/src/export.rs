@@ -8,7 +8,8 @@ use crate::{
 };
 use gerdt_client::{
     BatchError, Client, ClientConfig, ClientError, Payment, PaymentExport, PaymentState,
-    RecordedRun, SubmissionState, files::FileError, validate_complete, validate_unambiguous,
+    RecordedRun, SubmissionState, WriteError, files::FileError, validate_complete,
+    validate_unambiguous,
 };
 use gerdt_types::{
     BatchNumber, Height, Job, JobSpec, PaymentRun, Refusal, validate_csv_name, validate_name,
@@ -159,9 +160,14 @@ pub async fn export_payments(
         // An export without a key can still find the run, if the first read was stale.
         let can_record = !request.is_preview() && config.key_file.is_some();
         let signer = can_record.then(|| config.load_signer()).transpose()?;
+        let is_other_account = signer.as_ref().is_some_and(|signer| signer.get_account() != owner);
+        let convert_write_error = |error| match is_other_account {
+            true => ExportError::Batch(WriteError::Refused(Refusal::NotOwner { owner }).into()),
+            false => ExportError::Unconfirmed(error),
+        };
         let observed_height = match &signer {
             Some(signer) => {
-                client.fetch_barrier_height(signer).await.map_err(ExportError::Unconfirmed)?
+                client.fetch_barrier_height(signer).await.map_err(convert_write_error)?
             }
             None => client.get_height(),
         };
@@ -182,7 +188,7 @@ pub async fn export_payments(
             }
             let signer = signer.map_or_else(|| config.load_signer(), Ok)?;
             let result = client.record_observed_run(&signer, batch, run_id, observed_height).await;
-            let recorded: RecordedRun = result.map_err(ExportError::Unconfirmed)?;
+            let recorded: RecordedRun = result.map_err(convert_write_error)?;
             (run, is_repeat) = (Some(recorded.run), recorded.is_repeat);
         }
     }

@@ -68,15 +68,14 @@ pub enum BatchError {
     )]
     EventConflict(String),
     #[error(
-        "the batch belongs to event {0:?}, and could pay that event's jobs again under this --retry-of. \
-         If its original belongs to {0:?} too, declare that one with --event. If {0:?} is wrong, replace \
-         it with --event in every batch that it is wrong for (Python: event, retry_of)"
+        "--retry-of cannot replace the batch's declaration. Make all these declarations in order before \
+         the next export, with a name of your choice for each <placeholder> (Python: event):\n{0}"
     )]
-    SplitNamedEvent(String),
+    RetryConflict(String),
     #[error(
         "the batch is a retry of {0:?}, and could pay that batch's jobs again under this declaration. \
          Declare {0:?} instead: its retries follow it. If the batch is no retry of it, give {0:?} its own \
-         --event, and then this batch another (Python: event)"
+         --event, and then one other --event to every attempt at this batch's event, oldest first (Python: event)"
     )]
     SplitUnnamedEvent(String),
     #[error(

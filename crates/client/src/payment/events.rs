@@ -56,18 +56,21 @@ impl Client {
         let event = self.convert_declaration(signer.get_account(), declaration).await?;
         // Even an unchanged declaration is written: it invalidates every one that is still pending.
         let observed_height = self.get_row::<BatchEvents>(&batch).await?.height;
-        let action = Action::DeclareEvent { batch, event, observed_height };
+        let action = Action::DeclareEvent { batch, event: event.clone(), observed_height };
         let result = self.submit_action(signer, action).await;
         if let Err(error) = &result
             && let Some(Refusal::SplitEvent(_)) = error.get_confirmed_refusal()
             && let Some(row) = self.get_row::<BatchEvents>(&batch).await?.value
         {
-            return Err(match row.event {
-                BatchEvent::Named(name) => BatchError::SplitNamedEvent(name),
-                BatchEvent::RetryOf(original) => {
-                    BatchError::SplitUnnamedEvent(self.fetch_batch(original).await?.spec.name)
-                }
-            });
+            if matches!(event, BatchEvent::RetryOf(_)) {
+                let requested = self.resolve_event(&event).await?;
+                let advice = self.format_correction(batch, &row.event, &requested).await?;
+                return Err(BatchError::RetryConflict(advice));
+            }
+            if let BatchEvent::RetryOf(original) = row.event {
+                let original_id = self.fetch_batch(original).await?.spec.name;
+                return Err(BatchError::SplitUnnamedEvent(original_id));
+            }
         }
         result?;
         // A run has excluded the jobs that are still ambiguous. They were payable before that, so
@@ -78,6 +81,40 @@ impl Client {
             validate_unambiguous(&self.fetch_payments(batch).await?)?;
         }
         Ok(self.get_height())
+    }
+
+    /// Lists the declarations that move `batch` from the `current` event to the `requested` one.
+    /// That one needs its name first, because a named batch ignores an older payer without a name.
+    async fn format_correction(
+        &self,
+        batch: BatchNumber,
+        current: &BatchEvent,
+        requested: &BatchEvent,
+    ) -> Result<String, BatchError> {
+        let (event, unnamed_original) = match requested {
+            BatchEvent::Named(name) => (format!("{name:?}"), None),
+            BatchEvent::RetryOf(original) => ("<event>".to_owned(), Some(*original)),
+        };
+        let mut steps = Vec::from_iter(unnamed_original.map(|original| (original, event.as_str())));
+        let note = match current {
+            _ if current == requested => "Both batches already have the same event".to_owned(),
+            BatchEvent::Named(name) => {
+                format!(
+                    "Repeat the last one for each other attempt at this event that has --event {name:?}"
+                )
+            }
+            BatchEvent::RetryOf(original) => {
+                steps.push((*original, "<other-event>"));
+                format!("If the earlier --retry-of is true too, use {event} for <other-event>")
+            }
+        };
+        steps.push((batch, &event));
+        let mut advice = String::new();
+        for (number, name) in steps {
+            let batch_id = self.fetch_batch(number).await?.spec.name;
+            advice += &format!("  declare {batch_id:?} with --event {name}\n");
+        }
+        Ok(advice + &note)
     }
 
     /// Declares the event of a batch that is being submitted, unless it has one.

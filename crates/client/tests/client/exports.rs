@@ -221,6 +221,64 @@ async fn a_partial_batch_takes_no_new_run_and_its_recorded_run_has_a_file() {
 async fn an_export_finds_a_run_that_is_recorded_during_its_checks() {
     let exchange = Exchange::start(create_genesis()).await;
     exchange.settle_batch(&create_request(2)).await.unwrap();
+    let timestamp_s = exchange.client.fetch_timestamp_s().await.unwrap();
+    let (name, observed_height) = ("run".into(), Height::MAX);
+    let action = Action::RecordObservedRun { batch: 0, name, timestamp_s, observed_height };
+    let mut competing_run = Some(exchange.client.sign_action(&create_signer(0), action));
+    let (has_read_receipt, has_read_batch) =
+        (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
+    let (batch_flag, receipt_prefix) =
+        (has_read_batch.clone(), Receipts::get_prefix_range(&()).start);
+    exchange.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        for range in &query.ranges {
+            has_read_receipt.fetch_or(range.start.starts_with(&receipt_prefix), Ordering::Relaxed);
+            if has_read_receipt.load(Ordering::Relaxed) && range.start == Batches::encode_key(&0) {
+                batch_flag.store(true, Ordering::Relaxed);
+            }
+        }
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
+    let request = exchange.create_bank_export();
+    let mut export = std::pin::pin!(exchange.export_run(&request));
+    // The run is recorded before the export resumes from its first `Batches` read after the barrier.
+    let result = std::future::poll_fn(|context| {
+        if let Some(transaction) = competing_run.take_if(|_| has_read_batch.load(Ordering::Relaxed))
+        {
+            let mut chain = exchange.network.chain.lock();
+            chain.mempool.push(transaction);
+            chain.produce_block();
+        }
+        export.as_mut().poll(context)
+    });
+    let summary = result.await.unwrap();
+    assert_eq!((summary.payment_count, summary.is_repeat), (2, true));
+}
+
+#[tokio::test]
+async fn a_new_export_by_another_account_names_the_owner() {
+    let (exchange, owner) =
+        (Exchange::start(create_genesis()).await, create_signer(0).get_account());
+    exchange.settle_batch(&create_request(2)).await.unwrap();
+    // Only the first account has funds.
+    for seed in [2, 50] {
+        let path = exchange.directory.path().join(format!("{seed}.key"));
+        write_key(&path, &create_signer(seed).key).unwrap();
+        let config =
+            ClientConfig { key_file: Some(path), batch_owner: Some(owner), ..Default::default() };
+        let request = exchange.create_export("night", "run");
+        let error =
+            export_payments(&exchange.client, &config, &request).await.unwrap_err().to_string();
+        assert!(
+            error.contains(&format!("belongs to account {owner}")) && !error.contains("repeat"),
+            "{error}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_export_finds_a_run_that_its_first_read_lacks() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_request(2)).await.unwrap();
     let (old_height, export) = (exchange.client.get_height(), exchange.create_bank_export());
     exchange.export_run(&export).await.unwrap();
     fs::remove_file(&export.output_path).unwrap();
@@ -458,7 +516,10 @@ async fn retries_follow_a_later_declaration_of_their_original() {
         exchange.client.declare_event(&owner, 3, &create_event("storm")).await.unwrap();
         let result =
             exchange.client.declare_event(&owner, 3, &create_retry("night").unwrap()).await;
-        assert_eq!(result, Err(BatchError::SplitNamedEvent("storm".into())));
+        let Err(BatchError::RetryConflict(advice)) = result else { panic!("{result:?}") };
+        let event = if first_event.is_none() { "flood" } else { "misspelled" };
+        assert_eq!(parse_advised_declarations(&advice), [("unrelated", event)]);
+        assert!(advice.contains("\"storm\""), "{advice}");
         exchange.client.declare_event(&owner, 0, &create_event("flood")).await.unwrap();
         for (batch_id, expected) in [("night", (0, 2)), ("retry", (0, 2)), ("unrelated", (1, 1))] {
             assert_eq!(exchange.export_counts(batch_id, "run").await, expected, "{batch_id}");
@@ -692,6 +753,47 @@ async fn evidence_takes_only_the_latest_payout_unit() {
             let result =
                 conversion.convert_evidence(&mut verify_evidence(&bundle, genesis).unwrap());
             assert_eq!(result.is_ok(), unit == payout_unit, "{result:?}");
+        }
+    }
+}
+
+/// Returns the batch id and the event of each step in the error of a refused `--retry-of`.
+fn parse_advised_declarations(message: &str) -> Vec<(&str, &str)> {
+    let steps = message.lines().filter_map(|line| line.strip_prefix("  declare "));
+    let steps = steps.map(|step| step.split_once(" with --event ").unwrap());
+    steps.map(|(batch_id, event)| (batch_id.trim_matches('"'), event.trim_matches('"'))).collect()
+}
+
+#[tokio::test]
+async fn the_advice_for_a_refused_retry_declaration_pays_each_job_once() {
+    let create_event = |name: &str| EventDeclaration::Event(name.into());
+    let create_retry = |batch_id: &str| EventDeclaration::RetryOf(batch_id.into());
+    for wrong_declaration in [create_retry("unrelated"), create_event("attempt-2")] {
+        for (event, original) in
+            [(None, "night"), (None, "first-retry"), (Some(create_event("flood")), "night")]
+        {
+            let exchange = Exchange::start(create_genesis()).await;
+            let (client, owner) = (&exchange.client, create_signer(0));
+            for request in [
+                create_night("unrelated", 0, None),
+                create_night("night", 1, event),
+                create_night("first-retry", 2, Some(create_retry("night"))),
+                create_night("retry", 3, Some(wrong_declaration.clone())),
+            ] {
+                exchange.settle_batch(&request).await.unwrap();
+            }
+            assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
+            let result = client.declare_event(&owner, 3, &create_retry(original)).await;
+            let message = result.unwrap_err().to_string();
+            for (batch_id, event) in parse_advised_declarations(&message) {
+                let batch = client.find_batch(owner.get_account(), batch_id).await.unwrap();
+                client.declare_event(&owner, batch, &create_event(event)).await.expect(&message);
+            }
+            assert_eq!(exchange.export_counts("retry", "run").await, (0, 2), "{message}");
+            if wrong_declaration == create_retry("unrelated") {
+                // Its second job is an exact copy.
+                assert_eq!(exchange.export_counts("unrelated", "run").await, (1, 1), "{message}");
+            }
         }
     }
 }

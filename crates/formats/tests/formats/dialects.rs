@@ -182,3 +182,20 @@ fn a_split_remark_hides_no_split_limit_of_another_row() {
     let result = parse_jobs(&format!("{LEADING_COLUMNS},input,limit,notes,author\n{rows}"));
     assert!(result.is_err(), "known issue split-remark-hides-split");
 }
+
+#[test]
+fn a_rate_may_follow_the_limit_in_a_row_with_a_trailing_separator() {
+    for rate in ["2.5", "0.75", "12.5", "5%", "10 %", "100%", "5‰"] {
+        let text = format!("{LEADING_COLUMNS},input,limit,rate\nj,p,9,,,5,250000,{rate},");
+        assert_eq!(parse_jobs(&text).map(|jobs| jobs[0].limit.0), Ok(25_000_000), "{rate}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue code-after-limit-refused")]
+fn a_code_or_an_address_may_follow_the_limit_in_a_row_with_a_trailing_separator() {
+    let results = [(",", "042"), ("", "12 Kerkstraat")].map(|(suffix, cell)| {
+        parse_jobs(&format!("{LEADING_COLUMNS},input,limit,zone{suffix}\nj,p,9,,,5,250000,{cell},"))
+    });
+    assert!(results.iter().all(Result::is_ok), "known issue code-after-limit-refused");
+}

@@ -1,0 +1,9 @@
+# The advice for a refused declaration paid a job twice
+
+- **Found by:** The tester of the event rules, a model.
+- **Symptom:** The correction of a wrong `--retry-of` or `--event` was refused. After the declarations that the error advised, the retry paid 7,000.00 again.
+- **Cause:** The errors of [retry-declaration-pays-duplicate](retry-declaration-pays-duplicate.md) omitted that the requested original needs the new name too.
+  A named batch ignores an older payer without a name.
+- **Fix:** The error lists every declaration in order, derived from the events of both batches.
+- **Cost:** Up to four reads after the refusal. The declarations are not atomic, so an export between them can pay again.
+- **Test:** `the_advice_for_a_refused_retry_declaration_pays_each_job_once` parses the error, follows it and counts the payments.
