@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_ledger::{ChainStates, JobStates};
+use gerdt_types::limits::MAX_QUERY_RANGE_COUNT;
 use gerdt_types::tables::{Accounts, ActiveProtocolVersion, Claims, Table};
 use gerdt_types::{Account, AccountId, Action, Amount, JobId, Lane, Parameters, TableRow};
 use tokio::sync::watch;
@@ -42,7 +43,12 @@ pub(super) async fn fetch_funding_state(
     let rows = client.read_ranges(ranges).await?.value;
     let (state_rows, rows) = rows.split_at(counted_ids.len());
     let states = decode_rows::<JobStates>(&state_rows.concat())?;
-    let record = decode_rows::<Accounts>(&rows[claimed_ids.len()])?.pop().map(|row| row.1);
+    let record = if counted_ids.len() + claimed_ids.len() < MAX_QUERY_RANGE_COUNT {
+        decode_rows::<Accounts>(&rows[claimed_ids.len()])?.pop().map(|row| row.1)
+    } else {
+        // The read was split into concurrent queries, so its account can be older than its other rows.
+        client.get_row::<Accounts>(&account).await?.value
+    };
     let claims = rows[..claimed_ids.len()].iter().map(|rows| decode_rows::<Claims>(rows));
     Ok(FundingState {
         claim_lists: claims.collect::<Result<_, _>>()?,
@@ -161,8 +167,43 @@ fn log_counts((extended_count, skipped_count): (usize, usize)) {
 }
 
 #[cfg(test)]
+#[allow(dead_code, reason = "the client's tests use the rest")]
+#[path = "../../../client/tests/client/mock.rs"]
+mod mock;
+
+#[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{mock::*, *};
+    use gerdt_types::{Expiry, Transaction, encode};
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    #[tokio::test]
+    async fn the_balance_is_no_older_than_the_rows_of_a_split_read() {
+        let (network, signer) = (Network::start().await, create_signer(0));
+        let (client, account) = (network.create_client(), signer.get_account());
+        let old_balance = network.get_balance(account);
+        {
+            let mut chain = network.chain.lock();
+            chain.is_stopped = true;
+            let (recipient, amount) = (create_signer(1).get_account(), Amount(100));
+            let action = Action::NamedTransfer { name: "fees".into(), recipient, amount };
+            let expiry = Some(Expiry { height: chain.get_height() + 10, salt: 0 });
+            let chain_id = chain.genesis.compute_chain_id();
+            chain.mempool.push(Transaction::sign(&chain_id, &signer.key, None, expiry, action));
+            chain.produce_block();
+        }
+        assert!(network.get_balance(account) < old_balance);
+        // The first small query reaches the validator one block before the large one.
+        let has_replied = AtomicBool::new(false);
+        network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+            let is_early = query.ranges.contains(&Accounts::get_prefix_range(&account))
+                && !has_replied.swap(true, Ordering::Relaxed);
+            encode(&chain.create_reply(chain.get_height() - u64::from(is_early), query))
+        })));
+        let ids = Vec::from_iter((0..128).map(|index| JobId { batch: 0, index }));
+        let funding = fetch_funding_state(&client, &ids, &ids, account).await.unwrap();
+        assert_eq!(funding.account.balance, network.get_balance(account));
+    }
 
     #[test]
     fn new_fees_exclude_bonds_withdrawals_and_earlier_fees() {
