@@ -222,6 +222,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn at_most_4096_concurrent_bodies_wait_or_hold_a_slot() {
+        let table = Arc::new(ConnectionTable::default());
+        let mut uploads = tokio::task::JoinSet::from_iter((0..8000).map(|number| {
+            let table = table.clone();
+            async move {
+                let reservation = upload_body(&table, number % 2000, number).await;
+                reservation.requester.disconnection.cancelled().await;
+            }
+        }));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        while uploads.try_join_next().is_some() {}
+        assert_eq!(uploads.len(), 4096);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn an_address_that_holds_every_slot_does_not_delay_another() {
         let (table, mut reservations) = (ConnectionTable::default(), Vec::new());
         for number in 0..MAX_BUFFERING_CONNECTION_COUNT as u32 {

@@ -9,7 +9,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{cmp::Reverse, net::IpAddr, num::NonZeroUsize};
-use tokio::{sync::Notify, time::timeout};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 /// A request head, or a body in either direction, above this size needs a [`BufferSlot`].
@@ -19,6 +20,8 @@ pub(super) const MAX_UNCOUNTED_BYTES: usize = 4 << 10;
 pub(super) const MAX_BUFFERING_CONNECTION_COUNT: usize = 2560;
 /// How long a body waits for a free [`BufferSlot`] before it closes another connection.
 const BUFFER_SLOT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limits the bodies that wait for a [`BufferSlot`], because each keeps its read buffers.
+const MAX_WAITING_BODY_COUNT: usize = 1536;
 /// A body does not wait if a source holds over this many [`BufferSlot`]s more than its own.
 const MAX_SLOT_COUNT_DIFFERENCE: usize = 4;
 
@@ -124,10 +127,17 @@ impl EvictionOrder {
 }
 
 /// The bodies that wait for a [`BufferSlot`], in order of arrival.
-#[derive(Default)]
 struct SlotQueue {
+    positions: Semaphore,
     head_lock: tokio::sync::Mutex<()>,
     slot_release: Notify,
+}
+
+impl Default for SlotQueue {
+    fn default() -> Self {
+        let positions = Semaphore::new(MAX_WAITING_BODY_COUNT);
+        Self { positions, head_lock: Default::default(), slot_release: Notify::new() }
+    }
 }
 
 #[derive(Default)]
@@ -247,6 +257,7 @@ impl Connection {
                     return None;
                 }
             }
+            let _position = queue.positions.try_acquire().ok()?;
             let _head_guard = queue.head_lock.lock().await;
             while is_full() {
                 queue.slot_release.notified().await;
