@@ -105,7 +105,10 @@ impl Client {
             }
             BatchEvent::RetryOf(original) => {
                 steps.push((*original, "<other-event>"));
-                format!("If the earlier --retry-of is true too, use {event} for <other-event>")
+                let original_id = self.fetch_batch(*original).await?.spec.name;
+                format!(
+                    "Use {event} for <other-event> only if {original_id:?} is itself an attempt at that event"
+                )
             }
         };
         steps.push((batch, &event));

@@ -764,6 +764,26 @@ fn parse_advised_declarations(message: &str) -> Vec<(&str, &str)> {
     steps.map(|(batch_id, event)| (batch_id.trim_matches('"'), event.trim_matches('"'))).collect()
 }
 
+/// Makes the declarations that the refusal of `--retry-of original` lists. Returns its message
+/// and their errors.
+async fn apply_retry_advice(
+    exchange: &Exchange,
+    batch_id: &str,
+    original: &str,
+) -> (String, Vec<BatchError>) {
+    let (client, owner) = (&exchange.client, create_signer(0));
+    let batch = client.find_batch(owner.get_account(), batch_id).await.unwrap();
+    let retry = EventDeclaration::RetryOf(original.into());
+    let message = client.declare_event(&owner, batch, &retry).await.unwrap_err().to_string();
+    let mut errors = Vec::new();
+    for (batch_id, event) in parse_advised_declarations(&message) {
+        let batch = client.find_batch(owner.get_account(), batch_id).await.unwrap();
+        let event = EventDeclaration::Event(event.into());
+        errors.extend(client.declare_event(&owner, batch, &event).await.err());
+    }
+    (message, errors)
+}
+
 #[tokio::test]
 async fn the_advice_for_a_refused_retry_declaration_pays_each_job_once() {
     let create_event = |name: &str| EventDeclaration::Event(name.into());
@@ -773,7 +793,6 @@ async fn the_advice_for_a_refused_retry_declaration_pays_each_job_once() {
             [(None, "night"), (None, "first-retry"), (Some(create_event("flood")), "night")]
         {
             let exchange = Exchange::start(create_genesis()).await;
-            let (client, owner) = (&exchange.client, create_signer(0));
             for request in [
                 create_night("unrelated", 0, None),
                 create_night("night", 1, event),
@@ -783,12 +802,8 @@ async fn the_advice_for_a_refused_retry_declaration_pays_each_job_once() {
                 exchange.settle_batch(&request).await.unwrap();
             }
             assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
-            let result = client.declare_event(&owner, 3, &create_retry(original)).await;
-            let message = result.unwrap_err().to_string();
-            for (batch_id, event) in parse_advised_declarations(&message) {
-                let batch = client.find_batch(owner.get_account(), batch_id).await.unwrap();
-                client.declare_event(&owner, batch, &create_event(event)).await.expect(&message);
-            }
+            let (message, errors) = apply_retry_advice(&exchange, "retry", original).await;
+            assert_eq!(errors, [], "{message}");
             assert_eq!(exchange.export_counts("retry", "run").await, (0, 2), "{message}");
             if wrong_declaration == create_retry("unrelated") {
                 // Its second job is an exact copy.
@@ -796,4 +811,65 @@ async fn the_advice_for_a_refused_retry_declaration_pays_each_job_once() {
             }
         }
     }
+}
+
+/// Settles the batches `unrelated`, `night`, `attempt` and `retry` with `declarations`, exports
+/// `paid_id`, and applies the advice for declaring `retry` a retry of `original`.
+async fn correct_retry(
+    declarations: [Option<EventDeclaration>; 4],
+    paid_id: &str,
+    original: &str,
+) -> (Exchange, String) {
+    let exchange = Exchange::start(create_genesis()).await;
+    let batches = [("unrelated", 0), ("night", 1), ("attempt", 2), ("retry", 3)];
+    for ((batch_id, variant), declaration) in batches.into_iter().zip(declarations) {
+        exchange.settle_batch(&create_night(batch_id, variant, declaration)).await.unwrap();
+    }
+    assert_eq!(exchange.export_counts(paid_id, "run").await, (2, 0));
+    let (message, errors) = apply_retry_advice(&exchange, "retry", original).await;
+    // A declaration that leaves ambiguous jobs is saved nevertheless.
+    assert!(errors.iter().all(|error| matches!(error, BatchError::AmbiguousJobs { .. })));
+    (exchange, message)
+}
+
+fn create_retries(originals: [Option<&str>; 4]) -> [Option<EventDeclaration>; 4] {
+    originals.map(|original| Some(EventDeclaration::RetryOf(original?.into())))
+}
+
+#[tokio::test]
+async fn the_advice_names_the_original_that_one_name_would_merge() {
+    let declarations = create_retries([None, None, Some("unrelated"), Some("attempt")]);
+    let (_, message) = correct_retry(declarations, "unrelated", "night").await;
+    assert!(
+        message.contains(r#"only if "unrelated" is itself an attempt at that event"#),
+        "{message}"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue advice-ignores-older-attempt")]
+async fn the_advice_covers_an_older_attempt_that_has_paid() {
+    let declarations = create_retries([None, None, None, Some("unrelated")]);
+    let (exchange, _) = correct_retry(declarations, "night", "attempt").await;
+    let (paid_count, _) = exchange.export_counts("retry", "run").await;
+    assert_eq!(paid_count, 0, "known issue advice-ignores-older-attempt");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue advice-pays-sibling-retry")]
+async fn the_advice_covers_another_retry_with_the_same_mistake() {
+    let declarations = create_retries([None, None, Some("unrelated"), Some("unrelated")]);
+    let (exchange, _) = correct_retry(declarations, "night", "night").await;
+    let (paid_count, _) = exchange.export_counts("attempt", "run").await;
+    assert_eq!(paid_count, 0, "known issue advice-pays-sibling-retry");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue advice-splits-retry-chain")]
+async fn the_advice_covers_an_intermediate_retry_that_has_paid() {
+    let [_, _, attempt, retry] = create_retries([None, None, Some("unrelated"), Some("attempt")]);
+    let [storm, flood] = ["storm", "flood"].map(|name| Some(EventDeclaration::Event(name.into())));
+    let (exchange, _) = correct_retry([storm, flood, attempt, retry], "attempt", "night").await;
+    let (paid_count, _) = exchange.export_counts("retry", "run").await;
+    assert_eq!(paid_count, 0, "known issue advice-splits-retry-chain");
 }

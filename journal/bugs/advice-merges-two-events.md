@@ -1,0 +1,14 @@
+# The advice for a wrong declaration merged two events
+
+**Found by** the tester of that advice, a model.
+
+**Symptom.** The error said to use one name "if the earlier --retry-of is true too". It was true, but the original's own declaration was wrong.
+Two nights got one name, and the second was withheld as a duplicate.
+
+**Cause.** The steps named the first original, but the condition was about the batch's own declaration.
+
+**Fix.** The condition names the batch that would join the event.
+
+**Cost.** One more read for that error.
+
+**Test.** `the_advice_names_the_original_that_one_name_would_merge`.
