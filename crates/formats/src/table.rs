@@ -50,9 +50,8 @@ static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 });
 /// A `limit`, a comma and a cell that can be its next digit group or its decimals, with any unit.
 static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
-    let digits = r"(?:[0-9]{1,3}|(?:[0-9]{3}|0[0-9])\.[0-9]+)";
-    let suffix = r"(?:[eE][-+]?[0-9]+|\s*[^\s0-9%‰]*)";
-    Regex::new(&format!(r"^[0-9]+(?:[.\s'’_][0-9]{{3}})*,{digits}{suffix}$"))
+    let suffix = r"(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+|\s*[^\s0-9]*)";
+    Regex::new(&format!(r"^[0-9]+(?:[.\s'’_][0-9]{{3}})*,[0-9]{{1,3}}{suffix}$"))
         .expect("valid pattern")
 });
 /// A [`SPLIT_LIMIT`] that is unlikely to be two values: the second has a leading zero, or both are
