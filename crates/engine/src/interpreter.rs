@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use gerdt_vm::float::NAN_BOX;
-use gerdt_vm::instruction::register::F0;
+use gerdt_vm::instruction::register::{F0, SP};
 use gerdt_vm::instruction::{Condition, Operation, Register};
 use gerdt_vm::{Cpu, Instruction, Status, execute_step};
 
@@ -65,7 +65,8 @@ macro_rules! define_opcodes {
                     Instruction::Lui { .. } | Instruction::Fence => Self::Addi,
                     Instruction::Auipc { .. } => Self::Auipc,
                     Instruction::Jal { .. } => Self::Jal,
-                    Instruction::Float(_) | Instruction::Atomic { .. } | Instruction::Csr(_) => Self::Extension,
+                    Instruction::Float(_) | Instruction::Atomic { .. } | Instruction::Csr(_)
+                        | Instruction::AdjustStack { .. } => Self::Extension,
                     Instruction::Jalr { .. } => Self::Jalr,
                     _ => Self::Fallback,
                 }
@@ -149,6 +150,9 @@ fn execute_extension(
         Instruction::Atomic { operation, byte_count, rs1, rs2, .. } => {
             operation.execute_access(byte_count, [rs1, rs2].map(read_register), cpu, memory).ok()
         }
+        Instruction::AdjustStack { operation, rs2 } => {
+            operation.adjust_stack(read_register(SP), read_register(rs2))
+        }
         _ => None,
     }
 }
@@ -163,6 +167,7 @@ fn convert_instruction(index: usize, instruction: Instruction) -> DecodedInstruc
         Store { rs1, rs2, offset, .. } => (0, rs1, rs2, offset),
         OpImm { rd, rs1, immediate, .. } => (rd, rs1, 0, immediate),
         Op { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
+        AdjustStack { rs2, .. } => (SP, SP, rs2, 0),
         Float(instruction) => (instruction.rd, instruction.sources[0], instruction.sources[1], 0),
         Atomic { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
         Csr(instruction) => (instruction.rd, instruction.rs1, 0, 0),

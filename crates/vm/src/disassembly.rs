@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::float::{FloatOperation, Format};
-use crate::instruction::register::F0;
+use crate::instruction::register::{F0, SP};
 use crate::instruction::{AtomicOperation, FloatInstruction, Instruction, Operation, Register};
 
 const REGISTER_NAMES: [&str; 64] = [
@@ -105,7 +105,9 @@ impl Instruction {
             }
             Self::Store { byte_count, .. } => format!("s{}", get_width_suffix(byte_count)),
             Self::OpImm { operation, .. } => format_immediate_mnemonic(operation),
-            Self::Op { operation, .. } => format_mnemonic(operation),
+            Self::Op { operation, .. } | Self::AdjustStack { operation, .. } => {
+                format_mnemonic(operation)
+            }
             Self::Fence | Self::Ecall | Self::Mret | Self::Ebreak | Self::Illegal => {
                 format_mnemonic(self)
             }
@@ -127,6 +129,7 @@ impl fmt::Display for Instruction {
             Self::Store { rs1, rs2, offset, .. } => (vec![rs2], format_address(rs1, offset)),
             Self::OpImm { rd, rs1, immediate, .. } => (vec![rd, rs1], immediate.to_string()),
             Self::Op { rd, rs1, rs2, .. } => (vec![rd, rs1], format_registers(&[rs2])),
+            Self::AdjustStack { rs2, .. } => (vec![SP, SP], format_registers(&[rs2])),
             Self::Float(FloatInstruction { operation, rounding, rd, sources, .. }) => {
                 let mut operands = format_registers(&sources[..operation.get_operand_count()]);
                 if let Some(rounding) = rounding.filter(|_| operation.has_rounding()) {

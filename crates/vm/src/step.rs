@@ -10,7 +10,7 @@ use crate::instruction::{
     AtomicOperation, Condition, Csr, CsrInstruction, CsrOperation, FloatInstruction, Instruction,
     Operation, Register,
 };
-use crate::layout::{PROGRAM_BASE, v2};
+use crate::layout::{INPUT_BASE, PROGRAM_BASE, v2};
 use crate::{AbsentBytes, Cpu, Extension, MachineVersion, Status, Trap};
 
 /// The value of `a7` with which `ecall` exits, as on Linux.
@@ -115,6 +115,10 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
                 rd,
                 operation.compute_value(cpu.get_register(rs1), cpu.get_register(rs2)),
             );
+        }
+        Instruction::AdjustStack { operation, rs2 } => {
+            let value = operation.adjust_stack(cpu.get_register(SP), cpu.get_register(rs2));
+            cpu.set_register(SP, value.ok_or(Status::Trapped(Trap::StackOverflow))?);
         }
         Instruction::Float(instruction) => {
             let operands = instruction.sources.map(|register| cpu.get_register(register));
@@ -336,6 +340,16 @@ impl Condition {
 }
 
 impl Operation {
+    /// Computes `sp` after [`Instruction::AdjustStack`], or `None` if the frame ends below the stack.
+    ///
+    /// A `stack_pointer` below [`INPUT_BASE`] belongs to a stack in RAM, whose bounds only the program knows.
+    #[inline(always)]
+    pub fn adjust_stack(self, stack_pointer: u64, operand: u64) -> Option<u64> {
+        let value = self.compute_value(stack_pointer, operand);
+        ((stack_pointer as i64) < INPUT_BASE as i64 || value as i64 >= v2::STACK_BASE as i64)
+            .then_some(value)
+    }
+
     /// Computes the destination register's value. Division by zero and overflow follow the ISA and never trap.
     #[inline(always)]
     pub fn compute_value(self, left: u64, right: u64) -> u64 {

@@ -2,8 +2,10 @@
 
 use gerdt_vm::Instruction;
 use gerdt_vm::float::Format;
-use gerdt_vm::instruction::register::{F0, RA};
+use gerdt_vm::instruction::register::{F0, RA, SP};
 use gerdt_vm::instruction::{Condition, Operation, Register};
+use gerdt_vm::layout::v2::STACK_BASE;
+use gerdt_vm::layout::{INPUT_BASE, PROGRAM_BASE};
 
 use super::Code;
 use super::graph::{Boundary, Node, Transfer};
@@ -307,6 +309,9 @@ impl TreeLowering<'_> {
                     ),
                 )
             }
+            Instruction::AdjustStack { operation, rs2 } => {
+                (SP, self.lower_stack_adjustment(operation, rs2))
+            }
             Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
                 let address = self.lower_address(rs1, offset);
                 match rd {
@@ -353,8 +358,26 @@ impl TreeLowering<'_> {
         self.builder.apply_constant(operation, left, immediate as u64)
     }
 
+    /// Returns the new `sp`. An overflow faults on a load from the null guard, which otherwise reads the code.
+    fn lower_stack_adjustment(&mut self, operation: Operation, rs2: Register) -> Value {
+        let operands = [SP, rs2].map(|register| self.read_register(register));
+        let builder = &mut self.builder;
+        let value = builder.add_operation(operation, operands, None);
+        let is_in_ram = builder.apply_constant(Operation::Slt, operands[0], INPUT_BASE);
+        let is_below_stack = builder.apply_constant(Operation::Slt, value, STACK_BASE);
+        let is_in_stack = builder.apply_constant(Operation::Xor, is_below_stack, 1);
+        let is_valid = builder.add_operation(Operation::Or, [is_in_ram, is_in_stack], None);
+        let base = builder.apply_constant(Operation::Sll, is_valid, PROGRAM_BASE.ilog2().into());
+        self.lower_load(self.create_address(base, 0), 1, false);
+        value
+    }
+
     fn lower_address(&mut self, rs1: Register, offset: i32) -> Sum {
         let base = self.read_register(rs1);
+        self.create_address(base, offset)
+    }
+
+    fn create_address(&self, base: Value, offset: i32) -> Sum {
         match self.builder.tree.get_constant(base) {
             Some(base) => Sum { offset: offset.wrapping_add(base as i32), ..Sum::default() },
             None => Sum { base: Some(base), offset, ..Sum::default() },

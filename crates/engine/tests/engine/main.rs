@@ -27,6 +27,7 @@ mod generator;
 mod guests;
 mod host_state;
 mod native_outcomes;
+mod stack_frames;
 mod stock_programs;
 mod support;
 mod translation;

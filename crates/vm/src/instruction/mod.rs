@@ -144,6 +144,11 @@ pub enum Instruction {
         rs1: Register,
         rs2: Register,
     },
+    /// `add sp, sp, rs2` or `sub sp, sp, rs2` in machine version 3, where they trap on a stack overflow.
+    AdjustStack {
+        operation: Operation,
+        rs2: Register,
+    },
     Float(FloatInstruction),
     Atomic {
         operation: AtomicOperation,
@@ -181,7 +186,15 @@ impl MachineVersion {
                 decode_legal_instruction(bits).or_else(|| extensions::decode_extension(bits))
             }
         };
-        instruction.unwrap_or(Instruction::Illegal)
+        match instruction {
+            Some(Instruction::Op {
+                operation: operation @ (Operation::Add | Operation::Sub),
+                rd: register::SP,
+                rs1: register::SP,
+                rs2,
+            }) if self >= Self::V3 => Instruction::AdjustStack { operation, rs2 },
+            _ => instruction.unwrap_or(Instruction::Illegal),
+        }
     }
 }
 

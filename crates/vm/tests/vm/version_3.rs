@@ -105,3 +105,18 @@ fn a_load_of_absent_bytes_in_the_last_page_of_the_data_file_traps() {
     let status = check_all_steps(&mut create_job(MachineVersion::V3, &code, 1, 1000)).status;
     assert_ne!(status, Status::Halted, "known issue zeros-outside-sample");
 }
+
+#[test]
+fn a_frame_that_ends_in_ram_traps_only_from_version_3() {
+    let run_code = |code: &[u32]| {
+        let code = [&load_immediate(A0, RAM_END - 16), code, &[sd(A0, SP, 0)]].concat();
+        [MachineVersion::V2, MachineVersion::V3]
+            .map(|version| check_all_steps(&mut create_job(version, &code, 1, 1)).status)
+    };
+    let expected = [Status::Halted, Status::Trapped(Trap::StackOverflow)];
+    assert_eq!(run_code(&[sub(A0, SP, A0), sub(SP, SP, A0)]), expected);
+    assert_eq!(run_code(&[sub(A0, A0, SP), add(SP, SP, A0)]), expected);
+    // A coroutine switches to a stack in RAM, and allocates a frame there.
+    let coroutine = [add(SP, ZERO, A0), addi(A0, ZERO, 64), sub(SP, SP, A0)];
+    assert_eq!(run_code(&coroutine), [Status::Halted; 2]);
+}

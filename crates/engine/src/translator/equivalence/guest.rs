@@ -3,8 +3,10 @@
 use foldhash::HashMap;
 use gerdt_vm::Instruction;
 use gerdt_vm::float::Format;
-use gerdt_vm::instruction::register::F0;
+use gerdt_vm::instruction::register::{F0, SP};
 use gerdt_vm::instruction::{Condition, Operation, Register};
+use gerdt_vm::layout::v2::STACK_BASE;
+use gerdt_vm::layout::{INPUT_BASE, PROGRAM_BASE};
 
 use super::effects::Effects;
 use super::guest_extensions::{execute_atomic, execute_csr, execute_float};
@@ -171,6 +173,23 @@ impl Guest {
                 rd,
                 terms.apply_operation(operation, self.read_register(rs1), self.read_register(rs2)),
             ),
+            // A load that faults exactly if the instruction traps stands for the trap.
+            Instruction::AdjustStack { operation, rs2 } => {
+                let old = self.read_register(SP);
+                let word = terms.apply_operation(operation, old, self.read_register(rs2));
+                let [is_in_ram, is_in_stack] =
+                    [(Condition::Lt, old, INPUT_BASE), (Condition::Ge, word, STACK_BASE)].map(
+                        |(condition, left, right)| {
+                            let bit = terms.test_condition(condition, left, Word::Constant(right));
+                            terms.widen_bit(bit)
+                        },
+                    );
+                let is_valid = terms.apply_or(is_in_ram, is_in_stack);
+                let base =
+                    terms.apply_constant(Operation::Sll, is_valid, PROGRAM_BASE.ilog2().into());
+                self.effects.load_word(terms.linearize_word(base, 32), 1, &code.program, terms);
+                (SP, word)
+            }
             Instruction::Mret | Instruction::Ecall | Instruction::Ebreak | Instruction::Illegal => {
                 return Err("the host continues after the guest's exit or trap");
             }

@@ -1,0 +1,44 @@
+//! Both engines against the reference on the frames that trap in machine version 3.
+
+use gerdt_vm::assembler::*;
+use gerdt_vm::layout::v2::{RESULT_BASE, STACK_BASE};
+use gerdt_vm::{Status, Trap};
+
+use crate::differential::{compute_output, create_jobs};
+use crate::generator::RAM_BASE;
+use crate::support::create_reference;
+
+#[test]
+fn frames_of_every_size_agree_after_translation() {
+    for (stack_pointer, frame_bytes, is_overflow) in [
+        (RESULT_BASE, RESULT_BASE - STACK_BASE, false),
+        (RESULT_BASE, RESULT_BASE - STACK_BASE + 1, true),
+        (RESULT_BASE, RESULT_BASE - RAM_BASE, true),
+        (RESULT_BASE, 1 << 32, true),
+        // A coroutine's stack is in RAM.
+        (RAM_BASE + 8192, 4096, false),
+    ] {
+        for [negation, allocation] in
+            [[addi(T1, T0, 0), sub(SP, SP, T1)], [sub(T1, ZERO, T0), add(SP, SP, T1)]]
+        {
+            // The loop allocates 0 bytes 2^16 times, and then `frame_bytes`. It accesses no frame.
+            let code = [
+                load_immediate(SP, stack_pointer),
+                load_immediate(A0, frame_bytes),
+                vec![addi(A2, A2, 1), srli(T0, A2, 16), sltu(T0, ZERO, T0), mul(T0, T0, A0)],
+                vec![negation, allocation, add(SP, SP, T0), jal(ZERO, -28)],
+            ];
+            let elf = build_extended_elf(&code.concat(), &[]);
+            let jobs = create_jobs(&elf, 700_000);
+            let mut reference = create_reference(&elf, &jobs[0]);
+            reference.run_until(u64::MAX);
+            let expected =
+                if is_overflow { Status::Trapped(Trap::StackOverflow) } else { Status::StepLimit };
+            assert_eq!(reference.get_cpu().status, expected, "{frame_bytes}");
+            for job in jobs {
+                let actual = Some(compute_output(job).trace.terminal_state);
+                assert_eq!(actual, reference.get_terminal_state(), "{frame_bytes}");
+            }
+        }
+    }
+}
