@@ -26,7 +26,6 @@ fn committed_runtime_equals_its_source() {
 #[test]
 #[ignore = "needs gcc, g++ and gfortran for riscv64-linux-gnu"]
 fn example_pays_the_same_in_every_language() {
-    let sites = include_bytes!("../../../../guests/examples/sites.txt");
     for (extension, sdk_compiler, compiler) in [
         ("c", "gerdt-cc", "gcc"),
         ("cpp", "gerdt-c++", "g++"),
@@ -36,16 +35,32 @@ fn example_pays_the_same_in_every_language() {
         let mut stock_compiler = Command::new(format!("riscv64-linux-gnu-{compiler}"));
         let stock_elf = build_file(stock_compiler.args(["-static", &source, "-lm", "-o"]));
         for elf in [stock_elf, compile_guest(sdk_compiler, &[&source])] {
-            let output = run_program(&elf, "3.2 250000 5000", sites);
-            assert_eq!(get_payout(&output), Ok(8_102_062), "{source}");
-            assert_eq!(output.result, b" 29.53\n  4.88\n  0.00\n");
-            assert_eq!(output.standard_error, b"loss before the deductible: 86020.62\n");
-            assert_eq!(get_payout(&run_program(&elf, "1 250000 5000", sites)), Ok(0));
-            for input in ["nan 250000 5000", "3.2 1e300 0", "high"] {
-                assert!(get_payout(&run_program(&elf, input, sites)).is_err(), "{source}: {input}");
-            }
+            assert_example_outcomes(&elf, &source);
         }
     }
+}
+
+fn assert_example_outcomes(elf: &[u8], source: &str) {
+    let sites = include_bytes!("../../../../guests/examples/sites.txt");
+    let output = run_program(elf, "3.2 250000 5000", sites);
+    assert_eq!(get_payout(&output), Ok(8_102_062), "{source}");
+    assert_eq!(output.result, b" 29.53\n  4.88\n  0.00\n");
+    assert_eq!(output.standard_error, b"loss before the deductible: 86020.62\n");
+    assert_eq!(get_payout(&run_program(elf, "1 250000 5000", sites)), Ok(0));
+    for input in ["nan 250000 5000", "3.2 1e300 0", "high"] {
+        assert!(get_payout(&run_program(elf, input, sites)).is_err(), "{source}: {input}");
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu, and Rust's target riscv64gc-unknown-linux-gnu"]
+fn rust_example_pays_the_same_as_the_others() {
+    // The command of docs/own-model.md.
+    let arguments = "--edition 2024 -O --target riscv64gc-unknown-linux-gnu \
+        -C linker=riscv64-linux-gnu-gcc -C strip=symbols -C target-feature=+crt-static \
+        -C relocation-model=static examples/gauge.rs -o";
+    let elf = build_file(Command::new("rustc").args(arguments.split(' ')));
+    assert_example_outcomes(&elf, "examples/gauge.rs");
 }
 
 #[test]
