@@ -36,33 +36,35 @@ static void fail_if_data(int descriptor) {
 }
 
 /* A text may be read into a larger buffer of zeros, which then terminate it. */
-static void check_count(int descriptor, const uint8_t *bytes, size_t byte_count, size_t expected_count) {
+static void check_count(int descriptor, const uint8_t *bytes, size_t byte_count, size_t expected_count, bool may_be_text) {
     if (byte_count >= expected_count)
         return;
-    bool is_text = byte_count > 0;
+    bool is_text = may_be_text && byte_count > 0;
     for (size_t index = 0; index < byte_count; index++)
         is_text &= bytes[index] >= ' ' || isspace(bytes[index]);
     if (!is_text)
         fail_if_data(descriptor);
 }
 
-size_t gerdt_checked_fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {
-    size_t expected_count = element_bytes * element_count, byte_count = fread(buffer, 1, expected_count, file);
-    check_count(fileno(file), buffer, byte_count, expected_count);
-    return element_bytes ? byte_count / element_bytes : 0;
-}
+#define DEFINE_READS(prefix, may_be_text)                                                                           \
+    size_t prefix##fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {                    \
+        size_t expected_count = element_bytes * element_count, byte_count = fread(buffer, 1, expected_count, file); \
+        check_count(fileno(file), buffer, byte_count, expected_count, may_be_text);                                 \
+        return element_bytes ? byte_count / element_bytes : 0;                                                      \
+    }                                                                                                               \
+    ssize_t prefix##read(int descriptor, void *buffer, size_t byte_count) {                                         \
+        ssize_t result = read(descriptor, buffer, byte_count);                                                      \
+        check_count(descriptor, buffer, result, byte_count, may_be_text);                                           \
+        return result;                                                                                              \
+    }                                                                                                               \
+    ssize_t prefix##pread(int descriptor, void *buffer, size_t byte_count, off_t offset) {                          \
+        ssize_t result = pread(descriptor, buffer, byte_count, offset);                                             \
+        check_count(descriptor, buffer, result, byte_count, may_be_text);                                           \
+        return result;                                                                                              \
+    }
 
-ssize_t gerdt_checked_read(int descriptor, void *buffer, size_t byte_count) {
-    ssize_t result = read(descriptor, buffer, byte_count);
-    check_count(descriptor, buffer, result, byte_count);
-    return result;
-}
-
-ssize_t gerdt_checked_pread(int descriptor, void *buffer, size_t byte_count, off_t offset) {
-    ssize_t result = pread(descriptor, buffer, byte_count, offset);
-    check_count(descriptor, buffer, result, byte_count);
-    return result;
-}
+DEFINE_READS(gerdt_checked_, true)
+DEFINE_READS(gerdt_checked_binary_, false)
 
 char *gerdt_checked_fgets(char *buffer, int capacity, FILE *file) {
     char *line = fgets(buffer, capacity, file);

@@ -25,7 +25,8 @@ if [ "$compiler" = gfortran ]; then options+=(--param=sink-frequency-threshold=1
 if [ "$compiler" = clang ]; then
     # Keep constants where the engine can fold them, and keep conditions as branches.
     options+=(-mllvm -disable-machine-licm -mllvm -disable-constant-hoisting -mllvm -jump-is-expensive=false)
-    options+=(-fno-integrated-as -ffixed-x31 -fsanitize=integer-divide-by-zero)
+    # gcc's sanitizers would change the order in which operands are evaluated, so only clang has these.
+    options+=(-fno-integrated-as -ffixed-x31 -fsanitize={integer-divide-by-zero,float-cast-overflow})
     # The GNU assembler rejects the label differences in clang's DWARF 5.
     options+=(-fdebug-default-version=4)
     set -- "${@/#-gdwarf-5/-gdwarf-4}"
@@ -45,11 +46,10 @@ libraries=(-lm)
 
 object_directory=$(mktemp -d)
 trap 'rm -r "$object_directory"' EXIT
-plugin=
 case $machine_version/$compiler in
 2/gcc | 2/g++ | 2/gfortran)
-    plugin=$("$sdk_directory/plugin/build.sh" "$object_directory")
-    command=("riscv64-linux-gnu-$compiler" ${plugin:+"-fplugin=$plugin"})
+    plugin=$("$sdk_directory/plugin/build.sh" riscv64-linux-gnu-gcc "$object_directory")
+    command=("riscv64-linux-gnu-$compiler" "-fplugin=$plugin")
     ;;
 2/clang)
     # By itself, clang may select the libraries of riscv64-unknown-elf-gcc.
@@ -58,8 +58,17 @@ case $machine_version/$compiler in
         -B "$gcc_directory" -L "$gcc_directory" --ld-path="$(command -v riscv64-linux-gnu-ld)")
     # clang would execute the checked instruction before the condition that guards it, but not a call.
     options+=(-fno-builtin-copysign{,f,l} -fno-builtin-{floor,ceil,round,{l,ll}{round,rint}}{,f})
+    # Those options do not apply to an explicit builtin, which gets a volatile operand unless that is a constant.
+    for signature in copysign/double copysignf/float; do
+        name=__builtin_${signature%/*}
+        options+=(-Wno-variadic-macros "-D$name(x,...)=$name(x, __builtin_constant_p(__VA_ARGS__) ? (__VA_ARGS__) \
+            : __extension__(volatile ${signature#*/}){(${signature#*/})(__VA_ARGS__)})")
+    done
     ;;
-1/gcc) command=(riscv64-unknown-elf-gcc --specs=picolibc.specs --picolibc-buildtype=release -nostartfiles) ;;
+1/gcc)
+    plugin=$("$sdk_directory/plugin/build.sh" riscv64-unknown-elf-gcc "$object_directory")
+    command=(riscv64-unknown-elf-gcc "-fplugin=$plugin" --specs=picolibc.specs --picolibc-buildtype=release -nostartfiles)
+    ;;
 1/clang)
     picolibc_directory=/usr/lib/picolibc/riscv64-unknown-elf
     command=(clang --target=riscv64-unknown-elf -Qunused-arguments -nostdlib -isystem "$picolibc_directory/include"
@@ -71,16 +80,14 @@ case $machine_version/$compiler in
     exit 2
     ;;
 esac
-# gcc's sanitizers change the order in which operands are evaluated, so the plugin checks casts where it can.
-[ -n "$plugin" ] || options+=(-fsanitize=float-cast-overflow)
 if [ "$machine_version" = 1 ]; then
-    export GERDT_ASSEMBLER=riscv64-unknown-elf-as
+    export GERDT_ASSEMBLER=riscv64-unknown-elf-as GERDT_CHECKS_READS=
     options+=(-march=rv64im -mabi=lp64 -mcmodel=medlow)
     sources+=("$sdk_directory"/v1/*.c)
     link_options+=(-T "$sdk_directory/v1/gerdt.ld"
         "-Wl,--wrap="{malloc,calloc,realloc,memalign,aligned_alloc,free,__adddf3,__subdf3,__muldf3,__divdf3,sqrt})
 else
-    export GERDT_ASSEMBLER=riscv64-linux-gnu-as
+    export GERDT_ASSEMBLER=riscv64-linux-gnu-as GERDT_CHECKS_READS=1
     sources+=("$sdk_directory"/{absent_bytes,float_traps,ilogb,signed_char}.c)
     link_options+=("-Wl,--wrap="{localeconv,{i,l}logb{,f,l}} "-Wl,--defsym=_ZNKSt5ctypeIwE8do_widenEc=gerdt_widen_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"

@@ -55,6 +55,14 @@ static double read_element(const char *method, long index) {
         memcpy(values, elements, byte_count);
     if (!strcmp(method, "fread"))
         fread(values, sizeof *values, index + 1, file);
+    if (!strcmp(method, "records")) {
+        struct pair *pairs = (struct pair *)values;
+        fread(pairs, sizeof *pairs, index / 2 + 1, file);
+    }
+    if (!strcmp(method, "bytes")) {
+        fread(text, 1, index + 1, file);
+        return text[index];
+    }
     if (!strcmp(method, "unused")) {
         int count = fread(values, sizeof *values, index + 1, file);
         (void)count;

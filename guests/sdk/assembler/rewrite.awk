@@ -139,8 +139,8 @@ function rewrite_line(    text, fields, symbol) {
     symbol = fields[2]
     if (opcode ~ /^(div|rem)u?w?$/)
         check_division(fields[3], fields[4])
-    # In C and C++, the plugin or the sanitizer has checked the casts, which round toward zero.
-    else if (opcode ~ /^fcvt\.[wl]\.[sd]$/ && (is_fortran || fields[4] != "rtz"))
+    # In C and C++, the plugin or the sanitizer has checked the casts, which round toward zero, or to even after roundeven.
+    else if (opcode ~ /^fcvt\.[wl]\.[sd]$/ && (is_fortran || fields[4] !~ /^(rtz|rne)$/))
         check_conversion(fields[2])
     else if (opcode ~ /^f(min|max)\.[sd]$/ && is_fortran) {
         check_not_nan(fields[3])

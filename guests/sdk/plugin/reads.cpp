@@ -9,8 +9,10 @@ const int PAGE_SHIFT = 12;
 // Marks the function type of a call statement whose result the source discards. Copies of the statement keep it.
 const char DISCARDED_ATTRIBUTE[] = "gerdt discarded";
 
+// Whether the build links absent_bytes.c, which needs the runtime that machine version 1 lacks.
+const bool checks_reads = getenv("GERDT_CHECKS_READS") && *getenv("GERDT_CHECKS_READS");
 // Whether this translation unit obtains a pointer to the data file, or may receive one.
-bool maps_data = getenv("GERDT_MAPS_DATA");
+bool maps_data = checks_reads && getenv("GERDT_MAPS_DATA");
 // Whether it can notice a short read without the read's result.
 bool queries_file_position;
 
@@ -37,6 +39,29 @@ const char *find_read_function(gimple *statement) {
            : is_listed(symbol, {"pread", "pread64"})                           ? "pread"
            : is_listed(symbol, {"fgets", "fread", "read"})                     ? symbol
                                                                                : NULL;
+}
+
+// Whether `type` consists of numbers of more than one byte, so that it holds no text.
+bool is_binary_type(tree type) {
+    type = strip_array_types(type);
+    if (TREE_CODE(type) != RECORD_TYPE)
+        return FLOAT_TYPE_P(type) || (INTEGRAL_TYPE_P(type) && TYPE_PRECISION(type) > 8);
+    bool has_fields = false;
+    for (tree field = TYPE_FIELDS(type); field; field = DECL_CHAIN(field))
+        if (TREE_CODE(field) == FIELD_DECL) {
+            if (!is_binary_type(TREE_TYPE(field)))
+                return false;
+            has_fields = true;
+        }
+    return has_fields;
+}
+
+// Whether the `call` of the read function `name` fills a buffer of such a type.
+bool is_binary_read(gimple *call, const char *name) {
+    if (!is_listed(name, {"fread", "read", "pread"}))
+        return false;
+    tree pointer_type = TREE_TYPE(gimple_call_arg(call, strcmp(name, "fread") ? 1 : 0));
+    return POINTER_TYPE_P(pointer_type) && is_binary_type(TREE_TYPE(pointer_type));
 }
 
 tree match_operand(tree *operand, int *, void *value) { return *operand == value ? *operand : NULL_TREE; }
@@ -153,6 +178,8 @@ void insert_check(const Load &load, tree data_end, tree fail_function) {
 } // namespace
 
 void record_callee(tree call) {
+    if (!checks_reads)
+        return;
     tree callee = get_callee_fndecl(call);
     const char *name = callee && DECL_NAME(callee) ? IDENTIFIER_POINTER(DECL_NAME(callee)) : "";
     maps_data |= !strcmp(name, "gerdt_get_data") || (*name && DECL_EXTERNAL(callee) && is_listed(get_symbol(callee), {"mmap", "mmap64"}));
@@ -199,7 +226,7 @@ void record_discarded_reads(function *body) {
 
 // Redirects each read whose result the model discards to the function of absent_bytes.c that checks it.
 void check_discarded_reads(function *body) {
-    if (queries_file_position)
+    if (!checks_reads || queries_file_position)
         return;
     basic_block block;
     FOR_EACH_BB_FN(block, body)
@@ -207,7 +234,8 @@ void check_discarded_reads(function *body) {
             gimple *call = gsi_stmt(position);
             const char *name = find_read_function(call);
             if (name && lookup_attribute(DISCARDED_ATTRIBUTE, TYPE_ATTRIBUTES(gimple_call_fntype(call)))) {
-                tree callee = declare_function(ACONCAT(("gerdt_checked_", name, NULL)), gimple_call_fntype(call));
+                const char *prefix = is_binary_read(call, name) ? "gerdt_checked_binary_" : "gerdt_checked_";
+                tree callee = declare_function(ACONCAT((prefix, name, NULL)), gimple_call_fntype(call));
                 TREE_NOTHROW(callee) = TREE_NOTHROW(gimple_call_fndecl(call));
                 gimple_call_set_fndecl(call, callee);
                 update_stmt(call);

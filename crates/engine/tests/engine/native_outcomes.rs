@@ -196,25 +196,36 @@ fn no_frame_skips_the_gap_below_the_stack() {
     for (compiler, option) in
         [("gerdt-cc", "-O2"), ("gerdt-clang", "-O2"), ("gerdt-clang", uses_t6)]
     {
-        let elf = compile_guest(compiler, &[option, "tests/stack.c"]);
-        assert!(run_model(&elf, "16000000 1").is_ok());
-        // These frames end in the heap, and modulo 2^32 in the stack.
-        for input in ["2050000000 1", "4295000000 1"] {
-            assert_eq!(
-                run_model(&elf, input),
-                Err(Status::Trapped(Trap::StackOverflow)),
-                "{input}"
-            );
-        }
+        assert_large_frames_trap(&compile_guest(compiler, &[option, "tests/stack.c"]));
+    }
+}
+
+fn assert_large_frames_trap(elf: &[u8]) {
+    assert!(run_model(elf, "16000000 1").is_ok());
+    // These frames end in the heap, and modulo 2^32 in the stack.
+    for input in ["2050000000 1", "4295000000 1"] {
+        assert_eq!(run_model(elf, input), Err(Status::Trapped(Trap::StackOverflow)), "{input}");
     }
 }
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue stock-frame-skips-stack-guard")]
 fn no_frame_skips_the_gap_below_the_stack_without_the_sdk() {
-    let mut compiler = Command::new("riscv64-linux-gnu-gcc");
-    let elf = build_file(compiler.args(["-O2", "-static", "-Isdk", "tests/stack.c", "-o"]));
+    for option in ["-O0", "-O2"] {
+        let mut compiler = Command::new("riscv64-linux-gnu-gcc");
+        let elf = build_file(compiler.args([option, "-static", "-Isdk", "tests/stack.c", "-o"]));
+        assert_large_frames_trap(&elf);
+    }
+}
+
+/// clang allocates a variable-length array with `mv sp`, as a coroutine switches its stack.
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue stock-frame-skips-stack-guard")]
+fn no_array_of_clang_skips_the_gap_below_the_stack_without_the_sdk() {
+    let script = r#"clang --target=riscv64-linux-gnu --sysroot=/usr/riscv64-linux-gnu -O2 -Isdk \
+        -fno-addrsig -S tests/stack.c -o - | riscv64-linux-gnu-gcc -static -x assembler - -o "$0""#;
+    let elf = build_file(Command::new("bash").args(["-c", script]));
     assert!(run_model(&elf, "16000000 1").is_ok());
     // This frame ends in the heap.
     let actual = run_model(&elf, "2050000000 1");
@@ -248,13 +259,28 @@ fn checks_of_divisions_and_casts_keep_the_order_of_operands() {
 }
 
 #[test]
-#[ignore = "needs gcc-riscv64-unknown-elf"]
-#[should_panic(expected = "known issue order-differs-without-plugin")]
-fn the_check_of_a_cast_keeps_the_order_of_operands_without_the_plugin() {
+#[ignore = "needs g++ and gcc-riscv64-unknown-elf"]
+fn the_check_of_a_cast_keeps_the_order_of_operands_on_machine_version_1() {
     let elf = compile_guest("gerdt-cc", &["--machine", "1", "tests/operand_order.c"]);
     let actual = run_model(&elf, "").unwrap();
     assert!(actual.starts_with('L'), "the check of the division changed the order");
-    assert_eq!(actual, "LL", "known issue order-differs-without-plugin");
+    assert_eq!(actual, "LL");
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_build_without_the_headers_of_the_plugin_fails_and_names_the_package() {
+    // With this prefix, gcc finds an empty directory for plugins.
+    let script = r#"mkdir "$0/plugin" && printf '#!/bin/sh\nexec %s -B %s "$@"' \
+        "$(command -v riscv64-linux-gnu-gcc)" "$0" > "$0/riscv64-linux-gnu-gcc" &&
+        chmod +x "$0"/*gcc && PATH=$0:$PATH sdk/gerdt-cc tests/operand_order.c -o "$0/model.elf""#;
+    let directory = tempfile::tempdir().unwrap();
+    let mut shell = Command::new("bash");
+    shell.args(["-c", script]).arg(directory.path()).current_dir(GUESTS_DIRECTORY);
+    let output = shell.output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains("-plugin-dev-riscv64-linux-gnu"), "{message}");
+    assert!(!output.status.success() && !directory.path().join("model.elf").exists());
 }
 
 #[test]
@@ -477,7 +503,6 @@ fn a_nan_assigned_to_an_empty_section_does_not_fail_the_job() {
 
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue unused-nan-fails-job")]
 fn a_guarded_roundeven_of_a_nan_does_not_fail_a_clang_build() {
     let elf =
         compile_guest("gerdt-clang", &["-DLOSS=(long)roundeven(depth)", "tests/guarded_loss.c"]);
@@ -486,7 +511,6 @@ fn a_guarded_roundeven_of_a_nan_does_not_fail_a_clang_build() {
 
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue unused-nan-fails-job")]
 fn a_guarded_builtin_copysign_of_a_nan_does_not_fail_a_clang_build() {
     let elf = compile_guest(
         "gerdt-clang",
@@ -699,10 +723,25 @@ fn a_load_of_absent_bytes_from_a_writable_mapping_fails_the_job() {
 
 #[test]
 #[ignore = "needs gcc-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue truncation-checks-miss-sdk-builds")]
 fn a_discarded_short_read_of_binary_data_without_control_bytes_fails_the_job() {
-    let (elf, data) = (compile_reader("-O2"), [200; 4000]);
-    assert!(run_model_with_data(&elf, "fread 499", &data).is_ok());
-    let actual = run_model_with_data(&elf, "fread 500", &data);
+    for option in ["-O0", "-O2", "-D_FORTIFY_SOURCE=2"] {
+        let elf = compile_reader(option);
+        for method in ["fread", "read", "pread", "records"] {
+            let [present, absent] = [499, 500]
+                .map(|index| run_model_with_data(&elf, &format!("{method} {index}"), &[200; 4000]));
+            assert!(present.is_ok(), "{option} {method}");
+            assert_eq!(absent, Err(Status::Trapped(ABSENT_DATA.to_trap())), "{option} {method}");
+        }
+    }
+}
+
+/// The same call reads a text in Latin-1 into a larger buffer.
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue truncation-checks-miss-sdk-builds")]
+fn a_discarded_short_read_of_a_grid_of_bytes_fails_the_job() {
+    let (elf, data) = (compile_reader("-O2"), [200; 500]);
+    assert!(run_model_with_data(&elf, "bytes 499", &data).is_ok());
+    let actual = run_model_with_data(&elf, "bytes 500", &data);
     assert!(actual.is_err(), "known issue truncation-checks-miss-sdk-builds");
 }
