@@ -83,7 +83,7 @@ program arithmetic
         depths = [left, 3d0]
         print '(f0.1)', sum(pack(max(depths, 0d0), .not. isnan(depths)))
     end block
-    case ('int_guarded', 'where_floor', 'section_floor'); block
+    case ('int_guarded', 'where_floor', 'section_floor', 'section_merge'); block
         integer :: index, counts(len_trim(name)), weights(len_trim(name))
         counts = 1
         weights = [(right*index, index=1, size(counts))]
@@ -91,10 +91,22 @@ program arithmetic
             where (weights > 0) counts = floor(left)
         else if (name == 'section_floor') then
             counts(1:right) = floor(left)
+        else if (name == 'section_merge') then
+            counts(1:right) = merge(0, int(left), left < 0)
         else
             call add_if_positive(counts, weights, size(counts), left)
         end if
         print '(i0)', sum(counts)
+    end block
+    case ('where_nint', 'where_max', 'where_sign'); block
+        integer :: index
+        real(8) :: losses(11), weights(11)
+        losses = 1
+        weights = [(right*index, index=1, size(losses))]
+        if (name == 'where_nint') where (weights > 0) losses = nint(left)
+        if (name == 'where_max') where (weights > 0) losses = min(max(left, 0d0), 9d0)*weights
+        if (name == 'where_sign') where (weights > 0) losses = sign(2d0, left)*weights
+        print '(i0)', int(sum(losses))
     end block
     case ('overwrite'); block
         real(8), volatile :: depths(2)

@@ -3,8 +3,6 @@
 
 namespace {
 
-const bool allows_nan = getenv("GERDT_ALLOWS_NAN") && *getenv("GERDT_ALLOWS_NAN");
-
 bool is_builtin_call(tree expression, built_in_function function) {
     tree callee = TREE_CODE(expression) == CALL_EXPR ? get_callee_fndecl(expression) : NULL_TREE;
     return callee && fndecl_built_in_p(callee, function);

@@ -49,6 +49,27 @@ tree declare_function(const char *name, tree type) {
     return declaration;
 }
 
+tree insert_value(gimple_stmt_iterator &position, tree expression) {
+    return force_gimple_operand_gsi(&position, unshare_expr(expression), true, NULL_TREE, true, GSI_SAME_STMT);
+}
+
+// Inserts before `position` a call of `fail_function`, which does not return, under the condition that `value` is zero.
+void insert_failure_if_zero(gimple_stmt_iterator position, tree value, tree fail_function) {
+    free_dominance_info(CDI_DOMINATORS);
+    gcond *condition = gimple_build_cond(EQ_EXPR, value, build_zero_cst(TREE_TYPE(value)), NULL_TREE, NULL_TREE);
+    gsi_insert_before(&position, condition, GSI_SAME_STMT);
+
+    basic_block block = gimple_bb(condition);
+    edge success = split_block(block, condition);
+    success->flags = EDGE_FALSE_VALUE;
+    basic_block failure = create_empty_bb(block);
+    add_bb_to_loop(failure, current_loops->tree_root);
+    make_edge(block, failure, EDGE_TRUE_VALUE)->probability = profile_probability::never();
+    failure->count = profile_count::zero();
+    position = gsi_start_bb(failure);
+    gsi_insert_after(&position, gimple_build_call(fail_function, 0), GSI_NEW_STMT);
+}
+
 int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
     if (strcmp(version->basever, gcc_version.basever))
         return 1;
@@ -59,6 +80,7 @@ int plugin_init(plugin_name_args *plugin, plugin_gcc_version *version) {
         // Here every function's callees are recorded, and no wrapper of _FORTIFY_SOURCE is inlined yet.
         {new Pass(check_discarded_reads, TODO_update_ssa), "ssa", 1, PASS_POS_INSERT_AFTER},
         // These run after the optimizations, so that they prevent none.
+        {new Pass(defer_premature_checks, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},
         {new Pass(extend_narrow_values, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},
         {new Pass(check_wide_sign_copies, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},
         {new Pass(check_data_loads, TODO_update_ssa), "optimized", 1, PASS_POS_INSERT_BEFORE},

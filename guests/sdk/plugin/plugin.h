@@ -25,8 +25,12 @@
 #include "tree-pass.h"
 #include "tree-ssa-address.h"
 
+const bool allows_nan = getenv("GERDT_ALLOWS_NAN") && *getenv("GERDT_ALLOWS_NAN");
+
 // plugin.cpp
 tree declare_function(const char *name, tree type);
+tree insert_value(gimple_stmt_iterator &position, tree expression);
+void insert_failure_if_zero(gimple_stmt_iterator position, tree value, tree fail_function);
 
 // calls.cpp
 bool prepare_call(tree call, gimple_seq *prefix);
@@ -35,6 +39,9 @@ void extend_narrow_values(function *body);
 
 // casts.cpp
 void check_cast(tree expression, gimple_seq *prefix);
+
+// deferred_checks.cpp
+void defer_premature_checks(function *body);
 
 // reads.cpp
 void record_callee(tree call);

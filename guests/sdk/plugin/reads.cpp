@@ -148,10 +148,6 @@ void list_loads(gimple *statement, vec<Load> &loads) {
             loads.safe_push({statement, gimple_call_arg(statement, 1), gimple_call_arg(statement, 2)});
 }
 
-tree insert_value(gimple_stmt_iterator &position, tree expression) {
-    return force_gimple_operand_gsi(&position, unshare_expr(expression), true, NULL_TREE, true, GSI_SAME_STMT);
-}
-
 // Fails the job before `load` if it ends in the page after `data_end`. The machine traps on any later address.
 void insert_check(const Load &load, tree data_end, tree fail_function) {
     // A byte load or a copy may include the zero that terminates a text.
@@ -161,18 +157,7 @@ void insert_check(const Load &load, tree data_end, tree fail_function) {
     gimple_stmt_iterator position = gsi_for_stmt(load.statement);
     tree distance = insert_value(position, size_binop(MINUS_EXPR, last_address, data_end));
     tree page_count = insert_value(position, size_binop(RSHIFT_EXPR, distance, size_int(PAGE_SHIFT)));
-    gcond *condition = gimple_build_cond(EQ_EXPR, page_count, size_zero_node, NULL_TREE, NULL_TREE);
-    gsi_insert_before(&position, condition, GSI_SAME_STMT);
-
-    basic_block block = gimple_bb(condition);
-    edge success = split_block(block, condition);
-    success->flags = EDGE_FALSE_VALUE;
-    basic_block failure = create_empty_bb(block);
-    add_bb_to_loop(failure, current_loops->tree_root);
-    make_edge(block, failure, EDGE_TRUE_VALUE)->probability = profile_probability::never();
-    failure->count = profile_count::zero();
-    position = gsi_start_bb(failure);
-    gsi_insert_after(&position, gimple_build_call(fail_function, 0), GSI_NEW_STMT);
+    insert_failure_if_zero(position, page_count, fail_function);
 }
 
 } // namespace
@@ -204,7 +189,6 @@ void check_data_loads(function *body) {
             list_loads(gsi_stmt(position), loads);
     if (loads.is_empty())
         return;
-    free_dominance_info(CDI_DOMINATORS);
     tree fail_function = declare_function("gerdt_fail_absent_data", build_function_type_list(void_type_node, NULL_TREE));
     TREE_THIS_VOLATILE(fail_function) = true;
     gimple_stmt_iterator entry = gsi_start_bb(split_edge(single_succ_edge(ENTRY_BLOCK_PTR_FOR_FN(body))));

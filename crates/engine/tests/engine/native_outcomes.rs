@@ -404,11 +404,13 @@ fn a_nan_that_is_stored_and_overwritten_needs_no_option() {
 
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue fortran-overwritten-nan-fails")]
 fn a_nan_that_merge_discards_needs_no_option_in_a_debug_build() {
-    let elf = compile_guest("gerdt-fortran", &[&["-Og"], &FORTRAN_SOURCES[..]].concat());
-    let actual = run_model(&elf, "merge nan 0");
-    assert_eq!(actual.as_deref(), Ok("3.0\\n"), "known issue fortran-overwritten-nan-fails");
+    for option in ["-O0", "-Og"] {
+        let elf = compile_guest("gerdt-fortran", &[&[option], &FORTRAN_SOURCES[..]].concat());
+        assert_eq!(run_model(&elf, "merge nan 0").as_deref(), Ok("3.0\\n"), "{option}");
+        assert_eq!(run_model(&elf, "merge_floor nan 0").as_deref(), Ok("3\\n"), "{option}");
+        assert_failed_checks(&elf, &["merge_used nan 0"]);
+    }
 }
 
 #[test]
@@ -470,12 +472,27 @@ fn a_guarded_conversion_of_a_nan_does_not_fail_a_fortran_model() {
 
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue masked-scalar-nan-fails")]
 fn a_scalar_nan_that_where_masks_everywhere_does_not_fail_the_job() {
-    let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
-    assert_eq!(run_model(&elf, "where_floor 2.5 1").as_deref(), Ok("22\\n"));
-    let actual = run_model(&elf, "where_floor nan 0");
-    assert_eq!(actual.as_deref(), Ok("11\\n"), "known issue masked-scalar-nan-fails");
+    for option in ["-O0", "-O2", "-O3"] {
+        let elf = compile_guest("gerdt-fortran", &[&[option], &FORTRAN_SOURCES[..]].concat());
+        for (name, expected) in
+            [("where_floor", 22), ("where_nint", 33), ("where_max", 165), ("where_sign", 132)]
+        {
+            assert_eq!(
+                run_model(&elf, &format!("{name} 2.5 1")),
+                Ok(format!("{expected}\\n")),
+                "{option} {name}"
+            );
+            assert_eq!(
+                run_model(&elf, &format!("{name} nan 0")).as_deref(),
+                Ok("11\\n"),
+                "{option} {name}"
+            );
+            assert_failed_checks(&elf, &[&format!("{name} nan 1")]);
+        }
+        assert_eq!(run_model(&elf, "where_floor 1e30 0").as_deref(), Ok("11\\n"), "{option}");
+        assert_failed_checks(&elf, &["where_floor 1e30 1", "where_floor 2147483648 1"]);
+    }
 }
 
 /// Each case is an input and its output. The first has a number where the second has an unused NaN.
@@ -495,10 +512,18 @@ fn a_nan_that_pack_drops_does_not_fail_the_job() {
 
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue unused-nan-fails-job")]
 fn a_nan_assigned_to_an_empty_section_does_not_fail_the_job() {
     let elf = compile_guest("gerdt-fortran", &FORTRAN_SOURCES);
     assert_nan_is_unused(&elf, ("section_floor 2.5 1", "14\\n"), ("section_floor nan 0", "13\\n"));
+    assert_failed_checks(&elf, &["section_floor nan 1"]);
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue unused-nan-fails-job")]
+fn a_nan_that_merge_selects_for_an_empty_section_does_not_fail_the_job() {
+    let elf = compile_guest("gerdt-fortran", &[&["-O0"], &FORTRAN_SOURCES[..]].concat());
+    assert_nan_is_unused(&elf, ("section_merge 2.5 1", "14\\n"), ("section_merge nan 0", "13\\n"));
 }
 
 #[test]
