@@ -7,7 +7,6 @@
 **Fix.** The SDK's `rewrite.awk` checks every change of `sp` by a register. One of 16 MiB or more faults in the gap, and a smaller one is probed.
 That covers fixed frames, variable-length arrays and `alloca`, in gcc, gfortran and clang. `-fstack-check` was rejected because clang 14 ignores it.
 
-**Not covered.** Other compilers, unless they probe the stack. The step function cannot trap on a change of `sp` without a check in all
-translated code, and it would fail programs that switch stacks. docs/machine.md no longer promises it.
+**Other compilers.** See [stock-frame-skips-stack-guard](stock-frame-skips-stack-guard.md).
 
 **Cost.** Five instructions per frame above 2 KiB. The register `t6` is reserved. **Test.** `no_frame_skips_the_gap_below_the_stack`.

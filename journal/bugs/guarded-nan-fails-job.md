@@ -9,7 +9,6 @@
 | `ieee_is_negative(NaN)`, `ieee_copy_sign(NaN, NaN)` | gfortran expands both to `signbit` | In Fortran the plugin checks only a `signbit` that gives a number its sign |
 | With clang, `!isnan(x) ? copysign(1, x) : y` in a loop | clang moved the checked instruction before its condition | `copysign` is a call, which clang does not move |
 
-- **Open, as fortran-overwritten-nan-fails:** a value that `merge` discards at `-O0` or `-Og`, where gcc moves no operation into its branch.
+- **Remainder:** a value that `merge` discards at `-O0` or `-Og`, fixed with [masked-scalar-nan-fails](masked-scalar-nan-fails.md).
 - **Cost:** With clang, one call per `copysign`.
-- **Tests:** `a_nan_that_merge_discards_needs_no_option`, `invalid_arithmetic_fails_a_fortran_model`, `invalid_arithmetic_fails_a_c_model` and, expected to fail,
-  `a_nan_that_merge_discards_needs_no_option_in_a_debug_build`.
+- **Tests:** `a_nan_that_merge_discards_needs_no_option`, `invalid_arithmetic_fails_a_fortran_model`, `invalid_arithmetic_fails_a_c_model`.

@@ -7,8 +7,6 @@
 - **Fix:** gcc gets neither option. `rewrite.awk` already checked every division instruction, and `arithmetic.c` now checks unsigned 128-bit divisions too.
   The plugin inserts the sanitizer's check of a cast during gimplification, when the order is fixed. clang keeps both options.
   In Fortran the plugin checks only conversions from or to 128 bits, which are no instruction that `rewrite.awk` could check.
-- **Open, as order-differs-without-plugin:** gcc without the plugin, as for machine version 1, keeps the sanitizer for casts, because an unchecked cast of a NaN
-  is the worse bug. Such a build already evaluates arguments in another order.
+- **Remainder:** [order-differs-without-plugin](order-differs-without-plugin.md).
 - **Cost:** In Fortran, a value that fits 32 bits wraps around in an 8-bit or 16-bit integer, as on x86-64, where `floor` failed the job.
-- **Tests:** `checks_of_divisions_and_casts_keep_the_order_of_operands`, `invalid_arithmetic_fails_a_c_model` and, expected to fail,
-  `the_check_of_a_cast_keeps_the_order_of_operands_without_the_plugin`.
+- **Tests:** `checks_of_divisions_and_casts_keep_the_order_of_operands`, `invalid_arithmetic_fails_a_c_model`.

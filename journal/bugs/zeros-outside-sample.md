@@ -29,6 +29,10 @@ sample examines it. RV64IM programs and batches of version 2 have only the sampl
 - A second view of the file that ends at a page boundary. Its start must stay aligned, which leaves up to 16 zeros after the file and 4,080 before it, and every
   worker would hold another copy. Existing programs and `mmap` could not use it.
 
+**No rule in the machine is right for every program.** `for (; *level; level++)` over a mapped table relies on those zeros to end it, and glibc's `strlen` and
+`memchr` load whole words past a text's end. A trap at the exact end fails these valid models. And a table of 500 levels has the same bytes as the first half of
+one with 1,000, so the same program, input and file would have to pay in one case and fail in the other.
+
 **Cost.** A new machine version, 16 bytes per witness, and one transaction before a program's first batch. A checked load takes 4 more
 instructions: `terrain.c` has 17% more steps.
 
