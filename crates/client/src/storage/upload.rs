@@ -165,7 +165,8 @@ impl ResultSender {
     ) -> Option<Result<(), ReplyError>> {
         let _permit = self.disperser_permits.acquire().await;
         let (storage, min_height) = (self.client.create_storage_client(), self.client.get_height());
-        let body = encode(&ResultUpload { min_height, number, result: load_result()? });
+        let result = tokio::task::spawn_blocking(move || load_result()).await.ok()??;
+        let body = encode(&ResultUpload { min_height, number, result });
         let index = rand::random_range(0..storage.urls.len());
         Some(storage.post_upload(index, RESULT_UPLOAD_PATH, body.into()).await)
     }
