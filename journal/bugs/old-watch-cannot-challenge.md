@@ -8,4 +8,8 @@
 - **Rejected:** Making `batch submit` wait for the watchers. They register nowhere, and any account could pose as one.
 - **Cost:** The watcher pays `min_bond` and two replay shares for each lie, and earns no reward. It also pays if the model's result differs between the
   versions, and it misses a lie that equals the result of version 2. So the steps still upgrade it first.
+- **Open:** For that lie, the watcher's claim carries no information. It claims on every job of version 3, because the hashes always differ, and it sends
+  the same bytes whether the standing result is true or false. It computes no state of version 3, so it cannot play a game. Only a replay tells the cases apart.
+- **Failed attempt:** A replay for every such claim. It stops the lie, but `a_watcher_that_runs_a_job_of_version_3_on_version_2_risks_no_bond` fails: validators
+  replay each honest job at the watcher's cost. Once its funds are spent, it misses the lies that it stops now.
 - **Test:** `a_watcher_of_version_2_can_challenge_a_job_of_version_3`.

@@ -13,6 +13,7 @@ suspension is how it asks: a live worker registers again, for 0.01.
 |---|--:|---|
 | No suspension for a worker that has answered recently | 110 | The others have been silent for a whole lease |
 | Twice the fixed time for a worker without a prefetch window | 59 | Dead watchers and hoarders hold a job twice as long, which fails their tests |
+| A suspension only at the expiry; lateness only lowers the rank | 0 | The expiry cannot tell a live worker from a dead one (S3, S9). Four scheduler tests fail, and five do not end |
 | The production rules' 30 s until a lease is late | 0 | A parameter, `base_lease_blocks`. More workers per core would exceed it too |
 
 A fix needs workers that declare a part of a core, which is a new transaction and a new rank.

@@ -9,15 +9,22 @@ a lie becomes final.
 
 **Partial fix.** An unclaimed job that has exceeded its checking time pauses for a claimed job whose window assumes that it has started.
 It resumes when that job ends or when it is claimed itself. Jobs that keep their checking time run as before.
+A claimed job pauses too, for a job whose checking time is below its own overrun. The two alternate, and its time slices double.
 
-**Cost.** One more paused job in memory per thread. A paused job has more work left when its claim arrives.
+**Cost.** One more paused job in memory per thread. A paused job has more work left when its claim arrives, and a claimed one needs
+more extensions.
 
 **Rejected, not implemented.** Cancelling a job at its checking time, and running it again later. An honest batch with a slightly low
 estimate would run twice, and its first jobs would need every extension.
 
-**Open.** A claimed slow job keeps its core. Unclaimed jobs also wait behind a slow one, and can then be claimed all at once.
-No order of execution stops the drain: the owner can execute one slow job, and claim its trace for any number of copies. The watcher
-cannot tell them from lies before it has executed each. A fix has to charge the owner for the extensions of a job that exceeds its
-checking time, which the ledger cannot observe.
+**Open.** Each claimed slow job costs its own extensions. Jobs behind it still pay if they are long, or if each core has two slow jobs.
+A job whose [download](downloads-delay-watcher.md) exceeds its checking time is slow too.
 
-**Tests.** The worker's `slow_jobs` module. `a_claimed_slow_job_costs_no_extension_of_a_fast_one` is expected to fail.
+No order of execution stops the drain: the owner can execute one slow job, and claim its trace for any number of copies. The watcher
+cannot tell them from lies before it has executed each.
+
+No price stops it either. An honest watcher of slow jobs and a stranger who extends fast ones send the same transactions at the same
+heights, and the ledger sees steps but no time. If these extensions are free or refunded, the stranger gets every job of a night replayed
+for nothing, against P6. If the owner pays, the stranger drains the owner. A fix needs new evidence, such as a replay's attested duration.
+
+**Tests.** The worker's `slow_jobs` module. `a_claimed_slow_job_costs_the_watcher_only_transaction_fees` is expected to fail.

@@ -11,6 +11,7 @@ mod discovery;
 mod executions;
 mod extensions;
 mod inputs;
+mod prefetch;
 mod resume;
 mod trace_writer;
 mod traces;
@@ -24,6 +25,7 @@ use gerdt_types::limits::MAX_EXTENSION_COUNT;
 use gerdt_types::tables::{Jobs, Table};
 use gerdt_types::{
     AccountId, BatchNumber, Claim, Hash, Height, JobId, JobTerms, KeyRange, Role, Trace,
+    get_encoded_length,
 };
 use serde::Serialize;
 use tokio::sync::{mpsc, watch};
@@ -35,7 +37,9 @@ use crate::{HonestHooks, WorkerConfig, WorkerError, run_daemon};
 use budget::{Backlog, BacklogJob, compute_claim_cost};
 use discovery::{Discovery, JobFinder, SelectedJob, UnreadBatches};
 use executions::{ExecutionGuard, ExecutionQueue, PartialSpec};
-use extensions::{ClaimPermissions, FundingState, fetch_funding_state, repeat_extensions};
+use extensions::{
+    ClaimPermissions, FundingState, TRANSACTION_BASE_BYTES, fetch_funding_state, repeat_extensions,
+};
 use resume::ResumeState;
 use trace_writer::{TraceWriter, WriteStatus};
 use traces::TraceStore;
@@ -212,6 +216,17 @@ fn create_poll_interval(client: &Client) -> Interval {
     polls
 }
 
+/// Returns ranges that cover the rows of `ids`, which are sorted.
+fn create_job_ranges<T: Table<Key = JobId>>(ids: &[JobId]) -> Vec<KeyRange> {
+    let runs = ids.chunk_by(|left, right| {
+        left.batch == right.batch && right.index - left.index <= MAX_INDEX_DISTANCE
+    });
+    Vec::from_iter(runs.map(|run| KeyRange {
+        start: T::encode_key(&run[0]),
+        ..T::get_prefix_range(&run[run.len() - 1])
+    }))
+}
+
 impl Watcher {
     async fn watch_jobs(
         mut self,
@@ -276,14 +291,7 @@ impl Watcher {
 
     async fn refresh_jobs(&mut self) -> Result<(), ClientError> {
         let (ids, next_page_start) = self.list_polled_jobs();
-        let runs = ids.chunk_by(|left, right| {
-            left.batch == right.batch && right.index - left.index <= MAX_INDEX_DISTANCE
-        });
-        let ranges = runs.map(|run| KeyRange {
-            start: Jobs::encode_key(&run[0]),
-            ..Jobs::get_prefix_range(&run[run.len() - 1])
-        });
-        let rows = self.client.read_ranges(ranges.collect()).await?;
+        let rows = self.client.read_ranges(create_job_ranges::<Jobs>(&ids)).await?;
         (self.height, self.page_start) = (rows.height, next_page_start);
         while let Some((id, output)) = self.executions.pop_result() {
             match self.jobs.get_mut(&id) {
@@ -362,7 +370,10 @@ impl Watcher {
             let earlier_count = job.due_heights.len() - usize::from(due_height.is_some());
             let earlier_count = earlier_count.min(MAX_EXTENSION_COUNT.into()) as u8;
             let (limit, terms) = (job.spec.fields.limit, job.terms);
-            let entry = BacklogJob { id, due_height, limit, terms, earlier_count };
+            let trace_bytes =
+                job.trace.as_ref().filter(|_| is_pending).map_or(0, get_encoded_length);
+            let claim_size_kib = (TRANSACTION_BASE_BYTES + trace_bytes as u64).div_ceil(1024);
+            let entry = BacklogJob { id, due_height, limit, terms, earlier_count, claim_size_kib };
             if is_pending {
                 backlog.lies.push(entry);
                 permissions.insert(id, job.claim_permission.clone());
@@ -405,10 +416,11 @@ impl Watcher {
                 job.claim_sender = Some(AbortOnDropHandle::new(tokio::spawn(sender)));
             }
         }
-        // No spending plan defers these claims, so they need not wait for one.
+        // No job's extensions cost more than its bond, so claims that leave one need no spending plan.
         let lies = Vec::from_iter(self.jobs.values().filter(|job| job.has_pending_claim()));
         let costs = lies.iter().map(|job| compute_claim_cost(&job.terms));
-        if lies.len() == 1 || costs.fold(0, u64::saturating_add) <= account.balance.0 {
+        let reserve = self.jobs.values().map(|job| compute_claim_cost(&job.terms)).max();
+        if costs.fold(reserve.unwrap_or(0), u64::saturating_add) <= account.balance.0 {
             lies.iter().for_each(|job| _ = job.claim_permission.send_replace(true));
         }
         Ok(())

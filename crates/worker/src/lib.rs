@@ -9,6 +9,7 @@
 mod config;
 mod core_queue;
 mod daemon;
+mod downloads;
 mod error;
 mod game;
 mod independent;

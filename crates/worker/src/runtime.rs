@@ -14,6 +14,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 
+use crate::downloads::{DownloadCache, JobFile};
 use crate::game::GameResources;
 use crate::{WorkerError, core_queue::CoreQueue, results::ResultBuffer, sweep::Sweep};
 
@@ -116,7 +117,7 @@ impl WorkerRuntime {
         spec: &JobSpec,
     ) -> Result<Execution, WorkerError> {
         let version = self.fetch_machine_version(job.batch).await?;
-        self.load_execution_on_version(job, spec, version).await
+        self.load_execution_on_version(job, spec, version, None).await
     }
 
     /// Like [`Self::load_execution`], but does not read the batch, whose machine is `version`.
@@ -125,11 +126,12 @@ impl WorkerRuntime {
         job: JobId,
         spec: &JobSpec,
         version: MachineVersion,
+        downloads: Option<&DownloadCache>,
     ) -> Result<Execution, WorkerError> {
         let definition = JobDefinition {
-            program: self.load_program(spec.program, version).await?,
+            program: self.load_program(spec.program, version, downloads).await?,
             config: spec.to_machine_config(),
-            data: OptionFuture::from(spec.data.map(|data| self.load_data(data)))
+            data: OptionFuture::from(spec.data.map(|data| self.load_data(data, downloads)))
                 .await
                 .transpose()?,
             stride: self.client.get_genesis().compute_job_terms(spec).stride,
@@ -149,11 +151,15 @@ impl WorkerRuntime {
     }
 
     /// Downloads and hashes a data file once. [`Execution::new`] compares its commitment.
-    async fn load_data(&self, commitment: DataCommitment) -> Result<Arc<SharedData>, WorkerError> {
+    async fn load_data(
+        &self,
+        commitment: DataCommitment,
+        downloads: Option<&DownloadCache>,
+    ) -> Result<Arc<SharedData>, WorkerError> {
         let cell =
             get_cell_and_evict_unused(&self.data_files, commitment, MAX_CACHED_DATA_FILE_COUNT);
         let initialize_cell = || async {
-            let bytes = self.client.fetch_data(&commitment).await?;
+            let bytes = JobFile::Data(commitment).fetch_bytes(&self.client, downloads).await?;
             let load = self.load_pool.run_work(LOAD_PRIORITY, move |_| {
                 SharedData::new(bytes).map_err(EngineError::from)
             });
@@ -181,10 +187,12 @@ impl WorkerRuntime {
         &self,
         program: Hash,
         version: MachineVersion,
+        downloads: Option<&DownloadCache>,
     ) -> Result<Arc<LoadedProgram>, WorkerError> {
         let cell = self.programs.lock().get_or_insert((program, version), Arc::default).clone();
         let initialize_cell = || async {
-            let (elf, engine) = (self.client.fetch_program(&program).await?, self.engine);
+            let elf = JobFile::Program(program).fetch_bytes(&self.client, downloads).await?;
+            let engine = self.engine;
             let load = self.load_pool.run_work(LOAD_PRIORITY, move |_| {
                 LoadedProgram::load_for_version(&elf, version, engine)
             });

@@ -28,6 +28,8 @@ pub(super) struct BacklogJob {
     pub terms: JobTerms,
     /// The earlier extensions: the ledger's count if it was read, or those that this process has seen.
     pub earlier_count: u8,
+    /// An upper bound on the size of this watcher's claim, if the job is executed.
+    pub claim_size_kib: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +38,10 @@ pub(super) struct Budget {
     /// The fees that the account has paid since this process first read it, extensions included.
     pub new_fees: u64,
     pub min_bond: Amount,
-    /// An upper bound on the transaction fee of one extension.
+    /// An upper bound on the current transaction fee of one extension: that of 1 KiB.
     pub extension_fee: u64,
+    /// An upper bound on that fee at the highest surcharge (B3).
+    pub max_extension_fee: u64,
     pub core_count: u64,
     pub watch_cores: u64,
 }
@@ -51,7 +55,7 @@ pub(super) struct SpendingPlan {
 
 impl Backlog {
     /// Puts the highest limits first.
-    pub fn sort_by_limit(&mut self) {
+    fn sort_by_limit(&mut self) {
         for jobs in [&mut self.lies, &mut self.unexecuted_jobs] {
             jobs.sort_by_key(|job| (Reverse(job.limit), job.id));
         }
@@ -84,29 +88,70 @@ impl Budget {
         counts.map(|count| self.compute_extension_cost(job, count)).fold(0, u64::saturating_add)
     }
 
+    /// Returns the cost of the claim on `lie` at the current surcharge.
+    fn compute_current_claim_cost(&self, lie: &BacklogJob) -> u64 {
+        let fee = lie.claim_size_kib * self.extension_fee;
+        compute_claim_cost(&lie.terms).max(lie.terms.bond.0.saturating_add(fee))
+    }
+
+    /// Returns the most by which the fees of `extension_count` extensions can rise.
+    fn compute_fee_increase(&self, extension_count: u8) -> u64 {
+        u64::from(extension_count) * self.max_extension_fee.saturating_sub(self.extension_fee)
+    }
+
+    /// Returns the cost of all extensions of a job with `replay_share` at the current surcharge.
+    fn compute_full_cost(&self, replay_share: Amount) -> u64 {
+        let fees = u64::from(MAX_EXTENSION_COUNT) * self.extension_fee;
+        JobTerms::compute_full_extension_price(self.min_bond, replay_share).0.saturating_add(fees)
+    }
+
+    /// Like [`Self::compute_full_cost`], at the highest surcharge.
+    fn compute_reserve(&self, replay_share: Amount) -> u64 {
+        let increase = self.compute_fee_increase(MAX_EXTENSION_COUNT);
+        self.compute_full_cost(replay_share).saturating_add(increase)
+    }
+
     /// Allocates the balance in this order, and within each step to the highest limits first.
     /// Every cost includes its transaction fees.
     ///
     /// 1. For each lie, due or not, the cheaper of its bond and all of its remaining extensions.
-    /// 2. For each of those lies, the rest of its bond, which replaces its extensions.
+    /// 2. For each of those lies, the rest of its bond, which replaces its extensions. It must leave
+    ///    the extensions of a later lie, whose job may not be admitted yet, unless no plan could.
     /// 3. All that is left for the lies that step 1 could not fund, to extend them until a deposit.
-    /// 4. A reserve for all extensions of one later lie.
+    /// 4. A reserve for all extensions of one later lie, and for the highest surcharge on every lie.
     /// 5. The next extension of each unexecuted job.
     pub fn plan_spending(&self, mut backlog: Backlog) -> SpendingPlan {
         backlog.sort_by_limit();
         let (mut funds, mut plan) = (self.balance, SpendingPlan::default());
-        let compute_min_cost =
-            |lie: &BacklogJob| compute_claim_cost(&lie.terms).min(self.compute_replay_cost(lie));
+        let compute_min_cost = |lie: &BacklogJob| {
+            self.compute_current_claim_cost(lie).min(self.compute_replay_cost(lie))
+        };
         let (funded_lies, unfunded_lies): (Vec<BacklogJob>, Vec<_>) =
             backlog.lies.iter().partition(|lie| try_allocate(&mut funds, compute_min_cost(lie)));
 
+        let remaining_counts =
+            funded_lies.iter().map(|lie| MAX_EXTENSION_COUNT - lie.earlier_count);
+        let fee_reserve: u64 = remaining_counts.map(|count| self.compute_fee_increase(count)).sum();
+        let lie_share = funded_lies.iter().map(|lie| lie.terms.replay_share).max();
+        let max_share = lie_share.max(backlog.max_replay_share).unwrap_or_default();
+        let reserves = [
+            self.compute_reserve(max_share).saturating_add(fee_reserve),
+            self.compute_full_cost(max_share),
+            self.compute_full_cost(lie_share.unwrap_or_default()),
+        ];
+        let bond_reserve = reserves.into_iter().find(|&reserve| reserve <= funds).unwrap_or(0);
+
         // The fee margin is an estimate, so a claim that can harm no other lie is always sent.
+        let can_harm = funded_lies.len() > 1 || bond_reserve > 0;
+        funds -= bond_reserve;
         for lie in &funded_lies {
-            if !try_allocate(&mut funds, compute_claim_cost(&lie.terms) - compute_min_cost(lie)) {
-                plan.deferred_claims.extend((funded_lies.len() > 1).then_some(lie.id));
+            let cost = self.compute_current_claim_cost(lie) - compute_min_cost(lie);
+            if !try_allocate(&mut funds, cost) {
+                plan.deferred_claims.extend(can_harm.then_some(lie.id));
                 plan.extensions.extend(lie.create_extension());
             }
         }
+        funds += bond_reserve;
 
         for lie in &unfunded_lies {
             plan.deferred_claims.extend((!funded_lies.is_empty()).then_some(lie.id));
@@ -123,10 +168,8 @@ impl Budget {
 
         // The reserve has a limit, or one long job would stop the extensions of all others. That
         // limit falls with a withdrawal or a bond, but not with fees.
-        let replay_cost = backlog.max_replay_share.map_or(0, |share| {
-            let fees = u64::from(MAX_EXTENSION_COUNT) * self.extension_fee;
-            JobTerms::compute_full_extension_price(self.min_bond, share).0.saturating_add(fees)
-        });
+        let replay_cost = backlog.max_replay_share.map_or(0, |share| self.compute_reserve(share));
+        funds = funds.saturating_sub(fee_reserve);
         funds = funds.saturating_sub(replay_cost.min(funds.saturating_add(self.new_fees) / 2));
 
         // With too few cores for its selection, a watcher would pay for every job and never catch up.

@@ -10,14 +10,15 @@ use gerdt_types::{JobId, JobSpec, Trace};
 use gerdt_vm::MachineVersion;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::inputs::{InputQueue, QueuedInput};
+use super::prefetch::PrefetchQueue;
 use super::trace_writer::{TraceWriter, WriteStatus};
 use super::traces::UnverifiedTrace;
-use crate::{WorkerError, WorkerRuntime};
+use crate::{WorkerError, WorkerRuntime, downloads::DownloadCache};
 
 /// A job whose execution has ended, with its trace unless the attempt has failed.
 type ExecutionResult = (JobId, Option<(Trace, WriteStatus)>);
@@ -64,7 +65,7 @@ struct Attempt {
     checking_time: Duration,
     has_claim: AtomicBool,
     is_started: AtomicBool,
-    /// Ends the attempt, also during a download.
+    /// Ends the attempt, also during a download. It is cancelled once the attempt has ended.
     token: CancellationToken,
     /// Pauses and cancels its run.
     cancellation: Cancellation,
@@ -98,6 +99,7 @@ pub(super) struct ExecutionQueue {
     late_jobs: watch::Sender<Vec<Arc<Attempt>>>,
     results: UnboundedReceiver<ExecutionResult>,
     inputs: InputQueue,
+    files: PrefetchQueue,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -106,7 +108,11 @@ impl ExecutionQueue {
         let ((jobs, job_receiver), (result_sender, results)) = (unbounded(), unbounded());
         let late_jobs = watch::Sender::default();
         let inputs = InputQueue::start(runtime.client.clone());
+        let downloads = Arc::<DownloadCache>::default();
+        let files = PrefetchQueue::start(runtime.client.clone(), downloads.clone());
         let runner = JobRunner {
+            poll_interval: super::create_poll_interval(&runtime.client).period(),
+            downloads,
             runtime,
             traces,
             late_pool: ComputePool::new(core_count.try_into().expect("core_count is positive")),
@@ -117,7 +123,14 @@ impl ExecutionQueue {
         let task = async move {
             job_receiver.for_each_concurrent(core_count, |job| runner.run_on_core(job)).await
         };
-        Self { jobs, late_jobs, results, inputs, _task: AbortOnDropHandle::new(tokio::spawn(task)) }
+        Self {
+            jobs,
+            late_jobs,
+            results,
+            inputs,
+            files,
+            _task: AbortOnDropHandle::new(tokio::spawn(task)),
+        }
     }
 
     /// Queues one attempt, so that a job that keeps failing holds no core.
@@ -138,6 +151,7 @@ impl ExecutionQueue {
             token,
             cancellation,
         });
+        self.files.push_job(&job.spec.fields, &job.token);
         self.jobs.unbounded_send(job.clone()).expect("the execution task panicked");
         ExecutionGuard(job)
     }
@@ -154,6 +168,7 @@ impl ExecutionQueue {
 }
 
 struct JobRunner {
+    downloads: Arc<DownloadCache>,
     runtime: Arc<WorkerRuntime>,
     traces: TraceWriter,
     /// Runs the late jobs, because a paused job keeps its thread in the runtime's pool.
@@ -161,13 +176,14 @@ struct JobRunner {
     late_jobs: watch::Receiver<Vec<Arc<Attempt>>>,
     /// Each running job has one permit.
     cores: Semaphore,
+    poll_interval: Duration,
     result_sender: UnboundedSender<ExecutionResult>,
 }
 
 impl JobRunner {
-    /// Runs `job`. While it is unclaimed and past its checking time, it pauses for one late job at a
-    /// time, so a core has at most two jobs in memory and repeats no work. If `job` is then claimed,
-    /// the late job pauses until another core is free.
+    /// Runs `job`. Past its checking time it pauses for one late job at a time, so a core has at most
+    /// two jobs in memory and repeats no work. While `job` is claimed and no other core is free, the
+    /// two alternate. The time slices of `job` double, because the late job may be slow too.
     async fn run_on_core(&self, job: Arc<Attempt>) {
         let _core = self.cores.acquire().await;
         if !job.try_start() {
@@ -177,18 +193,25 @@ impl JobRunner {
         if timeout(job.checking_time, &mut run).await.is_ok() {
             return;
         }
-        let mut late_jobs = self.late_jobs.clone();
+        let (mut late_jobs, overrun_start) = (self.late_jobs.clone(), Instant::now());
         loop {
             let late_job = tokio::select! {
                 biased;
                 () = &mut run => return,
-                Some(late_job) = self.wait_for_late_job(&job) => late_job,
+                Some(late_job) = self.wait_for_late_job(&job, overrun_start) => late_job,
             };
             let mut late_run = pin!(self.run_attempt(&late_job, &self.late_pool));
-            let mut second_core = None;
+            let (mut second_core, late_slice) = (None, self.get_time_slice(&late_job));
+            // A job that is claimed during its pause resumes at once.
+            let first_slice = if job.has_claim.load(Relaxed) { late_slice } else { Duration::ZERO };
+            let (mut slice, mut slice_end, mut is_late_slice) =
+                (late_slice, Instant::now() + first_slice, true);
             loop {
-                let [running_job, paused_job] =
-                    if job.has_claim.load(Relaxed) { [&job, &late_job] } else { [&late_job, &job] };
+                let [running_job, paused_job] = if job.has_claim.load(Relaxed) && !is_late_slice {
+                    [&job, &late_job]
+                } else {
+                    [&late_job, &job]
+                };
                 match second_core {
                     Some(_) => paused_job.cancellation.resume(),
                     None => paused_job.cancellation.pause(),
@@ -205,19 +228,39 @@ impl JobRunner {
                     }
                     () = &mut late_run => break job.cancellation.resume(),
                     Ok(core) = self.cores.acquire(), if needs_core => second_core = Some(core),
+                    () = sleep_until(slice_end), if needs_core => {
+                        is_late_slice = !is_late_slice;
+                        if is_late_slice {
+                            slice *= 2;
+                        }
+                        slice_end = Instant::now() + if is_late_slice { late_slice } else { slice };
+                    }
                     Ok(()) = late_jobs.changed() => {}
                 }
             }
         }
     }
 
-    /// Takes the first late job that has not started, as soon as `running_job` is unclaimed.
-    async fn wait_for_late_job(&self, running_job: &Attempt) -> Option<Arc<Attempt>> {
+    fn get_time_slice(&self, late_job: &Attempt) -> Duration {
+        late_job.checking_time.max(self.poll_interval)
+    }
+
+    /// Takes the first late job that has not started. If `running_job` is claimed, its pause costs
+    /// extensions, so the late job's time slice must not exceed the time since `overrun_start`.
+    async fn wait_for_late_job(
+        &self,
+        running_job: &Attempt,
+        overrun_start: Instant,
+    ) -> Option<Arc<Attempt>> {
         let mut late_jobs = self.late_jobs.clone();
         loop {
-            if !running_job.has_claim.load(Relaxed)
-                && let Some(job) = late_jobs.borrow().iter().find(|job| job.try_start())
-            {
+            let max_slice = match running_job.has_claim.load(Relaxed) {
+                true => overrun_start.elapsed(),
+                false => Duration::MAX,
+            };
+            let try_start =
+                |job: &&Arc<Attempt>| self.get_time_slice(job) <= max_slice && job.try_start();
+            if let Some(job) = late_jobs.borrow().iter().find(try_start) {
                 return Some(job.clone());
             }
             late_jobs.changed().await.ok()?;
@@ -225,7 +268,10 @@ impl JobRunner {
     }
 
     async fn run_attempt(&self, job: &Attempt, pool: &ComputePool) {
-        let result = job.token.run_until_cancelled(execute_job(&self.runtime, job, pool)).await;
+        let result = job
+            .token
+            .run_until_cancelled(execute_job(&self.runtime, &self.downloads, job, pool))
+            .await;
         let output = match result.filter(|_| !job.token.is_cancelled()) {
             None => return,
             Some(Ok(trace)) => Some((
@@ -237,12 +283,14 @@ impl JobRunner {
                 None
             }
         };
+        job.token.cancel();
         _ = self.result_sender.unbounded_send((job.id, output));
     }
 }
 
 async fn execute_job(
     runtime: &WorkerRuntime,
+    downloads: &DownloadCache,
     Attempt { id, spec, input, cancellation, .. }: &Attempt,
     pool: &ComputePool,
 ) -> Result<Trace, WorkerError> {
@@ -253,7 +301,9 @@ async fn execute_job(
     if let Some(trace) = spec.verify_saved_trace(full_spec) {
         return Ok(trace);
     }
-    let execution = runtime.load_execution_on_version(*id, full_spec, spec.machine_version).await?;
+    let execution = runtime
+        .load_execution_on_version(*id, full_spec, spec.machine_version, Some(downloads))
+        .await?;
     Ok(compute_trace(pool, execution, cancellation.clone()).await?)
 }
 

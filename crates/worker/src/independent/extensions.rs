@@ -2,26 +2,26 @@
 //! lacks the bond to challenge (C10).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use gerdt_client::{Client, ClientError, Signer, decode_rows};
 use gerdt_ledger::{ChainStates, JobStates};
-use gerdt_types::limits::MAX_QUERY_RANGE_COUNT;
+use gerdt_types::limits::{MAX_FEE_MULTIPLIER, MAX_QUERY_RANGE_COUNT};
 use gerdt_types::tables::{Accounts, ActiveProtocolVersion, Claims, Table};
-use gerdt_types::{Account, AccountId, Action, Amount, JobId, Lane, Parameters, TableRow};
+use gerdt_types::{Account, AccountId, Amount, JobId, Lane, Parameters, TableRow};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::budget::{Backlog, Budget, SpendingPlan};
 use super::challenges::RESEND_INTERVAL;
+use super::create_job_ranges;
 use crate::{requests::send_actions, view::CHALLENGE_ATTEMPT};
 
 /// Whether the claim on each lie of a [`Backlog`] may be sent.
 pub(super) type ClaimPermissions = BTreeMap<JobId, watch::Sender<bool>>;
 
-/// Limits the unexecuted jobs whose extension counts one plan reads, so that a large backlog does
-/// not delay the extension of a lie.
-const MAX_COUNTED_JOB_COUNT: usize = 128;
+/// An upper bound on the size of an extension, and on that of a claim without its trace.
+pub(super) const TRANSACTION_BASE_BYTES: u64 = 256;
 
 pub(super) struct FundingState {
     pub claim_lists: Vec<Vec<TableRow<Claims>>>,
@@ -30,18 +30,20 @@ pub(super) struct FundingState {
     pub account: Account,
 }
 
-/// Reads the claims on each of `claimed_ids`, the extension counts of `counted_ids`, and `account`.
+/// Reads the claims on each of `claimed_ids`, the extension counts of the sorted `counted_ids`, and
+/// `account`.
 pub(super) async fn fetch_funding_state(
     client: &Client,
     claimed_ids: &[JobId],
     counted_ids: &[JobId],
     account: AccountId,
 ) -> Result<FundingState, ClientError> {
-    let ranges = counted_ids.iter().map(JobStates::get_prefix_range);
-    let ranges = ranges.chain(claimed_ids.iter().map(Claims::get_prefix_range));
+    let ranges = create_job_ranges::<JobStates>(counted_ids);
+    let state_range_count = ranges.len();
+    let ranges = ranges.into_iter().chain(claimed_ids.iter().map(Claims::get_prefix_range));
     let ranges = ranges.chain([Accounts::get_prefix_range(&account)]).collect();
     let rows = client.read_ranges(ranges).await?.value;
-    let (state_rows, rows) = rows.split_at(counted_ids.len());
+    let (state_rows, rows) = rows.split_at(state_range_count);
     let states = decode_rows::<JobStates>(&state_rows.concat())?;
     let record = if counted_ids.len() + claimed_ids.len() < MAX_QUERY_RANGE_COUNT {
         decode_rows::<Accounts>(&rows[claimed_ids.len()])?.pop().map(|row| row.1)
@@ -60,39 +62,37 @@ pub(super) async fn fetch_funding_state(
 struct SpendingPlanner {
     core_count: u64,
     /// The account's `fees_paid` when this process first read it.
-    initial_fees: Option<Amount>,
+    initial_fees: OnceLock<Amount>,
 }
 
 impl SpendingPlanner {
-    fn create_budget(
-        &mut self,
-        account: &Account,
-        rules: &Parameters,
-        surcharge: Amount,
-    ) -> Budget {
+    fn create_budget(&self, account: &Account, rules: &Parameters, surcharge: Amount) -> Budget {
         let &Account { balance, fees_paid, .. } = account;
         Budget {
             balance: balance.0,
-            new_fees: fees_paid.0.saturating_sub(self.initial_fees.get_or_insert(fees_paid).0),
+            new_fees: fees_paid.0.saturating_sub(self.initial_fees.get_or_init(|| fees_paid).0),
             min_bond: rules.min_bond,
             // An extension is shorter than 1 KiB.
             extension_fee: (rules.min_fee_per_kib + surcharge).0,
+            max_extension_fee: (rules.min_fee_per_kib.0
+                * MAX_FEE_MULTIPLIER
+                * TRANSACTION_BASE_BYTES)
+                .div_ceil(1024),
             core_count: self.core_count,
             watch_cores: rules.watch_cores,
         }
     }
 
     async fn fetch_plan(
-        &mut self,
+        &self,
         client: &Client,
         account: AccountId,
         mut backlog: Backlog,
     ) -> Result<SpendingPlan, ClientError> {
         let lie_ids = Vec::from_iter(backlog.lies.iter().map(|lie| lie.id));
-        backlog.sort_by_limit();
-        let unexecuted_jobs = backlog.unexecuted_jobs.iter().take(MAX_COUNTED_JOB_COUNT);
-        let counted_ids =
-            Vec::from_iter(backlog.lies.iter().chain(unexecuted_jobs).map(|job| job.id));
+        let mut counted_ids = lie_ids.clone();
+        counted_ids.extend(backlog.unexecuted_jobs.iter().map(|job| job.id));
+        counted_ids.sort_unstable();
         let (version, rules, chain, funding) = tokio::try_join!(
             client.get_row::<ActiveProtocolVersion>(&()),
             client.fetch_parameters(),
@@ -123,27 +123,54 @@ pub(super) async fn repeat_extensions(
     client: Client,
     signer: Arc<Signer>,
     core_count: u64,
+    backlogs: watch::Receiver<(Backlog, ClaimPermissions)>,
+) {
+    let planner = SpendingPlanner { core_count, initial_fees: OnceLock::new() };
+    let [lies, unexecuted_jobs] = [PlanScope::Lies, PlanScope::UnexecutedJobs]
+        .map(|scope| repeat_plans(&client, &signer, &planner, scope, backlogs.clone()));
+    tokio::join!(lies, unexecuted_jobs);
+}
+
+/// The part of each plan that a loop applies. The lies' part does not depend on the unexecuted
+/// jobs, so it does not wait for the extension counts of a large backlog.
+#[derive(Clone, Copy)]
+enum PlanScope {
+    Lies,
+    UnexecutedJobs,
+}
+
+async fn repeat_plans(
+    client: &Client,
+    signer: &Signer,
+    planner: &SpendingPlanner,
+    scope: PlanScope,
     mut backlogs: watch::Receiver<(Backlog, ClaimPermissions)>,
 ) {
-    let (mut planner, mut last_counts) =
-        (SpendingPlanner { core_count, initial_fees: None }, (0, 0));
+    let mut last_counts = (0, 0);
     loop {
-        let ((backlog, permissions), resend_time) =
+        let ((mut backlog, mut permissions), resend_time) =
             (backlogs.borrow_and_update().clone(), Instant::now() + RESEND_INTERVAL);
+        match scope {
+            PlanScope::Lies => backlog.unexecuted_jobs.clear(),
+            PlanScope::UnexecutedJobs => permissions.clear(),
+        }
         let mut skipped_ids = BTreeSet::from_iter(backlog.unexecuted_jobs.iter().map(|job| job.id));
-        if !(backlog.lies.is_empty() && backlog.unexecuted_jobs.is_empty())
-            && let Ok(SpendingPlan { deferred_claims, extensions: actions }) =
-                planner.fetch_plan(&client, signer.get_account(), backlog).await
+        if !(permissions.is_empty() && skipped_ids.is_empty())
+            && let Ok(SpendingPlan { deferred_claims, extensions: mut actions }) =
+                planner.fetch_plan(client, signer.get_account(), backlog).await
         {
-            for (id, permission) in permissions {
-                permission.send_replace(!deferred_claims.contains(&id));
+            for (id, permission) in &permissions {
+                permission.send_replace(!deferred_claims.contains(id));
             }
-            actions.iter().filter_map(Action::get_job).for_each(|id| _ = skipped_ids.remove(&id));
+            actions.retain(|action| {
+                let id = action.get_job().expect("an extension has a job");
+                skipped_ids.remove(&id) || permissions.contains_key(&id)
+            });
             let counts = (actions.len(), skipped_ids.len());
             if counts != (0, 0) && std::mem::replace(&mut last_counts, counts) != counts {
                 log_counts(counts);
             }
-            let send = send_actions(&client, &signer, actions, CHALLENGE_ATTEMPT);
+            let send = send_actions(client, signer, actions, CHALLENGE_ATTEMPT);
             if counts.0 > 0 {
                 _ = timeout_at(Instant::now() + RESEND_INTERVAL, send).await;
             }
@@ -174,7 +201,7 @@ mod mock;
 #[cfg(test)]
 mod tests {
     use super::{mock::*, *};
-    use gerdt_types::{Expiry, Transaction, encode};
+    use gerdt_types::{Action, Expiry, Transaction, encode};
     use std::sync::atomic::{AtomicBool, Ordering};
 
     #[tokio::test]
@@ -206,8 +233,17 @@ mod tests {
     }
 
     #[test]
+    fn an_extension_is_within_the_base_size() {
+        let (signer, chain_id) = (create_signer(0), create_genesis().compute_chain_id());
+        let action = Action::ExtendWindow { job: JobId { batch: 0, index: 0 }, deadline_height: 1 };
+        let (principal, expiry) = (Some(signer.get_account()), Some(Expiry { height: 1, salt: 0 }));
+        let transaction = Transaction::sign(&chain_id, &signer.key, principal, expiry, action);
+        assert!(encode(&transaction).len() as u64 <= TRANSACTION_BASE_BYTES);
+    }
+
+    #[test]
     fn new_fees_exclude_bonds_withdrawals_and_earlier_fees() {
-        let mut planner = SpendingPlanner { core_count: 1, initial_fees: None };
+        let planner = SpendingPlanner { core_count: 1, initial_fees: OnceLock::new() };
         for (balance, bonded, fees_paid, expected) in [
             (100_000, 0, 500, 0),
             (40_000, 60_000, 500, 0),

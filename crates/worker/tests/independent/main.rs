@@ -5,6 +5,7 @@
 mod mock;
 
 mod decoys;
+mod downloads;
 mod inputs;
 mod leases;
 mod outages;
@@ -135,8 +136,7 @@ impl Fixture {
         self.apply_actions(OWNER, numbers.flat_map(|batch| create_batch_actions(batch, &jobs)));
     }
 
-    /// Makes the executor claim `payout`, of which 42 is right.
-    fn claim_payout(&self, job: JobId, payout: u64) {
+    fn create_claim(&self, job: JobId, payout: u64) -> Action {
         let spec = self.network.chain.lock().get_state().get_row::<JobSpecs>(&job);
         let (program, spec) = (Program::from_elf(&self.elf).unwrap(), spec.unwrap().unwrap());
         let mut machine = Machine::new(program.into(), &spec.to_machine_config(), None).unwrap();
@@ -144,7 +144,12 @@ impl Fixture {
         let mut terminal_state = machine.get_terminal_state().unwrap();
         terminal_state.payout = payout;
         let trace = TraceReference::Full(Trace { checkpoints: vec![], terminal_state }.into());
-        self.apply_actions(EXECUTOR, [Action::Claim { job, trace, shards: None }]);
+        Action::Claim { job, trace, shards: None }
+    }
+
+    /// Makes the executor claim `payout`, of which 42 is right.
+    fn claim_payout(&self, job: JobId, payout: u64) {
+        self.apply_actions(EXECUTOR, [self.create_claim(job, payout)]);
         assert_eq!(self.get_job(job).claim_count, 1);
     }
 

@@ -69,11 +69,19 @@ async fn a_restart_reserves_only_the_remaining_extensions() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue bond-takes-reserve")]
 async fn a_bond_leaves_the_extensions_of_a_later_lie() {
+    assert_bond_leaves_reserve(2).await;
+}
+
+#[tokio::test]
+async fn a_bond_leaves_the_extensions_of_a_job_that_is_not_admitted_yet() {
+    assert_bond_leaves_reserve(1).await;
+}
+
+async fn assert_bond_leaves_reserve(job_count: usize) {
     let (fixture, specs) = start_chain(1050).await;
     let chain = &fixture.network.chain;
-    fixture.apply_actions(OWNER, create_batch_actions(0, &specs));
+    fixture.apply_actions(OWNER, create_batch_actions(0, &specs[..job_count]));
     fixture.claim_payout(JOB, 7);
     let deadline_height = fixture.get_job(JOB).window_deadline_height.unwrap();
     let mut watcher = fixture.start_watcher(&[]).await;
@@ -88,6 +96,60 @@ async fn a_bond_leaves_the_extensions_of_a_later_lie() {
     let balance = chain.get_state().get_row::<tables::Accounts>(&account).unwrap().unwrap().balance;
     assert!(
         balance >= chain.genesis.parameters.min_bond,
-        "known issue bond-takes-reserve: the balance {balance} is below the price of all extensions"
+        "the balance {balance} is below the price of all extensions"
     );
+}
+
+#[tokio::test]
+async fn a_bond_needs_no_reserve_before_protocol_version_5() {
+    let mut genesis = Genesis { protocol_version: 4, ..create_genesis() };
+    let Parameters { min_bond, limit_to_bond_ratio, .. } = genesis.parameters;
+    genesis.balances.insert(create_signer(WATCHER).get_account(), Amount(min_bond.0 * 21 / 2));
+    let fixture = Fixture::start_with_genesis(genesis).await;
+    let role = Role::Executor;
+    let action = Action::RegisterWorker { role, slot_count: 1, core_count: 1, machine_version: 2 };
+    fixture.apply_actions(EXECUTOR, [action]);
+    let limit = Amount(9 * min_bond.0 * limit_to_bond_ratio);
+    let spec = JobSpec { limit, ..fixture.create_spec(0, SELECTED_BENEFICIARY) };
+    let mut actions = create_batch_actions(0, &[spec]);
+    let Action::CreateBatch(batch) = &mut actions[0] else { unreachable!() };
+    batch.machine_version = 2;
+    fixture.apply_actions(OWNER, actions);
+    fixture.claim_payout(JOB, 7);
+    let _watcher = fixture.start_watcher(&[]).await;
+    fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
+    assert_eq!(fixture.get_job(JOB).claim_count, 2);
+}
+
+#[tokio::test]
+async fn earlier_extensions_of_a_large_backlog_do_not_cost_the_reserve() {
+    const JOB_COUNT: u32 = 200;
+    let (fixture, _) = start_chain(1100).await;
+    let chain = &fixture.network.chain;
+    let registration = Action::RegisterWorker {
+        role: Role::Executor,
+        slot_count: 256,
+        core_count: 256,
+        machine_version: gerdt_vm::MACHINE_VERSION,
+    };
+    fixture.apply_actions(EXECUTOR, [registration]);
+    fixture.submit_batches(0..1, JOB_COUNT + 1, SELECTED_BENEFICIARY);
+    let jobs = Vec::from_iter((0..JOB_COUNT).map(|index| JobId { index, ..JOB }));
+    let claims = Vec::from_iter(jobs.iter().map(|&job| fixture.create_claim(job, 42)));
+    fixture.apply_actions(EXECUTOR, claims);
+    let get_deadline = |job| fixture.get_job(job).window_deadline_height.unwrap();
+    let create_extension = |&job| Action::ExtendWindow { job, deadline_height: get_deadline(job) };
+    // The ninth extensions of all jobs cost more than the watcher's balance.
+    for _ in 0..8 {
+        fixture.apply_actions(OWNER, Vec::from_iter(jobs.iter().map(create_extension)));
+    }
+    let deadline_height = get_deadline(JOB);
+    while chain.lock().get_height() + 1 < deadline_height {
+        chain.lock().produce_block();
+    }
+    fixture.block_reads(|range| range.start[0] == Programs::ID);
+    let _watcher = fixture.start_watcher(&[]).await;
+    fixture.include_next(|action| action.get_job() == Some(jobs[135])).await;
+    let balance = fixture.network.get_balance(create_signer(WATCHER).get_account());
+    assert!(balance >= chain.lock().genesis.parameters.min_bond, "the balance is {balance}");
 }

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::{sync::mpsc, time::Instant};
 
 use super::*;
 
@@ -52,15 +52,18 @@ fn block_file(path: PathBuf) -> BlockedFile {
     BlockedFile { path, _sender: sender }
 }
 
-/// Returns the time from the lie to its challenge.
-async fn assert_lie_is_challenged(fixture: &Fixture, file: &BlockedFile) -> Duration {
+/// Returns the time for which this thread has run or waited for a core.
+fn read_runnable_time() -> Duration {
+    let fields = fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    fields.split(' ').take(2).map(|field| Duration::from_nanos(field.parse().unwrap())).sum()
+}
+
+async fn assert_lie_is_challenged(fixture: &Fixture, file: &BlockedFile) {
     fixture.claim_payout(JOB, 7);
-    let start_time = std::time::Instant::now();
     fixture.include_next(|action| matches!(action, Action::Claim { .. })).await;
     let is_blocked = file.path.metadata().is_ok_and(|metadata| metadata.file_type().is_fifo());
     assert!(is_blocked, "the challenge has waited for {}", file.path.display());
     assert_eq!(fixture.get_job(JOB).status, JobStatus::Disputed);
-    start_time.elapsed()
 }
 
 #[tokio::test]
@@ -72,7 +75,10 @@ async fn the_verdict_on_another_job_does_not_delay_a_challenge() {
     let file = block_file(fixture.get_verdict_path(0));
     fixture.claim_payout(OTHER_JOB, 42);
     fixture.settle_job(OTHER_JOB);
-    let delay = assert_lie_is_challenged(&fixture, &file).await;
+    let (start_time, start_runnable_time) = (Instant::now(), read_runnable_time());
+    assert_lie_is_challenged(&fixture, &file).await;
+    // This thread runs the watcher and the validators, so the rest is their timers and blocking calls.
+    let delay = start_time.elapsed().saturating_sub(read_runnable_time() - start_runnable_time);
     assert!(delay <= Duration::from_secs(3), "the challenge was sent after {delay:?}");
 
     // The verdict has been counted but is never written, as if the process were killed.

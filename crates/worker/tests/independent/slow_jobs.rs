@@ -6,11 +6,11 @@ use super::*;
 
 const NEXT_JOB: JobId = JobId { index: 1, ..JOB };
 
-const ENDLESS_STEP_COUNT: u64 = 1 << 42;
+pub const ENDLESS_STEP_COUNT: u64 = 1 << 42;
 
 /// Starts a chain with `N` jobs, each with a checking time of one block. A job with a step count
 /// loops for that many steps in a program of its own.
-async fn submit_jobs<const N: usize>(step_counts: [Option<u64>; N]) -> Fixture {
+pub async fn submit_jobs<const N: usize>(step_counts: [Option<u64>; N]) -> Fixture {
     let mut genesis = create_genesis();
     genesis.parameters.steps_per_block = 1 << 40;
     let fixture = Fixture::start_with_genesis(genesis).await;
@@ -44,7 +44,7 @@ async fn is_next_job_extended(fixture: &Fixture, watcher: &mut RunningWatcher) -
     };
     tokio::select! {
         () = check => false,
-        () = fixture.include_next(|action| matches!(action, Action::ExtendWindow { .. })) => true,
+        () = fixture.include_next(|action| matches!(action, Action::ExtendWindow { job: NEXT_JOB, .. })) => true,
     }
 }
 
@@ -59,16 +59,27 @@ async fn an_unclaimed_slow_job_costs_no_extension_of_a_fast_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue slow-jobs-drain-watcher")]
 async fn a_claimed_slow_job_costs_no_extension_of_a_fast_one() {
     let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT), None]).await;
     [JOB, NEXT_JOB].into_iter().for_each(|job| fixture.claim_payout(job, 42));
     let mut watcher = fixture.start_watcher(&[]).await;
-    // Ten polls pass.
-    tokio::time::sleep(Duration::from_secs(2)).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    assert!(!is_next_job_extended(&fixture, &mut watcher).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue slow-jobs-drain-watcher")]
+async fn a_claimed_slow_job_costs_the_watcher_only_transaction_fees() {
+    let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT)]).await;
+    fixture.claim_payout(JOB, 42);
+    let _watcher = fixture.start_watcher(&[]).await;
+    for _ in 0..limits::MAX_EXTENSION_COUNT {
+        fixture.include_extension().await;
+    }
+    let cost = BALANCE - fixture.network.get_balance(create_signer(WATCHER).get_account());
     assert!(
-        !is_next_job_extended(&fixture, &mut watcher).await,
-        "known issue slow-jobs-drain-watcher: the watcher has paid for the fast job"
+        cost < Amount::from_units(1),
+        "known issue slow-jobs-drain-watcher: it has paid {cost}"
     );
 }
 
@@ -90,16 +101,19 @@ async fn a_paused_job_resumes_when_it_is_claimed_or_the_other_job_ends() {
     }
 }
 
-/// Returns a flag that is set when the program of `job` is read.
+/// Returns a flag that is set when `job` reads its program. A prefetch, which reads several, fails.
 fn create_start_flag(fixture: &Fixture, job: JobId) -> Arc<AtomicBool> {
     let spec = fixture.network.chain.lock().get_state().get_row::<JobSpecs>(&job);
     let key = Programs::encode_key(&spec.unwrap().unwrap().program);
     let has_started = Arc::new(AtomicBool::new(false));
     let flag = has_started.clone();
-    fixture.block_reads(move |range| {
-        flag.fetch_or(range.contains(&key), Ordering::Relaxed);
-        false
-    });
+    fixture.network.set_all_faults(Fault::Forge(Arc::new(move |chain, query| {
+        if query.ranges.iter().filter(|range| range.start[0] == Programs::ID).count() > 1 {
+            return Vec::new();
+        }
+        flag.fetch_or(query.ranges.iter().any(|range| range.contains(&key)), Ordering::Relaxed);
+        encode(&chain.create_reply(chain.get_height(), query))
+    })));
     has_started
 }
 

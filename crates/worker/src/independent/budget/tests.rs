@@ -12,7 +12,7 @@ fn create_job(index: u32, bond: u64) -> BacklogJob {
     let spec = Workload::default().create_job_spec("a".into(), "b".into(), limit);
     let terms = Parameters::for_devnet().compute_job_terms(3, &spec, Default::default());
     let terms = JobTerms { replay_share: Amount::ZERO, bond: Amount(bond), ..terms };
-    BacklogJob { id, due_height: Some(9), limit, terms, earlier_count: 0 }
+    BacklogJob { id, due_height: Some(9), limit, terms, earlier_count: 0, claim_size_kib: 1 }
 }
 
 fn create_budget(balance: u64, extension_fee: u64) -> Budget {
@@ -21,6 +21,7 @@ fn create_budget(balance: u64, extension_fee: u64) -> Budget {
         new_fees: 0,
         min_bond: MIN_BOND,
         extension_fee,
+        max_extension_fee: extension_fee,
         core_count: 1,
         watch_cores: 1,
     }
@@ -52,7 +53,7 @@ fn simulate_windows(budget: &mut Budget, mut backlog: Backlog, rng: &mut StdRng)
                 && job.earlier_count < MAX_EXTENSION_COUNT
         });
         backlog.lies.retain_mut(|lie| {
-            let claim_cost = lie.terms.bond.0 + budget.extension_fee;
+            let claim_cost = lie.terms.bond.0 + lie.claim_size_kib * budget.extension_fee;
             if !plan.deferred_claims.contains(&lie.id)
                 && try_allocate(&mut budget.balance, claim_cost)
             {
@@ -109,12 +110,15 @@ fn unexecuted_jobs_leave_the_extensions_of_a_later_lie_and_their_fees() {
 }
 
 #[test]
-fn no_claim_is_deferred_if_it_is_the_only_one_or_all_bonds_are_funded() {
+fn no_claim_is_deferred_if_no_other_lie_could_be_funded_or_all_bonds_leave_the_reserve() {
     for seed in 0..1000 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let lies = create_random_jobs(0..rng.random_range(1..5), rng);
-        let total_cost = lies.iter().map(|lie| compute_claim_cost(&lie.terms)).sum();
-        let balance = if lies.len() == 1 { rng.random_range(0..=total_cost) } else { total_cost };
+        let reserve = 2560 + 16;
+        let total_cost =
+            lies.iter().map(|lie| compute_claim_cost(&lie.terms)).sum::<u64>() + reserve;
+        let is_low = lies.len() == 1 && rng.random_bool(0.5);
+        let balance = if is_low { rng.random_range(0..2 * reserve) } else { total_cost };
         let plan = create_budget(balance, 1).plan_spending(Backlog { lies, ..Backlog::default() });
         assert_eq!(plan.deferred_claims, BTreeSet::new(), "seed {seed}");
         assert!(balance < total_cost || plan.extensions.is_empty(), "seed {seed}");
@@ -123,11 +127,15 @@ fn no_claim_is_deferred_if_it_is_the_only_one_or_all_bonds_are_funded() {
 
 #[test]
 fn an_unaffordable_bond_does_not_release_the_funds_of_another() {
-    for (balance, expected) in [(2560 + 6500 + 9, &[1][..]), (2560 + 6500 + 10, &[1, 2])] {
+    let cost = 2 * 2560 + 6500;
+    for (balance, expected) in [(cost + 9, &[1][..]), (cost + 10, &[1, 2])] {
         let lies = vec![create_job(0, 6400), create_job(1, 100_000)];
-        let backlog =
-            Backlog { lies, unexecuted_jobs: vec![create_job(2, 6400)], max_replay_share: None };
-        let plan = create_budget(balance, 0).plan_spending(backlog);
+        let backlog = Backlog {
+            lies,
+            unexecuted_jobs: vec![create_job(2, 6400)],
+            max_replay_share: Some(Amount::ZERO),
+        };
+        let plan = Budget { new_fees: 2560, ..create_budget(balance, 0) }.plan_spending(backlog);
         assert_eq!(list_extended_indexes(&plan), expected);
     }
 }
@@ -150,8 +158,9 @@ fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
         (2, 2, Some(9999), 0, 10_000, &[2, 1, 0]),
         (2, 2, Some(9999), 0, 5010, &[2]),
         (2, 2, Some(0), 1, 10_000, &[2, 1]),
-        (2, 2, None, 1, 6510, &[2]),
-        (2, 2, Some(0), 1, 6510, &[]),
+        (2, 2, None, 1, 6500 + 2560, &[2, 1]),
+        (2, 2, None, 1, 6500 + 2559, &[0, 2, 1]),
+        (2, 2, Some(0), 1, 2560 + 2560, &[0]),
         (1, 64, Some(0), 1, 6400, &[0, 2]),
         (2, 2, Some(0), 1, 10, &[0]),
     ] {
@@ -171,4 +180,43 @@ fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
     for balance in [100_000, 40_000] {
         assert_eq!(create_budget(balance, 0).plan_spending(backlog.clone()).extensions.len(), 3);
     }
+}
+
+#[test]
+fn every_balance_for_the_extensions_of_two_lies_stops_a_later_one() {
+    for seed in 0..1000 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut budget = create_budget(2 * (2560 + 16) + rng.random_range(0..20_000), 1);
+        for _ in 0..2 {
+            let backlog = Backlog { lies: create_random_jobs(0..1, rng), ..Backlog::default() };
+            assert_eq!(simulate_windows(&mut budget, backlog, rng), 0, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn unexecuted_jobs_leave_the_highest_surcharge_on_a_found_lie_and_a_later_one() {
+    for seed in 0..200 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut budget = Budget { max_extension_fee: 60, ..create_budget(12_000, 1) };
+        let (lie, is_found) = (create_job(0, 100_000), rng.random_bool(0.5));
+        let backlog = Backlog {
+            max_replay_share: (!is_found).then_some(Amount::ZERO),
+            lies: Vec::from_iter(is_found.then_some(BacklogJob { due_height: None, ..lie })),
+            unexecuted_jobs: vec![create_job(1, 6400)],
+        };
+        while !budget.plan_spending(backlog.clone()).extensions.is_empty() {
+            assert!(pay_extension(&mut budget, &mut backlog.unexecuted_jobs[0].clone()));
+        }
+        budget.extension_fee = rng.random_range(2..=budget.max_extension_fee);
+        let backlog = Backlog { lies: vec![lie], ..Backlog::default() };
+        assert_eq!(simulate_windows(&mut budget, backlog, rng), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_lie_is_extended_if_a_surcharge_makes_its_claim_unaffordable() {
+    let lies = vec![BacklogJob { claim_size_kib: 32, ..create_job(0, 3200) }];
+    let (backlog, rng) = (Backlog { lies, ..Backlog::default() }, &mut StdRng::seed_from_u64(0));
+    assert_eq!(simulate_windows(&mut create_budget(3300, 10), backlog, rng), 0);
 }
