@@ -18,7 +18,7 @@ Before, 1 of the 40 did.
 
 **Cost.** A submission of several claims queues once more, and one of several challenges syncs once more.
 
-**Limit.** A flood that outruns one signature check per request still closes some claims of its address. [Reads have no exemption](read-flood-finalizes-lie.md).
+**Limit.** A flood that outruns one signature check per request still closes some claims of its address, unless they have [a credential](read-flood-finalizes-lie.md).
 
 **Tests.** `a_request_that_waits_for_a_thread_survives_a_flood_from_its_address`, `a_request_that_waits_for_a_thread_survives_connections_from_its_address`,
 `a_flood_of_forged_claims_evicts_neither_valid_claims_nor_a_new_connection`.

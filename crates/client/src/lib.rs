@@ -9,6 +9,7 @@ mod authorization;
 mod batch;
 mod change_log;
 mod config;
+mod credentials;
 mod error;
 mod evidence;
 pub mod files;
@@ -72,6 +73,8 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// Whether a read asks a starting or overloaded validator again, until `timeout`.
     pub retries_refused_reads: bool,
+    /// Signs a credential for each request, which validators then queue apart from others of this address.
+    pub credential_signer: Option<Signer>,
 }
 
 impl Default for ClientOptions {
@@ -83,6 +86,7 @@ impl Default for ClientOptions {
             requires_height_file: true,
             timeout: Duration::from_secs(20),
             retries_refused_reads: false,
+            credential_signer: None,
         }
     }
 }
@@ -99,6 +103,7 @@ struct SharedState {
     timeout: Duration,
     retries_refused_reads: bool,
     transport: transport::Transport,
+    credentials: Option<credentials::CredentialCache>,
     certificates: Mutex<finality::CertificateCache>,
     floor: height::HeightFloor,
     /// When a storage request to each URL last timed out.
@@ -119,6 +124,7 @@ impl Client {
             requires_height_file,
             timeout,
             retries_refused_reads,
+            credential_signer,
         } = options;
         let current_format = AmountFormat::get_current();
         if genesis.get_amount_format() != Ok(current_format) {
@@ -134,6 +140,8 @@ impl Client {
         });
         let shared = SharedState {
             transport: transport::Transport::new(&validator_urls, &genesis.validators)?,
+            credentials: credential_signer
+                .map(|signer| credentials::CredentialCache::new(chain_id, signer)),
             certificates: certificates.into(),
             floor: height::HeightFloor::new(height_file.transpose()?),
             last_cross_check: Mutex::default(),

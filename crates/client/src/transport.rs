@@ -5,7 +5,7 @@ use bytes::Bytes;
 use gerdt_dns::NameResolver;
 use gerdt_types::{
     DecodeError, ValidatorSet,
-    api::{BINARY_CONTENT_TYPE, NodeStatus, STATUS_PATH},
+    api::{BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, NodeStatus, STATUS_PATH},
 };
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -190,6 +190,19 @@ impl Transport {
 }
 
 impl Client {
+    fn create_request(
+        &self,
+        method: Method,
+        rpc_url: &str,
+        path: &str,
+    ) -> Result<RequestBuilder, ReplyError> {
+        let request = self.shared.transport.create_request(method, rpc_url, path)?;
+        Ok(match &self.shared.credentials {
+            Some(credentials) => request.header(CREDENTIAL_HEADER, credentials.get_header(rpc_url)),
+            None => request,
+        })
+    }
+
     /// Returns the URL of the validator that currently receives every request first.
     pub fn get_primary_url(&self) -> String {
         let endpoints = self.shared.transport.endpoints.lock();
@@ -203,7 +216,7 @@ impl Client {
 
     /// Returns the unproven report of the validator at `url` about itself.
     pub async fn fetch_node_status_from(&self, url: &str) -> Result<NodeStatus, ReplyError> {
-        let request = self.shared.transport.create_request(Method::GET, url, STATUS_PATH)?;
+        let request = self.create_request(Method::GET, url, STATUS_PATH)?;
         let response = self.shared.transport.send_request(request.timeout(STATUS_TIMEOUT)).await?;
         let body = read_reply(response, MAX_STATUS_BYTES).await?;
         serde_json::from_slice(&body).map_err(|error| DecodeError(error.to_string()).into())
@@ -218,7 +231,7 @@ impl Client {
         body: Bytes,
         max_bytes: usize,
     ) -> Result<Vec<u8>, ReplyError> {
-        let request = self.shared.transport.create_request(Method::POST, rpc_url, path)?;
+        let request = self.create_request(Method::POST, rpc_url, path)?;
         let request = request.header(reqwest::header::CONTENT_TYPE, BINARY_CONTENT_TYPE);
         read_reply(self.shared.transport.send_request(request.body(body)).await?, max_bytes).await
     }

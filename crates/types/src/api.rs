@@ -8,6 +8,7 @@ use crate::{certificate::FinalityProof, proof::RangeProof};
 use std::collections::BTreeMap;
 
 pub use crate::component_states::ComponentStates;
+pub use crate::credential::{CREDENTIAL_HEADER, Credential};
 
 /// Selects the canonical encoding for a request and its reply.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";

@@ -12,6 +12,7 @@ mod block;
 pub mod certificate;
 mod changes;
 mod component_states;
+mod credential;
 mod currency;
 mod dispute;
 pub mod game;

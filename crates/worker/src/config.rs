@@ -101,6 +101,7 @@ impl WorkerConfig {
             // harmless: the ledger refuses an obsolete claim or move.
             syncs_height_file: false,
             requires_height_file: false,
+            credential_signer: Some(self.load_signer()?),
             ..ClientOptions::default()
         })
     }

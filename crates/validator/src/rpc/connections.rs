@@ -1,8 +1,10 @@
 //! The open connections, and which of them to close at a limit.
 //!
-//! The source with the most loses the one whose request or idle period is the oldest. A claim that awaits
-//! admission is exempt, because in a first-in, first-out queue the oldest request is the next to be served.
+//! The source with the most, and within it the largest group of a [`GroupKey`], loses the one whose request or idle
+//! period is the oldest. A claim that awaits admission is exempt, because in a first-in, first-out queue the oldest
+//! request is the next to be served.
 
+use super::credentials::GroupKey;
 use super::fairness::SourceQuota;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, HashMap};
@@ -58,6 +60,8 @@ pub(super) fn reset_request_age() {
 
 struct Entry {
     source: IpAddr,
+    /// The groups below `source`, if the last request had a credential.
+    credential_keys: Option<[GroupKey; 2]>,
     disconnection: CancellationToken,
     /// The start of the current request, task or idle period.
     start_time: Instant,
@@ -65,64 +69,109 @@ struct Entry {
     buffer_count: usize,
 }
 
-/// The sequence numbers of one source's connections.
+impl Entry {
+    fn list_group_keys(&self) -> impl Iterator<Item = GroupKey> + use<> {
+        std::iter::once(GroupKey::Address(self.source))
+            .chain(self.credential_keys.into_iter().flatten())
+    }
+}
+
+/// The sequence numbers of a group's connections that are in none of its subgroups.
 #[derive(Default)]
 struct SourceConnections {
     with_claim: BTreeSet<(ClaimStage, Instant, u64)>,
     without_claim: BTreeSet<(Instant, u64)>,
 }
 
+/// A group's connection count, whether its next connection to close lacks a claim, and that one's
+/// start time and number. The greatest is closed.
+type EvictionCandidate = (usize, bool, Reverse<Instant>, u64);
+
 impl SourceConnections {
     fn count_connections(&self) -> usize {
         self.with_claim.len() + self.without_claim.len()
     }
+
+    /// Claims exempt only half of the connections. Forged ones would otherwise get each new
+    /// connection closed before its request has arrived.
+    fn select_candidate(&self) -> Option<EvictionCandidate> {
+        let Self { with_claim, without_claim } = self;
+        let has_claim = with_claim.len() > without_claim.len();
+        let (start_time, number) = match has_claim {
+            true => with_claim.last().map(|&(_, start_time, number)| (start_time, number))?,
+            false => *without_claim.first()?,
+        };
+        Some((self.count_connections(), !has_claim, Reverse(start_time), number))
+    }
 }
 
+/// A group of connections. The subgroups of the root are the sources.
 #[derive(Default)]
 struct EvictionOrder {
-    sources: HashMap<IpAddr, SourceConnections>,
+    own_connections: SourceConnections,
+    subgroups: HashMap<GroupKey, EvictionOrder>,
+    /// Includes those of `subgroups`.
     connection_count: usize,
 }
 
 impl EvictionOrder {
     fn insert_entry(&mut self, number: u64, entry: &Entry) {
-        let connections = self.sources.entry(entry.source).or_default();
-        self.connection_count += usize::from(match entry.claim_stage {
-            Some(stage) => connections.with_claim.insert((stage, entry.start_time, number)),
-            None => connections.without_claim.insert((entry.start_time, number)),
+        self.update_group(entry.list_group_keys(), |connections| match entry.claim_stage {
+            Some(stage) => _ = connections.with_claim.insert((stage, entry.start_time, number)),
+            None => _ = connections.without_claim.insert((entry.start_time, number)),
         });
     }
 
     fn remove_entry(&mut self, number: u64, entry: &Entry) {
-        let Some(connections) = self.sources.get_mut(&entry.source) else { return };
-        self.connection_count -= usize::from(match entry.claim_stage {
-            Some(stage) => connections.with_claim.remove(&(stage, entry.start_time, number)),
-            None => connections.without_claim.remove(&(entry.start_time, number)),
+        self.update_group(entry.list_group_keys(), |connections| match entry.claim_stage {
+            Some(stage) => _ = connections.with_claim.remove(&(stage, entry.start_time, number)),
+            None => _ = connections.without_claim.remove(&(entry.start_time, number)),
         });
-        if connections.with_claim.is_empty() && connections.without_claim.is_empty() {
-            self.sources.remove(&entry.source);
+    }
+
+    /// Applies `update` to the group at `path`, and removes the groups that it leaves empty.
+    fn update_group(
+        &mut self,
+        mut path: impl Iterator<Item = GroupKey>,
+        update: impl FnOnce(&mut SourceConnections),
+    ) {
+        let Some(key) = path.next() else {
+            self.connection_count -= self.own_connections.count_connections();
+            update(&mut self.own_connections);
+            self.connection_count += self.own_connections.count_connections();
+            return;
+        };
+        let subgroup = self.subgroups.entry(key).or_default();
+        self.connection_count -= subgroup.connection_count;
+        subgroup.update_group(path, update);
+        self.connection_count += subgroup.connection_count;
+        if subgroup.connection_count == 0 {
+            self.subgroups.remove(&key);
+            // Each source could otherwise keep the table of thousands of former subgroups.
+            self.subgroups.shrink_to(4 * self.subgroups.len());
         }
     }
 
-    fn has_larger_source(&self, source: IpAddr) -> bool {
-        let own_count = self.sources.get(&source).map_or(0, SourceConnections::count_connections);
-        let max_count = own_count + MAX_SLOT_COUNT_DIFFERENCE;
-        self.sources.values().any(|connections| connections.count_connections() > max_count)
+    /// Returns whether a group on `path` has a sibling that exceeds it by over [`MAX_SLOT_COUNT_DIFFERENCE`].
+    fn has_larger_source(&self, mut path: impl Iterator<Item = GroupKey>) -> bool {
+        let direct_count = self.own_connections.count_connections();
+        let subgroup = path.next().map(|key| self.subgroups.get(&key));
+        let own_count =
+            subgroup.map_or(direct_count, |group| group.map_or(0, |group| group.connection_count));
+        let counts = self.subgroups.values().map(|group| group.connection_count);
+        counts.chain([direct_count]).any(|count| count > own_count + MAX_SLOT_COUNT_DIFFERENCE)
+            || subgroup.flatten().is_some_and(|group| group.has_larger_source(path))
     }
 
-    /// Claims exempt only half of a source's connections. Forged ones would otherwise get each new
-    /// connection closed before its request has arrived.
+    fn select_candidate(&self) -> Option<EvictionCandidate> {
+        let candidates = self.subgroups.values().filter_map(Self::select_candidate);
+        let (_, lacks_claim, start_time, number) =
+            candidates.chain(self.own_connections.select_candidate()).max()?;
+        Some((self.connection_count, lacks_claim, start_time, number))
+    }
+
     fn select_connection(&self) -> Option<u64> {
-        let candidates = self.sources.values().filter_map(|connections| {
-            let SourceConnections { with_claim, without_claim } = connections;
-            let has_claim = with_claim.len() > without_claim.len();
-            let (start_time, number) = match has_claim {
-                true => with_claim.last().map(|&(_, start_time, number)| (start_time, number))?,
-                false => *without_claim.first()?,
-            };
-            Some((connections.count_connections(), !has_claim, Reverse(start_time), number))
-        });
-        candidates.max().map(|(.., number)| number)
+        self.select_candidate().map(|(.., number)| number)
     }
 }
 
@@ -173,7 +222,7 @@ impl TableState {
     fn close_connection(&mut self, number: u64) {
         let Some(entry) = self.take_entry(number) else { return };
         entry.disconnection.cancel();
-        if !self.open.sources.contains_key(&entry.source) {
+        if !self.open.subgroups.contains_key(&GroupKey::Address(entry.source)) {
             self.quotas.remove(&entry.source);
         }
     }
@@ -194,6 +243,7 @@ impl ConnectionTable {
         let mut state = self.0.lock();
         let entry = Entry {
             source,
+            credential_keys: None,
             disconnection,
             start_time: Instant::now(),
             claim_stage: None,
@@ -225,6 +275,10 @@ pub struct Connection {
 }
 
 impl Connection {
+    pub(super) fn set_credential_keys(&self, keys: Option<[GroupKey; 2]>) {
+        self.update_entry(|entry| entry.credential_keys = keys);
+    }
+
     /// Runs `request` as the one to which [`advance_claim_stage`] applies.
     pub(super) async fn run_request<T>(&self, request: impl Future<Output = T>) -> T {
         let restart_entry = |entry: &mut Entry| {
@@ -253,7 +307,9 @@ impl Connection {
             if is_full() || queue.head_lock.try_lock().is_err() {
                 let state = table.lock();
                 let entry = state.entries.get(&self.number)?;
-                if entry.buffer_count > 0 || state.buffering.has_larger_source(entry.source) {
+                if entry.buffer_count > 0
+                    || state.buffering.has_larger_source(entry.list_group_keys())
+                {
                     return None;
                 }
             }
@@ -316,6 +372,6 @@ mod tests {
         assert_eq!(disconnections.iter().filter(|token| !token.is_cancelled()).count(), 8);
         (0..disconnections.len() as u64).for_each(|number| table.remove_connection(number));
         let state = table.0.lock();
-        assert!(state.quotas.is_empty() && state.open.sources.is_empty());
+        assert!(state.quotas.is_empty() && state.open.subgroups.is_empty());
     }
 }

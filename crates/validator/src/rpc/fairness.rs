@@ -2,17 +2,21 @@
 //!
 //! A fixed request rate cannot suit both one worker and 2,000 behind one address. Instead an
 //! address may use all idle capacity, but holds only a few positions in each queue, so the others
-//! wait for a few of its tasks however many it sends.
+//! wait for a few of its tasks however many it sends. The groups of a [`GroupKey`] share their address's
+//! positions in the same way.
 
 use super::ApiError;
 use super::connections::{ClaimStage, advance_claim_stage, reset_request_age};
+use super::credentials::GroupKey;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::sync::{Arc, Weak};
+use std::{num::NonZeroUsize, time::Duration};
 use tokio::sync::{Semaphore, oneshot};
 
-/// The concurrent requests of one address: a long poll and a submission for each of 2,048 workers.
+/// The concurrent requests of one [`SourceQuota`]: a long poll and a submission for each of 2,048 workers.
 const MAX_SOURCE_REQUEST_COUNT: usize = 4096;
 /// The refusal of an evicted request waits this long. Its connection's next request would otherwise
 /// evict another at once, until no request lasts long enough to be answered.
@@ -48,13 +52,30 @@ fn create_thread_permits(thread_count: NonZeroUsize) -> [Semaphore; 5] {
     count_work_threads(thread_count).map(Semaphore::new)
 }
 
-/// What the connections of one address share. It is an extension of each of their requests.
+/// What the connections of one address, or of a group within it, share. It is an extension of each of their requests.
 pub struct SourceQuota {
     /// The requests that have not reached a work queue, oldest first. A message evicts its request.
     requests: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
     next_request_number: AtomicU64,
     queue_positions: [Semaphore; 5],
     wide_proof_positions: Semaphore,
+    thread_count: NonZeroUsize,
+    /// The quota of the enclosing group, and this one's key in its `children`.
+    parent: Option<(Arc<SourceQuota>, GroupKey)>,
+    children: Mutex<HashMap<GroupKey, Weak<SourceQuota>>>,
+}
+
+impl Drop for SourceQuota {
+    fn drop(&mut self) {
+        let Some((parent, key)) = &self.parent else { return };
+        let mut siblings = parent.children.lock();
+        // Another thread may have created a successor.
+        if siblings.get(key).is_some_and(|quota| quota.strong_count() == 0) {
+            siblings.remove(key);
+            let sibling_count = siblings.len();
+            siblings.shrink_to(4 * sibling_count);
+        }
+    }
 }
 
 /// An entry of [`SourceQuota::requests`], which dropping it removes.
@@ -73,7 +94,22 @@ impl SourceQuota {
             next_request_number: AtomicU64::new(0),
             queue_positions: create_thread_permits(thread_count),
             wide_proof_positions: Semaphore::new(thread_count.get()),
+            thread_count,
+            parent: None,
+            children: Mutex::default(),
         }
+    }
+
+    /// Returns the quota of the subgroup `key`, which lasts while a connection holds it.
+    pub fn open_child(self: Arc<Self>, key: GroupKey) -> Arc<Self> {
+        let mut children = self.children.lock();
+        children.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let mut child = Self::new(self.thread_count);
+            child.parent = Some((self.clone(), key));
+            let child = Arc::new(child);
+            children.insert(key, Arc::downgrade(&child));
+            child
+        })
     }
 
     /// Runs `request`. At the limit it evicts the address's oldest one: if it were refused instead,
@@ -125,11 +161,18 @@ impl WorkQueues {
         if matches!(kind, WorkKind::ClaimAdmission) {
             advance_claim_stage(ClaimStage::FirstTask);
         }
-        let (positions, thread_kind) = match kind {
-            WorkKind::WideProof => (&quota.wide_proof_positions, WorkKind::SmallProof),
-            _ => (&quota.queue_positions[kind as usize], kind),
-        };
-        let _position = positions.acquire().await;
+        let mut held_positions = Vec::new();
+        let mut next_quota = Some(quota);
+        while let Some(quota) = next_quota {
+            let positions = match kind {
+                WorkKind::WideProof => &quota.wide_proof_positions,
+                _ => &quota.queue_positions[kind as usize],
+            };
+            held_positions.push(positions.acquire().await);
+            next_quota = quota.parent.as_ref().map(|(parent, _)| &**parent);
+        }
+        let thread_kind =
+            if matches!(kind, WorkKind::WideProof) { WorkKind::SmallProof } else { kind };
         // As its address's oldest request, it would lose its connection while its task runs.
         reset_request_age();
         // The task owns the permit, because it outlives a request that is cancelled.
@@ -198,6 +241,42 @@ mod tests {
         drop(busy_thread);
         tasks.await;
         assert_eq!(Vec::from_iter(receiver.try_iter()), [0, 1, 0, 0, 0]);
+    }
+
+    /// Returns the quotas of one address's requests without and with a credential.
+    fn create_sibling_quotas() -> [Arc<SourceQuota>; 2] {
+        let address_quota = Arc::new(SourceQuota::new(NonZeroUsize::MIN));
+        [None, Some(gerdt_types::PublicKey([1; 32]))]
+            .map(|account| address_quota.clone().open_child(GroupKey::Account(account)))
+    }
+
+    #[tokio::test]
+    async fn accounts_take_turns_within_the_turns_of_their_address() {
+        let queues = WorkQueues::new(NonZeroUsize::MIN);
+        let [anonymous, account] = create_sibling_quotas();
+        let address_quota = account.parent.clone().unwrap().0;
+        let quotas = [anonymous, account, SourceQuota::new(NonZeroUsize::MIN).into()];
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let mut tasks = join_all([0, 0, 0, 0, 1, 2, 2].map(|index| {
+            let sender = sender.clone();
+            queues.run_task(WorkKind::SmallProof, &quotas[index], move || Ok(sender.send(index)))
+        }));
+        let busy_thread = queues.0[WorkKind::SmallProof as usize].acquire().await;
+        assert!((&mut tasks).now_or_never().is_none());
+        drop(busy_thread);
+        tasks.await;
+        assert_eq!(Vec::from_iter(receiver.try_iter())[..3], [0, 2, 1]);
+        drop(quotas);
+        assert!(address_quota.children.lock().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_poll_of_an_account_survives_the_request_limit_of_its_address() {
+        let [anonymous, account] = create_sibling_quotas();
+        let wait = || tokio::time::sleep(Duration::from_secs(4));
+        let flood = join_all((0..=MAX_SOURCE_REQUEST_COUNT).map(|_| anonymous.run_request(wait())));
+        let (poll, flood) = tokio::join!(account.run_request(wait()), flood);
+        assert!(poll.is_ok() && flood[0].is_err());
     }
 
     #[tokio::test]

@@ -3,11 +3,13 @@
 //! A new connection is always accepted. If it had to wait, one host that held every connection
 //! could keep challenges out of the mempools while their windows close.
 
-use super::connections::{ConnectionTable, MAX_UNCOUNTED_BYTES};
+use super::connections::{Connection, ConnectionTable, MAX_UNCOUNTED_BYTES};
+use super::credentials::{CredentialVerifier, GroupKey, list_group_keys};
 use super::{budget::Requester, fairness::SourceQuota};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, serve::Listener};
-use gerdt_types::{api::UNMETERED_BYTES, limits::MAX_QUERY_WAIT_MS};
+use gerdt_types::api::{CREDENTIAL_HEADER, Credential, UNMETERED_BYTES};
+use gerdt_types::limits::MAX_QUERY_WAIT_MS;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -17,6 +19,7 @@ use hyper::{
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use std::net::{IpAddr, Ipv6Addr};
 use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
@@ -40,6 +43,31 @@ fn get_source(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,
+    }
+}
+
+/// Moves a connection to the group of each request, because a proxy can reuse it for another client.
+struct GroupSelector {
+    verifier: Option<Arc<CredentialVerifier>>,
+    connection: Connection,
+    address_quota: Arc<SourceQuota>,
+    last_verified: Option<Credential>,
+    /// The last request's path below the address, and its quota.
+    last_group: Option<(Option<[GroupKey; 2]>, Arc<SourceQuota>)>,
+}
+
+impl GroupSelector {
+    fn select_quota(&mut self, header: Option<&HeaderValue>) -> Arc<SourceQuota> {
+        let credential = (self.verifier.as_ref().zip(header))
+            .and_then(|(verifier, header)| verifier.verify_header(header, &mut self.last_verified));
+        let keys = credential.as_ref().map(list_group_keys);
+        self.last_group.take_if(|(last_keys, _)| *last_keys != keys);
+        let (_, quota) = self.last_group.get_or_insert_with(|| {
+            self.connection.set_credential_keys(keys);
+            let path = keys.as_ref().map_or(&[GroupKey::Account(None)][..], |keys| keys);
+            (keys, path.iter().copied().fold(self.address_quota.clone(), SourceQuota::open_child))
+        });
+        quota.clone()
     }
 }
 
@@ -75,13 +103,14 @@ pub async fn serve_connections(
     max_connection_count: usize,
     thread_count: NonZeroUsize,
 ) {
-    serve_streams(listener, None, router, max_connection_count, thread_count).await;
+    serve_streams(listener, None, None, router, max_connection_count, thread_count).await;
 }
 
-/// Like [`serve_connections`], over TLS if there is an `acceptor`.
+/// Like [`serve_connections`], over TLS if there is an `acceptor`. Without a `verifier` it ignores credentials.
 pub(super) async fn serve_streams(
     mut listener: TcpListener,
     acceptor: Option<TlsAcceptor>,
+    verifier: Option<Arc<CredentialVerifier>>,
     router: Router,
     max_connection_count: usize,
     thread_count: NonZeroUsize,
@@ -119,16 +148,18 @@ pub(super) async fn serve_streams(
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let (router, may_keep_buffer) = (router.clone(), tasks.len() < MAX_BULK_CONNECTION_COUNT);
+        let selector = Mutex::new(GroupSelector {
+            verifier: verifier.clone(),
+            connection: connection.clone(),
+            address_quota: quota,
+            last_verified: None,
+            last_group: None,
+        });
         let requester =
             Requester { source: Some(source), disconnection: disconnection.clone(), connection };
-        let service = service_fn(move |request| {
-            route_request(
-                router.clone(),
-                requester.clone(),
-                quota.clone(),
-                may_keep_buffer,
-                request,
-            )
+        let service = service_fn(move |request: Request<Incoming>| {
+            let quota = selector.lock().select_quota(request.headers().get(CREDENTIAL_HEADER));
+            route_request(router.clone(), requester.clone(), quota, may_keep_buffer, request)
         });
         let (builder, acceptor, stream) = (builder.clone(), acceptor.clone(), Box::pin(stream));
         let connection = async move {

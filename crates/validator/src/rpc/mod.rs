@@ -4,6 +4,7 @@ mod body;
 mod body_timeout;
 mod budget;
 mod connections;
+mod credentials;
 mod error;
 mod fairness;
 mod listener;
@@ -77,6 +78,11 @@ impl RpcServer {
 
     /// Starts serving the API of `node` and `service_routes`.
     pub fn serve_node(&mut self, node: Node, service_routes: Router) {
+        let state_node = node.clone();
+        let verifier =
+            credentials::CredentialVerifier::new(node.get_genesis().clone(), move || {
+                state_node.get_executed_state()
+            });
         let router = routes::create_routes(node.clone(), self.thread_count)
             .merge(moves::create_routes(node, self.thread_count))
             .merge(openapi::create_routes())
@@ -94,6 +100,7 @@ impl RpcServer {
         self.runtime.spawn(listener::serve_streams(
             listener,
             self.acceptor.take(),
+            Some(verifier.into()),
             router,
             self.max_connection_count,
             self.thread_count,

@@ -1,11 +1,65 @@
 use super::*;
 use crate::rpc::fairness::{WorkKind, WorkQueues};
+use gerdt_store::{MemoryDisk, Store, StoreConfig};
+use gerdt_types::tables::{Accounts, Authorizations, Table};
+use gerdt_types::{Account, Amount, Changes, Genesis, SecretKey, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 
+// The seeds of keys.
+const WATCHER: u8 = 1;
+const WATCHER_WORKER: u8 = 2;
+const OTHER_ACCOUNT: u8 = 3;
+const UNDERFUNDED_ACCOUNT: u8 = 4;
+const SYBIL_ACCOUNTS: [u8; 4] = [5, 6, 7, 8];
+
+fn create_key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+fn create_genesis() -> Genesis {
+    crate::fixture::create_genesis(&[[1, 2]])
+}
+
+fn create_verifier() -> CredentialVerifier {
+    let (genesis, get_id) = (create_genesis(), |seed| create_key(seed).get_public_key());
+    let create_account_row = |seed| {
+        let (bonded, fees_paid) = (Amount(1), Amount((seed != UNDERFUNDED_ACCOUNT).into()));
+        let balance = genesis.parameters.min_bond - Amount(2);
+        let account = Account { balance, bonded, fees_paid, ..Account::default() };
+        (Accounts::encode_key(&get_id(seed)), Some(encode(&account)))
+    };
+    let seeds = [WATCHER, OTHER_ACCOUNT, UNDERFUNDED_ACCOUNT].into_iter().chain(SYBIL_ACCOUNTS);
+    let authorization = Authorizations::encode_key(&(get_id(WATCHER), get_id(WATCHER_WORKER)));
+    let rows = seeds.map(create_account_row).chain([(authorization, Some(Vec::new()))]).collect();
+    let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
+    let state = store.commit(0, &rows, &Changes::new()).unwrap();
+    CredentialVerifier::new(genesis.into(), move || state.clone())
+}
+
+fn create_credential(signer_seed: u8, account_seed: u8, rpc_url: &str) -> Credential {
+    let account = create_key(account_seed).get_public_key();
+    Credential::new(
+        &create_genesis().compute_chain_id(),
+        &create_key(signer_seed),
+        account,
+        rpc_url,
+    )
+}
+
+fn format_request(path: &str, credential: Option<Credential>) -> String {
+    let header =
+        credential.map(|value| format!("{CREDENTIAL_HEADER}: {}\r\n", value.format_header()));
+    format!("GET {path} HTTP/1.1\r\n{}\r\n", header.unwrap_or_default())
+}
+
 async fn is_served(stream: &mut TcpStream) -> bool {
-    let _ = stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await;
+    is_served_with_credential(stream, None).await
+}
+
+async fn is_served_with_credential(stream: &mut TcpStream, credential: Option<Credential>) -> bool {
+    let _ = stream.write_all(format_request("/", credential).as_bytes()).await;
     let mut reply = Vec::new();
     while !reply.ends_with(b"\r\n\r\n") {
         let Ok(1..) = stream.read_buf(&mut reply).await else { return false };
@@ -34,8 +88,11 @@ async fn a_host_that_opens_too_many_connections_displaces_only_its_own() {
 }
 
 /// Returns whether a queued request of `kind` gets HTTP 200 after its address has exceeded the connection limit.
-async fn is_served_after_connection_flood(kind: WorkKind) -> bool {
-    const MAX_CONNECTION_COUNT: usize = 4;
+async fn is_served_after_connection_flood(
+    kind: WorkKind,
+    credential: Option<Credential>,
+    flood_credentials: [Option<Credential>; 4],
+) -> bool {
     let queues = Arc::new(WorkQueues::new(NonZeroUsize::MIN));
     let (thread_release, blocker) = oneshot::channel::<()>();
     let blocker_quota = SourceQuota::new(NonZeroUsize::MIN);
@@ -51,14 +108,15 @@ async fn is_served_after_connection_flood(kind: WorkKind) -> bool {
     let router = Router::new().route("/challenge", axum::routing::get(admit_challenge));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(serve_connections(listener, router, MAX_CONNECTION_COUNT, NonZeroUsize::MIN));
+    let (verifier, max_count) = (Some(create_verifier().into()), flood_credentials.len());
+    tokio::spawn(serve_streams(listener, None, verifier, router, max_count, NonZeroUsize::MIN));
     let mut challenge = TcpStream::connect(address).await.unwrap();
-    challenge.write_all(b"GET /challenge HTTP/1.1\r\n\r\n").await.unwrap();
+    challenge.write_all(format_request("/challenge", credential).as_bytes()).await.unwrap();
     arrivals.recv().await.unwrap();
     let mut flood = Vec::new();
-    for _ in 0..MAX_CONNECTION_COUNT {
+    for credential in flood_credentials {
         flood.push(TcpStream::connect(address).await.unwrap());
-        assert!(is_served(flood.last_mut().unwrap()).await);
+        assert!(is_served_with_credential(flood.last_mut().unwrap(), credential).await);
     }
     drop(thread_release);
     let mut status_line = [0; 12];
@@ -67,14 +125,63 @@ async fn is_served_after_connection_flood(kind: WorkKind) -> bool {
 
 #[tokio::test]
 async fn a_request_that_waits_for_a_thread_survives_connections_from_its_address() {
-    assert!(is_served_after_connection_flood(WorkKind::ClaimAdmission).await);
+    assert!(is_served_after_connection_flood(WorkKind::ClaimAdmission, None, [None; 4]).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue read-flood-finalizes-lie")]
 async fn a_queued_read_survives_connections_from_its_address() {
-    let is_served = is_served_after_connection_flood(WorkKind::SmallProof).await;
-    assert!(is_served, "known issue read-flood-finalizes-lie");
+    let credential = create_credential(WATCHER_WORKER, WATCHER, "http://honest");
+    let mut forged = create_credential(OTHER_ACCOUNT, WATCHER, "http://honest");
+    forged.signer = credential.signer;
+    for flood in [
+        [None; 4],
+        [Some(forged); 4],
+        [Some(create_credential(WATCHER_WORKER, WATCHER, "http://byzantine")); 4],
+        ["a", "b", "c", "d"].map(|url| Some(create_credential(OTHER_ACCOUNT, OTHER_ACCOUNT, url))),
+        [10, 11, 12, 13].map(|seed| Some(create_credential(seed, seed, "http://honest"))),
+    ] {
+        for kind in [WorkKind::SmallProof, WorkKind::Relay] {
+            assert!(
+                is_served_after_connection_flood(kind, Some(credential), flood).await,
+                "{flood:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue funded-sybils-close-reads")]
+async fn a_queued_read_survives_as_many_funded_accounts_as_connections() {
+    let sign_credential = |seed| Some(create_credential(seed, seed, "http://honest"));
+    let (credential, flood) = (sign_credential(WATCHER), SYBIL_ACCOUNTS.map(sign_credential));
+    let is_served = is_served_after_connection_flood(WorkKind::SmallProof, credential, flood).await;
+    assert!(is_served, "known issue funded-sybils-close-reads");
+}
+
+#[test]
+fn a_credential_needs_a_signature_an_authorized_key_and_min_bond() {
+    let (verifier, mut last_verified) = (create_verifier(), None);
+    let valid = create_credential(WATCHER, WATCHER, "a");
+    let mut redirected = valid;
+    redirected.audience = create_credential(WATCHER, WATCHER, "b").audience;
+    for (credential, is_accepted) in [
+        (valid, true),
+        (valid, true),
+        (redirected, false),
+        (create_credential(WATCHER_WORKER, WATCHER, "a"), true),
+        (create_credential(OTHER_ACCOUNT, WATCHER, "a"), false),
+        (create_credential(UNDERFUNDED_ACCOUNT, UNDERFUNDED_ACCOUNT, "a"), false),
+    ] {
+        let header = credential.format_header().try_into().unwrap();
+        let actual = verifier.verify_header(&header, &mut last_verified);
+        assert_eq!(actual, is_accepted.then_some(credential));
+    }
+    for text in ["", "00", "text"] {
+        assert_eq!(
+            verifier.verify_header(&HeaderValue::from_static(text), &mut last_verified),
+            None
+        );
+    }
 }
 
 #[tokio::test]
@@ -137,4 +244,28 @@ fn an_ipv6_prefix_is_one_source_and_mapped_ipv4_addresses_are_not() {
     assert_eq!(parse_source("2001:db8::1"), parse_source("2001:db8::ffff:2"));
     assert_ne!(parse_source("2001:db8::1"), parse_source("2001:db8:0:1::1"));
     assert_ne!(parse_source("::ffff:192.0.2.1"), parse_source("::ffff:192.0.2.2"));
+}
+
+/// A runtime that shuts down can cancel a connection's task while the listener still runs.
+#[test]
+fn the_listener_ends_without_a_panic_if_a_shutdown_has_cancelled_a_connection() {
+    let create_runtime = || {
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
+    };
+    let (listener_runtime, connection_runtime) = (create_runtime(), create_runtime());
+    let listener = listener_runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut server = Box::pin(serve_connections(listener, Router::new(), 4, NonZeroUsize::MIN));
+    let mut stream = listener_runtime.block_on(TcpStream::connect(address)).unwrap();
+    connection_runtime.block_on(async {
+        tokio::select! {
+            () = &mut server => panic!("the listener ended before the shutdown"),
+            is_served = is_served(&mut stream) => assert!(is_served),
+        }
+    });
+    drop(connection_runtime);
+    listener_runtime.block_on(async {
+        let _next_stream = TcpStream::connect(address).await.unwrap();
+        timeout(IDLE_TIMEOUT, server).await.unwrap();
+    });
 }

@@ -1,0 +1,43 @@
+//! The request header by which validators tell an account's requests from others of its address.
+
+use crate::{AccountId, ChainId, Hash, PublicKey, SecretKey, Signature};
+use crate::{compute_signing_digest, decode, encode, hash_value};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The optional header that holds a [`Credential`].
+pub const CREDENTIAL_HEADER: &str = "gerdt-credential";
+
+/// Selects the quota of a request. It grants no access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Credential {
+    pub account: AccountId,
+    /// The hash of the validator's URL. Each has its own quota, so a Byzantine validator cannot
+    /// exhaust a client's quota at another one by replaying the credential that it has received.
+    pub audience: Hash,
+    /// The key of `account`, or one of its worker keys.
+    pub signer: PublicKey,
+    signature: Signature,
+}
+
+impl Credential {
+    pub fn new(chain_id: &ChainId, key: &SecretKey, account: AccountId, rpc_url: &str) -> Self {
+        let audience = hash_value("credential audience", &rpc_url);
+        let signature = key.sign_digest(&compute_digest(chain_id, account, audience));
+        Self { account, audience, signer: key.get_public_key(), signature }
+    }
+
+    pub fn format_header(&self) -> String {
+        hex::encode(encode(self))
+    }
+
+    /// Returns `None` if `header` is malformed or its signature is invalid.
+    pub fn verify_header(chain_id: &ChainId, header: &[u8]) -> Option<Self> {
+        let credential: Self = decode(&hex::decode(header).ok()?).ok()?;
+        let digest = compute_digest(chain_id, credential.account, credential.audience);
+        credential.signer.verify_digest(&digest, &credential.signature).then_some(credential)
+    }
+}
+
+fn compute_digest(chain_id: &ChainId, account: AccountId, audience: Hash) -> Hash {
+    compute_signing_digest("credential", chain_id, &(account, audience))
+}
