@@ -144,6 +144,22 @@ impl<A: Application> BlockRules<A> {
         // The application applies the block while it verifies it, so the header must be valid first.
         let next_validators =
             self.get_next_validators(header.height, header.state.height, ancestors.clone()).await;
+        // A missed change would keep results pending for an epoch (R11). Others may have executed less,
+        // so this is only a reason to abstain. The approval is final, so honest leaders reach it.
+        let executed_height = self.application.get_executed_height().min(parent.header.height);
+        if header.next_validators.is_none()
+            && executed_height > header.state.height
+            && self
+                .get_next_validators(header.height, executed_height, ancestors.clone())
+                .await
+                .is_some()
+        {
+            warn!(
+                header.height,
+                header.proposer, "the proposed header misses an approved validator change"
+            );
+            return None;
+        }
         if header.next_validators != next_validators
             || !self.application.verify(block.inner().get_block(), ancestors).await
         {

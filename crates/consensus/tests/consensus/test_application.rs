@@ -19,6 +19,10 @@ pub struct ApplicationState {
     pub proposal_delay: Option<(Simulation, Duration)>,
     pub verification_delay: Option<(Simulation, Duration)>,
     pub approved_validators: Option<ValidatorSet>,
+    /// The first state that has `approved_validators`.
+    pub approval_height: Height,
+    /// Proposals commit to the state of their parent, instead of repeating its commitment.
+    pub commits_to_parent_from: Option<Height>,
 }
 
 #[derive(Default)]
@@ -50,7 +54,11 @@ impl Application for TestApplication {
         sleep_for(proposal_delay).await;
         let drained = [self.0.lock().proposes_invalid_blocks; 4];
         let transactions = create_transaction(self.0.lock().block_bytes).into_iter().collect();
-        Some(Payload { state: ancestors.last()?.header.state, drained, transactions })
+        let Header { height, mut state, .. } = ancestors.last()?.header;
+        if self.0.lock().commits_to_parent_from.is_some_and(|min_height| height >= min_height) {
+            state.height = height;
+        }
+        Some(Payload { state, drained, transactions })
     }
 
     async fn verify(&self, block: Arc<Block>, mut ancestors: Vec<Arc<Block>>) -> bool {
@@ -67,8 +75,13 @@ impl Application for TestApplication {
         block.header.drained == [false; 4]
     }
 
-    async fn get_approved_validators(&self, _: Height, _: Vec<Arc<Block>>) -> Option<ValidatorSet> {
-        self.0.lock().approved_validators.clone()
+    async fn get_approved_validators(
+        &self,
+        height: Height,
+        _: Vec<Arc<Block>>,
+    ) -> Option<ValidatorSet> {
+        let state = self.0.lock();
+        state.approved_validators.clone().filter(|_| height >= state.approval_height)
     }
 
     async fn finalize(

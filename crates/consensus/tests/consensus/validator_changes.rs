@@ -55,6 +55,27 @@ fn new_validators_replace_old_ones_and_survive_restarts() {
     });
 }
 
+/// Every header repeats the genesis state, except a proposal of one validator for the epoch's last block.
+#[test]
+fn a_last_header_that_misses_a_final_approval_does_not_delay_the_change() {
+    const LAST_HEIGHT: u64 = 19;
+    for current_index in 0..4 {
+        run_cluster(1, create_genesis(4, LAST_HEIGHT + 1), async |cluster| {
+            let validators = create_validator_set([0, 1, 2]);
+            approve_validators(cluster, &validators);
+            for (index, node) in cluster.nodes.iter().enumerate() {
+                let mut state = node.application.0.lock();
+                state.approval_height = 10;
+                state.commits_to_parent_from = (index == current_index).then_some(LAST_HEIGHT - 1);
+            }
+            cluster.wait_until(|| cluster.get_max_height() >= LAST_HEIGHT).await;
+            let header =
+                cluster.get_chain().into_iter().find(|header| header.height == LAST_HEIGHT);
+            assert_eq!(header.unwrap().next_validators, Some(validators));
+        });
+    }
+}
+
 #[test]
 fn a_client_follows_changes_in_order_and_rejects_former_validators() {
     run_cluster(2, create_genesis(5, 6), async |cluster| {
