@@ -3,14 +3,17 @@
 use super::{Payment, PaymentState};
 use crate::{BatchError, Client, Signer};
 use gerdt_types::{
-    AccountId, Amount, BatchNumber, JobFingerprint, JobSpec, PaymentDecision,
+    AccountId, Amount, BatchNumber, Height, JobFingerprint, JobSpec, PaymentDecision,
     tables::{BatchNames, JobSpecs, PaymentCutoffs},
 };
 use std::collections::{HashMap, HashSet};
 
+/// Orders the exports of an owner's batches: the height of an export's ticket, and its batch.
+type ExportTicket = (Height, BatchNumber);
+
 impl Client {
     /// Holds the jobs of `batch` that only a run under protocol version 3 would pay: those with a
-    /// negative or invalid payout, and copies of paid jobs.
+    /// negative or invalid payout, and copies of jobs that are paid, or that an earlier export is about to pay.
     pub(super) async fn hold_version_3_exclusions(
         &self,
         signer: &Signer,
@@ -20,7 +23,16 @@ impl Client {
             return Ok(());
         }
         self.submit_barrier(signer).await?;
-        let copies = self.find_paid_copies(signer.get_account(), batch).await?;
+        let owner = signer.get_account();
+        let copies = self.find_copies(owner, batch).await?;
+        // The ticket precedes the reads of payments, so the later of two exports sees the earlier one.
+        let mut ticket = None;
+        if !copies.is_empty() {
+            let id = format_ticket_id(batch, self.get_row::<PaymentCutoffs>(&batch).await?.value);
+            ticket =
+                Some((self.transfer_funds(signer, &id, owner, Amount(1)).await?.height, batch));
+        }
+        let copies = self.find_paid_copies(owner, copies, ticket).await?;
         let is_excluded = |payment: &Payment| match payment.state {
             PaymentState::Failed => payment.payout > Amount::ZERO,
             PaymentState::Payable | PaymentState::Unsettled => copies.contains_key(&payment.job_id),
@@ -42,7 +54,9 @@ impl Client {
         if !payments.iter().any(is_open) || self.is_version_4_active().await? {
             return Ok(());
         }
-        let mut copies = self.find_paid_copies(self.fetch_batch(batch).await?.owner, batch).await?;
+        let owner = self.fetch_batch(batch).await?.owner;
+        let mut copies =
+            self.find_paid_copies(owner, self.find_copies(owner, batch).await?, None).await?;
         for payment in payments.iter_mut().filter(|payment| is_open(payment)) {
             if let Some(batch_id) = copies.remove(&payment.job_id) {
                 (payment.state, payment.paid_in_batch) = (PaymentState::Held, Some(batch_id));
@@ -51,35 +65,59 @@ impl Client {
         Ok(())
     }
 
-    /// Returns, by the name of a job of `batch`, the other batch of `owner` that has paid it.
-    /// Version 3 has no index of paid jobs, so this reads every batch that has a run.
-    async fn find_paid_copies(
+    /// Returns each other batch of `owner` that has copies of jobs of `batch`, with their names.
+    /// Version 3 has no index of jobs, so this reads every batch.
+    async fn find_copies(
         &self,
         owner: AccountId,
         batch: BatchNumber,
-    ) -> Result<HashMap<String, String>, BatchError> {
+    ) -> Result<Vec<(BatchNumber, HashSet<String>)>, BatchError> {
         let own_specs = self.scan_rows::<JobSpecs>(&batch).await?.value;
         let own_fingerprints: HashSet<JobFingerprint> =
             own_specs.iter().map(|(_, spec)| spec.compute_fingerprint()).collect();
         let is_copy = |spec: &JobSpec| own_fingerprints.contains(&spec.compute_fingerprint());
-        let mut names = HashMap::new();
+        let mut copies = Vec::new();
         for (_, other) in self.scan_rows::<BatchNames>(&owner).await?.value {
-            if other == batch || self.get_row::<PaymentCutoffs>(&other).await?.value.is_none() {
+            if other != batch {
+                let specs =
+                    self.scan_rows::<JobSpecs>(&other).await?.value.into_iter().map(|row| row.1);
+                let names = HashSet::from_iter(specs.filter(is_copy).map(|spec| spec.name));
+                copies.extend((!names.is_empty()).then_some((other, names)));
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Returns, by the name of a job, the batch among `copies` that has paid it. A payable job counts
+    /// as paid if its batch has a ticket before `ticket`, and no run since.
+    async fn find_paid_copies(
+        &self,
+        owner: AccountId,
+        copies: Vec<(BatchNumber, HashSet<String>)>,
+        ticket: Option<ExportTicket>,
+    ) -> Result<HashMap<String, String>, BatchError> {
+        let mut names = HashMap::new();
+        for (other, copy_names) in copies {
+            let cutoff = self.get_row::<PaymentCutoffs>(&other).await?.value;
+            let record = self.fetch_transfer(owner, &format_ticket_id(other, cutoff)).await?;
+            let is_earlier = record.is_some_and(|record| Some((record.height, other)) < ticket);
+            if cutoff.is_none() && !is_earlier {
                 continue;
             }
-            let mut copies = self.scan_rows::<JobSpecs>(&other).await?.value;
-            copies.retain(|(_, spec)| is_copy(spec));
-            if !copies.is_empty() {
-                let batch_id = self.fetch_batch(other).await?.spec.name;
-                let mut payments = self.fetch_payments(other).await?;
-                payments.retain(|payment| payment.state == PaymentState::Exported);
-                let paid_names =
-                    HashSet::<_>::from_iter(payments.into_iter().map(|row| row.job_id));
-                let copy_names = copies.into_iter().map(|(_, spec)| spec.name);
-                let copy_names = copy_names.filter(|name| paid_names.contains(name));
-                names.extend(copy_names.map(|name| (name, batch_id.clone())));
+            let batch_id = self.fetch_batch(other).await?.spec.name;
+            for Payment { job_id, state, .. } in self.fetch_payments(other).await? {
+                let is_paid = state == PaymentState::Exported
+                    || (is_earlier && state == PaymentState::Payable);
+                if is_paid && copy_names.contains(&job_id) {
+                    names.insert(job_id, batch_id.clone());
+                }
             }
         }
         Ok(names)
     }
+}
+
+/// Returns the id of the owner's transfer to itself that precedes the run of `batch` after `cutoff`.
+fn format_ticket_id(batch: BatchNumber, cutoff: Option<Height>) -> String {
+    format!("export-ticket-{batch}-{}", cutoff.unwrap_or_default())
 }

@@ -462,11 +462,12 @@ async fn a_run_of_version_3_holds_a_loss_that_settled_at_the_limit() {
     assert_eq!(exchange.export_counts("night", "run").await.0, 0);
 }
 
-/// Each export has made its checks before the other's run is in a block.
-#[tokio::test]
-#[should_panic(expected = "known issue version-3-run-races")]
-async fn concurrent_runs_of_version_3_pay_a_job_once() {
-    let exchange = start_version_3_copies().await;
+/// Returns the payments of concurrent exports of both batches, each of which makes its checks before the
+/// other's run is in a block. The block before the runs has `late_transactions`.
+async fn count_concurrent_payments(
+    exchange: &Exchange,
+    late_transactions: Vec<Transaction>,
+) -> usize {
     let chain = &exchange.network.chain;
     chain.lock().is_stopped = true;
     let delay_runs = async {
@@ -483,6 +484,8 @@ async fn concurrent_runs_of_version_3_pay_a_job_once() {
             chain.produce_block();
         }
         let mut chain = chain.lock();
+        chain.mempool.extend(late_transactions);
+        chain.produce_block();
         (chain.mempool, chain.is_stopped) = (runs.into_values().collect(), false);
     };
     let (first, second, ()) = tokio::join!(
@@ -490,7 +493,44 @@ async fn concurrent_runs_of_version_3_pay_a_job_once() {
         exchange.export_counts("retry", "run"),
         delay_runs
     );
-    assert_eq!(first.0 + second.0, 3, "known issue version-3-run-races");
+    first.0 + second.0
+}
+
+#[tokio::test]
+async fn concurrent_runs_of_version_3_pay_a_job_once() {
+    assert_eq!(count_concurrent_payments(&start_version_3_copies().await, Vec::new()).await, 3);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue version-3-run-races")]
+async fn runs_of_version_3_pay_a_job_once_if_it_becomes_payable_after_their_checks() {
+    let (exchange, owner) = (start_version_3_copies().await, create_signer(0));
+    let mut releases = Vec::new();
+    for batch in [0, 1] {
+        exchange
+            .client
+            .control_payments(&owner, batch, &[1], PaymentDecision::Hold, 0)
+            .await
+            .unwrap();
+        let (decision, observed_height) = (PaymentDecision::ReleaseUnverified, Height::MAX);
+        let release =
+            Action::ControlPayments { batch, job_indexes: vec![1], decision, observed_height };
+        releases.push(exchange.client.sign_action(&owner, release));
+    }
+    let payment_count = count_concurrent_payments(&exchange, releases).await;
+    assert!(payment_count <= 3, "known issue version-3-run-races");
+}
+
+#[tokio::test]
+async fn a_retry_of_version_3_pays_a_job_that_a_finished_export_has_left_out() {
+    let (exchange, owner) = (start_version_3_copies().await, create_signer(0));
+    let decide_payment =
+        |decision| exchange.client.control_payments(&owner, 0, &[1], decision, Height::MAX);
+    decide_payment(PaymentDecision::Hold).await.unwrap();
+    assert_eq!(exchange.export_counts("night", "run").await.0, 1);
+    decide_payment(PaymentDecision::ReleaseUnverified).await.unwrap();
+    assert_eq!(exchange.export_counts("retry", "run").await.0, 2);
+    assert_eq!(exchange.export_counts("night", "later").await.0, 0);
 }
 
 #[tokio::test]
