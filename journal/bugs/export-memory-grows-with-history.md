@@ -22,6 +22,18 @@ the store's limits do not count.
 A real validator with the small limits gained little from 2,048: 285 MiB against 324 on night 6. With blocks of 100 ms it took 328 against 237 on
 night 3, probably because lagging execution holds more states. The indexing after an upgrade would take four times the blocks, so it was not kept.
 
-**To try.** Bound the memory of the held states, and measure a real validator with a year's rows.
+**Second attempt.** Fewer held states, in the store alone with 365 nights. One run each, on a busy machine:
 
-**Test.** `the_paid_job_rows_of_one_block_fit_a_validators_memory`, expected to fail. It counts rows, and measures no memory.
+| Jobs a block | States held | Peak MiB |
+|--:|--:|--:|
+| 8,192 | 3 | 1,444 |
+| 8,192 | 1 | 823 |
+| 1,024 | 16 | 1,649 |
+| 1,024 | 1 | 633 |
+
+A validator needs at least the certified, the executed and a proposed state. So neither bound suffices alone.
+
+**To try.** Both bounds together, or states that share nodes across a checkpoint. Measure a real validator with a year's rows.
+
+**Test.** `the_paid_job_rows_of_one_block_fit_a_validators_memory`, expected to fail. It commits each block's rows to a store with 10 nights,
+and fails because one block's nodes reach the memory at which a checkpoint is due.

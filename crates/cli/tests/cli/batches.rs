@@ -194,6 +194,15 @@ async fn a_dry_run_spends_nothing_and_states_what_the_submission_costs() {
     let spent = balance - fetch_balance().await;
     assert!(spent <= expected && expected - spent < Amount(5), "{spent} of {expected}");
 
+    network.run_command(&format!("{command} --rate 1e7")).await;
+    for options in ["--rate 2e7", "--rate 2e7 --dry-run"] {
+        let error = network.run_failing_command(&format!("{command} {options}")).await;
+        assert!(
+            ["rate", "10000000", "20000000"].iter().all(|text| error.contains(text)),
+            "{error}"
+        );
+    }
+
     network.run_command("batch submit jobs.csv --batch-id measured").await;
     let rates = crate::disputes::scan_table::<gerdt_types::tables::DeclaredRates>(&network).await;
     assert_eq!((rates.len(), rates[0].1), (2, 10_000_000));

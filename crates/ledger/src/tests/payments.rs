@@ -2,6 +2,7 @@
 
 use super::support::*;
 use crate::run_checks::{BLOCK_TURN_COUNT, TURN_JOB_COUNT, VERSION_4_BLOCK_TURN_COUNT};
+use gerdt_store::{MemoryDisk, Store, StoreConfig};
 use gerdt_vm::{Outcome, Status};
 use std::ops::Range;
 
@@ -151,7 +152,26 @@ fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
     assert!(chain.get_account(WATCHER).fees_paid.0 >= min_fee * TURN_JOB_COUNT as u64 / 32);
 }
 
-/// A year's history is too large for a test, so this bounds the cause: the rows of one block.
+/// Returns a store whose checkpoint has the `PaidJobs` rows of 10 nights, half of them for each of `owners`.
+fn create_paid_job_store(owners: [AccountId; 2]) -> Store {
+    const OWNER_ROW_COUNT: u32 = 1_000_000;
+    let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
+    for owner in owners {
+        let prefix = PaidJobs::get_prefix_range(&owner).start;
+        let rows = (0..OWNER_ROW_COUNT).map(|index| {
+            let mut key =
+                [&prefix[..], &(index * (u32::MAX / OWNER_ROW_COUNT)).to_be_bytes()].concat();
+            key.resize(prefix.len() + size_of::<JobFingerprint>(), 0);
+            (key, Some(encode(&JobId { batch: 0, index })))
+        });
+        store.commit(0, &rows.collect(), &Changes::new()).unwrap();
+        store.write_checkpoint().unwrap();
+    }
+    store
+}
+
+/// States share no memory across a checkpoint, so the tree nodes of one block must not make one due.
+/// A year's history is too large for a test, so this also bounds the rows of one block.
 /// `journal/bugs/export-memory-grows-with-history.md` has the memory for each row count.
 #[test]
 #[should_panic(expected = "known issue export-memory-grows-with-history")]
@@ -162,9 +182,18 @@ fn the_paid_job_rows_of_one_block_fit_a_validators_memory() {
         let batch = chain.insert_batch(owner, &specs, 5);
         chain.record_run(batch, "run").unwrap();
     }
-    let mut row_count = 0;
+    let (store, mut row_count) = (create_paid_job_store([SUBMITTER, WATCHER]), 0);
     while !chain.list_rows::<PendingPaymentRuns>(&()).is_empty() {
         chain.advance_blocks(1);
+        let (state, mut rows) = (store.get_snapshot(), chain.list_rows::<PaidJobs>(&()));
+        rows.retain(|(key, _)| state.get_row::<PaidJobs>(key).unwrap().is_none());
+        let changes = rows.iter().map(|(key, job)| (PaidJobs::encode_key(key), Some(encode(job))));
+        store.commit(0, &changes.collect(), &Changes::new()).unwrap();
+        assert!(
+            !store.is_checkpoint_due(),
+            "known issue export-memory-grows-with-history: one block's nodes need a checkpoint"
+        );
+        store.write_checkpoint().unwrap();
         let added_count = chain.list_rows::<PaidJobs>(&()).len() - row_count;
         assert!(
             added_count <= MAX_ROW_COUNT,
