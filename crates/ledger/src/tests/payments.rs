@@ -152,15 +152,23 @@ fn overlapping_runs_of_one_block_are_checked_in_order_and_owners_take_turns() {
     assert!(chain.get_account(WATCHER).fees_paid.0 >= min_fee * TURN_JOB_COUNT as u64 / 32);
 }
 
-/// Returns a store whose checkpoint has the `PaidJobs` rows of 10 nights, half of them for each of `owners`.
+/// The memory test keeps this fraction of the fingerprints, and of the store's memory limit.
+const SAMPLE_DIVISOR: u32 = 128;
+
+/// Returns a store with the sampled `PaidJobs` rows of 365 full nights, half of them for each of `owners`.
 fn create_paid_job_store(owners: [AccountId; 2]) -> Store {
-    const OWNER_ROW_COUNT: u32 = 1_000_000;
-    let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
+    const OWNER_ROW_COUNT: u32 = 365 * 40_000 * 5 / 2 / SAMPLE_DIVISOR;
+    let mut config = StoreConfig::default();
+    config.dirty_bytes /= u64::from(SAMPLE_DIVISOR);
+    let store = Store::open_on_disk(MemoryDisk::default(), config).unwrap();
     for owner in owners {
         let prefix = PaidJobs::get_prefix_range(&owner).start;
         let rows = (0..OWNER_ROW_COUNT).map(|index| {
-            let mut key =
-                [&prefix[..], &(index * (u32::MAX / OWNER_ROW_COUNT)).to_be_bytes()].concat();
+            let mut key = [
+                &prefix[..],
+                &(index * (u32::MAX / SAMPLE_DIVISOR / OWNER_ROW_COUNT)).to_be_bytes(),
+            ]
+            .concat();
             key.resize(prefix.len() + size_of::<JobFingerprint>(), 0);
             (key, Some(encode(&JobId { batch: 0, index })))
         });
@@ -171,7 +179,6 @@ fn create_paid_job_store(owners: [AccountId; 2]) -> Store {
 }
 
 /// States share no memory across a checkpoint, so the tree nodes of one block must not make one due.
-/// A year's history is too large for a test, so this also bounds the rows of one block.
 /// `journal/bugs/export-memory-grows-with-history.md` has the memory for each row count.
 #[test]
 #[should_panic(expected = "known issue export-memory-grows-with-history")]
@@ -183,9 +190,11 @@ fn the_paid_job_rows_of_one_block_fit_a_validators_memory() {
         chain.record_run(batch, "run").unwrap();
     }
     let (store, mut row_count) = (create_paid_job_store([SUBMITTER, WATCHER]), 0);
+    assert!(!store.is_checkpoint_due());
     while !chain.list_rows::<PendingPaymentRuns>(&()).is_empty() {
         chain.advance_blocks(1);
         let (state, mut rows) = (store.get_snapshot(), chain.list_rows::<PaidJobs>(&()));
+        rows.retain(|((_, fingerprint), _)| u32::from(fingerprint[0]) < 256 / SAMPLE_DIVISOR);
         rows.retain(|(key, _)| state.get_row::<PaidJobs>(key).unwrap().is_none());
         let changes = rows.iter().map(|(key, job)| (PaidJobs::encode_key(key), Some(encode(job))));
         store.commit(0, &changes.collect(), &Changes::new()).unwrap();

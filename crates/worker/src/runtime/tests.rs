@@ -119,3 +119,32 @@ async fn the_upload_of_a_cached_result_loads_no_data_file() {
     assert!((&mut upload).now_or_never().is_none());
     assert!(runtime.data_files.lock().is_empty());
 }
+
+#[tokio::test]
+async fn a_configured_worker_sends_the_credential_of_its_account() {
+    use gerdt_types::api::{CREDENTIAL_HEADER, Credential};
+    use tokio::io::{AsyncBufReadExt, BufReader};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (directory, key) = (tempfile::tempdir().unwrap(), SecretKey::from_seed([1; 32]));
+    let account = SecretKey::from_seed([2; 32]).get_public_key();
+    let config = crate::WorkerConfig {
+        key_file: directory.path().join("key"),
+        data_dir: directory.path().join("data"),
+        account: Some(account),
+        validator_urls: vec![url.clone()],
+        ..Default::default()
+    };
+    gerdt_client::files::write_key(&config.key_file, &key).unwrap();
+    let client =
+        Client::new(create_genesis(1, 1000), config.create_client_options().unwrap()).unwrap();
+    let credential = Credential::new(&client.get_chain_id(), &key, account, &url);
+    tokio::spawn(async move { client.fetch_height().await });
+    let (mut stream, mut head) =
+        (BufReader::new(listener.accept().await.unwrap().0), String::new());
+    while stream.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+    assert!(
+        head.contains(&format!("{CREDENTIAL_HEADER}: {}", credential.format_header())),
+        "{head}"
+    );
+}
