@@ -8,6 +8,10 @@
   stops voting. A later one stays open, so results are stored and void its confirmations as usual.
 - **Rejected:** Voiding a complete handover at a boundary without a switch. Consensus relies on an approved set never being deleted (V3).
 - **Cost:** Confirmations in those blocks that would have reached the last header now delay the change by an epoch.
-- **Limit:** Consensus does not bound a header's lag. If the last header lags by more than those blocks, the delay returns.
-  `a_last_header_that_misses_a_complete_handover_defers_no_result` is expected to fail. A fix needs a new rule for an epoch's last header, and was not tried.
-- **Tests:** `a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next`, `no_handover_completes_in_the_last_32_blocks_of_a_long_epoch`.
+- **Second fix:** Consensus does not bound a header's lag, so the delay returned beyond those blocks. A validator that has executed the approval now abstains
+  from a last header that misses it. That costs a view timeout for each lagging leader.
+- **Limit** (`lagging-header-defers-results`): A voter may lag finality by 16 blocks, so it can miss the approval if the 16 blocks before the header are not final either.
+  A validity rule would cover that but could halt the chain, because those blocks may become final only through that header.
+  `a_last_header_that_misses_a_complete_handover_defers_no_result` is expected to fail.
+- **Tests:** `a_confirmation_in_the_last_block_of_an_epoch_defers_no_result_in_the_next`, `no_handover_completes_in_the_last_32_blocks_of_a_long_epoch`,
+  `a_last_header_that_misses_a_final_approval_does_not_delay_the_change`.

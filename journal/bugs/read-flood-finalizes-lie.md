@@ -7,16 +7,22 @@ query of 256 ranges. The watcher's reads lost their connections, and a false pay
 
 **Cause.** An address's reads wait first-in, first-out, and the connection limit closes the oldest: the one that is being served, or is next.
 
-**Partial fix.** A request's age restarts when it gets a queue position, so a proof in progress keeps its connection. Queries of 16 or more
-ranges have their own queue positions. Under the two floods the watcher challenged after 35 and 40 of 150 blocks (a development build, one run each).
+**First attempt.** A request's age restarts when it gets a queue position, and queries of 16 or more ranges have their own positions.
+With 15 ranges per query the lie still became final: nothing told the watcher's queries from the flood's.
 
-**What remains.** Queries have no key, so a flood still delays and closes the reads in its own queue.
-With 15 ranges per query, 4,500 connections a second to a single validator still made the lie final (one run).
+**Fix.** Workers sign a [credential](../../docs/api.md#credentials) for each validator's URL. Queue positions, the request limit and both connection limits
+are shared by address, then by funded account, then by URL. That covers every endpoint, also mailbox polls, which the same limits closed.
+Under 4,500 narrow queries a second the watcher challenged after 45 of 150 blocks (a development build, one run).
+
+**What remains** (`funded-sybils-close-reads`). Each funded account is a group. With so many on the watcher's address that each holds fewer of the
+8,192 connections than the watcher, it loses its own again. A unit test shows that; no real network was tried. A watcher of 0.4.0 sends no credential.
 
 **Rejected.** Preferring established connections: a client closes idle ones after 5 s, and a flood can start each with a cheap request.
 Serving the newest first: it starves honest workers behind one address.
 
-**Cost.** An address that uses both queues gets twice the turns at small proofs.
+**Cost.** An address that uses both queues gets twice the turns at small proofs. A worker's request has 340 more bytes and reads up to three rows,
+and its connection costs one signature check.
 
 **Tests.** `a_read_whose_task_has_started_outlasts_a_newer_connection`, `a_backlog_of_wide_proofs_delays_a_small_one_of_its_address_by_one_task`.
-`a_queued_read_survives_connections_from_its_address` is expected to fail.
+`a_queued_read_survives_connections_from_its_address`, `accounts_take_turns_within_the_turns_of_their_address`,
+`a_long_poll_of_an_account_survives_the_request_limit_of_its_address`. `a_queued_read_survives_as_many_funded_accounts_as_connections` is expected to fail.

@@ -5,7 +5,5 @@
 - **Cause:** The ledger checks runs only from version 4, and the client held only the negative and NaN losses.
 - **Fix:** Before a run of version 3, the client reads the owner's other batches and holds each copy of a job that they have paid.
 - **Cost:** Such an export reads every batch that has a run. No copy can be paid on purpose until the activation.
-- **Still open** (`version-3-run-races`): The holds and the run are separate transactions, and version 3's rules cannot change. So the
-  check misses a concurrent run, and a NaN loss that settles after it.
+- **Limit:** The holds and the run are separate transactions, so they [race](version-3-run-races.md).
 - **Tests:** `a_run_of_version_3_holds_the_copy_of_a_paid_job` and `a_run_of_version_3_holds_a_loss_that_settled_at_the_limit`.
-  `concurrent_runs_of_version_3_pay_a_job_once` is expected to fail.
