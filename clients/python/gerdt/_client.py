@@ -221,7 +221,12 @@ class Client:
         return create_record(ExportSummary, summary)
 
     def declare_event(
-        self, batch_id: str, *, event: str | None = None, retry_of: str | None = None
+        self,
+        batch_id: str,
+        *,
+        event: str | None = None,
+        retry_of: str | None = None,
+        distinct_from: Sequence[str] = (),
     ) -> int:
         """State what a batch that reuses paid job ids is, and return the height that shows it.
 
@@ -231,9 +236,11 @@ class Client:
                 event.
             retry_of: The batch that this one repeats. What that one or a retry of it has paid
                 is not paid again.
+            distinct_from: Batches that are other events than this batch and its retries. A
+                declaration that needs them is refused with their ids.
         """
         validate_event(event, retry_of)
-        return self._native.declare_event(batch_id, event, retry_of)
+        return self._native.declare_event(batch_id, event, retry_of, distinct_from)
 
     def hold_payments(self, batch_id: str, job_ids: Sequence[str]) -> DecisionSummary:
         """Keep payments out of future runs. The jobs need not be final yet."""

@@ -287,13 +287,17 @@ impl NativeClient {
         batch_id: String,
         event: Option<String>,
         retry_of: Option<String>,
+        distinct_from: Vec<String>,
     ) -> PyResult<u64> {
         let context = self.context.clone();
         let declaration = EventDeclaration::from_options(event, retry_of)
             .ok_or_else(|| Error::new::<InvalidInputError>("expected event or retry_of"))?;
         self.runtime.run_future(py, async move {
             let (signer, number) = context.prepare_write(&batch_id).await?;
-            Ok(context.client.declare_event(&signer, number, &declaration).await?)
+            Ok(context
+                .client
+                .declare_distinct_event(&signer, number, &declaration, &distinct_from)
+                .await?)
         })
     }
 

@@ -64,8 +64,7 @@ impl From<BatchError> for Error {
             Incomplete { .. } => Self::new::<NotReadyError>(error),
             Conflict { .. }
             | EventConflict(_)
-            | RetryConflict(_)
-            | SplitUnnamedEvent(_)
+            | UnconfirmedSeparation { .. }
             | OptionConflict { .. }
             | Withdrawn { .. }
             | AmbiguousJobs { .. }

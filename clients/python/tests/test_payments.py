@@ -126,6 +126,10 @@ def test_changed_job_needs_an_event(client, tmp_path):
     with pytest.raises(errors.RefusedError, match='batch "january" has paid'):
         client.export_payments("february", "a", tmp_path / "february")
     assert list_job_ids(client, "february", "ambiguous") == ["reused"]
+    with pytest.raises(errors.RefusedError, match=r'same jobs as \["january"\]'):
+        client.declare_event("february", event="february")
+    client.declare_event("february", event="february", distinct_from=["january"])
+    assert list_job_ids(client, "february", "payable") == ["reused"]
     client.declare_event("february", retry_of="january")
     assert client.export_payments("february", "a", tmp_path / "february").duplicate_count == 1
 

@@ -3,6 +3,7 @@
 mod decisions;
 mod events;
 mod lookup;
+mod separation;
 mod states;
 mod v3;
 

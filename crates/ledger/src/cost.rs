@@ -35,6 +35,7 @@ pub fn estimate_base_cost_us(transaction: &Transaction) -> u64 {
         Action::NamedTransfer { .. }
         | Action::AuthorizeSubmitter { .. }
         | Action::DeclareEvent { .. }
+        | Action::DeclareLateEvent { .. }
         | Action::RecordObservedRun { .. }
         | Action::RecordPaymentRun { .. } => 20,
         Action::AuthorizeWorker { .. }

@@ -221,8 +221,10 @@ impl Ledger<'_> {
                 self.plan_payment_run(account, batch, name, timestamp_s, Some(observed_height))
             }
             Action::DeclareEvent { batch, ref event, observed_height } => {
-                self.plan_event_declaration(account, batch, event, observed_height)
+                self.plan_event_declaration(account, batch, event, observed_height, None)
             }
+            Action::DeclareLateEvent { batch, ref event, observed_height, ref separation } => self
+                .plan_event_declaration(account, batch, event, observed_height, Some(separation)),
             Action::ControlPayments { batch, ref job_indexes, decision, observed_height } => {
                 self.plan_payment_control(account, batch, job_indexes, decision, observed_height)
             }

@@ -9,9 +9,9 @@ use gerdt_types::tables::{
     PaymentRuns, PendingPaymentRuns, Version3PaymentRuns,
 };
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, DeclaredEvent, Height, JobId, MAX_RUN_TIMESTAMP_S,
-    PaymentControl, PaymentDecision, PaymentRun, Refusal, TableRead, hash_name, hash_value,
-    validate_name, validate_range,
+    AccountId, BatchEvent, BatchNumber, DeclaredEvent, EventSeparation, Height, JobId,
+    MAX_RUN_TIMESTAMP_S, PaymentControl, PaymentDecision, PaymentRun, Refusal, TableRead,
+    hash_name, hash_value, validate_name, validate_range,
 };
 
 /// A run's check reads every job of the batch, and each counts as this many bytes (B3).
@@ -117,14 +117,15 @@ impl Ledger<'_> {
     /// A retry takes the event of its original, and every later declaration of that one.
     /// `observed_height` keeps a declaration that arrives late from replacing a newer one.
     ///
-    /// Only a new name for a named batch separates the batches of an event. Otherwise, an event
-    /// changes only at the first original of an unnamed one, which all its other batches follow.
+    /// Without `separation`, only a new name for a named batch separates the batches of an event,
+    /// and an unnamed event changes only at its first original, which all its other batches follow.
     pub fn plan_event_declaration<'t>(
         &self,
         owner: AccountId,
         batch: BatchNumber,
         declaration: &'t BatchEvent,
         observed_height: Height,
+        separation: Option<&'t EventSeparation>,
     ) -> PlanResult<'t> {
         self.get_owned_batch(owner, batch)?;
         let inherited = match declaration {
@@ -143,11 +144,22 @@ impl Ledger<'_> {
         let batches = self.list_batch_with_retries(batch)?;
         let is_consistent = previous.as_ref().is_none_or(|row| match declaration {
             _ if row.event == BatchEvent::RetryOf(batch) => true,
-            BatchEvent::Named(_) => matches!(row.event, BatchEvent::Named(_)),
             // A cycle would no longer follow the former original.
-            BatchEvent::RetryOf(original) => row.event == event && !batches.contains(original),
+            BatchEvent::RetryOf(original) if batches.contains(original) => false,
+            _ if separation.is_some() => true,
+            BatchEvent::Named(_) => matches!(row.event, BatchEvent::Named(_)),
+            BatchEvent::RetryOf(_) => row.event == event,
         });
         require_condition(is_consistent, Refusal::SplitEvent(batch))?;
+        let remaining_batches = separation.map_or(&[][..], |row| &row.remaining_batches);
+        let remaining_count = remaining_batches.len() as u64;
+        validate_range(
+            "the number of remaining batches",
+            remaining_count,
+            0..=MAX_RETRY_COUNT as u64,
+        )?;
+        let former_event =
+            previous.as_ref().filter(|_| remaining_count > 0).map(|row| row.event.clone());
         // What these batches have paid so far belongs to the event too.
         let (mut changed_batches, mut cutoffs, mut work_bytes) = (Vec::new(), Vec::new(), 0);
         for &number in &batches {
@@ -156,11 +168,20 @@ impl Ledger<'_> {
             changed_batches.extend((!has_event).then_some(number));
             work_bytes += match self.get_row::<PaymentCutoffs>(&number)? {
                 Some(end_height) if !has_event => {
-                    cutoffs.push((number, end_height));
+                    cutoffs.push((number, end_height, former_event.clone()));
                     compute_check_bytes(self.get_owned_batch(owner, number)?.added_count)
                 }
                 _ => JOB_WORK_BYTES * u64::from(number != batch),
             };
+        }
+        // An event's row holds one payer of a job, so another one may have to replace it.
+        for &number in remaining_batches {
+            let job_count = self.get_owned_batch(owner, number)?.added_count;
+            work_bytes += JOB_WORK_BYTES;
+            if let Some(end_height) = self.get_row::<PaymentCutoffs>(&number)? {
+                cutoffs.push((number, end_height, None));
+                work_bytes += compute_check_bytes(job_count);
+            }
         }
         let plan = Plan::new(move |ledger| {
             if let Some(BatchEvent::RetryOf(original)) = previous.map(|row| row.declaration) {
@@ -173,7 +194,9 @@ impl Ledger<'_> {
             let declared = DeclaredEvent { declaration, height, event };
             if let Some(key) = declared.get_event_key(owner) {
                 let previous = ledger.get_row::<EventFirstBatches>(&key)?;
-                let first_batch = batches.iter().copied().chain(previous).fold(batch, u32::min);
+                let initial = previous.unwrap_or(if separation.is_some() { 0 } else { batch });
+                let first_batch = (changed_batches.iter().copied().fold(initial, u32::min))
+                    .max(separation.map_or(0, |row| row.unnamed_end_batch));
                 ledger.put_row::<EventFirstBatches>(&key, &first_batch);
             }
             ledger.put_row::<BatchEvents>(&batch, &declared);
@@ -186,8 +209,9 @@ impl Ledger<'_> {
             for number in changed_batches {
                 ledger.put_row::<EventChangeHeights>(&number, &height);
             }
-            cutoffs.into_iter().try_for_each(|(number, end_height)| {
-                ledger.queue_run_check(owner, number, CheckedRuns::Published { end_height })
+            cutoffs.into_iter().try_for_each(|(number, end_height, former_event)| {
+                let runs = CheckedRuns::Published { end_height, former_event };
+                ledger.queue_run_check(owner, number, runs)
             })
         });
         Ok(Plan { work_bytes, conflict_key: Some(hash_value("event slot", &batch)), ..plan })

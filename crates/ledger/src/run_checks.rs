@@ -34,8 +34,9 @@ pub enum CheckedRuns {
     Version3 { end_height: Height },
     /// A run of `RecordObservedRun`. It excludes the jobs that have a [`PaidMatch`].
     Observed(PaymentRun),
-    /// All of a batch's earlier runs. The check only indexes their jobs by [`PaymentKeys`].
-    Published { end_height: Height },
+    /// All of a batch's earlier runs. The check only indexes their jobs by [`PaymentKeys`], and
+    /// removes them from `former_event`.
+    Published { end_height: Height, former_event: Option<BatchEvent> },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -181,7 +182,7 @@ impl Ledger<'_> {
                 control.is_some_and(|control| control.decision.allows_duplicate())
             }
             CheckedRuns::Version3 { end_height } if height < *end_height => true,
-            CheckedRuns::Published { end_height }
+            CheckedRuns::Published { end_height, .. }
                 if height < *end_height && !self.has_row::<DuplicatePayments>(&(id, height))? =>
             {
                 true
@@ -192,6 +193,13 @@ impl Ledger<'_> {
         let (event, first_batch) =
             (declared.map(|row| &row.event), declared.and_then(|row| row.first_batch));
         let keys = spec.compute_payment_keys(job.get_payout(), id.batch, event);
+        if let CheckedRuns::Published { former_event: Some(event), .. } = runs {
+            let key =
+                (owner, spec.compute_payment_keys(job.get_payout(), id.batch, Some(event)).event);
+            if self.get_row::<PaidJobs>(&key)? == Some(id) {
+                self.delete_row::<PaidJobs>(&key);
+            }
+        }
         let get_paid_job = |key| self.get_row::<PaidJobs>(&(owner, key));
         let paid_job = match runs {
             // Of the failed jobs, only those of a version 3 run were paid.

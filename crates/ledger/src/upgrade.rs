@@ -43,7 +43,10 @@ impl Ledger<'_> {
         self.protocol_version = 5;
         self.put_row::<Version5Heights>(&(), &(self.height + 1));
         self.migrate_version_4_scheduler()?;
-        self.queue_earlier_runs(|end_height| CheckedRuns::Published { end_height })?;
+        self.queue_earlier_runs(|end_height| CheckedRuns::Published {
+            end_height,
+            former_event: None,
+        })?;
         Ok(())
     }
 }

@@ -68,6 +68,15 @@ wire_types! {
         pub event: BatchEvent,
     }
 
+    /// The batches that the owner has stated to be other events than the declared one.
+    #[derive(Default)]
+    pub struct EventSeparation {
+        /// The batches that stay in the former event, for which the batch's payments no longer count.
+        pub remaining_batches: Vec<BatchNumber>,
+        /// Each batch below this number that has no named event.
+        pub unnamed_end_batch: BatchNumber,
+    }
+
     /// Why no run can cover a job at present.
     #[derive(Copy, PartialOrd, Ord)]
     pub enum PaymentExclusion { Unsettled, NoPayout, Held, Unverified, Failed }

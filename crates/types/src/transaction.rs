@@ -124,6 +124,14 @@ wire_types! {
         ConfirmHandover { height: Height },
         /// A validator's standing approval of the set with `digest` needs no handover (R11).
         WaiveHandover { digest: Hash },
+        /// Like `DeclareEvent`, after the submission. The batch may leave its event, and a new name
+        /// does not imply that older batches are other events.
+        DeclareLateEvent {
+            batch: BatchNumber,
+            event: BatchEvent,
+            observed_height: Height,
+            separation: crate::EventSeparation,
+        },
     }
 
     /// The signed part of a transaction.

@@ -244,7 +244,11 @@ async fn resubmitted_night_pays_each_job_once_unless_released_as_a_duplicate() {
     let command = "payment export other-inputs --run-id a --output refused.csv";
     let error = network.run_failing_command(command).await;
     assert!(error.contains("--event") && error.contains("has paid"), "{error}");
-    network.run_command("payment declare other-inputs --event march").await;
+    let mut command = "payment declare other-inputs --event march".to_owned();
+    let error = network.run_failing_command(&command).await;
+    assert!(error.contains("--distinct-from") && error.contains("\"retry\""), "{error}");
+    command += " --distinct-from night --distinct-from retry";
+    network.run_command(&command).await;
     assert_eq!(export_batch("other-inputs", "a").await, (list_expected_payments(&other_rows), 0));
 
     network.run_command("batch wait third").await;

@@ -68,16 +68,12 @@ pub enum BatchError {
     )]
     EventConflict(String),
     #[error(
-        "--retry-of cannot replace the batch's declaration. Make all these declarations in order before \
-         the next export, with a name of your choice for each <placeholder> (Python: event):\n{0}"
+        "nothing was declared: the batches {batch_ids:?} could then pay the same jobs as {other_ids:?}. \
+         Pass --distinct-from ID (Python: distinct_from) for each of the latter that is another event than \
+         all of the former. If some are attempts at one event, take the oldest that is no retry of the \
+         others, declare the others --retry-of it, and then declare only that one: its retries follow it"
     )]
-    RetryConflict(String),
-    #[error(
-        "the batch is a retry of {0:?}, and could pay that batch's jobs again under this declaration. \
-         Declare {0:?} instead: its retries follow it. If the batch is no retry of it, give {0:?} its own \
-         --event, and then one other --event to every attempt at this batch's event, oldest first (Python: event)"
-    )]
-    SplitUnnamedEvent(String),
+    UnconfirmedSeparation { batch_ids: Vec<String>, other_ids: Vec<String> },
     #[error(
         "batch {name:?} already exists with {option} {saved}, not {requested}; omit the option to \
          keep that, or choose another batch id"

@@ -41,38 +41,38 @@ pub fn validate_unambiguous(payments: &[Payment]) -> Result<(), BatchError> {
 }
 
 impl Client {
-    /// Declares the event of `batch`, in place of an earlier declaration, and returns a height that
-    /// shows it. It fails if jobs stay ambiguous, because a batch of another event has paid them.
+    /// Like [`Client::declare_distinct_event`], without any `distinct_ids`.
     pub async fn declare_event(
         &self,
         signer: &Signer,
         batch: BatchNumber,
         declaration: &EventDeclaration,
     ) -> Result<Height, BatchError> {
+        self.declare_distinct_event(signer, batch, declaration, &[]).await
+    }
+
+    /// Declares the event of `batch` and its retries, in place of an earlier declaration, and returns
+    /// a height that shows it. `distinct_ids` are batches that the owner states to be other events.
+    /// [`BatchError::UnconfirmedSeparation`] lists those that it lacks, and saves nothing. It also
+    /// fails if jobs stay ambiguous, because a batch without a named event has paid them.
+    pub async fn declare_distinct_event(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+        declaration: &EventDeclaration,
+        distinct_ids: &[String],
+    ) -> Result<Height, BatchError> {
         declaration.validate_name().map_err(BatchError::InvalidBatch)?;
         if !self.is_version_5_active().await? {
             return Err(WriteError::Refused(Refusal::InactiveProtocol { version: 5 }).into());
         }
-        let event = self.convert_declaration(signer.get_account(), declaration).await?;
+        let (owner, observed_height) =
+            (signer.get_account(), self.fetch_barrier_height(signer).await?);
+        let event = self.convert_declaration(owner, declaration).await?;
+        let separation = self.plan_separation(owner, batch, &event, distinct_ids).await?;
         // Even an unchanged declaration is written: it invalidates every one that is still pending.
-        let observed_height = self.get_row::<BatchEvents>(&batch).await?.height;
-        let action = Action::DeclareEvent { batch, event: event.clone(), observed_height };
-        let result = self.submit_action(signer, action).await;
-        if let Err(error) = &result
-            && let Some(Refusal::SplitEvent(_)) = error.get_confirmed_refusal()
-            && let Some(row) = self.get_row::<BatchEvents>(&batch).await?.value
-        {
-            if matches!(event, BatchEvent::RetryOf(_)) {
-                let requested = self.resolve_event(&event).await?;
-                let advice = self.format_correction(batch, &row.event, &requested).await?;
-                return Err(BatchError::RetryConflict(advice));
-            }
-            if let BatchEvent::RetryOf(original) = row.event {
-                let original_id = self.fetch_batch(original).await?.spec.name;
-                return Err(BatchError::SplitUnnamedEvent(original_id));
-            }
-        }
-        result?;
+        let action = Action::DeclareLateEvent { batch, event, observed_height, separation };
+        self.submit_action(signer, action).await?;
         // A run has excluded the jobs that are still ambiguous. They were payable before that, so
         // each is verified or already accepted unverified.
         let is_ambiguous = |payment: &Payment| payment.state == PaymentState::Ambiguous;
@@ -81,43 +81,6 @@ impl Client {
             validate_unambiguous(&self.fetch_payments(batch).await?)?;
         }
         Ok(self.get_height())
-    }
-
-    /// Lists the declarations that move `batch` from the `current` event to the `requested` one.
-    /// That one needs its name first, because a named batch ignores an older payer without a name.
-    async fn format_correction(
-        &self,
-        batch: BatchNumber,
-        current: &BatchEvent,
-        requested: &BatchEvent,
-    ) -> Result<String, BatchError> {
-        let (event, unnamed_original) = match requested {
-            BatchEvent::Named(name) => (format!("{name:?}"), None),
-            BatchEvent::RetryOf(original) => ("<event>".to_owned(), Some(*original)),
-        };
-        let mut steps = Vec::from_iter(unnamed_original.map(|original| (original, event.as_str())));
-        let note = match current {
-            _ if current == requested => "Both batches already have the same event".to_owned(),
-            BatchEvent::Named(name) => {
-                format!(
-                    "Repeat the last one for each other attempt at this event that has --event {name:?}"
-                )
-            }
-            BatchEvent::RetryOf(original) => {
-                steps.push((*original, "<other-event>"));
-                let original_id = self.fetch_batch(*original).await?.spec.name;
-                format!(
-                    "Use {event} for <other-event> only if {original_id:?} is itself an attempt at that event"
-                )
-            }
-        };
-        steps.push((batch, &event));
-        let mut advice = String::new();
-        for (number, name) in steps {
-            let batch_id = self.fetch_batch(number).await?.spec.name;
-            advice += &format!("  declare {batch_id:?} with --event {name}\n");
-        }
-        Ok(advice + &note)
     }
 
     /// Declares the event of a batch that is being submitted, unless it has one.
@@ -213,7 +176,7 @@ impl Client {
     }
 
     /// Returns what the ledger stores for `event`: a retry has the event of its original.
-    async fn resolve_event(&self, event: &BatchEvent) -> Result<BatchEvent, BatchError> {
+    pub(super) async fn resolve_event(&self, event: &BatchEvent) -> Result<BatchEvent, BatchError> {
         let BatchEvent::RetryOf(original) = event else { return Ok(event.clone()) };
         let row = self.get_row::<BatchEvents>(original).await?.value;
         Ok(row.map_or_else(|| event.clone(), |row| row.event))

@@ -21,14 +21,14 @@ use std::{
 const DAY_MS: u64 = 86_400_000;
 
 /// The owner's machine, and an executor that claims on request.
-struct Exchange {
+pub struct Exchange {
     network: Network,
-    client: Client,
+    pub client: Client,
     directory: tempfile::TempDir,
 }
 
 impl Exchange {
-    async fn start(genesis: Genesis) -> Self {
+    pub async fn start(genesis: Genesis) -> Self {
         let network = Network::start_with_genesis(genesis).await;
         let (client, directory) = (network.create_client(), tempfile::tempdir().unwrap());
         write_key(&directory.path().join("owner.key"), &create_signer(0).key).unwrap();
@@ -62,13 +62,13 @@ impl Exchange {
         client.control_payments(&owner, batch, indexes, decision, Height::MAX).await.unwrap();
     }
 
-    async fn settle_batch(&self, request: &BatchRequest) -> Result<BatchNumber, BatchError> {
+    pub async fn settle_batch(&self, request: &BatchRequest) -> Result<BatchNumber, BatchError> {
         let number = self.client.submit_batch(&create_signer(0), request, drop).await?.number;
         run_with_timeout(self.settle_jobs(number, request, &[0, 1])).await;
         Ok(number)
     }
 
-    fn create_export(&self, batch_id: &str, run_id: &str) -> ExportRequest {
+    pub fn create_export(&self, batch_id: &str, run_id: &str) -> ExportRequest {
         ExportRequest {
             batch_id: batch_id.into(),
             run_id: run_id.into(),
@@ -92,20 +92,53 @@ impl Exchange {
         }
     }
 
-    async fn export_run(&self, request: &ExportRequest) -> Result<ExportSummary, ExportError> {
+    pub async fn export_run(&self, request: &ExportRequest) -> Result<ExportSummary, ExportError> {
         let key_file = Some(self.directory.path().join("owner.key"));
         let config = ClientConfig { key_file, ..Default::default() };
         run_with_timeout(export_payments(&self.network.create_client(), &config, request)).await
     }
 
     /// Returns the numbers of payments and duplicates.
-    async fn export_counts(&self, batch_id: &str, run_id: &str) -> (usize, usize) {
+    pub async fn export_counts(&self, batch_id: &str, run_id: &str) -> (usize, usize) {
         let summary = self.export_run(&self.create_export(batch_id, run_id)).await.unwrap();
         (summary.payment_count, summary.duplicate_count)
     }
 
+    pub async fn declare_event(
+        &self,
+        batch: BatchNumber,
+        declaration: &EventDeclaration,
+        distinct_ids: &[&str],
+    ) -> Result<Height, BatchError> {
+        let ids = Vec::from_iter(distinct_ids.iter().map(|&id| id.to_owned()));
+        self.client.declare_distinct_event(&create_signer(0), batch, declaration, &ids).await
+    }
+
+    /// Checks that the declaration needs exactly `distinct_ids`, and makes it.
+    pub async fn confirm_event(
+        &self,
+        batch: BatchNumber,
+        declaration: &EventDeclaration,
+        distinct_ids: &[&str],
+    ) {
+        assert_eq!(self.list_separated_ids(batch, declaration).await, distinct_ids);
+        self.declare_event(batch, declaration, distinct_ids).await.unwrap();
+    }
+
+    /// Returns the batches because of which the declaration is refused.
+    pub async fn list_separated_ids(
+        &self,
+        batch: BatchNumber,
+        declaration: &EventDeclaration,
+    ) -> Vec<String> {
+        match self.declare_event(batch, declaration, &[]).await {
+            Err(BatchError::UnconfirmedSeparation { other_ids, .. }) => other_ids,
+            result => panic!("expected UnconfirmedSeparation, got {result:?}"),
+        }
+    }
+
     /// Returns the states of `payment list`, which the evidence must confirm.
-    async fn fetch_states(&self, batch: BatchNumber) -> Vec<PaymentState> {
+    pub async fn fetch_states(&self, batch: BatchNumber) -> Vec<PaymentState> {
         let client = self.network.create_client();
         let Batch { owner, spec, .. } = client.fetch_batch(batch).await.unwrap();
         let bundle = client.export_evidence(owner, &spec.name).await.unwrap();
@@ -116,7 +149,7 @@ impl Exchange {
 }
 
 /// Returns two jobs, of which the first has `input`.
-fn create_night(name: &str, input: u8, event: Option<EventDeclaration>) -> BatchRequest {
+pub fn create_night(name: &str, input: u8, event: Option<EventDeclaration>) -> BatchRequest {
     let mut request = BatchRequest { name: name.into(), event, ..create_request(2) };
     request.jobs[0].input = vec![input];
     request
@@ -177,7 +210,7 @@ async fn an_export_stops_at_a_changed_job_until_its_event_is_declared() {
     let summary = exchange.export_run(&exchange.create_export("racing", "run")).await.unwrap();
     assert_eq!((summary.payment_count, summary.ambiguous_count), (0, 1));
     assert_eq!(exchange.fetch_states(2).await, [PaymentState::Ambiguous, PaymentState::Duplicate]);
-    client.declare_event(&owner, 2, &EventDeclaration::Event("march".into())).await.unwrap();
+    exchange.confirm_event(2, &EventDeclaration::Event("march".into()), &["night"]).await;
     assert_eq!(exchange.export_counts("racing", "later").await, (1, 1));
     assert_eq!(exchange.export_counts("racing", "run").await, (0, 1));
 }
@@ -548,18 +581,9 @@ async fn retries_follow_a_later_declaration_of_their_original() {
             exchange.settle_batch(&request).await.unwrap();
         }
         assert_eq!(exchange.export_counts("second-retry", "run").await, (2, 0));
-        if first_event.is_none() {
-            let result = exchange.client.declare_event(&owner, 3, &create_event("storm")).await;
-            assert_eq!(result, Err(BatchError::SplitUnnamedEvent("night".into())));
-            exchange.client.declare_event(&owner, 0, &create_event("flood")).await.unwrap();
-        }
-        exchange.client.declare_event(&owner, 3, &create_event("storm")).await.unwrap();
-        let result =
-            exchange.client.declare_event(&owner, 3, &create_retry("night").unwrap()).await;
-        let Err(BatchError::RetryConflict(advice)) = result else { panic!("{result:?}") };
-        let event = if first_event.is_none() { "flood" } else { "misspelled" };
-        assert_eq!(parse_advised_declarations(&advice), [("unrelated", event)]);
-        assert!(advice.contains("\"storm\""), "{advice}");
+        exchange
+            .confirm_event(3, &create_event("storm"), &["night", "retry", "second-retry"])
+            .await;
         exchange.client.declare_event(&owner, 0, &create_event("flood")).await.unwrap();
         for (batch_id, expected) in [("night", (0, 2)), ("retry", (0, 2)), ("unrelated", (1, 1))] {
             assert_eq!(exchange.export_counts(batch_id, "run").await, expected, "{batch_id}");
@@ -578,7 +602,7 @@ async fn a_declaration_of_the_inherited_event_ends_the_retry() {
         exchange.settle_batch(&request).await.unwrap();
     }
     exchange.client.declare_event(&owner, 1, &create_event("storm")).await.unwrap();
-    exchange.client.declare_event(&owner, 0, &create_event("flood")).await.unwrap();
+    exchange.confirm_event(0, &create_event("flood"), &["tuesday"]).await;
     assert_eq!(exchange.export_counts("monday", "run").await, (2, 0));
     assert_eq!(exchange.export_counts("tuesday", "run").await, (1, 1));
 }
@@ -644,12 +668,13 @@ async fn a_retry_is_no_duplicate_of_a_later_batch_with_another_event() {
         };
         assert_eq!(exchange.fetch_states(1).await[0], expected_state);
         let event = EventDeclaration::Event("flood".into());
-        let result = exchange.client.declare_event(&create_signer(0), 0, &event).await;
+        let distinct_ids = Vec::from_iter(later_event.as_ref().map(|_| "later"));
+        let result = exchange.declare_event(0, &event, &distinct_ids).await;
         assert_eq!(result.is_ok(), later_event.is_some(), "{result:?}");
         if later_event.is_none() {
             assert_eq!(exchange.fetch_states(1).await[0], PaymentState::Ambiguous);
             let event = EventDeclaration::Event("storm".into());
-            exchange.client.declare_event(&create_signer(0), 2, &event).await.unwrap();
+            exchange.confirm_event(2, &event, &["retry"]).await;
         }
         assert_eq!(exchange.export_counts("retry", "run").await, expected_counts);
     }
@@ -795,121 +820,4 @@ async fn evidence_takes_only_the_latest_payout_unit() {
             assert_eq!(result.is_ok(), unit == payout_unit, "{result:?}");
         }
     }
-}
-
-/// Returns the batch id and the event of each step in the error of a refused `--retry-of`.
-fn parse_advised_declarations(message: &str) -> Vec<(&str, &str)> {
-    let steps = message.lines().filter_map(|line| line.strip_prefix("  declare "));
-    let steps = steps.map(|step| step.split_once(" with --event ").unwrap());
-    steps.map(|(batch_id, event)| (batch_id.trim_matches('"'), event.trim_matches('"'))).collect()
-}
-
-/// Makes the declarations that the refusal of `--retry-of original` lists. Returns its message
-/// and their errors.
-async fn apply_retry_advice(
-    exchange: &Exchange,
-    batch_id: &str,
-    original: &str,
-) -> (String, Vec<BatchError>) {
-    let (client, owner) = (&exchange.client, create_signer(0));
-    let batch = client.find_batch(owner.get_account(), batch_id).await.unwrap();
-    let retry = EventDeclaration::RetryOf(original.into());
-    let message = client.declare_event(&owner, batch, &retry).await.unwrap_err().to_string();
-    let mut errors = Vec::new();
-    for (batch_id, event) in parse_advised_declarations(&message) {
-        let batch = client.find_batch(owner.get_account(), batch_id).await.unwrap();
-        let event = EventDeclaration::Event(event.into());
-        errors.extend(client.declare_event(&owner, batch, &event).await.err());
-    }
-    (message, errors)
-}
-
-#[tokio::test]
-async fn the_advice_for_a_refused_retry_declaration_pays_each_job_once() {
-    let create_event = |name: &str| EventDeclaration::Event(name.into());
-    let create_retry = |batch_id: &str| EventDeclaration::RetryOf(batch_id.into());
-    for wrong_declaration in [create_retry("unrelated"), create_event("attempt-2")] {
-        for (event, original) in
-            [(None, "night"), (None, "first-retry"), (Some(create_event("flood")), "night")]
-        {
-            let exchange = Exchange::start(create_genesis()).await;
-            for request in [
-                create_night("unrelated", 0, None),
-                create_night("night", 1, event),
-                create_night("first-retry", 2, Some(create_retry("night"))),
-                create_night("retry", 3, Some(wrong_declaration.clone())),
-            ] {
-                exchange.settle_batch(&request).await.unwrap();
-            }
-            assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
-            let (message, errors) = apply_retry_advice(&exchange, "retry", original).await;
-            assert_eq!(errors, [], "{message}");
-            assert_eq!(exchange.export_counts("retry", "run").await, (0, 2), "{message}");
-            if wrong_declaration == create_retry("unrelated") {
-                // Its second job is an exact copy.
-                assert_eq!(exchange.export_counts("unrelated", "run").await, (1, 1), "{message}");
-            }
-        }
-    }
-}
-
-/// Settles the batches `unrelated`, `night`, `attempt` and `retry` with `declarations`, exports
-/// `paid_id`, and applies the advice for declaring `retry` a retry of `original`.
-async fn correct_retry(
-    declarations: [Option<EventDeclaration>; 4],
-    paid_id: &str,
-    original: &str,
-) -> (Exchange, String) {
-    let exchange = Exchange::start(create_genesis()).await;
-    let batches = [("unrelated", 0), ("night", 1), ("attempt", 2), ("retry", 3)];
-    for ((batch_id, variant), declaration) in batches.into_iter().zip(declarations) {
-        exchange.settle_batch(&create_night(batch_id, variant, declaration)).await.unwrap();
-    }
-    assert_eq!(exchange.export_counts(paid_id, "run").await, (2, 0));
-    let (message, errors) = apply_retry_advice(&exchange, "retry", original).await;
-    // A declaration that leaves ambiguous jobs is saved nevertheless.
-    assert!(errors.iter().all(|error| matches!(error, BatchError::AmbiguousJobs { .. })));
-    (exchange, message)
-}
-
-fn create_retries(originals: [Option<&str>; 4]) -> [Option<EventDeclaration>; 4] {
-    originals.map(|original| Some(EventDeclaration::RetryOf(original?.into())))
-}
-
-#[tokio::test]
-async fn the_advice_names_the_original_that_one_name_would_merge() {
-    let declarations = create_retries([None, None, Some("unrelated"), Some("attempt")]);
-    let (_, message) = correct_retry(declarations, "unrelated", "night").await;
-    assert!(
-        message.contains(r#"only if "unrelated" is itself an attempt at that event"#),
-        "{message}"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue advice-ignores-older-attempt")]
-async fn the_advice_covers_an_older_attempt_that_has_paid() {
-    let declarations = create_retries([None, None, None, Some("unrelated")]);
-    let (exchange, _) = correct_retry(declarations, "night", "attempt").await;
-    let (paid_count, _) = exchange.export_counts("retry", "run").await;
-    assert_eq!(paid_count, 0, "known issue advice-ignores-older-attempt");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue advice-pays-sibling-retry")]
-async fn the_advice_covers_another_retry_with_the_same_mistake() {
-    let declarations = create_retries([None, None, Some("unrelated"), Some("unrelated")]);
-    let (exchange, _) = correct_retry(declarations, "night", "night").await;
-    let (paid_count, _) = exchange.export_counts("attempt", "run").await;
-    assert_eq!(paid_count, 0, "known issue advice-pays-sibling-retry");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue advice-splits-retry-chain")]
-async fn the_advice_covers_an_intermediate_retry_that_has_paid() {
-    let [_, _, attempt, retry] = create_retries([None, None, Some("unrelated"), Some("attempt")]);
-    let [storm, flood] = ["storm", "flood"].map(|name| Some(EventDeclaration::Event(name.into())));
-    let (exchange, _) = correct_retry([storm, flood, attempt, retry], "attempt", "night").await;
-    let (paid_count, _) = exchange.export_counts("retry", "run").await;
-    assert_eq!(paid_count, 0, "known issue advice-splits-retry-chain");
 }

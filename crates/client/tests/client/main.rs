@@ -1,6 +1,7 @@
 //! The client against validators that lie. They serve a real ledger and store over loopback HTTP.
 
 mod batches;
+mod declarations;
 mod downloads;
 mod erasure_coder;
 mod evidence;

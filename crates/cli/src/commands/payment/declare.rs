@@ -22,6 +22,9 @@ pub struct DeclareArguments {
     batch: BatchArgument,
     #[command(flatten)]
     event: EventArguments,
+    /// A batch that is another event than this one and its retries, so both may pay a job. Repeatable
+    #[arg(long, value_name = "ID")]
+    distinct_from: Vec<String>,
 }
 
 impl EventArguments {
@@ -35,7 +38,9 @@ impl DeclareArguments {
         let declaration = self.event.into_declaration().context("pass --event or --retry-of")?;
         let signer = context.load_client_config()?.load_signer()?;
         let (client, number) = self.batch.open_batch(context).await?;
-        let height = client.declare_event(&signer, number, &declaration).await?;
+        let height = client
+            .declare_distinct_event(&signer, number, &declaration, &self.distinct_from)
+            .await?;
         let batch_id = self.batch.batch_id;
         context.print_data(&json!({ "batch_id": batch_id, "height": height }), |stdout| {
             writeln!(stdout, "the event of batch {batch_id} is saved at height {height}")

@@ -5,7 +5,9 @@ use super::load::{ConfirmedBatch, POLL_INTERVAL, RecordingClient};
 use anyhow::Result;
 use gerdt_client::{EventDeclaration, RecordedRun, Signer, WriteError, WriteOutcome};
 use gerdt_types::tables::{Claims, Jobs};
-use gerdt_types::{Action, Amount, Expiry, Height, PaymentDecision, Refusal, Transaction};
+use gerdt_types::{
+    Action, Amount, BatchEvent, Expiry, Height, PaymentDecision, Refusal, Transaction,
+};
 use std::{sync::OnceLock, sync::atomic::Ordering, time::Duration};
 use tokio::time::sleep;
 
@@ -182,6 +184,10 @@ impl RecordingClient {
         self.retry_call(&format!("export {run_id} of batch {batch}"), || async {
             // The batches reuse job ids, and each is an event of its own.
             if self.client.fetch_protocol_version().await? >= 5 {
+                // Like `batch submit --event`, which answers for all older batches.
+                let (event, observed_height) = (BatchEvent::Named(name.clone()), Height::MAX);
+                let action = Action::DeclareEvent { batch: number, event, observed_height };
+                self.client.submit_action(&owner, action).await?;
                 let event = EventDeclaration::Event(name.clone());
                 self.client.declare_event(&owner, number, &event).await?;
             }

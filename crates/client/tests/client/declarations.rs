@@ -1,0 +1,267 @@
+//! The correction of wrong declarations pays each event exactly once.
+
+use crate::{exports::*, mock::*};
+use gerdt_client::{BatchError, EventDeclaration, PaymentState};
+use gerdt_types::{BatchEvent, BatchNumber, hash_value, tables::BatchEvents};
+
+fn create_event(name: &str) -> EventDeclaration {
+    EventDeclaration::Event(name.into())
+}
+
+fn create_retry(batch_id: &str) -> EventDeclaration {
+    EventDeclaration::RetryOf(batch_id.into())
+}
+
+/// Settles the batches `unrelated`, `night`, `attempt` and `retry`, and exports `paid_id`.
+async fn start_exchange(declarations: [Option<EventDeclaration>; 4], paid_id: &str) -> Exchange {
+    let exchange = Exchange::start(create_genesis()).await;
+    let batches = [("unrelated", 0), ("night", 1), ("attempt", 2), ("retry", 3)];
+    for ((batch_id, variant), declaration) in batches.into_iter().zip(declarations) {
+        exchange.settle_batch(&create_night(batch_id, variant, declaration)).await.unwrap();
+    }
+    assert_eq!(exchange.export_counts(paid_id, "run").await, (2, 0));
+    exchange
+}
+
+fn create_retries(originals: [Option<&str>; 4]) -> [Option<EventDeclaration>; 4] {
+    originals.map(|original| original.map(create_retry))
+}
+
+#[tokio::test]
+async fn a_correction_does_not_ignore_an_older_attempt_that_has_paid() {
+    let exchange =
+        start_exchange(create_retries([None, None, None, Some("unrelated")]), "night").await;
+    let result = exchange.declare_event(3, &create_retry("attempt"), &["unrelated"]).await;
+    assert!(matches!(result, Err(BatchError::AmbiguousJobs { .. })), "{result:?}");
+    assert_eq!(exchange.list_separated_ids(2, &create_event("flood")).await, ["night"]);
+    exchange.declare_event(2, &create_retry("night"), &[]).await.unwrap();
+    assert_eq!(exchange.export_counts("retry", "run").await, (0, 2));
+}
+
+#[tokio::test]
+async fn a_correction_releases_no_other_retry_with_the_same_mistake() {
+    let declarations = create_retries([None, None, Some("unrelated"), Some("unrelated")]);
+    let exchange = start_exchange(declarations, "night").await;
+    assert_eq!(
+        exchange.list_separated_ids(3, &create_retry("night")).await,
+        ["unrelated", "attempt"]
+    );
+    exchange.declare_event(1, &create_event("flood"), &[]).await.unwrap();
+    assert_eq!(exchange.list_separated_ids(0, &create_event("storm")).await, ["night"]);
+    exchange.declare_event(3, &create_retry("attempt"), &[]).await.unwrap_err();
+    exchange.confirm_event(2, &create_retry("night"), &["unrelated"]).await;
+    exchange.declare_event(0, &create_event("storm"), &[]).await.unwrap();
+    // The second job is an exact copy.
+    for (batch_id, expected) in [("attempt", (0, 2)), ("retry", (0, 2)), ("unrelated", (1, 1))] {
+        assert_eq!(exchange.export_counts(batch_id, "run").await, expected, "{batch_id}");
+    }
+}
+
+#[tokio::test]
+async fn a_correction_keeps_a_retry_with_its_original_that_has_paid() {
+    let [_, _, attempt, retry] = create_retries([None, None, Some("unrelated"), Some("attempt")]);
+    let [storm, flood] = ["storm", "flood"].map(|name| Some(create_event(name)));
+    let exchange = start_exchange([storm, flood, attempt, retry], "attempt").await;
+    assert_eq!(
+        exchange.list_separated_ids(3, &create_event("flood")).await,
+        ["unrelated", "attempt"]
+    );
+    exchange.confirm_event(2, &create_retry("night"), &["unrelated"]).await;
+    for (batch_id, expected) in [("retry", (0, 2)), ("night", (0, 2)), ("unrelated", (1, 1))] {
+        assert_eq!(exchange.export_counts(batch_id, "run").await, expected, "{batch_id}");
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_original_is_paid_after_a_run_has_excluded_its_job() {
+    let exchange =
+        start_exchange(create_retries([None, None, None, Some("unrelated")]), "retry").await;
+    assert_eq!(exchange.export_counts("unrelated", "early").await, (0, 2));
+    exchange.confirm_event(3, &create_retry("night"), &["unrelated"]).await;
+    assert_eq!(exchange.fetch_states(0).await[0], PaymentState::Ambiguous);
+    exchange.declare_event(0, &create_event("storm"), &["retry"]).await.unwrap();
+    assert_eq!(exchange.export_counts("unrelated", "run").await, (1, 1));
+    assert_eq!(exchange.export_counts("night", "run").await, (0, 2));
+}
+
+#[tokio::test]
+async fn two_paid_events_stay_paid_after_their_merge_is_corrected() {
+    let [_, _, attempt, retry] = create_retries([None, None, Some("unrelated"), Some("night")]);
+    let [storm, flood] = ["storm", "flood"].map(|name| Some(create_event(name)));
+    let exchange = start_exchange([storm, flood, attempt, retry], "night").await;
+    assert_eq!(exchange.export_counts("unrelated", "run").await, (1, 1));
+    exchange.declare_event(0, &create_event("flood"), &[]).await.unwrap();
+    exchange.confirm_event(1, &create_event("rain"), &["unrelated", "attempt"]).await;
+    for batch_id in ["attempt", "retry"] {
+        assert_eq!(exchange.export_counts(batch_id, "run").await, (0, 2), "{batch_id}");
+    }
+}
+
+#[tokio::test]
+async fn one_declaration_corrects_a_wrong_original_or_name() {
+    for wrong_declaration in [create_retry("unrelated"), create_event("attempt-2")] {
+        for (event, original) in
+            [(None, "night"), (None, "attempt"), (Some(create_event("flood")), "night")]
+        {
+            let declarations =
+                [None, event, Some(create_retry("night")), Some(wrong_declaration.clone())];
+            let exchange = start_exchange(declarations, "night").await;
+            let result = exchange.declare_event(3, &create_retry(original), &["night"]).await;
+            assert!(matches!(result, Err(BatchError::InvalidBatch(_))), "{result:?}");
+            exchange.declare_event(3, &create_retry(original), &["unrelated"]).await.unwrap();
+            assert_eq!(exchange.export_counts("retry", "run").await, (0, 2));
+            exchange.declare_event(0, &create_event("storm"), &["night"]).await.unwrap();
+            assert_eq!(exchange.export_counts("unrelated", "run").await, (1, 1));
+        }
+    }
+}
+
+const BATCH_COUNT: usize = 5;
+
+/// An owner of two events whose batches, named by their numbers, each hold a version of one job.
+struct Model {
+    exchange: Exchange,
+    /// The true event of each batch.
+    events: [usize; BATCH_COUNT],
+    /// By event.
+    payment_counts: [usize; 2],
+    history: Vec<String>,
+}
+
+impl Model {
+    /// Confirms a separation only if it is true.
+    async fn declare_event(&mut self, batch: usize, declaration: EventDeclaration) {
+        let number = batch as BatchNumber;
+        let mut result = self.exchange.declare_event(number, &declaration, &[]).await;
+        let get_event = |id: &String| self.events[id.parse::<usize>().unwrap()];
+        if let Err(BatchError::UnconfirmedSeparation { batch_ids, other_ids }) = &result
+            && batch_ids
+                .iter()
+                .all(|id| other_ids.iter().all(|other| get_event(id) != get_event(other)))
+        {
+            let ids = Vec::from_iter(other_ids.iter().map(String::as_str));
+            result = self.exchange.declare_event(number, &declaration, &ids).await;
+        }
+        self.history.push(format!("declare {batch} {declaration:?}: {result:?}"));
+    }
+
+    /// Follows the advice of [`BatchError::UnconfirmedSeparation`] for the event of `batch`.
+    async fn correct_event(&mut self, batch: usize) {
+        let name = format!("event-{}", self.events[batch]);
+        let (events, mut root, mut ancestor) = (self.events, batch, batch as BatchNumber);
+        for _ in 0..BATCH_COUNT {
+            let row = self.exchange.client.get_row::<BatchEvents>(&ancestor).await.unwrap().value;
+            let Some(BatchEvent::RetryOf(original)) = row.map(|row| row.declaration) else { break };
+            ancestor = original;
+            if events[original as usize] == events[root] {
+                root = original as usize;
+            }
+        }
+        for batch in
+            (0..BATCH_COUNT).filter(|&batch| batch != root && events[batch] == events[root])
+        {
+            self.declare_event(batch, create_retry(&root.to_string())).await;
+        }
+        self.declare_event(root, create_event(&name)).await;
+    }
+
+    async fn export_batch(&mut self, batch: usize) {
+        let (exchange, number) = (&self.exchange, batch as BatchNumber);
+        let run_id = format!("run-{}", self.history.len());
+        let result =
+            exchange.export_run(&exchange.create_export(&batch.to_string(), &run_id)).await;
+        let payment = exchange.client.fetch_payments(number).await.unwrap().remove(0);
+        assert_eq!(result.is_err(), payment.state == PaymentState::Ambiguous, "{result:?}");
+        self.history.push(format!("export {batch}: {:?}", payment.state));
+        self.payment_counts[self.events[batch]] += usize::from(payment.run_id == Some(run_id));
+    }
+
+    /// Counts the batches that have the name of `map_event` of their true event.
+    async fn count_names(&self, map_event: fn(usize) -> usize) -> usize {
+        let mut rows = self.exchange.client.scan_rows::<BatchEvents>(&()).await.unwrap().value;
+        rows.retain(|(batch, row)| {
+            row.event
+                == BatchEvent::Named(format!("event-{}", map_event(self.events[*batch as usize])))
+        });
+        rows.len()
+    }
+
+    /// Returns the batches whose export would pay their event again.
+    async fn list_unprotected_batches(&self) -> Vec<usize> {
+        let mut batches = Vec::new();
+        for batch in (0..BATCH_COUNT).filter(|&batch| self.payment_counts[self.events[batch]] > 0) {
+            let payments = self.exchange.client.fetch_payments(batch as BatchNumber).await.unwrap();
+            batches.extend((payments[0].state == PaymentState::Payable).then_some(batch));
+        }
+        batches
+    }
+}
+
+/// Submissions may name a wrong original. The later declarations are true, but in any order.
+async fn check_random_history(seed: u32) {
+    let draw_values = |step: usize| hash_value("step", &(seed, step as u32)).0.map(usize::from);
+    let events: [usize; BATCH_COUNT] = std::array::from_fn(|batch| draw_values(batch)[0] % 2);
+    let find_first_batch =
+        |batch: usize| events.iter().position(|&event| event == events[batch]).unwrap();
+    let create_name = |batch: usize| create_event(&format!("event-{}", events[batch]));
+    let (exchange, history) =
+        (Exchange::start(create_genesis()).await, vec![format!("seed {seed}: {events:?}")]);
+    let mut model = Model { exchange, events, payment_counts: [0; 2], history };
+    for batch in 0..BATCH_COUNT {
+        let [_, kind, original, ..] = draw_values(batch);
+        let declaration = match kind % 4 {
+            0 if find_first_batch(batch) == batch => Some(create_name(batch)),
+            1 | 2 if batch > 0 => Some(create_retry(&(original % batch).to_string())),
+            _ => None,
+        };
+        model.history.push(format!("submit {batch} {declaration:?}"));
+        let request = create_night(&batch.to_string(), batch as u8, declaration);
+        model.exchange.settle_batch(&request).await.unwrap();
+    }
+    let mut unprotected = Vec::new();
+    for step in BATCH_COUNT..BATCH_COUNT + 10 {
+        let [kind, batch, other, ..] = draw_values(step);
+        let (batch, other) = (batch % BATCH_COUNT, other % BATCH_COUNT);
+        let mut is_wrong_name_paid = false;
+        match kind % 3 {
+            0 if unprotected.contains(&batch) => continue,
+            0 => {
+                // No rule can tell such a batch from a true retry of the other event.
+                is_wrong_name_paid = model.count_names(|event| 1 - event).await > 0;
+                model.export_batch(batch).await;
+            }
+            1 if events[batch] == events[other] => {
+                model.declare_event(batch, create_retry(&other.to_string())).await
+            }
+            _ => model.declare_event(batch, create_name(batch)).await,
+        }
+        let actual = model.list_unprotected_batches().await;
+        assert!(
+            is_wrong_name_paid || actual.iter().all(|batch| unprotected.contains(batch)),
+            "{actual:?} would pay again: {:#?}",
+            model.history
+        );
+        unprotected = actual;
+    }
+    // One event's correction can wait for that of the other.
+    for _ in 0..2 {
+        for batch in 0..BATCH_COUNT {
+            if model.count_names(|event| event).await < BATCH_COUNT {
+                model.correct_event(batch).await;
+            }
+        }
+    }
+    for batch in 0..BATCH_COUNT {
+        model.export_batch(batch).await;
+    }
+    let expected = [0, 1].map(|event| usize::from(events.contains(&event)));
+    assert_eq!(model.payment_counts, expected, "{:#?}", model.history);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 16)]
+async fn no_correction_pays_an_event_twice_and_each_event_can_be_paid() {
+    for first_seed in (0..256).step_by(64) {
+        let seeds = first_seed..first_seed + 64;
+        tokio::task::JoinSet::from_iter(seeds.map(check_random_history)).join_all().await;
+    }
+}
