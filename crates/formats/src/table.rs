@@ -6,7 +6,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use regex::bytes::Regex;
 use serde::Serialize;
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{HashMap, VecDeque},
     fmt::Display,
     io::{self, Read, Write},
     sync::LazyLock,
@@ -48,17 +48,27 @@ static GROUPED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^-?[0-9]+(?:[.\s][0-9]{3})*,[0-9]{1,2}$").expect("valid pattern")
 });
-/// A `limit`, a comma and a cell that can be its next digit group or its decimals, with any unit.
+/// A `limit`, a comma and a cell that also read as one amount: a digit group with any annotation, or
+/// decimals or a malformed group with at most a currency. A rate or an address is no part of an amount.
 static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
-    let suffix = r"(?:\.[0-9]+)?(?:[eE][-+]?[0-9]+|\s*[^\s0-9]*)";
-    Regex::new(&format!(r"^[0-9]+(?:[.\s'’_][0-9]{{3}})*,[0-9]{{1,3}}{suffix}$"))
+    let grouped = "[0-9]{1,3},[0-9]{3}(?:[^0-9%]|$)";
+    let number = r"[0-9]+(?:[.\s'’_][0-9]{3})*,(?:[0-9]{1,3}|(?:[0-9]{3}|0[0-9])\.[0-9]+)";
+    let currency =
+        r"\p{L}{1,3}\b|(?i:euro|dollar|pound|fran[ck]|kr[oó]n|korun|z[lł]ot|peso|dinar|rupee)";
+    let suffix = format!(r"$|[eE][-+]?[0-9]|[-./:](?:[^0-9]|$)|[^-./:%‰\w\s]|{currency}");
+    Regex::new(&format!(r"^(?:{grouped}|{number}\s*(?:{suffix}))")).expect("valid pattern")
+});
+/// A [`SPLIT_LIMIT`] that is unlikely to be two values, even in a spreadsheet's file.
+static PROBABLE_SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r",00(?:[^1-9]|$)|,0[0-9]+\.|^[0-9]{1,3},(?:0[0-9]{2}|[0-9]{3}\.)|^[0-9],[0-9]+[eE][-+]?[0-9]")
         .expect("valid pattern")
 });
-/// A [`SPLIT_LIMIT`] that is unlikely to be two values: the second has a leading zero, or both are
-/// one grouped amount with decimals.
-static PROBABLE_SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r",0(?:0|[0-9]{2})|^[0-9]{1,3},[0-9]{3}\.").expect("valid pattern")
-});
+/// Two cells that also read as one name, such as `Acme,Ltd`.
+static SPLIT_WORDS: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"\p{L}\.?[,;|]\p{L}").expect("valid pattern"));
+/// An `input` that only another number can continue.
+static NUMBER_LIST: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^(?:[-+.\s]|[0-9][eE]?)*$").expect("valid pattern"));
 /// A cell that can be the rest of an `input`, such as `-6.9`, `75 m` or `depth=2]`.
 static INPUT_SUFFIX: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^(?:\w+[=:])?[-+]?[0-9]*\.?[0-9]+(?:[^-0-9./:]|$)").expect("valid pattern")
@@ -389,8 +399,7 @@ impl TableRow<'_> {
     }
 
     /// In a row with more cells than headings, returns a column whose value an unquoted separator
-    /// may have split, and whether that is probable. Without one, the row ends with a trailing
-    /// separator. `source` is the row with its quotes.
+    /// may have split, and whether that is probable. `source` is the row with its quotes.
     fn find_split_column(&self, schema: &Schema, source: &[u8]) -> Option<(&'static str, bool)> {
         if !self.has_all_columns(self.record.len() - 1) {
             return None;
@@ -413,47 +422,52 @@ impl TableRow<'_> {
             }
             let text = cells[index..index + 2].join(&self.separator);
             let (text, suffix) = (text.trim_ascii(), cells[index + 1].trim_ascii());
+            if suffix.is_empty() || cells[index].trim_ascii().is_empty() {
+                return None;
+            }
             let is_suffix_ignored = self.columns.get(index + 1) == Some(&Column::Ignored);
             let is_split_limit =
                 name == "limit" && self.separator == b',' && SPLIT_LIMIT.is_match(text);
+            let is_split_text = || match name {
+                "input" => INPUT_SUFFIX.is_match(suffix) || !NUMBER_LIST.is_match(cells[index]),
+                "beneficiary" => SPLIT_WORDS.is_match(text),
+                _ => false,
+            };
             let is_split = is_split_limit
-                || GROUPED_NUMBER.is_match(text)
+                || (name != "job_id" && GROUPED_NUMBER.is_match(text))
                 || (name == "input" && DECIMAL_COMMA_NUMBER.is_match(text))
-                || (name == "input" && is_suffix_ignored && INPUT_SUFFIX.is_match(suffix))
-                || (!is_spaced && !suffix.is_empty() && cells[index + 1].starts_with(b" "));
+                || (is_suffix_ignored && is_split_text())
+                || (!is_spaced && cells[index + 1].starts_with(b" "));
             is_split.then(|| (name, is_split_limit && PROBABLE_SPLIT_LIMIT.is_match(text)))
         });
         splits.max_by_key(|&(_, is_probable)| is_probable)
     }
 }
 
-/// Decides whether surplus cells come from split values or from trailing separators.
+/// Refuses a row that has a second reading. No other row shows which reading is right.
 #[derive(Default)]
 struct SplitDetector {
-    /// Of the rows of one length, either all are split or none is. The flag marks a probable split.
-    splits_by_length: BTreeMap<usize, Option<(TableError, bool)>>,
+    first_error: Option<TableError>,
+    /// A spreadsheet pads the header and all rows to one length, and quotes every separator.
+    has_unequal_lengths: bool,
 }
 
 impl SplitDetector {
-    fn record_row(&mut self, row: &TableRow, schema: &Schema, source: &[u8]) {
-        let length = row.record.len();
-        let Some((name, is_probable)) = row.find_split_column(schema, source) else {
-            self.splits_by_length.insert(length, None);
-            return;
-        };
-        let split = (self.splits_by_length.entry(length))
-            .or_insert_with(|| Some((row.create_cell_error(name, SPLIT_VALUE), false)));
-        if let Some((_, has_probable_split)) = split {
-            *has_probable_split |= is_probable;
+    fn validate_row(
+        &mut self,
+        row: &TableRow,
+        schema: &Schema,
+        source: &[u8],
+    ) -> Result<(), TableError> {
+        self.has_unequal_lengths |= row.record.len() != row.columns.len();
+        if let Some((name, is_probable)) = row.find_split_column(schema, source) {
+            let error = row.create_cell_error(name, SPLIT_VALUE);
+            if is_probable {
+                return Err(error);
+            }
+            self.first_error.get_or_insert(error);
         }
-    }
-
-    fn validate_rows(self, header_length: usize) -> Result<(), TableError> {
-        // A spreadsheet pads the header and all rows to one length.
-        let is_rectangular = self.splits_by_length.keys().eq([&header_length]);
-        let mut splits = self.splits_by_length.into_values().flatten();
-        let split = splits.find(|&(_, is_probable)| is_probable || !is_rectangular);
-        split.map_or(Ok(()), |(error, _)| Err(error))
+        self.first_error.take_if(|_| self.has_unequal_lengths).map_or(Ok(()), Err)
     }
 }
 
@@ -530,7 +544,6 @@ pub(crate) fn read_table(
                 return Err(row.create_row_error("a quote is not closed"));
             }
             row.validate_quotes(schema, 1)?;
-            split_detector.record_row(&row, schema, &source);
             row.validate_shape(*first_row_length.get_or_insert(record.len()))?;
             if !title_lines_by_pattern.is_empty()
                 && let Some(&line) = (row.compute_patterns(schema).iter())
@@ -539,9 +552,10 @@ pub(crate) fn read_table(
                 return Err(TableError::Row { line, reason: ROW_ABOVE_HEADER.into() });
             }
             visit_row(&row)?;
+            split_detector.validate_row(&row, schema, &source)?;
         }
     }
-    split_detector.validate_rows(columns.len())
+    Ok(())
 }
 
 /// Writes `header` and `rows`, whose fields are in the header's order.

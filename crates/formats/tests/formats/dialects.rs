@@ -160,10 +160,34 @@ fn a_number_may_follow_the_limit_if_every_line_has_trailing_separators() {
 }
 
 #[test]
-#[should_panic(expected = "known issue padded-header-hides-split")]
-fn a_split_that_fills_the_unnamed_columns_of_every_row_is_refused() {
+fn a_rectangular_file_is_read_as_a_spreadsheet_wrote_it() {
     let text = format!("{LEADING_COLUMNS},input,limit,notes,\nj,p,9,,,5,1234,50,");
-    assert!(parse_jobs(&text).is_err(), "known issue padded-header-hides-split");
+    assert_eq!(parse_jobs(&text).map(|jobs| jobs[0].limit.0), Ok(123_400));
+    let error = parse_jobs(&format!("{text}\nk,p,9,,,5,900,")).unwrap_err();
+    assert!(error.starts_with("line 2, column 7 (limit): the value may continue"), "{error}");
+}
+
+#[test]
+fn no_other_row_hides_a_split() {
+    for limit in
+        ["250,500", "1234,50", "1234,50 euros", "1234,5 kr.", "1234,50 (100%)", "250,500 of 900"]
+    {
+        for other in ["900,,", "900.00,urgent,", "\"900\",7,", "250000,12 Kerkstraat,"] {
+            let rows = [format!("a,p,9,,,5,{limit},"), format!("b,p,9,,,5,{other}")];
+            for (first, second) in [(0, 1), (1, 0)] {
+                let text = format!(
+                    "{LEADING_COLUMNS},input,limit,notes\n{}\n{}",
+                    rows[first], rows[second]
+                );
+                let expected =
+                    format!("line {}, column 7 (limit): the value may continue", 2 + first);
+                assert!(
+                    parse_jobs(&text).is_err_and(|error| error.starts_with(&expected)),
+                    "{text}"
+                );
+            }
+        }
+    }
 }
 
 #[test]
@@ -176,11 +200,10 @@ fn a_malformed_digit_group_hides_no_split() {
 }
 
 #[test]
-#[should_panic(expected = "known issue split-remark-hides-split")]
 fn a_split_remark_hides_no_split_limit_of_another_row() {
     let rows = "a,p,9,,,5,250,000.00,,\nb,p,9,,,5,900.00,north,bank,";
     let result = parse_jobs(&format!("{LEADING_COLUMNS},input,limit,notes,author\n{rows}"));
-    assert!(result.is_err(), "known issue split-remark-hides-split");
+    assert!(result.is_err());
 }
 
 #[test]
@@ -190,30 +213,23 @@ fn a_rate_hides_no_split_limit_of_another_row() {
 }
 
 #[test]
-#[should_panic(expected = "known issue annotated-limit-hides-split")]
 fn a_split_limit_with_a_numeric_annotation_is_refused() {
     let text = format!("{LEADING_COLUMNS},input,limit,notes\nj,p,9,,,5,250,000 (100%),");
-    assert!(parse_jobs(&text).is_err(), "known issue annotated-limit-hides-split");
+    assert!(parse_jobs(&text).is_err());
 }
 
 #[test]
-#[should_panic(expected = "known issue code-after-limit-refused")]
 fn a_rate_may_follow_the_limit_in_a_row_with_a_trailing_separator() {
     for rate in ["2.5", "0.75", "12.5", "5%", "10 %", "100%", "5‰"] {
         let text = format!("{LEADING_COLUMNS},input,limit,rate\nj,p,9,,,5,250000,{rate},");
-        assert_eq!(
-            parse_jobs(&text).map(|jobs| jobs[0].limit.0),
-            Ok(25_000_000),
-            "known issue code-after-limit-refused: {rate}"
-        );
+        assert_eq!(parse_jobs(&text).map(|jobs| jobs[0].limit.0), Ok(25_000_000), "{rate}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue code-after-limit-refused")]
 fn a_code_or_an_address_may_follow_the_limit_in_a_row_with_a_trailing_separator() {
     let results = [(",", "042"), ("", "12 Kerkstraat")].map(|(suffix, cell)| {
         parse_jobs(&format!("{LEADING_COLUMNS},input,limit,zone{suffix}\nj,p,9,,,5,250000,{cell},"))
     });
-    assert!(results.iter().all(Result::is_ok), "known issue code-after-limit-refused");
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
 }
