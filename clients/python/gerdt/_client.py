@@ -198,8 +198,8 @@ class Client:
             execution_date: For `pain001`. The default is the UTC date of the run.
             payout_unit: What the program's payout counts, on a chain of release 0.3.0 in a
                 currency without two decimals.
-            replace_payout_unit: Replace the `payout_unit` of the batch's earlier exports. Use it
-                only if their files were not sent.
+            replace_payout_unit: Replace the `payout_unit` of this run and the batch's next ones.
+                Use it only if this run's file was not sent.
             dry_run: Make every check and write a preview, but record no run.
         """
         request = {

@@ -162,9 +162,11 @@ impl Client {
     }
 }
 
-/// Returns the id of the owner's transfer to itself that records a revision of the payout unit of `batch`.
-pub fn format_unit_transfer_id(batch: BatchNumber, revision: u32) -> String {
-    format!("payout-unit-{batch}-{revision}")
+/// Returns the id of the owner's transfer to itself that records a revision of the payout unit of
+/// run `run_id`, or without one of the next runs of `batch`.
+pub fn format_unit_transfer_id(batch: BatchNumber, run_id: Option<&str>, revision: u32) -> String {
+    let suffix = run_id.map(|id| format!("-{}", hex::encode(&hash_name(id).0[..8])));
+    format!("payout-unit-{batch}-{revision}{}", suffix.unwrap_or_default())
 }
 
 fn derive_identifier(

@@ -39,12 +39,16 @@ pub enum UnitError {
     Unexpected(String),
     #[error(
         "batch {0:?} was exported with the other --payout-unit, so this file would have other amounts. If \
-         that unit was wrong and no file with it was sent, pass --replace-payout-unit (Python: \
+         that unit was wrong and this run's file was not sent, pass --replace-payout-unit (Python: \
          replace_payout_unit)"
     )]
     Conflict(String),
-    #[error("the evidence shows that batch {0:?} has the other --payout-unit")]
+    #[error("the evidence shows that run {0:?} has the other --payout-unit")]
     EvidenceConflict(String),
+    #[error(
+        "the bundle records no payout unit for run {0:?}; export the evidence again after the run's file"
+    )]
+    Unrecorded(String),
     #[error("recording the payout unit of run {0:?} needs the key of the batch's owner")]
     MissingOwnerKey(String),
     #[error(transparent)]
@@ -74,13 +78,20 @@ impl UnitConversion {
         Ok(Self { unit, format })
     }
 
-    /// Converts the payments of `evidence`, and counts again those of each run. It fails if
-    /// `evidence` has the record of another unit.
-    pub fn convert_evidence(&self, evidence: &mut BatchEvidence) -> Result<(), UnitError> {
-        let amount = self.unit.map(PayoutUnit::get_transfer_amount);
-        if evidence.unit_transfer_amount.is_some_and(|recorded| Some(recorded) != amount) {
-            return Err(UnitError::EvidenceConflict(evidence.summary.batch_id.clone()));
+    /// Fails unless `evidence` records this unit for the run named `run_id`.
+    pub fn validate_run(&self, evidence: &BatchEvidence, run_id: &str) -> Result<(), UnitError> {
+        match evidence.unit_transfer_amounts.get(run_id).copied() {
+            recorded if recorded == self.unit.map(PayoutUnit::get_transfer_amount) => Ok(()),
+            Some(_) => Err(UnitError::EvidenceConflict(run_id.into())),
+            None => Err(UnitError::Unrecorded(run_id.into())),
         }
+    }
+
+    /// Converts the payments of `evidence`, and counts again those of each run. It fails if all its
+    /// runs fail [`Self::validate_run`], which the caller repeats for the run of each file.
+    pub fn convert_evidence(&self, evidence: &mut BatchEvidence) -> Result<(), UnitError> {
+        let results = evidence.runs.iter().map(|(_, run)| self.validate_run(evidence, &run.name));
+        results.reduce(Result::or).transpose()?;
         self.convert_payments(&mut evidence.payments, &evidence.jobs);
         for run in &mut evidence.summary.runs {
             let payments = evidence.payments.iter();

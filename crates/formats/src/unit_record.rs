@@ -1,4 +1,5 @@
-//! The payout unit of a batch on the ledger, so that all its exports and its evidence use one unit.
+//! The payout unit on the ledger. That of a batch binds its new runs, and that of a run binds the
+//! run's repeated exports and its evidence.
 //!
 //! The chains that need it may still run protocol version 3, whose only record of an owner's choice
 //! is a named transfer. So each revision of the unit is a transfer from the owner to itself, and the
@@ -30,37 +31,62 @@ impl<'a> UnitRecord<'a> {
         Some(Self { client, owner, request, batch, amount })
     }
 
-    /// Returns the transfer id that would record the requested unit, or `None` if the latest revision
-    /// has it. It fails if that has the other unit, unless the request replaces it.
+    /// Returns the ids of the transfers that would record the requested unit. It fails if the run,
+    /// or for its first file the batch, has the other unit, unless the request replaces it.
     pub async fn find_next_revision(
         &self,
         wrap_read_error: fn(ClientError) -> ExportError,
-    ) -> Result<Option<String>, ExportError> {
-        let (mut revision, mut latest_amount) = (0, None);
-        let transfer_id = loop {
-            let transfer_id = format_unit_transfer_id(self.batch, revision);
-            let record = self.client.fetch_transfer(self.owner, &transfer_id).await;
-            match record.map_err(wrap_read_error)? {
-                Some(record) => (revision, latest_amount) = (revision + 1, Some(record.amount)),
-                None => break transfer_id,
+    ) -> Result<Vec<String>, ExportError> {
+        let mut transfer_ids = Vec::new();
+        for run_id in [Some(&*self.request.run_id), None] {
+            let (latest_amount, transfer_id) =
+                self.fetch_revision(run_id).await.map_err(wrap_read_error)?;
+            match (
+                latest_amount.map(|amount| amount == self.amount),
+                self.request.replaces_payout_unit,
+            ) {
+                (Some(true), false) => break,
+                (Some(true), true) => {}
+                (Some(false), false) => return Err(self.create_conflict_error()),
+                // The batch's transfer is first, because it orders the exports of different runs.
+                _ => transfer_ids.insert(0, transfer_id),
             }
-        };
-        match latest_amount {
-            Some(amount) if amount == self.amount => Ok(None),
-            Some(_) if !self.request.replaces_payout_unit => Err(self.create_conflict_error()),
-            _ => Ok(Some(transfer_id)),
+        }
+        Ok(transfer_ids)
+    }
+
+    /// Returns the amount of the latest revision, and the transfer id of the next one.
+    async fn fetch_revision(
+        &self,
+        run_id: Option<&str>,
+    ) -> Result<(Option<Amount>, String), ClientError> {
+        let (mut revision, mut latest_amount) = (0, None);
+        loop {
+            let transfer_id = format_unit_transfer_id(self.batch, run_id, revision);
+            match self.client.fetch_transfer(self.owner, &transfer_id).await? {
+                Some(record) => (revision, latest_amount) = (revision + 1, Some(record.amount)),
+                None => return Ok((latest_amount, transfer_id)),
+            }
         }
     }
 
     /// Makes the requested unit the latest revision. Call it before a file is written.
     pub async fn save_unit(&self, config: &ClientConfig) -> Result<(), ExportError> {
-        let Some(transfer_id) = self.find_next_revision(ExportError::from_unwritten).await? else {
-            return Ok(());
-        };
+        for transfer_id in self.find_next_revision(ExportError::from_unwritten).await? {
+            self.save_revision(config, &transfer_id).await?;
+        }
+        Ok(())
+    }
+
+    async fn save_revision(
+        &self,
+        config: &ClientConfig,
+        transfer_id: &str,
+    ) -> Result<(), ExportError> {
         let signer = config.key_file.as_ref().map(|_| config.load_signer()).transpose()?;
         let signer = (signer.filter(|signer| signer.get_account() == self.owner))
             .ok_or_else(|| UnitError::MissingOwnerKey(self.request.run_id.clone()))?;
-        match self.client.transfer_funds(&signer, &transfer_id, self.owner, self.amount).await {
+        match self.client.transfer_funds(&signer, transfer_id, self.owner, self.amount).await {
             Ok(_) => Ok(()),
             Err(WriteError::Refused(Refusal::TransferConflict(_))) => {
                 Err(self.create_conflict_error())

@@ -110,13 +110,15 @@ impl Command {
             Self::Verify { bundle, payments, bank_details, payout_unit, program, data } => {
                 let bank_details = bank_details.as_deref().map(BankDetails::load).transpose()?;
                 let mut evidence = bundle.load_evidence()?;
-                let mut format = AmountFormat::get_current();
+                let mut conversion = None;
                 if payout_unit.is_some() {
-                    let conversion =
-                        UnitConversion::new(&load_genesis(&bundle.genesis)?, payout_unit)?;
-                    conversion.convert_evidence(&mut evidence)?;
-                    format = conversion.format;
+                    let genesis = load_genesis(&bundle.genesis)?;
+                    conversion
+                        .insert(UnitConversion::new(&genesis, payout_unit)?)
+                        .convert_evidence(&mut evidence)?;
                 }
+                let format =
+                    conversion.map_or(AmountFormat::get_current(), |conversion| conversion.format);
                 let elf = program.map(|path| read_file(&path, MAX_ELF_BYTES)).transpose()?;
                 let data = data.as_deref().map(load_data_file).transpose()?;
                 let checks = Checks {
@@ -126,6 +128,12 @@ impl Command {
                     is_program_checked: elf.is_some(),
                     is_data_checked: data.is_some(),
                 };
+                if let Some(conversion) = conversion {
+                    let files = &checks.reconciliation;
+                    for run_id in files.reconciled_run_ids.union(&files.unchecked_account_run_ids) {
+                        conversion.validate_run(&evidence, run_id)?;
+                    }
+                }
                 let data = data.map(|data| data.get_commitment());
                 evidence.validate_model(elf.as_deref().map(hash_program), data)?;
                 print_summary(context, evidence.summary, checks)

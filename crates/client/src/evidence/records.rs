@@ -43,8 +43,8 @@ pub struct BatchEvidence {
     /// The first this many of `runs` are from before protocol version 4.
     pub version_3_run_count: usize,
     pub is_test_network: bool,
-    /// The amount of the latest transfer that records the batch's payout unit.
-    pub unit_transfer_amount: Option<Amount>,
+    /// By run id, the amount of the latest transfer that records the run's payout unit.
+    pub unit_transfer_amounts: BTreeMap<String, Amount>,
     /// The claims that the ledger had not pruned at the export.
     pub claims: Vec<TableRow<Claims>>,
     /// The dispute events that the ledger had not pruned at the export.
@@ -216,12 +216,17 @@ pub(super) async fn read_records(
         models: ModelSummary::list_models(jobs.iter().map(|(spec, _)| spec)),
     };
     let programs = read_programs(source, &jobs).await?;
-    let mut unit_transfer_amount = None;
+    let mut unit_transfer_amounts = BTreeMap::new();
     if format_version >= 3 && genesis.validate_minor_unit().is_err() {
-        for revision in 0.. {
-            let key = (owner, owner, hash_name(&format_unit_transfer_id(number, revision)));
-            let Some(record) = source.get_rows::<Transfers>(&[key]).await?.remove(0) else { break };
-            unit_transfer_amount = Some(record.amount);
+        for (_, run) in &runs {
+            for revision in 0.. {
+                let transfer_id = format_unit_transfer_id(number, Some(&run.name), revision);
+                let key = (owner, owner, hash_name(&transfer_id));
+                let Some(record) = source.get_rows::<Transfers>(&[key]).await?.remove(0) else {
+                    break;
+                };
+                unit_transfer_amounts.insert(run.name.clone(), record.amount);
+            }
         }
     }
     Ok(BatchEvidence {
@@ -232,7 +237,7 @@ pub(super) async fn read_records(
         runs,
         version_3_run_count,
         is_test_network: genesis.is_test_network,
-        unit_transfer_amount,
+        unit_transfer_amounts,
         claims,
         events,
         machine_version: batch.spec.machine_version,

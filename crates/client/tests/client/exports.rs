@@ -821,3 +821,39 @@ async fn evidence_takes_only_the_latest_payout_unit() {
         }
     }
 }
+
+/// Returns the units in which a new bundle accepts the file of run `run_id`.
+async fn list_accepted_units(exchange: &Exchange, run_id: &str) -> Vec<PayoutUnit> {
+    let (owner, genesis) = (create_signer(0).get_account(), exchange.client.get_genesis());
+    let bundle = exchange.network.create_client().export_evidence(owner, "night").await.unwrap();
+    Vec::from_iter([PayoutUnit::Minor, PayoutUnit::Hundredths].into_iter().filter(|&unit| {
+        let conversion = gerdt_formats::UnitConversion::new(genesis, Some(unit)).unwrap();
+        let mut evidence = verify_evidence(&bundle, genesis).unwrap();
+        conversion.convert_evidence(&mut evidence).is_ok()
+            && conversion.validate_run(&evidence, run_id).is_ok()
+    }))
+}
+
+#[tokio::test]
+async fn evidence_without_a_recorded_payout_unit_accepts_none() {
+    let exchange = start_yen_exchange().await;
+    exchange.client.record_payment_run(&create_signer(0), 0, "run").await.unwrap();
+    assert_eq!(list_accepted_units(&exchange, "run").await, []);
+}
+
+#[tokio::test]
+async fn a_run_keeps_its_payout_unit_if_a_later_one_replaces_it() {
+    let exchange = start_yen_exchange().await;
+    let [morning, noon] =
+        [("morning", PayoutUnit::Minor), ("noon", PayoutUnit::Hundredths)].map(|(run_id, unit)| {
+            ExportRequest { payout_unit: Some(unit), ..exchange.create_export("night", run_id) }
+        });
+    exchange.export_run(&morning).await.unwrap();
+    exchange.export_run(&ExportRequest { replaces_payout_unit: true, ..noon }).await.unwrap();
+    assert_eq!(list_accepted_units(&exchange, "morning").await, [PayoutUnit::Minor]);
+    assert_eq!(list_accepted_units(&exchange, "noon").await, [PayoutUnit::Hundredths]);
+    fs::remove_file(&morning.output_path).unwrap();
+    let changed = ExportRequest { payout_unit: Some(PayoutUnit::Hundredths), ..morning.clone() };
+    assert!(is_unit_conflict(&exchange.export_run(&changed).await));
+    assert_eq!(exchange.export_run(&morning).await.unwrap().total, "42");
+}

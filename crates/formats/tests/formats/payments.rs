@@ -302,7 +302,7 @@ fn create_evidence(export: PaymentExport) -> BatchEvidence {
     let (jobs, claims, events, programs, data_files) = Default::default();
     let (payments, runs) = (export.payments, vec![((0, Hash([3; 32])), export.run)]);
     BatchEvidence {
-        unit_transfer_amount: None,
+        unit_transfer_amounts: Default::default(),
         machine_version: 1,
         summary,
         report: Vec::new(),

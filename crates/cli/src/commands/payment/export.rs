@@ -34,7 +34,7 @@ pub struct Arguments {
     /// What the program's payout counts, on a chain of release 0.3.0 in a currency without two decimals
     #[arg(long, value_name = "UNIT")]
     payout_unit: Option<PayoutUnit>,
-    /// Replace the --payout-unit of the batch's earlier exports; only if their files were not sent
+    /// Replace the --payout-unit of this run and the batch's next ones; only if this run's file was not sent
     #[arg(long, requires = "payout_unit")]
     replace_payout_unit: bool,
     /// Make every check and write a preview that cannot be paid, but record no run
