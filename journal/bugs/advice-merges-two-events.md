@@ -11,4 +11,6 @@ Two nights got one name, and the second was withheld as a duplicate.
 
 **Cost.** One more read for that error.
 
-**Test.** `the_advice_names_the_original_that_one_name_would_merge`.
+**Replaced by** [a correction in one step](advice-omits-other-attempts.md), which lists no names.
+
+**Test.** `a_correction_keeps_a_retry_with_its_original_that_has_paid`.

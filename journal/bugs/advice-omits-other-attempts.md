@@ -1,4 +1,4 @@
-# The advice for a wrong declaration omits the event's other attempts (open)
+# The advice for a wrong declaration omitted the event's other attempts
 
 **Found by** the tester of that advice, a model.
 
@@ -8,10 +8,19 @@
 - advice-pays-sibling-retry: a second retry has the same wrong original.
 - advice-splits-retry-chain: the batch is a true retry of one that has the wrong original and has paid.
 
-**Cause.** `format_correction` names only the batch and the two first originals. A batch with a named event ignores older unnamed payers, and
-those of other names.
+**Cause.** A correction took up to three declarations, each of which gave a name. A name silently stated that its batches differed from all
+older unnamed batches, from all other names, and from the batches that it left.
 
-**Attempt.** The advice is itself the fix of [mistyped-retry-advice-pays-twice](mistyped-retry-advice-pays-twice.md), and covers only three batches.
-Not tried: listing every batch of both events and every `paid_in_batch`, or confirming each declaration that makes a withheld job payable.
+**Failed attempts.** Two wordings of the steps: [mistyped-retry-advice-pays-twice](mistyped-retry-advice-pays-twice.md) and
+[advice-merges-two-events](advice-merges-two-events.md).
 
-**Tests.** `the_advice_covers_an_older_attempt_that_has_paid` and the two after it, expected to fail.
+**Fix.** `DeclareLateEvent` moves a batch and its retries in one transaction, and its new name answers for no older batch. The client refuses it
+until `--distinct-from` names each batch that it [separates](../../docs/payments.md#correcting-a-declaration). The random test showed that the
+error must list all batches of the new event if the statement is about an unnamed payer.
+
+**Limit.** A wrong `--retry-of` that leads to a named event has the bytes of a true one, so that batch is paid as that event until it is corrected.
+
+**Cost.** One action of protocol version 5. `payment declare` sends one more transaction, reads the owner's declarations and the event's jobs,
+and often needs the option. Submissions are unchanged.
+
+**Tests.** `no_correction_pays_an_event_twice_and_each_event_can_be_paid`, and the three named `a_correction_...`.

@@ -5,5 +5,5 @@
 - **Cause:** The errors of [retry-declaration-pays-duplicate](retry-declaration-pays-duplicate.md) omitted that the requested original needs the new name too.
   A named batch ignores an older payer without a name.
 - **Fix:** The error lists every declaration in order, derived from the events of both batches.
-- **Cost:** Up to four reads after the refusal. The declarations are not atomic, so an export between them can pay again.
-- **Test:** `the_advice_for_a_refused_retry_declaration_pays_each_job_once` parses the error, follows it and counts the payments.
+- **Replaced by:** [A correction in one step](advice-omits-other-attempts.md), because an export between the declarations could pay again.
+- **Test:** `one_declaration_corrects_a_wrong_original_or_name`.

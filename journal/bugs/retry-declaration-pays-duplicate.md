@@ -7,5 +7,5 @@
 - **Fix:** One rule in the ledger: only a new name for a named batch separates the batches of an event. Otherwise, an event changes
   only at the first original of an unnamed one, which all its batches follow. The error names the declaration to make instead.
 - **Rejected:** Merging the two events. If the declaration corrects a mistyped `--retry-of`, that withholds a real event's jobs as duplicates.
-- **Cost:** A wrong name is corrected only with `--event`. A wrong `--retry-of` of an unnamed batch takes up to three declarations to correct.
+- **Cost:** A correction took up to three declarations. It now takes [one that names the separated batches](advice-omits-other-attempts.md).
 - **Test:** `no_sequence_of_true_declarations_and_runs_pays_a_job_twice`, over 1,500 random sequences.

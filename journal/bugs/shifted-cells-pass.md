@@ -7,7 +7,6 @@
   reject trailing separators, and testing only the last named cell would miss two empty columns.
 - **Cost:** A file with trailing separators only in its rows is refused if every row has both readings, as with a limit of
   `250` before a seed of `7`.
-- **Open, as split-words-pass:** Split words without a space, as in `north,bank,`, cannot be told from a remark and still pass.
+- **Replaced by:** [A rule for each row](split-remark-hides-split.md).
 - **Test:** `an_unquoted_separator_in_every_row_is_refused_and_a_trailing_one_is_not`,
-  `bank_details_with_an_unquoted_separator_in_a_name_are_refused` and, expected to fail,
-  `words_that_an_unquoted_separator_splits_in_every_row_are_refused`.
+  `bank_details_with_an_unquoted_separator_in_a_name_are_refused`.

@@ -7,8 +7,6 @@
   malformed groups and a unit. If all lines have one length, as in a spreadsheet's file, one limit must also look like `250,000` or `250,500.00`.
 - **Failed attempt:** The wider pattern first took a semicolon for a unit. The generated test showed it.
 - **Cost:** A file with trailing separators is refused if every row has both readings, as with a limit of `250` before a premium of `100.50`.
-- **Open, as padded-header-hides-split:** If all lines have one length, `1234,50,` under `limit,notes,` is also what a spreadsheet writes for two values.
-- **Open, as split-remark-hides-split:** A row with `north,bank,` in two columns of remarks counts as proof that all rows have a trailing separator.
+- **Replaced by:** [A rule for each row](split-remark-hides-split.md).
 - **Test:** `every_dialect_gives_the_clean_result_unless_it_is_ambiguous`, `a_split_limit_with_a_currency_is_refused`,
-  `a_malformed_digit_group_hides_no_split` and, expected to fail, `a_split_that_fills_the_unnamed_columns_of_every_row_is_refused`
-  and `a_split_remark_hides_no_split_limit_of_another_row`.
+  `a_malformed_digit_group_hides_no_split`.

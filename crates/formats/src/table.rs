@@ -53,8 +53,7 @@ static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
     let grouped = "[0-9]{1,3},[0-9]{3}(?:[^0-9%]|$)";
     let number = r"[0-9]+(?:[.\s'’_][0-9]{3})*,(?:[0-9]{1,3}|(?:[0-9]{3}|0[0-9])\.[0-9]+)";
-    let currency =
-        r"\p{L}{1,3}\b|(?i:euro|dollar|pound|fran[ck]|kr[oó]n|korun|z[lł]ot|peso|dinar|rupee)";
+    let currency = r"(?:\p{L}{1,2}|[A-Z]{3}|[a-z]{3})\b|(?i:eur|dollar|pound|fran[ck]|kr[oó]n|korun|z[lł]ot|peso|dinar|rupee)";
     let suffix = format!(r"$|[eE][-+]?[0-9]|[-./:](?:[^0-9]|$)|[^-./:%‰\w\s]|{currency}");
     Regex::new(&format!(r"^(?:{grouped}|{number}\s*(?:{suffix}))")).expect("valid pattern")
 });

@@ -252,6 +252,10 @@ async fn check_random_history(seed: u32) {
         }
     }
     for batch in 0..BATCH_COUNT {
+        // As the export's error says, a repeated declaration releases what an earlier run has excluded.
+        if model.exchange.fetch_states(batch as BatchNumber).await[0] == PaymentState::Ambiguous {
+            model.declare_event(batch, create_name(batch)).await;
+        }
         model.export_batch(batch).await;
     }
     let expected = [0, 1].map(|event| usize::from(events.contains(&event)));

@@ -228,7 +228,7 @@ fn a_rate_may_follow_the_limit_in_a_row_with_a_trailing_separator() {
 
 #[test]
 fn a_code_or_an_address_may_follow_the_limit_in_a_row_with_a_trailing_separator() {
-    let results = [(",", "042"), ("", "12 Kerkstraat")].map(|(suffix, cell)| {
+    let results = [(",", "042"), ("", "12 Kerkstraat"), ("", "4 Dam")].map(|(suffix, cell)| {
         parse_jobs(&format!("{LEADING_COLUMNS},input,limit,zone{suffix}\nj,p,9,,,5,250000,{cell},"))
     });
     assert!(results.iter().all(Result::is_ok), "{results:?}");
