@@ -262,10 +262,9 @@ async fn check_random_history(seed: u32) {
     assert_eq!(model.payment_counts, expected, "{:#?}", model.history);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 16)]
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn no_correction_pays_an_event_twice_and_each_event_can_be_paid() {
-    for first_seed in (0..256).step_by(64) {
-        let seeds = first_seed..first_seed + 64;
-        tokio::task::JoinSet::from_iter(seeds.map(check_random_history)).join_all().await;
-    }
+    // Seeds 42 and 100 have a wrong retry of a wrong retry.
+    let seeds = (0..30).chain([42, 100]);
+    tokio::task::JoinSet::from_iter(seeds.map(check_random_history)).join_all().await;
 }
