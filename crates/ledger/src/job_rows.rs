@@ -4,10 +4,10 @@ use crate::job::JobState;
 use crate::ledger::{Ledger, Result, is_planted};
 use crate::scheduler::index::QueueId;
 use crate::scheduler::{Assignment, LateLease, Pool, RunStage};
-use crate::schema::JobQueues;
+use crate::schema::{JobQueues, JobStates};
 use crate::timers::{Timer, TimerEvent, TimerQueue};
 use crate::v3::scheduler::QueuedJobs;
-use gerdt_types::tables::{ResultRuns, Tasks};
+use gerdt_types::tables::{Jobs, ResultRuns, Tasks};
 use gerdt_types::{Hash, Height, Job, JobId, Task, TaskKey, WorkerId};
 
 /// A row, or a bit of a row, that one job implies.
@@ -58,6 +58,15 @@ impl Ledger<'_> {
             self.set_derived_row(id, row, true)?;
         }
         Ok(())
+    }
+
+    /// Writes or deletes every row that the current protocol version derives from the job `id`.
+    pub fn set_job_rows(&mut self, id: JobId, exists: bool) -> Result<()> {
+        let record = self.get_existing_row::<Jobs>(&id)?;
+        let state =
+            self.restore_job_state(id, &record, self.get_existing_row::<JobStates>(&id)?)?;
+        let rows = self.derive_job_rows(id, &record, &state);
+        rows.iter().try_for_each(|row| self.set_derived_row(id, row, exists))
     }
 
     fn set_derived_row(&mut self, id: JobId, row: &DerivedRow, exists: bool) -> Result<()> {

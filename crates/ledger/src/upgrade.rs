@@ -2,8 +2,8 @@
 
 use crate::ledger::{Ledger, Result};
 use crate::run_checks::CheckedRuns;
-use gerdt_types::tables::{ActiveProtocolVersion, Version4Heights, Version5Heights};
-use gerdt_types::validate_protocol_version;
+use gerdt_types::tables::{ActiveProtocolVersion, ResultRuns, Version4Heights, Version5Heights};
+use gerdt_types::{TableRead, validate_protocol_version};
 
 impl Ledger<'_> {
     /// Ends a block that names `version`, with the migrations of every version up to it. The block
@@ -40,7 +40,11 @@ impl Ledger<'_> {
     /// Starts from a state of version 4. Version 4's sweep of results and checks of payment runs
     /// continue over later blocks, so they may be under way.
     fn migrate_to_version_5(&mut self) -> Result<()> {
+        // The height of the timer that ends a settled job's open run depends on the version (R8).
+        let result_runs = self.state.scan_rows::<ResultRuns>(&(), usize::MAX)?;
+        result_runs.iter().try_for_each(|&(id, ())| self.set_job_rows(id, false))?;
         self.protocol_version = 5;
+        result_runs.iter().try_for_each(|&(id, ())| self.set_job_rows(id, true))?;
         self.put_row::<Version5Heights>(&(), &(self.height + 1));
         self.migrate_version_4_scheduler()?;
         self.queue_earlier_runs(|end_height| CheckedRuns::Published {

@@ -21,6 +21,7 @@ mod night;
 mod overlay;
 mod payments;
 mod random_blocks;
+mod random_upgrades;
 mod released_ledgers;
 mod replays;
 mod result_deadlines;

@@ -34,6 +34,8 @@ pub struct RandomChain {
     pub has_role_changes: bool,
     /// Whether a terminal state can exceed the result limit of machine version 1.
     pub has_large_results: bool,
+    /// Whether any number of validators can attest such a result, which can leave a replay without a quorum.
+    pub has_false_attestations: bool,
 }
 
 fn get_key(index: usize) -> PublicKey {
@@ -42,14 +44,18 @@ fn get_key(index: usize) -> PublicKey {
 
 impl RandomChain {
     pub fn new(protocol_version: u32, seed: u64) -> Self {
+        Self::from_genesis(Genesis { protocol_version, ..create_genesis(0) }, seed)
+    }
+
+    /// Replaces the balances and some parameters of `genesis` with random ones.
+    pub fn from_genesis(mut genesis: Genesis, seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut genesis = Genesis { protocol_version, ..create_genesis(0) };
         let accounts = (0..ACCOUNT_COUNT).map(get_key).chain((0..4).map(get_validator));
         genesis.balances = accounts.map(|account| (account, INITIAL_BALANCE)).collect();
         // This account can fund only a few bonds and deposits.
         genesis.balances.insert(get_key(0), Amount::from_units(random.random_range(1..3000)));
         let parameters = &mut genesis.parameters;
-        parameters.watch_cores *= u64::from(protocol_version >= 4);
+        parameters.watch_cores *= u64::from(genesis.protocol_version >= 4);
         parameters.min_stride_steps = *[7, 16].choose(&mut random).unwrap();
         parameters.base_lease_blocks = random.random_range(4..20);
         parameters.verification_blocks = random.random_range(20..60);
@@ -72,6 +78,7 @@ impl RandomChain {
             old_transactions: Vec::new(),
             has_role_changes: true,
             has_large_results: true,
+            has_false_attestations: true,
         }
     }
 
@@ -222,6 +229,7 @@ impl RandomChain {
                 let mut statement = self.histories[0].replay_target(job, target, stride)?;
                 if let ReplayStatement::Job { terminal_state, .. } = &mut statement
                     && self.has_large_results
+                    && self.has_false_attestations
                     && self.random.random_ratio(1, 4)
                 {
                     terminal_state.result_bytes = self.random.random_range(1..40) << 20;
@@ -278,6 +286,27 @@ impl RandomChain {
             actions.extend(keys.map(|key| (key, key, action.clone())));
         }
         actions
+    }
+
+    /// Submits what ends the remaining jobs: an abort, a true claim, and the requested replays.
+    pub fn finish_jobs(&mut self) {
+        let (chain, truth) = (&mut self.chain, &self.histories[0]);
+        let mut actions = Vec::new();
+        for (id, _) in chain.list_rows::<Jobs>(&()).into_iter().filter(|row| !row.1.has_ended()) {
+            let abort = Action::AbortJobs { batch: id.batch, first_index: id.index, job_count: 1 };
+            actions.push((chain.get_row::<Batches>(&id.batch).owner, abort));
+            actions.push((get_validator(0), create_claim(id, &chain.create_trace(truth))));
+        }
+        for ((job, target), _) in chain.list_rows::<Replays>(&()) {
+            let stride = chain.genesis.parameters.min_stride_steps;
+            if let Some(action) = truth.replay_target(job, target, stride).map(Action::Attest) {
+                actions.extend((0..5).map(|index| (get_validator(index), action.clone())));
+            }
+        }
+        for (account, action) in actions {
+            // Each is valid only in some states of its job.
+            let _ = chain.submit_action(account, action);
+        }
     }
 
     /// Returns the next block, which the caller applies to `chain`.

@@ -148,10 +148,16 @@ impl TestChain {
         assert_eq!(self.list_rows::<OutstandingWork>(&()), Vec::from_iter(outstanding_ms));
         let shares = self.list_rows::<Shares>(&()).into_iter().filter(|row| row.1.load_ms > 0);
         assert!(shares.map(|row| row.0).eq(leasing_shares));
+        for (id, state) in self.list_rows::<WorkerStates>(&()) {
+            assert_eq!(state.backlog_ms, backlogs_ms.remove(&id).unwrap_or_default());
+        }
+        self.assert_worker_ranks();
+    }
+
+    pub fn assert_worker_ranks(&self) {
         let ledger = crate::ledger::Ledger::new(&self.genesis, &self.state, self.height).unwrap();
         let mut rank_rows = Vec::new();
         for (id, state) in self.list_rows::<WorkerStates>(&()) {
-            assert_eq!(state.backlog_ms, backlogs_ms.remove(&id).unwrap_or_default());
             let worker = self.get_row::<Workers>(&id);
             if let Some(rank) = ledger.compute_worker_rank(&worker, &state) {
                 let groups = WorkerGroup::list_groups(&worker, &state).into_iter();

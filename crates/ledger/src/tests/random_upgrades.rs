@@ -1,0 +1,132 @@
+//! Activations at a random block of a random history, which then runs past every retention.
+//!
+//! `GERDT_SEED` selects the first seed and `GERDT_SEED_COUNT` their number.
+
+use super::random_blocks::RandomChain;
+use super::support::*;
+use crate::ledger::Ledger;
+use crate::schema::{JobQueues, JobStates};
+use crate::timers::TimerEvent;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const MAX_DRAIN_BLOCKS: u64 = 100_000;
+
+impl TestChain {
+    /// Returns a copy in which the derived rows of every job are written or deleted.
+    fn set_derived_rows(&self, exists: bool) -> Self {
+        let mut ledger = Ledger::new(&self.genesis, &self.state, self.height).unwrap();
+        for (id, _) in self.list_rows::<JobStates>(&()) {
+            ledger.set_job_rows(id, exists).unwrap();
+        }
+        let mut copy = self.clone();
+        commit_changes(&mut copy.state, ledger.into_changes());
+        copy
+    }
+
+    fn assert_derived_rows(&self, has_shared_tasks: bool) {
+        for (key, expected) in self.set_derived_rows(true).state {
+            if has_shared_tasks && key[0] == Tasks::ID {
+                continue;
+            }
+            assert_eq!(self.state.get(&key), Some(&expected), "{key:?} at height {}", self.height);
+        }
+        let remainder = self.set_derived_rows(false);
+        assert!(remainder.list_rows::<JobQueues>(&()).is_empty());
+        assert_eq!(remainder.list_rows::<ResultRuns>(&()), []);
+        assert!(remainder.list_rows::<Tasks>(&()).iter().all(|row| row.0.2 != TaskKey::Execute));
+        for timer in remainder.list_timers() {
+            assert!(matches!(timer.event, TimerEvent::Challenge(_)), "a timer is stale");
+            assert!(self.find_row::<JobStates>(&timer.job).is_some());
+        }
+    }
+
+    /// Doubles each parameter that a rule change can alter, and checks the derived rows under it.
+    fn assert_rule_changes_keep_derived_rows(&self, has_shared_tasks: bool) {
+        let (index, parameters) = self.genesis.load_parameters(&self.state).unwrap();
+        let (fields, mut change_count) = (serde_json::to_value(parameters).unwrap(), 0);
+        for (name, value) in fields.as_object().unwrap() {
+            let mut fields = fields.clone();
+            fields[name] = match value.as_u64() {
+                Some(number) => (2 * number).into(),
+                None => {
+                    let amount: Amount = serde_json::from_value(value.clone()).unwrap();
+                    serde_json::to_value(amount + amount).unwrap()
+                }
+            };
+            let change = RuleChange::create_empty(index, serde_json::from_value(fields).unwrap());
+            if crate::rules::validate_rule_change(&self.genesis, &change).is_ok() {
+                let mut copy = self.clone();
+                let row = encode(&(index + 1, change.parameters));
+                copy.state.insert(ActiveParameters::encode_key(&()), row);
+                assert!(copy.list_job_states() == self.list_job_states(), "{name} changes a job");
+                copy.assert_derived_rows(has_shared_tasks);
+                copy.assert_worker_ranks();
+                change_count += 1;
+            }
+        }
+        assert!(change_count >= 10, "only {change_count} parameters can change");
+    }
+}
+
+fn run_upgrade(protocol_version: u32, seed: u64) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut genesis = Genesis { protocol_version, ..create_genesis(0) };
+    genesis.parameters.result_retention_blocks = random.random_range(60..300);
+    let mut random_chain = RandomChain::from_genesis(genesis, seed);
+    random_chain.has_false_attestations = false;
+    // Under a released version, a key that changes its role can hold two runs with one task row.
+    let has_shared_tasks = seed % 2 == 1;
+    let activation_height = random.random_range(2..250);
+    let version_4_height = random.random_range(1..2 * activation_height);
+    for height in 1..=activation_height + random.random_range(0..100) {
+        random_chain.has_role_changes = has_shared_tasks || height > activation_height;
+        let (mut block, chain) = (random_chain.create_block(), &mut random_chain.chain);
+        if [activation_height, version_4_height].contains(&height) {
+            let version = if height == activation_height { PROTOCOL_VERSION } else { 4 };
+            let (proposer, action) = (get_validator(0), Action::ActivateProtocol { version });
+            block.transactions.push(chain.create_transaction(proposer, proposer, action));
+        }
+        chain.commit_block(crate::apply_block(&chain.genesis, &chain.state, &block).unwrap());
+        if height >= activation_height {
+            chain.assert_derived_rows(has_shared_tasks);
+            chain.assert_worker_ranks();
+            crate::audit_supply(&chain.genesis, &chain.state).unwrap();
+        }
+    }
+    random_chain.chain.assert_rule_changes_keep_derived_rows(has_shared_tasks);
+    for _ in 0..MAX_DRAIN_BLOCKS {
+        if random_chain.chain.list_rows::<JobStates>(&()).is_empty() {
+            break;
+        }
+        random_chain.finish_jobs();
+        random_chain.chain.advance_blocks(1);
+    }
+    let chain = &mut random_chain.chain;
+    chain.advance_blocks(2 * chain.genesis.parameters.result_retention_blocks);
+    assert_eq!(chain.get_row::<ActiveProtocolVersion>(&()), PROTOCOL_VERSION);
+    assert_eq!(chain.list_rows::<Replays>(&()), []);
+    let states = chain.list_rows::<JobStates>(&());
+    assert_eq!(Vec::from_iter(states.iter().map(|row| chain.get_row::<Jobs>(&row.0))), []);
+    chain.assert_derived_rows(has_shared_tasks);
+    chain.assert_no_storage_rows();
+    chain.assert_invariants();
+}
+
+fn run_upgrades(protocol_version: u32) {
+    let first_seed = read_setting("GERDT_SEED", 0);
+    for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 30) {
+        println!("GERDT_SEED={seed}");
+        run_upgrade(protocol_version, seed);
+    }
+}
+
+#[test]
+fn an_upgrade_from_version_3_keeps_derived_rows_and_drains() {
+    run_upgrades(3);
+}
+
+#[test]
+fn an_upgrade_from_version_4_keeps_derived_rows_and_drains() {
+    run_upgrades(4);
+}
