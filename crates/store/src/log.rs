@@ -14,6 +14,8 @@ const TEMPORARY_FILE_NAME: &str = "log.tmp";
 
 /// The version of the log and page formats.
 const FORMAT_VERSION: u32 = 1;
+/// The version has no checksum, so 0 and any value above this one count as corruption.
+const MAX_FORMAT_VERSION: u32 = 255;
 const VERSION_BYTES: usize = size_of::<u32>();
 
 /// A record's header: payload length, payload checksum and header checksum, as little-endian `u32`.
@@ -85,7 +87,10 @@ impl Log {
 fn validate_version(bytes: &[u8]) -> Result<()> {
     match bytes.first_chunk().copied().map(u32::from_le_bytes) {
         Some(FORMAT_VERSION) => Ok(()),
-        Some(actual) => Err(StoreError::UnsupportedVersion { actual, supported: FORMAT_VERSION }),
+        Some(actual @ 1..=MAX_FORMAT_VERSION) => {
+            Err(StoreError::UnsupportedVersion { actual, supported: FORMAT_VERSION })
+        }
+        Some(_) => Err(create_corruption_error(0, "invalid format version")),
         None => Err(create_corruption_error(0, "file is truncated or missing")),
     }
 }

@@ -139,6 +139,16 @@ fn missing_or_truncated_file_is_an_error() {
 }
 
 #[test]
+fn an_overwritten_first_sector_of_the_log_is_corruption() {
+    let disk = MemoryDisk::default();
+    open_store(&disk);
+    for byte in [0, 0x5a, 0xff] {
+        let result = open_damaged_copy(&disk, "log", Some(&[byte; 512]));
+        assert!(matches!(result, Err(StoreError::Corrupt { offset: 0, .. })));
+    }
+}
+
+#[test]
 fn unknown_format_version_is_refused() {
     let disk = MemoryDisk::default();
     open_store(&disk);
