@@ -6,7 +6,11 @@
 
 **Cause.** Release 0.4.0 deletes a trace at the settlement, and saves no verdict.
 
-**No fix is possible.** A confirmed job and a missed one leave the same `data_dir` and the same ledger. Of the two counts, only `missed` claims
+**Open.** A confirmed job and a missed one leave the same `data_dir` and the same ledger. Of the two counts, only `missed` claims
 no check that did not happen. The upgrade steps say when to upgrade.
 
-**Tests.** `a_trace_of_release_0_4_0_decides_a_settled_job_only_if_its_checksum_matches` covers the jobs that still have a trace.
+Leaving such jobs uncounted would let `--batch-id` succeed after a real miss. Executing them again would confirm jobs that nobody checked in time.
+A separate count for unknown jobs would be true, but changes the output and the metrics, and the command would still have to fail.
+
+**Tests.** `a_job_that_release_0_4_0_has_confirmed_is_not_missed` is expected to fail.
+`a_trace_of_release_0_4_0_decides_a_settled_job_only_if_its_checksum_matches` covers the jobs that still have a trace.

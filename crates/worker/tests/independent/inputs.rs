@@ -101,6 +101,30 @@ async fn a_trace_of_release_0_4_0_decides_a_settled_job_only_if_its_checksum_mat
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue upgrade-counts-confirmed-as-missed")]
+async fn a_job_that_release_0_4_0_has_confirmed_is_not_missed() {
+    let fixture = Fixture::start().await;
+    fixture.submit_batches(0..1, 1, SELECTED_BENEFICIARY);
+    let mut watcher = fixture.start_watcher(&["night-0"]).await;
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+    drop(watcher);
+
+    let data_dir = fixture.directory.path().join("data");
+    let trace_path = data_dir.join("traces/0-0");
+    let (_, trace): (Hash, Trace) = decode(&std::fs::read(&trace_path).unwrap()).unwrap();
+    let trace = TraceReference::Full(trace.into());
+    fixture.apply_actions(EXECUTOR, [Action::Claim { job: JOB, trace, shards: None }]);
+    fixture.settle_job(JOB);
+    // At a confirmation, release 0.4.0 deletes the trace and saves no verdict.
+    std::fs::remove_file(trace_path).unwrap();
+    std::fs::remove_dir_all(data_dir.join("verdicts")).unwrap();
+    let mut watcher = fixture.start_watcher(&["night-0"]).await;
+    let is_settled = |coverage: &Coverage| coverage.confirmed_count + coverage.missed_count > 0;
+    let missed_count = watcher.wait_for_coverage(is_settled).await.missed_count;
+    assert_eq!(missed_count, 0, "known issue upgrade-counts-confirmed-as-missed");
+}
+
+#[tokio::test]
 async fn an_execution_does_not_read_its_batch_again() {
     let fixture = Fixture::start().await;
     let mut watcher = fixture.start_watcher(&[]).await;
