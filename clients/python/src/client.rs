@@ -173,8 +173,10 @@ impl NativeClient {
         self.runtime.run_future(py, async move {
             let (client, allows_late_close) = (&context.client, table.allow_late_close);
             let (signer, request, data, plan) = context.plan_submission(batch_id, table).await?;
-            if let Some(plan) = plan.filter(|_| !allows_late_close) {
-                plan.validate_close()?;
+            match plan {
+                _ if allows_late_close => {}
+                Some(plan) => plan.validate_close()?,
+                None => client.validate_resumed_close(signer.get_account(), &request).await?,
             }
             if let Some(data) = data {
                 client.upload_data(&signer, &data).await?;

@@ -4,7 +4,7 @@ use crate::support::{TestNetwork, wait_until};
 use gerdt_client::files;
 use gerdt_testkit::devnet::{DevnetOptions, NodeRole};
 use gerdt_types::tables::{Accounts, Batches, ExecutionCounts, Jobs, Programs, Workers};
-use gerdt_types::{AccountId, Amount, PublicKey};
+use gerdt_types::{AccountId, Action, Amount, BatchSpec, PublicKey};
 use gerdt_worker::WorkerConfig;
 
 fn edit_worker_config(network: &TestNetwork, name: &str, edit: impl FnOnce(&mut WorkerConfig)) {
@@ -109,4 +109,19 @@ async fn a_batch_that_cannot_close_within_a_day_needs_a_confirmation() {
     network.run_command(&format!("{command} --rate 1e7 --allow-late-close")).await;
     // The batch exists, so a repetition needs no confirmation.
     network.run_command(&format!("{command} --rate 1e7")).await;
+
+    // The jobs that an interrupted submission lacks get their windows at the repetition.
+    wait_until("the batch is visible", async || client.fetch_jobs(0).await.is_ok()).await;
+    let spec = BatchSpec { name: "partial".into(), ..client.fetch_batch(0).await.unwrap().spec };
+    let rates = [(client.fetch_jobs(0).await.unwrap().value[0].0.program, 10_000_000)].into();
+    let signer = network.devnet.load_submitter().unwrap();
+    client.submit_action(&signer, Action::CreateRatedBatch { spec, rates }).await.unwrap();
+    let command = "batch submit jobs.csv --batch-id partial";
+    wait_until("the command's client finds the batch", async || {
+        network.run_command(&format!("{command} --dry-run")).await.contains("exists")
+    })
+    .await;
+    let message = network.run_failing_command(&format!("{command} --rate 1e7")).await;
+    assert!(message.contains("for 1.2 days"), "{message}");
+    network.run_command(&format!("{command} --rate 1e7 --allow-late-close")).await;
 }

@@ -1,10 +1,10 @@
 //! What a batch will cost and how long it will take, before anything is spent.
 
 use super::capacity::VerifierCapacity;
-use super::{BatchError, BatchRequest, FundsEstimate};
+use super::{BatchError, BatchRequest, FundsEstimate, pricing::Pricing, validate_complete};
 use crate::Client;
 use gerdt_types::tables::{ActiveProtocolVersion, OutstandingWork};
-use gerdt_types::{AccountId, Amount, Hash, Height};
+use gerdt_types::{AccountId, Amount, Hash, Height, JobSpec};
 use gerdt_vm::SharedData;
 use serde::Serialize;
 use std::fmt;
@@ -122,7 +122,84 @@ impl FundsEstimate {
     }
 }
 
+/// The windows of jobs that are admitted now (C6).
+struct WindowProjection {
+    /// The longest window of one job.
+    window_blocks: u64,
+    /// The latest of the jobs' earliest closes.
+    close_blocks: u64,
+    late_close: Option<LateClose>,
+}
+
+impl WindowProjection {
+    /// `queue_ms` is the owner's [`OutstandingWork`].
+    fn new<'a>(
+        pricing: &Pricing,
+        jobs: impl Iterator<Item = &'a JobSpec> + Clone,
+        version: u32,
+        mut queue_ms: u64,
+    ) -> Self {
+        let (parameters, mut window_blocks, mut close_blocks) = (&pricing.parameters, 0, 0);
+        for job in jobs.clone() {
+            let terms = pricing.compute_terms(job);
+            // Earlier versions have no earliest close, and their `watch_cores` is 0.
+            if pricing.has_version_4 {
+                let check_ms =
+                    parameters.compute_check_ms(job, pricing.get_rates(&job.program), version);
+                let blocks = parameters.compute_close_blocks(&terms, check_ms, queue_ms);
+                (close_blocks, queue_ms) = (close_blocks.max(blocks), queue_ms + check_ms);
+            }
+            window_blocks = window_blocks.max(terms.window_blocks);
+        }
+        let rates = list_planned_rates(pricing, jobs);
+        let convert_to_s = |blocks: u64| blocks.saturating_mul(parameters.block_interval_ms) / 1000;
+        let close_s = convert_to_s(window_blocks.max(close_blocks));
+        let late_close = (close_s > MAX_UNCONFIRMED_CLOSE_S).then(|| LateClose {
+            close_s,
+            watch_cores: (convert_to_s(window_blocks) <= MAX_UNCONFIRMED_CLOSE_S)
+                .then_some(parameters.watch_cores),
+            cap: rates.iter().filter(|rate| rate.cap < rate.rate).map(|rate| rate.cap).min(),
+        });
+        Self { window_blocks, close_blocks, late_close }
+    }
+}
+
+fn list_planned_rates<'a>(
+    pricing: &Pricing,
+    jobs: impl Iterator<Item = &'a JobSpec>,
+) -> Vec<PlannedRate> {
+    let default_rate = pricing.parameters.compute_default_rate();
+    let programs = std::collections::BTreeSet::from_iter(jobs.map(|job| job.program));
+    Vec::from_iter(programs.into_iter().map(|program| {
+        let rates = pricing.get_rates(&program);
+        let [rate, cap] = [rates.declared, rates.cap].map(|rate| rate.unwrap_or(default_rate));
+        PlannedRate { program, rate, cap }
+    }))
+}
+
 impl Client {
+    /// Like [`BatchPlan::validate_close`], for the jobs that the existing batch of `request` lacks.
+    /// They get the terms of their own admission, whatever the rules were at the first attempt.
+    pub async fn validate_resumed_close(
+        &self,
+        account: AccountId,
+        request: &BatchRequest,
+    ) -> Result<(), BatchError> {
+        let number = self.find_batch(account, &request.name).await?;
+        if validate_complete(&self.fetch_batch(number).await?).is_ok() {
+            return Ok(());
+        }
+        // In this order, a job that a concurrent submission adds does not count twice.
+        let queue_ms = self.get_row::<OutstandingWork>(&account).await?.value.unwrap_or(0);
+        let is_added = self.fetch_added_flags(number, &request.jobs).await?;
+        let pricing = self.fetch_batch_pricing(number).await?;
+        let version = self.get_row::<ActiveProtocolVersion>(&()).await?.value;
+        let version = version.unwrap_or(self.get_genesis().protocol_version);
+        let jobs = request.jobs.iter().zip(&is_added).filter(|row| !row.1).map(|row| row.0);
+        let late_close = WindowProjection::new(&pricing, jobs, version, queue_ms).late_close;
+        late_close.map_or(Ok(()), |close| Err(BatchError::LateClose(close)))
+    }
+
     /// Makes the checks of [`Client::validate_submission`] and projects the batch. It spends
     /// nothing, and returns `None` if the batch exists already.
     pub async fn plan_batch(
@@ -148,20 +225,11 @@ impl Client {
         let (parameters, jobs) = (&pricing.parameters, &request.jobs);
         let version = version.value.unwrap_or(self.get_genesis().protocol_version);
         let earlier_ms = outstanding.value.unwrap_or(0);
-        let mut queue_ms = earlier_ms;
-        let (mut work_ms, mut longest_ms, mut window_blocks, mut close_blocks) = (0, 0, 0, 0);
-        for job in jobs {
-            let (terms, run_ms) = (pricing.compute_terms(job), pricing.compute_run_ms(job));
-            // Earlier versions have no earliest close, and their `watch_cores` is 0.
-            if pricing.has_version_4 {
-                let check_ms =
-                    parameters.compute_check_ms(job, pricing.get_rates(&job.program), version);
-                let blocks = parameters.compute_close_blocks(&terms, check_ms, queue_ms);
-                (close_blocks, queue_ms) = (close_blocks.max(blocks), queue_ms + check_ms);
-            }
-            window_blocks = window_blocks.max(terms.window_blocks);
-            (work_ms, longest_ms) = (work_ms + run_ms, longest_ms.max(run_ms));
-        }
+        let windows = WindowProjection::new(&pricing, jobs.iter(), version, earlier_ms);
+        let WindowProjection { window_blocks, close_blocks, late_close } = windows;
+        let run_times_ms = jobs.iter().map(|job| pricing.compute_run_ms(job));
+        let (work_ms, longest_ms) =
+            (run_times_ms.clone().sum::<u64>(), run_times_ms.max().unwrap_or(0));
         let compute_blocks = |core_count: u64| {
             let run_ms = (earlier_ms + work_ms).div_ceil(core_count).max(longest_ms);
             parameters.base_window_blocks + run_ms.div_ceil(parameters.block_interval_ms)
@@ -180,27 +248,11 @@ impl Client {
         bounds.extend(core_counts.into_iter().map(|(count, name)| (compute_blocks(count), name)));
         let (blocks, limited_by) = bounds.into_iter().max().expect("the window is a bound");
 
-        let default_rate = parameters.compute_default_rate();
-        let programs = std::collections::BTreeSet::from_iter(jobs.iter().map(|job| job.program));
-        let rates = programs.into_iter().map(|program| {
-            let rates = pricing.get_rates(&program);
-            let [rate, cap] = [rates.declared, rates.cap].map(|rate| rate.unwrap_or(default_rate));
-            PlannedRate { program, rate, cap }
-        });
-        let rates = Vec::from_iter(rates);
-        let convert_to_s = |blocks: u64| blocks.saturating_mul(parameters.block_interval_ms) / 1000;
-        let close_s = convert_to_s(window_blocks.max(close_blocks));
-        let late_close = (close_s > MAX_UNCONFIRMED_CLOSE_S).then(|| LateClose {
-            close_s,
-            watch_cores: (convert_to_s(window_blocks) <= MAX_UNCONFIRMED_CLOSE_S)
-                .then_some(parameters.watch_cores),
-            cap: rates.iter().filter(|rate| rate.cap < rate.rate).map(|rate| rate.cap).min(),
-        });
         Ok(Some(BatchPlan {
             height: outstanding.height,
             job_count: jobs.len(),
             machine_version,
-            rates,
+            rates: list_planned_rates(&pricing, jobs.iter()),
             work_s: work_ms as f64 / 1e3,
             funds,
             executor_core_count: executors.core_count,

@@ -86,6 +86,8 @@ impl Arguments {
             if !self.allow_late_close {
                 plan.validate_close()?;
             }
+        } else if !self.allow_late_close {
+            client.validate_resumed_close(account, &request).await?;
         }
         let is_repeat = plan.is_none();
         let low_funds =
