@@ -1,7 +1,7 @@
 //! Payment runs, holds and releases. They record exports and move no money.
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
-use crate::run_checks::{CheckedRuns, TURN_JOB_COUNT};
+use crate::run_checks::TURN_JOB_COUNT;
 use crate::schema::{BatchRetries, EventChangeHeights};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
@@ -9,7 +9,7 @@ use gerdt_types::tables::{
     PaymentRuns, PendingPaymentRuns, Version3PaymentRuns,
 };
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, DeclaredEvent, EventSeparation, Height, JobId,
+    AccountId, BatchEvent, BatchNumber, CheckedRuns, DeclaredEvent, EventSeparation, Height, JobId,
     MAX_RUN_TIMESTAMP_S, PaymentControl, PaymentDecision, PaymentRun, Refusal, TableRead,
     hash_name, hash_value, validate_name, validate_range,
 };

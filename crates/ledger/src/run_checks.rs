@@ -5,16 +5,16 @@
 //! [`PaidJobs`]. Owners take turns. See `journal/duplicate-payments.md`.
 
 use crate::ledger::{Ledger, Result, get_key_range};
-use crate::schema::{DisplacedPaidJobs, RunCheckEvents, RunCheckQueues, RunChecks};
+use crate::schema::{DisplacedPaidJobs, RunCheckEvents, RunCheckQueues};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gerdt_types::tables::{
     BatchEvents, Batches, DuplicatePayments, EventFirstBatches, JobSpecs, Jobs, PaidJobs,
-    PaymentControls, PaymentCutoffs, PaymentRuns, PendingPaymentRuns, Table,
+    PaymentControls, PaymentCutoffs, PaymentRuns, PendingPaymentRuns, RunChecks, Table,
 };
 use gerdt_types::{
-    AccountId, BatchEvent, BatchNumber, Height, Job, JobFingerprint, JobId, KeyRange, PaidMatch,
-    PaymentControl, PaymentDecision, PaymentKeys, PaymentRun, StateRead, TableRead, TableRow,
-    hash_name,
+    AccountId, BatchEvent, BatchNumber, CheckedRuns, Height, Job, JobFingerprint, JobId, KeyRange,
+    PaidMatch, PaymentControl, PaymentDecision, PaymentKeys, RunCheck, StateRead, TableRead,
+    TableRow, hash_name,
 };
 
 /// The jobs that one owner's turn visits.
@@ -25,25 +25,6 @@ pub const BLOCK_TURN_COUNT: usize = 8;
 pub const VERSION_4_BLOCK_TURN_COUNT: usize = 24;
 /// A turn ends early once it has hashed this much job input.
 const TURN_INPUT_BYTES: usize = 1 << 20;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub enum CheckedRuns {
-    /// A run of `RecordPaymentRun`. It excludes the jobs whose version 4 fingerprint is paid.
-    New(PaymentRun),
-    /// All of a batch's runs from before protocol version 4. The check only indexes their jobs.
-    Version3 { end_height: Height },
-    /// A run of `RecordObservedRun`. It excludes the jobs that have a [`PaidMatch`].
-    Observed(PaymentRun),
-    /// All of a batch's earlier runs. The check only indexes their jobs by [`PaymentKeys`], and
-    /// removes them from `former_event`.
-    Published { end_height: Height, former_event: Option<BatchEvent> },
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct RunCheck {
-    runs: CheckedRuns,
-    next_job: JobId,
-}
 
 /// The event of a check's batch.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -63,8 +63,6 @@ define_tables! {
     PollCursor = 159: () => ShareId;
     /// The height at which each incomplete program is deleted.
     UploadTimers = 160: (Height, Hash, AccountId) => ();
-    /// The pending checks of payment runs by owner, oldest first.
-    RunChecks = 161: (AccountId, u64) => crate::run_checks::RunCheck;
     RunCheckQueues = 162: () => crate::run_checks::RunCheckQueue;
     /// Since version 5, the paid jobs that a newer batch has displaced from their `unnamed` row of
     /// `PaidJobs`. The last part of the key is the complement of the batch, so the newest is first.

@@ -1,9 +1,8 @@
 //! Activation of a protocol version (U2, U4).
 
 use crate::ledger::{Ledger, Result};
-use crate::run_checks::CheckedRuns;
 use gerdt_types::tables::{ActiveProtocolVersion, ResultRuns, Version4Heights, Version5Heights};
-use gerdt_types::{TableRead, validate_protocol_version};
+use gerdt_types::{CheckedRuns, TableRead, validate_protocol_version};
 
 impl Ledger<'_> {
     /// Ends a block that names `version`, with the migrations of every version up to it. The block

@@ -9,6 +9,7 @@ use crate::{
     AccountId, Amount, BatchNumber, Hash, Height, Job, JobId, JobSpec, JobStatus, Settlement,
     hash_name, hash_value,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Equal for the copies of one job in an owner's batches. See [`JobSpec::compute_fingerprint`].
 pub type JobFingerprint = [u8; 16];
@@ -105,6 +106,34 @@ pub struct PaidMatch {
     pub is_ambiguous: bool,
 }
 
+/// The runs that a [`RunCheck`] covers.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum CheckedRuns {
+    /// A run of `RecordPaymentRun`. It excludes the jobs whose version 4 fingerprint is paid.
+    New(PaymentRun),
+    /// All of a batch's runs from before protocol version 4. The check only indexes their jobs.
+    Version3 { end_height: Height },
+    /// A run of `RecordObservedRun`. It excludes the jobs that have a [`PaidMatch`].
+    Observed(PaymentRun),
+    /// All of a batch's earlier runs. The check only indexes their jobs by [`PaymentKeys`], and
+    /// removes them from `former_event`.
+    Published { end_height: Height, former_event: Option<BatchEvent> },
+}
+
+/// A pending visit of a batch's jobs, which adds the paid ones to `PaidJobs`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct RunCheck {
+    pub runs: CheckedRuns,
+    pub next_job: JobId,
+}
+
+impl RunCheck {
+    /// Returns whether `PaidJobs` may lack keys of jobs that a published run has paid.
+    pub fn indexes_published_runs(&self) -> bool {
+        matches!(self.runs, CheckedRuns::Version3 { .. } | CheckedRuns::Published { .. })
+    }
+}
+
 impl DeclaredEvent {
     /// Returns the key of a named event in `EventFirstBatches`.
     pub fn get_event_key(&self, owner: AccountId) -> Option<(AccountId, Hash)> {
@@ -135,7 +164,7 @@ impl PaidMatch {
     }
 }
 
-fn create_fingerprint(purpose: &str, value: &impl borsh::BorshSerialize) -> JobFingerprint {
+fn create_fingerprint(purpose: &str, value: &impl BorshSerialize) -> JobFingerprint {
     let hash = hash_value(purpose, value);
     std::array::from_fn(|index| hash.0[index])
 }

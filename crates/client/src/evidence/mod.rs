@@ -51,6 +51,8 @@ pub enum EvidenceError {
     Unsettled { settled_count: u32, job_count: u32 },
     #[error("invalid evidence: a payment run of batch {0} awaits its check for duplicates")]
     PendingRun(BatchNumber),
+    #[error("invalid evidence: the ledger had not indexed all of the owner's payment runs")]
+    IncompletePaymentIndex,
     #[error("the file is not an evidence bundle")]
     UnknownFormat,
     #[error("the bundle has format version {0}; this binary reads versions 1 to {FORMAT_VERSION}")]
@@ -81,7 +83,7 @@ struct Bundle {
 
 impl Client {
     /// Returns the bundle of the settled batch that `owner` submitted as `batch_id`. It waits
-    /// until the ledger has checked the batch's payment runs.
+    /// until the ledger has checked the batch's payment runs, and indexed the owner's earlier ones.
     pub async fn export_evidence(
         &self,
         owner: AccountId,
@@ -93,6 +95,9 @@ impl Client {
                 .await
             {
                 Err(EvidenceError::PendingRun(batch)) => self.wait_for_run_checks(batch).await?,
+                Err(EvidenceError::IncompletePaymentIndex) => {
+                    self.wait_for_payment_index(owner).await?
+                }
                 result => break result?,
             }
             recorder.replies.clear();

@@ -19,7 +19,7 @@ use gerdt_types::{
     JobStatus,
     tables::{
         ActiveProtocolVersion, BatchEvents, EventFirstBatches, ExecutionCounts, PaidJobs,
-        Transfers, Version4Heights,
+        RunChecks, Transfers, Version4Heights,
     },
 };
 use gerdt_vm::{DataCommitment, SharedData};
@@ -178,6 +178,12 @@ pub(super) async fn read_records(
             records.first_batch = source.get_rows::<EventFirstBatches>(&[key]).await?.remove(0);
         }
         let lookup = records.create_lookup(owner, rows.clone());
+        if !lookup.keys.is_empty() {
+            let checks = source.scan_rows::<RunChecks>(&owner).await?.value;
+            if checks.iter().any(|(_, check)| check.indexes_published_runs()) {
+                return Err(EvidenceError::IncompletePaymentIndex);
+            }
+        }
         let paid_jobs = source.get_rows::<PaidJobs>(&lookup.keys).await?;
         let numbers = PaidJobLookup::list_batches(&paid_jobs);
         let batches = source.get_rows::<Batches>(&numbers).await?.into_iter().flatten();

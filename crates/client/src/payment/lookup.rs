@@ -1,13 +1,14 @@
 //! The lookup of a batch's jobs among those that its owner has paid. It predicts the ledger's check.
 
 use super::{PaymentRecords, PaymentState};
-use crate::{Client, ClientError, decode_rows, query::WaitCondition};
+use crate::{Client, ClientError, decode_rows, poller::BlockPoller, query::WaitCondition};
 use gerdt_types::{
     AccountId, BatchNumber, Job, JobFingerprint, JobId, JobSpec, PaidMatch,
     limits::MAX_QUERY_RANGE_COUNT,
-    tables::{Batches, PaidJobs, Table},
+    tables::{Batches, PaidJobs, RunChecks, Table},
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 /// Why no run pays a job that is otherwise payable.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -106,12 +107,27 @@ impl Client {
         &self,
         lookup: PaidJobLookup<'_>,
     ) -> Result<HashMap<JobId, Withholding>, ClientError> {
+        if let Some((owner, _)) = lookup.keys.first() {
+            self.wait_for_payment_index(*owner).await?;
+        }
         let rows = self.fetch_paid_jobs(&lookup.keys).await?;
         let mut batch_names = BTreeMap::new();
         for batch in PaidJobLookup::list_batches(&rows) {
             batch_names.insert(batch, self.get_required_row::<Batches>(&batch).await?.spec.name);
         }
         Ok(lookup.resolve_rows(&rows, &batch_names))
+    }
+
+    /// Waits until [`PaidJobs`] has every published run of `owner`. After an activation or a
+    /// declaration, the ledger indexes those over several blocks.
+    pub(crate) async fn wait_for_payment_index(&self, owner: AccountId) -> Result<(), ClientError> {
+        let mut checks = self.scan_rows::<RunChecks>(&owner).await?.value;
+        let (ranges, mut poller) = ([RunChecks::get_prefix_range(&owner)], BlockPoller::new(self));
+        while checks.iter().any(|(_, check)| check.indexes_published_runs()) {
+            let state = poller.read_next_state(&ranges, Duration::MAX).await?;
+            checks = decode_rows::<RunChecks>(&state.value[0])?;
+        }
+        Ok(())
     }
 
     /// Returns the [`PaidJobs`] value of each of `keys`, which have one owner.

@@ -135,6 +135,7 @@ impl Client {
                 keys.insert((owner, spec.compute_payment_keys(Amount::ZERO, batch, None).unnamed));
             }
         }
+        self.wait_for_payment_index(owner).await?;
         let rows = self.fetch_paid_jobs(&Vec::from_iter(keys)).await?;
         Ok(rows.into_iter().flatten().map(|job| job.batch).collect())
     }

@@ -22,7 +22,7 @@ const DAY_MS: u64 = 86_400_000;
 
 /// The owner's machine, and an executor that claims on request.
 pub struct Exchange {
-    network: Network,
+    pub network: Network,
     pub client: Client,
     directory: tempfile::TempDir,
 }

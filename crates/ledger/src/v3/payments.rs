@@ -1,7 +1,7 @@
 //! The payment runs and the clients from before the duplicate check.
 
 use crate::ledger::{Ledger, Result};
-use crate::run_checks::CheckedRuns;
+use gerdt_types::CheckedRuns;
 use gerdt_types::tables::PaymentControls;
 use gerdt_types::{BatchNumber, JobId, PaymentControl, PaymentDecision};
 

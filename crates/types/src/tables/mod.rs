@@ -1,4 +1,4 @@
-//! The tables that clients read. Identifiers from 128 up belong to the ledger's own indexes.
+//! The tables that clients read. The other identifiers from 128 up belong to the ledger's indexes.
 
 mod key;
 
@@ -115,6 +115,8 @@ define_tables! {
     PaymentRuns = 43: (BatchNumber, Hash) => PaymentRun;
     /// The recorded runs whose check has not ended.
     PendingPaymentRuns = 44: (BatchNumber, Hash) => ();
+    /// The pending checks of payment runs by owner, oldest first.
+    RunChecks = 161: (AccountId, u64) => crate::RunCheck;
     /// By owner and fingerprint, a job that a run has paid. See [`crate::PaymentKeys`].
     PaidJobs = 45: (AccountId, JobFingerprint) => JobId;
     /// By job and payable height, what a run has excluded, with the name of the batch that paid it.

@@ -1,0 +1,91 @@
+//! Payments and submissions that span the activation of protocol version 5.
+
+use crate::{batches::create_request, exports::*, mock::*};
+use gerdt_client::{EventDeclaration, PaymentState, verify_evidence};
+use gerdt_types::{tables::*, *};
+use std::time::Duration;
+
+fn activate_version_5(chain: &mut Chain) {
+    let proposer = create_signer(100 + ((chain.get_height() + 1) % VALIDATOR_COUNT as u64) as u8);
+    let (chain_id, action) =
+        (chain.genesis.compute_chain_id(), Action::ActivateProtocol { version: 5 });
+    chain.mempool.push(Transaction::sign(&chain_id, &proposer.key, None, None, action));
+    chain.produce_block();
+}
+
+/// Returns a chain of version 4 on which the batch `night` is paid.
+async fn start_exchange() -> Exchange {
+    let exchange = Exchange::start(Genesis { protocol_version: 4, ..create_genesis() }).await;
+    exchange.settle_batch(&create_night("night", 0, None)).await.unwrap();
+    assert_eq!(exchange.export_counts("night", "run").await, (2, 0));
+    exchange
+}
+
+async fn wait_for_version_5(exchange: &Exchange) {
+    let mut rows = exchange.client.watch_rows::<Version5Heights>(&());
+    while rows.wait_for_update().await.unwrap().value.is_empty() {}
+}
+
+#[tokio::test]
+async fn a_duplicate_is_not_payable_while_earlier_runs_are_indexed() {
+    let exchange = start_exchange().await;
+    let batch = exchange.settle_batch(&create_night("copy", 0, None)).await.unwrap();
+    {
+        let mut chain = exchange.network.chain.lock();
+        activate_version_5(&mut chain);
+        chain.is_stopped = true;
+    }
+    wait_for_version_5(&exchange).await;
+    let client = &exchange.client;
+    let (payments, bundle, ()) = tokio::join!(
+        client.fetch_payments(batch),
+        client.export_evidence(create_signer(0).get_account(), "copy"),
+        async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            exchange.network.chain.lock().is_stopped = false;
+        }
+    );
+    let evidence = verify_evidence(&bundle.unwrap(), client.get_genesis()).unwrap();
+    let states = [payments.unwrap(), evidence.payments].map(|payments| payments[0].state);
+    assert_eq!(states, [PaymentState::Duplicate; 2]);
+}
+
+#[tokio::test]
+async fn a_declaration_does_not_release_a_duplicate_of_version_4_unconfirmed() {
+    let exchange = start_exchange().await;
+    let mut request = create_night("retry", 0, None);
+    request.jobs.iter_mut().for_each(|job| job.limit = Amount(41));
+    let batch = exchange.settle_batch(&request).await.unwrap();
+    assert_eq!(exchange.export_counts("retry", "run").await, (0, 2));
+    activate_version_5(&mut exchange.network.chain.lock());
+    wait_for_version_5(&exchange).await;
+    let event = EventDeclaration::Event("flood".into());
+    assert_eq!(exchange.list_separated_ids(batch, &event).await, ["night"]);
+    assert_eq!(exchange.client.get_row::<BatchEvents>(&batch).await.unwrap().value, None);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue running-submission-closes-late")]
+async fn a_running_submission_gets_no_unconfirmed_late_close() {
+    let genesis = Genesis { protocol_version: 3, ..create_genesis() };
+    let day_blocks = 86_400_000 / genesis.parameters.block_interval_ms;
+    let step_count = genesis.parameters.steps_per_block * day_blocks / 8;
+    let network = Network::start_with_genesis(genesis).await;
+    let (client, owner, mut request) =
+        (network.create_client(), create_signer(0), create_request(1000));
+    request
+        .jobs
+        .iter_mut()
+        .for_each(|job| (job.expected_steps, job.step_limit) = (step_count, step_count));
+    let plan = client.plan_batch(owner.get_account(), &request, None).await.unwrap();
+    plan.unwrap().validate_close().unwrap();
+    activate_version_5(&mut network.chain.lock());
+    let result = client.submit_batch(&owner, &request, drop).await;
+    let jobs = client.scan_rows::<Jobs>(&()).await.unwrap().value;
+    let max_height = Some(client.get_height() + day_blocks);
+    assert!(
+        jobs.iter().all(|(_, job)| job.window_deadline_height <= max_height),
+        "known issue running-submission-closes-late"
+    );
+    assert!(matches!(result, Err(gerdt_client::BatchError::LateClose(_))), "{result:?}");
+}
