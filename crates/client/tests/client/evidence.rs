@@ -115,7 +115,7 @@ async fn a_bundle_cannot_hide_a_run_by_naming_format_1() {
 /// Format 2 lacks the owner's paid jobs, so it cannot tell a payable job from a duplicate.
 #[tokio::test]
 async fn a_bundle_that_names_format_2_proves_no_job_payable() {
-    const FORMAT_3_REPLY_INDEXES: std::ops::Range<usize> = 13..16;
+    const FORMAT_3_REPLY_INDEXES: std::ops::Range<usize> = 13..17;
     for protocol_version in [4, 5] {
         let genesis = Genesis { protocol_version, ..create_genesis() };
         let network = Network::start_with_genesis(genesis.clone()).await;
