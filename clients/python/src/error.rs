@@ -62,6 +62,10 @@ impl From<BatchError> for Error {
             ProgramHashMismatch { .. } => Self::new::<VerificationError>(error),
             MissingResults { .. } => Self::new::<UnavailableError>(error),
             Incomplete { .. } => Self::new::<NotReadyError>(error),
+            DeclarationSaved(ref cause) if matches!(**cause, AmbiguousJobs { .. }) => {
+                Self::new::<NotReadyError>(error)
+            }
+            DeclarationSaved(_) => Self::new::<UnknownOutcomeError>(error),
             Conflict { .. }
             | EventConflict(_)
             | UnconfirmedSeparation { .. }

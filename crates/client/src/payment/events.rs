@@ -53,8 +53,8 @@ impl Client {
 
     /// Declares the event of `batch` and its retries, in place of an earlier declaration, and returns
     /// a height that shows it. `distinct_ids` are batches that the owner states to be other events.
-    /// [`BatchError::UnconfirmedSeparation`] lists those that it lacks, and saves nothing. It also
-    /// fails if jobs stay ambiguous, because a batch without a named event has paid them.
+    /// [`BatchError::UnconfirmedSeparation`] lists those that it lacks, and saves nothing. Every
+    /// error after the write, such as jobs that stay ambiguous, is [`BatchError::DeclarationSaved`].
     pub async fn declare_distinct_event(
         &self,
         signer: &Signer,
@@ -73,6 +73,18 @@ impl Client {
         // Even an unchanged declaration is written: it invalidates every one that is still pending.
         let action = Action::DeclareLateEvent { batch, event, observed_height, separation };
         self.submit_action(signer, action).await?;
+        match self.release_ambiguous_jobs(signer, batch).await {
+            // An incomplete batch has no run that could have excluded a job.
+            Ok(()) | Err(BatchError::Incomplete { .. }) => Ok(self.get_height()),
+            Err(cause) => Err(BatchError::DeclarationSaved(Box::new(cause))),
+        }
+    }
+
+    async fn release_ambiguous_jobs(
+        &self,
+        signer: &Signer,
+        batch: BatchNumber,
+    ) -> Result<(), BatchError> {
         // A run has excluded the jobs that are still ambiguous. They were payable before that, so
         // each is verified or already accepted unverified.
         let is_ambiguous = |payment: &Payment| payment.state == PaymentState::Ambiguous;
@@ -80,7 +92,7 @@ impl Client {
         if self.decide_selected(signer, batch, is_ambiguous, decision).await?.payment_count > 0 {
             validate_unambiguous(&self.fetch_payments(batch).await?)?;
         }
-        Ok(self.get_height())
+        Ok(())
     }
 
     /// Declares the event of a batch that is being submitted, unless it has one.

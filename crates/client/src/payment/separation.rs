@@ -3,12 +3,20 @@
 use super::PaymentState;
 use crate::{BatchError, Client};
 use gerdt_types::{
-    AccountId, Amount, BatchEvent, BatchNumber, DeclaredEvent, EventSeparation,
-    tables::{BatchEvents, BatchNames, JobSpecs, PaymentCutoffs},
+    AccountId, Amount, BatchEvent, BatchNumber, DeclaredEvent, EventSeparation, JobFingerprint,
+    tables::{BatchEvents, BatchNames, EventFirstBatches, JobSpecs},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
 type BatchSet = BTreeSet<BatchNumber>;
+
+/// The name keys of a batch's jobs.
+#[derive(Default)]
+struct JobKeys {
+    paid: BTreeSet<JobFingerprint>,
+    /// The jobs that a later run may pay.
+    unpaid: BTreeSet<JobFingerprint>,
+}
 
 /// The effect of one declaration on the batches of its owner.
 struct EventChange {
@@ -103,7 +111,8 @@ impl Client {
         let (mut unnamed_end_batch, mut affected) = (0, &change.moved);
         // A batch without a named event pays no job that any other batch has paid.
         if is_named(&change.event) && (is_changed || !confirmed.is_empty()) {
-            let payers = &self.find_unnamed_payers(owner, &members).await? - &members;
+            let unnamed = change.list_others(|event| !is_named(event));
+            let payers = &self.find_possible_originals(owner, &members).await? & &unnamed;
             unnamed_end_batch = (&payers & &confirmed).last().map_or(0, |number| number + 1);
             required.extend(payers.range(..unnamed_end_batch.max(batch)));
             // A statement about a payer without a name applies to the whole event.
@@ -123,8 +132,9 @@ impl Client {
         })
     }
 
-    /// Returns, for each job of `batches`, the newest batch without a named event that has paid it.
-    async fn find_unnamed_payers(
+    /// Returns, for each job of `batches`, its newest payer without a named event, and its first
+    /// payer with the same input and data file.
+    async fn find_possible_originals(
         &self,
         owner: AccountId,
         batches: &BatchSet,
@@ -132,7 +142,8 @@ impl Client {
         let mut keys = BTreeSet::new();
         for &batch in batches {
             for (_, spec) in self.scan_rows::<JobSpecs>(&batch).await?.value {
-                keys.insert((owner, spec.compute_payment_keys(Amount::ZERO, batch, None).unnamed));
+                let job_keys = spec.compute_payment_keys(Amount::ZERO, batch, None);
+                keys.extend([(owner, job_keys.unnamed), (owner, job_keys.version_4)]);
             }
         }
         self.wait_for_payment_index(owner).await?;
@@ -148,43 +159,70 @@ impl Client {
         change: &EventChange,
     ) -> Result<BatchSet, BatchError> {
         let others = change.list_others(|event| is_named(event) && *event != change.event);
-        let numbers = Vec::from_iter(&others | &change.moved);
-        let cutoffs = self.get_rows::<PaymentCutoffs>(&numbers).await?.value;
-        let mut conflicts = BatchSet::new();
-        for (number, cutoff) in numbers.into_iter().zip(cutoffs) {
-            // The exported batches are the owner's whole history.
-            if cutoff.is_some() && others.contains(&number) {
+        let (mut moved_jobs, mut conflicts) = (BTreeMap::new(), BatchSet::new());
+        let is_explicit = |moved, other| moved == change.batch && change.has_own_name(other);
+        let former_event = change.get_event(change.batch);
+        let remaining_ids =
+            self.fetch_batch_ids(&change.list_others(|event| *event == former_event)).await?;
+        for &moved in &change.moved {
+            if others.iter().all(|&other| is_explicit(moved, other)) {
                 continue;
             }
-            for payer in self.find_ambiguous_payers(owner, number).await? {
-                for (moved, other) in [(number, payer), (payer, number)] {
-                    let is_explicit = moved == change.batch && change.has_own_name(other);
-                    if change.moved.contains(&moved) && others.contains(&other) && !is_explicit {
-                        conflicts.insert(other);
-                    }
-                }
+            let mut jobs = self.fetch_job_keys(moved, &remaining_ids).await?;
+            let keys = Vec::from_iter(jobs.unpaid.iter().map(|&key| (owner, key)));
+            let rows = keys.iter().zip(self.fetch_paid_jobs(&keys).await?);
+            jobs.unpaid = rows.filter_map(|(key, payer)| payer.map(|_| key.1)).collect();
+            // `others` may be the owner's whole history, so it is read only for a possible conflict.
+            if !jobs.paid.is_empty() || !jobs.unpaid.is_empty() {
+                moved_jobs.insert(moved, jobs);
             }
+        }
+        for other in others {
+            if moved_jobs.keys().all(|&moved| is_explicit(moved, other)) {
+                continue;
+            }
+            let key = change.get_row(other).and_then(|row| row.get_event_key(owner));
+            let key = key.expect("`other` has a named event");
+            let first_batch = self.get_required_row::<EventFirstBatches>(&key).await?;
+            let other_jobs = self.fetch_job_keys(other, &[]).await?;
+            let has_conflict = moved_jobs.iter().any(|(&moved, jobs)| {
+                !is_explicit(moved, other)
+                    && (!jobs.unpaid.is_disjoint(&other_jobs.paid)
+                        || moved >= first_batch && !jobs.paid.is_disjoint(&other_jobs.unpaid))
+            });
+            conflicts.extend(has_conflict.then_some(other));
         }
         Ok(conflicts)
     }
 
-    /// Returns the batches whose payments make jobs of `batch` ambiguous.
-    async fn find_ambiguous_payers(
+    /// A duplicate counts as unpaid if its payer is one of `separated_ids`.
+    async fn fetch_job_keys(
         &self,
-        owner: AccountId,
         batch: BatchNumber,
-    ) -> Result<BatchSet, BatchError> {
-        let mut payers = BatchSet::new();
-        // A partial batch takes no run.
-        if crate::batch::validate_complete(&self.fetch_batch(batch).await?).is_ok() {
-            let mut payments = self.fetch_payments(batch).await?;
-            payments.retain(|payment| payment.state == PaymentState::Ambiguous);
-            let ids = BTreeSet::from_iter(payments.into_iter().filter_map(|row| row.paid_in_batch));
-            for id in ids {
-                payers.insert(self.find_batch(owner, &id).await?);
+        separated_ids: &[String],
+    ) -> Result<JobKeys, BatchError> {
+        let (mut jobs, mut keys) = (Vec::new(), JobKeys::default());
+        let payments = match self.fetch_payments_with_jobs(batch, &mut jobs).await {
+            // Such a batch has no run.
+            Err(BatchError::Incomplete { .. }) => {
+                let specs = self.scan_rows::<JobSpecs>(&batch).await?.value;
+                keys.unpaid.extend(specs.iter().map(|(_, spec)| spec.compute_name_key()));
+                return Ok(keys);
             }
+            result => result?,
+        };
+        for (payment, (spec, _)) in payments.iter().zip(&jobs) {
+            use PaymentState::*;
+            match payment.state {
+                Exported => keys.paid.insert(spec.compute_name_key()),
+                NoPayout | Failed | Aborted => continue,
+                Duplicate if !payment.paid_in_batch.iter().any(|id| separated_ids.contains(id)) => {
+                    continue;
+                }
+                _ => keys.unpaid.insert(spec.compute_name_key()),
+            };
         }
-        Ok(payers)
+        Ok(keys)
     }
 
     async fn fetch_batch_ids(&self, batches: &BatchSet) -> Result<Vec<String>, BatchError> {

@@ -51,6 +51,27 @@ async fn a_duplicate_is_not_payable_while_earlier_runs_are_indexed() {
 }
 
 #[tokio::test]
+async fn a_newer_payer_does_not_hide_the_original_of_a_duplicate_of_version_4() {
+    for has_run in [true, false] {
+        let exchange = start_exchange().await;
+        let mut other = create_night("other", 1, None);
+        other.jobs[1].input = vec![9];
+        exchange.settle_batch(&other).await.unwrap();
+        assert_eq!(exchange.export_counts("other", "run").await, (2, 0));
+        let mut request = create_night("retry", 0, None);
+        request.jobs.iter_mut().for_each(|job| job.limit = Amount(41));
+        let batch = exchange.settle_batch(&request).await.unwrap();
+        if has_run {
+            assert_eq!(exchange.export_counts("retry", "run").await, (0, 2));
+        }
+        activate_version_5(&mut exchange.network.chain.lock());
+        wait_for_version_5(&exchange).await;
+        let event = EventDeclaration::Event("flood".into());
+        exchange.confirm_event(batch, &event, &["night", "other"]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_declaration_does_not_release_a_duplicate_of_version_4_unconfirmed() {
     let exchange = start_exchange().await;
     let mut request = create_night("retry", 0, None);

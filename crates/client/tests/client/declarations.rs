@@ -1,8 +1,10 @@
 //! The correction of wrong declarations pays each event exactly once.
 
-use crate::{exports::*, mock::*};
+use crate::{exports::*, mock::*, withdrawals::create_partial_batch};
 use gerdt_client::{BatchError, EventDeclaration, PaymentState};
-use gerdt_types::{BatchEvent, BatchNumber, hash_value, tables::BatchEvents};
+use gerdt_types::{
+    BatchEvent, BatchNumber, Height, PaymentDecision, hash_value, tables::BatchEvents,
+};
 
 fn create_event(name: &str) -> EventDeclaration {
     EventDeclaration::Event(name.into())
@@ -32,7 +34,8 @@ async fn a_correction_does_not_ignore_an_older_attempt_that_has_paid() {
     let exchange =
         start_exchange(create_retries([None, None, None, Some("unrelated")]), "night").await;
     let result = exchange.declare_event(3, &create_retry("attempt"), &["unrelated"]).await;
-    assert!(matches!(result, Err(BatchError::AmbiguousJobs { .. })), "{result:?}");
+    let Err(BatchError::DeclarationSaved(cause)) = result else { panic!("{result:?}") };
+    assert!(matches!(*cause, BatchError::AmbiguousJobs { .. }), "{cause:?}");
     assert_eq!(exchange.list_separated_ids(2, &create_event("flood")).await, ["night"]);
     exchange.declare_event(2, &create_retry("night"), &[]).await.unwrap();
     assert_eq!(exchange.export_counts("retry", "run").await, (0, 2));
@@ -114,6 +117,70 @@ async fn one_declaration_corrects_a_wrong_original_or_name() {
             assert_eq!(exchange.export_counts("unrelated", "run").await, (1, 1));
         }
     }
+}
+
+async fn decide_first_job(exchange: &Exchange, batch: BatchNumber, decision: PaymentDecision) {
+    let (client, owner) = (&exchange.client, create_signer(0));
+    client.control_payments(&owner, batch, &[0], decision, Height::MAX).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_first_name_lists_every_named_payer_of_a_retry() {
+    let [flood, storm] = ["flood", "storm"].map(|name| Some(create_event(name)));
+    let exchange =
+        start_exchange([flood, storm, None, Some(create_retry("attempt"))], "unrelated").await;
+    assert_eq!(exchange.export_counts("night", "run").await, (1, 1));
+    exchange.confirm_event(2, &create_event("rain"), &["unrelated", "night"]).await;
+    assert_eq!(exchange.export_counts("retry", "run").await, (1, 1));
+}
+
+#[tokio::test]
+async fn a_first_name_lists_the_other_payer_of_a_former_duplicate() {
+    let [_, _, attempt, retry] = create_retries([None, None, Some("unrelated"), Some("night")]);
+    let exchange =
+        start_exchange([Some(create_event("storm")), None, attempt, retry], "attempt").await;
+    decide_first_job(&exchange, 1, PaymentDecision::ReleaseUnverifiedDuplicate).await;
+    assert_eq!(exchange.export_counts("night", "run").await, (1, 1));
+    assert_eq!(exchange.list_separated_ids(3, &create_event("flood")).await, ["night", "attempt"]);
+}
+
+/// Returns an exchange on which `night` has paid, and its retry has the name of `unrelated`.
+async fn start_with_wrong_name() -> Exchange {
+    let declarations = [Some(create_event("storm")), None, None, Some(create_retry("unrelated"))];
+    start_exchange(declarations, "night").await
+}
+
+#[tokio::test]
+async fn a_first_name_lists_a_batch_that_a_newer_payer_also_withholds() {
+    let exchange = start_with_wrong_name().await;
+    decide_first_job(&exchange, 2, PaymentDecision::ReleaseUnverifiedDuplicate).await;
+    assert_eq!(exchange.export_counts("attempt", "run").await, (1, 1));
+    assert_eq!(exchange.list_separated_ids(1, &create_event("flood")).await, ["retry"]);
+}
+
+#[tokio::test]
+async fn a_first_name_lists_a_batch_whose_run_has_omitted_the_job() {
+    for decision in [PaymentDecision::ReleaseUnverified, PaymentDecision::Hold] {
+        let exchange = start_with_wrong_name().await;
+        decide_first_job(&exchange, 3, decision).await;
+        exchange.client.record_payment_run(&create_signer(0), 3, "early").await.unwrap();
+        exchange.confirm_event(1, &create_event("flood"), &["retry"]).await;
+    }
+}
+
+#[tokio::test]
+async fn the_declaration_of_a_partial_batch_succeeds() {
+    let exchange = Exchange::start(create_genesis()).await;
+    create_partial_batch(&exchange.client, &create_night("night", 0, None), &[0]).await;
+    exchange.declare_event(0, &create_event("flood"), &[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_error_after_a_declaration_says_that_it_is_saved() {
+    let exchange = start_exchange(create_retries([None; 4]), "night").await;
+    let error = exchange.declare_event(3, &create_retry("attempt"), &[]).await.unwrap_err();
+    assert!(exchange.client.get_row::<BatchEvents>(&3).await.unwrap().value.is_some());
+    assert!(error.to_string().starts_with("the declaration is saved"), "{error}");
 }
 
 const BATCH_COUNT: usize = 5;
