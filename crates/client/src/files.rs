@@ -142,8 +142,19 @@ impl<'a> AtomicFile<'a> {
     /// Checks that `path` can be written, so that a command fails before it has any effect.
     pub fn create(path: &'a Path) -> Result<Self, FileError> {
         // A rename would replace a device or symbolic link instead of writing through it.
-        if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
-            return Err(FileError::new(path, "it exists and is not a regular file"));
+        match path.symlink_metadata() {
+            Ok(metadata) if !metadata.is_file() => {
+                return Err(FileError::new(path, "it exists and is not a regular file"));
+            }
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(FileError::new(path, error.kind()));
+            }
+            _ => {}
+        }
+        // `Path` ignores a trailing `/` or `/.`, but a rename does not.
+        let bytes = path.as_os_str().as_encoded_bytes();
+        if !path.file_name().is_some_and(|name| bytes.ends_with(name.as_encoded_bytes())) {
+            return Err(FileError::new(path, "it does not end in a file name"));
         }
         if is_key_file(path) {
             return Err(FileError::new(path, "it is a key file, which is never overwritten"));

@@ -2,7 +2,7 @@
 
 use crate::ledger::{Ledger, Plan, PlanError, PlanResult, Result, require_condition};
 use crate::run_checks::TURN_JOB_COUNT;
-use crate::schema::{BatchRetries, EventChangeHeights};
+use crate::schema::{BatchRetries, EventChangeHeights, RedundantReleaseHeights};
 use gerdt_types::limits::MAX_PAYMENT_CONTROL_COUNT;
 use gerdt_types::tables::{
     BatchEvents, DuplicatePayments, EventFirstBatches, Jobs, PaymentControls, PaymentCutoffs,
@@ -86,30 +86,48 @@ impl Ledger<'_> {
         validate_range("the number of jobs", job_count, 1..=max_count)?;
         self.get_owned_batch(owner, batch)?;
         let cutoff = self.get_payment_cutoff(batch)?;
-        let ids = job_indexes.iter().map(move |&index| JobId { batch, index });
-        for id in ids.clone() {
+        let mut payable_heights = Vec::new();
+        for id in job_indexes.iter().map(|&index| JobId { batch, index }) {
             let job = self.get_row::<Jobs>(&id)?.ok_or(Refusal::UnknownJob(id))?;
             let control = self.get_row::<PaymentControls>(&id)?;
-            if let Ok(height) = job.get_payable_height(control) {
+            let payable_height = job.get_payable_height(control).ok();
+            if let Some(height) = payable_height {
                 let is_open =
                     height >= cutoff || self.has_row::<DuplicatePayments>(&(id, height))?;
                 require_condition(is_open, Refusal::PaymentExported(id))?;
             }
+            let release_height = self.get_row::<RedundantReleaseHeights>(&id)?.unwrap_or_default();
             let has_newer_decision = control.is_some_and(|control| {
                 let is_protected = match self.protocol_version {
                     ..5 => control.decision == PaymentDecision::Hold,
                     _ => control.decision != decision,
                 };
-                is_protected && control.height > observed_height
+                is_protected && control.height.max(release_height) > observed_height
             });
             require_condition(
                 decision == PaymentDecision::Hold || !has_newer_decision,
                 Refusal::NewerHold(id),
             )?;
+            // A job that stays payable keeps its height, so that a running export still covers it.
+            // That export has not checked a duplicate that only this decision makes payable.
+            let allowed_duplicate = control.is_some_and(|row| row.decision.allows_duplicate());
+            let kept_height = payable_height.filter(|&height| {
+                self.protocol_version >= 5
+                    && height >= cutoff
+                    && (allowed_duplicate || !decision.allows_duplicate())
+                    && job.get_payable_height(Some(PaymentControl { decision, height })).is_ok()
+            });
+            payable_heights.push((id, kept_height));
         }
         Ok(Plan::new(move |ledger| {
-            let control = PaymentControl { decision, height: ledger.height };
-            ids.for_each(|id| ledger.put_row::<PaymentControls>(&id, &control));
+            let block_height = ledger.height;
+            for (id, kept_height) in payable_heights {
+                let height = kept_height.unwrap_or(block_height);
+                ledger.put_row::<PaymentControls>(&id, &PaymentControl { decision, height });
+                if kept_height.is_some() {
+                    ledger.put_row::<RedundantReleaseHeights>(&id, &block_height);
+                }
+            }
             Ok(())
         }))
     }

@@ -73,6 +73,8 @@ define_tables! {
     RunCheckEvents = 165: (AccountId, u64) => crate::run_checks::CheckedEvent;
     /// The height at which a declaration of each batch, or of its original, last changed its event.
     EventChangeHeights = 166: BatchNumber => Height;
+    /// Since version 5, the height of the latest release that kept its job's payable height.
+    RedundantReleaseHeights = 167: JobId => Height;
     /// The first height under the rules of protocol version 3, if a block activated them. Only
     /// release 0.3.0 writes it.
     Version3Heights = 200: () => Height;

@@ -857,3 +857,30 @@ async fn a_run_keeps_its_payout_unit_if_a_later_one_replaces_it() {
     assert!(is_unit_conflict(&exchange.export_run(&changed).await));
     assert_eq!(exchange.export_run(&morning).await.unwrap().total, "42");
 }
+
+#[tokio::test]
+async fn a_repeated_release_during_an_export_keeps_its_jobs_in_the_run() {
+    let (exchange, owner) = (Exchange::start(create_genesis()).await, create_signer(0));
+    let client = &exchange.client;
+    exchange.settle_batch(&create_night("night", 0, None)).await.unwrap();
+    let height = client.fetch_barrier_height(&owner).await.unwrap();
+    let release_jobs = |decision| client.control_payments(&owner, 0, &[0, 1], decision, height);
+    release_jobs(PaymentDecision::ReleaseUnverified).await.unwrap();
+    let error = release_jobs(PaymentDecision::ReleaseUnverifiedDuplicate).await.unwrap_err();
+    let expected = Refusal::NewerHold(JobId { batch: 0, index: 0 });
+    assert!(error.to_string().contains(&expected.to_string()), "{error}");
+    client.record_observed_run(&owner, 0, "run", height).await.unwrap();
+    assert_eq!(exchange.fetch_states(0).await, [PaymentState::Exported; 2]);
+}
+
+#[tokio::test]
+async fn an_output_path_that_cannot_name_a_file_records_no_run() {
+    let exchange = Exchange::start(create_genesis()).await;
+    exchange.settle_batch(&create_night("night", 0, None)).await.unwrap();
+    for name in ["missing/", "missing/.", "bank.csv/", &"x".repeat(300)] {
+        let output_path = exchange.directory.path().join(name);
+        let request = ExportRequest { output_path, ..exchange.create_export("night", "run") };
+        exchange.export_run(&request).await.unwrap_err();
+        assert_eq!(exchange.client.fetch_payment_run(0, "run").await, Ok(None), "{name}");
+    }
+}

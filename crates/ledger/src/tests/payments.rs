@@ -385,7 +385,9 @@ fn a_late_release_overrides_no_later_decision() {
 fn a_run_omits_what_became_payable_after_its_observed_height() {
     let mut chain = create_chain(PROTOCOL_VERSION);
     let batch = chain.insert_batch(SUBMITTER, &create_specs(0..2), 5);
-    let (id, observed_height) = (JobId { batch, index: 1 }, chain.height);
+    let id = JobId { batch, index: 1 };
+    chain.decide_payment(id, PaymentDecision::Hold).unwrap();
+    let observed_height = chain.height;
     chain.advance_blocks(1);
     chain.decide_payment(id, PaymentDecision::Release).unwrap();
     for (name, observed_height) in [("first", observed_height), ("stale", 0)] {
