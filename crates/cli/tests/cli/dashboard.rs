@@ -17,6 +17,7 @@ use tokio::{
     process::{Child, Command},
 };
 
+mod slow_link;
 mod verdicts;
 
 const MARKUP: &str = "<mark>a&b</mark>";

@@ -7,7 +7,8 @@ use gerdt_client::{
     Withholding, decode_rows, is_placeholder,
 };
 use gerdt_types::{
-    Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, Row, TableRow,
+    AccountId, Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus, KeyRange, Row,
+    TableRow,
     tables::{
         ActiveProtocolVersion, BatchEvents, BatchNames, Batches, BlockTimes, JobSpecs, Jobs,
         PaymentRuns, PendingPaymentRuns, Table,
@@ -22,9 +23,6 @@ use std::{
 use tokio::sync::Mutex;
 
 const MAX_AGE: Duration = Duration::from_secs(2);
-/// Looking up a whole batch among the owner's paid jobs takes a proof per job. Apart from runs and
-/// declarations, which end a lookup's reuse at once, only a protocol upgrade changes those jobs.
-const MAX_LOOKUP_AGE: Duration = Duration::from_secs(20);
 const MAX_CACHED_BATCH_COUNT: usize = 4;
 
 /// A job's status, in which an outcome that nobody confirmed is neither final nor failed.
@@ -60,8 +58,7 @@ pub struct BatchSnapshot {
     records: PaymentRecords,
     /// For each payable job, the other batch that has paid it.
     paying_batches: HashMap<JobId, Option<Withholding>>,
-    lookup_time: Instant,
-    /// The owner's runs and declarations, and the protocol version, from before the lookup.
+    /// The result of [`fetch_lookup_inputs`], from before `records` and the lookup.
     lookup_inputs: Vec<Row>,
 }
 
@@ -122,6 +119,7 @@ impl BatchSnapshot {
         let batch = batch.ok_or_else(|| {
             ApiError(StatusCode::NOT_FOUND, format!("no batch has number {number}"))
         })?;
+        let lookup_inputs = fetch_lookup_inputs(client, batch.owner).await?;
         let records = client.fetch_payment_records(number).await?;
         let settled_snapshot = previous.filter(|snapshot| snapshot.is_settled());
         let jobs = match settled_snapshot {
@@ -160,8 +158,7 @@ impl BatchSnapshot {
             jobs,
             records,
             paying_batches: HashMap::new(),
-            lookup_time: fetch_time,
-            lookup_inputs: Vec::new(),
+            lookup_inputs,
         };
         snapshot.extend_block_times(client).await?;
         snapshot.find_duplicates(client, previous).await?;
@@ -181,26 +178,13 @@ impl BatchSnapshot {
         Ok(())
     }
 
-    /// Fills `paying_batches`, and reuses the recent lookups of `previous`.
+    /// Fills `paying_batches`, and reuses the lookups of `previous`, which take three proofs per job.
     async fn find_duplicates(
         &mut self,
         client: &Client,
         previous: Option<&Self>,
     ) -> Result<(), ClientError> {
-        let mut ranges = vec![ActiveProtocolVersion::get_prefix_range(&())];
-        for (_, number) in client.scan_rows::<BatchNames>(&self.batch.owner).await?.value {
-            ranges.extend([
-                PendingPaymentRuns::get_prefix_range(&number),
-                PaymentRuns::get_prefix_range(&number),
-                BatchEvents::get_prefix_range(&number),
-            ]);
-        }
-        self.lookup_inputs = client.read_ranges(ranges).await?.value.concat();
-        let previous = previous.filter(|snapshot| {
-            snapshot.lookup_inputs == self.lookup_inputs
-                && snapshot.lookup_time.elapsed() < MAX_LOOKUP_AGE
-        });
-        self.lookup_time = previous.map_or(self.fetch_time, |snapshot| snapshot.lookup_time);
+        let previous = previous.filter(|snapshot| snapshot.lookup_inputs == self.lookup_inputs);
         let mut new_jobs = Vec::new();
         for (id, job) in self.jobs.iter().filter(|(id, job)| self.records.needs_lookup(*id, job)) {
             let known = previous.and_then(|snapshot| snapshot.paying_batches.get(id));
@@ -216,6 +200,20 @@ impl BatchSnapshot {
     }
 }
 
+/// Returns the runs and declarations of `owner`, and the protocol version. Nothing else changes
+/// its paid jobs.
+async fn fetch_lookup_inputs(client: &Client, owner: AccountId) -> Result<Vec<Row>, ClientError> {
+    let mut ranges = vec![ActiveProtocolVersion::get_prefix_range(&())];
+    for (_, number) in client.scan_rows::<BatchNames>(&owner).await?.value {
+        ranges.extend([
+            PendingPaymentRuns::get_prefix_range(&number),
+            PaymentRuns::get_prefix_range(&number),
+            BatchEvents::get_prefix_range(&number),
+        ]);
+    }
+    Ok(client.read_ranges(ranges).await?.value.concat())
+}
+
 impl SnapshotCache {
     pub async fn fetch_snapshot(
         &self,
@@ -226,10 +224,15 @@ impl SnapshotCache {
         if let Some((_, snapshot)) = slot.as_ref().filter(|(time, _)| time.elapsed() < MAX_AGE) {
             return Ok(snapshot.clone());
         }
-        let previous = slot.as_ref().map(|(_, snapshot)| &**snapshot);
-        let snapshot = Arc::new(BatchSnapshot::fetch(client, number, previous).await?);
-        *slot = Some((Instant::now(), snapshot.clone()));
-        Ok(snapshot)
+        // In a task, the read continues after the browser's timeout, and serves the next request.
+        let client = client.clone();
+        let task = tokio::spawn(async move {
+            let previous = slot.as_ref().map(|(_, snapshot)| &**snapshot);
+            let snapshot = Arc::new(BatchSnapshot::fetch(&client, number, previous).await?);
+            *slot = Some((Instant::now(), snapshot.clone()));
+            Ok(snapshot)
+        });
+        task.await.expect("the read of a snapshot does not panic")
     }
 
     async fn select_slot(&self, number: BatchNumber) -> SnapshotSlot {

@@ -111,6 +111,8 @@ async function refreshBatch(signal) {
       clearBatch("");
       const link = createElement("a", { href: "#", "data-key": "newest" }, "Show the newest batch");
       setChildren("batch-error", `This address is invalid: ${error.message}. `, link);
+    } else if (shown === null && error.name === "TimeoutError") {
+      setChildren("batch-error", "No reply within a minute. A large batch can take several.");
     } else if (shown === null) {
       clearBatch("");
       setChildren("batch-error", `Cannot load the batch: ${error.message}`);

@@ -1,0 +1,77 @@
+//! The dashboard on a link where a snapshot takes longer than a browser's request.
+
+use super::{create_dashboard_command, spawn_dashboard};
+use crate::support::{TestNetwork, wait_until};
+use axum::{
+    body::Bytes,
+    http::{HeaderMap, Uri},
+};
+use gerdt_client::{ClientConfig, files};
+use gerdt_testkit::devnet::DevnetOptions;
+use gerdt_types::{
+    api::{QUERY_PATH, Query},
+    decode,
+    tables::{PaidJobs, Table},
+};
+use serde_json::Value;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::{sync::Arc, time::Duration};
+use tokio::{net::TcpListener, time::sleep};
+
+/// A snapshot takes more than ten sequential queries.
+const QUERY_DELAY: Duration = Duration::from_millis(200);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Writes `proxied.toml`, and returns the number of queries for [`PaidJobs`].
+async fn start_proxy(network: &TestNetwork) -> Arc<AtomicUsize> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = ClientConfig {
+        validator_urls: vec![format!("http://{}", listener.local_addr().unwrap())],
+        ..files::load_config(&network.get_file_path("client.toml")).unwrap()
+    };
+    files::write_config(&network.get_file_path("proxied.toml"), &config).unwrap();
+    let url = network.devnet.create_client().unwrap().get_validators().0.remove(0).rpc_url;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let lookup_count = Arc::new(AtomicUsize::new(0));
+    let counter = lookup_count.clone();
+    let routes =
+        axum::Router::new().fallback(async move |uri: Uri, headers: HeaderMap, body: Bytes| {
+            if uri.path() == QUERY_PATH {
+                let prefix = PaidJobs::get_prefix_range(&()).start;
+                let ranges = decode::<Query>(&body).unwrap().ranges;
+                let is_lookup = ranges.iter().any(|range| range.start.starts_with(&prefix));
+                counter.fetch_add(is_lookup.into(), SeqCst);
+            }
+            sleep(QUERY_DELAY).await;
+            let reply =
+                http.post(format!("{url}{uri}")).headers(headers).body(body).send().await.unwrap();
+            (reply.status(), reply.bytes().await.unwrap())
+        });
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    lookup_count
+}
+
+#[tokio::test]
+async fn a_snapshot_outlasts_its_request_and_its_lookup_is_reused() {
+    let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
+    let network = TestNetwork::start(options).await;
+    network.submit_jobs("night", 2, 1_000_000).await;
+    network.run_command("batch wait night").await;
+    let lookup_count = start_proxy(&network).await;
+    let mut command = create_dashboard_command(&network, "06:00");
+    command.env("GERDT_CONFIG", "proxied.toml");
+    let (_server, url) = spawn_dashboard(command).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let create_request = || http.get(format!("{url}api/batches/0"));
+    wait_until("the overview loads", async || {
+        let reply = create_request().timeout(REQUEST_TIMEOUT).send().await;
+        reply.is_ok_and(|reply| reply.status().is_success())
+    })
+    .await;
+    // The lookup of a full night takes longer than this.
+    sleep(Duration::from_secs(21)).await;
+    assert!(lookup_count.swap(0, SeqCst) > 0);
+    let overview: Value = create_request().send().await.unwrap().json().await.unwrap();
+    assert_ne!(overview["payments"]["payable"], Value::Null);
+    assert_eq!(lookup_count.load(SeqCst), 0);
+}
