@@ -520,3 +520,21 @@ async fn unconfigured_and_unreachable_holders_make_no_result_missing() {
     let result = client.wait_for_results(0).await;
     assert!(matches!(result, Err(gerdt_client::ClientError::Unavailable { .. })), "{result:?}");
 }
+
+#[tokio::test]
+async fn a_data_file_is_downloaded_although_the_configured_validator_lacks_it() {
+    let options = DevnetOptions { executor_count: 0, watcher_count: 0, ..Default::default() };
+    let mut network = TestNetwork::create(options).await;
+    network.set_min_free_disk("validator-0", u32::MAX);
+    network.devnet.start_network().await.unwrap();
+    let (client, bytes) = (network.devnet.create_client().unwrap(), vec![7; 100_000]);
+    let data = gerdt_vm::SharedData::new(bytes.clone()).unwrap();
+    client.upload_data(&network.devnet.load_submitter().unwrap(), &data).await.unwrap();
+    let validator = client.get_validators().0.into_iter().find(|row| row.name == "validator-0");
+    let validator_urls = vec![validator.unwrap().rpc_url];
+    let options = gerdt_client::ClientOptions { validator_urls, ..Default::default() };
+    let reader = Client::new(client.get_genesis().clone(), options).unwrap();
+    let is_current = async || reader.fetch_height().await.unwrap() >= client.get_height();
+    wait_until("the validator shows the upload", is_current).await;
+    assert!(reader.fetch_data(&data.get_commitment()).await.unwrap() == bytes);
+}

@@ -83,10 +83,14 @@ impl Client {
         let root = commitment.root;
         let manifest = self.get_row::<DataFiles>(&hash_data_commitment(commitment)).await?.value;
         let storage = &self.create_storage_client();
+        let holders = &self.create_holder_client(storage);
         let mut chunks =
             stream::iter(manifest.ok_or(TransferError::UnknownData(root))?.list_chunks())
                 .map(|(id, hash)| async move {
-                    let chunk = storage.download_chunk(id, hash, false).await;
+                    let mut chunk = storage.download_chunk(id, hash, false).await;
+                    if let (None, Some(holders)) = (&chunk, holders) {
+                        chunk = holders.download_chunk(id, hash, false).await;
+                    }
                     chunk.ok_or(TransferError::MissingChunk { root, index: id.index })
                 })
                 .buffered(CONCURRENT_CHUNK_COUNT);

@@ -51,13 +51,20 @@ impl Client {
             }
             _ => false,
         });
-        let holder_urls = holders.into_iter().map(|holder| holder.rpc_url);
-        let new_urls = Vec::from_iter(holder_urls.filter(|url| !storage.urls.contains(url)));
-        if !is_incomplete || new_urls.is_empty() {
-            return results;
+        match self.create_holder_client(&storage).filter(|_| is_incomplete) {
+            Some(storage) => storage.download_results(encodings).await,
+            None => results,
         }
-        let storage = StorageClient::new(self.clone(), [&storage.urls[..], &new_urls].concat());
-        storage.with_busy_timeout(BUSY_TIMEOUT).download_results(encodings).await
+    }
+
+    /// Returns a client for the URLs of `storage` and every `rpc_url`, unless `storage` has them all.
+    pub(super) fn create_holder_client(&self, storage: &StorageClient) -> Option<StorageClient> {
+        let holder_urls = self.get_validators().0.into_iter().map(|holder| holder.rpc_url);
+        let new_urls = Vec::from_iter(holder_urls.filter(|url| !storage.urls.contains(url)));
+        (!new_urls.is_empty()).then(|| {
+            StorageClient::new(self.clone(), [&storage.urls[..], &new_urls].concat())
+                .with_busy_timeout(BUSY_TIMEOUT)
+        })
     }
 
     /// Counts the jobs of `batch` by the storage state of their results.
