@@ -150,14 +150,19 @@ impl CellPosition<'_> {
 }
 
 impl Schema {
-    /// Matches `heading` regardless of letter case, spaces and punctuation.
+    /// Matches `heading` regardless of letter case, spaces and punctuation. A heading that may state
+    /// a scale, such as `limit (%)` or `limit (千円)`, is not the column `limit`.
     fn find_column(&self, heading: &[u8]) -> Option<&'static str> {
         fn normalize_name(name: &[u8]) -> impl Iterator<Item = u8> {
             name.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase)
         }
         let mut names =
             self.required.iter().chain(self.optional).chain(self.supplementary).copied();
-        names.find(|name| normalize_name(name.as_bytes()).eq(normalize_name(heading)))
+        let name = names.find(|name| normalize_name(name.as_bytes()).eq(normalize_name(heading)));
+        let is_scale = |character: char| {
+            "%％٪‰‱".contains(character) || !character.is_ascii() && character.is_alphanumeric()
+        };
+        name.filter(|&name| name != "limit" || !String::from_utf8_lossy(heading).contains(is_scale))
     }
 
     fn is_header(&self, record: &ByteRecord) -> bool {

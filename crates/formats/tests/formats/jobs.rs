@@ -554,3 +554,19 @@ fn an_unquoted_separator_in_every_row_is_refused_and_a_trailing_one_is_not() {
         assert_eq!(count_jobs(columns, rows), Ok(2), "{rows:?}");
     }
 }
+
+#[test]
+fn a_heading_with_a_scale_is_not_the_limit() {
+    let read_heading = |heading: &str| {
+        read_jobs(CLEAN_FILE.replace("beneficiary,limit", heading).as_bytes(), None)
+    };
+    for scale in ["(%)", "%", "‰", "（％）", "(千円)", "(тыс.)"] {
+        let error = read_heading(&format!("beneficiary,limit {scale}")).map(drop).unwrap_err();
+        assert!(error.to_string().contains("missing column limit"), "{error}");
+    }
+    for heading in
+        ["beneficiary,Limit (€)", "beneficiary*,limit*", "beneficiary (имя),limit\u{a0}:"]
+    {
+        read_heading(heading).unwrap();
+    }
+}
