@@ -84,7 +84,7 @@ class Client:
     ) -> BatchPlan | None:
         """Make the checks of `submit_batch` and project the batch, without spending anything.
 
-        Return `None` if the batch exists already.
+        Return `None` if the batch exists already. `list_batches` shows whether it is complete.
         """
         plan = decode_json(self._native.plan_batch(batch_id, create_table(jobs, options)))
         if plan is None:
@@ -152,9 +152,8 @@ class Client:
             raise InvalidInputError(f"timeout_s is {timeout_s}, expected a positive number")
         reply = self._native.wait_for_batch(batch_id, timeout_s, include_results)
         batch, counts, height = decode_json(reply)
-        return SettledBatch(
-            batch_id, batch["settled_count"], batch["total_payout"], height, **counts
-        )
+        job_count = batch["settled_count"] - counts.pop("placeholder_count")
+        return SettledBatch(batch_id, job_count, batch["total_payout"], height, **counts)
 
     def fetch_report(self, batch_id: str) -> Rows[ReportRow]:
         """Return every job in submission order. Range proofs show that none is missing."""

@@ -282,6 +282,8 @@ async fn cancelled_batch_with_a_gap_releases_all_escrow() {
     })
     .await;
 
+    let text = network.run_command("batch submit complete.csv --batch-id partial --dry-run").await;
+    assert!(text.contains("only 1 of 5 jobs are submitted"), "{text}");
     let summary: Value = network.run_json("batch cancel partial").await;
     assert_eq!([&summary["cancelled_count"], &summary["placeholder_count"]], [4, 2]);
     let batch = timeout(TIMEOUT, client.wait_for_batch(1, |_| {})).await.unwrap().unwrap();

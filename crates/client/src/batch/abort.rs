@@ -33,7 +33,8 @@ impl Client {
             self.cancel_batch(signer, batch).await?;
         }
         self.abort_saved_jobs(signer, batch).await?;
-        let jobs = self.scan_rows::<Jobs>(&batch).await?;
+        let mut jobs = self.scan_rows::<Jobs>(&batch).await?;
+        self.remove_placeholders(&mut jobs.value).await?;
         let aborted_count =
             jobs.value.iter().filter(|row| row.1.status == JobStatus::Aborted).count();
         let claimed_count = jobs.value.len() - aborted_count;

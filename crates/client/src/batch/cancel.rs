@@ -1,8 +1,11 @@
 //! Cancellation of a batch whose submission cannot be completed.
 
 use super::BatchError;
-use crate::{Client, Signer, WriteError, program::CHUNK_BYTES, split_by_size};
-use gerdt_types::{Action, Amount, BatchNumber, JobSpec, Refusal, TableRow, tables::JobSpecs};
+use crate::{Client, ClientError, Signer, WriteError, program::CHUNK_BYTES, split_by_size};
+use gerdt_types::{
+    Action, Amount, BatchNumber, JobSpec, Refusal, TableRow,
+    tables::{JobSpecs, Jobs},
+};
 
 /// The attempts in which the batch gains no job. Each lasts at least a block.
 const MAX_ATTEMPT_COUNT: u32 = 32;
@@ -40,13 +43,31 @@ impl Client {
             }
         }
         let rows = self.scan_rows::<JobSpecs>(&number).await?.value;
-        let remaining_count =
+        let remaining_count = rows.iter().filter(|(_, job)| !is_placeholder(job)).count();
+        // `CancelBatch` replaces the digest, so a repeat counts no placeholder as newly cancelled.
+        let retained_count =
             rows.iter().filter(|(_, job)| !job.name.starts_with(&name_prefix)).count();
         Ok(CancelledBatch {
-            cancelled_count: spec.job_count as usize - remaining_count,
+            cancelled_count: spec.job_count as usize - retained_count,
             remaining_count,
             placeholder_count: rows.len() - remaining_count,
         })
+    }
+
+    /// Removes the placeholders from `jobs`, which are in order, and returns their number.
+    pub(super) async fn remove_placeholders(
+        &self,
+        jobs: &mut Vec<TableRow<Jobs>>,
+    ) -> Result<usize, ClientError> {
+        // Specifications can be large, and a placeholder runs for at most one step.
+        let candidates = jobs
+            .iter()
+            .filter(|(_, job)| job.settlement.iter().all(|row| row.outcome.step_count <= 1));
+        let ids = Vec::from_iter(candidates.map(|(id, _)| *id));
+        let mut specs = self.read_job_rows::<JobSpecs>(&ids).await?;
+        specs.retain(|(_, spec)| is_placeholder(spec));
+        jobs.retain(|(id, _)| specs.binary_search_by_key(id, |(id, _)| *id).is_err());
+        Ok(specs.len())
     }
 
     async fn attempt_cancellation(

@@ -12,6 +12,8 @@ pub struct OutcomeCounts {
     /// Jobs that no verifier or replay confirmed, whatever their payout.
     pub unverified_count: usize,
     pub aborted_count: usize,
+    /// The rows that a cancellation has added. They are in no other count.
+    pub placeholder_count: usize,
 }
 
 impl Client {
@@ -44,11 +46,13 @@ impl Client {
         let scan_jobs = || async {
             let number = self.find_batch(owner, name).await?;
             let job_count = self.fetch_batch(number).await?.spec.job_count;
-            Ok(self.scan_job_rows::<Jobs>(number, job_count).await?.value)
+            let mut jobs = self.scan_job_rows::<Jobs>(number, job_count).await?.value;
+            Ok((self.remove_placeholders(&mut jobs).await?, jobs))
         };
-        let jobs = retry_through_outages(scan_jobs, |_| {}).await?;
+        let (placeholder_count, jobs) = retry_through_outages(scan_jobs, |_| {}).await?;
         let settlements = jobs.iter().filter_map(|(_, job)| job.settlement.as_ref());
         Ok(OutcomeCounts {
+            placeholder_count,
             failed_count: jobs.iter().filter(|(_, job)| job.has_failed()).count(),
             aborted_count: jobs.iter().filter(|(_, job)| job.status == JobStatus::Aborted).count(),
             unverified_count: settlements.filter(|settlement| !settlement.is_verified).count(),

@@ -4,7 +4,7 @@ use super::{JobDetails, capacity::sum_bond_funds};
 use crate::{Client, ClientError};
 use gerdt_types::{
     AccountId, Amount, Batch, BatchNumber, Height, Job, JobId, JobSpec, JobStatus,
-    tables::{Accounts, Claims, Replays},
+    tables::{Accounts, Claims, Debts, Replays},
 };
 use serde::Serialize;
 use std::{collections::HashSet, fmt};
@@ -34,6 +34,12 @@ pub enum WaitReason {
         required: u32,
     },
     VerifierFunds {
+        verifier: AccountId,
+        funds: Amount,
+        bond: Amount,
+    },
+    /// The verifier can confirm the leading trace without the bond, but not challenge it (S8).
+    ChallengeFunds {
         verifier: AccountId,
         funds: Amount,
         bond: Amount,
@@ -70,6 +76,9 @@ impl fmt::Display for WaitReason {
             Self::VerifierFunds { verifier, funds, bond } => {
                 format!("funds: verifier {verifier} has {funds}, but its bond is {bond}")
             }
+            Self::ChallengeFunds { verifier, funds, bond } => format!(
+                "funds, only if verifier {verifier} disagrees: it has {funds}, but a challenge needs {bond}"
+            ),
             Self::Verification { verifier, deadline_height } => format!(
                 "the claim of verifier {verifier}, without which it settles unverified at height {deadline_height}"
             ),
@@ -191,18 +200,27 @@ impl Client {
                 self.fetch_verifier_capacity(verifier, batch.machine_version),
                 self.fetch_account(verifier)
             )?;
+            let funds = account.balance;
+            let can_use_lien = funds < bond
+                && job.status != JobStatus::Disputed
+                && self.fetch_protocol_version().await? >= 5
+                && self.get_row::<Debts>(&verifier).await?.value.unwrap_or_default()
+                    == Amount::ZERO;
             reasons.extend(match capacity.max_machine_version {
                 None => Some(WaitReason::NoWatcher { verifier }),
                 Some(actual) if actual < batch.machine_version => {
                     let required = batch.machine_version;
                     Some(WaitReason::WatcherVersion { verifier, actual, required })
                 }
-                _ if account.balance < bond => {
-                    Some(WaitReason::VerifierFunds { verifier, funds: account.balance, bond })
+                _ if funds < bond && !can_use_lien => {
+                    Some(WaitReason::VerifierFunds { verifier, funds, bond })
                 }
                 _ => deadline_height
                     .map(|deadline_height| WaitReason::Verification { verifier, deadline_height }),
             });
+            if can_use_lien && deadline_height.is_some() {
+                reasons.push(WaitReason::ChallengeFunds { verifier, funds, bond });
+            }
         }
         let close_height = job.window_deadline_height.filter(|deadline| deadline > height);
         reasons.extend(close_height.map(|close_height| WaitReason::Window { close_height }));

@@ -168,3 +168,34 @@ async fn a_version_3_claim_of_its_executor_does_not_decide_a_watchers_challenge(
     let (outcomes, ()) = tokio::join!(client.submit_transactions(&transactions), resume_chain);
     assert!(outcomes[0].is_ok(), "{outcomes:?}");
 }
+
+#[tokio::test]
+async fn a_job_waits_for_the_funds_of_a_confirmation_only_before_version_5() {
+    for protocol_version in [4, 5] {
+        let network =
+            Network::start_with_genesis(Genesis { protocol_version, ..create_genesis() }).await;
+        let (client, owner) = (network.create_client(), create_signer(0));
+        register_worker(&client, &owner, Role::Watcher).await;
+        let request = BatchRequest { verifiers: vec![owner.get_account()], ..create_request(1) };
+        let batch = client.submit_batch(&owner, &request, drop).await.unwrap().number;
+        let amount = network.get_balance(owner.get_account()) - Amount(100);
+        client
+            .submit_action(&owner, Action::Transfer { recipient: RECIPIENT, amount })
+            .await
+            .unwrap();
+        let mut details = client.fetch_job_details(JobId { batch, index: 0 }).await.unwrap();
+        for (status, expected) in
+            [(JobStatus::Claimed, protocol_version < 5), (JobStatus::Disputed, true)]
+        {
+            (details.job.status, details.job.first_claim_height) = (status, Some(details.height));
+            let reasons = client.fetch_wait_reasons(&details).await.unwrap();
+            let actual =
+                reasons.iter().any(|reason| matches!(reason, WaitReason::VerifierFunds { .. }));
+            assert_eq!(actual, expected, "{reasons:?}");
+            assert_eq!(
+                reasons.iter().any(|reason| reason.to_string().contains("a challenge")),
+                !expected
+            );
+        }
+    }
+}

@@ -8,7 +8,9 @@ use crate::{
     commands::payment::EventArguments, context::Context, output::print_message, progress::Progress,
 };
 use anyhow::{Result, bail};
-use gerdt_client::{BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch};
+use gerdt_client::{
+    BatchError, BatchRequest, Client, FundsEstimate, SubmittedBatch, validate_complete,
+};
 use gerdt_formats::{JobList, choose_rates};
 use gerdt_types::{AccountId, Amount, tables::Accounts};
 use gerdt_vm::MachineVersion;
@@ -75,9 +77,17 @@ impl Arguments {
             client.validate_saved_rates(account, &request).await?;
         }
         if self.dry_run {
-            return context.print_data(&plan, |stdout| match &plan {
-                Some(plan) => write_plan(stdout, plan, &genesis.currency),
-                None => writeln!(stdout, "batch {} exists with these jobs", request.name),
+            let mut completeness = Ok(());
+            if plan.is_none() {
+                let number = client.find_batch(account, &request.name).await?;
+                completeness = validate_complete(&client.fetch_batch(number).await?);
+            }
+            return context.print_data(&plan, |stdout| match (&plan, &completeness) {
+                (Some(plan), _) => write_plan(stdout, plan, &genesis.currency),
+                (None, Ok(())) => writeln!(stdout, "batch {} exists with these jobs", request.name),
+                (None, Err(error)) => {
+                    writeln!(stdout, "batch {} exists, but {error}", request.name)
+                }
             });
         }
         if let Some(plan) = &plan {

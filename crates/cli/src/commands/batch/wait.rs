@@ -47,7 +47,9 @@ impl Arguments {
             bail!("timeout after {timeout_s} s: {cause}");
         };
         let (Batch { settled_count, total_payout, .. }, counts) = result?;
-        let OutcomeCounts { failed_count, unverified_count, aborted_count } = counts;
+        let OutcomeCounts { failed_count, unverified_count, aborted_count, placeholder_count } =
+            counts;
+        let settled_count = settled_count as usize - placeholder_count;
         let currency = &client.get_genesis().currency;
         let summary = json!({
             "batch_id": batch_id,
@@ -61,7 +63,13 @@ impl Arguments {
         context.print_data(&summary, |stdout| {
             write!(stdout, "batch {batch_id} is settled: ")?;
             writeln!(stdout, "{settled_count} jobs, total payout {total_payout} {currency}")?;
-            if counts != OutcomeCounts::default() {
+            if placeholder_count > 0 {
+                writeln!(
+                    stdout,
+                    "it was cancelled, and also has {placeholder_count} placeholder(s)"
+                )?;
+            }
+            if failed_count + unverified_count + aborted_count > 0 {
                 write!(stdout, "{failed_count} failed, {unverified_count} unverified")?;
                 match aborted_count {
                     0 => write!(stdout, ": ")?,

@@ -39,6 +39,12 @@ async fn aborted_and_cancelled_batches_are_incomplete() {
     network.devnet.start_nodes(|node| is_worker(&node.name)).unwrap();
     let is_settled = async || client.fetch_batch(1).await.unwrap().settled_count == 2;
     wait_until("the job and the placeholder settle", is_settled).await;
+    let error = network.run_failing_command("batch cancel cancelled").await;
+    let settled: Value = network.run_json("batch wait cancelled").await;
+    let aborted: Value = network.run_json("batch abort cancelled").await;
+    let counts = [&settled["job_count"], &settled["failed_count"], &aborted["claimed_count"]];
+    assert_eq!(counts, [1, 0, 1]);
+    assert!(error.contains("its 1 job(s)"), "{error}");
 
     let (_server, url) = start_dashboard(&network, &format_cutoff(-3600)).await;
     for path in ["batches/0", "batches/1"] {
