@@ -1,4 +1,4 @@
-/* What the code of plugin/reads.cpp calls: its failure, and the replacements of reads whose result a model discards. */
+/* What plugin/reads.cpp calls instead of a read whose result the model discards. */
 #define _GNU_SOURCE
 #include "gerdt_machine.h"
 
@@ -10,61 +10,56 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#define PAGE_BYTES 4096ul
-
-/* The sample takes the file's address in the code, or a load from that of its length, for a model that needs the file.
- * So the address is a variable, and the length comes from a load that starts 4 bytes earlier. */
-static volatile uintptr_t data_start = GERDT_DATA_ADDRESS;
-uintptr_t gerdt_data_end;
-
-__attribute__((constructor(101))) static void initialize_data_end(void) {
-    gerdt_data_end = data_start + (*(const volatile uint64_t *)((uintptr_t)&GERDT_INPUT->data_length - 4) >> 32);
-}
-
-/* Machine version 3 traps on the load, with a reason that the sample understands. */
-_Noreturn void gerdt_fail_absent_data(void) {
-    *(const volatile uint8_t *)((gerdt_data_end + PAGE_BYTES - 1) & -PAGE_BYTES);
-    __builtin_trap();
-}
+/* data_end.c */
+extern volatile uintptr_t gerdt_data_start;
+extern uintptr_t gerdt_data_end;
+_Noreturn void gerdt_fail_absent_data(void);
 
 /* Models omit optional values from their input, so only the data file counts. */
 static void fail_if_data(int descriptor) {
     struct stat status, data_status;
-    if (gerdt_data_end > data_start && !fstat(descriptor, &status) && !stat("data", &data_status) &&
+    if (gerdt_data_end > gerdt_data_start && !fstat(descriptor, &status) && !stat("data", &data_status) &&
         status.st_ino == data_status.st_ino)
         gerdt_fail_absent_data();
 }
 
-/* A text may be read into a larger buffer of zeros, which then terminate it. */
-static void check_count(int descriptor, const uint8_t *bytes, size_t byte_count, size_t expected_count, bool may_be_text) {
+/* A text may be read into a larger buffer of zeros, which then terminate it. It has no byte above `max_text_byte`. */
+static void check_count(int descriptor, const uint8_t *bytes, size_t byte_count, size_t expected_count, uint8_t max_text_byte) {
     if (byte_count >= expected_count)
         return;
-    bool is_text = may_be_text && byte_count > 0;
+    bool is_text = byte_count > 0;
     for (size_t index = 0; index < byte_count; index++)
-        is_text &= bytes[index] >= ' ' || isspace(bytes[index]);
+        is_text &= bytes[index] <= max_text_byte && (bytes[index] >= ' ' || isspace(bytes[index]));
     if (!is_text)
         fail_if_data(descriptor);
 }
 
-#define DEFINE_READS(prefix, may_be_text)                                                                           \
-    size_t prefix##fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {                    \
-        size_t expected_count = element_bytes * element_count, byte_count = fread(buffer, 1, expected_count, file); \
-        check_count(fileno(file), buffer, byte_count, expected_count, may_be_text);                                 \
-        return element_bytes ? byte_count / element_bytes : 0;                                                      \
-    }                                                                                                               \
-    ssize_t prefix##read(int descriptor, void *buffer, size_t byte_count) {                                         \
-        ssize_t result = read(descriptor, buffer, byte_count);                                                      \
-        check_count(descriptor, buffer, result, byte_count, may_be_text);                                           \
-        return result;                                                                                              \
-    }                                                                                                               \
-    ssize_t prefix##pread(int descriptor, void *buffer, size_t byte_count, off_t offset) {                          \
-        ssize_t result = pread(descriptor, buffer, byte_count, offset);                                             \
-        check_count(descriptor, buffer, result, byte_count, may_be_text);                                           \
-        return result;                                                                                              \
+#define DEFINE_READS(prefix, max_text_byte)                                                                           \
+    size_t prefix##fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {                      \
+        size_t expected_count = element_bytes * element_count, byte_count = fread(buffer, 1, expected_count, file);   \
+        check_count(fileno(file), buffer, byte_count, expected_count, max_text_byte);                                 \
+        return element_bytes ? byte_count / element_bytes : 0;                                                        \
+    }                                                                                                                 \
+    ssize_t prefix##read(int descriptor, void *buffer, size_t byte_count) {                                           \
+        ssize_t result = read(descriptor, buffer, byte_count);                                                        \
+        check_count(descriptor, buffer, result, byte_count, max_text_byte);                                           \
+        return result;                                                                                                \
+    }                                                                                                                 \
+    ssize_t prefix##pread(int descriptor, void *buffer, size_t byte_count, off_t offset) {                            \
+        ssize_t result = pread(descriptor, buffer, byte_count, offset);                                               \
+        check_count(descriptor, buffer, result, byte_count, max_text_byte);                                           \
+        return result;                                                                                                \
     }
 
-DEFINE_READS(gerdt_checked_, true)
-DEFINE_READS(gerdt_checked_binary_, false)
+DEFINE_READS(gerdt_checked_, UINT8_MAX)
+DEFINE_READS(gerdt_checked_ascii_, INT8_MAX)
+DEFINE_READS(gerdt_checked_binary_, 0)
+
+/* `buffer` is a pointer to void, so only an `element_bytes` that is the size of a number rules out a text. */
+size_t gerdt_checked_untyped_fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {
+    bool is_binary = element_bytes == 2 || element_bytes == 4 || element_bytes == 8;
+    return (is_binary ? gerdt_checked_binary_fread : gerdt_checked_fread)(buffer, element_bytes, element_count, file);
+}
 
 char *gerdt_checked_fgets(char *buffer, int capacity, FILE *file) {
     char *line = fgets(buffer, capacity, file);

@@ -21,7 +21,8 @@ if [ "$compiler" = gfortran ]; then options+=("-specs=$sdk_directory/fortran.spe
 options+=(-B "$sdk_directory/assembler" -fsanitize-undefined-trap-on-error)
 # An operation moves into the branch that uses it, so that no check fails on a value that merge discards.
 # Nor does a conversion move out of a loop, before the condition that guards it.
-if [ "$compiler" = gfortran ]; then options+=(--param=sink-frequency-threshold=100 -fno-tree-loop-im); fi
+# Jump threading would merge the branch of floor with that of a mask, which the plugin cannot follow.
+if [ "$compiler" = gfortran ]; then options+=(--param=sink-frequency-threshold=100 -fno-tree-loop-im -fno-thread-jumps); fi
 if [ "$compiler" = clang ]; then
     # Keep constants where the engine can fold them, and keep conditions as branches.
     options+=(-mllvm -disable-machine-licm -mllvm -disable-constant-hoisting -mllvm -jump-is-expensive=false)
@@ -30,6 +31,8 @@ if [ "$compiler" = clang ]; then
     # The GNU assembler rejects the label differences in clang's DWARF 5.
     options+=(-fdebug-default-version=4)
     set -- "${@/#-gdwarf-5/-gdwarf-4}"
+    # Inlined, copysign would be unchecked in integer registers, or move before the condition that guards it.
+    options+=(-fno-builtin-copysign{,f,l} -include "$sdk_directory/gerdt_clang_builtins.h")
     # The check of signbit that gcc gets from the plugin. Without volatile, clang can turn it into an unguarded copysign.
     [ -n "$GERDT_ALLOWS_NAN" ] || options+=("-D__builtin_signbit(x)=__extension__({ volatile __auto_type __operand = (x); \
         __builtin_isnan(__operand) ? (__builtin_trap(), 0) : __builtin_signbit(__operand); })")
@@ -40,9 +43,13 @@ else
     # Without errno, nint and lround are checked instructions, which if-conversion would execute unconditionally.
     case "$compiler $*" in gfortran* | *-fno-math-errno* | *-ffast-math* | *-Ofast*) options+=(-fno-if-conversion{,2}) ;; esac
 fi
-sources=("$sdk_directory"/{memory,bits,arithmetic,division}.c)
+sources=("$sdk_directory"/{memory,bits,arithmetic,division,data_end}.c)
 link_options=(-static -s -Xlinker --gc-sections "-Wl,--wrap="{__{,u}{div,mod}ti3,{l,ll}{round,rint}{,f,l}})
 libraries=(-lm)
+if [ -z "$GERDT_ALLOWS_NAN" ]; then
+    sources+=("$sdk_directory/copysign.c")
+    link_options+=("-Wl,--wrap=copysign"{,f,l,f{32,32x,64,64x,128}})
+fi
 
 object_directory=$(mktemp -d)
 trap 'rm -r "$object_directory"' EXIT
@@ -57,13 +64,7 @@ case $machine_version/$compiler in
     command=(clang --target=riscv64-linux-gnu -Qunused-arguments --sysroot=/usr/riscv64-linux-gnu
         -B "$gcc_directory" -L "$gcc_directory" --ld-path="$(command -v riscv64-linux-gnu-ld)")
     # clang would execute the checked instruction before the condition that guards it, but not a call.
-    options+=(-fno-builtin-copysign{,f,l} -fno-builtin-{floor,ceil,round,{l,ll}{round,rint}}{,f})
-    # Those options do not apply to an explicit builtin, which gets a volatile operand unless that is a constant.
-    for signature in copysign/double copysignf/float; do
-        name=__builtin_${signature%/*}
-        options+=(-Wno-variadic-macros "-D$name(x,...)=$name(x, __builtin_constant_p(__VA_ARGS__) ? (__VA_ARGS__) \
-            : __extension__(volatile ${signature#*/}){(${signature#*/})(__VA_ARGS__)})")
-    done
+    options+=(-fno-builtin-{floor,ceil,round,{l,ll}{round,rint}}{,f})
     ;;
 1/gcc)
     plugin=$("$sdk_directory/plugin/build.sh" riscv64-unknown-elf-gcc "$object_directory")
@@ -71,7 +72,8 @@ case $machine_version/$compiler in
     ;;
 1/clang)
     picolibc_directory=/usr/lib/picolibc/riscv64-unknown-elf
-    command=(clang --target=riscv64-unknown-elf -Qunused-arguments -nostdlib -isystem "$picolibc_directory/include"
+    # Without --gcc-toolchain, clang ignores -fno-integrated-as for this target, and so bypasses rewrite.awk.
+    command=(clang --target=riscv64-unknown-elf --gcc-toolchain=/usr -Qunused-arguments -nostdlib -isystem "$picolibc_directory/include"
         --ld-path="$(command -v riscv64-unknown-elf-ld)" -L "$picolibc_directory/lib/release/rv64im/lp64")
     libraries+=(-lc "$(riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -print-libgcc-file-name)")
     ;;
@@ -93,10 +95,6 @@ else
         "-Wl,--defsym=_ZNKSt5ctypeIcE"{8do_widenEc,9do_narrowEcc}"=gerdt_copy_char"
         "-Wl,--defsym=_ZNKSt5ctypeIcE10do_to"{upperEc=gerdt_convert_to_upper,lowerEc=gerdt_convert_to_lower})
     link_options+=("-Wl,--wrap="{{l,ll}{round,rint},{i,l}logb}f{32,32x,64,64x,128})
-    if [ -z "$GERDT_ALLOWS_NAN" ]; then
-        sources+=("$sdk_directory/copysign.c")
-        link_options+=("-Wl,--wrap=copysign"{,f,l,f{32,32x,64,64x,128}})
-    fi
     # libgfortran calls these through weak references once OpenMP has linked any part of the thread library.
     if [ "$compiler" = gfortran ]; then link_options+=("-Wl,-u,pthread_"{mutex_{init,destroy,trylock},cond_{init,destroy,wait,broadcast}}); fi
 fi

@@ -59,6 +59,35 @@ static double read_element(const char *method, long index) {
         struct pair *pairs = (struct pair *)values;
         fread(pairs, sizeof *pairs, index / 2 + 1, file);
     }
+    if (!strcmp(method, "mixed_records")) {
+        static struct { float elevation; char zone[4]; } cells[1000];
+        fread(cells, sizeof *cells, index + 1, file);
+    }
+    if (!strcmp(method, "unions")) {
+        static union { double elevation; long bits; } cells[1000];
+        fread(cells, sizeof *cells, index + 1, file);
+    }
+    if (!strcmp(method, "untyped"))
+        fread(malloc(byte_count), sizeof *values, index + 1, file);
+    if (!strcmp(method, "header_text")) {
+        struct pair *header = calloc(1, sizeof *header + 4096);
+        fread((char *)(header + 1), 1, 4095, file);
+        return atof((char *)(header + 1));
+    }
+    if (!strcmp(method, "aligned_text")) {
+        static uint64_t storage[512];
+        read(fileno(file), (char *)storage, sizeof storage - 1);
+        return atof((char *)storage);
+    }
+    if (!strcmp(method, "real_text")) {
+        fread((char *)values, 1, sizeof values - 1, file);
+        return atof((char *)values);
+    }
+    if (!strcmp(method, "block_text")) {
+        void *blocks = calloc(512, 8);
+        fread(blocks, 512, 7, file);
+        return atof(blocks);
+    }
     if (!strcmp(method, "bytes")) {
         fread(text, 1, index + 1, file);
         return text[index];

@@ -14,8 +14,9 @@ fread(elevations, 8, 1000, file);                  /* expects 1,000 elevations *
 size_t count = fread(elevations, 8, 1000, file);   /* accepts up to 1,000 */
 ```
 
-The second is right, and is how every loop until the end of a file reads. Comparing runs with differently filled buffers fails too: the
-buffer is the program's own zeroed array. So the bug stays open for a binary that the SDK has not built, which pays what its native build pays.
+The second is right, and is how every loop until the end of a file reads. The sample cannot fill the unread tail of a buffered read, because it sees only stdio's buffer.
+For a direct read it could fill the tail with a pattern and compare the outcomes. That detects the first program, but also refuses a valid one whose
+zeroed tail terminates its table or text: in a trial, such a model counted 1,000 levels for 2. So it is not built. So the bug stays open for a binary that the SDK has not built, which pays what its native build pays.
 
 **The compiler sees the difference.** The SDK's gcc plugin redirects a read whose result is unused to a function that fails the job if the data file ended first.
 Two valid idioms are exempt: a source file that calls `feof` or `ftell`, and a text that is read into a larger buffer. `-Werror=unused-result` was rejected,

@@ -8,11 +8,11 @@
 | `losses(1:0) = floor(x)` | gfortran evaluates a scalar before the loop | [The check moves to the use](masked-scalar-nan-fails.md) |
 | clang's `(long)roundeven(x)` under a false `if` in a loop | Loop-invariant motion | `rewrite.awk` skips the instruction, whose cast the sanitizer has checked |
 | clang's `__builtin_copysign(y, x)` there | The same | A volatile operand |
+| `merge` selects the value for an empty section | The moved check stopped at a phi node | [It follows the phi node](masked-scalar-still-fails.md) |
 | `pack(max(x, 0d0), .not. isnan(x))`, or another checked intrinsic | gfortran fills a temporary array before `pack` applies the mask | Open |
 
 - **Failed attempt:** `-fno-builtin-roundeven` changes nothing in clang 14. Nor does `-fno-builtin-copysign` apply to the explicit builtin.
-- **Open:** The moved check ends at a store, so `pack` is a case of [fortran-overwritten-nan-fails](fortran-overwritten-nan-fails.md). It also ends where `merge`
-  selects the value, although an outer mask may discard it. Random statements showed that case, which needs a phi node for the validity too.
+- **Open:** The moved check ends at a store, so `pack` is a case of [fortran-overwritten-nan-fails](fortran-overwritten-nan-fails.md).
 - **Tests:** `a_nan_assigned_to_an_empty_section_does_not_fail_the_job`, `a_guarded_roundeven_of_a_nan_does_not_fail_a_clang_build`,
-  `a_guarded_builtin_copysign_of_a_nan_does_not_fail_a_clang_build` and, expected to fail, `a_nan_that_pack_drops_does_not_fail_the_job` and
-  `a_nan_that_merge_selects_for_an_empty_section_does_not_fail_the_job`.
+  `a_guarded_builtin_copysign_of_a_nan_does_not_fail_a_clang_build`, `a_nan_that_merge_selects_for_an_empty_section_does_not_fail_the_job` and, expected to fail,
+  `a_nan_that_pack_drops_does_not_fail_the_job`.

@@ -150,7 +150,7 @@ fn execute_extension(
         Instruction::Atomic { operation, byte_count, rs1, rs2, .. } => {
             operation.execute_access(byte_count, [rs1, rs2].map(read_register), cpu, memory).ok()
         }
-        Instruction::AdjustStack { operation, rs2 } => {
+        Instruction::AdjustStack { operation, rs2, .. } => {
             operation.adjust_stack(read_register(SP), read_register(rs2))
         }
         _ => None,
@@ -167,7 +167,7 @@ fn convert_instruction(index: usize, instruction: Instruction) -> DecodedInstruc
         Store { rs1, rs2, offset, .. } => (0, rs1, rs2, offset),
         OpImm { rd, rs1, immediate, .. } => (rd, rs1, 0, immediate),
         Op { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
-        AdjustStack { rs2, .. } => (SP, SP, rs2, 0),
+        AdjustStack { rd, rs2, .. } => (rd, SP, rs2, 0),
         Float(instruction) => (instruction.rd, instruction.sources[0], instruction.sources[1], 0),
         Atomic { rd, rs1, rs2, .. } => (rd, rs1, rs2, 0),
         Csr(instruction) => (instruction.rd, instruction.rs1, 0, 0),

@@ -21,10 +21,16 @@ impl Listing {
         let mut listing =
             Self { instructions: Vec::new(), addresses: Vec::new(), indices: Vec::new() };
         let mut pc = version.get_code_start();
-        while let Some(parcel) = program.read_code(pc, 2) {
-            let length = version.get_instruction_length(parcel as u32);
-            let (instruction, length) = match program.read_code(pc, length as usize) {
-                Some(bits) => (version.decode_instruction(bits as u32), length),
+        let fetch_encoding = |pc| {
+            let length = version.get_instruction_length(program.read_code(pc, 2)? as u32);
+            Some((program.read_code(pc, length as usize)? as u32, length))
+        };
+        while program.read_code(pc, 2).is_some() {
+            let (instruction, length) = match fetch_encoding(pc) {
+                Some((bits, length)) => {
+                    let fetch_next = || fetch_encoding(pc + length).map(|(bits, _)| bits);
+                    (version.decode_with_lookahead(bits, fetch_next), length)
+                }
                 None => (Instruction::Illegal, 2),
             };
             listing

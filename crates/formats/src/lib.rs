@@ -8,6 +8,7 @@ mod damage;
 mod export;
 mod iban;
 mod jobs;
+mod nan_signs;
 mod number;
 mod output;
 mod pain001;

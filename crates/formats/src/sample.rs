@@ -5,12 +5,14 @@
 //! The sample runs on version 3 whatever the batch will, because that also reports `read` and `mmap`.
 
 use crate::JobList;
+use crate::nan_signs::run_with_negative_nans;
 use crate::rates::{MAX_RUN_TIME, execute_prefix};
 use gerdt_engine::{Engine, EngineError, LoadedProgram};
 use gerdt_types::JobSpec;
 use gerdt_vm::{
     AbsentBytes, Instruction, MAX_DATA_BYTES, Machine, Program, SharedData, Status,
     decode_instruction,
+    float::flag::INVALID,
     layout::{DATA_BASE, DATA_LENGTH_ADDRESS, INPUT_BASE, PARAMETERS_BASE, PROGRAM_BASE},
 };
 use rayon::prelude::*;
@@ -47,6 +49,11 @@ pub enum SampleError {
          `gerdt batch run-local`, or pass --allow-failures (Python: allow_failures)"
     )]
     Failures { job_id: String, status: Status },
+    #[error(
+        "the payout of job {0:?} depends on the sign bit of a computed NaN, which differs on x86-64; test isnan in \
+         the model, or pass --allow-failures (Python: allow_failures)"
+    )]
+    NanSign(String),
     #[error("cannot execute a sample of the jobs: {0}")]
     Engine(#[from] EngineError),
 }
@@ -65,6 +72,7 @@ struct Loads {
     has_data_length: bool,
     max_data_offset: Option<u64>,
     failure: Option<Status>,
+    depends_on_nan_sign: bool,
 }
 
 impl Loads {
@@ -110,6 +118,9 @@ pub fn validate_sample(
                 return Err(SampleError::AbsentData);
             }
             _ => {}
+        }
+        if loads.depends_on_nan_sign && !allows_failures {
+            return Err(SampleError::NanSign(job.name.clone()));
         }
         match loads.max_data_offset {
             Some(_) if length_bytes == 0 && !allows_absent_data => {
@@ -163,7 +174,7 @@ fn observe_loads(
 ) -> Result<Loads, EngineError> {
     const DATA_END: u64 = DATA_BASE + MAX_DATA_BYTES;
     let mut machine = Machine::new(program.clone(), &job.to_machine_config(), data.cloned())?;
-    let mut loads = Loads::default();
+    let (mut loads, mut second_machine) = (Loads::default(), machine.clone());
     machine.observe_loads(OBSERVED_STEP_COUNT, |address| match address {
         INPUT_BASE..PARAMETERS_BASE => loads.has_input = true,
         DATA_LENGTH_ADDRESS => loads.has_data_length = true,
@@ -174,7 +185,20 @@ fn observe_loads(
     });
     loads.failure = Some(machine.get_cpu().status)
         .filter(|status| !matches!(status, Status::Running | Status::Halted));
+    let fcsr = machine.get_cpu().extension.as_ref().map_or(0, |extension| extension.fcsr);
+    if let Some(payout) = get_payout(&machine).filter(|_| fcsr & INVALID != 0) {
+        run_with_negative_nans(&mut second_machine, program, OBSERVED_STEP_COUNT);
+        loads.depends_on_nan_sign =
+            get_payout(&second_machine).is_some_and(|other| other != payout);
+    }
     Ok(loads)
+}
+
+fn get_payout(machine: &Machine) -> Option<u64> {
+    machine
+        .get_terminal_state()
+        .filter(|state| state.status == Status::Halted)
+        .map(|state| state.payout)
 }
 
 /// Whether the code has the instruction into which gcc and clang compile `gerdt_get_data()`.

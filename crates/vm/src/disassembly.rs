@@ -129,7 +129,7 @@ impl fmt::Display for Instruction {
             Self::Store { rs1, rs2, offset, .. } => (vec![rs2], format_address(rs1, offset)),
             Self::OpImm { rd, rs1, immediate, .. } => (vec![rd, rs1], immediate.to_string()),
             Self::Op { rd, rs1, rs2, .. } => (vec![rd, rs1], format_registers(&[rs2])),
-            Self::AdjustStack { rs2, .. } => (vec![SP, SP], format_registers(&[rs2])),
+            Self::AdjustStack { rd, rs2, .. } => (vec![rd, SP], format_registers(&[rs2])),
             Self::Float(FloatInstruction { operation, rounding, rd, sources, .. }) => {
                 let mut operands = format_registers(&sources[..operation.get_operand_count()]);
                 if let Some(rounding) = rounding.filter(|_| operation.has_rounding()) {

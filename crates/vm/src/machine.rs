@@ -47,6 +47,18 @@ impl Machine {
         self.memory.update_hashes();
     }
 
+    /// Like [`Self::run_steps`], but `before_step` may change the registers, so the states need not be those of the job.
+    pub fn run_modified_steps(&mut self, step_count: u64, mut before_step: impl FnMut(&mut Cpu)) {
+        for _ in 0..step_count {
+            if self.cpu.status != Status::Running {
+                break;
+            }
+            before_step(&mut self.cpu);
+            run_steps(&mut self.cpu, &mut self.memory, 1);
+        }
+        self.memory.update_hashes();
+    }
+
     /// Returns the status, the step count, the pc and the registers.
     pub fn get_cpu(&self) -> &Cpu {
         &self.cpu

@@ -72,9 +72,10 @@ pub fn execute_step(cpu: &mut Cpu, memory: &mut impl Memory) {
 /// Returns the next pc, or a terminal status with registers and memory unchanged.
 #[inline(always)]
 fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, Status> {
-    let (bits, length) = fetch_encoding(cpu, memory)?;
+    let (bits, length) = fetch_encoding(cpu, memory, 0)?;
     let (pc, next_pc) = (cpu.pc, cpu.pc + length);
-    match cpu.get_version().decode_instruction(bits) {
+    let fetch_next = || fetch_encoding(cpu, memory, length).ok().map(|(bits, _)| bits);
+    match cpu.get_version().decode_with_lookahead(bits, fetch_next) {
         Instruction::Lui { rd, immediate } => cpu.set_register(rd, immediate as u64),
         Instruction::Auipc { rd, immediate } => cpu.set_register(rd, add_offset(pc, immediate)),
         Instruction::Jal { rd, offset } => {
@@ -116,9 +117,9 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
                 operation.compute_value(cpu.get_register(rs1), cpu.get_register(rs2)),
             );
         }
-        Instruction::AdjustStack { operation, rs2 } => {
+        Instruction::AdjustStack { operation, rd, rs2 } => {
             let value = operation.adjust_stack(cpu.get_register(SP), cpu.get_register(rs2));
-            cpu.set_register(SP, value.ok_or(Status::Trapped(Trap::StackOverflow))?);
+            cpu.set_register(rd, value.ok_or(Status::Trapped(Trap::StackOverflow))?);
         }
         Instruction::Float(instruction) => {
             let operands = instruction.sources.map(|register| cpu.get_register(register));
@@ -156,16 +157,20 @@ fn execute_instruction(cpu: &mut Cpu, memory: &mut impl Memory) -> Result<u64, S
     Ok(next_pc)
 }
 
-/// Returns the encoding of the instruction at the pc, and its length in bytes.
+/// Returns the encoding of the instruction `offset` bytes after the pc, and its length in bytes.
 #[inline(always)]
-pub(crate) fn fetch_encoding(cpu: &Cpu, memory: &mut impl Memory) -> Result<(u32, u64), Status> {
-    trap_unless(cpu.can_fetch(2), Trap::FetchFault)?;
-    let parcel = memory.fetch_parcel(cpu.pc);
+pub(crate) fn fetch_encoding(
+    cpu: &Cpu,
+    memory: &mut impl Memory,
+    offset: u64,
+) -> Result<(u32, u64), Status> {
+    trap_unless(cpu.can_fetch(offset + 2), Trap::FetchFault)?;
+    let parcel = memory.fetch_parcel(cpu.pc + offset);
     if cpu.get_version().get_instruction_length(parcel) == 2 {
         return Ok((parcel, 2));
     }
-    trap_unless(cpu.can_fetch(4), Trap::FetchFault)?;
-    Ok((parcel | memory.fetch_parcel(cpu.pc + 2) << 16, 4))
+    trap_unless(cpu.can_fetch(offset + 4), Trap::FetchFault)?;
+    Ok((parcel | memory.fetch_parcel(cpu.pc + offset + 2) << 16, 4))
 }
 
 #[inline(always)]

@@ -81,7 +81,10 @@ impl Witness {
     pub fn get_instruction_word(&self) -> Option<u32> {
         let Self::Running { cpu, memory_root, proofs } = self else { return None };
         let mut memory = PartialMemory::new(*memory_root, |index| find_proof(proofs, index));
-        fetch_encoding(cpu, &mut memory).ok().filter(|_| !proofs.is_empty()).map(|(bits, _)| bits)
+        fetch_encoding(cpu, &mut memory, 0)
+            .ok()
+            .filter(|_| !proofs.is_empty())
+            .map(|(bits, _)| bits)
     }
 
     /// Returns the first machine version that has this witness's encoding.

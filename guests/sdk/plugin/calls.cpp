@@ -74,6 +74,16 @@ void check_nan_sign(tree call, gimple_seq *prefix) {
     }
 }
 
+// Returns the library's name for `statement`, if that is a copysign for which the target has no instruction.
+const char *find_software_copysign(gimple *statement) {
+    if (!gimple_call_builtin_p(statement, BUILT_IN_NORMAL) || associated_internal_fn(gimple_call_fndecl(statement)) != IFN_COPYSIGN)
+        return NULL;
+    tree type = gimple_call_return_type(as_a<gcall *>(statement));
+    if (direct_internal_fn_supported_p(IFN_COPYSIGN, type, OPTIMIZE_FOR_BOTH))
+        return NULL;
+    return TYPE_PRECISION(type) == 32 ? "copysignf" : TYPE_PRECISION(type) == 64 ? "copysign" : "copysignl";
+}
+
 bool is_narrow_integer(tree value) {
     return value && TREE_CODE(value) == SSA_NAME && TREE_CODE(TREE_TYPE(value)) == INTEGER_TYPE &&
            TYPE_PRECISION(TREE_TYPE(value)) < 32;
@@ -126,23 +136,22 @@ bool prepare_call(tree call, gimple_seq *prefix) {
     return !depends_on_argument_order(call) || evaluate_in_reverse(call, prefix);
 }
 
-// gcc copies the sign of a 128-bit real with integer instructions, which rewrite.awk cannot recognize.
-// This calls the library's copysignl instead, which arithmetic.c checks.
+// gcc copies the sign of a 128-bit real, and on machine version 1 of any, with integer instructions, which rewrite.awk
+// cannot recognize. This calls the library's function instead, which copysign.c checks.
 void check_wide_sign_copies(function *body) {
     if (allows_nan)
         return;
     basic_block block;
     FOR_EACH_BB_FN(block, body)
-        for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position))
-            for (built_in_function function : {BUILT_IN_COPYSIGNL, BUILT_IN_COPYSIGNF128, BUILT_IN_COPYSIGNF64X}) {
-                gimple *call = gsi_stmt(position);
-                if (gimple_call_builtin_p(call, function)) {
-                    tree callee = declare_function("copysignl", gimple_call_fntype(call));
-                    TREE_READONLY(callee) = true;
-                    gimple_call_set_fndecl(call, callee);
-                    update_stmt(call);
-                }
+        for (gimple_stmt_iterator position = gsi_start_bb(block); !gsi_end_p(position); gsi_next(&position)) {
+            gimple *call = gsi_stmt(position);
+            if (const char *name = find_software_copysign(call)) {
+                tree callee = declare_function(name, gimple_call_fntype(call));
+                TREE_READONLY(callee) = true;
+                gimple_call_set_fndecl(call, callee);
+                update_stmt(call);
             }
+        }
 }
 
 // On RISC-V, the receiver of an 8-bit or 16-bit value trusts the sender's extension, although Fortran, C and the libraries

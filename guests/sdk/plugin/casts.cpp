@@ -22,15 +22,18 @@ tree *find_converted_operand(tree expression) {
 
 } // namespace
 
+bool is_conversion_instruction(tree result, tree operand) {
+    return TYPE_PRECISION(TREE_TYPE(operand)) <= 64 && TYPE_PRECISION(TREE_TYPE(result)) <= 64;
+}
+
 // Appends to `prefix` the check of `expression`, if it is such a conversion.
 void check_cast(tree expression, gimple_seq *prefix) {
     tree *operand = find_converted_operand(expression);
     // Later passes gimplify too, and cannot take a branch.
     if (!operand || !SCALAR_FLOAT_TYPE_P(TREE_TYPE(*operand)) || (cfun->curr_properties & PROP_gimple_any))
         return;
-    // rewrite.awk checks Fortran's conversion instructions, after they have moved below the mask of a merge.
-    bool is_instruction = TYPE_PRECISION(TREE_TYPE(*operand)) <= 64 && TYPE_PRECISION(TREE_TYPE(expression)) <= 64;
-    if (lang_GNU_Fortran() && is_instruction)
+    // rewrite.awk and deferred_checks.cpp check Fortran's conversions, after they have moved below the mask of a merge.
+    if (lang_GNU_Fortran() && (TREE_CODE(expression) == FIX_TRUNC_EXPR || is_conversion_instruction(expression, *operand)))
         return;
     *operand = get_initialized_tmp_var(*operand, prefix, NULL, false);
     if (tree check = ubsan_instrument_float_cast(input_location, TREE_TYPE(expression), *operand))

@@ -17,6 +17,7 @@
 #include "cfgloop.h"
 #include "cgraph.h"
 #include "context.h"
+#include "internal-fn.h"
 #include "langhooks.h"
 #include "ssa.h"
 #include "tree-cfg.h"
@@ -38,6 +39,7 @@ void check_wide_sign_copies(function *body);
 void extend_narrow_values(function *body);
 
 // casts.cpp
+bool is_conversion_instruction(tree result, tree operand);
 void check_cast(tree expression, gimple_seq *prefix);
 
 // deferred_checks.cpp

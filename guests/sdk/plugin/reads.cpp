@@ -5,14 +5,15 @@
 
 namespace {
 
-const int PAGE_SHIFT = 12;
 // Marks the function type of a call statement whose result the source discards. Copies of the statement keep it.
 const char DISCARDED_ATTRIBUTE[] = "gerdt discarded";
 
 // Whether the build links absent_bytes.c, which needs the runtime that machine version 1 lacks.
 const bool checks_reads = getenv("GERDT_CHECKS_READS") && *getenv("GERDT_CHECKS_READS");
+// The logarithm of the checked bytes after the data file: a page, or on version 1, which never traps there, the file's maximum size.
+const int checked_range_shift = checks_reads ? 12 : exact_log2(GERDT_MAX_DATA_BYTES);
 // Whether this translation unit obtains a pointer to the data file, or may receive one.
-bool maps_data = checks_reads && getenv("GERDT_MAPS_DATA");
+bool maps_data = getenv("GERDT_MAPS_DATA");
 // Whether it can notice a short read without the read's result.
 bool queries_file_position;
 
@@ -41,27 +42,35 @@ const char *find_read_function(gimple *statement) {
                                                                                : NULL;
 }
 
-// Whether `type` consists of numbers of more than one byte, so that it holds no text.
-bool is_binary_type(tree type) {
+bool is_real(tree type) { return FLOAT_TYPE_P(type); }
+bool is_byte(tree type) { return INTEGRAL_TYPE_P(type) && TYPE_PRECISION(type) <= 8; }
+bool is_wide_number(tree type) { return is_real(type) || (INTEGRAL_TYPE_P(type) && !is_byte(type)); }
+
+// Whether `type`, or any element or field in it, satisfies `predicate`.
+bool contains_type(tree type, bool (*predicate)(tree)) {
     type = strip_array_types(type);
-    if (TREE_CODE(type) != RECORD_TYPE)
-        return FLOAT_TYPE_P(type) || (INTEGRAL_TYPE_P(type) && TYPE_PRECISION(type) > 8);
-    bool has_fields = false;
-    for (tree field = TYPE_FIELDS(type); field; field = DECL_CHAIN(field))
-        if (TREE_CODE(field) == FIELD_DECL) {
-            if (!is_binary_type(TREE_TYPE(field)))
-                return false;
-            has_fields = true;
-        }
-    return has_fields;
+    for (tree field = RECORD_OR_UNION_TYPE_P(type) ? TYPE_FIELDS(type) : NULL_TREE; field; field = DECL_CHAIN(field))
+        if (TREE_CODE(field) == FIELD_DECL && contains_type(TREE_TYPE(field), predicate))
+            return true;
+    return predicate(type);
 }
 
-// Whether the `call` of the read function `name` fills a buffer of such a type.
-bool is_binary_read(gimple *call, const char *name) {
+// Returns the prefix of the function in absent_bytes.c that replaces the `call` of the read function `name`.
+const char *select_read_prefix(gimple *call, const char *name) {
     if (!is_listed(name, {"fread", "read", "pread"}))
-        return false;
-    tree pointer_type = TREE_TYPE(gimple_call_arg(call, strcmp(name, "fread") ? 1 : 0));
-    return POINTER_TYPE_P(pointer_type) && is_binary_type(TREE_TYPE(pointer_type));
+        return "gerdt_checked_";
+    bool is_fread = !strcmp(name, "fread");
+    tree buffer = gimple_call_arg(call, is_fread ? 0 : 1);
+    tree type = POINTER_TYPE_P(TREE_TYPE(buffer)) ? strip_array_types(TREE_TYPE(TREE_TYPE(buffer))) : void_type_node;
+    if (is_fread && VOID_TYPE_P(type))
+        return "gerdt_checked_untyped_";
+    bool has_bytes = contains_type(type, is_byte);
+    bool reads_elements = is_fread && tree_int_cst_equal(gimple_call_arg(call, 1), TYPE_SIZE_UNIT(type));
+    if (reads_elements && contains_type(type, is_wide_number) && !(has_bytes && integer_onep(gimple_call_arg(call, 2))))
+        return "gerdt_checked_binary_";
+    // gcc has removed casts of pointers, so `type` may only align a text, or be the header before one.
+    bool may_follow_header = RECORD_OR_UNION_TYPE_P(type) && TREE_CODE(buffer) == SSA_NAME && !SSA_NAME_VAR(buffer);
+    return contains_type(type, is_real) && !has_bytes && !may_follow_header ? "gerdt_checked_ascii_" : "gerdt_checked_";
 }
 
 tree match_operand(tree *operand, int *, void *value) { return *operand == value ? *operand : NULL_TREE; }
@@ -148,7 +157,7 @@ void list_loads(gimple *statement, vec<Load> &loads) {
             loads.safe_push({statement, gimple_call_arg(statement, 1), gimple_call_arg(statement, 2)});
 }
 
-// Fails the job before `load` if it ends in the page after `data_end`. The machine traps on any later address.
+// Fails the job before `load` if it ends in the checked range after `data_end`.
 void insert_check(const Load &load, tree data_end, tree fail_function) {
     // A byte load or a copy may include the zero that terminates a text.
     bool allows_terminator = integer_onep(load.byte_count) || gimple_call_builtin_p(load.statement, BUILT_IN_NORMAL);
@@ -156,15 +165,13 @@ void insert_check(const Load &load, tree data_end, tree fail_function) {
     tree last_address = size_binop(PLUS_EXPR, fold_convert(sizetype, load.address), last_offset);
     gimple_stmt_iterator position = gsi_for_stmt(load.statement);
     tree distance = insert_value(position, size_binop(MINUS_EXPR, last_address, data_end));
-    tree page_count = insert_value(position, size_binop(RSHIFT_EXPR, distance, size_int(PAGE_SHIFT)));
-    insert_failure_if_zero(position, page_count, fail_function);
+    tree range_index = insert_value(position, size_binop(RSHIFT_EXPR, distance, size_int(checked_range_shift)));
+    insert_failure_if_zero(position, range_index, fail_function);
 }
 
 } // namespace
 
 void record_callee(tree call) {
-    if (!checks_reads)
-        return;
     tree callee = get_callee_fndecl(call);
     const char *name = callee && DECL_NAME(callee) ? IDENTIFIER_POINTER(DECL_NAME(callee)) : "";
     maps_data |= !strcmp(name, "gerdt_get_data") || (*name && DECL_EXTERNAL(callee) && is_listed(get_symbol(callee), {"mmap", "mmap64"}));
@@ -218,7 +225,7 @@ void check_discarded_reads(function *body) {
             gimple *call = gsi_stmt(position);
             const char *name = find_read_function(call);
             if (name && lookup_attribute(DISCARDED_ATTRIBUTE, TYPE_ATTRIBUTES(gimple_call_fntype(call)))) {
-                const char *prefix = is_binary_read(call, name) ? "gerdt_checked_binary_" : "gerdt_checked_";
+                const char *prefix = select_read_prefix(call, name);
                 tree callee = declare_function(ACONCAT((prefix, name, NULL)), gimple_call_fntype(call));
                 TREE_NOTHROW(callee) = TREE_NOTHROW(gimple_call_fndecl(call));
                 gimple_call_set_fndecl(call, callee);

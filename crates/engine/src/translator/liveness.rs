@@ -57,7 +57,7 @@ impl Flow {
             Lui { rd, .. } | Auipc { rd, .. } | Jal { rd, .. } => (rd, 0),
             Load { rd, rs1, .. } | OpImm { rd, rs1, .. } => (rd, 1 << rs1),
             Op { rd, rs1, rs2, .. } | Atomic { rd, rs1, rs2, .. } => (rd, 1 << rs1 | 1 << rs2),
-            AdjustStack { rs2, .. } => (SP, 1 << SP | 1 << rs2),
+            AdjustStack { rd, rs2, .. } => (rd, 1 << SP | 1 << rs2),
             Store { rs1, rs2, .. } | Branch { rs1, rs2, .. } => (0, 1 << rs1 | 1 << rs2),
             Float(float) => {
                 (float.rd, float.sources.iter().fold(0, |mask, source| mask | 1 << source))

@@ -309,8 +309,8 @@ impl TreeLowering<'_> {
                     ),
                 )
             }
-            Instruction::AdjustStack { operation, rs2 } => {
-                (SP, self.lower_stack_adjustment(operation, rs2))
+            Instruction::AdjustStack { operation, rd, rs2 } => {
+                (rd, self.lower_stack_adjustment(operation, rs2))
             }
             Instruction::Load { byte_count, is_signed, rd, rs1, offset } => {
                 let address = self.lower_address(rs1, offset);

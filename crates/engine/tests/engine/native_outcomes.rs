@@ -218,14 +218,24 @@ fn no_frame_skips_the_gap_below_the_stack_without_the_sdk() {
     }
 }
 
-/// clang allocates a variable-length array with `mv sp`, as a coroutine switches its stack.
+fn compile_stack_with_plain_clang(option: &str) -> Vec<u8> {
+    let script = r#"clang --target=riscv64-linux-gnu --sysroot=/usr/riscv64-linux-gnu "$0" -Isdk \
+        -fno-addrsig -S tests/stack.c -o - | riscv64-linux-gnu-gcc -static -x assembler - -lm -o "$1""#;
+    build_file(Command::new("bash").args(["-c", script, option]))
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+fn no_array_of_clang_skips_the_gap_below_the_stack_without_the_sdk() {
+    assert_large_frames_trap(&compile_stack_with_plain_clang("-O2"));
+}
+
+/// Without optimization, clang subtracts from a copy of `sp`.
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
 #[should_panic(expected = "known issue stock-frame-skips-stack-guard")]
-fn no_array_of_clang_skips_the_gap_below_the_stack_without_the_sdk() {
-    let script = r#"clang --target=riscv64-linux-gnu --sysroot=/usr/riscv64-linux-gnu -O2 -Isdk \
-        -fno-addrsig -S tests/stack.c -o - | riscv64-linux-gnu-gcc -static -x assembler - -o "$0""#;
-    let elf = build_file(Command::new("bash").args(["-c", script]));
+fn no_array_of_a_clang_debug_build_skips_the_gap_below_the_stack_without_the_sdk() {
+    let elf = compile_stack_with_plain_clang("-O0");
     assert!(run_model(&elf, "16000000 1").is_ok());
     // This frame ends in the heap.
     let actual = run_model(&elf, "2050000000 1");
@@ -520,10 +530,10 @@ fn a_nan_assigned_to_an_empty_section_does_not_fail_the_job() {
 
 #[test]
 #[ignore = "needs gfortran-riscv64-linux-gnu"]
-#[should_panic(expected = "known issue unused-nan-fails-job")]
 fn a_nan_that_merge_selects_for_an_empty_section_does_not_fail_the_job() {
     let elf = compile_guest("gerdt-fortran", &[&["-O0"], &FORTRAN_SOURCES[..]].concat());
     assert_nan_is_unused(&elf, ("section_merge 2.5 1", "14\\n"), ("section_merge nan 0", "13\\n"));
+    assert_failed_checks(&elf, &["section_merge nan 1"]);
 }
 
 #[test]
@@ -769,4 +779,106 @@ fn a_discarded_short_read_of_a_grid_of_bytes_fails_the_job() {
     assert!(run_model_with_data(&elf, "bytes 499", &data).is_ok());
     let actual = run_model_with_data(&elf, "bytes 500", &data);
     assert!(actual.is_err(), "known issue truncation-checks-miss-sdk-builds");
+}
+
+#[test]
+#[ignore = "needs clang, gcc-riscv64-linux-gnu and gcc-riscv64-unknown-elf"]
+fn copying_the_sign_of_a_nan_in_integer_registers_fails() {
+    for (compiler, machine) in [("gerdt-clang", "2"), ("gerdt-clang", "1"), ("gerdt-cc", "1")] {
+        let elf = compile_guest(compiler, &["--machine", machine, "tests/stored_copysign.c"]);
+        for variant in 0..6 {
+            let actual = run_model(&elf, &format!("{variant}1"));
+            assert_eq!(actual.as_deref(), Ok("1"), "{compiler} {machine} {variant}");
+            assert_failed_checks(&elf, &[&format!("{variant}0")]);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_text_may_be_read_into_storage_of_another_type() {
+    let elf = compile_reader("-O2");
+    for method in ["header_text", "aligned_text", "real_text", "block_text"] {
+        assert_eq!(
+            run_model_with_data(&elf, &format!("{method} 0"), b"12\n").as_deref(),
+            Ok("12"),
+            "{method}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn the_element_size_of_a_discarded_short_fread_rules_out_a_text() {
+    let elf = compile_reader("-O2");
+    for method in ["mixed_records", "unions", "untyped"] {
+        let [present, absent] = [499, 500]
+            .map(|index| run_model_with_data(&elf, &format!("{method} {index}"), &[200; 4000]));
+        assert!(present.is_ok(), "{method}");
+        assert_eq!(absent, Err(Status::Trapped(ABSENT_DATA.to_trap())), "{method}");
+    }
+}
+
+#[test]
+#[ignore = "needs g++ and gcc-riscv64-unknown-elf"]
+fn a_load_of_absent_bytes_fails_the_job_on_machine_version_1() {
+    let elf = compile_guest("gerdt-cc", &["--machine", "1", "tests/indexed_data.c"]);
+    let data = 3u64.to_le_bytes().repeat(500);
+    assert!(run_model_with_data(&elf, "499", &data).is_ok());
+    for index in ["500", "30000000"] {
+        assert_eq!(
+            run_model_with_data(&elf, index, &data),
+            Err(Status::Trapped(Trap::Breakpoint)),
+            "{index}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "needs gfortran-riscv64-linux-gnu"]
+fn an_invalid_scalar_fails_the_job_exactly_if_an_element_uses_it() {
+    for option in ["-O0", "-Og", "-O2", "-fcheck=all"] {
+        let elf = compile_guest("gerdt-fortran", &[option, "tests/masked_scalars.f90"]);
+        for (name, valid_value, expected, invalid_value) in [
+            ("nint", "2147483647.49", i32::MAX, "2147483647.5"),
+            ("nint", "-2147483648.49", i32::MIN, "-2147483648.5"),
+            ("int", "2147483647.9", i32::MAX, "2147483648"),
+            ("int", "-2147483648.9", i32::MIN, "-2147483649"),
+            ("single", "-2147483648", i32::MIN, "2147483647"),
+            ("floor", "-2.5", -3, "nan"),
+            ("quad", "-7", -3, "nan"),
+            ("dim", "9", 7, "nan"),
+            ("merge", "2.5", 2, "nan"),
+        ] {
+            let actual = [(valid_value, 1), (invalid_value, 0)]
+                .map(|(value, count)| run_model(&elf, &format!("{name} {value} {count}")));
+            assert_eq!(
+                actual,
+                [expected, 1].map(|loss| Ok(format!("{loss}\\n"))),
+                "{option} {name}"
+            );
+            assert_failed_checks(&elf, &[&format!("{name} {invalid_value} 1")]);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs clang and gcc-riscv64-unknown-elf"]
+fn an_overflowing_division_fails_a_clang_build_for_machine_version_1() {
+    let source = tempfile::NamedTempFile::with_suffix(".c").unwrap();
+    let text =
+        "volatile int value = -2147483648, divisor = -1; int main(void) { value /= divisor; }";
+    fs::write(&source, text).unwrap();
+    let elf = compile_guest("gerdt-clang", &["--machine", "1", source.path().to_str().unwrap()]);
+    assert_failed_checks(&elf, &[""]);
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue cast-text-buffer-fails-job")]
+fn a_non_ascii_text_may_be_read_into_an_array_of_reals() {
+    let (elf, text) = (compile_reader("-O2"), b"12 K\xf6ln\n");
+    assert_eq!(run_model_with_data(&elf, "header_text 0", text).as_deref(), Ok("12"));
+    let actual = run_model_with_data(&elf, "real_text 0", text);
+    assert_eq!(actual.as_deref(), Ok("12"), "known issue cast-text-buffer-fails-job");
 }

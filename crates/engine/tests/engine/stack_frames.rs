@@ -18,15 +18,19 @@ fn frames_of_every_size_agree_after_translation() {
         // A coroutine's stack is in RAM.
         (RAM_BASE + 8192, 4096, false),
     ] {
-        for [negation, allocation] in
-            [[addi(T1, T0, 0), sub(SP, SP, T1)], [sub(T1, ZERO, T0), add(SP, SP, T1)]]
-        {
+        for allocation in [
+            [addi(T1, T0, 0), sub(SP, SP, T1), addi(ZERO, ZERO, 0)],
+            [sub(T1, ZERO, T0), add(SP, SP, T1), addi(ZERO, ZERO, 0)],
+            [addi(T1, T0, 0), sub(T1, SP, T1), addi(SP, T1, 0)],
+            [sub(T1, ZERO, T0), add(A1, T1, SP), add(SP, ZERO, A1)],
+        ] {
             // The loop allocates 0 bytes 2^16 times, and then `frame_bytes`. It accesses no frame.
             let code = [
                 load_immediate(SP, stack_pointer),
                 load_immediate(A0, frame_bytes),
                 vec![addi(A2, A2, 1), srli(T0, A2, 16), sltu(T0, ZERO, T0), mul(T0, T0, A0)],
-                vec![negation, allocation, add(SP, SP, T0), jal(ZERO, -28)],
+                allocation.to_vec(),
+                vec![add(SP, SP, T0), jal(ZERO, -32)],
             ];
             let elf = build_extended_elf(&code.concat(), &[]);
             let jobs = create_jobs(&elf, 700_000);

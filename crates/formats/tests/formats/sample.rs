@@ -72,15 +72,31 @@ fn a_program_with_a_fallback_or_without_data_needs_no_file() {
     validate_jobs(&build_program(&[]), &[""], None, false).unwrap();
 }
 
-#[test]
-#[ignore = "needs gcc-riscv64-linux-gnu"]
-fn the_checks_of_the_sdk_are_no_use_of_the_data_file() {
+fn compile_model(source: &str) -> Vec<u8> {
     let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
     let guests_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../guests");
     let mut compiler = std::process::Command::new(format!("{guests_directory}/sdk/gerdt-cc"));
-    compiler.args(["tests/no_data.c", "-o"]).arg(&path).current_dir(guests_directory);
+    compiler.args([source, "-o"]).arg(&path).current_dir(guests_directory);
     assert!(compiler.status().unwrap().success());
-    validate_jobs(&std::fs::read(path).unwrap(), &["x"], None, false).unwrap();
+    std::fs::read(path).unwrap()
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn the_checks_of_the_sdk_are_no_use_of_the_data_file() {
+    validate_jobs(&compile_model("tests/no_data.c"), &["x"], None, false).unwrap();
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_payout_that_depends_on_the_sign_of_a_computed_nan_is_refused() {
+    let elf = compile_model("tests/nan_sign.c");
+    let valid_inputs = ["d -1 1", "d nan 1", "f nan 1", "isnan 0 0"];
+    validate_jobs(&elf, &valid_inputs, None, false).unwrap();
+    for input in ["d 0 0", "f inf inf"] {
+        let result = validate_jobs(&elf, &["d 1 1", input], None, false);
+        assert!(matches!(&result, Err(SampleError::NanSign(id)) if id == "1"), "{result:?}");
+    }
 }
 
 #[test]

@@ -116,6 +116,18 @@ fn a_frame_that_ends_in_ram_traps_only_from_version_3() {
     let expected = [Status::Halted, Status::Trapped(Trap::StackOverflow)];
     assert_eq!(run_code(&[sub(A0, SP, A0), sub(SP, SP, A0)]), expected);
     assert_eq!(run_code(&[sub(A0, A0, SP), add(SP, SP, A0)]), expected);
+    for allocation in [[sub(A0, SP, A0), sub(A1, SP, A0)], [sub(A0, A0, SP), add(A1, A0, SP)]] {
+        // For one `padding_count`, the move is in the next leaf.
+        for padding_count in 0..gerdt_vm::layout::LEAF_BYTES as usize / 4 {
+            let padding = vec![addi(ZERO, ZERO, 0); padding_count];
+            assert_eq!(
+                run_code(&[&padding[..], &allocation, &[addi(SP, A1, 0)]].concat()),
+                expected
+            );
+        }
+    }
+    // A difference of pointers precedes a switch of stacks.
+    assert_eq!(run_code(&[sub(A1, SP, SP), addi(SP, A0, 0)]), [Status::Halted; 2]);
     // A coroutine switches to a stack in RAM, and allocates a frame there.
     let coroutine = [add(SP, ZERO, A0), addi(A0, ZERO, 64), sub(SP, SP, A0)];
     assert_eq!(run_code(&coroutine), [Status::Halted; 2]);

@@ -22,7 +22,7 @@ fn summarize_instruction(code: &[Instruction], index: usize) -> Summary {
         Float(instruction) => (instruction.sources, instruction.rd, [4, 4]),
         Csr(instruction) => ([instruction.rs1, 0, 0], instruction.rd, [4, 4]),
         Op { rd, rs1, rs2, .. } | Atomic { rd, rs1, rs2, .. } => ([rs1, rs2, 0], rd, [4, 4]),
-        AdjustStack { rs2, .. } => ([SP, rs2, 0], SP, [4, 4]),
+        AdjustStack { rd, rs2, .. } => ([SP, rs2, 0], rd, [4, 4]),
         Store { rs1, rs2, .. } => ([rs1, rs2, 0], 0, [4, 4]),
         Branch { rs1, rs2, offset, .. } => ([rs1, rs2, 0], 0, [4, offset]),
         Jal { rd, offset } => ([0, 0, 0], rd, [offset; 2]),

@@ -174,7 +174,7 @@ impl Guest {
                 terms.apply_operation(operation, self.read_register(rs1), self.read_register(rs2)),
             ),
             // A load that faults exactly if the instruction traps stands for the trap.
-            Instruction::AdjustStack { operation, rs2 } => {
+            Instruction::AdjustStack { operation, rd, rs2 } => {
                 let old = self.read_register(SP);
                 let word = terms.apply_operation(operation, old, self.read_register(rs2));
                 let [is_in_ram, is_in_stack] =
@@ -188,7 +188,7 @@ impl Guest {
                 let base =
                     terms.apply_constant(Operation::Sll, is_valid, PROGRAM_BASE.ilog2().into());
                 self.effects.load_word(terms.linearize_word(base, 32), 1, &code.program, terms);
-                (SP, word)
+                (rd, word)
             }
             Instruction::Mret | Instruction::Ecall | Instruction::Ebreak | Instruction::Illegal => {
                 return Err("the host continues after the guest's exit or trap");

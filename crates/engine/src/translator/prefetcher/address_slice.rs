@@ -167,7 +167,7 @@ fn convert_arithmetic(instruction: Instruction, pc: u64) -> Option<Statement> {
     let read = |register| if register == 0 { Constant(0) } else { Operand::Register(register) };
     let (destination, operation, operands) = match instruction {
         Instruction::Op { operation, rd, rs1, rs2 } => (rd, operation, [read(rs1), read(rs2)]),
-        Instruction::AdjustStack { operation, rs2 } => (SP, operation, [read(SP), read(rs2)]),
+        Instruction::AdjustStack { operation, rd, rs2 } => (rd, operation, [read(SP), read(rs2)]),
         Instruction::OpImm { operation, rd, rs1, immediate } => {
             (rd, operation, [read(rs1), Constant(immediate as u64)])
         }
