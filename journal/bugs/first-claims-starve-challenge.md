@@ -1,11 +1,12 @@
-# A verifier's first claims spend the bond reserved for its challenge (partly open)
+# A verifier's first claims spend the bond reserved for its challenge
 
 - **Found by:** The tester of the scheduler's fixes, a model.
 - **Symptom:** A verifier with 12,000 never posted a bond of 10,100, and the lie became final. Each returning bond went to a first claim on a job without an executor.
 - **Cause:** Only leases and confirmations respect the reserve (S8). An attempted fix released the slot of the unfunded challenge, which had stopped a watcher with one thread
   from making further claims.
-- **Fix:** That attempt to fix [unfunded-challenge-blocks-other-owner](unfunded-challenge-blocks-other-owner.md) is undone, at the cost of reopening it.
-- **Open:** A verifier with more threads than unfunded jobs still makes those claims, as it did before that attempt. With two threads the lie became final.
-  No fix was tried; first claims could respect the reserve too.
-- **Test:** `a_verifiers_first_claims_leave_it_the_bond_for_a_challenge` passes with one watcher, and is expected to fail with eight.
-  The ledger alone cannot show the regression, because the worker sent the release.
+- **Fix:** The reserve lists up to four claimed jobs, and a first claim must leave the bond of each that the verifier can still challenge (S8).
+  Such a job is leased before its owner's first claims, which would otherwise hold the watcher until the reserve ends.
+- **Failed attempt:** Undoing the slot's release helped only a verifier with no more threads than unfunded jobs.
+- **Rejected:** Making first claims leave the whole reserve. It outlasts the challenge, and may be for a first claim itself.
+- **Cost:** First claims wait for the challenge. Each reads the reserve and up to four jobs.
+- **Tests:** `a_verifiers_first_claims_leave_it_the_bond_for_a_challenge`, `a_deferred_challenge_precedes_its_owners_first_claims_which_then_continue`.

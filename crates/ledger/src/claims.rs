@@ -7,7 +7,7 @@ use crate::scheduler::Pool;
 use crate::traces::{TraceHashes, validate_trace};
 use gerdt_types::limits::UNINDEXED_CLAIM_COUNT;
 use gerdt_types::storage::{ShardCommitment, Uploader};
-use gerdt_types::tables::{AccountClaims, Claims, Debts, Traces, Workers};
+use gerdt_types::tables::{AccountClaims, Accounts, Claims, Debts, Traces, Workers};
 use gerdt_types::{
     AccountId, Amount, Claim, ClaimIndex, DisputeEventKind, Evidence, Hash, JobId, Lane, Lease,
     Refusal, Role, Trace, TraceReference, WorkerId, hash_value,
@@ -113,6 +113,17 @@ impl Ledger<'_> {
         let conflict_key = Some(hash_value("claim slot", &(id, account)));
         let (lease, is_verifier) = (job.find_lease(account), job.state.is_verifier(account));
         let debit = bond - lease.map_or(Amount::ZERO, |(_, reserved_bond)| reserved_bond);
+        if self.protocol_version >= 5 && is_verifier && job.state.leader.is_none() {
+            // S8: a first claim has no deadline, so it leaves the bond for a challenge.
+            for (_, reserved_bond) in self.list_reserved_challenges(&account)? {
+                let balance = self.get_row::<Accounts>(&account)?.unwrap_or_default().balance;
+                let required = debit + reserved_bond;
+                require_condition(
+                    balance >= required,
+                    Refusal::InsufficientFunds { required, available: balance },
+                )?;
+            }
+        }
         let is_prepaid = self.protocol_version >= 4 && (lease.is_some() || is_verifier);
         let is_execution = lease.is_some() && self.is_first_execution(&job, trace_digest)?;
         // The job's owner has paid for one copy of the trace, and can name itself as 8 verifiers.

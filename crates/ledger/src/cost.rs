@@ -20,6 +20,8 @@ const PROGRAM_PAGE_US: u64 = 12;
 const VERIFIER_RUN_US: u64 = 4;
 /// Starting a game, without the bytes of the job's traces and input.
 const CHALLENGE_US: u64 = 60;
+/// Reading one job in a verifier's reserve, and the account's funds (S8).
+const RESERVED_JOB_US: u64 = 10;
 /// Applying a certificate, which can settle the job and close its first claims.
 const CERTIFICATE_US: u64 = 370;
 /// Marking one encoding as stored or overdue, and paying its fee.
@@ -114,7 +116,12 @@ impl Ledger<'_> {
             }
             _ => 0,
         };
-        Ok(estimate_base_cost_us(transaction) + state_us)
+        let reserved_job_count = match transaction.body.action {
+            Action::Claim { .. } => self.get_reserve(&transaction.body.get_account())?.2.len(),
+            _ => 0,
+        };
+        let reserve_us = RESERVED_JOB_US * reserved_job_count as u64;
+        Ok(estimate_base_cost_us(transaction) + state_us + reserve_us)
     }
 
     /// Only the acknowledgement that completes a quorum updates an encoding. Each of the missing

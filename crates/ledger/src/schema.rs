@@ -104,8 +104,9 @@ define_tables! {
 define_tables! {
     /// The sum of the deposits of each account's workers. These tables exist from version 5 on.
     AccountDeposits = 210: AccountId => Amount;
-    /// The bond that a verifier's leases and confirmations leave in its balance, and until when (S8).
-    VerifierReserves = 211: AccountId => (Amount, Height);
+    /// The bond that a verifier's leases and confirmations leave in its balance, until when, and the
+    /// jobs whose bonds its first claims leave too (S8).
+    VerifierReserves = 211: AccountId => (Amount, Height, Vec<JobId>);
     /// The last job that a share's unfinished walk has passed over (S5).
     ResumePositions = 212: ShareId => QueuePosition;
     BatchStalls = 213: BatchNumber => BatchStall;

@@ -1,14 +1,16 @@
 //! The funds from which an account's executors and watchers post bonds (S2, S8).
 
 use crate::job::JobEntry;
-use crate::ledger::{Ledger, Result};
+use crate::ledger::{Ledger, PlanError, Result};
 use crate::schema::{AccountDeposits, VerifierReserves};
 use gerdt_types::tables::{AccountWorkers, Accounts};
-use gerdt_types::{AccountId, Amount, Height, Role};
+use gerdt_types::{AccountId, Amount, Height, JobId, Role};
 
 /// The transactions of a watcher for which its account's bonds leave the minimum fee. Otherwise a
 /// suspended one could not register, and make the claims that those bonds wait for.
 const WATCHER_FEE_MARGIN_BYTES: u64 = 1 << 20;
+/// The jobs that one reserve lists. A first claim of its verifier reads each of them.
+const MAX_RESERVED_CHALLENGE_COUNT: usize = 4;
 
 impl Ledger<'_> {
     /// Changes the deposit of one worker from `old` to `new` in the sum of `account`.
@@ -47,9 +49,9 @@ impl Ledger<'_> {
         Ok(watcher.map_or(Amount::ZERO, |_| self.rules.compute_work_fee(WATCHER_FEE_MARGIN_BYTES)))
     }
 
-    fn get_reserve(&self, verifier: &AccountId) -> Result<(Amount, Height)> {
+    pub fn get_reserve(&self, verifier: &AccountId) -> Result<(Amount, Height, Vec<JobId>)> {
         let reserve = self.get_row::<VerifierReserves>(verifier)?;
-        Ok(reserve.filter(|(_, end_height)| self.height <= *end_height).unwrap_or_default())
+        Ok(reserve.filter(|(_, end_height, _)| self.height <= *end_height).unwrap_or_default())
     }
 
     /// Returns whether `verifier` lacks the bond for a challenge or first claim of `job`. If so, it
@@ -63,10 +65,39 @@ impl Ledger<'_> {
         let (bond, account) = (job.state.terms.bond, self.get_row::<Accounts>(verifier)?);
         let is_missing = !job.record.has_ended() && account.unwrap_or_default().balance < bond;
         if is_missing && self.get_bond_funds(verifier)? >= bond {
+            let challenges = self.list_reserved_challenges(verifier)?;
+            let mut ids = Vec::from_iter(challenges.into_iter().map(|(id, _)| id));
+            if job.state.leader.is_some()
+                && ids.len() < MAX_RESERVED_CHALLENGE_COUNT
+                && !ids.contains(&job.id)
+            {
+                ids.push(job.id);
+            }
             let old = self.get_reserve(verifier)?;
-            self.put_row::<VerifierReserves>(verifier, &(old.0.max(bond), old.1.max(end_height)));
+            let reserve = (old.0.max(bond), old.1.max(end_height), ids);
+            self.put_row::<VerifierReserves>(verifier, &reserve);
         }
         Ok(is_missing)
+    }
+
+    /// Returns the jobs in the reserve of `verifier` that it can still challenge, with their bonds.
+    pub fn list_reserved_challenges(&self, verifier: &AccountId) -> Result<Vec<(JobId, Amount)>> {
+        let mut challenges = Vec::new();
+        for id in self.get_reserve(verifier)?.2 {
+            let state = match self.load_unsettled_job(id) {
+                Ok(job) => job.state,
+                Err(PlanError::Refused(_)) => continue,
+                Err(PlanError::Storage(error)) => return Err(error),
+            };
+            if state.leader.is_some()
+                && !state.is_window_closed()
+                && state.runs[state.get_run_index(super::Pool::Watchers(*verifier))].claim.is_none()
+                && self.get_bond_funds(verifier)? >= state.terms.bond
+            {
+                challenges.push((id, state.terms.bond));
+            }
+        }
+        Ok(challenges)
     }
 
     /// Returns whether a watcher would probably hold the run at `run_index` until it expires again,

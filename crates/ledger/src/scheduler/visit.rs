@@ -4,6 +4,7 @@
 //! The walk ends only when no worker is ready, or after a budget of passes. It spends the first part
 //! of that budget at the front of the queue, and then resumes where the previous walk ended.
 
+use super::Pool;
 use super::candidates::{Availability, Candidate, Candidates, Offer, QueuedRun};
 use super::cursors::QueueCursor;
 use super::index::ShareId;
@@ -75,6 +76,9 @@ impl ShareVisit for Visit {
         }
         if let Some(worker) = worker {
             if !matching.ledger.defer_unfunded_run(&job, run.index)? {
+                if self.lease_deferred_challenge(matching, &job)? {
+                    return matching.ledger.retry_share(self.id, 1).map(|()| false);
+                }
                 return self.lease_job(matching, job, worker);
             }
             self.deferred_jobs.push_back(job_id);
@@ -119,6 +123,33 @@ impl Visit {
             ledger.delete_row::<ResumePositions>(&self.id);
         }
         Ok(())
+    }
+
+    /// Offers a deferred challenge to a watcher before `next_job`, if that needs a first claim, which
+    /// would wait for the challenge's reserve (S8). Returns whether it found both.
+    fn lease_deferred_challenge(
+        &mut self,
+        matching: &mut Matching,
+        next_job: &JobEntry,
+    ) -> Result<bool> {
+        let (Pool::Watchers(verifier), Some(workers)) = (self.id.0, &mut self.workers) else {
+            return Ok(false);
+        };
+        if self.deferred_jobs.is_empty()
+            || !next_job.state.is_claimable
+            || next_job.state.leader.is_some()
+        {
+            return Ok(false);
+        }
+        let challenges = matching.ledger.list_reserved_challenges(&verifier)?;
+        for (id, _) in challenges.into_iter().filter(|(id, _)| self.deferred_jobs.contains(id)) {
+            let job = matching.ledger.load_job(id)?;
+            let run = QueuedRun { job: &job, index: job.state.get_run_index(self.id.0) };
+            if let Some(worker) = workers.find_worker(matching, run)? {
+                return self.lease_job(matching, job, worker).map(|_| true);
+            }
+        }
+        Ok(false)
     }
 
     fn lease_job(

@@ -100,7 +100,8 @@ impl Simulation {
             return is_available && worker.role == Role::Watcher && pool == Pool::Watchers(account);
         }
         let reserve = chain.find_row::<VerifierReserves>(&account);
-        let reserve = reserve.filter(|(_, height)| *height + 1 >= chain.height).unwrap_or_default();
+        let reserve =
+            reserve.filter(|(_, height, _)| *height + 1 >= chain.height).unwrap_or_default();
         let has_watcher = !chain.list_rows::<AccountWorkers>(&(account, Role::Watcher)).is_empty();
         let reserve = reserve.0 + if has_watcher { FEE_MARGIN } else { Amount::ZERO };
         !batch.verifiers.contains(&account)

@@ -89,8 +89,26 @@ fn is_challenged_during_first_claims(watcher_count: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue first-claims-starve-challenge")]
 fn a_verifiers_first_claims_leave_it_the_bond_for_a_challenge() {
     assert!(is_challenged_during_first_claims(1));
-    assert!(is_challenged_during_first_claims(8), "known issue first-claims-starve-challenge");
+    assert!(is_challenged_during_first_claims(8));
+}
+
+#[test]
+fn a_deferred_challenge_precedes_its_owners_first_claims_which_then_continue() {
+    for watcher_count in [1, 2, 8] {
+        let mut fleet = create_false_claim(&[700], &ACCOUNTS[..1]);
+        (0..watcher_count).for_each(|_| _ = fleet.start_worker(ACCOUNTS[0], Role::Watcher, 1, 1));
+        fleet.submit_batch(SUBMITTER, &[300; 200], &ACCOUNTS[..1], 1);
+        fleet.run_blocks(60);
+        fleet.add_funds(ACCOUNTS[0], 500);
+        while fleet.chain.get_job().settlement.is_none() {
+            assert!(fleet.chain.height < TIMEOUT_BLOCKS, "watcher_count is {watcher_count}");
+            fleet.run_blocks(1);
+        }
+        assert_eq!(fleet.chain.get_job().claim_count, 2);
+        let settled_count = fleet.count_settled_jobs();
+        fleet.run_blocks(40);
+        assert!(fleet.count_settled_jobs() > settled_count, "watcher_count is {watcher_count}");
+    }
 }
