@@ -7,8 +7,11 @@
 **Cause.** The lookup among the paid jobs takes three proofs per job. It ran inside the browser's request, whose timeout after 60 s discarded it.
 A lookup also expired 20 s after its start.
 
-**Fix.** A task reads the snapshot. A lookup is reused until the owner's runs or declarations, or the protocol version, change.
+**Failed attempt.** With only the task and the reuse, the tester's page was still blank after 200 s.
 
-**Cost.** A read continues after its page is closed. On that link, the first load and the refresh after each run still take minutes.
+**Fix.** A task reads the snapshot. After 8 s of a lookup, the page shows the figures without it, and no green verdict.
+A lookup is reused until the owner's runs or declarations, or the protocol version, change.
 
-**Test.** `a_snapshot_outlasts_its_request_and_its_lookup_is_reused`.
+**Cost.** A read continues after its page is closed. On that link, the first lookup and the one after each run still take minutes.
+
+**Tests.** `a_pending_lookup_shows_its_jobs_as_unexported` and `a_snapshot_outlasts_its_request_and_its_lookup_is_reused`.

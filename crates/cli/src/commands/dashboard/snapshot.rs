@@ -16,13 +16,18 @@ use gerdt_types::{
 };
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, HashMap, VecDeque, hash_map::Entry},
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::sync::Mutex;
+use tokio::{
+    sync::{Mutex, watch},
+    time::timeout,
+};
 
 const MAX_AGE: Duration = Duration::from_secs(2);
+/// After a lookup has run this long, requests get the snapshot without its result.
+const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(8);
 const MAX_CACHED_BATCH_COUNT: usize = 4;
 
 /// A job's status, in which an outcome that nobody confirmed is neither final nor failed.
@@ -44,6 +49,7 @@ pub struct JobView<'a> {
     pub payment_source: Option<&'a String>,
 }
 
+#[derive(Clone)]
 pub struct BatchSnapshot {
     pub fetch_time: Instant,
     pub height: Height,
@@ -55,16 +61,23 @@ pub struct BatchSnapshot {
     pub shortages: Vec<WaitReason>,
     specs: Arc<HashMap<JobId, JobSpec>>,
     jobs: Arc<Vec<TableRow<Jobs>>>,
-    records: PaymentRecords,
+    records: Arc<PaymentRecords>,
     /// For each payable job, the other batch that has paid it.
     paying_batches: HashMap<JobId, Option<Withholding>>,
     /// The result of [`fetch_lookup_inputs`], from before `records` and the lookup.
     lookup_inputs: Vec<Row>,
 }
 
-/// Locked during a read, so that concurrent requests for one batch share it.
-/// The time is the end of that read.
-type SnapshotSlot = Arc<Mutex<Option<(Instant, Arc<BatchSnapshot>)>>>;
+#[derive(Clone, Default)]
+struct SnapshotSlot {
+    /// Locked during a read, so that concurrent requests for one batch share it.
+    /// The time is the end of that read.
+    complete: Arc<Mutex<Option<TimedSnapshot>>>,
+    /// The snapshot whose lookup has exceeded [`MAX_LOOKUP_WAIT`].
+    preliminary: watch::Sender<Option<Arc<BatchSnapshot>>>,
+}
+
+type TimedSnapshot = (Instant, Arc<BatchSnapshot>);
 
 /// The most recently requested batch is first.
 #[derive(Default)]
@@ -91,6 +104,7 @@ impl BatchSnapshot {
         self.jobs.iter().filter_map(|(id, job)| {
             let (payment, payment_source) = match self.paying_batches.get(id) {
                 Some(Some(withheld)) => (withheld.state, Some(&withheld.paid_in_batch)),
+                None if self.records.needs_lookup(*id, job) => (PaymentState::Unexported, None),
                 _ => self.records.derive_state(*id, job),
             };
             Some(JobView {
@@ -107,7 +121,7 @@ impl BatchSnapshot {
         self.batch.settled_count == self.batch.spec.job_count
     }
 
-    /// Reads what can have changed since `previous`.
+    /// Reads what can have changed since `previous`, except for the lookup.
     async fn fetch(
         client: &Client,
         number: BatchNumber,
@@ -120,7 +134,7 @@ impl BatchSnapshot {
             ApiError(StatusCode::NOT_FOUND, format!("no batch has number {number}"))
         })?;
         let lookup_inputs = fetch_lookup_inputs(client, batch.owner).await?;
-        let records = client.fetch_payment_records(number).await?;
+        let records = Arc::new(client.fetch_payment_records(number).await?);
         let settled_snapshot = previous.filter(|snapshot| snapshot.is_settled());
         let jobs = match settled_snapshot {
             Some(snapshot) => snapshot.jobs.clone(),
@@ -161,7 +175,14 @@ impl BatchSnapshot {
             lookup_inputs,
         };
         snapshot.extend_block_times(client).await?;
-        snapshot.find_duplicates(client, previous).await?;
+        // A lookup takes three proofs per job, so its results are reused.
+        if let Some(previous) = previous.filter(|row| row.lookup_inputs == snapshot.lookup_inputs) {
+            let jobs =
+                snapshot.jobs.iter().filter(|(id, job)| snapshot.records.needs_lookup(*id, job));
+            snapshot.paying_batches = jobs
+                .filter_map(|(id, _)| Some((*id, previous.paying_batches.get(id)?.clone())))
+                .collect();
+        }
         Ok(snapshot)
     }
 
@@ -178,25 +199,19 @@ impl BatchSnapshot {
         Ok(())
     }
 
-    /// Fills `paying_batches`, and reuses the lookups of `previous`, which take three proofs per job.
-    async fn find_duplicates(
-        &mut self,
-        client: &Client,
-        previous: Option<&Self>,
-    ) -> Result<(), ClientError> {
-        let previous = previous.filter(|snapshot| snapshot.lookup_inputs == self.lookup_inputs);
+    /// Completes `paying_batches`.
+    async fn find_duplicates(mut self, client: &Client) -> Result<Self, ClientError> {
         let mut new_jobs = Vec::new();
         for (id, job) in self.jobs.iter().filter(|(id, job)| self.records.needs_lookup(*id, job)) {
-            let known = previous.and_then(|snapshot| snapshot.paying_batches.get(id));
-            new_jobs.extend(
-                self.specs.get(id).filter(|_| known.is_none()).map(|spec| (*id, spec, job)),
-            );
-            self.paying_batches.insert(*id, known.cloned().flatten());
+            if let Entry::Vacant(entry) = self.paying_batches.entry(*id) {
+                entry.insert(None);
+                new_jobs.extend(self.specs.get(id).map(|spec| (*id, spec, job)));
+            }
         }
         let lookup = self.records.create_lookup(self.batch.owner, new_jobs.into_iter());
         let withheld = client.find_withheld_payments(lookup).await?;
         self.paying_batches.extend(withheld.into_iter().map(|(id, reason)| (id, Some(reason))));
-        Ok(())
+        Ok(self)
     }
 }
 
@@ -214,25 +229,50 @@ async fn fetch_lookup_inputs(client: &Client, owner: AccountId) -> Result<Vec<Ro
     Ok(client.read_ranges(ranges).await?.value.concat())
 }
 
+impl SnapshotSlot {
+    async fn refresh_snapshot(
+        self,
+        client: Client,
+        number: BatchNumber,
+    ) -> Result<Arc<BatchSnapshot>, ApiError> {
+        let mut slot = self.complete.lock_owned().await;
+        if let Some((_, snapshot)) = slot.as_ref().filter(|(time, _)| time.elapsed() < MAX_AGE) {
+            return Ok(snapshot.clone());
+        }
+        // In a task, the read continues after the browser's timeout, and serves the next request.
+        let task = tokio::spawn(async move {
+            let previous = slot.as_ref().map(|(_, snapshot)| &**snapshot);
+            let snapshot = BatchSnapshot::fetch(&client, number, previous).await?;
+            let mut lookup = std::pin::pin!(snapshot.clone().find_duplicates(&client));
+            let result = match timeout(MAX_LOOKUP_WAIT, &mut lookup).await {
+                Ok(result) => result,
+                Err(_) => {
+                    self.preliminary.send_replace(Some(Arc::new(snapshot)));
+                    lookup.await
+                }
+            };
+            self.preliminary.send_replace(None);
+            let snapshot = Arc::new(result?);
+            *slot = Some((Instant::now(), snapshot.clone()));
+            Ok(snapshot)
+        });
+        task.await.expect("the read of a snapshot does not panic")
+    }
+}
+
 impl SnapshotCache {
     pub async fn fetch_snapshot(
         &self,
         client: &Client,
         number: BatchNumber,
     ) -> Result<Arc<BatchSnapshot>, ApiError> {
-        let mut slot = self.select_slot(number).await.lock_owned().await;
-        if let Some((_, snapshot)) = slot.as_ref().filter(|(time, _)| time.elapsed() < MAX_AGE) {
-            return Ok(snapshot.clone());
+        let slot = self.select_slot(number).await;
+        let mut receiver = slot.preliminary.subscribe();
+        let preliminary = async move { receiver.wait_for(Option::is_some).await.ok()?.clone() };
+        tokio::select! {
+            result = slot.refresh_snapshot(client.clone(), number) => result,
+            Some(snapshot) = preliminary => Ok(snapshot),
         }
-        // In a task, the read continues after the browser's timeout, and serves the next request.
-        let client = client.clone();
-        let task = tokio::spawn(async move {
-            let previous = slot.as_ref().map(|(_, snapshot)| &**snapshot);
-            let snapshot = Arc::new(BatchSnapshot::fetch(&client, number, previous).await?);
-            *slot = Some((Instant::now(), snapshot.clone()));
-            Ok(snapshot)
-        });
-        task.await.expect("the read of a snapshot does not panic")
     }
 
     async fn select_slot(&self, number: BatchNumber) -> SnapshotSlot {

@@ -23,7 +23,7 @@ const QUERY_DELAY: Duration = Duration::from_millis(200);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Writes `proxied.toml`, and returns the number of queries for [`PaidJobs`].
-async fn start_proxy(network: &TestNetwork) -> Arc<AtomicUsize> {
+async fn start_proxy(network: &TestNetwork, blocks_lookups: bool) -> Arc<AtomicUsize> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = ClientConfig {
         validator_urls: vec![format!("http://{}", listener.local_addr().unwrap())],
@@ -41,6 +41,9 @@ async fn start_proxy(network: &TestNetwork) -> Arc<AtomicUsize> {
                 let ranges = decode::<Query>(&body).unwrap().ranges;
                 let is_lookup = ranges.iter().any(|range| range.start.starts_with(&prefix));
                 counter.fetch_add(is_lookup.into(), SeqCst);
+                if is_lookup && blocks_lookups {
+                    std::future::pending::<()>().await;
+                }
             }
             sleep(QUERY_DELAY).await;
             let reply =
@@ -51,16 +54,37 @@ async fn start_proxy(network: &TestNetwork) -> Arc<AtomicUsize> {
     lookup_count
 }
 
-#[tokio::test]
-async fn a_snapshot_outlasts_its_request_and_its_lookup_is_reused() {
+async fn start_settled_batch() -> TestNetwork {
     let options = DevnetOptions { executor_count: 1, watcher_count: 1, ..Default::default() };
     let network = TestNetwork::start(options).await;
     network.submit_jobs("night", 2, 1_000_000).await;
     network.run_command("batch wait night").await;
-    let lookup_count = start_proxy(&network).await;
-    let mut command = create_dashboard_command(&network, "06:00");
+    network
+}
+
+async fn start_proxied_dashboard(network: &TestNetwork) -> (tokio::process::Child, String) {
+    let mut command = create_dashboard_command(network, "06:00");
     command.env("GERDT_CONFIG", "proxied.toml");
-    let (_server, url) = spawn_dashboard(command).await;
+    spawn_dashboard(command).await
+}
+
+#[tokio::test]
+async fn a_pending_lookup_shows_its_jobs_as_unexported() {
+    let network = start_settled_batch().await;
+    start_proxy(&network, true).await;
+    let (_server, url) = start_proxied_dashboard(&network).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let reply = http.get(format!("{url}api/batches/0")).send().await.unwrap();
+    let overview: Value = reply.error_for_status().unwrap().json().await.unwrap();
+    assert_ne!(overview["payments"]["unexported"], Value::Null);
+    assert_eq!(overview["payments"]["payable"], Value::Null);
+}
+
+#[tokio::test]
+async fn a_snapshot_outlasts_its_request_and_its_lookup_is_reused() {
+    let network = start_settled_batch().await;
+    let lookup_count = start_proxy(&network, false).await;
+    let (_server, url) = start_proxied_dashboard(&network).await;
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let create_request = || http.get(format!("{url}api/batches/0"));
     wait_until("the overview loads", async || {

@@ -24,6 +24,7 @@ const VALUE_LABELS = {
 };
 const PAYMENT_STATES = [
   "payable",
+  "unexported",
   "exported",
   "held",
   "unverified",
@@ -44,6 +45,7 @@ const VERDICT_BADGES = {
   incomplete: ["error", "incomplete"],
   jobs_failed: ["warning", "jobs failed"],
   unknown: ["warning", "no estimate yet"],
+  checking: ["warning", "checking payments"],
   stale: ["warning", "unknown"],
 };
 /** A longer time without a new block is no longer shown as progress. */
@@ -138,8 +140,9 @@ function renderProjection(overview, formatValue) {
 }
 
 /** Stale data proves nothing about jobs that were unsettled, so it cannot keep them on time. */
-export function renderVerdict({ projection, unsettled_count }, isStale, nowS) {
+export function renderVerdict({ projection, unsettled_count, payments }, isStale, nowS) {
   let { verdict } = projection;
+  if (payments.unexported && VERDICT_BADGES[verdict][0] === "ok") verdict = "checking";
   if (isStale && unsettled_count > 0 && projection.cutoff_s !== null) {
     if (nowS > projection.cutoff_s) verdict = "missed";
     else if (VERDICT_BADGES[verdict][0] !== "error") verdict = "stale";
