@@ -4,10 +4,11 @@
 //! period is the oldest. A claim that awaits admission is exempt, because in a first-in, first-out queue the oldest
 //! request is the next to be served.
 
-use super::credentials::GroupKey;
+use super::credentials::{GroupKey, list_group_keys};
 use super::fairness::SourceQuota;
+use gerdt_types::{AccountId, PublicKey, api::Credential};
 use parking_lot::Mutex;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{cmp::Reverse, net::IpAddr, num::NonZeroUsize};
@@ -60,8 +61,8 @@ pub(super) fn reset_request_age() {
 
 struct Entry {
     source: IpAddr,
-    /// The groups below `source`, if the last request had a credential.
-    credential_keys: Option<[GroupKey; 2]>,
+    /// That of the last request, while it is eligible. It selects the groups below `source`.
+    credential: Option<Box<Credential>>,
     disconnection: CancellationToken,
     /// The start of the current request, task or idle period.
     start_time: Instant,
@@ -72,7 +73,11 @@ struct Entry {
 impl Entry {
     fn list_group_keys(&self) -> impl Iterator<Item = GroupKey> + use<> {
         std::iter::once(GroupKey::Address(self.source))
-            .chain(self.credential_keys.into_iter().flatten())
+            .chain(self.credential.as_deref().map(list_group_keys).into_iter().flatten())
+    }
+
+    fn get_signer(&self) -> Option<(AccountId, PublicKey)> {
+        self.credential.as_ref().map(|credential| (credential.account, credential.signer))
     }
 }
 
@@ -110,6 +115,8 @@ impl SourceConnections {
 struct EvictionOrder {
     own_connections: SourceConnections,
     subgroups: HashMap<GroupKey, EvictionOrder>,
+    /// The candidate of each of `subgroups`, so that an eviction does not scan them.
+    candidates: BTreeSet<EvictionCandidate>,
     /// Includes those of `subgroups`.
     connection_count: usize,
 }
@@ -143,7 +150,11 @@ impl EvictionOrder {
         };
         let subgroup = self.subgroups.entry(key).or_default();
         self.connection_count -= subgroup.connection_count;
+        if let Some(candidate) = subgroup.select_candidate() {
+            self.candidates.remove(&candidate);
+        }
         subgroup.update_group(path, update);
+        self.candidates.extend(subgroup.select_candidate());
         self.connection_count += subgroup.connection_count;
         if subgroup.connection_count == 0 {
             self.subgroups.remove(&key);
@@ -158,13 +169,13 @@ impl EvictionOrder {
         let subgroup = path.next().map(|key| self.subgroups.get(&key));
         let own_count =
             subgroup.map_or(direct_count, |group| group.map_or(0, |group| group.connection_count));
-        let counts = self.subgroups.values().map(|group| group.connection_count);
+        let counts = self.candidates.last().map(|&(count, ..)| count).into_iter();
         counts.chain([direct_count]).any(|count| count > own_count + MAX_SLOT_COUNT_DIFFERENCE)
             || subgroup.flatten().is_some_and(|group| group.has_larger_source(path))
     }
 
     fn select_candidate(&self) -> Option<EvictionCandidate> {
-        let candidates = self.subgroups.values().filter_map(Self::select_candidate);
+        let candidates = self.candidates.last().copied().into_iter();
         let (_, lacks_claim, start_time, number) =
             candidates.chain(self.own_connections.select_candidate()).max()?;
         Some((self.connection_count, lacks_claim, start_time, number))
@@ -228,7 +239,7 @@ impl TableState {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct ConnectionTable(Arc<Mutex<TableState>>);
 
 impl ConnectionTable {
@@ -243,7 +254,7 @@ impl ConnectionTable {
         let mut state = self.0.lock();
         let entry = Entry {
             source,
-            credential_keys: None,
+            credential: None,
             disconnection,
             start_time: Instant::now(),
             claim_stage: None,
@@ -253,6 +264,28 @@ impl ConnectionTable {
         let create_quota = || SourceQuota::new(thread_count).into();
         let quota = state.quotas.entry(source).or_insert_with(create_quota).clone();
         (Connection { table: Arc::downgrade(&self.0), number }, quota)
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.0.lock().entries.len()
+    }
+
+    /// Returns the account and the signer of each connection's credential.
+    pub fn list_signers(&self) -> HashSet<(AccountId, PublicKey)> {
+        self.0.lock().entries.values().filter_map(Entry::get_signer).collect()
+    }
+
+    /// Moves the connections of `signers` to their sources' groups without a credential.
+    pub fn remove_credentials(&self, signers: &HashSet<(AccountId, PublicKey)>) {
+        let is_affected =
+            |entry: &Entry| entry.get_signer().is_some_and(|key| signers.contains(&key));
+        let numbers = Vec::from_iter(
+            (self.0.lock().entries.iter())
+                .filter_map(|(&number, entry)| is_affected(entry).then_some(number)),
+        );
+        for number in numbers {
+            Connection { table: Arc::downgrade(&self.0), number }.set_credential(None);
+        }
     }
 
     pub fn remove_connection(&self, number: u64) {
@@ -275,8 +308,8 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(super) fn set_credential_keys(&self, keys: Option<[GroupKey; 2]>) {
-        self.update_entry(|entry| entry.credential_keys = keys);
+    pub(super) fn set_credential(&self, credential: Option<Credential>) {
+        self.update_entry(|entry| entry.credential = credential.map(Box::new));
     }
 
     /// Runs `request` as the one to which [`advance_claim_stage`] applies.

@@ -8,19 +8,22 @@
 use super::ApiError;
 use super::connections::{ClaimStage, advance_claim_stage, reset_request_age};
 use super::credentials::GroupKey;
+use super::polling::PollExemption;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::{num::NonZeroUsize, time::Duration};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 /// The concurrent requests of one [`SourceQuota`]: a long poll and a submission for each of 2,048 workers.
 const MAX_SOURCE_REQUEST_COUNT: usize = 4096;
 /// The refusal of an evicted request waits this long. Its connection's next request would otherwise
 /// evict another at once, until no request lasts long enough to be answered.
 const EVICTION_DELAY: Duration = Duration::from_secs(1);
+/// The connections of one [`SourceQuota`] that are scheduled for a poll, per runtime thread.
+const POLL_PERMITS_PER_THREAD: usize = 4;
 
 tokio::task_local! {
     /// The current request's key in [`SourceQuota::requests`].
@@ -59,6 +62,7 @@ pub struct SourceQuota {
     next_request_number: AtomicU64,
     queue_positions: [Semaphore; 5],
     wide_proof_positions: Semaphore,
+    poll_permits: Semaphore,
     thread_count: NonZeroUsize,
     /// The quota of the enclosing group, and this one's key in its `children`.
     parent: Option<(Arc<SourceQuota>, GroupKey)>,
@@ -94,6 +98,7 @@ impl SourceQuota {
             next_request_number: AtomicU64::new(0),
             queue_positions: create_thread_permits(thread_count),
             wide_proof_positions: Semaphore::new(thread_count.get()),
+            poll_permits: Semaphore::new(POLL_PERMITS_PER_THREAD * thread_count.get()),
             thread_count,
             parent: None,
             children: Mutex::default(),
@@ -110,6 +115,23 @@ impl SourceQuota {
             children.insert(key, Arc::downgrade(&child));
             child
         })
+    }
+
+    /// Acquires a permit of this group, then one of each enclosing group.
+    async fn acquire_permits(
+        &self,
+        select_semaphore: impl Fn(&Self) -> &Semaphore,
+    ) -> Vec<SemaphorePermit<'_>> {
+        let (mut permits, mut next_quota) = (Vec::new(), Some(self));
+        while let Some(quota) = next_quota {
+            permits.extend(select_semaphore(quota).acquire().await);
+            next_quota = quota.parent.as_ref().map(|(parent, _)| &**parent);
+        }
+        permits
+    }
+
+    pub(super) async fn acquire_poll_permits(&self) -> Vec<SemaphorePermit<'_>> {
+        self.acquire_permits(|quota| &quota.poll_permits).await
     }
 
     /// Runs `request`. At the limit it evicts the address's oldest one: if it were refused instead,
@@ -161,16 +183,12 @@ impl WorkQueues {
         if matches!(kind, WorkKind::ClaimAdmission) {
             advance_claim_stage(ClaimStage::FirstTask);
         }
-        let mut held_positions = Vec::new();
-        let mut next_quota = Some(quota);
-        while let Some(quota) = next_quota {
-            let positions = match kind {
-                WorkKind::WideProof => &quota.wide_proof_positions,
-                _ => &quota.queue_positions[kind as usize],
-            };
-            held_positions.push(positions.acquire().await);
-            next_quota = quota.parent.as_ref().map(|(parent, _)| &**parent);
-        }
+        let _exemption = PollExemption::new();
+        let positions = quota.acquire_permits(|quota| match kind {
+            WorkKind::WideProof => &quota.wide_proof_positions,
+            _ => &quota.queue_positions[kind as usize],
+        });
+        let _held_positions = positions.await;
         let thread_kind =
             if matches!(kind, WorkKind::WideProof) { WorkKind::SmallProof } else { kind };
         // As its address's oldest request, it would lose its connection while its task runs.

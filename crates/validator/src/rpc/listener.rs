@@ -5,7 +5,7 @@
 
 use super::connections::{Connection, ConnectionTable, MAX_UNCOUNTED_BYTES};
 use super::credentials::{CredentialVerifier, GroupKey, list_group_keys};
-use super::{budget::Requester, fairness::SourceQuota};
+use super::{budget::Requester, fairness::SourceQuota, polling::poll_with_permits};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, serve::Listener};
 use gerdt_types::api::{CREDENTIAL_HEADER, Credential, UNMETERED_BYTES};
@@ -21,11 +21,11 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use std::net::{IpAddr, Ipv6Addr};
-use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{convert::Infallible, num::NonZeroUsize, pin::pin, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::{either::Either, sync::CancellationToken};
+use tokio_util::{either::Either, sync::CancellationToken, task::AbortOnDropHandle};
 
 /// The time within which a connection must send its next request's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(2 * MAX_QUERY_WAIT_MS as u64);
@@ -37,6 +37,9 @@ const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// A connection keeps the read buffer that a large head or body has grown. If it was accepted
 /// beyond this count, it closes after such a request.
 const MAX_BULK_CONNECTION_COUNT: usize = 512;
+/// The evicted connections whose descriptors may still be open. If the listener waited for each, it
+/// would accept one connection per scheduler round.
+const MAX_CLOSING_CONNECTION_COUNT: usize = 128;
 
 /// Returns an IPv4 `address`, or the /64 prefix of an IPv6 one: a host controls all of that prefix.
 fn get_source(address: IpAddr) -> IpAddr {
@@ -60,14 +63,22 @@ impl GroupSelector {
     fn select_quota(&mut self, header: Option<&HeaderValue>) -> Arc<SourceQuota> {
         let credential = (self.verifier.as_ref().zip(header))
             .and_then(|(verifier, header)| verifier.verify_header(header, &mut self.last_verified));
+        self.connection.set_credential(credential);
         let keys = credential.as_ref().map(list_group_keys);
         self.last_group.take_if(|(last_keys, _)| *last_keys != keys);
         let (_, quota) = self.last_group.get_or_insert_with(|| {
-            self.connection.set_credential_keys(keys);
             let path = keys.as_ref().map_or(&[GroupKey::Account(None)][..], |keys| keys);
             (keys, path.iter().copied().fold(self.address_quota.clone(), SourceQuota::open_child))
         });
         quota.clone()
+    }
+
+    /// Returns the last request's quota. A new connection has that of requests without a credential.
+    fn get_quota(&mut self) -> Arc<SourceQuota> {
+        match &self.last_group {
+            Some((_, quota)) => quota.clone(),
+            None => self.select_quota(None),
+        }
     }
 }
 
@@ -87,6 +98,8 @@ async fn route_request(
     let head_slot = (head_bytes > MAX_UNCOUNTED_BYTES).then(|| connection.acquire_buffer_slot());
     request.extensions_mut().insert(requester);
     request.extensions_mut().insert(quota.clone());
+    // Ends the poll, which would otherwise serve many pipelined requests with one permit.
+    tokio::task::yield_now().await;
     let reply = quota.run_request(TowerToHyperService::new(router).call(request));
     let reply = connection.run_request(reply).await;
     let mut response = reply.unwrap_or_else(|error| Ok(error.into_response()))?;
@@ -116,6 +129,9 @@ pub(super) async fn serve_streams(
     thread_count: NonZeroUsize,
 ) {
     let (table, mut tasks) = (ConnectionTable::default(), JoinSet::new());
+    let _recheck_task = verifier.clone().map(|verifier| {
+        AbortOnDropHandle::new(tokio::spawn(verifier.recheck_credentials(table.clone())))
+    });
     let mut builder = http1::Builder::new();
     builder
         .timer(TokioTimer::new())
@@ -132,8 +148,10 @@ pub(super) async fn serve_streams(
                 }
             }
         }
-        if tasks.len() >= max_connection_count {
+        if table.count_connections() >= max_connection_count {
             table.evict_connection();
+        }
+        if tasks.len() >= max_connection_count + MAX_CLOSING_CONNECTION_COUNT {
             // Waiting for a descriptor to be closed keeps their number bounded.
             if let Some(Ok(number)) = tasks.join_next().await {
                 table.remove_connection(number);
@@ -148,13 +166,14 @@ pub(super) async fn serve_streams(
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let (router, may_keep_buffer) = (router.clone(), tasks.len() < MAX_BULK_CONNECTION_COUNT);
-        let selector = Mutex::new(GroupSelector {
+        let selector = Arc::new(Mutex::new(GroupSelector {
             verifier: verifier.clone(),
             connection: connection.clone(),
             address_quota: quota,
             last_verified: None,
             last_group: None,
-        });
+        }));
+        let poll_selector = selector.clone();
         let requester =
             Requester { source: Some(source), disconnection: disconnection.clone(), connection };
         let service = service_fn(move |request: Request<Incoming>| {
@@ -172,11 +191,14 @@ pub(super) async fn serve_streams(
             anyhow::Ok(builder.serve_connection(TokioIo::new(stream), service).await?)
         };
         tasks.spawn(async move {
+            let mut connection = pin!(connection);
+            let get_quota = move || poll_selector.lock().get_quota();
             tokio::select! {
-                result = connection => if let Err(error) = result {
+                biased;
+                () = disconnection.cancelled() => tracing::debug!(%address, "an HTTP connection was evicted"),
+                result = poll_with_permits(connection.as_mut(), get_quota) => if let Err(error) = result {
                     tracing::debug!(%error, "an HTTP connection failed");
                 },
-                () = disconnection.cancelled() => tracing::debug!(%address, "an HTTP connection was evicted"),
             }
             number
         });

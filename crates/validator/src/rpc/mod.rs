@@ -10,6 +10,7 @@ mod fairness;
 mod listener;
 mod moves;
 mod openapi;
+mod polling;
 mod routes;
 mod tls;
 
@@ -31,7 +32,7 @@ use tokio::runtime::Runtime;
 /// The threads that accept chunks of start states for replays.
 pub(crate) const STATE_CHUNK_THREAD_COUNT: usize = 2;
 const MAX_CONNECTION_COUNT: u64 = 8192;
-/// Half of them cover 512 peer handshakes, the peers, and the files of the store and the journals.
+/// Half of them cover 512 peer handshakes, the peers, evicted connections, and the files of the store and the journals.
 const MIN_DESCRIPTOR_COUNT: u64 = 4096;
 /// Below consensus and execution, above result storage and replays.
 const RPC_NICENESS: i32 = 4;

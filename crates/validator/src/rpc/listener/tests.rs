@@ -23,6 +23,11 @@ fn create_genesis() -> Genesis {
 }
 
 fn create_verifier() -> CredentialVerifier {
+    let state = create_store().get_snapshot();
+    CredentialVerifier::new(create_genesis().into(), move || state.clone())
+}
+
+fn create_store() -> Store {
     let (genesis, get_id) = (create_genesis(), |seed| create_key(seed).get_public_key());
     let create_account_row = |seed| {
         let (bonded, fees_paid) = (Amount(1), Amount((seed != UNDERFUNDED_ACCOUNT).into()));
@@ -34,8 +39,8 @@ fn create_verifier() -> CredentialVerifier {
     let authorization = Authorizations::encode_key(&(get_id(WATCHER), get_id(WATCHER_WORKER)));
     let rows = seeds.map(create_account_row).chain([(authorization, Some(Vec::new()))]).collect();
     let store = Store::open_on_disk(MemoryDisk::default(), StoreConfig::default()).unwrap();
-    let state = store.commit(0, &rows, &Changes::new()).unwrap();
-    CredentialVerifier::new(genesis.into(), move || state.clone())
+    store.commit(0, &rows, &Changes::new()).unwrap();
+    store
 }
 
 fn create_credential(signer_seed: u8, account_seed: u8, rpc_url: &str) -> Credential {
@@ -150,12 +155,126 @@ async fn a_queued_read_survives_connections_from_its_address() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue read-flood-finalizes-lie")]
+async fn a_queued_read_without_a_credential_survives_connections_from_its_address() {
+    let is_served = is_served_after_connection_flood(WorkKind::SmallProof, None, [None; 4]).await;
+    assert!(is_served, "known issue read-flood-finalizes-lie");
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue funded-sybils-close-reads")]
 async fn a_queued_read_survives_as_many_funded_accounts_as_connections() {
     let sign_credential = |seed| Some(create_credential(seed, seed, "http://honest"));
     let (credential, flood) = (sign_credential(WATCHER), SYBIL_ACCOUNTS.map(sign_credential));
     let is_served = is_served_after_connection_flood(WorkKind::SmallProof, credential, flood).await;
     assert!(is_served, "known issue funded-sybils-close-reads");
+}
+
+/// Connects from 127.0.0.`host` and sends `requests`, which does not need a running server.
+async fn send_requests(listener: &TcpListener, host: u8, requests: &str) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+    let mut stream = socket.connect(listener.local_addr().unwrap()).await.unwrap();
+    stream.write_all(requests.as_bytes()).await.unwrap();
+    stream
+}
+
+const FLOOD_CONNECTION_COUNT: usize = 100;
+
+/// Returns how many of a flood's pipelined requests were served before each of ten of a watcher, which
+/// connects last, from 127.0.0.1. The runtime has one thread, so the counts do not depend on its speed.
+async fn count_flood_requests(get_host: fn(u8) -> u8, max_connection_count: usize) -> Vec<usize> {
+    let (path_sender, mut paths) = tokio::sync::mpsc::unbounded_channel();
+    let router = Router::new().fallback(async move |uri: hyper::Uri| _ = path_sender.send(uri));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let credential = create_credential(WATCHER, WATCHER, "a");
+    let mut forged = create_credential(OTHER_ACCOUNT, WATCHER, "a");
+    forged.signer = credential.signer;
+    let (flood, mut streams) = (format_request("/flood", Some(forged)).repeat(64), Vec::new());
+    for index in 0..FLOOD_CONNECTION_COUNT {
+        streams.push(send_requests(&listener, get_host(index as u8), &flood).await);
+    }
+    let reads = format_request("/read", Some(credential)).repeat(10);
+    streams.push(send_requests(&listener, 1, &reads).await);
+    let (verifier, thread_count) = (Some(create_verifier().into()), NonZeroUsize::MIN);
+    tokio::spawn(serve_streams(
+        listener,
+        None,
+        verifier,
+        router,
+        max_connection_count,
+        thread_count,
+    ));
+    let (mut flood_count, mut counts) = (0, Vec::new());
+    while counts.len() < 10 {
+        match timeout(IDLE_TIMEOUT, paths.recv()).await.unwrap().unwrap().path() {
+            "/read" => counts.push(flood_count),
+            _ => flood_count += 1,
+        }
+    }
+    counts
+}
+
+#[tokio::test]
+async fn pipelined_invalid_credentials_get_the_share_of_one_group() {
+    for get_host in [|_| 2, |_| 1] {
+        let counts = count_flood_requests(get_host, 2 * FLOOD_CONNECTION_COUNT).await;
+        assert!(counts[0] <= 2 * FLOOD_CONNECTION_COUNT, "{counts:?}");
+        assert!(counts[9] - counts[0] <= 2 * FLOOD_CONNECTION_COUNT, "{counts:?}");
+    }
+}
+
+#[tokio::test]
+async fn busy_connections_at_the_limit_do_not_delay_accepting() {
+    for get_host in [|_| 2, |index| 2 + index] {
+        let counts = count_flood_requests(get_host, FLOOD_CONNECTION_COUNT / 2).await;
+        assert!(counts[0] <= 2 * FLOOD_CONNECTION_COUNT, "{counts:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_request_in_a_work_queue_needs_no_poll_permit() {
+    use futures::FutureExt;
+    let quota = Arc::new(SourceQuota::new(NonZeroUsize::MIN));
+    let queues = WorkQueues::new(NonZeroUsize::MIN);
+    let ((start_sender, start), (release, blocker)) =
+        (oneshot::channel(), oneshot::channel::<()>());
+    let block_thread = move || Ok((start_sender.send(()), blocker.blocking_recv()));
+    let request = pin!(queues.run_task(WorkKind::SmallProof, &quota, block_thread));
+    let mut connection = pin!(poll_with_permits(request, || quota.clone()));
+    tokio::select! {
+        _ = &mut connection => panic!("the task ended before its release"),
+        result = start => result.unwrap(),
+    }
+    let acquire_permits = || quota.acquire_poll_permits().now_or_never();
+    let _all_permits = Vec::from_iter(std::iter::from_fn(acquire_permits));
+    drop(release);
+    assert!(timeout(IDLE_TIMEOUT, connection).await.unwrap().is_ok());
+}
+
+#[tokio::test]
+async fn an_account_that_has_moved_its_bond_loses_its_group() {
+    let (store, genesis) = (Arc::new(create_store()), create_genesis());
+    let block_interval = Duration::from_millis(genesis.parameters.block_interval_ms);
+    let verifier_store = store.clone();
+    let verifier = CredentialVerifier::new(genesis.into(), move || verifier_store.get_snapshot());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, verifier) = (listener.local_addr().unwrap(), Some(verifier.into()));
+    tokio::spawn(serve_streams(listener, None, verifier, Router::new(), 6, NonZeroUsize::MIN));
+    let mut streams = Vec::new();
+    for seed in [WATCHER; 2].into_iter().chain(SYBIL_ACCOUNTS) {
+        streams.push(TcpStream::connect(address).await.unwrap());
+        let credential = Some(create_credential(seed, seed, "a"));
+        assert!(is_served_with_credential(streams.last_mut().unwrap(), credential).await);
+    }
+    let delete_account = |seed| (Accounts::encode_key(&create_key(seed).get_public_key()), None);
+    let deletions = SYBIL_ACCOUNTS.into_iter().map(delete_account).collect();
+    store.commit(0, &deletions, &Changes::new()).unwrap();
+    tokio::time::pause();
+    tokio::time::sleep(2 * block_interval).await;
+    tokio::time::resume();
+    assert!(is_served(&mut TcpStream::connect(address).await.unwrap()).await);
+    assert!(is_served(&mut streams[0]).await && is_served(&mut streams[1]).await);
 }
 
 #[test]
