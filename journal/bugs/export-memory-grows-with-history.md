@@ -35,5 +35,6 @@ A validator needs at least the certified, the executed and a proposed state. So 
 
 **To try.** Both bounds together, or states that share nodes across a checkpoint. Measure a real validator with a year's rows.
 
-**Test.** `the_paid_job_rows_of_one_block_fit_a_validators_memory`, expected to fail. It commits a 128th of each block's keys to a store with that part of a year's rows and of the limit,
+**Tests.** Both are expected to fail. `the_paid_job_rows_of_one_block_fit_a_validators_memory` counts a block's rows.
+`the_tree_nodes_of_one_export_block_need_no_checkpoint` commits a 128th of each block's keys to a store with that part of a year's rows and of the limit,
 and fails because one block's nodes reach the memory at which a checkpoint is due.

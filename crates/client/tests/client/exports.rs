@@ -550,8 +550,12 @@ async fn runs_of_version_3_pay_a_job_once_if_it_becomes_payable_after_their_chec
             Action::ControlPayments { batch, job_indexes: vec![1], decision, observed_height };
         releases.push(exchange.client.sign_action(&owner, release));
     }
-    let payment_count = count_concurrent_payments(&exchange, releases).await;
-    assert!(payment_count <= 3, "known issue version-3-run-races");
+    let mut payment_count = count_concurrent_payments(&exchange, releases).await;
+    for batch_id in ["night", "retry"] {
+        payment_count += exchange.export_counts(batch_id, "later").await.0;
+    }
+    assert!(payment_count >= 3, "only {payment_count} of 3 jobs were paid");
+    assert_eq!(payment_count, 3, "known issue version-3-run-races");
 }
 
 #[tokio::test]

@@ -178,12 +178,33 @@ fn create_paid_job_store(owners: [AccountId; 2]) -> Store {
     store
 }
 
-/// States share no memory across a checkpoint, so the tree nodes of one block must not make one due.
 /// `journal/bugs/export-memory-grows-with-history.md` has the memory for each row count.
 #[test]
-#[should_panic(expected = "known issue export-memory-grows-with-history")]
+#[should_panic(expected = "known issue export-memory-grows-with-history: one block added")]
 fn the_paid_job_rows_of_one_block_fit_a_validators_memory() {
     const MAX_ROW_COUNT: usize = 10_240;
+    check_export_blocks(|_, added_count| {
+        assert!(
+            added_count <= MAX_ROW_COUNT,
+            "known issue export-memory-grows-with-history: one block added {added_count} rows"
+        );
+    });
+}
+
+/// States share no memory across a checkpoint, so the tree nodes of one block must not make one due.
+#[test]
+#[should_panic(expected = "known issue export-memory-grows-with-history: one block's nodes")]
+fn the_tree_nodes_of_one_export_block_need_no_checkpoint() {
+    check_export_blocks(|store, _| {
+        assert!(
+            !store.is_checkpoint_due(),
+            "known issue export-memory-grows-with-history: one block's nodes need a checkpoint"
+        );
+    });
+}
+
+/// Calls `check_block` after each block of two runs, with the sampled store and the block's number of new `PaidJobs` rows.
+fn check_export_blocks(check_block: impl Fn(&Store, usize)) {
     let (mut chain, specs) = (create_chain(PROTOCOL_VERSION), create_specs(0..4096));
     for owner in [SUBMITTER, WATCHER] {
         let batch = chain.insert_batch(owner, &specs, 5);
@@ -198,16 +219,9 @@ fn the_paid_job_rows_of_one_block_fit_a_validators_memory() {
         rows.retain(|(key, _)| state.get_row::<PaidJobs>(key).unwrap().is_none());
         let changes = rows.iter().map(|(key, job)| (PaidJobs::encode_key(key), Some(encode(job))));
         store.commit(0, &changes.collect(), &Changes::new()).unwrap();
-        assert!(
-            !store.is_checkpoint_due(),
-            "known issue export-memory-grows-with-history: one block's nodes need a checkpoint"
-        );
-        store.write_checkpoint().unwrap();
         let added_count = chain.list_rows::<PaidJobs>(&()).len() - row_count;
-        assert!(
-            added_count <= MAX_ROW_COUNT,
-            "known issue export-memory-grows-with-history: one block added {added_count} rows"
-        );
+        check_block(&store, added_count);
+        store.write_checkpoint().unwrap();
         row_count += added_count;
     }
     assert_eq!(row_count, 2 * 5 * specs.len());
