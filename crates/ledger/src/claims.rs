@@ -154,7 +154,7 @@ impl Ledger<'_> {
             && state.get_leading_digest() == Some(digest)
             && state.rival_count == 0
             && job.find_lease(account).is_none()
-            && self.get_unreserved_balance(&account)? < bond
+            && self.get_confirmation_balance(&account)? < bond
             && !self.has_row::<Debts>(&account)?;
         Ok(if is_unbonded { Amount::ZERO } else { bond })
     }

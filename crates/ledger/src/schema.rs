@@ -4,6 +4,7 @@ use crate::job_sets::{JobBitmap, PageIndex};
 use crate::programs::Upload;
 use crate::replays::SegmentRequest;
 use crate::review::Challenge;
+use crate::scheduler::funds::ReservedJobs;
 use crate::scheduler::index::{QueueId, Share, ShareId, WorkerGroup, WorkerRank};
 use crate::scheduler::{cursors::QueuePosition, visit::BatchStall};
 use crate::stored_state::StoredState;
@@ -106,7 +107,7 @@ define_tables! {
     AccountDeposits = 210: AccountId => Amount;
     /// The bond that a verifier's leases and confirmations leave in its balance, until when, and the
     /// jobs whose bonds its first claims leave too (S8).
-    VerifierReserves = 211: AccountId => (Amount, Height, Vec<JobId>);
+    VerifierReserves = 211: AccountId => (Amount, Height, ReservedJobs);
     /// The last job that a share's unfinished walk has passed over (S5).
     ResumePositions = 212: ShareId => QueuePosition;
     BatchStalls = 213: BatchNumber => BatchStall;

@@ -126,7 +126,9 @@ impl<'a, H: WorkerHooks> Daemon<'a, H> {
             }
             Event::Registered(result) => {
                 (self.view.is_registering, self.view.is_version_checked) = (false, true);
-                if let Some(Registration { height, machine_version }) = result? {
+                if let Some(Registration { height, machine_version, core_count }) = result? {
+                    // Only protocol version 5 accepts machine version 3.
+                    self.view.registered_core_count = (machine_version >= 3).then_some(core_count);
                     self.view.registration_height = Some(height);
                     if machine_version < self.hooks.get_machine_version() {
                         let activation = wait_for_activation(&self.runtime.client, machine_version);

@@ -47,6 +47,7 @@ async fn submit_through_outages(
 pub(crate) struct Registration {
     pub height: Height,
     pub machine_version: u32,
+    pub core_count: u32,
 }
 
 /// Returns the registration, or `None` if it has to be tried again.
@@ -98,7 +99,7 @@ pub(crate) async fn register_worker(
     match result {
         Ok(height) => {
             tracing::info!(height, slot_count, machine_version, "registered");
-            Ok(Some(Registration { height, machine_version }))
+            Ok(Some(Registration { height, machine_version, core_count }))
         }
         Err(error) => {
             tracing::warn!(%error, "cannot register; retrying");

@@ -63,6 +63,8 @@ pub(crate) struct View {
     pub is_version_checked: bool,
     /// The height of this process's latest accepted registration, unless that needs a renewal.
     pub registration_height: Option<Height>,
+    /// Its `core_count`, if the ledger reserves the bond of a pending challenge (S8).
+    pub registered_core_count: Option<u32>,
 }
 
 pub(crate) struct TaskState {
@@ -108,6 +110,7 @@ impl View {
             is_registering: false,
             is_version_checked: false,
             registration_height: None,
+            registered_core_count: None,
         }
     }
 

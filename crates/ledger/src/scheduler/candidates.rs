@@ -20,7 +20,7 @@ pub struct Candidate {
     pub last_lease_height: Height,
     /// Whether it has an idle core or is within its prefetch window.
     is_ready: bool,
-    machine_version: u32,
+    pub machine_version: u32,
     /// What a lease can lock now. Zero for a watcher.
     balance: Amount,
 }

@@ -8,7 +8,7 @@
 
 mod candidates;
 pub mod cursors;
-mod funds;
+pub mod funds;
 pub mod index;
 mod leases;
 pub mod matching;

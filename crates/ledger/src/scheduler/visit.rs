@@ -75,7 +75,7 @@ impl ShareVisit for Visit {
             return worker.map_or(Ok(true), |worker| self.lease_job(matching, job, worker));
         }
         if let Some(worker) = worker {
-            if !matching.ledger.defer_unfunded_run(&job, run.index)? {
+            if !matching.ledger.defer_unfunded_run(&job, run.index, worker.machine_version)? {
                 if self.lease_deferred_challenge(matching, &job)? {
                     return matching.ledger.retry_share(self.id, 1).map(|()| false);
                 }

@@ -83,6 +83,25 @@ fn restarted_worker_claims_nothing_before_its_registration_is_accepted() {
 }
 
 #[test]
+fn watcher_registers_an_extra_core_while_its_challenge_is_pending() {
+    let mut view = create_view([create_lease(1, true, Some(Hash([9; 32])))]);
+    finish_execution(&mut view, 0);
+    let extended = Capacity { slot_count: 17, core_count: 2, ..CAPACITY };
+    for (attempt, registered_core_count, expected) in [
+        (RESEND_ATTEMPT, Some(1), None),
+        (CHALLENGE_ATTEMPT, None, None),
+        (CHALLENGE_ATTEMPT, Some(1), Some(Effect::Register(extended))),
+        (CHALLENGE_ATTEMPT, Some(2), None),
+    ] {
+        get_task_mut(&mut view, 0).last_send = Some(view.create_send_record(attempt));
+        view.registered_core_count = registered_core_count;
+        assert_eq!(plan_registration(&view), expected);
+    }
+    view.replace_tasks([]);
+    assert_eq!(plan_registration(&view), Some(Effect::Register(CAPACITY)));
+}
+
+#[test]
 fn suspended_worker_registers_once() {
     let mut view = create_view([]);
     assert_eq!(plan_actions(&view), WorkerPlan::Wait(WaitReason::NoTasks));

@@ -241,7 +241,7 @@ impl TestChain {
         let bond = job.state.terms.bond;
         if debit < bond && job.find_lease(account).is_none() {
             assert!(ledger.protocol_version >= 5 && job.state.rival_count == 0);
-            assert!(ledger.get_unreserved_balance(&account).unwrap() < bond);
+            assert!(ledger.get_confirmation_balance(&account).unwrap() < bond);
         }
     }
 

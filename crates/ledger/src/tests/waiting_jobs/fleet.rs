@@ -115,7 +115,37 @@ impl Fleet {
                 _ = self.chain.submit_worker_action(*account, id, action);
             }
         }
+        self.register_extra_cores();
         self.replay_disputed_jobs();
+    }
+
+    /// Like the daemon, a watcher of machine version 3 adds a core for each refused challenge.
+    fn register_extra_cores(&mut self) {
+        let right_digest = create_synthetic_trace(100, 64, RIGHT_PAYOUT).compute_digest();
+        for (&id, (account, registration)) in &self.workers {
+            let mut action = registration.clone();
+            let Action::RegisterWorker {
+                role: Role::Watcher,
+                machine_version: 3..,
+                slot_count,
+                core_count,
+            } = &mut action
+            else {
+                continue;
+            };
+            let is_pending = |task: &Task| {
+                matches!(*task, Task::Execute { assigned_height, occupies_slot: true, leading_trace: Some(digest), .. }
+                    if digest != right_digest && self.chain.height >= assigned_height + RUN_BLOCKS)
+            };
+            let extra_count =
+                self.chain.list_tasks(id).into_iter().filter(is_pending).count() as u32;
+            *slot_count += extra_count;
+            *core_count += extra_count;
+            if self.chain.find_row::<Workers>(&id).is_some_and(|row| row.core_count != *core_count)
+            {
+                _ = self.chain.submit_worker_action(*account, id, action);
+            }
+        }
     }
 
     fn replay_disputed_jobs(&mut self) {

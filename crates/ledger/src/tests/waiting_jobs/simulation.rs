@@ -33,6 +33,8 @@ enum Violation {
 struct Simulation {
     fleet: Fleet,
     random: ChaCha8Rng,
+    /// The machine version of the watchers that can run every batch.
+    watcher_version: u32,
     /// For how many blocks each queued run has had a worker that could take it.
     wait_blocks: BTreeMap<(JobId, usize), u64>,
 }
@@ -48,6 +50,7 @@ impl Simulation {
         Self {
             fleet: Fleet::new(protocol_version, &balances),
             random,
+            watcher_version: 2,
             wait_blocks: BTreeMap::new(),
         }
     }
@@ -70,7 +73,10 @@ impl Simulation {
             2 | 3 if executor_count < MAX_EXECUTOR_COUNT => {
                 fleet.start_worker(account, Role::Executor, EXECUTOR_SLOT_COUNT, machine_version);
             }
-            4 => _ = fleet.start_worker(account, Role::Watcher, 2, machine_version),
+            4 => {
+                let version = if machine_version == 2 { self.watcher_version } else { 1 };
+                fleet.start_worker(account, Role::Watcher, 2, version);
+            }
             5 => {
                 let id = fleet.workers.keys().copied().choose(random);
                 id.map(|id| fleet.workers.remove(&id));
@@ -135,7 +141,7 @@ impl Simulation {
                 self.inject_event();
             } else if height == HEALING_HEIGHT {
                 for account in (0..VERIFIER_COUNT).map(get_sybil) {
-                    self.fleet.start_worker(account, Role::Watcher, 2, 2);
+                    self.fleet.start_worker(account, Role::Watcher, 2, self.watcher_version);
                 }
             }
             self.fleet.chain.advance_blocks(1);
@@ -169,6 +175,8 @@ fn no_job_waits_beside_a_fit_funded_idle_worker_and_every_job_is_verified() {
     let first_seed = read_setting("GERDT_SEED", 0);
     for seed in first_seed..first_seed + read_setting("GERDT_SEED_COUNT", 100) {
         assert_eq!(Simulation::new(seed, 5).find_violation(), None, "GERDT_SEED={seed}");
+        let simulation = Simulation { watcher_version: 3, ..Simulation::new(seed, 5) };
+        assert_eq!(simulation.find_violation(), None, "GERDT_SEED={seed}, watcher_version is 3");
     }
 }
 
