@@ -270,6 +270,7 @@ impl Ledger<'_> {
             || job.state.escalated_defender == Some(index)
             || !matches!(evidence, Evidence::Step { .. })
             || claim.bond < job.state.terms.bond
+            || self.is_replayed_after_elimination(job, index)
             || self.has_unbonded_claim(job)?;
         self.slash_bond(job, &claim, was_escalated)?;
         self.update_worker_state(claim.worker, |worker, state| {
@@ -281,6 +282,7 @@ impl Ledger<'_> {
             job.record.eliminated_claim_count += 1;
             job.record.last_elimination_height = Some(self.height);
             self.remove_standing_claim(job, claim.trace_digest, index)?;
+            self.replay_if_unverifiable(job)?;
         }
         Ok(())
     }

@@ -64,7 +64,7 @@ impl Ledger<'_> {
         let current_height = job.record.window_deadline_height.expect("a trace stands");
         let (id, mut terms) = (job.id, self.get_admission_terms(&job.state));
         let price = (terms.extension_count..extension_count)
-            .map(|count| job.state.terms.compute_extension_price(self.rules.min_bond, count))
+            .map(|count| job.state.terms.compute_extension_price(terms.min_bond, count))
             .sum();
         let plan = Plan::new(move |ledger| {
             ledger.charge_fee(&account, price)?;

@@ -53,21 +53,32 @@ pub struct JobState {
     pub overrun: Appended<OverrunState>,
 }
 
-/// What version 5 fixes at a job's admission beside [`JobTerms`], and the job's extensions.
+/// What version 5 fixes at a job's admission beside [`JobTerms`], and the state that it adds.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct AdmissionTerms {
     /// What the job adds to [`OutstandingWork`] (C6).
     pub check_ms: u64,
     pub base_window_blocks: u64,
     pub lease_penalty: Amount,
+    /// Prices the job's extensions (C10).
+    pub min_bond: Amount,
     /// C10.
     pub extension_count: u8,
+    /// Whether a verifier's claim was eliminated before the settlement (C6).
+    pub has_eliminated_verifier: bool,
 }
 
 impl AdmissionTerms {
     fn new(rules: &Parameters, check_ms: u64) -> Self {
-        let Parameters { base_window_blocks, lease_penalty, .. } = *rules;
-        Self { check_ms, base_window_blocks, lease_penalty, extension_count: 0 }
+        let Parameters { base_window_blocks, lease_penalty, min_bond, .. } = *rules;
+        Self {
+            check_ms,
+            base_window_blocks,
+            lease_penalty,
+            min_bond,
+            extension_count: 0,
+            has_eliminated_verifier: false,
+        }
     }
 }
 
@@ -105,8 +116,14 @@ impl JobState {
         self.schedule.0.as_mut().expect("version 4 gives every loaded job a schedule")
     }
 
+    pub fn is_verifier_claim(&self, index: ClaimIndex) -> bool {
+        self.get_verifier_runs().iter().any(|run| run.claim == Some(index))
+    }
+
+    /// Returns whether every verifier has a claim. From version 5 on, an eliminated one is none.
     pub fn have_verifiers_claimed(&self) -> bool {
         self.get_verifier_runs().iter().all(|run| run.claim.is_some())
+            && !self.admission.0.is_some_and(|terms| terms.has_eliminated_verifier)
     }
 
     /// C6.

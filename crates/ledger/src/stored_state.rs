@@ -9,7 +9,7 @@ use crate::ledger::{Ledger, Result};
 use crate::scheduler::{Assignment, RunStage};
 use crate::traces::LeadingTrace;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gerdt_types::{Amount, Hash, Job, JobId};
+use gerdt_types::{Amount, Hash, Job, JobId, JobTerms};
 
 /// A job's state when it was last written. Its terms and rewards are always current.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -37,6 +37,16 @@ impl StoredState {
     /// Returns the number of extensions that all accounts have bought for the job (C10).
     pub fn get_extension_count(&self) -> u8 {
         self.0.admission.0.map_or(0, |terms| terms.extension_count)
+    }
+
+    /// Returns the terms that the job's admission fixed.
+    pub fn get_terms(&self) -> JobTerms {
+        self.0.terms
+    }
+
+    /// Returns the `min_bond` that prices the job's extensions, or `None` for the current one (C10).
+    pub fn get_min_bond(&self) -> Option<Amount> {
+        self.0.admission.0.map(|terms| terms.min_bond)
     }
 
     /// Returns whether this row yields `state` beside `record`, so that it can stay.

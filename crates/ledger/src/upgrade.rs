@@ -46,6 +46,7 @@ impl Ledger<'_> {
         result_runs.iter().try_for_each(|&(id, ())| self.set_job_rows(id, true))?;
         self.put_row::<Version5Heights>(&(), &(self.height + 1));
         self.migrate_version_4_scheduler()?;
+        self.migrate_eliminated_claims()?;
         self.queue_earlier_runs(|end_height| CheckedRuns::Published {
             end_height,
             former_event: None,

@@ -373,7 +373,15 @@ impl Watcher {
             let trace_bytes =
                 job.trace.as_ref().filter(|_| is_pending).map_or(0, get_encoded_length);
             let claim_size_kib = (TRANSACTION_BASE_BYTES + trace_bytes as u64).div_ceil(1024);
-            let entry = BacklogJob { id, due_height, limit, terms, earlier_count, claim_size_kib };
+            let entry = BacklogJob {
+                id,
+                due_height,
+                limit,
+                terms,
+                min_bond: None,
+                earlier_count,
+                claim_size_kib,
+            };
             if is_pending {
                 backlog.lies.push(entry);
                 permissions.insert(id, job.claim_permission.clone());
@@ -381,6 +389,7 @@ impl Watcher {
                 backlog.unexecuted_jobs.push(entry);
             } else if job.claim_sender.is_none() {
                 backlog.max_replay_share = backlog.max_replay_share.max(Some(terms.replay_share));
+                backlog.oldest_job.get_or_insert(id);
             }
         }
         self.backlog.send_replace((backlog, permissions));

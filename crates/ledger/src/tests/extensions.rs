@@ -197,3 +197,27 @@ fn only_a_large_input_under_version_5_adds_a_job_header() {
         assert_eq!(chain.find_row::<JobHeaders>(&JOB), has_header.then_some(header));
     }
 }
+
+#[test]
+fn a_rule_change_keeps_the_extension_price_of_an_admitted_job() {
+    let compute_fees = |min_bond_percent: u64| {
+        let (mut chain, _) = start_lie(5, &[]);
+        let mut parameters = chain.genesis.parameters;
+        parameters.min_bond = Amount(parameters.min_bond.0 * min_bond_percent / 100);
+        parameters.slot_deposit += Amount(1);
+        for index in 0..3 {
+            let change = RuleChange::create_empty(0, parameters);
+            let (recipient, amount) = (get_validator(index), Amount::from_units(10));
+            let name = format!("fees-{index}");
+            chain.apply_action(SUBMITTER, Action::NamedTransfer { name, recipient, amount });
+            chain.apply_action(recipient, Action::ApproveRules(change.into()));
+        }
+        chain.advance_blocks(1);
+        assert_eq!(chain.get_row::<ActiveParameters>(&()), (1, parameters));
+        for _ in 0..MAX_EXTENSION_COUNT {
+            chain.apply_action(WATCHER, create_extension(&chain));
+        }
+        chain.get_account(WATCHER).fees_paid
+    };
+    assert_eq!([50, 200].map(compute_fees), [compute_fees(100); 2]);
+}

@@ -13,6 +13,8 @@ const FEE_MARGIN_DIVISOR: u64 = 64;
 pub(super) struct Backlog {
     /// The largest replay share among the jobs that are neither due nor found to be lies.
     pub max_replay_share: Option<Amount>,
+    /// The first of those jobs. A rule change may have lowered `min_bond` since its admission.
+    pub oldest_job: Option<JobId>,
     /// The lies whose challenge is not on the ledger yet.
     pub lies: Vec<BacklogJob>,
     /// The unexecuted jobs that are due.
@@ -26,6 +28,8 @@ pub(super) struct BacklogJob {
     pub due_height: Option<Height>,
     pub limit: Amount,
     pub terms: JobTerms,
+    /// The value that prices this job's extensions. `None` means [`Budget::min_bond`].
+    pub min_bond: Option<Amount>,
     /// The earlier extensions: the ledger's count if it was read, or those that this process has seen.
     pub earlier_count: u8,
     /// An upper bound on the size of this watcher's claim, if the job is executed.
@@ -37,6 +41,7 @@ pub(super) struct Budget {
     pub balance: u64,
     /// The fees that the account has paid since this process first read it, extensions included.
     pub new_fees: u64,
+    /// The value that prices the reserve for a later lie.
     pub min_bond: Amount,
     /// An upper bound on the current transaction fee of one extension: that of 1 KiB.
     pub extension_fee: u64,
@@ -79,7 +84,8 @@ fn try_allocate(funds: &mut u64, cost: u64) -> bool {
 impl Budget {
     fn compute_extension_cost(&self, job: &BacklogJob, earlier_count: u8) -> u64 {
         let earlier_count = earlier_count.min(MAX_EXTENSION_COUNT - 1);
-        job.terms.compute_extension_price(self.min_bond, earlier_count).0 + self.extension_fee
+        let min_bond = job.min_bond.unwrap_or(self.min_bond);
+        job.terms.compute_extension_price(min_bond, earlier_count).0 + self.extension_fee
     }
 
     /// Returns the cost of the remaining extensions of `job`, of which the last requests a replay.

@@ -25,12 +25,28 @@ pub(super) const TRANSACTION_BASE_BYTES: u64 = 256;
 
 pub(super) struct FundingState {
     pub claim_lists: Vec<Vec<TableRow<Claims>>>,
-    pub extension_counts: BTreeMap<JobId, u8>,
-    /// It has paid for its bonds in `claim_lists` and its extensions in `extension_counts`.
+    pub job_states: BTreeMap<JobId, <JobStates as Table>::Value>,
+    /// It has paid for its bonds in `claim_lists` and its extensions in `job_states`.
     pub account: Account,
 }
 
-/// Reads the claims on each of `claimed_ids`, the extension counts of the sorted `counted_ids`, and
+impl FundingState {
+    /// Replaces the estimates in `backlog` by what the ledger charges (V5). Returns the `min_bond`
+    /// for a later lie, whose job may be admitted already or under `current_min_bond`.
+    fn apply_job_states(&self, backlog: &mut Backlog, current_min_bond: Amount) -> Amount {
+        for job in backlog.lies.iter_mut().chain(&mut backlog.unexecuted_jobs) {
+            if let Some(state) = self.job_states.get(&job.id) {
+                (job.terms, job.earlier_count) = (state.get_terms(), state.get_extension_count());
+                job.min_bond = state.get_min_bond().or(Some(current_min_bond));
+            }
+        }
+        let oldest_min_bond =
+            backlog.oldest_job.and_then(|id| self.job_states.get(&id)?.get_min_bond());
+        current_min_bond.max(oldest_min_bond.unwrap_or_default())
+    }
+}
+
+/// Reads the claims on each of `claimed_ids`, the states of the sorted `counted_ids`, and
 /// `account`.
 pub(super) async fn fetch_funding_state(
     client: &Client,
@@ -54,7 +70,7 @@ pub(super) async fn fetch_funding_state(
     let claims = rows[..claimed_ids.len()].iter().map(|rows| decode_rows::<Claims>(rows));
     Ok(FundingState {
         claim_lists: claims.collect::<Result<_, _>>()?,
-        extension_counts: states.iter().map(|(id, row)| (*id, row.get_extension_count())).collect(),
+        job_states: BTreeMap::from_iter(states),
         account: record.unwrap_or_default(),
     })
 }
@@ -92,6 +108,7 @@ impl SpendingPlanner {
         let lie_ids = Vec::from_iter(backlog.lies.iter().map(|lie| lie.id));
         let mut counted_ids = lie_ids.clone();
         counted_ids.extend(backlog.unexecuted_jobs.iter().map(|job| job.id));
+        counted_ids.extend(backlog.oldest_job);
         counted_ids.sort_unstable();
         let (version, rules, chain, funding) = tokio::try_join!(
             client.get_row::<ActiveProtocolVersion>(&()),
@@ -102,17 +119,14 @@ impl SpendingPlanner {
         if version.value.unwrap_or(client.get_genesis().protocol_version) < 5 {
             return Ok(SpendingPlan::default());
         }
+        let min_bond = funding.apply_job_states(&mut backlog, rules.min_bond);
         let claims = funding.claim_lists;
-        for job in backlog.lies.iter_mut().chain(&mut backlog.unexecuted_jobs) {
-            job.earlier_count =
-                *funding.extension_counts.get(&job.id).unwrap_or(&job.earlier_count);
-        }
         // A challenge that is newer than the backlog has already lowered the balance.
         let own_claims = claims.iter().flatten().filter(|(_, claim)| claim.account == account);
         let challenged_ids = BTreeSet::from_iter(own_claims.map(|((id, _), _)| id));
         backlog.lies.retain(|lie| !challenged_ids.contains(&lie.id));
         let surcharge = chain.value.unwrap_or_default().fee_surcharges[Lane::Challenge as usize];
-        let budget = self.create_budget(&funding.account, &rules, surcharge);
+        let budget = Budget { min_bond, ..self.create_budget(&funding.account, &rules, surcharge) };
         Ok(budget.plan_spending(backlog))
     }
 }

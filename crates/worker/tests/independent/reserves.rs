@@ -70,18 +70,30 @@ async fn a_restart_reserves_only_the_remaining_extensions() {
 
 #[tokio::test]
 async fn a_bond_leaves_the_extensions_of_a_later_lie() {
-    assert_bond_leaves_reserve(2).await;
+    assert_bond_leaves_reserve(2, None).await;
 }
 
 #[tokio::test]
 async fn a_bond_leaves_the_extensions_of_a_job_that_is_not_admitted_yet() {
-    assert_bond_leaves_reserve(1).await;
+    assert_bond_leaves_reserve(1, None).await;
 }
 
-async fn assert_bond_leaves_reserve(job_count: usize) {
+async fn assert_bond_leaves_reserve(job_count: usize, new_min_bond: Option<Amount>) {
     let (fixture, specs) = start_chain(1050).await;
     let chain = &fixture.network.chain;
     fixture.apply_actions(OWNER, create_batch_actions(0, &specs[..job_count]));
+    if let Some(min_bond) = new_min_bond {
+        let parameters = Parameters { min_bond, ..chain.lock().genesis.parameters };
+        for seed in 100..103 {
+            let (recipient, amount) = (create_signer(seed).get_account(), Amount::from_units(10));
+            let name = format!("fees-{seed}");
+            fixture.apply_actions(OWNER, [Action::NamedTransfer { name, recipient, amount }]);
+            let change = RuleChange::create_empty(0, parameters);
+            fixture.apply_actions(seed, [Action::ApproveRules(change.into())]);
+        }
+        let row = chain.lock().get_state().get_row::<tables::ActiveParameters>(&());
+        assert_eq!(row.unwrap(), Some((1, parameters)));
+    }
     fixture.claim_payout(JOB, 7);
     let deadline_height = fixture.get_job(JOB).window_deadline_height.unwrap();
     let mut watcher = fixture.start_watcher(&[]).await;
@@ -152,4 +164,9 @@ async fn earlier_extensions_of_a_large_backlog_do_not_cost_the_reserve() {
     fixture.include_next(|action| action.get_job() == Some(jobs[135])).await;
     let balance = fixture.network.get_balance(create_signer(WATCHER).get_account());
     assert!(balance >= chain.lock().genesis.parameters.min_bond, "the balance is {balance}");
+}
+
+#[tokio::test]
+async fn a_lower_min_bond_does_not_lower_the_reserve_for_an_admitted_job() {
+    assert_bond_leaves_reserve(2, Some(Amount::from_units(10))).await;
 }

@@ -12,7 +12,15 @@ fn create_job(index: u32, bond: u64) -> BacklogJob {
     let spec = Workload::default().create_job_spec("a".into(), "b".into(), limit);
     let terms = Parameters::for_devnet().compute_job_terms(3, &spec, Default::default());
     let terms = JobTerms { replay_share: Amount::ZERO, bond: Amount(bond), ..terms };
-    BacklogJob { id, due_height: Some(9), limit, terms, earlier_count: 0, claim_size_kib: 1 }
+    BacklogJob {
+        id,
+        due_height: Some(9),
+        limit,
+        terms,
+        min_bond: None,
+        earlier_count: 0,
+        claim_size_kib: 1,
+    }
 }
 
 fn create_budget(balance: u64, extension_fee: u64) -> Budget {
@@ -84,6 +92,7 @@ fn no_found_lie_is_final_if_the_balance_covers_the_extensions_of_all() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (lie_count, fee) = (rng.random_range(1..5), rng.random_range(0..30));
         let backlog = Backlog {
+            oldest_job: None,
             max_replay_share: rng.random_bool(0.5).then_some(Amount::ZERO),
             lies: create_random_jobs(0..lie_count, rng),
             unexecuted_jobs: create_random_jobs(10..rng.random_range(10..20), rng),
@@ -101,8 +110,12 @@ fn unexecuted_jobs_leave_the_extensions_of_a_later_lie_and_their_fees() {
         let fee = rng.random_range(0..30);
         let mut budget = create_budget(2 * (2560 + 16 * fee) + rng.random_range(0..5000), fee);
         let unexecuted_jobs = create_random_jobs(1..rng.random_range(2..100), rng);
-        let backlog =
-            Backlog { max_replay_share: Some(Amount::ZERO), unexecuted_jobs, lies: Vec::new() };
+        let backlog = Backlog {
+            oldest_job: None,
+            max_replay_share: Some(Amount::ZERO),
+            unexecuted_jobs,
+            lies: Vec::new(),
+        };
         simulate_windows(&mut budget, backlog, rng);
         let backlog = Backlog { lies: create_random_jobs(0..1, rng), ..Backlog::default() };
         assert_eq!(simulate_windows(&mut budget, backlog, rng), 0, "seed {seed}");
@@ -133,6 +146,7 @@ fn an_unaffordable_bond_does_not_release_the_funds_of_another() {
         let backlog = Backlog {
             lies,
             unexecuted_jobs: vec![create_job(2, 6400)],
+            oldest_job: None,
             max_replay_share: Some(Amount::ZERO),
         };
         let plan = Budget { new_fees: 2560, ..create_budget(balance, 0) }.plan_spending(backlog);
@@ -165,6 +179,7 @@ fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
         (2, 2, Some(0), 1, 10, &[0]),
     ] {
         let backlog = Backlog {
+            oldest_job: None,
             max_replay_share: replay_share.map(Amount),
             lies: jobs[..lie_count].into(),
             unexecuted_jobs: jobs[lie_count..].into(),
@@ -175,8 +190,12 @@ fn extensions_need_enough_cores_and_leave_funds_for_a_challenge() {
     }
 
     // A withdrawal or a bond lowers the reserve.
-    let backlog =
-        Backlog { max_replay_share: Some(Amount(99_999)), unexecuted_jobs: jobs, lies: Vec::new() };
+    let backlog = Backlog {
+        oldest_job: None,
+        max_replay_share: Some(Amount(99_999)),
+        unexecuted_jobs: jobs,
+        lies: Vec::new(),
+    };
     for balance in [100_000, 40_000] {
         assert_eq!(create_budget(balance, 0).plan_spending(backlog.clone()).extensions.len(), 3);
     }
@@ -201,6 +220,7 @@ fn unexecuted_jobs_leave_the_highest_surcharge_on_a_found_lie_and_a_later_one() 
         let mut budget = Budget { max_extension_fee: 60, ..create_budget(12_000, 1) };
         let (lie, is_found) = (create_job(0, 100_000), rng.random_bool(0.5));
         let backlog = Backlog {
+            oldest_job: None,
             max_replay_share: (!is_found).then_some(Amount::ZERO),
             lies: Vec::from_iter(is_found.then_some(BacklogJob { due_height: None, ..lie })),
             unexecuted_jobs: vec![create_job(1, 6400)],
