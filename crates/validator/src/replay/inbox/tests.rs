@@ -93,3 +93,27 @@ async fn chunks_outside_the_limits_are_refused() {
         assert_eq!(inbox.receive_chunk(&chunk, 0).unwrap_err().to_string(), expected);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue held-start-state-blocks-other-owner")]
+async fn held_state_does_not_block_a_small_state_of_another_job() {
+    let inbox = Inbox::new(128);
+    let requests = [0, 1].map(|index| inbox.open_request(create_key(index), 0, 113));
+    let [state, _other_state] = requests.each_ref().map(start_receiving);
+    let chunk = StateChunk { total_bytes: 24, ..create_chunk(0, 1, 0, &[1; 24]) };
+    assert_eq!(inbox.receive_chunk(&chunk, 0), Ok(Done));
+    let _held_state = state.await;
+    let reply = inbox.receive_chunk(&create_chunk(1, 2, 0, b"a"), 0);
+    assert_eq!(reply, Ok(Continue), "known issue held-start-state-blocks-other-owner");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue start-states-exceed-worker-memory")]
+async fn state_above_the_capacity_is_not_buffered_in_memory() {
+    let inbox = Inbox::new(128);
+    let request = inbox.open_request(create_key(0), 0, 1024);
+    let state = start_receiving(&request);
+    let chunk = StateChunk { total_bytes: 1024, ..create_chunk(0, 1, 0, &[1; 1024]) };
+    assert_eq!(inbox.receive_chunk(&chunk, 0), Ok(Done));
+    assert!(state.await.bytes.len() <= 128, "known issue start-states-exceed-worker-memory");
+}
