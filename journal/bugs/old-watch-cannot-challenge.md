@@ -12,4 +12,6 @@
   the same bytes whether the standing result is true or false. It computes no state of version 3, so it cannot play a game. Only a replay tells the cases apart.
 - **Failed attempt:** A replay for every such claim. It stops the lie, but `a_watcher_that_runs_a_job_of_version_3_on_version_2_risks_no_bond` fails: validators
   replay each honest job at the watcher's cost. Once its funds are spent, it misses the lies that it stops now.
+- **Untried:** Taking such a claim from a funded account as notice of an old watcher, so that `batch submit` keeps the owner's later batches on version 2 or
+  refuses `--no-verifier`. That leaves the current batch exposed. Or requiring a verifier on version 3 for a transition period, which suffices if it is honest.
 - **Test:** `a_watcher_of_version_2_can_challenge_a_job_of_version_3`.

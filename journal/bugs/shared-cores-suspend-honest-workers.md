@@ -16,7 +16,12 @@ suspension is how it asks: a live worker registers again, for 0.01.
 | A suspension only at the expiry; lateness only lowers the rank | 0 | The expiry cannot tell a live worker from a dead one (S3, S9). Four scheduler tests fail, and five do not end |
 | The production rules' 30 s until a lease is late | 0 | A parameter, `base_lease_blocks`. More workers per core would exceed it too |
 
-A fix needs workers that declare a part of a core, which is a new transaction and a new rank.
+These attempts do not show that no fix exists, and the production rules already suspend no worker in this night.
+
+**Untried.**
+- A heartbeat that keeps a worker unsuspended while its lease still becomes late and is duplicated (S4).
+- Workers on one host that register only while they have a core. That needs no new transaction.
+- Workers that declare a part of a core, which is a new transaction and a new rank.
 
 **Change.** The exemption is gone, and that night's assertion is a test of its own. The simulated nights also set
 `watch_cores` to their cores, which hid what the default costs. One now keeps it, and takes 37 times its floor.

@@ -23,8 +23,13 @@ A job whose [download](downloads-delay-watcher.md) exceeds its checking time is 
 No order of execution stops the drain: the owner can execute one slow job, and claim its trace for any number of copies. The watcher
 cannot tell them from lies before it has executed each.
 
-No price stops it either. An honest watcher of slow jobs and a stranger who extends fast ones send the same transactions at the same
+No price stops it without evidence of a job's duration. An honest watcher of slow jobs and a stranger who extends fast ones send the same transactions at the same
 heights, and the ledger sees steps but no time. If these extensions are free or refunded, the stranger gets every job of a night replayed
-for nothing, against P6. If the owner pays, the stranger drains the owner. A fix needs new evidence, such as a replay's attested duration.
+for nothing, against P6. If the owner pays, the stranger drains the owner.
+
+**Untried.**
+- The 16th extension already forces a replay. Its attested duration could move the cost to the owner.
+- A deterministic cost model, with weighted steps, in a new machine version.
+- A limit on extension prices per owner and unit of time, so that one payment extends the owner's whole queue. It needs a check against P6.
 
 **Tests.** The worker's `slow_jobs` module. `a_claimed_slow_job_costs_the_watcher_only_transaction_fees` is expected to fail.

@@ -107,9 +107,9 @@ struct WatchedJob {
     deadline_height: watch::Sender<Option<Height>>,
     /// The deadlines that have needed an extension.
     due_heights: BTreeSet<Height>,
-    /// The claims that have been compared with `trace`.
+    /// The number of claims plus that of eliminations at the latest comparison with `trace`.
     compared_count: u32,
-    /// Repeats this watcher's claim until the ledger has it.
+    /// Repeats this watcher's claim until the ledger has it or no differing trace stands.
     claim_sender: Option<AbortOnDropHandle<()>>,
     /// False while the bond of that claim would take the funds of another lie.
     claim_permission: watch::Sender<bool>,
@@ -322,7 +322,9 @@ impl Watcher {
             } else if job.execution.is_none() && job.trace.is_none() {
                 // Within one block, only the deadlines show the order of admission.
                 new_jobs.insert((record.added_height, job.compute_start_height(), id));
-            } else if job.trace.is_some() && job.compared_count < record.claim_count {
+            } else if job.trace.is_some()
+                && job.compared_count < record.claim_count + record.eliminated_claim_count
+            {
                 changed_ids.push(id);
             }
         }
@@ -403,13 +405,17 @@ impl Watcher {
             let job = self.jobs.get_mut(&id).expect("the caller found the job");
             let trace = job.trace.as_ref().expect("the caller found the trace");
             let digest = trace.compute_digest();
-            job.compared_count = claims.len() as u32;
+            let eliminated_claims =
+                claims.iter().filter(|(_, claim)| claim.eliminated_by.is_some());
+            job.compared_count = (claims.len() + eliminated_claims.count()) as u32;
             let is_wrong =
                 |claim: &Claim| claim.eliminated_by.is_none() && claim.trace_digest != digest;
             if claims.iter().any(|(_, claim)| claim.account == self.signer.get_account()) {
                 job.claim_sender.iter().for_each(AbortOnDropHandle::abort);
-            } else if job.claim_sender.is_none() && claims.iter().any(|(_, claim)| is_wrong(claim))
-            {
+            } else if !claims.iter().any(|(_, claim)| is_wrong(claim)) {
+                job.claim_sender = None;
+                job.claim_permission = watch::Sender::new(false);
+            } else if job.claim_sender.is_none() {
                 tracing::warn!(job = %id, name = job.spec.fields.name, "a standing trace differs; claiming");
                 let (client, signer) = (self.client.clone(), self.signer.clone());
                 let deadline_height = job.deadline_height.subscribe();

@@ -125,7 +125,7 @@ impl Chain {
         }
     }
 
-    fn commit_state(&mut self, changes: &Changes) {
+    pub fn commit_state(&mut self, changes: &Changes) {
         let height = self.states.len() as Height;
         let snapshot = self.store.commit(height, changes, &Changes::new()).unwrap();
         let state = StateCommitment { height, root: snapshot.get_root() };

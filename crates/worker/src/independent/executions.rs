@@ -1,7 +1,7 @@
 //! Executes the queued jobs in order, ahead of every game, and without waiting for a poll.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
@@ -58,6 +58,8 @@ impl PartialSpec {
 /// One attempt to execute a job.
 struct Attempt {
     id: JobId,
+    /// The position in the queue, from 1.
+    sequence_number: u64,
     spec: PartialSpec,
     /// Present unless `spec` has the input.
     input: Option<QueuedInput>,
@@ -100,6 +102,7 @@ pub(super) struct ExecutionQueue {
     results: UnboundedReceiver<ExecutionResult>,
     inputs: InputQueue,
     files: PrefetchQueue,
+    next_number: AtomicU64,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -109,7 +112,12 @@ impl ExecutionQueue {
         let late_jobs = watch::Sender::default();
         let inputs = InputQueue::start(runtime.client.clone());
         let downloads = Arc::<DownloadCache>::default();
-        let files = PrefetchQueue::start(runtime.client.clone(), downloads.clone());
+        let started_number = watch::Sender::new(0);
+        let files = PrefetchQueue::start(
+            runtime.client.clone(),
+            downloads.clone(),
+            started_number.subscribe(),
+        );
         let runner = JobRunner {
             poll_interval: super::create_poll_interval(&runtime.client).period(),
             downloads,
@@ -119,6 +127,7 @@ impl ExecutionQueue {
             late_jobs: late_jobs.subscribe(),
             cores: Semaphore::new(core_count),
             result_sender,
+            started_number,
         };
         let task = async move {
             job_receiver.for_each_concurrent(core_count, |job| runner.run_on_core(job)).await
@@ -129,6 +138,7 @@ impl ExecutionQueue {
             results,
             inputs,
             files,
+            next_number: AtomicU64::new(1),
             _task: AbortOnDropHandle::new(tokio::spawn(task)),
         }
     }
@@ -143,6 +153,7 @@ impl ExecutionQueue {
         let (has_claim, is_started, token, cancellation) = Default::default();
         let job = Arc::new(Attempt {
             id,
+            sequence_number: self.next_number.fetch_add(1, Relaxed),
             input: (!spec.has_input).then(|| self.inputs.push_job(id)),
             spec,
             checking_time,
@@ -151,7 +162,7 @@ impl ExecutionQueue {
             token,
             cancellation,
         });
-        self.files.push_job(&job.spec.fields, &job.token);
+        self.files.push_job(&job.spec.fields, job.sequence_number, &job.token);
         self.jobs.unbounded_send(job.clone()).expect("the execution task panicked");
         ExecutionGuard(job)
     }
@@ -171,42 +182,48 @@ struct JobRunner {
     downloads: Arc<DownloadCache>,
     runtime: Arc<WorkerRuntime>,
     traces: TraceWriter,
-    /// Runs the late jobs, because a paused job keeps its thread in the runtime's pool.
+    /// A paused job keeps its thread, so one of a core's two jobs runs here and one in the runtime's pool.
     late_pool: ComputePool,
     late_jobs: watch::Receiver<Vec<Arc<Attempt>>>,
     /// Each running job has one permit.
     cores: Semaphore,
     poll_interval: Duration,
     result_sender: UnboundedSender<ExecutionResult>,
+    /// The highest `sequence_number` that has started.
+    started_number: watch::Sender<u64>,
 }
 
 impl JobRunner {
     /// Runs `job`. Past its checking time it pauses for one late job at a time, so a core has at most
     /// two jobs in memory and repeats no work. While `job` is claimed and no other core is free, the
     /// two alternate. The time slices of `job` double, because the late job may be slow too.
-    async fn run_on_core(&self, job: Arc<Attempt>) {
+    /// A late job that outlives `job` replaces it.
+    async fn run_on_core(&self, mut job: Arc<Attempt>) {
         let _core = self.cores.acquire().await;
         if !job.try_start() {
             return;
         }
-        let mut run = pin!(self.run_attempt(&job, &self.runtime.pool));
+        let (mut pool, mut late_pool): (&ComputePool, _) = (&self.runtime.pool, &self.late_pool);
+        let mut run = Box::pin(self.run_attempt(job.clone(), pool));
         if timeout(job.checking_time, &mut run).await.is_ok() {
             return;
         }
-        let (mut late_jobs, overrun_start) = (self.late_jobs.clone(), Instant::now());
+        let (mut late_jobs, mut credit_start) = (self.late_jobs.clone(), Instant::now());
         loop {
             let late_job = tokio::select! {
                 biased;
                 () = &mut run => return,
-                Some(late_job) = self.wait_for_late_job(&job, overrun_start) => late_job,
+                Some(late_job) = self.wait_for_late_job(&job, credit_start) => late_job,
             };
-            let mut late_run = pin!(self.run_attempt(&late_job, &self.late_pool));
+            let mut late_run = Box::pin(self.run_attempt(late_job.clone(), late_pool));
+            let mut late_run_time = Duration::ZERO;
             let (mut second_core, late_slice) = (None, self.get_time_slice(&late_job));
             // A job that is claimed during its pause resumes at once.
             let first_slice = if job.has_claim.load(Relaxed) { late_slice } else { Duration::ZERO };
             let (mut slice, mut slice_end, mut is_late_slice) =
                 (late_slice, Instant::now() + first_slice, true);
-            loop {
+            let (mut has_job_ended, mut has_late_job_ended) = (false, false);
+            while !has_job_ended && !has_late_job_ended {
                 let [running_job, paused_job] = if job.has_claim.load(Relaxed) && !is_late_slice {
                     [&job, &late_job]
                 } else {
@@ -218,15 +235,13 @@ impl JobRunner {
                 }
                 running_job.cancellation.resume();
                 let needs_core = second_core.is_none() && job.has_claim.load(Relaxed);
+                let is_late_running = second_core.is_some() || Arc::ptr_eq(running_job, &late_job);
+                let start_time = Instant::now();
                 // Both are polled, because they may share a download.
                 tokio::select! {
                     biased;
-                    () = &mut run => {
-                        drop(second_core);
-                        late_job.cancellation.resume();
-                        return late_run.await;
-                    }
-                    () = &mut late_run => break job.cancellation.resume(),
+                    () = &mut run => has_job_ended = true,
+                    () = &mut late_run => has_late_job_ended = true,
                     Ok(core) = self.cores.acquire(), if needs_core => second_core = Some(core),
                     () = sleep_until(slice_end), if needs_core => {
                         is_late_slice = !is_late_slice;
@@ -237,7 +252,25 @@ impl JobRunner {
                     }
                     Ok(()) = late_jobs.changed() => {}
                 }
+                if is_late_running {
+                    late_run_time += start_time.elapsed();
+                }
+                if is_late_running && needs_core {
+                    // A pause earns no credit, and consumes its own duration.
+                    credit_start += 2 * start_time.elapsed();
+                }
             }
+            drop(second_core);
+            if has_late_job_ended {
+                job.cancellation.resume();
+                continue;
+            }
+            (job, run, pool, late_pool) = (late_job, late_run, late_pool, pool);
+            job.cancellation.resume();
+            if timeout(job.checking_time.saturating_sub(late_run_time), &mut run).await.is_ok() {
+                return;
+            }
+            credit_start = Instant::now();
         }
     }
 
@@ -246,16 +279,17 @@ impl JobRunner {
     }
 
     /// Takes the first late job that has not started. If `running_job` is claimed, its pause costs
-    /// extensions, so the late job's time slice must not exceed the time since `overrun_start`.
+    /// extensions, so the late job's time slice must not exceed the time since `credit_start`:
+    /// the run time of `running_job` past its checking time, less its pauses since its claim.
     async fn wait_for_late_job(
         &self,
         running_job: &Attempt,
-        overrun_start: Instant,
+        credit_start: Instant,
     ) -> Option<Arc<Attempt>> {
         let mut late_jobs = self.late_jobs.clone();
         loop {
             let max_slice = match running_job.has_claim.load(Relaxed) {
-                true => overrun_start.elapsed(),
+                true => credit_start.elapsed(),
                 false => Duration::MAX,
             };
             let try_start =
@@ -267,10 +301,11 @@ impl JobRunner {
         }
     }
 
-    async fn run_attempt(&self, job: &Attempt, pool: &ComputePool) {
+    async fn run_attempt(&self, job: Arc<Attempt>, pool: &ComputePool) {
+        self.started_number.send_modify(|number| *number = job.sequence_number.max(*number));
         let result = job
             .token
-            .run_until_cancelled(execute_job(&self.runtime, &self.downloads, job, pool))
+            .run_until_cancelled(execute_job(&self.runtime, &self.downloads, &job, pool))
             .await;
         let output = match result.filter(|_| !job.token.is_cancelled()) {
             None => return,

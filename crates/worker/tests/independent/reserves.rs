@@ -39,6 +39,26 @@ async fn a_bond_waits_until_it_leaves_the_extensions_of_another_lie() {
 }
 
 #[tokio::test]
+async fn a_deferred_claim_ends_when_the_lie_is_eliminated() {
+    let (fixture, specs) = start_chain(1050).await;
+    fixture.apply_actions(OWNER, create_batch_actions(0, &specs[..1]));
+    fixture.claim_payout(JOB, 7);
+    fixture.apply_actions(3, [fixture.create_claim(JOB, 42)]);
+    let mut watcher = fixture.start_watcher(&[]).await;
+    watcher.wait_for_coverage(|coverage| coverage.challenged_count == 1).await;
+    // Of the rows that the watcher reads, the end of the game changes these two.
+    let (chain, key) = (&fixture.network.chain, (JOB, 0));
+    let mut claim = chain.lock().get_state().get_row::<tables::Claims>(&key).unwrap().unwrap();
+    claim.eliminated_by = Some(Evidence::Step { step: 0 });
+    let job = Job { eliminated_claim_count: 1, ..fixture.get_job(JOB) };
+    chain.lock().commit_state(&FromIterator::from_iter([
+        (tables::Claims::encode_key(&key), Some(encode(&claim))),
+        (Jobs::encode_key(&JOB), Some(encode(&job))),
+    ]));
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+}
+
+#[tokio::test]
 async fn a_restart_reserves_only_the_remaining_extensions() {
     let (fixture, specs) = start_chain(206).await;
     let (chain, jobs) = (&fixture.network.chain, [JOB, OTHER_JOB]);

@@ -35,7 +35,7 @@ impl Fixture {
         self.directory.path().join(format!("data/verdicts/{chain_id}-{batch}"))
     }
 
-    fn get_trace_path(&self, JobId { batch, index }: JobId) -> PathBuf {
+    pub fn get_trace_path(&self, JobId { batch, index }: JobId) -> PathBuf {
         self.directory.path().join(format!("data/traces/{batch}-{index}"))
     }
 }
@@ -52,10 +52,10 @@ fn block_file(path: PathBuf) -> BlockedFile {
     BlockedFile { path, _sender: sender }
 }
 
-/// Returns the time for which this thread has run or waited for a core.
-fn read_runnable_time() -> Duration {
+/// Returns the time for which this thread has waited for a core.
+pub fn read_run_queue_time() -> Duration {
     let fields = fs::read_to_string("/proc/thread-self/schedstat").unwrap();
-    fields.split(' ').take(2).map(|field| Duration::from_nanos(field.parse().unwrap())).sum()
+    Duration::from_nanos(fields.split(' ').nth(1).unwrap().parse().unwrap())
 }
 
 async fn assert_lie_is_challenged(fixture: &Fixture, file: &BlockedFile) {
@@ -75,10 +75,10 @@ async fn the_verdict_on_another_job_does_not_delay_a_challenge() {
     let file = block_file(fixture.get_verdict_path(0));
     fixture.claim_payout(OTHER_JOB, 42);
     fixture.settle_job(OTHER_JOB);
-    let (start_time, start_runnable_time) = (Instant::now(), read_runnable_time());
+    let (start_time, start_run_queue_time) = (Instant::now(), read_run_queue_time());
     assert_lie_is_challenged(&fixture, &file).await;
-    // This thread runs the watcher and the validators, so the rest is their timers and blocking calls.
-    let delay = start_time.elapsed().saturating_sub(read_runnable_time() - start_runnable_time);
+    // This thread runs the watcher and the validators, so the rest is their computation, timers and blocking calls.
+    let delay = start_time.elapsed().saturating_sub(read_run_queue_time() - start_run_queue_time);
     assert!(delay <= Duration::from_secs(3), "the challenge was sent after {delay:?}");
 
     // The verdict has been counted but is never written, as if the process were killed.

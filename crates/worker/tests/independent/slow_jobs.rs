@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
+use super::slow_disk::read_run_queue_time;
 use super::*;
 
 const NEXT_JOB: JobId = JobId { index: 1, ..JOB };
@@ -27,6 +28,7 @@ pub async fn submit_jobs<const N: usize>(step_counts: [Option<u64>; N]) -> Fixtu
 }
 
 /// Advances to the last block of the window of [`NEXT_JOB`], and returns whether it is extended.
+/// An extension of [`JOB`] counts too, unless that job is claimed.
 async fn is_next_job_extended(fixture: &Fixture, watcher: &mut RunningWatcher) -> bool {
     let chain = &fixture.network.chain;
     let deadline_height = fixture.get_job(NEXT_JOB).window_deadline_height.unwrap();
@@ -42,9 +44,14 @@ async fn is_next_job_extended(fixture: &Fixture, watcher: &mut RunningWatcher) -
         // Five more polls pass.
         tokio::time::sleep(Duration::from_secs(1)).await;
     };
+    let is_slow_job_claimed = fixture.get_job(JOB).claim_count > 0;
+    let is_extension = |action: &Action| match action {
+        Action::ExtendWindow { job, .. } => *job != JOB || !is_slow_job_claimed,
+        _ => false,
+    };
     tokio::select! {
         () = check => false,
-        () = fixture.include_next(|action| matches!(action, Action::ExtendWindow { job: NEXT_JOB, .. })) => true,
+        () = fixture.include_next(is_extension) => true,
     }
 }
 
@@ -62,7 +69,13 @@ async fn an_unclaimed_slow_job_costs_no_extension_of_a_fast_one() {
 async fn a_claimed_slow_job_costs_no_extension_of_a_fast_one() {
     let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT), None]).await;
     [JOB, NEXT_JOB].into_iter().for_each(|job| fixture.claim_payout(job, 42));
+    let has_started = create_start_flag(&fixture, NEXT_JOB);
     let mut watcher = fixture.start_watcher(&[]).await;
+    // Only this thread decides when the job starts. The limit is ten polls.
+    let (start_time, start_run_queue_time) = (std::time::Instant::now(), read_run_queue_time());
+    wait_until(|| has_started.load(Ordering::Relaxed)).await;
+    let delay = start_time.elapsed().saturating_sub(read_run_queue_time() - start_run_queue_time);
+    assert!(delay <= Duration::from_secs(2), "NEXT_JOB started after {delay:?}");
     watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
     assert!(!is_next_job_extended(&fixture, &mut watcher).await);
 }
@@ -129,4 +142,46 @@ async fn a_paused_late_job_resumes_on_the_next_free_core() {
     fixture.settle_job(NEXT_JOB);
     assert!([JOB, late_job].iter().all(|&job| fixture.get_job(job).settlement.is_none()));
     watcher.wait_for_coverage(|coverage| coverage.challenged_count == 1).await;
+}
+
+#[tokio::test]
+async fn a_late_job_that_outlives_the_interrupted_job_pauses_too() {
+    let fixture = submit_jobs([Some(ENDLESS_STEP_COUNT), Some(ENDLESS_STEP_COUNT), None]).await;
+    let has_started = create_start_flag(&fixture, NEXT_JOB);
+    (0..3).for_each(|index| fixture.claim_payout(JobId { index, ..JOB }, 42));
+    let mut watcher = fixture.start_watcher(&[]).await;
+    wait_until(|| has_started.load(Ordering::Relaxed)).await;
+    fixture.settle_job(JOB);
+    assert!(fixture.get_job(NEXT_JOB).settlement.is_none());
+    watcher.wait_for_coverage(|coverage| coverage.checked_count == 1).await;
+}
+
+#[tokio::test]
+async fn successive_short_late_jobs_do_not_starve_a_claimed_slow_job() {
+    const JOB_COUNT: u32 = 255;
+    let fixture = submit_jobs([Some(1 << 33)]).await;
+    let (role, machine_version) = (Role::Executor, gerdt_vm::MACHINE_VERSION);
+    let action = Action::RegisterWorker { role, slot_count: 256, core_count: 256, machine_version };
+    fixture.apply_actions(EXECUTOR, [action]);
+    // Together they have four times the steps of `JOB`.
+    let (program, step_limit) = (hash_program(&build_elf(&[jal(ZERO, 0)], &[])), 1 << 27);
+    let specs = (0..JOB_COUNT).map(|index| JobSpec {
+        program,
+        step_limit,
+        ..fixture.create_spec(index, SELECTED_BENEFICIARY)
+    });
+    fixture.apply_actions(OWNER, create_batch_actions(1, &Vec::from_iter(specs)));
+    let late_jobs = Vec::from_iter((0..JOB_COUNT).map(|index| JobId { batch: 1, index }));
+    let claims = late_jobs.iter().chain([&JOB]).map(|&job| fixture.create_claim(job, 42));
+    fixture.apply_actions(EXECUTOR, Vec::from_iter(claims));
+    // No job is late before the height at which its window assumes it to start.
+    for _ in 0..4 {
+        fixture.network.chain.lock().produce_block();
+    }
+    assert!(late_jobs.iter().chain([&JOB]).all(|&job| fixture.get_job(job).claim_count == 1));
+    let _watcher = fixture.start_watcher(&[]).await;
+    wait_until(|| fixture.get_trace_path(JOB).exists()).await;
+    let executed_count =
+        late_jobs.iter().filter(|&&job| fixture.get_trace_path(job).exists()).count();
+    assert!(executed_count < late_jobs.len() / 2, "JOB has waited for {executed_count} late jobs");
 }
