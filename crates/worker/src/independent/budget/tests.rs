@@ -240,3 +240,15 @@ fn a_lie_is_extended_if_a_surcharge_makes_its_claim_unaffordable() {
     let (backlog, rng) = (Backlog { lies, ..Backlog::default() }, &mut StdRng::seed_from_u64(0));
     assert_eq!(simulate_windows(&mut create_budget(3300, 10), backlog, rng), 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue bond-takes-reserve-of-longer-lie")]
+fn a_bond_leaves_the_extensions_of_a_longer_lie() {
+    let (mut budget, rng) = (create_budget(25_000, 1), &mut StdRng::seed_from_u64(0));
+    let final_counts = [(20_000, 0), (100_000, 8000)].map(|(bond, replay_share)| {
+        let mut lie = create_job(0, bond);
+        lie.terms.replay_share = Amount(replay_share);
+        simulate_windows(&mut budget, Backlog { lies: vec![lie], ..Backlog::default() }, rng)
+    });
+    assert_eq!(final_counts, [0, 0], "known issue bond-takes-reserve-of-longer-lie");
+}

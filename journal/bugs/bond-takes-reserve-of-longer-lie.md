@@ -1,0 +1,16 @@
+# A bond takes the reserve for a longer lie (open)
+
+**Found by** a model that tested the watcher's reserves.
+
+**Symptom.** A watcher with 10,450 bonds 10,100 on a short lie. A later lie whose extensions cost 560 becomes final.
+
+**Cause.** The reserve follows the admitted jobs, and the owner chooses the next one. It also omits due jobs, and an unaffordable job hides the affordable ones.
+
+**Attempt.** A reserve of a second bond, or of the largest job that the rules admit if the balance covers it. That stops this lie. But a watcher with
+less than two bonds then pays for 16 extensions of every lie, earns no reward, and delays the job until its replay.
+
+**Limit.** A balance B below the largest job's cost has no choice that is safe against every later job. Let the lie's bond be b and its extensions cost e < b.
+The bond loses to a lie during the dispute that costs between B - b and B - e. The extensions lose to a lie after it that costs between B - e and B.
+The ledger is the same in both cases when the watcher must choose.
+
+**Test.** `a_bond_leaves_the_extensions_of_a_longer_lie` is expected to fail.
