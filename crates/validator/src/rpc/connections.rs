@@ -50,13 +50,7 @@ pub(super) fn advance_claim_stage(stage: ClaimStage) {
 
 /// Moves the current request to the end of its source's eviction order, unless it has a [`ClaimStage`].
 pub(super) fn reset_request_age() {
-    let _ = CURRENT_CONNECTION.try_with(|connection| {
-        connection.update_entry(|entry| {
-            if entry.claim_stage.is_none() {
-                entry.start_time = Instant::now();
-            }
-        })
-    });
+    let _ = CURRENT_CONNECTION.try_with(Connection::reset_age);
 }
 
 struct Entry {
@@ -310,6 +304,14 @@ pub struct Connection {
 impl Connection {
     pub(super) fn set_credential(&self, credential: Option<Credential>) {
         self.update_entry(|entry| entry.credential = credential.map(Box::new));
+    }
+
+    pub(super) fn reset_age(&self) {
+        self.update_entry(|entry| {
+            if entry.claim_stage.is_none() {
+                entry.start_time = Instant::now();
+            }
+        });
     }
 
     /// Runs `request` as the one to which [`advance_claim_stage`] applies.

@@ -64,6 +64,7 @@ impl GroupSelector {
         let credential = (self.verifier.as_ref().zip(header))
             .and_then(|(verifier, header)| verifier.verify_header(header, &mut self.last_verified));
         self.connection.set_credential(credential);
+        self.connection.reset_age();
         let keys = credential.as_ref().map(list_group_keys);
         self.last_group.take_if(|(last_keys, _)| *last_keys != keys);
         let (_, quota) = self.last_group.get_or_insert_with(|| {
@@ -74,10 +75,14 @@ impl GroupSelector {
     }
 
     /// Returns the last request's quota. A new connection has that of requests without a credential.
-    fn get_quota(&mut self) -> Arc<SourceQuota> {
+    fn prepare_poll(&self) -> Arc<SourceQuota> {
         match &self.last_group {
             Some((_, quota)) => quota.clone(),
-            None => self.select_quota(None),
+            None => {
+                // A handshake waits for several permits, so it would become older than every busy connection.
+                self.connection.reset_age();
+                self.address_quota.clone().open_child(GroupKey::Account(None))
+            }
         }
     }
 }
@@ -192,7 +197,7 @@ pub(super) async fn serve_streams(
         };
         tasks.spawn(async move {
             let mut connection = pin!(connection);
-            let get_quota = move || poll_selector.lock().get_quota();
+            let get_quota = move || poll_selector.lock().prepare_poll();
             tokio::select! {
                 biased;
                 () = disconnection.cancelled() => tracing::debug!(%address, "an HTTP connection was evicted"),

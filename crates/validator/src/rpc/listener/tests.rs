@@ -233,6 +233,24 @@ async fn busy_connections_at_the_limit_do_not_delay_accepting() {
 }
 
 #[tokio::test]
+async fn a_new_connection_that_makes_progress_outlasts_an_idle_one() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(serve_connections(listener, Router::new(), 3, NonZeroUsize::MIN));
+    let open_idle_stream = async || {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        assert!(is_served(&mut stream).await);
+        stream
+    };
+    let mut new_stream = TcpStream::connect(address).await.unwrap();
+    let mut idle_stream = open_idle_stream().await;
+    // An empty line may precede a request.
+    new_stream.write_all(b"\r\n").await.unwrap();
+    let _later_streams = [open_idle_stream().await, open_idle_stream().await];
+    assert!(is_served(&mut new_stream).await && !is_served(&mut idle_stream).await);
+}
+
+#[tokio::test]
 async fn a_request_in_a_work_queue_needs_no_poll_permit() {
     use futures::FutureExt;
     let quota = Arc::new(SourceQuota::new(NonZeroUsize::MIN));
