@@ -55,9 +55,9 @@ DEFINE_READS(gerdt_checked_, UINT8_MAX)
 DEFINE_READS(gerdt_checked_ascii_, INT8_MAX)
 DEFINE_READS(gerdt_checked_binary_, 0)
 
-/* `buffer` is a pointer to void, so only an `element_bytes` that is the size of a number rules out a text. */
+/* `buffer` is a pointer to void, so only several elements with the size of a number rule out a text. */
 size_t gerdt_checked_untyped_fread(void *buffer, size_t element_bytes, size_t element_count, FILE *file) {
-    bool is_binary = element_bytes == 2 || element_bytes == 4 || element_bytes == 8;
+    bool is_binary = element_count > 1 && (element_bytes == 2 || element_bytes == 4 || element_bytes == 8);
     return (is_binary ? gerdt_checked_binary_fread : gerdt_checked_fread)(buffer, element_bytes, element_count, file);
 }
 

@@ -8,7 +8,7 @@ if [ "${1-}" = --machine ]; then
     machine_version=${2-}
     shift 2 || true
 fi
-export GERDT_ALLOWS_NAN=
+export GERDT_MACHINE_VERSION=$machine_version GERDT_ALLOWS_NAN=
 if [ "${1-}" = --allow-nan ]; then
     GERDT_ALLOWS_NAN=1
     shift

@@ -3,7 +3,10 @@
 
 #include <stdlib.h>
 
-#define HEAP_WORD_COUNT ((63u << 20) / sizeof(long))
+#ifndef HEAP_MIB
+#define HEAP_MIB 63u
+#endif
+#define HEAP_WORD_COUNT ((HEAP_MIB << 20) / sizeof(long))
 
 /* Writes only the lowest byte of each frame, so that a large frame skips a guard page. */
 __attribute__((noinline)) static long recurse(long frame_bytes, long frame_count) {

@@ -13,6 +13,8 @@ struct pair {
 
 static double values[1000];
 static char text[8000];
+static int16_t grid[10][200];
+struct pair *global_pairs = (struct pair *)values;
 
 double get_element(const double *elements, long index);
 
@@ -69,6 +71,27 @@ static double read_element(const char *method, long index) {
     }
     if (!strcmp(method, "untyped"))
         fread(malloc(byte_count), sizeof *values, index + 1, file);
+    if (!strcmp(method, "rows"))
+        fread(grid, sizeof grid[0], 10, file);
+    if (!strcmp(method, "variable_rows"))
+        fread(grid, index * sizeof **grid, 10, file);
+    if (!strcmp(method, "grid"))
+        fread(grid, sizeof grid, 1, file);
+    if (!strcmp(method, "global_fread"))
+        fread(global_pairs, 1, 4000, file);
+    if (!strcmp(method, "global_read"))
+        read(fileno(file), global_pairs, 4000);
+    if (!strcmp(method, "offset_read"))
+        read(fileno(file), global_pairs + index, 4000);
+    if (!strcmp(method, "untyped_text")) {
+        void *buffer = calloc(8, 1);
+        fread(buffer, 8, 1, file);
+        return atof(buffer);
+    }
+    if (!strcmp(method, "header_block_text")) {
+        fread((char *)(global_pairs + 1), 4096, 1, file);
+        return atof((char *)(global_pairs + 1));
+    }
     if (!strcmp(method, "header_text")) {
         struct pair *header = calloc(1, sizeof *header + 4096);
         fread((char *)(header + 1), 1, 4095, file);

@@ -1,9 +1,10 @@
 //! Runs a job with the sign that x86-64 gives the NaN of an invalid operation. See `journal/bugs/nan-bits-differ.md`.
 
+use gerdt_vm::float::FloatOperation::{CopyNegatedSign, CopySign, XorSign};
 use gerdt_vm::instruction::{Register, register::F0};
 use gerdt_vm::{Cpu, Instruction, Machine, Program};
 
-/// Runs `machine`, a job of `program`, for `step_count` steps, and negates each NaN that is computed from numbers.
+/// Runs `machine`, a job of `program`, for `step_count` steps, and negates each NaN that is computed from numbers or from a negative NaN.
 pub(crate) fn run_with_negative_nans(machine: &mut Machine, program: &Program, step_count: u64) {
     let mut destination: Option<Register> = None;
     machine.run_modified_steps(step_count, |cpu| {
@@ -15,17 +16,25 @@ pub(crate) fn run_with_negative_nans(machine: &mut Machine, program: &Program, s
     });
 }
 
-/// Returns the floating-point register that the next instruction computes from floating-point operands other than NaN.
+/// Returns the floating-point register that the next instruction computes, if a NaN there would be negative on x86-64.
 fn find_destination(cpu: &mut Cpu, program: &Program) -> Option<Register> {
     let bits = program.read_code(cpu.pc, 4)? as u32;
     let Instruction::Float(instruction) = cpu.get_version().decode_instruction(bits) else {
         return None;
     };
-    let has_nan_operand = instruction.sources.into_iter().any(|source| {
-        source >= F0 && find_nan_sign_mask(*get_float_register(cpu, source)).is_some()
-    });
-    (instruction.rd >= F0 && instruction.sources[0] >= F0 && !has_nan_operand)
-        .then_some(instruction.rd)
+    if instruction.rd < F0
+        || instruction.sources[0] < F0
+        || matches!(instruction.operation, CopySign | CopyNegatedSign | XorSign)
+    {
+        return None;
+    }
+    // x86-64 propagates the first operand that is a NaN.
+    let is_negative =
+        instruction.sources.into_iter().filter(|&source| source >= F0).find_map(|source| {
+            let bits = *get_float_register(cpu, source);
+            find_nan_sign_mask(bits).map(|mask| bits & mask != 0)
+        });
+    is_negative.unwrap_or(true).then_some(instruction.rd)
 }
 
 fn get_float_register(cpu: &mut Cpu, register: Register) -> &mut u64 {

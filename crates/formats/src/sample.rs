@@ -175,7 +175,7 @@ fn observe_loads(
     const DATA_END: u64 = DATA_BASE + MAX_DATA_BYTES;
     let mut machine = Machine::new(program.clone(), &job.to_machine_config(), data.cloned())?;
     let (mut loads, mut second_machine) = (Loads::default(), machine.clone());
-    machine.observe_loads(OBSERVED_STEP_COUNT, |address| match address {
+    let fcsr_bits = machine.observe_loads(OBSERVED_STEP_COUNT, |address| match address {
         INPUT_BASE..PARAMETERS_BASE => loads.has_input = true,
         DATA_LENGTH_ADDRESS => loads.has_data_length = true,
         DATA_BASE..DATA_END => {
@@ -185,11 +185,10 @@ fn observe_loads(
     });
     loads.failure = Some(machine.get_cpu().status)
         .filter(|status| !matches!(status, Status::Running | Status::Halted));
-    let fcsr = machine.get_cpu().extension.as_ref().map_or(0, |extension| extension.fcsr);
-    if let Some(payout) = get_payout(&machine).filter(|_| fcsr & INVALID != 0) {
+    if let Some(payout) = get_payout(&machine).filter(|_| fcsr_bits & INVALID != 0) {
         run_with_negative_nans(&mut second_machine, program, OBSERVED_STEP_COUNT);
-        loads.depends_on_nan_sign =
-            get_payout(&second_machine).is_some_and(|other| other != payout);
+        loads.depends_on_nan_sign = matches!(second_machine.get_cpu().status, Status::Trapped(_))
+            || get_payout(&second_machine).is_some_and(|other| other != payout);
     }
     Ok(loads)
 }

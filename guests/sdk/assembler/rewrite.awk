@@ -75,14 +75,16 @@ function check_sign_copy(magnitude, sign,    label) {
 }
 
 # A frame of 16 MiB or more faults in the gap below the stack, and a smaller one is probed. So none skips the gap.
-function check_frame(    label, size) {
+# On machine version 1, the model sets the stack's size, and the limit is the 2 GiB of unwritable addresses below it.
+function check_frame(    label, size, limit_shift) {
+    limit_shift = ENVIRON["GERDT_MACHINE_VERSION"] == 1 ? 31 : 24
     label = create_label()
     emit_code("mv TEMP,sp")
     size = uses_t6 ? find_unnamed_register(line " " saved_register) : "TEMP"
     if (uses_t6)
         emit_code("sd " size ",-16(sp)")
     print line
-    emit_code("sub " size ",TEMP,sp; srai " size "," size ",24; blez " size "," label "; li sp,0x7a000000; " label ":")
+    emit_code("sub " size ",TEMP,sp; srai " size "," size "," limit_shift "; blez " size "," label "; li sp,0x7a000000; " label ":")
     if (uses_t6)
         emit_code("ld " size ",-16(TEMP)")
     restore_register(saved_register)

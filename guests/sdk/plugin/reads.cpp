@@ -55,6 +55,26 @@ bool contains_type(tree type, bool (*predicate)(tree)) {
     return predicate(type);
 }
 
+// Whether `buffer` is the expression `header + 1`, where `header` points to the record `type`.
+bool follows_header(tree buffer, tree type) {
+    if (!RECORD_OR_UNION_TYPE_P(type) || TREE_CODE(buffer) != SSA_NAME || SSA_NAME_VAR(buffer))
+        return false;
+    gassign *definition = dyn_cast<gassign *>(SSA_NAME_DEF_STMT(buffer));
+    return definition && gimple_assign_rhs_code(definition) == POINTER_PLUS_EXPR &&
+           tree_int_cst_equal(gimple_assign_rhs2(definition), TYPE_SIZE_UNIT(type));
+}
+
+// Whether each element of the `call` of fread is a value of `type`, or an array of them. One record may hold a text in its bytes.
+bool reads_whole_values(gimple *call, tree type) {
+    tree element_bytes = gimple_call_arg(call, 1), value_bytes = TYPE_SIZE_UNIT(type);
+    bool has_bytes = contains_type(type, is_byte);
+    if (tree_int_cst_equal(element_bytes, value_bytes))
+        return !(has_bytes && integer_onep(gimple_call_arg(call, 2)));
+    if (follows_header(gimple_call_arg(call, 0), type))
+        return false;
+    return TREE_CODE(element_bytes) == INTEGER_CST ? multiple_of_p(sizetype, element_bytes, value_bytes) : !has_bytes;
+}
+
 // Returns the prefix of the function in absent_bytes.c that replaces the `call` of the read function `name`.
 const char *select_read_prefix(gimple *call, const char *name) {
     if (!is_listed(name, {"fread", "read", "pread"}))
@@ -64,13 +84,11 @@ const char *select_read_prefix(gimple *call, const char *name) {
     tree type = POINTER_TYPE_P(TREE_TYPE(buffer)) ? strip_array_types(TREE_TYPE(TREE_TYPE(buffer))) : void_type_node;
     if (is_fread && VOID_TYPE_P(type))
         return "gerdt_checked_untyped_";
-    bool has_bytes = contains_type(type, is_byte);
-    bool reads_elements = is_fread && tree_int_cst_equal(gimple_call_arg(call, 1), TYPE_SIZE_UNIT(type));
-    if (reads_elements && contains_type(type, is_wide_number) && !(has_bytes && integer_onep(gimple_call_arg(call, 2))))
+    if (is_fread && contains_type(type, is_wide_number) && reads_whole_values(call, type))
         return "gerdt_checked_binary_";
     // gcc has removed casts of pointers, so `type` may only align a text, or be the header before one.
-    bool may_follow_header = RECORD_OR_UNION_TYPE_P(type) && TREE_CODE(buffer) == SSA_NAME && !SSA_NAME_VAR(buffer);
-    return contains_type(type, is_real) && !has_bytes && !may_follow_header ? "gerdt_checked_ascii_" : "gerdt_checked_";
+    bool holds_reals = contains_type(type, is_real) && !contains_type(type, is_byte) && !follows_header(buffer, type);
+    return holds_reals ? "gerdt_checked_ascii_" : "gerdt_checked_";
 }
 
 tree match_operand(tree *operand, int *, void *value) { return *operand == value ? *operand : NULL_TREE; }

@@ -200,6 +200,23 @@ fn no_frame_skips_the_gap_below_the_stack() {
     }
 }
 
+#[test]
+#[ignore = "needs clang, g++ and gcc-riscv64-unknown-elf"]
+fn a_frame_fails_on_machine_version_1_only_if_it_exceeds_the_stack() {
+    for compiler in ["gerdt-cc", "gerdt-clang"] {
+        let options =
+            ["--machine", "1", "-Wl,--defsym=__stack_bytes=32M", "-DHEAP_MIB=8", "tests/stack.c"];
+        let elf = compile_guest(compiler, &options);
+        assert_eq!(run_model(&elf, "18000000 1").err(), None, "{compiler}");
+        // Modulo 2^32, the last two frames end in the heap and in the stack.
+        for input in ["18000000 2", "2147000000 1", "2148000000 1", "4290000000 1", "4295000000 1"]
+        {
+            let expected = Err(Status::Trapped(Trap::StoreFault));
+            assert_eq!(run_model(&elf, input), expected, "{compiler} {input}");
+        }
+    }
+}
+
 fn assert_large_frames_trap(elf: &[u8]) {
     assert!(run_model(elf, "16000000 1").is_ok());
     // These frames end in the heap, and modulo 2^32 in the stack.
@@ -218,16 +235,16 @@ fn no_frame_skips_the_gap_below_the_stack_without_the_sdk() {
     }
 }
 
-fn compile_stack_with_plain_clang(option: &str) -> Vec<u8> {
+fn compile_stack_with_plain_clang(option: &str, source: &str) -> Vec<u8> {
     let script = r#"clang --target=riscv64-linux-gnu --sysroot=/usr/riscv64-linux-gnu "$0" -Isdk \
-        -fno-addrsig -S tests/stack.c -o - | riscv64-linux-gnu-gcc -static -x assembler - -lm -o "$1""#;
-    build_file(Command::new("bash").args(["-c", script, option]))
+        -fno-addrsig -S "$1" -o - | riscv64-linux-gnu-gcc -static -x assembler - -lm -o "$2""#;
+    build_file(Command::new("bash").args(["-c", script, option, source]))
 }
 
 #[test]
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
 fn no_array_of_clang_skips_the_gap_below_the_stack_without_the_sdk() {
-    assert_large_frames_trap(&compile_stack_with_plain_clang("-O2"));
+    assert_large_frames_trap(&compile_stack_with_plain_clang("-O2", "tests/stack.c"));
 }
 
 /// Without optimization, clang subtracts from a copy of `sp`.
@@ -235,10 +252,22 @@ fn no_array_of_clang_skips_the_gap_below_the_stack_without_the_sdk() {
 #[ignore = "needs clang and gcc-riscv64-linux-gnu"]
 #[should_panic(expected = "known issue stock-frame-skips-stack-guard")]
 fn no_array_of_a_clang_debug_build_skips_the_gap_below_the_stack_without_the_sdk() {
-    let elf = compile_stack_with_plain_clang("-O0");
+    let elf = compile_stack_with_plain_clang("-O0", "tests/stack.c");
     assert!(run_model(&elf, "16000000 1").is_ok());
     // This frame ends in the heap.
     let actual = run_model(&elf, "2050000000 1");
+    assert!(actual.is_err(), "known issue stock-frame-skips-stack-guard");
+}
+
+/// clang spills the array's address between the subtraction and the move to `sp`.
+#[test]
+#[ignore = "needs clang and gcc-riscv64-linux-gnu"]
+#[should_panic(expected = "known issue stock-frame-skips-stack-guard")]
+fn no_spilled_array_of_clang_skips_the_gap_below_the_stack_without_the_sdk() {
+    let elf = compile_stack_with_plain_clang("-O2", "tests/spilled_arrays.c");
+    assert_eq!(run_model(&elf, "100 100 1000").as_deref(), Ok("4200"));
+    // This array ends in the heap.
+    let actual = run_model(&elf, "16000 16000 1000");
     assert!(actual.is_err(), "known issue stock-frame-skips-stack-guard");
 }
 
@@ -798,7 +827,14 @@ fn copying_the_sign_of_a_nan_in_integer_registers_fails() {
 #[ignore = "needs gcc-riscv64-linux-gnu"]
 fn a_text_may_be_read_into_storage_of_another_type() {
     let elf = compile_reader("-O2");
-    for method in ["header_text", "aligned_text", "real_text", "block_text"] {
+    for method in [
+        "header_text",
+        "aligned_text",
+        "real_text",
+        "block_text",
+        "header_block_text",
+        "untyped_text",
+    ] {
         assert_eq!(
             run_model_with_data(&elf, &format!("{method} 0"), b"12\n").as_deref(),
             Ok("12"),
@@ -816,6 +852,18 @@ fn the_element_size_of_a_discarded_short_fread_rules_out_a_text() {
             .map(|index| run_model_with_data(&elf, &format!("{method} {index}"), &[200; 4000]));
         assert!(present.is_ok(), "{method}");
         assert_eq!(absent, Err(Status::Trapped(ABSENT_DATA.to_trap())), "{method}");
+    }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_discarded_short_read_of_rows_or_through_a_global_pointer_fails_the_job() {
+    let elf = compile_reader("-O2");
+    for method in ["rows", "variable_rows", "grid", "global_fread", "global_read", "offset_read"] {
+        let [whole, truncated] = [4000, 2000]
+            .map(|length| run_model_with_data(&elf, &format!("{method} 200"), &vec![200; length]));
+        assert!(whole.is_ok(), "{method}");
+        assert_eq!(truncated, Err(Status::Trapped(ABSENT_DATA.to_trap())), "{method}");
     }
 }
 

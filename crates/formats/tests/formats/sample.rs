@@ -93,10 +93,19 @@ fn a_payout_that_depends_on_the_sign_of_a_computed_nan_is_refused() {
     let elf = compile_model("tests/nan_sign.c");
     let valid_inputs = ["d -1 1", "d nan 1", "f nan 1", "isnan 0 0"];
     validate_jobs(&elf, &valid_inputs, None, false).unwrap();
-    for input in ["d 0 0", "f inf inf"] {
+    for input in ["d 0 0", "f inf inf", "d_clear 0 0", "exit 0 0", "d_sum 0 0"] {
         let result = validate_jobs(&elf, &["d 1 1", input], None, false);
-        assert!(matches!(&result, Err(SampleError::NanSign(id)) if id == "1"), "{result:?}");
+        assert!(
+            matches!(&result, Err(SampleError::NanSign(id)) if id == "1"),
+            "{input}: {result:?}"
+        );
     }
+}
+
+#[test]
+#[ignore = "needs gcc-riscv64-linux-gnu"]
+fn a_model_may_compare_the_bits_of_a_nan_before_and_after_arithmetic() {
+    validate_jobs(&compile_model("tests/nan_sign.c"), &["d_xor 0 0"], None, false).unwrap();
 }
 
 #[test]
