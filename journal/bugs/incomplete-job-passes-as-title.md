@@ -6,8 +6,8 @@
 - **Fix:** Such a title is also refused if its beneficiary equals a row's apart from digits. Any other title is refused if both cells resemble one row's.
 - **Rejected:** Comparing beneficiaries by character classes, like ids, would refuse `Flood,Rhine,2027` beside a beneficiary `Acme`.
 - **Cost:** A title such as `Portfolio,policy-5,2027` must be deleted.
-- **No fix is possible for the rest:** Among rows that resemble neither cell, `Cologne,Meier,2027` is an incomplete job, or the title of Meier's
-  file for Cologne in 2027. The bytes are equal, and a file with such a title must work.
+- **Still open:** `Cologne,Meier,2027` among rows that resemble neither cell has the form of the title `Flood,Rhine,2027`. A rule must accept or refuse both.
 - **Rejected:** Accepting the title `Batch,night-1,Jobs,2`. It has the form of `Cologne,policy-5,open,2`, a job with all required cells and one
   wrong value, which would be lost silently.
 - **Tests:** `an_incomplete_job_that_resembles_a_title_is_refused`, `a_title_of_two_words_and_a_year_is_refused_only_if_it_is_a_whole_job`.
+  `an_incomplete_job_that_resembles_no_other_row_is_refused` is expected to fail.

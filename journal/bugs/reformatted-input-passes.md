@@ -9,8 +9,6 @@
 - **Cost:** Some valid columns have both readings and are now refused: only pairs like `3 250` beside decimal commas, such pairs beside `900`,
   and `zone 12` among numbers beside decimal commas. Two spaces or `hex:` pass.
 - **Second fix:** In a file that suggests a decimal comma, the months of the other European locales are refused whatever the column holds.
-  `14.07.2021` is accepted again: a number becomes a date in the current year, or on the first of a month.
-- **No fix is possible for the rest:** A file whose inputs are `12 500` and `13 750`, with no other sign of its locale, has the bytes of one
-  that gives two numbers to each job, which must work.
+- **Still open:** A column with only inputs like `12 500` reveals nothing. Refusing it would refuse ordinary inputs of two numbers.
 - **Tests:** `an_input_whose_digits_are_grouped_by_one_plain_space_is_refused`, `a_date_of_any_language_among_numeric_inputs_is_refused`,
-  `a_column_that_has_only_rewritten_dates_is_refused`, `a_date_that_no_spreadsheet_makes_of_a_number_is_accepted`.
+  `a_column_that_has_only_rewritten_dates_is_refused`. `a_column_that_has_only_rewritten_inputs_is_refused` is expected to fail.

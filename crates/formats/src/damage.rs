@@ -46,8 +46,6 @@ define_pattern!(
       |jaan|veebr|märts|juuni|juuli|dets|janv|febr|ian|iu[nl]|oct|noi
       |ιαν|φεβ|μαρ|απρ|μαϊ|ιου[νλ]|αυγ|σεπ|οκτ|νοε|δεκ)\P{L}*"
 );
-// A spreadsheet completes `14.7` with the current year, and `7.21` with the first day of the month.
-define_pattern!(PAST_DATE, r"(?:0[2-9]|[1-3][0-9])\.[01][0-9]\.(?:20)?(?:[01][0-9]|2[0-5])");
 define_pattern!(DECIMAL_COMMA, r"(?:[0-9]+|[1-9][0-9]{0,2}(?:\.[0-9]{3})+),[0-9]+");
 define_pattern!(
     COMMA_GROUPS,
@@ -179,7 +177,7 @@ pub(crate) fn validate_input(
     let may_have_point_dates = style.has_decimal_comma || style.may_have_point_groups();
     let is_numeric_column = inputs.has_plain_number && !inputs.has_free_text;
     if (DAY_AND_MONTH.is_match(text) && style.may_be_rewritten_date(text))
-        || (may_have_point_dates && DATE_WITH_YEAR.is_match(text) && !PAST_DATE.is_match(text))
+        || (may_have_point_dates && DATE_WITH_YEAR.is_match(text))
         || (may_have_point_dates
             && DATE_SHAPE.is_match(text)
             && (is_numeric_column || OTHER_MONTH.is_match(text)))

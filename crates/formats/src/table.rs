@@ -6,7 +6,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use regex::bytes::Regex;
 use serde::Serialize;
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     fmt::Display,
     io::{self, Read, Write},
     sync::LazyLock,
@@ -48,14 +48,15 @@ static GROUPED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 static DECIMAL_COMMA_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^-?[0-9]+(?:[.\s][0-9]{3})*,[0-9]{1,2}$").expect("valid pattern")
 });
-/// A `limit`, a comma and a cell that also read as one amount: a digit group with any annotation, or
-/// decimals or a malformed group with at most a currency. A rate or an address is no part of an amount.
+/// A `limit`, a comma and a cell that also read as one amount. Any word can be a currency or a scale.
 static SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
-    let grouped = "[0-9]{1,3},[0-9]{3}(?:[^0-9%]|$)";
-    let number = r"[0-9]+(?:[.\s'’_][0-9]{3})*,(?:[0-9]{1,3}|(?:[0-9]{3}|0[0-9])\.[0-9]+)";
-    let currency = r"(?:\p{L}{1,2}|[A-Z]{3}|[a-z]{3})\b|(?i:eur|dollar|pound|fran[ck]|kr[oó]n|korun|z[lł]ot|peso|dinar|rupee)";
-    let suffix = format!(r"$|[eE][-+]?[0-9]|[-./:](?:[^0-9]|$)|[^-./:%‰\w\s]|{currency}");
-    Regex::new(&format!(r"^(?:{grouped}|{number}\s*(?:{suffix}))")).expect("valid pattern")
+    let grouped = "[0-9]{1,3},[0-9]{3}[^0-9]";
+    let number = r"[0-9]+(?:[.\s'’_][0-9]{3})*,[0-9]{1,3}(?:\.[0-9]+)?";
+    Regex::new(&format!(r"^(?:{grouped}|{number}[-./:]*(?:[^-./:0-9]|$))")).expect("valid pattern")
+});
+/// A [`SPLIT_LIMIT`] that is a whole amount and a rate, because no notation makes it one number.
+static LIMIT_AND_RATE: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^[0-9]{4,},(?:[1-9]?[0-9]\.[0-9]+|[0-9.]+\s*[%‰])").expect("valid pattern")
 });
 /// A [`SPLIT_LIMIT`] that is unlikely to be two values, even in a spreadsheet's file.
 static PROBABLE_SPLIT_LIMIT: LazyLock<Regex> = LazyLock::new(|| {
@@ -403,8 +404,12 @@ impl TableRow<'_> {
     }
 
     /// In a row with more cells than headings, returns a column whose value an unquoted separator
-    /// may have split, and whether that is probable. `source` is the row with its quotes.
-    fn find_split_column(&self, schema: &Schema, source: &[u8]) -> Option<(&'static str, bool)> {
+    /// may have split. `source` is the row with its quotes.
+    fn find_split_column(
+        &self,
+        schema: &Schema,
+        source: &[u8],
+    ) -> Option<(&'static str, SplitKind)> {
         if !self.has_all_columns(self.record.len() - 1) {
             return None;
         }
@@ -430,30 +435,59 @@ impl TableRow<'_> {
                 return None;
             }
             let is_suffix_ignored = self.columns.get(index + 1) == Some(&Column::Ignored);
-            let is_split_limit =
-                name == "limit" && self.separator == b',' && SPLIT_LIMIT.is_match(text);
+            let is_split_limit = name == "limit"
+                && self.separator == b','
+                && SPLIT_LIMIT.is_match(text)
+                && !LIMIT_AND_RATE.is_match(text);
             let is_split_text = || match name {
                 "input" => INPUT_SUFFIX.is_match(suffix) || !NUMBER_LIST.is_match(cells[index]),
                 "beneficiary" => SPLIT_WORDS.is_match(text),
                 _ => false,
             };
-            let is_split = is_split_limit
-                || (name != "job_id" && GROUPED_NUMBER.is_match(text))
-                || (name == "input" && DECIMAL_COMMA_NUMBER.is_match(text))
+            let is_split_number = GROUPED_NUMBER.is_match(text)
+                || (name == "input" && DECIMAL_COMMA_NUMBER.is_match(text));
+            let is_split_value = is_split_number && name != "job_id";
+            let kind = if is_split_limit && PROBABLE_SPLIT_LIMIT.is_match(text) {
+                SplitKind::ProbableLimit
+            } else if is_split_limit || (is_split_value && is_suffix_ignored) {
+                SplitKind::Number
+            } else if is_split_value
                 || (is_suffix_ignored && is_split_text())
-                || (!is_spaced && cells[index + 1].starts_with(b" "));
-            is_split.then(|| (name, is_split_limit && PROBABLE_SPLIT_LIMIT.is_match(text)))
+                || (!is_spaced && cells[index + 1].starts_with(b" "))
+            {
+                SplitKind::Other
+            } else {
+                is_split_number.then_some(SplitKind::Id)?
+            };
+            Some((name, kind))
         });
-        splits.max_by_key(|&(_, is_probable)| is_probable)
+        splits.max_by_key(|&(_, kind)| kind)
     }
 }
 
-/// Refuses a row that has a second reading. No other row shows which reading is right.
+/// What two cells also read as. Each kind is refused in more files than the previous one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SplitKind {
+    /// A `job_id` with digit groups. It is refused if both of the next two conditions hold.
+    Id,
+    /// Refused if the lines differ in length.
+    Other,
+    /// Also refused if no unambiguous row has a number in the second cell's column.
+    Number,
+    /// Always refused.
+    ProbableLimit,
+}
+
+/// Refuses a row that has a second reading, by its [`SplitKind`].
 #[derive(Default)]
 struct SplitDetector {
     first_error: Option<TableError>,
     /// A spreadsheet pads the header and all rows to one length, and quotes every separator.
     has_unequal_lengths: bool,
+    /// By the index of the cell that may hold the rest of a number.
+    number_errors: BTreeMap<usize, TableError>,
+    /// The cells that start with a digit in a row without a split number.
+    numeric_indexes: BTreeSet<usize>,
 }
 
 impl SplitDetector {
@@ -464,14 +498,34 @@ impl SplitDetector {
         source: &[u8],
     ) -> Result<(), TableError> {
         self.has_unequal_lengths |= row.record.len() != row.columns.len();
-        if let Some((name, is_probable)) = row.find_split_column(schema, source) {
-            let error = row.create_cell_error(name, SPLIT_VALUE);
-            if is_probable {
-                return Err(error);
+        let split = row.find_split_column(schema, source);
+        if let Some((name, kind)) = split
+            && let Some(position) = row.find_position(name)
+        {
+            let create_error = || position.create_error(SPLIT_VALUE);
+            if kind == SplitKind::ProbableLimit {
+                return Err(create_error());
             }
-            self.first_error.get_or_insert(error);
+            if kind != SplitKind::Id {
+                self.first_error.get_or_insert_with(create_error);
+            }
+            if kind == SplitKind::Number || self.has_unequal_lengths {
+                self.number_errors.entry(position.column).or_insert_with(create_error);
+            }
+        }
+        if split.is_none_or(|(_, kind)| {
+            kind == SplitKind::Other || (kind == SplitKind::Id && !self.has_unequal_lengths)
+        }) {
+            let cells = row.record.iter().map(<[u8]>::trim_ascii).enumerate();
+            let numbers = cells.filter(|(_, cell)| cell.first().is_some_and(u8::is_ascii_digit));
+            self.numeric_indexes.extend(numbers.map(|(index, _)| index));
         }
         self.first_error.take_if(|_| self.has_unequal_lengths).map_or(Ok(()), Err)
+    }
+
+    fn validate_file(mut self) -> Result<(), TableError> {
+        self.number_errors.retain(|index, _| !self.numeric_indexes.contains(index));
+        self.number_errors.into_values().next().map_or(Ok(()), Err)
     }
 }
 
@@ -559,7 +613,7 @@ pub(crate) fn read_table(
             split_detector.validate_row(&row, schema, &source)?;
         }
     }
-    Ok(())
+    split_detector.validate_file()
 }
 
 /// Writes `header` and `rows`, whose fields are in the header's order.

@@ -408,6 +408,13 @@ fn an_incomplete_job_that_resembles_a_title_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known issue incomplete-job-passes-as-title")]
+fn an_incomplete_job_that_resembles_no_other_row_is_refused() {
+    let result = count_program_jobs(&format!("Cologne,q,2027\n{PROGRAM_HEADER}\nj-1,p,9,9,5"));
+    assert!(result.is_err(), "known issue incomplete-job-passes-as-title");
+}
+
+#[test]
 fn a_title_of_two_words_and_a_year_is_refused_only_if_it_is_a_whole_job() {
     let count_jobs = |title| count_program_jobs(&format!("{title}\n{PROGRAM_HEADER}\nj-1,p,9,9,5"));
     assert_eq!(count_jobs("Cologne,q,2027"), Ok(1));
@@ -499,12 +506,18 @@ fn a_column_that_has_only_rewritten_dates_is_refused() {
 }
 
 #[test]
-fn a_date_that_no_spreadsheet_makes_of_a_number_is_accepted() {
-    for (date, expected) in
-        [("14.07.2021", true), ("14.07.21", true), ("01.07.2021", false), ("14.07.2027", false)]
-    {
-        assert_eq!(accepts_inputs(";", "9,00", &[date]), expected, "{date}");
+fn a_number_that_became_a_date_in_an_earlier_year_is_refused() {
+    for date in ["03.07.2025", "03.07.25", "14.07.2021", "14.07.21", "01.07.2021", "14.07.2027"] {
+        assert!(!accepts_inputs(";", "9,00", &[date]), "{date}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue reformatted-input-passes")]
+fn a_column_that_has_only_rewritten_inputs_is_refused() {
+    let is_accepted = accepts_inputs(",", "9", &["12 500", "13 750"])
+        || accepts_inputs(";", "9,00", &["03.čvc", "04.úno"]);
+    assert!(!is_accepted, "known issue reformatted-input-passes");
 }
 
 #[test]
